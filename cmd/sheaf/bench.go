@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -69,7 +70,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range benchLocalFlagNames {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
-	command.AddCommand(newBenchMergeCommand(), newBenchStormCommand(), newBenchPauseCommand(), newBenchMixingCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchStormCommand(), newBenchPauseCommand(), newBenchFloorCommand(), newBenchMixingCommand())
 	return command
 }
 
@@ -121,6 +122,7 @@ func (f *benchFlags) registerRunFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.options.Preload, "preload", true, "write every key once before the run")
 	flags.DurationVar(&f.options.SettleTimeout, "settle-timeout", time.Minute, "longest wait for all tiles to converge, before and after the load")
 	flags.DurationVar(&f.options.RetryTimeout, "retry-timeout", 10*time.Second, "how long a failed call is retried; 0 disables retries")
+	flags.Float64Var(&f.options.FloorRate, "floor-rate", 0, "probes per second that time the network and disk floor; with --topology, each machine runs 'sheaf bench floor'")
 	flags.StringVar(&f.profilePath, "cpu-profile", "", "write a CPU profile of the generator under load to this `file`")
 	f.register(flags)
 }
@@ -206,10 +208,13 @@ func (f *benchFlags) startLocalCluster(command *cobra.Command, nodeFlags []strin
 	if f.isDegraded && !command.Flags().Changed("loss-percent") {
 		f.local.LossPercent = bench.DegradedLossPercent
 	}
-	if f.local.BinaryPath == "" {
-		if f.local.BinaryPath, err = os.Executable(); err != nil {
-			return nil, err
-		}
+	executablePath, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	f.local.BinaryPath = cmp.Or(f.local.BinaryPath, executablePath)
+	if f.options.FloorRate > 0 {
+		f.local.ResponderBinaryPath = executablePath
 	}
 	start := time.Now()
 	if cluster, err = bench.StartLocalCluster(command.Context(), f.local); err == nil {

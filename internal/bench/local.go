@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 
+	"github.com/sarnhold-transit/sheafstore/internal/bench/floor"
 	"github.com/sarnhold-transit/sheafstore/internal/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/topology"
@@ -18,7 +20,9 @@ import (
 type LocalOptions struct {
 	// BinaryPath is the sheaf executable that the nodes run.
 	BinaryPath string
-	Generate   generate.Options
+	// ResponderBinaryPath, unless empty, is the sheaf executable that answers floor probes for each machine.
+	ResponderBinaryPath string
+	Generate            generate.Options
 	// ParentDirectory receives the cluster's directory, and so selects the disk under test.
 	ParentDirectory string
 	KeepsDirectory  bool
@@ -42,6 +46,7 @@ type LocalCluster struct {
 	cutNodes, otherNodes []string
 	ports                localcluster.PortAllocator
 	cluster              *localcluster.Cluster
+	stopResponders       []func() error
 }
 
 // StartLocalCluster generates a topology on free ports, and starts one process for each node.
@@ -95,10 +100,33 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
 		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags, RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil,
 	})
-	if err == nil && options.LossPercent > 0 {
+	if err != nil {
+		return err
+	}
+	if options.LossPercent > 0 {
 		c.cluster.Network().SetConditions(localcluster.Conditions{LossProbability: options.LossPercent / 100})
 	}
-	return err
+	if options.ResponderBinaryPath == "" {
+		return nil
+	}
+	return c.startResponders(options.ResponderBinaryPath, topologyPath)
+}
+
+func (c *LocalCluster) startResponders(binaryPath, topologyPath string) error {
+	machines, err := floor.ResolveMachines(c.Topology.File)
+	if err != nil {
+		return err
+	}
+	for _, name := range machines.Names {
+		command := exec.Command(binaryPath, "bench", "floor", "--topology", topologyPath, "--name", name, "--data-dir", c.Directory)
+		command.Stderr = os.Stderr
+		stop, err := localcluster.StartCommand(command)
+		if err != nil {
+			return err
+		}
+		c.stopResponders = append(c.stopResponders, stop)
+	}
+	return nil
 }
 
 // Pause implements Pauser.
@@ -130,9 +158,12 @@ func (c *LocalCluster) CheckRunning() error { return c.cluster.Nodes().CheckRunn
 
 // Close stops the nodes, and deletes the directory unless it is to be kept.
 func (c *LocalCluster) Close() (err error) {
+	for _, stop := range c.stopResponders {
+		err = errors.Join(err, stop())
+	}
 	if c.cluster != nil {
 		if c.keepsDirectory {
-			err = c.cluster.Nodes().Stop()
+			err = errors.Join(err, c.cluster.Nodes().Stop())
 		}
 		c.cluster.Close()
 	}
@@ -140,5 +171,5 @@ func (c *LocalCluster) Close() (err error) {
 	if c.keepsDirectory {
 		return err
 	}
-	return os.RemoveAll(c.Directory)
+	return errors.Join(err, os.RemoveAll(c.Directory))
 }

@@ -22,6 +22,8 @@ type Summary struct {
 	WritesPerSecond          Figure `json:"writes_per_second"`
 	AcknowledgementP99       Figure `json:"acknowledgement_p99_ms"`
 	AgreedP99                Figure `json:"agreed_p99_ms"`
+	AcknowledgementFloorP99  Figure `json:"acknowledgement_floor_p99_ms"`
+	AgreedFloorP99           Figure `json:"agreed_floor_p99_ms"`
 	AgreedReadPercent        Figure `json:"agreed_read_percent"`
 	AgreementKeepsUp         bool   `json:"agreement_keeps_up"`
 	CPUMicrosecondsPerWrite  Figure `json:"cpu_us_per_write"`
@@ -70,6 +72,8 @@ func (r *Result) Summarize() Summary {
 		WritesPerSecond:         writeCount / seconds,
 		AcknowledgementP99:      r.Latencies[Acknowledgement].computePercentile(99),
 		AgreedP99:               r.Latencies[Agreed].computePercentile(99),
+		AcknowledgementFloorP99: r.Latencies[AcknowledgementFloor].computePercentile(99),
+		AgreedFloorP99:          r.Latencies[AgreedFloor].computePercentile(99),
 		AgreedReadPercent:       r.Reads.Overlap.computePercent(),
 		AgreementKeepsUp:        r.Latencies[AgreementLag].computePercentile(99) <= maxAgreementLagMilliseconds,
 		CPUMicrosecondsPerWrite: 1e6 * Figure(total.CPUSeconds) / writeCount,
@@ -187,6 +191,10 @@ func (r *Result) writeSummary(table io.Writer) {
 	}
 	fmt.Fprintf(table, "peer traffic\t%v packets/write (%s), %v bytes/write\n", summary.PacketsPerWrite, strings.Join(classes, ", "), summary.PeerBytesPerWrite)
 	fmt.Fprintf(table, "fsyncs\t%v per write\n", summary.FsyncsPerWrite)
+	if r.Floor.ProbeCount > 0 {
+		fmt.Fprintf(table, "floor probes\t%d sent, %d lost; their fsyncs are %v%% of the nodes'\n",
+			r.Floor.ProbeCount, r.Floor.LostCount, 100*Figure(r.Floor.FsyncCount)/Figure(r.sumUsage().FsyncCount))
+	}
 	fmt.Fprintf(table, "resident memory\t%v MB for the median node, %v MB for the largest\n", summary.MedianResidentMegabytes, summary.LargestResidentMegabytes)
 	fmt.Fprintf(table, "generator CPU\t%v cores\n", summary.GeneratorCores)
 	fmt.Fprintf(table, "checked\t%d final cells and %d agreed values: %d violations\n", r.CheckedCellCount, r.CheckedEventValueCount, r.Violations.Count)

@@ -21,12 +21,14 @@ const (
 	Acknowledgement LatencyClass = iota
 	AcknowledgementBusiestTiles
 	AcknowledgementRunning
+	AcknowledgementFloor
 	Agreed
 	AgreedBusiestTiles
 	AgreedBusiestOverlap
 	AgreedJunctions
 	AgreedWideStrips
 	AgreedRunning
+	AgreedFloor
 	AgreementLag
 	HealToAgreed
 	OverlapRead
@@ -39,12 +41,14 @@ var latencyClassNames = [latencyClassCount]struct{ key, title string }{
 	Acknowledgement:             {"acknowledgement", "acknowledgement"},
 	AcknowledgementBusiestTiles: {"acknowledgement_busiest_tiles", "  busiest tiles"},
 	AcknowledgementRunning:      {"acknowledgement_running", "  own tile running"},
+	AcknowledgementFloor:        {"acknowledgement_floor", "  floor (probes)"},
 	Agreed:                      {"agreed", "write-to-agreed"},
 	AgreedBusiestTiles:          {"agreed_busiest_tiles", "  busiest tiles"},
 	AgreedBusiestOverlap:        {"agreed_busiest_overlap", "  busiest overlap"},
 	AgreedJunctions:             {"agreed_junctions", "  junction strips"},
 	AgreedWideStrips:            {"agreed_wide_strips", "  wide strips (apart)"},
 	AgreedRunning:               {"agreed_running", "  own tiles running"},
+	AgreedFloor:                 {"agreed_floor", "  floor (probes)"},
 	AgreementLag:                {"agreement_lag", "acknowledgement-to-agreed"},
 	HealToAgreed:                {"heal_to_agreed", "heal-to-agreed (overlaps)"},
 	OverlapRead:                 {"overlap_read", "overlap read"},
@@ -130,10 +134,11 @@ type Result struct {
 	ShardCount    int       `json:"shard_count"`
 	ShardIndexes  []int     `json:"shard_indexes"`
 
-	Latencies    Latencies `json:"latencies"`
-	RefusedCount int64     `json:"refused_count"`
-	UnknownCount int64     `json:"unknown_count"`
-	Reads        Reads     `json:"reads"`
+	Latencies    Latencies   `json:"latencies"`
+	RefusedCount int64       `json:"refused_count"`
+	UnknownCount int64       `json:"unknown_count"`
+	Reads        Reads       `json:"reads"`
+	Floor        FloorCounts `json:"floor,omitzero"`
 	// Errors holds failed calls, and Violations wrong answers.
 	Errors     Findings `json:"errors"`
 	Violations Findings `json:"violations"`
@@ -168,6 +173,7 @@ func (r *Result) addMeasurements(other *Result) {
 	r.RefusedCount += other.RefusedCount
 	r.UnknownCount += other.UnknownCount
 	r.Reads.merge(other.Reads)
+	r.Floor.merge(other.Floor)
 	r.Errors.merge(other.Errors)
 	r.Violations.merge(other.Violations)
 	r.CheckedCellCount += other.CheckedCellCount

@@ -22,6 +22,8 @@ const (
 	cooldown = time.Second
 	// finalEventTimeout bounds the wait for agreed events once all tiles hold the same cells.
 	finalEventTimeout = 10 * time.Second
+	// maxFloorRate rejects a rate at which the probes, which share no fsync, would be the load.
+	maxFloorRate = 20_000
 )
 
 // Options holds the settings of one shard that do not define the load.
@@ -39,6 +41,9 @@ type Options struct {
 	RetryTimeout time.Duration
 	// SamplesEverySecond adds the nodes' usage to the timeline, at one status call per node and second.
 	SamplesEverySecond bool
+	// FloorRate is the number of floor probes per second of all shards. Unless it is 0, every machine must
+	// run a responder (package floor).
+	FloorRate float64
 	// Pauser, if set, lets the run pause the nodes itself when Workload.Pauses is set.
 	Pauser Pauser
 	// Partitioner, if set, lets the run carry out the partition that the workload declares.
@@ -61,6 +66,8 @@ func (o Options) Validate(workload Workload) error {
 		return fmt.Errorf("--start-at is %v in the past", time.Since(o.StartAt).Round(time.Second))
 	case o.SettleTimeout <= 0 || o.RetryTimeout < 0:
 		return fmt.Errorf("--settle-timeout is %v and --retry-timeout is %v, expected a positive and a non-negative duration", o.SettleTimeout, o.RetryTimeout)
+	case !(o.FloorRate >= 0 && o.FloorRate <= maxFloorRate):
+		return fmt.Errorf("--floor-rate is %g, expected 0 to %d", o.FloorRate, maxFloorRate)
 	default:
 		return workload.Validate()
 	}
@@ -157,7 +164,17 @@ func (r *run) connect(ctx context.Context, retryTimeout time.Duration, callOptio
 	return client.Connect(ctx, config)
 }
 
-func (r *run) recordHistory(ctx context.Context) error {
+func (r *run) recordHistory(ctx context.Context) (err error) {
+	tasks := []func(context.Context){r.sendWrites, r.sendOverlapReads, r.sendTileReads, r.sampleUsage, r.applyPauses, r.applyPartition}
+	if r.options.FloorRate > 0 {
+		r.reportProgress("contacting the floor responders")
+		var probes *floorProbes
+		if probes, err = r.connectProber(ctx); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, probes.closeProber()) }()
+		tasks = append(tasks, probes.sendProbes)
+	}
 	if err := r.prepareKeys(ctx); err != nil {
 		return err
 	}
@@ -167,13 +184,12 @@ func (r *run) recordHistory(ctx context.Context) error {
 	if err := watches.waitUntilAgreed(1, r.options.SettleTimeout); err != nil {
 		return err
 	}
-	if err := r.sendLoad(watches.ctx); err != nil {
+	if err := r.sendLoad(watches.ctx, tasks); err != nil {
 		return err
 	}
 
 	r.reportProgress("reading the final cells of every tile")
 	var divergent []*stripState
-	var err error
 	if r.history.final, divergent, err = r.readState(ctx); err != nil {
 		return err
 	}
@@ -228,8 +244,8 @@ func (r *run) prepareKeys(ctx context.Context) (err error) {
 	return nil
 }
 
-// sendLoad returns when every operation has its outcome.
-func (r *run) sendLoad(ctx context.Context) error {
+// sendLoad runs tasks from the start time, and returns when every operation has its outcome.
+func (r *run) sendLoad(ctx context.Context, tasks []func(context.Context)) error {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
 	runtime.GC() // The garbage of the preparation is not to be collected during the measurement.
@@ -258,7 +274,7 @@ func (r *run) sendLoad(ctx context.Context) error {
 		defer pprof.StopCPUProfile()
 	}
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context){r.sendWrites, r.sendOverlapReads, r.sendTileReads, r.sampleUsage, r.applyPauses, r.applyPartition} {
+	for _, task := range tasks {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()

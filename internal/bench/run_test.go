@@ -24,7 +24,7 @@ func (f progressFunc) Write(line []byte) (int, error) {
 // TestRunOnRealNodes shares one cluster, so the later runs also start from the keys of the earlier ones.
 func TestRunOnRealNodes(t *testing.T) {
 	cluster, err := StartLocalCluster(t.Context(), LocalOptions{
-		BinaryPath: clustertest.BuildBinary(t), ParentDirectory: t.TempDir(), UsesTLS: true,
+		BinaryPath: clustertest.BuildBinary(t), ResponderBinaryPath: clustertest.BuildBinary(t), ParentDirectory: t.TempDir(), UsesTLS: true,
 		Generate: generate.Options{TileCount: 12, OverlapCount: 30, Deployment: generate.Deployment{NodeCount: 3}},
 	})
 	if err != nil {
@@ -67,6 +67,7 @@ func TestRunOnRealNodes(t *testing.T) {
 		for index := range results {
 			options := options
 			options.Shard, options.StartAt, options.Preload = Shard{index, len(results)}, startAt, false
+			options.FloorRate = workload.WriteRate
 			group.Go(func() (err error) {
 				results[index], err = Run(t.Context(), workload, options)
 				return err
@@ -78,6 +79,10 @@ func TestRunOnRealNodes(t *testing.T) {
 		merged, err := MergeResults([]*Result{reloadResult(t, results[0]), reloadResult(t, results[1])})
 		checkResult(t, merged, err)
 		checkClose(t, "the number of writes", float64(merged.Latencies[Acknowledgement].getCount()), workload.WriteRate, 0.2)
+		checkClose(t, "the number of probes", float64(merged.Floor.ProbeCount), workload.WriteRate, 0.2)
+		if agreedCount := merged.Latencies[AgreedFloor].getCount(); agreedCount == 0 || agreedCount >= merged.Floor.ProbeCount {
+			t.Errorf("%d of %d probes were agreed, expected all but those of private strips", agreedCount, merged.Floor.ProbeCount)
+		}
 	})
 
 	t.Run("a value that the run did not write fails it", func(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	streamOverlapReads
 	streamTileReads
 	streamCut
+	streamProbes
 )
 
 func newRandom(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }

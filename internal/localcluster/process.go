@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// commandStopTimeout is how long a program of StartCommand may take to exit after SIGTERM.
+const commandStopTimeout = 10 * time.Second
+
 // spawnQueue returns the channel of the goroutine that creates every child process.
 //
 // Linux sends the parent-death signal when the thread that created the child exits, not the process
@@ -51,6 +54,16 @@ func startProcess(command *exec.Cmd) (*process, error) {
 		close(p.exited)
 	}()
 	return p, nil
+}
+
+// StartCommand starts a program other than a node, which also ends with this process. stop returns an error
+// if its exit was not clean.
+func StartCommand(command *exec.Cmd) (stop func() error, err error) {
+	p, err := startProcess(command)
+	if err != nil {
+		return nil, err
+	}
+	return func() error { return p.terminate(commandStopTimeout) }, nil
 }
 
 func (p *process) isRunning() bool {

@@ -158,7 +158,7 @@ func (f *benchFlags) scaleDefaults(flags *pflag.FlagSet, tileCount int) {
 
 func (f *benchFlags) runBenchmark(command *cobra.Command, nodeFlags []string) (err error) {
 	f.workload.Pauses = f.workload.Pauses || f.isDegraded
-	f.options.SamplesEverySecond, f.options.Progress = f.printsTimeline, command.ErrOrStderr()
+	f.options.SamplesEverySecond, f.options.Progress = f.table.IncludesTimeline, command.ErrOrStderr()
 	if err := f.options.Validate(f.workload); err != nil {
 		return err
 	}

@@ -12,13 +12,15 @@ import (
 
 // benchOutputFlags holds the flags that bench and bench merge share.
 type benchOutputFlags struct {
-	printsJSON, printsTimeline bool
-	outputPath                 string
+	printsJSON bool
+	table      bench.TableOptions
+	outputPath string
 }
 
 func (f *benchOutputFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.printsJSON, "json", false, "print JSON instead of the table")
-	flags.BoolVar(&f.printsTimeline, "timeline", false, "add one row for each second, with the nodes' CPU and traffic")
+	flags.BoolVar(&f.table.IncludesTimeline, "timeline", false, "add one row for each second, with the nodes' CPU and traffic")
+	flags.BoolVar(&f.table.IncludesTail, "tail", false, "add the machines and tiles that have the most writes above the p99 of write-to-agreed")
 	flags.StringVar(&f.outputPath, "output", "", "also write the JSON to this `file`")
 }
 
@@ -27,7 +29,7 @@ func (f *benchOutputFlags) printResult(command *cobra.Command, result *bench.Res
 	if f.printsJSON {
 		err = result.WriteJSON(command.OutOrStdout())
 	} else {
-		err = result.WriteTable(command.OutOrStdout(), f.printsTimeline)
+		err = result.WriteTable(command.OutOrStdout(), f.table)
 	}
 	if f.outputPath != "" {
 		file, createError := os.Create(f.outputPath)

@@ -102,6 +102,8 @@ func (a *analyzer) countWrite(w *writeRecord, agreedAt time.Duration) {
 	}
 	second.Agreed.Record(latency)
 	latencies[Agreed].Record(latency)
+	a.result.Tiles.getLatencies(r.member.tile).Written.Record(latency)
+	a.result.Tiles.getLatencies(r.getNeighbour()).Received.Record(latency)
 	if acknowledgedAt != never {
 		latencies[AgreementLag].Record(subtractTime(agreedAt, acknowledgedAt))
 	}

@@ -28,6 +28,8 @@ type floorProbes struct {
 	prober *floor.Prober
 	// paths is by route index.
 	paths []floor.Path
+	// probedRoutes holds the route of each probe.
+	probedRoutes []*route
 }
 
 // getNeighbour returns the tile that must hold a write before it is agreed at the watcher, or nil if the
@@ -69,32 +71,40 @@ func (f *floorProbes) sendProbes(ctx context.Context) {
 	rate := f.options.FloorRate * f.routeSampler.getTotal() / (f.WriteRate + f.BusiestRate)
 	f.paceArrivals(ctx, random, rate, func(scheduledAt time.Duration) {
 		r := f.routes[f.routeSampler.drawIndex(random)]
-		f.prober.SendProbe(f.paths[r.index], f.startAt.Add(scheduledAt))
+		f.sendProbe(r, scheduledAt)
 		if r.rival != nil && random.Float64() < f.raceProbability {
-			f.prober.SendProbe(f.paths[r.rival.index], f.startAt.Add(scheduledAt))
+			f.sendProbe(r.rival, scheduledAt)
 		}
 	}, func() {})
+}
+
+func (f *floorProbes) sendProbe(r *route, scheduledAt time.Duration) {
+	f.prober.SendProbe(f.paths[r.index], f.startAt.Add(scheduledAt))
+	f.probedRoutes = append(f.probedRoutes, r)
 }
 
 // closeProber adds the probes to the result.
 func (f *floorProbes) closeProber() error {
 	probes, err := f.prober.Close()
-	for _, probe := range probes {
+	for index, probe := range probes {
 		if _, isMeasured := f.getSecond(probe.ScheduledAt.Sub(f.startAt)); isMeasured {
-			f.result.countProbe(probe)
+			f.result.countProbe(probe, f.probedRoutes[index])
 		}
 	}
 	return err
 }
 
-func (r *Result) countProbe(probe floor.Probe) {
+func (r *Result) countProbe(probe floor.Probe, probed *route) {
 	r.Floor.ProbeCount++
 	r.Floor.FsyncCount += probe.CountFsyncs()
 	if !probe.CommittedAt.IsZero() {
 		r.Latencies[AcknowledgementFloor].Record(probe.CommittedAt.Sub(probe.ScheduledAt))
 	}
 	if !probe.AgreedAt.IsZero() {
-		r.Latencies[AgreedFloor].Record(probe.AgreedAt.Sub(probe.ScheduledAt))
+		latency := probe.AgreedAt.Sub(probe.ScheduledAt)
+		r.Latencies[AgreedFloor].Record(latency)
+		r.Tiles.getLatencies(probed.member.tile).Floor.Record(latency)
+		r.Tiles.getLatencies(probed.getNeighbour()).Floor.Record(latency)
 	}
 	if probe.CommittedAt.IsZero() || probe.Neighbour != floor.NoMachine && probe.AgreedAt.IsZero() {
 		r.Floor.LostCount++

@@ -106,13 +106,21 @@ func (r *Result) WriteJSON(output io.Writer) error {
 	}{r.Summarize(), r})
 }
 
+// TableOptions selects the optional parts of a report.
+type TableOptions struct {
+	IncludesTimeline, IncludesTail bool
+}
+
 // WriteTable writes the report for a terminal.
-func (r *Result) WriteTable(output io.Writer, includesTimeline bool) error {
+func (r *Result) WriteTable(output io.Writer, options TableOptions) error {
 	buffered := bufio.NewWriter(output)
 	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	r.writeHeader(table)
-	if includesTimeline {
+	if options.IncludesTimeline {
 		r.writeTimeline(table)
+	}
+	if options.IncludesTail {
+		r.writeTail(table)
 	}
 	r.writeLatencies(table)
 	r.writeSummary(table)

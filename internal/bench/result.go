@@ -148,6 +148,7 @@ type Result struct {
 
 	GeneratorCPUSeconds float64     `json:"generator_cpu_seconds"`
 	Nodes               []NodeUsage `json:"nodes"`
+	Tiles               Tiles       `json:"tiles"`
 	Timeline            []Second    `json:"timeline"`
 }
 
@@ -162,7 +163,7 @@ type Cluster struct {
 }
 
 func newResult(workload Workload) *Result {
-	return &Result{FormatVersion: resultFormatVersion, Workload: workload, Timeline: make([]Second, workload.Duration/time.Second)}
+	return &Result{FormatVersion: resultFormatVersion, Workload: workload, Tiles: Tiles{}, Timeline: make([]Second, workload.Duration/time.Second)}
 }
 
 // addMeasurements adds other, which has the same workload.
@@ -180,6 +181,7 @@ func (r *Result) addMeasurements(other *Result) {
 	r.CheckedEventValueCount += other.CheckedEventValueCount
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
 	r.Nodes = append(r.Nodes, other.Nodes...)
+	r.Tiles.merge(other.Tiles)
 	for index, second := range other.Timeline {
 		sum := &r.Timeline[index]
 		sum.AcknowledgedCount += second.AcknowledgedCount
@@ -219,6 +221,11 @@ func LoadResult(path string) (*Result, error) {
 	}
 	if len(result.Timeline) != int(result.Workload.Duration/time.Second) || result.Violations.Count > 0 && len(result.Violations.Examples) == 0 {
 		return nil, fmt.Errorf("%s: the timeline or the violations are incomplete", path)
+	}
+	for name, latencies := range result.Tiles {
+		if latencies == nil {
+			return nil, fmt.Errorf("%s: tile %q is null, expected its latencies", path, name)
+		}
 	}
 	return &result, nil
 }

@@ -62,8 +62,42 @@ func TestMergeWeighsShardsByTheirCounts(t *testing.T) {
 	checkClose(t, "p99", float64(merged.Latencies[Agreed].computePercentile(99)), 1, 0.01)
 	checkClose(t, "p99.9", float64(merged.Latencies[Agreed].computePercentile(99.9)), 1000, 0.01)
 	var table strings.Builder
-	if err := merged.WriteTable(&table, true); err != nil || !strings.Contains(table.String(), "only 2 of 3 shards") || merged.Err() == nil {
+	if err := merged.WriteTable(&table, TableOptions{IncludesTimeline: true}); err != nil || !strings.Contains(table.String(), "only 2 of 3 shards") || merged.Err() == nil {
 		t.Errorf("table is %q, error %v and violation %v, expected the missing shard and the violation", &table, err, merged.Err())
+	}
+}
+
+func TestTailNamesTheTilesOfSlowWritesAcrossShards(t *testing.T) {
+	createTile := func(name string) *tile {
+		return &tile{name: name, node: &node{name: "n-" + name, machine: "m-" + name}}
+	}
+	var results []*Result
+	for index, shard := range []struct {
+		writer, neighbour string
+		latency           time.Duration
+		count             int
+	}{{"fast", "hub", time.Millisecond, 980}, {"slow", "hub", time.Second, 15}, {"failed", "fast", never, 5}} {
+		result := newShardResult(index, shard.latency, shard.count)
+		for range shard.count {
+			result.Tiles.getLatencies(createTile(shard.writer)).Written.Record(shard.latency)
+			result.Tiles.getLatencies(createTile(shard.neighbour)).Received.Record(shard.latency)
+		}
+		result.Nodes = []NodeUsage{{Name: "n-" + shard.writer, Machine: "m-" + shard.writer, Usage: Usage{CPUSeconds: 10, FsyncCount: 4000}}}
+		results = append(results, reloadResult(t, result))
+	}
+	merged, err := MergeResults(results)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var table strings.Builder
+	if err := merged.WriteTable(&table, TableOptions{IncludesTail: true}); err != nil {
+		t.Fatal(err)
+	}
+	words := strings.Join(strings.Fields(table.String()), " ")
+	for _, expected := range []string{"tail: 20 writes", "fsyncs/s m-hub 0.0 75.0", "m-slow 75.0 0.0", "failed (n-failed, m-failed) 25.0 0.0 0.250 0 inf - - 0.500 200"} {
+		if !strings.Contains(words, expected) {
+			t.Errorf("the table lacks %q:\n%s", expected, &table)
+		}
 	}
 }
 

@@ -5,10 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/bench"
-	"github.com/sarnhold-transit/sheafstore/internal/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
-	"github.com/sarnhold-transit/sheafstore/internal/reconcile"
-	"github.com/sarnhold-transit/sheafstore/internal/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/experiment/citysim"
 )
 
 // energySampleInterval is short beside the seconds that a binding budget takes to drain a backlog.
@@ -39,37 +36,7 @@ func SimulateEnergy(ctx context.Context, scenario Scenario) (*EnergyOutcome, err
 	}
 	outcome := &EnergyOutcome{Outcome: c.outcome}
 	for elapsed := workload.HealAt; elapsed <= workload.Duration; elapsed += energySampleInterval {
-		c.Schedule(elapsed, func() { outcome.Energies = append(outcome.Energies, computeTrueEnergy(c.Cluster)) })
+		c.Schedule(elapsed, func() { outcome.Energies = append(outcome.Energies, citysim.ComputeTrueEnergy(c.Cluster)) })
 	}
 	return outcome, c.runPhases(ctx)
-}
-
-// computeTrueEnergy returns ‖δx‖² from the cells that the two sides of every overlap hold. It uses no
-// estimate of any node.
-func computeTrueEnergy(cluster *sim.Cluster) (energy float64) {
-	unmatched := map[node.Key]cell.Register{}
-	for _, n := range cluster.Nodes {
-		for _, tile := range n.Local.Tiles {
-			for _, overlap := range tile.Overlaps {
-				if !overlap.IsCoordinator {
-					continue
-				}
-				neighbour := cluster.GetNodeByID(overlap.NeighbourNode.ID)
-				for _, strip := range overlap.Strips {
-					clear(unmatched)
-					for _, c := range neighbour.StateMachine().InspectStrip(neighbour.Local.TilesByName[overlap.Neighbour].StripsByName[strip.Name]) {
-						unmatched[node.Key{Field: c.Field, Name: c.Name}] = c.Register
-					}
-					for _, c := range n.StateMachine().InspectStrip(strip) {
-						key := node.Key{Field: c.Field, Name: c.Name}
-						energy += reconcile.ComputeEnergy(strip, c.Field, c.Register, unmatched[key])
-						delete(unmatched, key)
-					}
-					// A key that one side lacks counts 1, whatever its value.
-					energy += float64(len(unmatched))
-				}
-			}
-		}
-	}
-	return energy
 }

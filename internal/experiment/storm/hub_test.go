@@ -8,6 +8,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/bench"
 	"github.com/sarnhold-transit/sheafstore/internal/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/experiment/citysim"
 	"github.com/sarnhold-transit/sheafstore/internal/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/node"
 	"github.com/sarnhold-transit/sheafstore/internal/sim"
@@ -21,8 +22,8 @@ import (
 type star struct {
 	*sim.Cluster
 	t      *testing.T
-	hub    *gateway
-	leaves []*gateway
+	hub    *citysim.Gateway
+	leaves []*citysim.Gateway
 }
 
 func startStar(t *testing.T, leafCount int, configure func(*node.Config)) *star {
@@ -46,12 +47,12 @@ func startStar(t *testing.T, leafCount int, configure func(*node.Config)) *star 
 	addNode("backup2", "backup0", "backup1")
 	settings := sim.NewOptions(1)
 	settings.Configure = configure
-	cluster, err := startCluster(file, settings)
+	cluster, err := citysim.StartCluster(file, settings)
 	if err != nil {
 		t.Fatal(err)
 	}
-	newGateway := func(name string) *gateway {
-		return &gateway{owner: cluster.GetNode(name), tile: cluster.GetNode(name).Local.Tiles[0]}
+	newGateway := func(name string) *citysim.Gateway {
+		return &citysim.Gateway{Owner: cluster.GetNode(name), Tile: cluster.GetNode(name).Local.Tiles[0]}
 	}
 	s := &star{Cluster: cluster, t: t, hub: newGateway("hub")}
 	for _, overlap := range file.Overlaps {
@@ -61,33 +62,33 @@ func startStar(t *testing.T, leafCount int, configure func(*node.Config)) *star 
 }
 
 // writeKeys writes the first keyCount keys of one field of leaf's strip.
-func (s *star) writeKeys(writer, leaf *gateway, fieldName string, keyCount int, drawValue func() cell.Value) {
+func (s *star) writeKeys(writer, leaf *citysim.Gateway, fieldName string, keyCount int, drawValue func() cell.Value) {
 	writes := make([]bench.Write, keyCount)
 	for index := range writes {
-		writes[index] = bench.Write{Strip: leaf.tile.Name, Field: writer.owner.Local.FieldsByName[fieldName], Key: fmt.Sprint("key-", index), Value: drawValue()}
+		writes[index] = bench.Write{Strip: leaf.Tile.Name, Field: writer.Owner.Local.FieldsByName[fieldName], Key: fmt.Sprint("key-", index), Value: drawValue()}
 	}
-	writer.loadKeys(s.Cluster, writes)
+	writer.LoadKeys(s.Cluster, writes)
 }
 
 func (s *star) drawPosition() cell.Value { return cell.NewInteger(s.Random.Int64N(100_000_000)) }
 
 func (s *star) isolateHub() {
 	for _, leaf := range s.leaves {
-		s.Network.Block([]*sim.Node{s.hub.owner, leaf.owner}, []*sim.Node{s.hub.owner, leaf.owner})
+		s.Network.Block([]*sim.Node{s.hub.Owner, leaf.Owner}, []*sim.Node{s.hub.Owner, leaf.Owner})
 	}
 }
 
 func (s *star) waitUntilConverged(timeout time.Duration) {
 	s.t.Helper()
-	if !s.PollUntil(timeout, 500*time.Millisecond, func() bool { return computeTrueEnergy(s.Cluster) == 0 }) {
-		s.t.Fatalf("the energy is %g after %v, expected 0; simulator error: %v", computeTrueEnergy(s.Cluster), timeout, s.Err())
+	if !s.PollUntil(timeout, 500*time.Millisecond, func() bool { return citysim.ComputeTrueEnergy(s.Cluster) == 0 }) {
+		s.t.Fatalf("the energy is %g after %v, expected 0; simulator error: %v", citysim.ComputeTrueEnergy(s.Cluster), timeout, s.Err())
 	}
 }
 
 // countOverlapBytes returns what the hub has exchanged with its leaves.
 func (s *star) countOverlapBytes() (byteCount uint64) {
 	for _, class := range []wire.Class{wire.ClassAgreement, wire.ClassGossip} {
-		byteCount += s.hub.owner.Sent[class].Bytes + s.hub.owner.Received[class].Bytes
+		byteCount += s.hub.Owner.Sent[class].Bytes + s.hub.Owner.Received[class].Bytes
 	}
 	return byteCount
 }
@@ -119,13 +120,13 @@ func TestNothingStarvesBesideAnAbsurdValue(t *testing.T) {
 	}
 	for _, leaf := range s.leaves {
 		actual := 0
-		for _, c := range leaf.owner.StateMachine().InspectStrip(leaf.tile.Strips[0]) {
+		for _, c := range leaf.Owner.StateMachine().InspectStrip(leaf.Tile.Strips[0]) {
 			if c.Field.Name == generate.FieldNote {
 				actual++
 			}
 		}
 		if actual != noteCount {
-			t.Errorf("%s has %d notes, expected %d", leaf.tile.Name, actual, noteCount)
+			t.Errorf("%s has %d notes, expected %d", leaf.Tile.Name, actual, noteCount)
 		}
 	}
 }
@@ -142,9 +143,9 @@ func TestCreditLimitsWhatBackloggedNeighboursSend(t *testing.T) {
 		s.RunFor(2 * time.Second)
 		s.Network.Heal()
 		for range 3 * time.Second / interval {
-			before := s.hub.owner.Received[wire.ClassGossip].Bytes
+			before := s.hub.Owner.Received[wire.ClassGossip].Bytes
 			s.RunFor(interval)
-			peak = max(peak, float64(s.hub.owner.Received[wire.ClassGossip].Bytes-before)/interval.Seconds())
+			peak = max(peak, float64(s.hub.Owner.Received[wire.ClassGossip].Bytes-before)/interval.Seconds())
 		}
 		s.waitUntilConverged(10 * time.Second)
 		t.Logf("policy %s: the hub received up to %.2f times its budget", policy, peak/bytesPerSecond)
@@ -164,7 +165,7 @@ func TestRepairOfTenKeysCostsUnderTwoPercent(t *testing.T) {
 	s.waitUntilConverged(10 * time.Second)
 	overlapBytes := s.countOverlapBytes()
 
-	for _, restartedNodes := range [][]*sim.Node{nil, {s.hub.owner, leaf.owner}} {
+	for _, restartedNodes := range [][]*sim.Node{nil, {s.hub.Owner, leaf.Owner}} {
 		s.isolateHub()
 		s.writeKeys(s.hub, leaf, generate.FieldPosition, 10, s.drawPosition)
 		s.RunFor(time.Second)
@@ -173,7 +174,7 @@ func TestRepairOfTenKeysCostsUnderTwoPercent(t *testing.T) {
 			n.Crash()
 			n.Start()
 		}
-		if !s.WaitUntilReady(10*time.Second) || computeTrueEnergy(s.Cluster) < 10 {
+		if !s.WaitUntilReady(10*time.Second) || citysim.ComputeTrueEnergy(s.Cluster) < 10 {
 			t.Fatalf("expected ready nodes that differ in 10 keys; simulator error: %v", s.Err())
 		}
 		before := s.countOverlapBytes()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/experiment/citysim"
 	"github.com/sarnhold-transit/sheafstore/internal/node"
 	"github.com/sarnhold-transit/sheafstore/internal/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
@@ -28,9 +29,9 @@ func startOutage(t *testing.T, duration time.Duration) (s *star, backup *sim.Nod
 func (s *star) requireRedundancyBetween(earliest, latest time.Duration) {
 	s.t.Helper()
 	startedAt, isRedundant := s.Now(), false
-	request := &node.SurveyRequest{Timeout: readTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
-	s.PollUntil(latest, 2*readTimeout, func() bool {
-		s.hub.owner.Submit(func(n *node.Node) { n.Survey(request) })
+	request := &node.SurveyRequest{Timeout: citysim.ReadTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
+	s.PollUntil(latest, 2*citysim.ReadTimeout, func() bool {
+		s.hub.Owner.Submit(func(n *node.Node) { n.Survey(request) })
 		return isRedundant
 	})
 	if elapsed := s.Now() - startedAt; !isRedundant || elapsed < earliest {
@@ -58,7 +59,7 @@ func TestPacingEndsWhenCommitsNeedTheBackup(t *testing.T) {
 	s.RunFor(time.Second)
 	s.GetNode("backup0").Crash()
 	s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 1, s.drawPosition)
-	if s.RunFor(1100 * time.Millisecond); s.Err() != nil || !s.hub.owner.IsReady() {
-		t.Errorf("the hub's state is %d, expected it to commit and stay ready; simulator error: %v", s.hub.owner.State(), s.Err())
+	if s.RunFor(1100 * time.Millisecond); s.Err() != nil || !s.hub.Owner.IsReady() {
+		t.Errorf("the hub's state is %d, expected it to commit and stay ready; simulator error: %v", s.hub.Owner.State(), s.Err())
 	}
 }

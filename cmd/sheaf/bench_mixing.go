@@ -67,7 +67,7 @@ func newBenchMixingCommand() *cobra.Command {
 	flags.BoolVar(&usesProcesses, "processes", false, "start node processes instead of the simulator")
 	flags.StringVar(&f.options.ParentDirectory, "data-dir", "", "`directory` under which the processes keep their data (default $TMPDIR)")
 	f.register(command)
-	command.AddCommand(newBenchMixingRoundsCommand())
+	command.AddCommand(newBenchMixingRoundsCommand(), newBenchMixingCostCommand())
 	return command
 }
 
@@ -127,5 +127,25 @@ func newBenchMixingRoundsCommand() *cobra.Command {
 	}
 	command.Flags().IntSliceVar(&tileCounts, "tiles", []int{16, 32, 64, 125, 250, 500, 1000}, "`numbers` of tiles; the time of diffusion grows with the cube")
 	f.register(command)
+	return command
+}
+
+func newBenchMixingCostCommand() *cobra.Command {
+	var tileCount int
+	var seed uint64
+	command := &cobra.Command{
+		Use:   "cost",
+		Short: "Count the datagrams and fsyncs of one write to a wide strip of a simulated, watched city",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			costs, err := mixing.MeasureCosts(command.Context(), tileCount, seed)
+			if err != nil {
+				return err
+			}
+			return mixing.WriteCosts(command.OutOrStdout(), costs)
+		},
+	}
+	command.Flags().IntVar(&tileCount, "tiles", 2000, "number of tiles")
+	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the city, the writes and the simulator")
 	return command
 }

@@ -32,9 +32,14 @@ type ConflictOutcome struct {
 
 func convertToMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
 
-// GetLatency returns a quantile of Latencies by nearest rank.
+// getQuantile returns a quantile of sorted latencies by nearest rank.
+func getQuantile(latencies []time.Duration, quantile float64) time.Duration {
+	return latencies[int(math.Ceil(quantile*float64(len(latencies))))-1]
+}
+
+// GetLatency returns a quantile of Latencies.
 func (r *Result) GetLatency(quantile float64) time.Duration {
-	return r.Latencies[int(math.Ceil(quantile*float64(len(r.Latencies))))-1]
+	return getQuantile(r.Latencies, quantile)
 }
 
 // String returns one line of the report.
@@ -77,6 +82,24 @@ func PlotLatencies(results []*Result) (charts []plot.Chart) {
 		chart.Series = append(chart.Series, series)
 	}
 	return charts
+}
+
+// WriteCosts prints a table with the actual and the minimum work of each kind of strip.
+func WriteCosts(output io.Writer, costs []Cost) error {
+	text := fmt.Sprintf("%-18s  %10s  %16s  %9s  %11s  %9s  %7s\n", "per write", "broadcasts", "acknowledgements", "exchanges", "replication", "datagrams", "fsyncs")
+	formatRow := func(name string, w Work) string {
+		return fmt.Sprintf("%-18s  %10.2f  %16.2f  %9.2f  %11.2f  %9.2f  %7.2f\n", name, w.Broadcasts, w.Acknowledgements, w.Exchanges, w.Replication, w.CountDatagrams(), w.Fsyncs)
+	}
+	for _, cost := range costs {
+		text += formatRow(cost.Kind, cost.Actual) + formatRow(cost.Kind+", minimum", cost.Minimum)
+	}
+	for _, cost := range costs {
+		text += fmt.Sprintf("%d writes to a %s of %.1f tiles and %.1f overlaps on average were agreed on all of them: p50 %.1f ms, p99 %.1f ms\n",
+			len(cost.Latencies), cost.Kind, cost.TileCount, cost.OverlapCount,
+			convertToMilliseconds(getQuantile(cost.Latencies, 0.5)), convertToMilliseconds(getQuantile(cost.Latencies, 0.99)))
+	}
+	_, err := io.WriteString(output, text)
+	return err
 }
 
 // WriteRounds prints a table with one row for each line.

@@ -25,24 +25,48 @@ type simulatedCluster struct {
 	links        map[nodePair]bool
 }
 
-func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, disablesShortcuts bool) (*simulatedCluster, error) {
-	compiled, err := topology.Compile(l.file)
+// startSimulation returns a cluster whose nodes are ready. None of them may restart.
+func startSimulation(file *topology.File, options sim.Options) (*sim.Cluster, error) {
+	compiled, err := topology.Compile(file)
 	if err != nil {
 		return nil, err
 	}
 	options.DiscardsDiskWrites = true
+	cluster := sim.NewCluster(compiled, options)
+	cluster.StartAll()
+	if !cluster.WaitUntilReady(startTimeout) {
+		return nil, cmp.Or(cluster.Err(), errors.New("the simulated nodes did not become ready"))
+	}
+	return cluster, nil
+}
+
+// submitWrite sends a write to the owner of its key. Its failure fails the cluster.
+func submitWrite(cluster *sim.Cluster, owner *sim.Node, key node.Key, value cell.Value) {
+	owner.Submit(func(machine *node.Node) {
+		machine.Write(&node.WriteRequest{
+			Tile: key.Strip.Tile, Writes: []node.Write{{Key: key, Value: value}},
+			Done: func(_ node.WriteResults, err error) {
+				if err != nil {
+					cluster.Failf("writing key %q to tile %q: %w", key.Name, key.Strip.Tile.Name, err)
+				}
+			},
+		})
+	})
+}
+
+func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, disablesShortcuts bool) (*simulatedCluster, error) {
 	options.Configure = func(config *node.Config) { config.DisableShortcuts = disablesShortcuts }
-	c := &simulatedCluster{ctx: ctx, cluster: sim.NewCluster(compiled, options), line: l, tilesByOwner: map[*sim.Node][]int{}}
+	cluster, err := startSimulation(l.file, options)
+	if err != nil {
+		return nil, err
+	}
+	c := &simulatedCluster{ctx: ctx, cluster: cluster, line: l, tilesByOwner: map[*sim.Node][]int{}}
 	for tile := range l.countTiles() {
 		c.tilesByOwner[c.getOwner(tile)] = append(c.tilesByOwner[c.getOwner(tile)], tile)
 	}
 	c.cluster.OnSend = c.countDatagram
 	c.cluster.Network.Intercept = func(packet *sim.Packet) bool {
 		return c.links != nil && !c.links[nodePair{packet.From.Name, packet.To.Name}]
-	}
-	c.cluster.StartAll()
-	if !c.cluster.WaitUntilReady(startTimeout) {
-		return nil, cmp.Or(c.cluster.Err(), errors.New("the simulated nodes did not become ready"))
 	}
 	return c, nil
 }
@@ -86,17 +110,7 @@ func (c *simulatedCluster) waitUntil(deadline time.Duration) error {
 }
 
 func (c *simulatedCluster) startWrite(tile int, name string, position int64) {
-	key := c.resolveKey(tile, name)
-	c.getOwner(tile).Submit(func(machine *node.Node) {
-		machine.Write(&node.WriteRequest{
-			Tile: key.Strip.Tile, Writes: []node.Write{{Key: key, Value: cell.NewInteger(position)}},
-			Done: func(_ node.WriteResults, err error) {
-				if err != nil {
-					c.cluster.Failf("writing key %q to tile %d: %w", name, tile, err)
-				}
-			},
-		})
-	})
+	submitWrite(c.cluster, c.getOwner(tile), c.resolveKey(tile, name), cell.NewInteger(position))
 }
 
 // observe reads a node's tiles after each datagram and each fsync, which are what can change them.

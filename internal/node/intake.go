@@ -16,6 +16,8 @@ type intake struct {
 	node *Node
 	// unsynced lists, oldest first, the updates that are in a block which is not yet durable.
 	unsynced [][]section.Update
+	// pendingCells holds the cells of wide strips that wait for an fsync or a commit.
+	pendingCells map[*section.Cell]pendingCell
 }
 
 // isReplicated reports whether the tile coordinates an overlap of the strip whose two sides could
@@ -36,7 +38,62 @@ func (action onCommit) Finish(err error) {
 	}
 }
 
+// arrival is one record of learned cells on its way to the disk or to the backups.
+type arrival struct {
+	intake  *intake
+	updates []section.Update
+	// actions run in order once the updates may be joined.
+	actions []func()
+	// firstAction backs actions until a second message waits.
+	firstAction [1]func()
+}
+
+// pendingCell is a state of a cell that an arrival will make durable.
+type pendingCell struct {
+	register cell.Register
+	arrival  *arrival
+}
+
+// Finish implements replication.Pending. An aborted record runs no action, so its senders repeat it.
+func (a *arrival) Finish(err error) {
+	if len(a.intake.pendingCells) > 0 {
+		for _, update := range a.updates {
+			if a.intake.pendingCells[update.Cell].arrival == a {
+				delete(a.intake.pendingCells, update.Cell)
+			}
+		}
+	}
+	if err == nil {
+		for _, action := range a.actions {
+			action()
+		}
+	}
+}
+
+// findArrival returns the arrival that already carries all of update, or nil.
+func (i *intake) findArrival(update section.Update) *arrival {
+	if pending, isPending := i.pendingCells[update.Cell]; isPending && cell.Join(pending.register, update.Register) == pending.register {
+		return pending.arrival
+	}
+	return nil
+}
+
+// Learn waits for a cell that is already on its way instead of storing it again. On a watched wide
+// strip the broadcast and the round of each overlap deliver the same cell within one fsync.
 func (i *intake) Learn(tile *section.Tile, updates []section.Update, done func()) bool {
+	if len(i.pendingCells) > 0 && !i.node.disk.IsFull() {
+		for _, update := range updates {
+			if a := i.findArrival(update); a != nil {
+				a.actions = append(a.actions, func() { i.store(tile, updates, done) })
+				return true
+			}
+		}
+	}
+	return i.store(tile, updates, done)
+}
+
+// store writes the updates that change a cell, and calls done once they are durable.
+func (i *intake) store(tile *section.Tile, updates []section.Update, done func()) bool {
 	n := i.node
 	n.record = (&wire.Record{Tile: tile.ID}).Append(n.record[:0])
 	hasChanges, needsBackup := false, false
@@ -55,16 +112,35 @@ func (i *intake) Learn(tile *section.Tile, updates []section.Update, done func()
 		for _, update := range updates {
 			update.Cell.IsLogged = true
 		}
-		n.owner.Append(n.record, onCommit(done))
+		n.owner.Append(n.record, i.beginArrival(updates, done))
 	default:
 		n.disk.Append(&wire.DiskEntry{Type: wire.EntryCells, Data: n.record})
 		i.unsynced = append(i.unsynced, updates)
+		a := i.beginArrival(updates, done)
 		n.disk.AfterDurable(func() {
 			i.unsynced[0], i.unsynced = nil, i.unsynced[1:]
-			done()
+			a.Finish(nil)
 		})
 	}
 	return true
+}
+
+func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
+	a := &arrival{intake: i, updates: updates}
+	a.actions = append(a.firstAction[:0], done)
+	for _, update := range updates {
+		if len(update.Cell.Strip.Members) < gossip.MinWideStripSize {
+			continue
+		}
+		current := update.Cell.Current().Register
+		if joined := cell.Join(current, update.Register); joined != current {
+			if i.pendingCells == nil {
+				i.pendingCells = map[*section.Cell]pendingCell{}
+			}
+			i.pendingCells[update.Cell] = pendingCell{joined, a}
+		}
+	}
+	return a
 }
 
 func (i *intake) LearnBroadcast(tile *section.Tile, updates []section.Update) bool {

@@ -19,6 +19,8 @@ const (
 	// minWaitingBacklogBytes is the backlog from which an overlap waits for credit. A smaller one ends
 	// within a few datagrams, and waiting would only delay the newest writes.
 	minWaitingBacklogBytes = 4 * gossip.MinCellBytes
+	// unlimitedCredit is what a node without a budget grants. A credit of 0 would mean one datagram at a time.
+	unlimitedCredit = 1<<35 - 1
 )
 
 // computeCredit returns an equal share of the budget among the neighbours with a backlog. A neighbour
@@ -28,7 +30,11 @@ func (e *Edge) computeCredit() uint64 {
 	if e.received.IsPartial {
 		shareCount = g.backloggedCount
 	}
-	return uint64(max(g.Link.Budgets[wire.ClassGossip].Bytes.Rate/int64(shareCount), 1))
+	rate := g.Link.Budgets[wire.ClassGossip].Bytes.Rate
+	if rate == 0 {
+		return unlimitedCredit
+	}
+	return uint64(max(rate/int64(shareCount), 1))
 }
 
 // getAllowance returns the cell bytes that the neighbour's credit permits in the next message, and the
@@ -36,7 +42,7 @@ func (e *Edge) computeCredit() uint64 {
 func (e *Edge) getAllowance() (cellBytes int, readyAt time.Duration) {
 	credit, previous := float64(e.received.Credit), &e.snapshots[(e.nextID-1)%snapshotCount]
 	elapsed := min(e.engine.Clock.Now-previous.sentAt, link.BurstDuration)
-	if credit > 0 && e.backlog.CountBytes() >= minWaitingBacklogBytes && e.engine.Scheduler.Policy != gossip.PolicyUnbudgeted {
+	if credit > 0 && e.backlog.CountBytes() >= minWaitingBacklogBytes {
 		readyAt = previous.sentAt + min(time.Duration(gossip.MinCellBytes/credit*float64(time.Second)), maxCreditWait)
 	}
 	return max(int(min(credit*elapsed.Seconds(), maxRoundBytes)), gossip.MinCellBytes), readyAt

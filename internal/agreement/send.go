@@ -3,18 +3,13 @@ package agreement
 import (
 	"math"
 
-	"github.com/sarnhold-transit/sheafstore/internal/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/section"
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
-const (
-	// shrinkMissCount is the number of consecutive timeouts after which a message is one datagram.
-	shrinkMissCount = 3
-	// maxRetainedCells is the largest cell list that a snapshot keeps for reuse.
-	maxRetainedCells = 256
-)
+// maxRetainedCells is the largest cell list that a snapshot keeps for reuse.
+const maxRetainedCells = 256
 
 func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 }
 
@@ -84,11 +79,7 @@ func (e *Edge) SendGossip(quota reconcile.Quota) {
 
 func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	g, s := e.engine, &e.snapshots[e.nextID%snapshotCount]
-	if g.Scheduler.Policy == gossip.PolicyUnbudgeted {
-		quota.Bytes = maxRoundBytes
-	} else if e.missCount >= shrinkMissCount {
-		quota.Bytes = gossip.MinCellBytes
-	}
+	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
 		cells = s.cells[:0]
@@ -135,10 +126,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 
 func (e *Edge) setRetryTimer() {
 	timeout := e.neighbour.peer.RoundTrip.GetTimeout(e.missCount)
-	if e.engine.Scheduler.Policy == gossip.PolicyUnbudgeted {
-		timeout = gossip.ComputeRepeatInterval(e.GetEnergy(), timeout)
-	}
-	e.retryTimer.SetAfter(timeout)
+	e.retryTimer.SetAfter(e.engine.Scheduler.ComputeRetryInterval(e, timeout))
 }
 
 // handleTimeout repeats nothing: the next message is a new snapshot, so it serves later reads too.

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/reconcile"
 )
 
 // Policy is a rule for sharing the gossip budget among overlaps. It is a pflag.Value.
@@ -20,7 +22,7 @@ const (
 	// PolicyUniform serves overlaps and their cells in arrival order.
 	PolicyUniform
 	// PolicyUnbudgeted sends an overlap's whole backlog at a rate proportional to its residual, without
-	// waiting for a reply, and ignores every budget, credit and pacing.
+	// waiting for a reply. It has no budget or pacing, and grants unlimited credit.
 	PolicyUnbudgeted
 )
 
@@ -30,12 +32,29 @@ const (
 	unbudgetedGain = 1e-4
 	// minRepeatInterval stands for the speed of the event loop, which no residual can exceed.
 	minRepeatInterval = time.Millisecond
+	// unbudgetedCellBytes bounds a message of PolicyUnbudgeted, like that of the largest round.
+	unbudgetedCellBytes = 1 << 20
+	// shrinkMissCount is the number of consecutive timeouts after which a message is one datagram.
+	shrinkMissCount = 3
 )
 
-// ComputeRepeatInterval returns the time between two messages of an overlap under PolicyUnbudgeted, up
-// to the timeout after which every policy repeats a message.
-func ComputeRepeatInterval(energy float64, timeout time.Duration) time.Duration {
-	seconds := min(1/(unbudgetedGain*math.Sqrt(energy)), timeout.Seconds())
+// AdjustQuota returns the quota of a message, gossip or round, that follows missCount consecutive timeouts.
+func (s *Scheduler) AdjustQuota(quota reconcile.Quota, missCount int) reconcile.Quota {
+	if s.policy == PolicyUnbudgeted {
+		quota.Bytes = unbudgetedCellBytes
+	} else if missCount >= shrinkMissCount {
+		quota.Bytes = MinCellBytes
+	}
+	return quota
+}
+
+// ComputeRetryInterval returns the time after which flow repeats an unanswered message. Only
+// PolicyUnbudgeted repeats it before timeout.
+func (s *Scheduler) ComputeRetryInterval(flow Flow, timeout time.Duration) time.Duration {
+	if s.policy != PolicyUnbudgeted {
+		return timeout
+	}
+	seconds := min(1/(unbudgetedGain*math.Sqrt(flow.GetEnergy())), timeout.Seconds())
 	return max(time.Duration(seconds*float64(time.Second)), minRepeatInterval)
 }
 

@@ -21,6 +21,8 @@ const (
 
 // Flow is an overlap as the scheduler sees it.
 type Flow interface {
+	// GetEnergy returns the estimated squared residual.
+	GetEnergy() float64
 	// GetExpectedEnergy returns the squared residual that sending the backlog is expected to remove.
 	GetExpectedEnergy() float64
 	// SendGossip sends one message within quota, if there is still a reason to.
@@ -40,8 +42,7 @@ type Ticket struct {
 // Acknowledgements have no priority. Sending them first, the rejected alternative, lets them take the
 // whole budget of a tile with many neighbours (journal/gossip-scheduler.md).
 type Scheduler struct {
-	Policy Policy
-
+	policy Policy
 	budget *link.Budget
 	// queue is in order of arrival.
 	queue       []*Ticket
@@ -51,7 +52,7 @@ type Scheduler struct {
 
 // NewScheduler returns a scheduler that spends budget.
 func NewScheduler(policy Policy, budget *link.Budget, clock *timer.Clock) *Scheduler {
-	s := &Scheduler{Policy: policy, budget: budget}
+	s := &Scheduler{policy: policy, budget: budget}
 	clock.Init(&s.refillTimer, func() {})
 	return s
 }
@@ -72,7 +73,7 @@ func (s *Scheduler) Run() {
 			return
 		}
 		share, index := s.budget.GetAvailableBytes()/len(s.queue), 0
-		quota := reconcile.Quota{Bytes: min(max(share, MinCellBytes), maxCellBytes), IgnoresEnergy: s.Policy == PolicyUniform}
+		quota := reconcile.Quota{Bytes: min(max(share, MinCellBytes), maxCellBytes), IgnoresEnergy: s.policy == PolicyUniform}
 		if share < wire.MaxDatagramSize && !quota.IgnoresEnergy {
 			if s.pickCount++; s.pickCount%floorPeriod == 0 {
 				quota.IgnoresEnergy = true

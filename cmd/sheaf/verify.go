@@ -72,13 +72,14 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.IntVar(&options.MachineCount, "machines", options.MachineCount, "number of failure domains")
 	flags.Float64Var(&options.Load.WritesPerSecond, "write-rate", options.Load.WritesPerSecond, "write requests per second, at most")
 	flags.Float64Var(&options.Load.ReadsPerSecond, "read-rate", options.Load.ReadsPerSecond, "reads per second, at most, not counting follow-up reads")
+	flags.Float64Var(&options.Load.BusiestWritesPerSecond, "busiest-rate", 0, "further writes per second to one overlap, half from each side, with a read for every six")
 	flags.IntVar(&options.Load.KeysPerStrip, "keys", options.Load.KeysPerStrip, "keys per strip")
 	flags.IntVar(&options.Load.WatchersPerTile, "watchers", options.Load.WatchersPerTile, "watch streams per tile")
 	flags.DurationVar(&options.Load.HeartbeatInterval, "heartbeat", options.Load.HeartbeatInterval, "heartbeat interval of the watch streams")
 	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "how long the cluster may take to recover or converge")
 	flags.StringVar(&options.HistoryPath, "history", "", "save the history in this file")
 	flags.StringVar(&options.TopologyPath, "topology", "", "attach to the running cluster with this topology file")
-	for _, localOnly := range []string{"faults", "binary", "nodes", "machines"} {
+	for _, localOnly := range []string{"faults", "binary", "nodes", "machines", "busiest-rate"} {
 		command.MarkFlagsMutuallyExclusive("topology", localOnly)
 	}
 	command.AddCommand(&cobra.Command{

@@ -66,6 +66,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--duration is %v and --heal-timeout is %v, expected both above 0", o.Duration, o.HealTimeout)
 	case !(load.WritesPerSecond > 0 && load.ReadsPerSecond > 0):
 		return fmt.Errorf("--write-rate is %v and --read-rate is %v, expected both above 0", load.WritesPerSecond, load.ReadsPerSecond)
+	case !(load.BusiestWritesPerSecond == 0 || load.BusiestWritesPerSecond >= 1 && load.BusiestWritesPerSecond <= maxBusiestWritesPerSecond):
+		return fmt.Errorf("--busiest-rate is %v, expected 0, or 1 to %d", load.BusiestWritesPerSecond, maxBusiestWritesPerSecond)
 	case load.KeysPerStrip < 1 || load.KeysPerStrip > maxKeysPerStrip:
 		return fmt.Errorf("--keys is %d, expected 1 to %d", load.KeysPerStrip, maxKeysPerStrip)
 	case load.WatchersPerTile < 0 || load.HeartbeatInterval < time.Millisecond:
@@ -80,6 +82,8 @@ func (o *Options) validate() error {
 const (
 	// maxKeysPerStrip keeps the final read of a strip in one request.
 	maxKeysPerStrip = 1000
+	// maxBusiestWritesPerSecond bounds the number of readers, which follows that rate.
+	maxBusiestWritesPerSecond = 100_000
 	// unreadPartitionDuration is the length of the last partition, which no reader helps to repair.
 	unreadPartitionDuration = 700 * time.Millisecond
 )
@@ -170,6 +174,9 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	}
 	defer cluster.Close()
 	r.header = history.Header{Topology: file, KeyPrefix: "k"}
+	if r.options.Load.BusiestWritesPerSecond > 0 {
+		r.header.BusiestOverlap = selectBusiestOverlap(file)
+	}
 	r.injector = &injector{options: r.options, cluster: cluster, directory: r.directory, topology: file}
 	return r.recordHistory(ctx)
 }

@@ -214,3 +214,13 @@ func selectStrips(random *rand.Rand, file *model.File, maxTileCount int) ([]stri
 	}
 	return names, nil
 }
+
+// selectBusiestOverlap returns the name of an overlap of a generated topology whose tiles are on different
+// machines. The ring has one, because it passes through every machine.
+func selectBusiestOverlap(file *model.File) string {
+	getMachine := func(tileName string) string {
+		nodeName := file.Tiles[slices.IndexFunc(file.Tiles, func(tile model.FileTile) bool { return tile.Name == tileName })].Node
+		return file.Nodes[slices.IndexFunc(file.Nodes, func(node model.Node) bool { return node.Name == nodeName })].Machine
+	}
+	return file.Overlaps[slices.IndexFunc(file.Overlaps, func(o model.FileOverlap) bool { return getMachine(o.Tiles[0]) != getMachine(o.Tiles[1]) })].Name
+}

@@ -139,6 +139,7 @@ func (c *checker) checkWrite(record *history.Record) {
 		c.checkSupersedesHeld(record, request)
 		for _, write := range request.writes {
 			write.key.findTimelines(request.tile).acknowledged.add(record.End, 0, siblings{write})
+			c.countBusiestWrite(write.key.strip)
 		}
 	}
 }

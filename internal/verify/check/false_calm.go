@@ -32,8 +32,21 @@ func (c *checker) countAgreedShare(record *history.Record, overlap *model.Overla
 			return
 		}
 	}
-	c.report.RunningReads++
+	agreedCount := 0
 	if status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED {
-		c.report.RunningAgreedReads++
+		agreedCount = 1
+	}
+	c.report.RunningReads++
+	c.report.RunningAgreedReads += agreedCount
+	if overlap.Name == c.header.BusiestOverlap {
+		c.report.BusiestReads++
+		c.report.BusiestAgreedReads += agreedCount
+	}
+}
+
+// countBusiestWrite counts an acknowledged write to strip, if that belongs to the busiest overlap alone.
+func (c *checker) countBusiestWrite(strip *model.Strip) {
+	if len(strip.Overlaps) == 1 && strip.Overlaps[0].Name == c.header.BusiestOverlap {
+		c.report.BusiestWrites++
 	}
 }

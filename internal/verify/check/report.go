@@ -83,6 +83,11 @@ type Report struct {
 	// RunningAgreedReads those of them that were agreed.
 	RunningReads       int `json:"running_reads"`
 	RunningAgreedReads int `json:"running_agreed_reads"`
+	// BusiestReads and BusiestAgreedReads are the same for the busiest overlap alone. BusiestWrites counts the
+	// acknowledged writes to its strips of two tiles.
+	BusiestReads       int `json:"busiest_reads"`
+	BusiestAgreedReads int `json:"busiest_agreed_reads"`
+	BusiestWrites      int `json:"busiest_writes"`
 	// LateConflicts counts the listed cells with a sibling that another one supersedes only through a third
 	// write, which had not reached the tile. The promises allow that until the cluster converges.
 	LateConflicts int `json:"late_conflicts"`
@@ -179,6 +184,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.RunningReads > 0 {
 		fmt.Fprintf(table, "agreed share\t%.3f%% of %d overlap reads whose two tiles were running and connected\n",
 			100*float64(r.RunningAgreedReads)/float64(r.RunningReads), r.RunningReads)
+	}
+	if r.BusiestReads > 0 {
+		fmt.Fprintf(table, "busiest overlap\t%.3f%% of %d such reads, under %d writes\n",
+			100*float64(r.BusiestAgreedReads)/float64(r.BusiestReads), r.BusiestReads, r.BusiestWrites)
 	}
 	fmt.Fprintf(table, "naive policy\ttrusting a residual of 0 would have been wrong in at least %d of %d cases\n",
 		r.NaiveErrors, r.NaiveClaims)

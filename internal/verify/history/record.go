@@ -46,6 +46,8 @@ type Header struct {
 	KeyPrefix string `json:"key_prefix"`
 	// Strips lists the strips that the run wrote.
 	Strips []string `json:"strips"`
+	// BusiestOverlap, unless empty, names the overlap that got further writes and reads from both sides.
+	BusiestOverlap string `json:"busiest_overlap,omitempty"`
 	// ExternalFaults means that the cluster may have suffered faults that the history does not list.
 	ExternalFaults bool `json:"external_faults"`
 }

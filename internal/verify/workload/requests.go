@@ -53,6 +53,9 @@ func (w *Workload) createWrites(random *rand.Rand, target *target) []*sheafv1.Wr
 		write := &sheafv1.Write{Strip: key.GetStrip(), Field: key.GetField(), Key: key.GetKey(), Delete: random.Float64() < deleteShare}
 		if !write.GetDelete() {
 			write.Value = w.createValue(random, w.model.Fields[key.GetField()], count == 1 && random.Float64() < tieShare)
+			if text, isText := write.GetValue().GetKind().(*sheafv1.Value_Text); isText && random.Float64() < largeTextShare {
+				text.Text += strings.Repeat("x", min(random.IntN(maxTextBytes*9/8), maxTextBytes-len(text.Text)))
+			}
 		}
 		writes = append(writes, write)
 	}
@@ -76,11 +79,7 @@ func (w *Workload) createValue(random *rand.Rand, field *model.Field, constant b
 	case model.TypeNumber:
 		return &sheafv1.Value{Kind: &sheafv1.Value_Number{Number: float64(integer) / (1 << serialBits)}}
 	default:
-		text := fmt.Sprintf("Gleis \"ü\" <%d>\n", serial)
-		if random.Float64() < largeTextShare {
-			text += strings.Repeat("x", min(random.IntN(maxTextBytes*9/8), maxTextBytes-len(text)))
-		}
-		return &sheafv1.Value{Kind: &sheafv1.Value_Text{Text: text}}
+		return &sheafv1.Value{Kind: &sheafv1.Value_Text{Text: fmt.Sprintf("Gleis \"ü\" <%d>\n", serial)}}
 	}
 }
 

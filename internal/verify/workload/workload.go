@@ -26,7 +26,9 @@ type Options struct {
 	// WritesPerSecond and ReadsPerSecond are upper bounds for the whole run: each client waits for its call.
 	WritesPerSecond float64
 	ReadsPerSecond  float64
-	KeysPerStrip    int
+	// BusiestWritesPerSecond is the rate of further writes to the header's busiest overlap, half from each side.
+	BusiestWritesPerSecond float64
+	KeysPerStrip           int
 	// WatchersPerTile is the number of streams that watch all of a tile's overlaps.
 	WatchersPerTile   int
 	HeartbeatInterval time.Duration
@@ -43,6 +45,8 @@ type Workload struct {
 	// tiles lists the keys of targets in a fixed order, so that a seed gives each client the same choices.
 	tiles []*model.Tile
 	nodes map[string]*nodeClient
+	// busiestSides is empty unless the header names a busiest overlap.
+	busiestSides []*target
 
 	randomCount, streamCount, valueCount atomic.Uint64
 	producers                            []*producer
@@ -97,7 +101,7 @@ func New(header *history.Header, options Options, secrets *credentials.Client, o
 			})
 		}
 	}
-	return w, nil
+	return w, w.addBusiestSides()
 }
 
 // Close releases the connections.
@@ -115,6 +119,7 @@ func (w *Workload) RunWriters(ctx, readContext context.Context) {
 	for _, producer := range w.producers {
 		group.Go(func() { producer.run(ctx, readContext) })
 	}
+	w.startBusiestWriters(ctx, &group)
 	group.Wait()
 }
 
@@ -142,6 +147,7 @@ func (w *Workload) RunReaders(ctx context.Context) {
 			start(func(random *rand.Rand) { w.runWatcher(ctx, random, target, true) })
 		}
 	}
+	w.startBusiestReaders(ctx, start)
 	start(func(random *rand.Rand) { w.runSurveys(ctx, random) })
 	group.Wait()
 }

@@ -56,8 +56,12 @@ type Config struct {
 	// MaxQueuedWrites limits the unfinished write requests of one tile. Further ones are refused with
 	// resource_exhausted. Default 65,536.
 	MaxQueuedWrites int
-	// CallOptions, such as interceptors or a codec, apply to every call except writes.
+	// CallOptions, such as interceptors, apply to every call except writes. With any option, each read
+	// and watch is a Connect call of its own, which costs more than one on a multiplexed connection.
 	CallOptions []connect.ClientOption
+	// Codec replaces the binary protobuf codec of every call except writes, for example to skip fields.
+	// Its Unmarshal must not retain the input.
+	Codec connect.Codec
 }
 
 // Client is a connection to a cluster. Any goroutine may call its methods. It connects to a node
@@ -78,6 +82,9 @@ type Client struct {
 
 	readsMutex sync.Mutex
 	reads      map[readKey]*readGroup
+
+	multiplexersMutex sync.Mutex
+	multiplexers      map[multiplexerKey]*multiplexer
 }
 
 // Connect returns a client. Unless config.Routes is set, it fetches the routes from a seed, and
@@ -103,6 +110,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		producerPrefix: rand.Text()[:producerPrefixLength],
 		streams:        map[string]*writeStream{},
 		reads:          map[readKey]*readGroup{},
+		multiplexers:   map[multiplexerKey]*multiplexer{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.router = newRouter(c.ctx, config, transport)

@@ -61,6 +61,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 	node.setOwner(1, node.address)
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
 	node.server = &http.Server{Handler: handler, Protocols: new(http.Protocols)}
+	node.server.Protocols.SetHTTP1(true)
 	node.server.Protocols.SetUnencryptedHTTP2(true)
 	go func() { _ = node.server.Serve(listener) }()
 	t.Cleanup(func() { _ = node.server.Close() })

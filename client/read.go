@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
 // ReadOverlap runs an agreement round on one overlap. An unsettled result is not an error.
@@ -22,14 +24,14 @@ func (c *Client) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRe
 
 func (c *Client) callReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
 	return callTile(ctx, c, request, func(ctx context.Context, address string) (*sheafv1.ReadOverlapResponse, error) {
-		return c.Service(address).ReadOverlap(ctx, request)
+		return readNode(ctx, c, address, multiplex.KindReadOverlap, request, sheafv1connect.SheafServiceClient.ReadOverlap)
 	})
 }
 
 // ReadTilePage returns the page that request.PageToken selects.
 func (c *Client) ReadTilePage(ctx context.Context, request *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
 	return callTile(ctx, c, request, func(ctx context.Context, address string) (*sheafv1.ReadTileResponse, error) {
-		return c.Service(address).ReadTile(ctx, request)
+		return readNode(ctx, c, address, multiplex.KindReadTile, request, sheafv1connect.SheafServiceClient.ReadTile)
 	})
 }
 

@@ -78,7 +78,7 @@ func (w *watch) receiveEvents(ctx context.Context) error {
 		return cmp.Or(normalizeError(ctx, err), newCodedError(connect.CodeUnavailable, "node at %s ended the watch", address))
 	}
 
-	stream, err := w.client.Service(address).Watch(ctx, w.request)
+	stream, err := w.client.openWatch(ctx, address, w.request)
 	if err != nil {
 		return convertError(err)
 	}

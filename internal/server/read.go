@@ -3,54 +3,80 @@ package server
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
-func (s *Server) handleReadOverlap(ctx context.Context, message *sheafv1.ReadOverlapRequest) (*encodedMessage, error) {
+// preparedRead starts a validated read. It runs in the event loop, and so does done.
+type preparedRead func(n *node.Node, done func(readResult, error))
+
+// readResult is the result of a read, not yet encoded.
+type readResult struct {
+	cells          []node.Cell
+	appendResponse func([]byte) ([]byte, error)
+}
+
+func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest) (preparedRead, error) {
 	request, err := codec.ResolveReadOverlap(s.topology, message)
 	if err != nil {
 		return nil, err
 	}
-	result, buffer, err := runRead(ctx, s, func(n *node.Node, done func(node.OverlapResult, error)) {
-		request.Done = done
+	return func(n *node.Node, done func(readResult, error)) {
+		request.Done = func(result node.OverlapResult, err error) {
+			done(readResult{result.Cells, func(buffer []byte) ([]byte, error) {
+				return codec.AppendReadOverlapResponse(buffer, &result)
+			}}, err)
+		}
 		n.ReadOverlap(request)
-	}, func(result node.OverlapResult) []node.Cell { return result.Cells })
-	if err != nil {
-		return nil, err
-	}
-	buffer, err = codec.AppendReadOverlapResponse(buffer, &result)
-	return &encodedMessage{(*sheafv1.ReadOverlapResponse)(nil), buffer}, err
+	}, nil
 }
 
-func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRequest) (*encodedMessage, error) {
+func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest) (preparedRead, error) {
 	request, err := codec.ResolveReadTile(s.topology, message)
 	if err != nil {
 		return nil, err
 	}
-	result, buffer, err := runRead(ctx, s, func(n *node.Node, done func(node.TileResult, error)) {
-		request.Done = done
+	return func(n *node.Node, done func(readResult, error)) {
+		request.Done = func(result node.TileResult, err error) {
+			done(readResult{result.Cells, func(buffer []byte) ([]byte, error) {
+				return codec.AppendReadTileResponse(buffer, request, &result)
+			}}, err)
+		}
 		n.ReadTile(request)
-	}, func(result node.TileResult) []node.Cell { return result.Cells })
+	}, nil
+}
+
+func (s *Server) handleReadOverlap(ctx context.Context, message *sheafv1.ReadOverlapRequest) (*encodedMessage, error) {
+	read, err := s.prepareOverlapRead(message)
 	if err != nil {
 		return nil, err
 	}
-	buffer, err = codec.AppendReadTileResponse(buffer, request, &result)
-	return &encodedMessage{(*sheafv1.ReadTileResponse)(nil), buffer}, err
+	return s.runRead(ctx, read, (*sheafv1.ReadOverlapResponse)(nil))
 }
 
-// runRead is callNode for a read. It also records the latency, and reserves a buffer for the response.
-func runRead[Result any](ctx context.Context, s *Server, start func(*node.Node, func(Result, error)), getCells func(Result) []node.Cell) (Result, []byte, error) {
-	startTime := s.backend.Now()
-	result, err := callNode(ctx, s, start)
+func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRequest) (*encodedMessage, error) {
+	read, err := s.prepareTileRead(message)
 	if err != nil {
-		return result, nil, err
+		return nil, err
+	}
+	return s.runRead(ctx, read, (*sheafv1.ReadTileResponse)(nil))
+}
+
+// runRead waits for a read, records its latency, and returns its response, of the type of prototype.
+func (s *Server) runRead(ctx context.Context, read preparedRead, prototype proto.Message) (*encodedMessage, error) {
+	startTime := s.backend.Now()
+	result, err := callNode(ctx, s, read)
+	if err != nil {
+		return nil, err
 	}
 	s.metrics.readLatency.observe(s.backend.Now() - startTime)
-	size := codec.EstimateSize(getCells(result))
+	size := codec.EstimateSize(result.cells)
 	if err := s.reserveResponse(ctx, size); err != nil {
-		return result, nil, err
+		return nil, err
 	}
-	return result, make([]byte, 0, size), nil
+	data, err := result.appendResponse(make([]byte, 0, size))
+	return &encodedMessage{prototype, data}, err
 }

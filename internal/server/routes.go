@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/web"
@@ -63,6 +64,7 @@ func (s *Server) newHandler() http.Handler {
 	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
+	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleMultiplex)))
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())

@@ -118,6 +118,8 @@ func New(config Config) *Server {
 	var clientTLS *tls.Config
 	if config.Security != nil {
 		s.httpServer.TLSConfig, clientTLS = config.Security.ServerTLS.Clone(), config.Security.ClientTLS
+		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
+		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
 	s.surveyor = survey.NewSurveyor(config.Topology, s.surveyNode, clientTLS)
 	return s

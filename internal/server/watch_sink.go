@@ -19,9 +19,10 @@ const (
 	eventOverheadBytes = 128
 )
 
-// watchSink is the queue between the event loop and the goroutine of one watch.
+// watchSink is the queue between the event loop and the goroutine that sends one watch's responses.
 type watchSink struct {
-	hasEvents signal
+	// onEvents is called in the event loop when events stops being empty. It must not block.
+	onEvents func()
 	// queuedBytes is the size of the events that have been delivered and not sent.
 	queuedBytes atomic.Int64
 	// watch is nil unless StartWatch has succeeded on owner. Only the event loop uses the two.
@@ -32,6 +33,10 @@ type watchSink struct {
 
 	mutex  sync.Mutex
 	events []queuedEvent
+
+	// taken holds the events that the sender has taken, of which it has sent sentCount.
+	taken     []queuedEvent
+	sentCount int
 }
 
 type queuedEvent struct {
@@ -39,6 +44,13 @@ type queuedEvent struct {
 	size int
 	// wasAgreed is true if the node delivered the event as agreed, whatever it is sent as.
 	wasAgreed bool
+}
+
+// start runs in the event loop.
+func (w *watchSink) start(n *node.Node, request *node.WatchRequest) (err error) {
+	w.owner = n
+	w.watch, err = n.StartWatch(request)
+	return err
 }
 
 // IsFull implements node.WatchSink.
@@ -50,17 +62,28 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 	w.queuedBytes.Add(int64(size))
 	w.mutex.Lock()
 	w.events = append(w.events, queuedEvent{event, size, event.Status == node.StatusAgreed})
+	isFirst := len(w.events) == 1
 	w.mutex.Unlock()
-	w.hasEvents.notify()
+	if isFirst {
+		w.onEvents()
+	}
 }
 
-// swapEvents returns the queued events, and queues further ones in the capacity of spare.
-func (w *watchSink) swapEvents(spare []queuedEvent) []queuedEvent {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	events := w.events
-	w.events = spare[:0]
-	return events
+// listUnsent returns the oldest events that have not been sent.
+func (w *watchSink) listUnsent() []queuedEvent {
+	if w.sentCount == len(w.taken) {
+		w.mutex.Lock()
+		w.taken, w.events, w.sentCount = w.events, w.taken[:0], 0
+		w.mutex.Unlock()
+	}
+	return w.taken[w.sentCount:]
+}
+
+// discardSent removes the first count events of listUnsent, and reports whether any event is left.
+func (w *watchSink) discardSent(count int) (hasEvents bool) {
+	clear(w.taken[w.sentCount:][:count])
+	w.sentCount += count
+	return len(w.listUnsent()) > 0
 }
 
 // watchRegistry holds the cancel function of each open watch.

@@ -1,0 +1,122 @@
+// Package multiplex defines the connection on which the Go client sends reads and watches.
+//
+// It carries the messages of sheaf.proto without HTTP/2, whose implementation sends headers, data and
+// window updates in separate segments and passes each message through three goroutines. Here each side
+// sends everything that is ready with one write (journal/multiplexed-calls.md).
+//
+// The client sends "GET Path" over HTTP/1.1, with its token and "Upgrade: Protocol". After the status
+// 101, both directions consist of frames, with big-endian numbers:
+//
+//	| payload length: 4 bytes | kind: 1 byte | call ID: 8 bytes | payload |
+//
+// The client chooses the call IDs, and uses each once. Calls are independent and end in any order.
+package multiplex
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	// Path is the URL path of the upgrade request.
+	Path = "/multiplex"
+	// Protocol is the value of the Upgrade header.
+	Protocol = "sheaf-multiplex/1"
+	// MaxRequestBytes limits the payload of a client's frame. A larger request needs an ordinary call.
+	MaxRequestBytes = 64 << 10
+
+	headerBytes = 13
+)
+
+// Kind is the type of a frame.
+type Kind uint8
+
+// The kinds of frame.
+const (
+	// KindPing has no payload. The node answers a client's ping with one of its own.
+	KindPing Kind = iota
+	// KindResponse holds the response to a read, which ends the call, or one WatchResponse.
+	KindResponse
+	// KindError holds a WriteError, and ends the call.
+	KindError
+
+	// KindReadOverlap, KindReadTile and KindWatch start a call, and hold its request.
+	KindReadOverlap
+	KindReadTile
+	KindWatch
+	// KindPauseWatch stops a watch's responses until KindResumeWatch, so that a slow consumer does not
+	// block the connection. KindCancelWatch ends a watch. None has a payload or a response.
+	KindPauseWatch
+	KindResumeWatch
+	KindCancelWatch
+)
+
+// Frame is one decoded frame.
+type Frame struct {
+	Kind    Kind
+	CallID  uint64
+	Payload []byte
+}
+
+// BeginFrame appends a header, and returns the offset of the payload for EndFrame.
+func BeginFrame(buffer []byte, kind Kind, callID uint64) (_ []byte, payloadOffset int) {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, 0, 0, 0, byte(kind)), callID)
+	return buffer, len(buffer)
+}
+
+// EndFrame fills in the length of the payload, which extends from payloadOffset to the end of buffer.
+func EndFrame(buffer []byte, payloadOffset int) []byte {
+	binary.BigEndian.PutUint32(buffer[payloadOffset-headerBytes:], uint32(len(buffer)-payloadOffset))
+	return buffer
+}
+
+// AppendFrame appends the encoding of frame.
+func AppendFrame(buffer []byte, frame Frame) []byte {
+	buffer, payloadOffset := BeginFrame(buffer, frame.Kind, frame.CallID)
+	return EndFrame(append(buffer, frame.Payload...), payloadOffset)
+}
+
+// CutFrame splits off the first frame of data, which must begin with a whole one.
+func CutFrame(data []byte) (frame Frame, rest []byte) {
+	end := headerBytes + int(binary.BigEndian.Uint32(data))
+	return Frame{Kind(data[4]), binary.BigEndian.Uint64(data[5:]), data[headerBytes:end]}, data[end:]
+}
+
+// maxRetainedBytes is the largest buffer that a Reader keeps between frames. It holds a typical tile.
+const maxRetainedBytes = 256 << 10
+
+// Reader decodes the frames of a connection.
+type Reader struct {
+	source          *bufio.Reader
+	maxPayloadBytes int
+	buffer          []byte
+}
+
+// NewReader returns a Reader that rejects a payload of more than maxPayloadBytes.
+func NewReader(source io.Reader, maxPayloadBytes int) *Reader {
+	return &Reader{source: bufio.NewReader(source), maxPayloadBytes: maxPayloadBytes}
+}
+
+// ReadFrame returns the next frame, whose payload is valid until the next call.
+func (r *Reader) ReadFrame() (Frame, error) {
+	if cap(r.buffer) > maxRetainedBytes {
+		r.buffer = nil
+	}
+	header, err := r.source.Peek(headerBytes)
+	if err != nil {
+		return Frame{}, err
+	}
+	length := int64(binary.BigEndian.Uint32(header))
+	if length > int64(r.maxPayloadBytes) {
+		return Frame{}, fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", length, r.maxPayloadBytes)
+	}
+	r.buffer = slices.Grow(r.buffer[:0], headerBytes+int(length))[:headerBytes+length]
+	if _, err := io.ReadFull(r.source, r.buffer); err != nil {
+		return Frame{}, err
+	}
+	frame, _ := CutFrame(r.buffer)
+	return frame, nil
+}

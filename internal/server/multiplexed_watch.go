@@ -1,0 +1,169 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+)
+
+// multiplexedWatch is one watch of a multiplexer, whose mutex guards the flags.
+type multiplexedWatch struct {
+	watchSink
+	callID uint64
+	// isReady is set while the watch is in readyWatches. An ended watch stays paused.
+	isReady, isPaused bool
+}
+
+type multiplexedResponse struct {
+	watchResponse
+	watch *multiplexedWatch
+}
+
+func (m *multiplexer) startWatch(frame multiplex.Frame) error {
+	s, message := m.server, new(sheafv1.WatchRequest)
+	if err := decodeRequest(frame, message); err != nil {
+		return err
+	}
+	request, err := codec.ResolveWatch(s.topology, message)
+	if err != nil {
+		return err
+	}
+	w := &multiplexedWatch{callID: frame.CallID}
+	request.Sink, w.startTime, w.onEvents = &w.watchSink, s.backend.Now(), func() { m.markReady(w) }
+
+	// The mutex keeps endWatch from submitting the stop before the start.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.watches[w.callID] != nil {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("call ID %d is already in use", w.callID))
+	}
+	if err := s.limits.streams.reserve(1); err != nil {
+		return err
+	}
+	// This bounds the starts that wait for a stalled event loop, which outlast a cancellation.
+	if err := s.limits.nodeCalls.reserve(1); err != nil {
+		s.limits.streams.release(1)
+		return err
+	}
+	m.watches[w.callID] = w
+	s.watches.add(&w.watchSink, func(cause error) { m.endWatch(w.callID, cause) })
+	s.backend.Submit(func(n *node.Node) {
+		s.limits.nodeCalls.release(1)
+		if err := w.start(n, request); err != nil {
+			m.endWatch(w.callID, err)
+		}
+	})
+	return nil
+}
+
+// endWatch stops a watch unless it has ended, and reports cause to the client unless that is nil.
+func (m *multiplexer) endWatch(callID uint64, cause error) {
+	m.mutex.Lock()
+	w := m.watches[callID]
+	if w == nil {
+		m.mutex.Unlock()
+		return
+	}
+	delete(m.watches, callID)
+	w.isPaused = true
+	m.mutex.Unlock()
+	m.server.watches.remove(&w.watchSink)
+	m.server.submitWatchAction(&w.watchSink, (*node.Node).StopWatch)
+	m.server.limits.streams.release(1)
+	if cause != nil {
+		m.queueReply(m.newErrorReply(multiplex.KindWatch, callID, cause))
+	}
+}
+
+func (m *multiplexer) setWatchPaused(callID uint64, isPaused bool) {
+	m.mutex.Lock()
+	w := m.watches[callID]
+	if w != nil {
+		w.isPaused = isPaused
+	}
+	m.mutex.Unlock()
+	if w != nil {
+		m.markReady(w)
+	}
+}
+
+func (m *multiplexer) markReady(w *multiplexedWatch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !w.isReady && !w.isPaused {
+		w.isReady, m.readyWatches = true, append(m.readyWatches, w)
+		m.hasOutput.notify()
+	}
+}
+
+// takeWatchResponses appends one response of each ready watch, so that a long snapshot takes turns with
+// the other watches. The caller holds the mutex.
+func (m *multiplexer) takeWatchResponses(responses []multiplexedResponse) []multiplexedResponse {
+	for _, w := range m.readyWatches {
+		if w.isReady = false; w.isPaused {
+			continue
+		}
+		if response := w.prepareResponse(); len(response.events) > 0 {
+			responses = append(responses, multiplexedResponse{response, w})
+		}
+	}
+	clear(m.readyWatches)
+	m.readyWatches = m.readyWatches[:0]
+	return responses
+}
+
+// sendWatchResponses writes small responses together, and a large one alone.
+func (m *multiplexer) sendWatchResponses(ctx context.Context, responses []multiplexedResponse) error {
+	for len(responses) > 0 {
+		count, size := measureBatch(responses, func(response *multiplexedResponse) int { return response.size })
+		if err := m.sendWatchBatch(ctx, responses[:count], size); err != nil {
+			return err
+		}
+		responses = responses[count:]
+	}
+	return nil
+}
+
+func (m *multiplexer) sendWatchBatch(ctx context.Context, responses []multiplexedResponse, size int) error {
+	s := m.server
+	release, err := s.reserveWatchResponse(ctx, size)
+	if err != nil {
+		return err
+	}
+	defer release()
+	output := acquireResponse(nil)
+	defer releaseResponse(output)
+	// The batch is encoded again if an event has expired meanwhile.
+	m.expireEvents(responses)
+	for isStale := true; isStale; isStale = m.expireEvents(responses) {
+		output.data = output.data[:0]
+		now := s.backend.Now()
+		for index := range responses {
+			buffer, payloadOffset := multiplex.BeginFrame(output.data, multiplex.KindResponse, responses[index].watch.callID)
+			output.data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
+		}
+	}
+	if err := m.writeFrames(output.data); err != nil {
+		return err
+	}
+	for index := range responses {
+		if response := &responses[index]; s.finishResponse(&response.watchResponse) {
+			m.markReady(response.watch)
+		}
+	}
+	return nil
+}
+
+func (m *multiplexer) expireEvents(responses []multiplexedResponse) (hasExpired bool) {
+	now := m.server.backend.Now()
+	for index := range responses {
+		hasExpired = m.server.expireEvents(responses[index].events, now) || hasExpired
+	}
+	return hasExpired
+}

@@ -1,0 +1,272 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+)
+
+// maxQueuedReplyCount limits the replies that wait for a client which sends and does not receive. At
+// the limit the connection is not read, and TCP slows the client.
+const maxQueuedReplyCount = 1024
+
+// multiplexer serves the reads and watches of one upgraded connection with two goroutines. The receiver
+// starts calls. The event loop queues their results. The sender encodes whatever is queued and writes once.
+type multiplexer struct {
+	server      *Server
+	connection  net.Conn
+	hasOutput   signal // wakes the sender
+	hasCapacity signal // wakes the receiver
+
+	mutex   sync.Mutex
+	replies []reply
+	watches map[uint64]*multiplexedWatch
+	// readyWatches lists the watches that have events to send.
+	readyWatches []*multiplexedWatch
+	isClosed     bool
+}
+
+// reply is a frame other than a watch's response.
+type reply struct {
+	kind   multiplex.Kind
+	callID uint64
+	// appendPayload is nil for a frame without a payload.
+	appendPayload func([]byte) ([]byte, error)
+	// callCount and responseBytes are what the reply holds of limits.unaryCalls and limits.responseBytes.
+	callCount, responseBytes int
+}
+
+func (s *Server) handleMultiplex(writer http.ResponseWriter, request *http.Request) {
+	if err := s.limits.streams.reserve(1); err != nil {
+		s.refuseRequest(writer, request, err)
+		return
+	}
+	defer s.limits.streams.release(1)
+	connection, reader := s.upgradeConnection(writer, request, multiplex.Protocol)
+	if connection == nil {
+		return
+	}
+	m := &multiplexer{
+		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
+	}
+	// The client repeats its open calls after any failure of the connection, so no cause is reported.
+	ctx, cancel := context.WithCancel(s.lifetime)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		m.sendOutput(ctx)
+		cancel()
+	})
+	m.receiveFrames(ctx, multiplex.NewReader(reader, multiplex.MaxRequestBytes))
+	cancel()
+	sender.Wait()
+	m.close()
+}
+
+// close releases what the open calls hold.
+func (m *multiplexer) close() {
+	m.mutex.Lock()
+	m.isClosed = true
+	replies, callIDs := m.replies, slices.Collect(maps.Keys(m.watches))
+	m.mutex.Unlock()
+	for index := range replies {
+		m.releaseReply(&replies[index])
+	}
+	for _, callID := range callIDs {
+		m.endWatch(callID, nil)
+	}
+}
+
+// receiveFrames returns when the connection fails or ctx ends.
+func (m *multiplexer) receiveFrames(ctx context.Context, frames *multiplex.Reader) {
+	for {
+		for m.isBacklogged() {
+			select {
+			case <-m.hasCapacity:
+			case <-ctx.Done():
+				return
+			}
+		}
+		frame, err := frames.ReadFrame()
+		if err != nil {
+			return
+		}
+		if err := m.handleFrame(frame); err != nil {
+			m.queueReply(m.newErrorReply(frame.Kind, frame.CallID, err))
+		}
+	}
+}
+
+func (m *multiplexer) isBacklogged() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.replies) >= maxQueuedReplyCount
+}
+
+func (m *multiplexer) handleFrame(frame multiplex.Frame) error {
+	switch frame.Kind {
+	case multiplex.KindPing:
+		m.queueReply(reply{kind: multiplex.KindPing, callID: frame.CallID})
+	case multiplex.KindReadOverlap:
+		return startMultiplexedRead(m, frame, new(sheafv1.ReadOverlapRequest), m.server.prepareOverlapRead)
+	case multiplex.KindReadTile:
+		return startMultiplexedRead(m, frame, new(sheafv1.ReadTileRequest), m.server.prepareTileRead)
+	case multiplex.KindWatch:
+		return m.startWatch(frame)
+	case multiplex.KindPauseWatch, multiplex.KindResumeWatch:
+		m.setWatchPaused(frame.CallID, frame.Kind == multiplex.KindPauseWatch)
+	case multiplex.KindCancelWatch:
+		m.endWatch(frame.CallID, nil)
+	default:
+		return connect.NewError(connect.CodeUnimplemented, fmt.Errorf("a request frame has the unknown kind %d", frame.Kind))
+	}
+	return nil
+}
+
+func decodeRequest(frame multiplex.Frame, message proto.Message) error {
+	if err := proto.Unmarshal(frame.Payload, message); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decode %s: %w", proto.MessageName(message), err))
+	}
+	return nil
+}
+
+// startMultiplexedRead applies the limits of a unary read, and submits it.
+func startMultiplexedRead[Message proto.Message](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message) (preparedRead, error)) error {
+	if err := decodeRequest(frame, message); err != nil {
+		return err
+	}
+	start, err := prepare(message)
+	if err != nil {
+		return err
+	}
+	s, kind, callID := m.server, frame.Kind, frame.CallID
+	if err := s.limits.unaryCalls.reserve(1); err != nil {
+		return err
+	}
+	if err := s.limits.nodeCalls.reserve(1); err != nil {
+		s.limits.unaryCalls.release(1)
+		return err
+	}
+	startTime := s.backend.Now()
+	s.backend.Submit(func(n *node.Node) {
+		start(n, func(result readResult, err error) {
+			s.limits.nodeCalls.release(1)
+			response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
+			if size := codec.EstimateSize(result.cells); size >= largeMessageBytes {
+				response.responseBytes, err = size, s.limits.responseBytes.reserve(size)
+			}
+			if err != nil {
+				response = m.newErrorReply(kind, callID, err)
+			} else {
+				s.metrics.readLatency.observe(s.backend.Now() - startTime)
+			}
+			response.callCount = 1
+			m.queueReply(response)
+		})
+	})
+	return nil
+}
+
+// methodsByKind holds the metric label of each kind of call.
+var methodsByKind = map[multiplex.Kind]string{
+	multiplex.KindReadOverlap: "ReadOverlap", multiplex.KindReadTile: "ReadTile", multiplex.KindWatch: "Watch",
+}
+
+// newErrorReply counts the failure of a call that a frame of requestKind started, and returns its reply.
+func (m *multiplexer) newErrorReply(requestKind multiplex.Kind, callID uint64, err error) reply {
+	failure := toConnectError(err)
+	m.server.metrics.countFailure(methodsByKind[requestKind], failure.Code())
+	return reply{kind: multiplex.KindError, callID: callID, appendPayload: func(buffer []byte) ([]byte, error) {
+		return proto.MarshalOptions{}.MarshalAppend(buffer, &sheafv1.WriteError{
+			Code: failure.Code().String(), Message: failure.Message(), OwnerAddress: failure.Meta().Get(ownerHeader),
+		})
+	}}
+}
+
+// queueReply does not block, so the event loop may call it.
+func (m *multiplexer) queueReply(queued reply) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isClosed {
+		m.releaseReply(&queued)
+		return
+	}
+	m.replies = append(m.replies, queued)
+	m.hasOutput.notify()
+}
+
+func (m *multiplexer) releaseReply(sent *reply) {
+	m.server.limits.unaryCalls.release(sent.callCount)
+	m.server.limits.responseBytes.release(sent.responseBytes)
+}
+
+// sendOutput returns when the connection fails or ctx ends.
+func (m *multiplexer) sendOutput(ctx context.Context) {
+	var replies []reply
+	var responses []multiplexedResponse
+	for {
+		select {
+		case <-m.hasOutput:
+		case <-ctx.Done():
+			return
+		}
+		m.mutex.Lock()
+		replies, m.replies = m.replies, replies[:0]
+		responses = m.takeWatchResponses(responses[:0])
+		m.mutex.Unlock()
+		m.hasCapacity.notify()
+		if m.sendReplies(replies) != nil || m.sendWatchResponses(ctx, responses) != nil {
+			return
+		}
+		clear(replies)
+		clear(responses)
+	}
+}
+
+// sendReplies releases every reply, even if it fails.
+func (m *multiplexer) sendReplies(replies []reply) (err error) {
+	output := acquireResponse(nil)
+	defer releaseResponse(output)
+	for index := range replies {
+		if err == nil {
+			output.data, err = appendReply(output.data, &replies[index])
+		}
+		if err == nil && (len(output.data) >= largeMessageBytes || index == len(replies)-1) {
+			output.data, err = output.data[:0], m.writeFrames(output.data)
+		}
+		m.releaseReply(&replies[index])
+	}
+	return err
+}
+
+func appendReply(buffer []byte, sent *reply) (_ []byte, err error) {
+	buffer, payloadOffset := multiplex.BeginFrame(slices.Grow(buffer, sent.responseBytes), sent.kind, sent.callID)
+	if sent.appendPayload != nil {
+		buffer, err = sent.appendPayload(buffer)
+	}
+	return multiplex.EndFrame(buffer, payloadOffset), err
+}
+
+// writeFrames gives large output transferTimeout, because it holds a share of a node-wide limit.
+func (m *multiplexer) writeFrames(data []byte) error {
+	if len(data) >= largeMessageBytes {
+		// Setting a deadline fails only on a closed connection, which Write reports.
+		_ = m.connection.SetWriteDeadline(time.Now().Add(transferTimeout))
+		defer func() { _ = m.connection.SetWriteDeadline(time.Time{}) }()
+	}
+	_, err := m.connection.Write(data)
+	return err
+}

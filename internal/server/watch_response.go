@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/topology"
+)
+
+// watchResponse is one response of a watch, from prepareResponse until finishResponse.
+type watchResponse struct {
+	sink   *watchSink
+	events []queuedEvent
+	// size is the estimated size of events.
+	size int
+	// remaining holds the cells that did not fit. Only an event that is alone has any.
+	remaining []node.Cell
+}
+
+// measureBatch returns how many items are sent together, and their size. A large item goes alone, so
+// that no other expires while it is being encoded.
+func measureBatch[Item any](items []Item, getSize func(*Item) int) (count, size int) {
+	for count < len(items) && (count == 0 || size+getSize(&items[count]) < largeMessageBytes) {
+		size += getSize(&items[count])
+		count++
+	}
+	return count, size
+}
+
+// prepareResponse returns the watch's next response, which may have no events.
+func (w *watchSink) prepareResponse() watchResponse {
+	unsent := w.listUnsent()
+	count, size := measureBatch(unsent, func(event *queuedEvent) int { return event.size })
+	return watchResponse{sink: w, events: unsent[:count], size: size}
+}
+
+// reserveWatchResponse waits for the memory of a large response, until release is called.
+func (s *Server) reserveWatchResponse(ctx context.Context, size int) (release func(), _ error) {
+	if size < largeMessageBytes {
+		return func() {}, nil
+	}
+	weight := int64(min(size, maxResponseBytes))
+	if s.limits.watchResponseBytes.Acquire(ctx, weight) != nil {
+		return nil, context.Cause(ctx)
+	}
+	return func() { s.limits.watchResponseBytes.Release(weight) }, nil
+}
+
+// expireEvents unsettles the agreed events whose expiry is before now, and reports whether there were any.
+func (s *Server) expireEvents(events []queuedEvent, now time.Duration) (hasExpired bool) {
+	for index := range events {
+		if codec.ExpireWatchEvent(&events[index].WatchEvent, now) {
+			s.metrics.expiredEvents.Inc()
+			hasExpired = true
+		}
+	}
+	return hasExpired
+}
+
+// appendMessage appends the sheaf.v1.WatchResponse as of the node time now.
+func (r *watchResponse) appendMessage(buffer []byte, now time.Duration) []byte {
+	for index := range r.events {
+		buffer, r.remaining = codec.AppendWatchEvent(buffer, &r.events[index].WatchEvent)
+	}
+	return codec.AppendWatchElapsed(buffer, now-r.sink.startTime)
+}
+
+// finishResponse removes what was sent from the sink, and reports whether the sink has further events.
+func (s *Server) finishResponse(response *watchResponse) (hasEvents bool) {
+	s.metrics.watchEvents.Add(float64(len(response.events)))
+	s.metrics.watchResponses.Inc()
+	if len(response.remaining) > 0 {
+		response.events[0].Cells, response.events[0].IsSnapshot = response.remaining, false
+		return true
+	}
+	sink, size := response.sink, int64(response.size)
+	s.reportDowngradedEvents(sink, response.events)
+	if queued := sink.queuedBytes.Add(-size); queued < maxSinkBytes && queued+size >= maxSinkBytes {
+		s.submitWatchAction(sink, (*node.Node).ResumeWatch)
+	}
+	return sink.discardSent(len(response.events))
+}
+
+// reportDowngradedEvents tells the node of the agreed events that were sent as unsettled.
+func (s *Server) reportDowngradedEvents(sink *watchSink, events []queuedEvent) {
+	type downgrade struct {
+		overlap  *topology.LocalOverlap
+		isUrgent bool
+	}
+	var downgrades []downgrade
+	for index := range events {
+		if event := &events[index]; event.wasAgreed && event.Status != node.StatusAgreed {
+			// Heartbeats expire under overload, which repeating them at once would amplify.
+			downgrades = append(downgrades, downgrade{event.Overlap, event.IsSnapshot || len(event.Cells) > 0})
+		}
+	}
+	if downgrades == nil {
+		return
+	}
+	s.submitWatchAction(sink, func(n *node.Node, watch *node.Watch) {
+		for _, downgraded := range downgrades {
+			n.RepeatWatchStatus(watch, downgraded.overlap, downgraded.isUrgent)
+		}
+	})
+}
+
+// submitWatchAction runs action in the event loop, unless the watch did not start or its node has
+// been replaced.
+func (s *Server) submitWatchAction(sink *watchSink, action func(*node.Node, *node.Watch)) {
+	s.backend.Submit(func(n *node.Node) {
+		if sink.watch != nil && sink.owner == n {
+			action(n, sink.watch)
+		}
+	})
+}

@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		defer profiler.Close()
 	}
-	reserveHeap(len(local.Tiles))
+	d.loop.prefaulter = reserveHeap(len(local.Tiles))
 	// The data directory is locked first, so that a second process reports it and not a busy port.
 	if err := d.loadNode(); err != nil {
 		return err

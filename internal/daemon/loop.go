@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/hugepage"
 	"github.com/sarnhold-transit/sheafstore/internal/node"
 	"github.com/sarnhold-transit/sheafstore/internal/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/transport"
@@ -27,9 +28,10 @@ const maxWaitDuration = time.Hour
 // of packets and disk records grow with the load and no timer delays a lone write. The loop sleeps on
 // the peer socket itself; other goroutines queue a function and interrupt that sleep.
 type eventLoop struct {
-	startTime time.Time
-	transport *transport.Transport
-	metrics   *metrics
+	startTime  time.Time
+	transport  *transport.Transport
+	metrics    *metrics
+	prefaulter *hugepage.Prefaulter
 	// stopCauses receives the cause when a node stops, once for each node.
 	stopCauses chan error
 	exited     chan struct{}
@@ -108,6 +110,7 @@ func (l *eventLoop) run(tuner *runtimeTuner) {
 		deadline := l.flushNode()
 		l.metrics.iterationCount.Inc()
 		tuner.tune(l.now)
+		l.prefaulter.Advance(l.now)
 		switch hasParked := l.transport.Wait(deadline); {
 		case hasParked:
 			busySince = time.Time{}

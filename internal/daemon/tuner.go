@@ -37,21 +37,23 @@ const (
 
 	// packedTileCount is the number of tiles from which a node's heap is large whatever its load.
 	packedTileCount = 16
-	// baseReservedBytes and tileReservedBytes are the address space that may get huge pages. A heap
-	// that outgrows it continues on small pages.
-	baseReservedBytes = 768 << 20
-	tileReservedBytes = 8 << 20
+	// coreReservedBytes, for each of up to maxReservedCoreCount cores, and tileReservedBytes are the address
+	// space that may get huge pages. It costs a thousandth of its size in resident metadata. A heap that
+	// outgrows it continues on small pages.
+	coreReservedBytes    = 768 << 20
+	maxReservedCoreCount = 3
+	tileReservedBytes    = 8 << 20
 	// smallPageBytes covers the peak of parsing a city's topology, so a quiet node gets no huge page.
 	smallPageBytes = 96 << 20
 )
 
 // reserveHeap prepares huge pages for the heap of a packed node, and of any other that grows large.
-func reserveHeap(tileCount int) {
+func reserveHeap(tileCount int) *hugepage.Prefaulter {
+	reservedBytes := coreReservedBytes * min(runtime.NumCPU(), maxReservedCoreCount)
 	if tileCount < packedTileCount {
-		hugepage.ReserveHeap(baseReservedBytes, smallPageBytes)
-	} else {
-		hugepage.ReserveHeap(baseReservedBytes+tileCount*tileReservedBytes, 0)
+		return hugepage.ReserveHeap(reservedBytes, smallPageBytes)
 	}
+	return hugepage.ReserveHeap(reservedBytes+tileCount*tileReservedBytes, 0)
 }
 
 // runtimeTuner fits the Go runtime to the node's load. Load differs a hundredfold between tiles and

@@ -8,8 +8,8 @@ package hugepage
 import (
 	"bytes"
 	"os"
-	"runtime"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,10 +21,11 @@ const chunkBytes = 16 << 20
 // of that but the first smallPageBytes. The runtime fills its heap from the lowest address and never
 // unmaps it, so a small heap stays on small pages. No memory becomes resident until it is used.
 //
-// It does nothing if the kernel needs no request or would refuse it, or if address space is limited.
-func ReserveHeap(totalBytes, smallPageBytes int) {
+// It returns the Prefaulter of the huge pages. It does nothing, and returns nil, if the kernel needs no
+// request or would refuse it, or if address space is limited.
+func ReserveHeap(totalBytes, smallPageBytes int) *Prefaulter {
 	if !canReserve() {
-		return
+		return nil
 	}
 	gcPercent := debug.SetGCPercent(-1)
 	var chunks [][]byte
@@ -34,9 +35,10 @@ func ReserveHeap(totalBytes, smallPageBytes int) {
 			_ = unix.Madvise(chunk, unix.MADV_HUGEPAGE) // After a failure the chunk has small pages.
 		}
 	}
-	runtime.KeepAlive(chunks)
+	start, end := uintptr(unsafe.Pointer(&chunks[smallPageBytes/chunkBytes][0])), uintptr(unsafe.Pointer(&chunks[len(chunks)-1][0]))+chunkBytes
 	debug.SetGCPercent(gcPercent)
 	debug.FreeOSMemory()
+	return newPrefaulter(start, end)
 }
 
 func canReserve() bool {

@@ -18,24 +18,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func readExampleTopology(t *testing.T) []byte {
-	t.Helper()
-	content, err := os.ReadFile("../../examples/topology.json")
-	requireNoError(t, err)
-	return content
-}
-
 func connectTo(t *testing.T, address string) *client.Client {
 	t.Helper()
 	store, err := client.Connect(t.Context(), client.Config{Seeds: []string{address}})
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	t.Cleanup(store.Close)
 	return store
 }
@@ -61,7 +47,7 @@ func readCommandLine(pid int) string {
 
 func TestProcessAndDiskFaults(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, readExampleTopology(t), localcluster.Options{})
+	cluster := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{})
 	node, machine := cluster.Node("n0"), cluster.Machine("m0")
 	if usage := node.ReadUsage(); usage.ResidentBytes == 0 {
 		t.Errorf("usage of a running node is %+v", usage)
@@ -70,32 +56,32 @@ func TestProcessAndDiskFaults(t *testing.T) {
 	if state := readProcessState(node.PID()); state != "T" {
 		t.Errorf("state after Pause is %q, expected T", state)
 	}
-	requireNoError(t, machine.Stop())
+	clustertest.RequireNoError(t, machine.Stop())
 	cpuTime := node.ReadUsage().CPUTime
 	if err := machine.RollBack(); err == nil {
 		t.Error("RollBack succeeded without Save")
 	}
 
-	requireNoError(t, machine.Restart(t.Context()))
+	clustertest.RequireNoError(t, machine.Restart(t.Context()))
 	if commandLine := readCommandLine(node.PID()); !strings.Contains(commandLine, "--name n0") || strings.Contains(commandLine, "--bootstrap") {
 		t.Errorf("command line of the second run is %q, expected no --bootstrap", commandLine)
 	}
 	if actual := node.ReadUsage().CPUTime; cpuTime == 0 || actual < cpuTime {
 		t.Errorf("CPU time went from %s to %s over a restart", cpuTime, actual)
 	}
-	requireNoError(t, machine.Save())
+	clustertest.RequireNoError(t, machine.Save())
 	laterFile := filepath.Join(node.DataDirectory(), "written-after-save")
-	requireNoError(t, os.WriteFile(laterFile, nil, 0o600))
-	requireNoError(t, machine.RollBack())
+	clustertest.RequireNoError(t, os.WriteFile(laterFile, nil, 0o600))
+	clustertest.RequireNoError(t, machine.RollBack())
 	if _, err := os.Stat(laterFile); !os.IsNotExist(err) || node.IsRunning() {
 		t.Errorf("after RollBack, Stat returned %v and IsRunning %t", err, node.IsRunning())
 	}
-	requireNoError(t, machine.Restart(t.Context()))
-	requireNoError(t, machine.Wipe())
+	clustertest.RequireNoError(t, machine.Restart(t.Context()))
+	clustertest.RequireNoError(t, machine.Wipe())
 	if _, err := os.Stat(node.DataDirectory()); !os.IsNotExist(err) {
 		t.Errorf("after Wipe, Stat returned %v", err)
 	}
-	requireNoError(t, machine.Restart(t.Context()))
+	clustertest.RequireNoError(t, machine.Restart(t.Context()))
 
 	pid := node.PID()
 	machine.Pause()
@@ -114,7 +100,7 @@ func TestStartQuotesTheOutputOfAFailedNode(t *testing.T) {
 	defer ports.Release()
 	_, err := localcluster.Start(t.Context(), localcluster.Options{
 		BinaryPath:    clustertest.BuildBinary(t),
-		TopologyPath:  clustertest.WriteTopology(t, &ports, readExampleTopology(t)),
+		TopologyPath:  clustertest.WriteTopology(t, &ports, clustertest.ReadExampleTopology(t)),
 		DataDirectory: t.TempDir(),
 		NodeFlags:     []string{"--no-such-flag"},
 	})
@@ -125,7 +111,7 @@ func TestStartQuotesTheOutputOfAFailedNode(t *testing.T) {
 
 func TestStartDoesNotMistakeAnotherClusterForItsOwn(t *testing.T) {
 	t.Parallel()
-	first := clustertest.Start(t, readExampleTopology(t), localcluster.Options{})
+	first := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{})
 	_, err := localcluster.Start(t.Context(), localcluster.Options{
 		BinaryPath: clustertest.BuildBinary(t), TopologyPath: first.TopologyPath(), DataDirectory: t.TempDir(),
 	})
@@ -136,24 +122,24 @@ func TestStartDoesNotMistakeAnotherClusterForItsOwn(t *testing.T) {
 
 func TestNodeOutlivesTheThreadThatStartedIt(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, readExampleTopology(t), localcluster.Options{})
-	requireNoError(t, cluster.Nodes().Restart(t.Context()))
+	cluster := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{})
+	clustertest.RequireNoError(t, cluster.Nodes().Restart(t.Context()))
 	// A goroutine that exits while locked ends its thread, so this retires the idle threads.
 	for range 200 {
 		var task sync.WaitGroup
 		task.Go(runtime.LockOSThread)
 		task.Wait()
 	}
-	requireNoError(t, cluster.Nodes().WaitUntilReady(t.Context()))
+	clustertest.RequireNoError(t, cluster.Nodes().WaitUntilReady(t.Context()))
 }
 
 func TestNetworkFaultsUnsettleAnOverlap(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, readExampleTopology(t), localcluster.Options{RelayNetwork: true})
+	cluster := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{RelayNetwork: true})
 	store, network := connectTo(t, cluster.Node("n0").ClientAddress()), cluster.Network()
 	isAgreed := func(overlap string) bool {
 		response, err := store.ReadOverlap(context.Background(), &sheafv1.ReadOverlapRequest{Tile: "central", Overlap: overlap})
-		requireNoError(t, err)
+		clustertest.RequireNoError(t, err)
 		return response.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	}
 	for name, injectFault := range map[string]func(){
@@ -185,16 +171,16 @@ func TestPortAllocatorsAreDisjointAndStable(t *testing.T) {
 		defer ports.Release()
 		for index := range 50 {
 			peerAddress, clientAddress, err := ports.AllocateNodeAddresses(strings.Repeat("n", index))
-			requireNoError(t, err)
+			clustertest.RequireNoError(t, err)
 			if isAllocated[peerAddress] || isAllocated[clientAddress] || peerAddress == clientAddress {
 				t.Fatalf("%s or %s was allocated twice", peerAddress, clientAddress)
 			}
 			isAllocated[peerAddress], isAllocated[clientAddress] = true, true
 		}
-		first, err := ports.AssignAddresses(readExampleTopology(t))
-		requireNoError(t, err)
-		second, err := ports.AssignAddresses(readExampleTopology(t))
-		requireNoError(t, err)
+		first, err := ports.AssignAddresses(clustertest.ReadExampleTopology(t))
+		clustertest.RequireNoError(t, err)
+		second, err := ports.AssignAddresses(clustertest.ReadExampleTopology(t))
+		clustertest.RequireNoError(t, err)
 		if !bytes.Equal(first, second) {
 			t.Errorf("addresses changed between calls:\n%s\n%s", first, second)
 		}

@@ -36,7 +36,7 @@ func (m machineProcess) waitUntilLogged(t *testing.T, text string) {
 func (m machineProcess) listNodePIDs(t *testing.T) (pids []int) {
 	t.Helper()
 	processes, err := procfs.AllProcs()
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	for _, process := range processes {
 		if stat, err := process.Stat(); err == nil && stat.PPID == m.Process.Pid && stat.State != "Z" {
 			pids = append(pids, process.PID)
@@ -50,12 +50,12 @@ func startMachine(t *testing.T, path, name string) machineProcess {
 	t.Helper()
 	directory := filepath.Dir(path)
 	log, err := os.Create(filepath.Join(directory, name+".log"))
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	command := exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
 		"--data-dir", filepath.Join(directory, name), "--bootstrap", "--gossip-packets-per-second", "1234")
 	command.Stderr = log
-	requireNoError(t, command.Start())
-	requireNoError(t, log.Close())
+	clustertest.RequireNoError(t, command.Start())
+	clustertest.RequireNoError(t, log.Close())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // The test may have ended it already.
 		_ = command.Wait()
@@ -71,14 +71,14 @@ func startMachines(t *testing.T, ports *localcluster.PortAllocator) (machines []
 	t.Helper()
 	t.Cleanup(ports.Release)
 	file, err := generate.Generate(generate.Options{Shape: generate.ShapeCorridor, TileCount: 6})
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	for index := range file.Nodes {
 		node := &file.Nodes[index]
 		node.PeerAddress, node.ClientAddress, err = ports.AllocateNodeAddresses(node.Name)
-		requireNoError(t, err)
+		clustertest.RequireNoError(t, err)
 	}
 	path = filepath.Join(t.TempDir(), "topology.json")
-	requireNoError(t, localcluster.WriteTopology(path, file))
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
 	for _, name := range []string{"m0", "m1", "m2"} {
 		machines = append(machines, startMachine(t, path, name))
 	}
@@ -104,13 +104,13 @@ func TestMachineRestartsANodeAndLeavesNoProcess(t *testing.T) {
 	t.Parallel()
 	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
 	// A restart must not read a file that the operator is editing.
-	requireNoError(t, os.WriteFile(path, []byte("{"), 0o600))
+	clustertest.RequireNoError(t, os.WriteFile(path, []byte("{"), 0o600))
 	// It must also survive the loss of the whole data directory.
 	killedPIDs := machines[0].listNodePIDs(t)
 	dataDirectory := filepath.Join(filepath.Dir(path), "m0")
-	requireNoError(t, os.Rename(dataDirectory, dataDirectory+"-lost"))
+	clustertest.RequireNoError(t, os.Rename(dataDirectory, dataDirectory+"-lost"))
 	for _, pid := range killedPIDs {
-		requireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
+		clustertest.RequireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
 	machines[0].waitUntilLogged(t, "restarting node")
 	waitUntilRedundant(t, file)
@@ -125,10 +125,10 @@ func TestMachineRestartsANodeAndLeavesNoProcess(t *testing.T) {
 		if len(pids) != 2 {
 			t.Fatalf("machine %d has the processes %v, expected 2", index, pids)
 		}
-		requireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
-		requireNoError(t, machines[index].Process.Signal(signal))
+		clustertest.RequireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
+		clustertest.RequireNoError(t, machines[index].Process.Signal(signal))
 		if err := machines[index].Wait(); signal == syscall.SIGTERM {
-			requireNoError(t, err)
+			clustertest.RequireNoError(t, err)
 		}
 		clustertest.WaitUntil(t, "the nodes exit after "+signal.String(), func() bool {
 			return !slices.ContainsFunc(pids, func(pid int) bool { return readProcessState(pid) != "" })
@@ -143,19 +143,19 @@ func TestMachineAppliesOnlyASafeGeneration(t *testing.T) {
 	pids := machines[0].listNodePIDs(t)
 	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "added", PrivateStrips: []string{"added-depot"}})
 	peerAddress, clientAddress, err := ports.AllocateNodeAddresses("added")
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "added", Machine: "m0", PeerAddress: peerAddress, ClientAddress: clientAddress, Backups: []string{"n2", "n4"}})
-	requireNoError(t, localcluster.WriteTopology(path, file))
-	requireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
 	machines[0].waitUntilLogged(t, "generation is 1, expected more than 1")
 	if actual := machines[0].listNodePIDs(t); !slices.Equal(actual, pids) {
 		t.Errorf("processes changed from %v to %v on a refused file", pids, actual)
 	}
 
 	file.Generation++
-	requireNoError(t, localcluster.WriteTopology(path, file))
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
 	for _, machine := range machines {
-		requireNoError(t, machine.Process.Signal(syscall.SIGHUP))
+		clustertest.RequireNoError(t, machine.Process.Signal(syscall.SIGHUP))
 		machine.waitUntilLogged(t, "reload complete")
 	}
 	status := waitUntilRedundant(t, file)
@@ -167,10 +167,10 @@ func TestMachineAppliesOnlyASafeGeneration(t *testing.T) {
 func TestMachineNamesWhatAnUnsafeGenerationRemoves(t *testing.T) {
 	t.Parallel()
 	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
-	requireNoError(t, machines[0].Process.Signal(syscall.SIGTERM))
-	requireNoError(t, machines[0].Wait())
+	clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGTERM))
+	clustertest.RequireNoError(t, machines[0].Wait())
 	removedStrip := file.Tiles[0].PrivateStrips[0]
 	file.Generation, file.Tiles[0].PrivateStrips = 2, nil
-	requireNoError(t, localcluster.WriteTopology(path, file))
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
 	startMachine(t, path, "m0").waitUntilLogged(t, removedStrip)
 }

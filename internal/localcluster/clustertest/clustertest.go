@@ -26,14 +26,21 @@ const (
 // sourceDirectories holds everything that the executable is built from.
 var sourceDirectories = []string{"api", "client", "cmd", "internal", "web/static"}
 
-// buildBinary keeps the executable in the module's ignored bin directory. The go command links it
-// only if it is out of date, so all test packages share one build.
-var buildBinary = sync.OnceValues(func() (string, error) {
+var findModuleDirectory = sync.OnceValues(func() (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
-	moduleDirectory := filepath.Dir(strings.TrimSpace(string(output)))
+	return filepath.Dir(strings.TrimSpace(string(output))), nil
+})
+
+// buildBinary keeps the executable in the module's ignored bin directory. The go command links it
+// only if it is out of date, so all test packages share one build.
+var buildBinary = sync.OnceValues(func() (string, error) {
+	moduleDirectory, err := findModuleDirectory()
+	if err != nil {
+		return "", err
+	}
 	// The go command caches a test's result until a file or directory that the test opened changes,
 	// and it does not see what a child process reads.
 	for _, directory := range sourceDirectories {
@@ -123,4 +130,22 @@ func WriteTopology(t testing.TB, ports *localcluster.PortAllocator, topologyJSON
 		t.Fatal(err)
 	}
 	return path
+}
+
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ReadExampleTopology returns the content of examples/topology.json.
+func ReadExampleTopology(t testing.TB) []byte {
+	t.Helper()
+	moduleDirectory, err := findModuleDirectory()
+	RequireNoError(t, err)
+	content, err := os.ReadFile(filepath.Join(moduleDirectory, "examples", "topology.json"))
+	RequireNoError(t, err)
+	return content
 }

@@ -25,22 +25,6 @@ func (f *fixture) measureRestart() time.Duration {
 	return time.Since(startTime)
 }
 
-// BenchmarkWipedNodeRecovery has a target of 2 s. The node is also the backup of two other nodes.
-func BenchmarkWipedNodeRecovery(b *testing.B) {
-	const keyCount = 100_000
-	f := startFixture(b, localcluster.Options{})
-	f.writeKeys("west", "west-tunnel", keyCount)
-	var worst time.Duration
-	for b.Loop() {
-		f.waitUntilRedundant()
-		checkNoError(b, f.selectNodes("n0").Wipe())
-		worst = max(worst, f.measureRestart())
-		f.checkKeys("west", "west-tunnel", keyCount)
-	}
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(worst.Seconds(), "worst-s-until-serving")
-}
-
 // BenchmarkRestartWithDeadBackup restarts a node whose backup has been dead for a minute.
 func BenchmarkRestartWithDeadBackup(b *testing.B) {
 	const keyCount = 1000

@@ -55,7 +55,7 @@ func newFixture(t testing.TB, options localcluster.Options) *fixture {
 	}
 	f := &fixture{t: t, ctx: t.Context(), ports: &localcluster.PortAllocator{}}
 	t.Cleanup(f.ports.Release)
-	options.BinaryPath, options.DataDirectory = clustertest.BuildBinary(t), t.TempDir()
+	options.BinaryPath, options.DataDirectory = cmp.Or(options.BinaryPath, clustertest.BuildBinary(t)), t.TempDir()
 	options.TopologyPath = clustertest.WriteTopology(t, f.ports, must(os.ReadFile(cmp.Or(options.TopologyPath, exampleTopologyPath)))(t))
 	f.options, f.topology = options, must(topology.Load(options.TopologyPath))(t)
 	if options.CredentialsDirectory != "" {
@@ -263,13 +263,17 @@ func (f *fixture) writeConflict(key string) {
 	f.Network().Heal()
 }
 
-func (f *fixture) writeTopology(file *topology.File) string {
-	f.t.Helper()
+func writeTopologyFile(t testing.TB, file *topology.File) string {
+	t.Helper()
 	var content bytes.Buffer
-	checkNoError(f.t, file.Write(&content))
-	path := filepath.Join(f.t.TempDir(), "topology.json")
-	checkNoError(f.t, os.WriteFile(path, content.Bytes(), 0o600))
+	checkNoError(t, file.Write(&content))
+	path := filepath.Join(t.TempDir(), "topology.json")
+	checkNoError(t, os.WriteFile(path, content.Bytes(), 0o600))
 	return path
+}
+
+func formatProcessPath(processID int, name string) string {
+	return fmt.Sprintf("/proc/%d/%s", processID, name)
 }
 
 type commandResult struct {

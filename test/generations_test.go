@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) cloneTopology() *topology.File {
 	f.t.Helper()
-	return must(topology.Load(f.writeTopology(f.topology)))(f.t)
+	return must(topology.Load(writeTopologyFile(f.t, f.topology)))(f.t)
 }
 
 // assignAddresses gives the node the addresses that belong to label.
@@ -30,7 +30,7 @@ func (f *fixture) publishGeneration(change func(*topology.File)) {
 	f.t.Helper()
 	f.topology.Generation++
 	change(f.topology)
-	path := f.writeTopology(f.topology)
+	path := writeTopologyFile(f.t, f.topology)
 	f.runCommand("topology", "diff", f.TopologyPath(), path).checkSuccess()
 	checkNoError(f.t, f.SetTopology(path))
 }
@@ -189,7 +189,7 @@ func TestUnsafeTopologyIsRefusedByNode(t *testing.T) {
 			file := f.cloneTopology()
 			file.Generation++
 			change(file)
-			path := f.writeTopology(file)
+			path := writeTopologyFile(f.t, file)
 			f.runCommand("topology", "diff", f.TopologyPath(), path).checkFailure(changedName)
 			runNode(path).checkFailure("would drop stored data")
 		}

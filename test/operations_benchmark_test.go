@@ -5,12 +5,18 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
 )
 
 // BenchmarkReads times one call at a time on an overlap of the given size. In the city, a typical
@@ -50,20 +56,115 @@ func BenchmarkReads(b *testing.B) {
 	}
 }
 
-// BenchmarkRestart times a killed node with its disk until it acknowledges a write.
-func BenchmarkRestart(b *testing.B) {
+// BenchmarkRecovery times a killed node until it acknowledges a write, and until redundancy is restored.
+// The node owns the keys of a border strip, and backs up two other nodes. With 100,000 keys and an empty
+// disk, the target is to serve within 2 s.
+func BenchmarkRecovery(b *testing.B) {
 	for _, keyCount := range []int{100_000, 1_000_000} {
 		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
 			f := startFixture(b, localcluster.Options{})
-			f.writeKeys("west", "west-depot", keyCount)
-			var worst time.Duration
-			for b.Loop() {
-				f.waitUntilRedundant()
-				f.selectNodes("n0").Kill()
-				worst = max(worst, f.measureRestart())
+			f.writeKeys("west", "west-tunnel", keyCount)
+			measureRecovery := func(name string, stopNode func(localcluster.Group) error) {
+				b.Run(name, func(b *testing.B) {
+					var servingSeconds, redundantSeconds []float64
+					for b.Loop() {
+						f.waitUntilRedundant()
+						checkNoError(b, stopNode(f.selectNodes("n0")))
+						startTime := time.Now()
+						servingSeconds = append(servingSeconds, f.measureRestart().Seconds())
+						f.waitUntilRedundant()
+						redundantSeconds = append(redundantSeconds, time.Since(startTime).Seconds())
+					}
+					reportMedianAndWorst(b, "s-until-serving", servingSeconds)
+					reportMedianAndWorst(b, "s-until-redundant", redundantSeconds)
+				})
 			}
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(worst.Seconds(), "worst-s-until-serving")
+			measureRecovery("kept", func(group localcluster.Group) error { group.Kill(); return nil })
+			measureRecovery("wiped", localcluster.Group.Wipe)
+			f.checkKeys("west", "west-tunnel", keyCount)
 		})
 	}
+}
+
+// BenchmarkStartWithCityTopology times one node of a city, until it accepts connections.
+func BenchmarkStartWithCityTopology(b *testing.B) {
+	for _, tileCount := range []int{2000, 20_000} {
+		b.Run(fmt.Sprint(tileCount), func(b *testing.B) {
+			city := must(generate.Generate(generate.Options{TileCount: tileCount}))(b)
+			var ports localcluster.PortAllocator
+			defer ports.Release()
+			peerAddress, clientAddress, err := ports.AllocateNodeAddresses("all")
+			checkNoError(b, err)
+			// There are fewer free ports than nodes, so all nodes have the same two, at different loopback addresses.
+			for index := range city.Nodes {
+				host := fmt.Sprintf("127.0.%d.%d", index/250, 1+index%250)
+				city.Nodes[index].PeerAddress = strings.Replace(peerAddress, "127.0.0.1", host, 1)
+				city.Nodes[index].ClientAddress = strings.Replace(clientAddress, "127.0.0.1", host, 1)
+			}
+			cluster := must(localcluster.New(localcluster.Options{
+				BinaryPath: clustertest.BuildBinary(b), TopologyPath: writeTopologyFile(b, city), DataDirectory: b.TempDir(),
+				Machine: city.Nodes[0].Machine,
+			}))(b)
+			defer cluster.Close()
+			node := cluster.Nodes()[0]
+			var seconds, peakMegabytes []float64
+			for b.Loop() {
+				startTime := time.Now()
+				checkNoError(b, localcluster.Group{node}.Start(b.Context()))
+				seconds = append(seconds, time.Since(startTime).Seconds())
+				peakMegabytes = append(peakMegabytes, readPeakMegabytes(b, node))
+				localcluster.Group{node}.Kill()
+			}
+			reportMedianAndWorst(b, "s-until-listening", seconds)
+			reportMedianAndWorst(b, "peak-MB", peakMegabytes)
+		})
+	}
+}
+
+// BenchmarkSizing writes the given number of keys of a border strip again and again, so that the log is
+// trimmed and checkpoints are taken. n0 owns the log and holds the cells, n1 backs up the log and holds the
+// cells, and n2 only backs up the log.
+func BenchmarkSizing(b *testing.B) {
+	const passCount = 5
+	for _, keyCount := range []int{1000, 100_000, 1_000_000} {
+		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
+			f := startFixture(b, localcluster.Options{})
+			diskMegabytes := map[string]float64{}
+			for b.Loop() {
+				for range passCount {
+					f.writeKeys("west", "west-tunnel", keyCount)
+					f.waitUntilRedundant()
+					for _, node := range f.Nodes() {
+						diskMegabytes[node.Name()] = max(diskMegabytes[node.Name()], measureDiskMegabytes(b, node))
+					}
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+			for _, node := range f.Nodes() {
+				b.ReportMetric(readPeakMegabytes(b, node), node.Name()+"-peak-resident-MB")
+				b.ReportMetric(diskMegabytes[node.Name()], node.Name()+"-disk-MB")
+			}
+		})
+	}
+}
+
+func readPeakMegabytes(b *testing.B, node *localcluster.Node) float64 {
+	status := must(must(procfs.NewProc(node.PID()))(b).NewStatus())(b)
+	return float64(status.VmHWM) / 1e6
+}
+
+func measureDiskMegabytes(b *testing.B, node *localcluster.Node) (megabytes float64) {
+	for _, entry := range must(os.ReadDir(node.DataDirectory()))(b) {
+		if info, err := entry.Info(); err == nil { // The node may have deleted the file since.
+			megabytes += float64(info.Size()) / 1e6
+		}
+	}
+	return megabytes
+}
+
+func reportMedianAndWorst(b *testing.B, unit string, values []float64) {
+	slices.Sort(values)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(values[len(values)/2], "median-"+unit)
+	b.ReportMetric(values[len(values)-1], "worst-"+unit)
 }

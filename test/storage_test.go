@@ -83,12 +83,12 @@ func TestDataDirectoryInUseOrForeignIsRefused(t *testing.T) {
 	for index := range other.Nodes {
 		f.assignAddresses(&other.Nodes[index], fmt.Sprint("other-", index))
 	}
-	runNode(f.writeTopology(other), "n0").checkFailure("in use by another process")
+	runNode(writeTopologyFile(f.t, other), "n0").checkFailure("in use by another process")
 
 	checkNoError(t, f.selectNodes("n0").Stop())
-	runNode(f.writeTopology(other), "n1").checkFailure("belongs to another node", "n0")
+	runNode(writeTopologyFile(f.t, other), "n1").checkFailure("belongs to another node", "n0")
 	other.ClusterID = "other"
-	runNode(f.writeTopology(other), "n0").checkFailure("belongs to another node", "example")
+	runNode(writeTopologyFile(f.t, other), "n0").checkFailure("belongs to another node", "example")
 
 	f.restart("n0")
 	f.checkKeys("west", "west-depot", 10)

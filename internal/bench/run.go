@@ -126,11 +126,11 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if workload.Pauses {
 		r.pauses = &PauseSchedule{Seed: workload.Seed}
 	}
-	if r.store, err = r.connect(ctx, options.RetryTimeout, connect.WithCodec(statusCodec{})); err != nil {
+	if r.store, err = r.connect(ctx, options.RetryTimeout, statusCodec{}); err != nil {
 		return nil, err
 	}
 	defer r.store.Close()
-	if r.watchStore, err = r.connect(ctx, options.SettleTimeout); err != nil {
+	if r.watchStore, err = r.connect(ctx, options.SettleTimeout, nil); err != nil {
 		return nil, err
 	}
 	defer r.watchStore.Close()
@@ -153,10 +153,11 @@ func (r *run) reportProgress(format string, arguments ...any) {
 	fmt.Fprintf(r.options.Progress, "%6.1fs %s\n", time.Since(r.createdAt).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
-func (r *run) connect(ctx context.Context, retryTimeout time.Duration, callOptions ...connect.ClientOption) (*client.Client, error) {
+// connect returns a client. A nil codec selects the default.
+func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec connect.Codec) (*client.Client, error) {
 	config := client.Config{
 		Routes: map[string]string{}, CredentialsDirectory: r.options.CredentialsDirectory,
-		RetryTimeout: retryTimeout, DisableRetries: retryTimeout == 0, CallOptions: callOptions,
+		RetryTimeout: retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec,
 	}
 	for _, t := range r.model.tiles {
 		config.Routes[t.name] = t.node.address
@@ -218,7 +219,7 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 // readState uses a client of its own, so that its connections to all tiles of the wide strips are closed
 // during the load.
 func (r *run) readState(ctx context.Context) ([]observation, []*stripState, error) {
-	store, err := r.connect(ctx, 0)
+	store, err := r.connect(ctx, 0, nil)
 	if err != nil {
 		return nil, nil, err
 	}

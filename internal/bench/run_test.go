@@ -87,7 +87,7 @@ func TestRunOnRealNodes(t *testing.T) {
 
 	t.Run("a value that the run did not write fails it", func(t *testing.T) {
 		p := createPlan(t, newModel(cluster.Topology), workload, options.Shard)
-		store, err := (&run{plan: p, options: options}).connect(t.Context(), time.Minute)
+		store, err := (&run{plan: p, options: options}).connect(t.Context(), time.Minute, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -110,7 +110,7 @@ func TestUnreachableShortcutsCauseNoLastingTraffic(t *testing.T) {
 	timeOneWrite(t, r)
 	requireSuccess(t, r.wait(5*time.Second))
 	counts, err := r.countMessagesDuring(10*time.Second, func() error { return nil })
-	if err != nil || counts.Broadcast+counts.Other != 0 {
+	if err != nil || counts.Broadcast+counts.Ping != 0 {
 		t.Errorf("an idle line sent %+v with error %v, expected only the overlaps' probes", counts, err)
 	}
 }

@@ -14,6 +14,8 @@ type cluster interface {
 	// readCell returns the tile's local state of a key.
 	readCell(tile int, key string) (cellState, error)
 	countMessages() (MessageCounts, error)
+	// getIdlePeriod returns the period of the messages that countMessages counts on an idle line.
+	getIdlePeriod() time.Duration
 	// readMaxHopCount returns the most hops that a broadcast had travelled to a live node.
 	readMaxHopCount() (int, error)
 	kill(nodes []string)
@@ -32,14 +34,17 @@ type cellState struct {
 // MessageCounts counts what nodes have sent to each other. A node process counts only datagrams
 // for each traffic class, so there Broadcast is all of the gossip class and the others are 0.
 type MessageCounts struct {
-	// Broadcast includes acknowledgements, and Other is replication and pings.
-	Broadcast, Overlap, Other float64
+	// Broadcast includes acknowledgements, and Replication heartbeats.
+	Broadcast, Overlap, Replication, Ping float64
 }
 
 // GetTotal returns the sum of the counts.
-func (m MessageCounts) GetTotal() float64 { return m.Broadcast + m.Overlap + m.Other }
+func (m MessageCounts) GetTotal() float64 { return m.Broadcast + m.Overlap + m.Replication + m.Ping }
 
 // addScaled returns m + factor*other.
 func (m MessageCounts) addScaled(other MessageCounts, factor float64) MessageCounts {
-	return MessageCounts{m.Broadcast + factor*other.Broadcast, m.Overlap + factor*other.Overlap, m.Other + factor*other.Other}
+	return MessageCounts{
+		m.Broadcast + factor*other.Broadcast, m.Overlap + factor*other.Overlap,
+		m.Replication + factor*other.Replication, m.Ping + factor*other.Ping,
+	}
 }

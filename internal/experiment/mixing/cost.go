@@ -26,8 +26,6 @@ const (
 	maxJunctionSize = 8
 	// minCityTileCount gives a city at least one line.
 	minCityTileCount = 4 * maxJunctionSize
-	// costWindow is a multiple of the period of every heartbeat.
-	costWindow = 9 * time.Second
 	// drainDuration lets the last writes of a window reach every watcher.
 	drainDuration = 2 * time.Second
 )
@@ -188,20 +186,20 @@ func (c *watchedCity) listStrips() (junctions, lines []*cityStrip) {
 	return junctions, lines
 }
 
-// runWindow returns the work of the next costWindow.
+// runWindow returns the work of the next heartbeatPeriod.
 func (c *watchedCity) runWindow() Work {
 	c.work = Work{}
-	c.cluster.RunFor(costWindow)
+	c.cluster.RunFor(heartbeatPeriod)
 	return c.work
 }
 
 func (c *watchedCity) measureCost(ctx context.Context, kind string, strips []*cityStrip, writesPerSecond float64, idle Work) (Cost, error) {
-	writeCount := int(writesPerSecond * costWindow.Seconds())
+	writeCount := int(writesPerSecond * heartbeatPeriod.Seconds())
 	cost, share := Cost{Kind: kind}, 1/float64(writeCount)
 	for index := range writeCount {
 		s := strips[index%len(strips)]
 		origin := s.members[c.random.IntN(len(s.members))]
-		c.cluster.Schedule(time.Duration(c.random.Int64N(int64(costWindow))), func() { c.startWrite(s, origin, kind+strconv.Itoa(index)) })
+		c.cluster.Schedule(time.Duration(c.random.Int64N(int64(heartbeatPeriod))), func() { c.startWrite(s, origin, kind+strconv.Itoa(index)) })
 		commitCount := 0.0
 		for _, member := range s.members {
 			if member.isLogging || member == origin {

@@ -59,6 +59,15 @@ func TestSimulatedTargets(t *testing.T) {
 	}
 }
 
+func TestSharedMachinesAddNoMessages(t *testing.T) {
+	options := Options{Layout: Layout{Shape: generate.ShapeCorridor, TileCount: 64, TilesPerMachine: 4, Seed: 1}, WriteCount: 40, WritesPerSecond: 20}
+	for _, name := range []string{"isolated", "sustained"} {
+		if result := runScenario(t, name, options); result.MessagesPerTile.GetTotal() > 2.3 {
+			t.Errorf("the result is %v, expected learned cells to leave with the heartbeats", result)
+		}
+	}
+}
+
 func TestProcessesSpreadWritesAndClearConflicts(t *testing.T) {
 	options := Options{
 		Layout:     Layout{Shape: generate.ShapeRing, TileCount: MinTileCount, Seed: 1},

@@ -150,6 +150,8 @@ func (c *processCluster) countMessages() (counts MessageCounts, err error) {
 	return counts, err
 }
 
+func (c *processCluster) getIdlePeriod() time.Duration { return probeInterval }
+
 func (c *processCluster) readMaxHopCount() (hopCount int, err error) {
 	err = c.visitMetrics(func(series string, value float64) {
 		if series == "sheaf_broadcast_max_hops" {

@@ -13,6 +13,8 @@ const (
 	// Isolated writes are too far apart to share a message, and closer than an idle overlap's digest
 	// comparisons, so that a comparison which a write causes does not merely replace one of those.
 	isolatedWriteCount, isolatedSpacing = 4, 2500 * time.Millisecond
+	// heartbeatPeriod is a multiple of the intervals of all heartbeats, of watches and to backups.
+	heartbeatPeriod = 9 * time.Second
 	// deadNodeShare of the nodes are killed in the scenario dead-relays.
 	deadNodeShare = 0.05
 	// maxSlowWriteCount limits the writes of the scenarios in which each takes one hop for each tile.
@@ -21,6 +23,8 @@ const (
 	conflictingTileCount = 200
 	partitionDuration    = 3 * time.Second
 )
+
+var probeInterval = node.NewConfig(&topology.Local{}).ProbeInterval
 
 // Scenario is one experiment on a line.
 type Scenario struct {
@@ -62,16 +66,16 @@ func FindScenario(name string) (Scenario, error) {
 }
 
 // measureMessages counts what the writes add to the traffic of an idle line. The window is a whole
-// number of probe intervals, and includes a digest comparison of every overlap after the last write.
+// number of idle periods, and includes a digest comparison of every overlap after the last write.
 func (r *run) measureMessages(writeCount int, spacing time.Duration) error {
-	probeInterval := node.NewConfig(&topology.Local{}).ProbeInterval
-	idle, err := r.countMessagesDuring(probeInterval, func() error { return nil })
+	period := r.getIdlePeriod()
+	idle, err := r.countMessagesDuring(period, func() error { return nil })
 	if err != nil {
 		return err
 	}
-	intervalCount := 2 + time.Duration(writeCount-1)*spacing/probeInterval
-	loaded, err := r.countMessagesDuring(intervalCount*probeInterval, func() error { return r.sendWrites(writeCount, spacing, nil) })
-	added := loaded.addScaled(idle, -float64(intervalCount))
+	periodCount := 1 + (time.Duration(writeCount-1)*spacing+probeInterval)/period
+	loaded, err := r.countMessagesDuring(periodCount*period, func() error { return r.sendWrites(writeCount, spacing, nil) })
+	added := loaded.addScaled(idle, -float64(periodCount))
 	r.result.MessagesPerTile = new(MessageCounts{}.addScaled(added, 1/float64(writeCount*r.line.countTiles())))
 	return err
 }

@@ -71,22 +71,19 @@ func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, di
 	return c, nil
 }
 
-// countDatagram counts each message of a datagram, except the heartbeats of backups, which do not
-// depend on the writes. An append with records counts twice, to include its acknowledgement.
+// countDatagram counts each message of a datagram.
 func (c *simulatedCluster) countDatagram(_ *sim.Node, datagram wire.Datagram) {
 	_, frames, _ := wire.DecodeHeader(datagram.Payload)
 	_ = wire.VisitFrames(frames, func(frame []byte) error {
 		switch messageType := wire.MessageType(frame[0]); {
 		case messageType == wire.TypeBroadcast || messageType == wire.TypeBroadcastAck:
 			c.counts.Broadcast++
-		case messageType == wire.TypeAppend:
-			if request := new(wire.Append); request.Decode(frame[1:]) == nil && len(request.Data) > 0 {
-				c.counts.Other += 2
-			}
-		case datagram.Class != wire.ClassCommit:
+		case messageType == wire.TypePing || messageType == wire.TypePong:
+			c.counts.Ping++
+		case datagram.Class == wire.ClassCommit:
+			c.counts.Replication++
+		default:
 			c.counts.Overlap++
-		case messageType != wire.TypeAppendAck:
-			c.counts.Other++
 		}
 		return nil
 	})
@@ -154,6 +151,11 @@ func (c *simulatedCluster) readCell(tile int, name string) (state cellState, err
 }
 
 func (c *simulatedCluster) countMessages() (MessageCounts, error) { return c.counts, nil }
+
+// getIdlePeriod returns a common multiple of the probe interval and heartbeatPeriod.
+func (c *simulatedCluster) getIdlePeriod() time.Duration {
+	return probeInterval * (heartbeatPeriod / time.Second)
+}
 
 func (c *simulatedCluster) readMaxHopCount() (hopCount int, err error) {
 	for _, n := range c.cluster.Nodes {

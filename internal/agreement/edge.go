@@ -57,6 +57,8 @@ type Edge struct {
 	// received is the last message applied from the neighbour's present incarnation, without its cells.
 	received   wire.Exchange
 	receivedAt time.Duration
+	// holdCount is the number of calls of Hold without a Release.
+	holdCount int
 	// resetCount invalidates the messages that wait for an fsync when the neighbour restarts.
 	resetCount uint32
 

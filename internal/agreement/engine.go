@@ -23,6 +23,8 @@ type Intake interface {
 	// Learn calls done once the updates may be joined into tile, which can be at once. It may drop
 	// them, and reports whether it has not done so yet.
 	Learn(tile *section.Tile, updates []section.Update, done func()) bool
+	// AppendDeferredRecords hastens the Release of every held edge.
+	AppendDeferredRecords()
 }
 
 // Options holds what an Engine works with.

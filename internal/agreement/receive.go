@@ -84,7 +84,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	switch view, isVerified := e.verify(message, sent, updates); {
 	case isVerified:
 		e.isVerified, e.wasEverVerified, e.isProbeDue, e.search = true, true, false, nil
-		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) {
+		if sent != nil && e.holdCount == 0 && e.versions.accept(sent.version, message.Version, message.Digest) {
 			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id)
 		}
 	case message.Ranges != nil:

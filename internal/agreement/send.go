@@ -17,7 +17,9 @@ func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 
 func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
 
 // shouldSend reports whether the edge has something to say and may say it now.
-func (e *Edge) shouldSend() bool {
+func (e *Edge) shouldSend() bool { return e.holdCount == 0 && e.hasMessage() }
+
+func (e *Edge) hasMessage() bool {
 	switch {
 	case !e.neighbour.peer.IsReady() || e.isMismatched || e.transfer.IsActive():
 		return false
@@ -38,6 +40,8 @@ func (e *Edge) plan() {
 	}
 	e.isTouched = false
 	switch {
+	case e.isWaitingForRelease():
+		e.engine.Intake.AppendDeferredRecords()
 	case !e.shouldSend():
 		if e.transfer.IsActive() && !e.retryTimer.IsArmed() {
 			e.setRetryTimer()

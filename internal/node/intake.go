@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/section"
 	"github.com/sarnhold-transit/sheafstore/internal/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
@@ -18,15 +19,18 @@ type intake struct {
 	unsynced [][]section.Update
 	// pendingCells holds the cells of wide strips that wait for an fsync or a commit.
 	pendingCells map[*section.Cell]pendingCell
+	deferred     deferredLog
 }
 
 // isReplicated reports whether the tile coordinates an overlap of the strip whose two sides could
 // lose their disks together. Cells of third tiles then go through the replicated log; otherwise a
 // later agreed version could lack a write of an earlier one.
 func (n *Node) isReplicated(strip *topology.LocalStrip) bool {
-	return len(strip.Members) >= gossip.MinWideStripSize && slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
-		return overlap.IsCoordinator && overlap.NeighbourNode.Machine == n.config.Topology.Self.Machine
-	})
+	return len(strip.Members) >= gossip.MinWideStripSize && slices.ContainsFunc(strip.Overlaps, n.isCoordinatedWithinMachine)
+}
+
+func (n *Node) isCoordinatedWithinMachine(overlap *topology.LocalOverlap) bool {
+	return overlap.IsCoordinator && overlap.NeighbourNode.Machine == n.config.Topology.Self.Machine
 }
 
 // onCommit adapts a function to replication.Pending. It is not called for an aborted record.
@@ -78,22 +82,27 @@ func (i *intake) findArrival(update section.Update) *arrival {
 	return nil
 }
 
-// Learn waits for a cell that is already on its way instead of storing it again. On a watched wide
-// strip the broadcast and the round of each overlap deliver the same cell within one fsync.
+// Learn implements agreement.Intake.
 func (i *intake) Learn(tile *section.Tile, updates []section.Update, done func()) bool {
+	return i.learn(tile, updates, false, done)
+}
+
+// learn waits for a cell that is already on its way instead of storing it again. On a watched wide
+// strip the broadcast and the round of each overlap deliver the same cell within one fsync.
+func (i *intake) learn(tile *section.Tile, updates []section.Update, isBroadcast bool, done func()) bool {
 	if len(i.pendingCells) > 0 && !i.node.disk.IsFull() {
 		for _, update := range updates {
 			if a := i.findArrival(update); a != nil {
-				a.actions = append(a.actions, func() { i.store(tile, updates, done) })
+				a.actions = append(a.actions, func() { i.store(tile, updates, isBroadcast, done) })
 				return true
 			}
 		}
 	}
-	return i.store(tile, updates, done)
+	return i.store(tile, updates, isBroadcast, done)
 }
 
 // store writes the updates that change a cell, and calls done once they are durable.
-func (i *intake) store(tile *section.Tile, updates []section.Update, done func()) bool {
+func (i *intake) store(tile *section.Tile, updates []section.Update, isBroadcast bool, done func()) bool {
 	n := i.node
 	n.record = (&wire.Record{Tile: tile.ID}).Append(n.record[:0])
 	hasChanges, needsBackup := false, false
@@ -108,11 +117,8 @@ func (i *intake) store(tile *section.Tile, updates []section.Update, done func()
 		done()
 	case n.disk.IsFull() || needsBackup && n.owner.CheckWritable() != nil:
 		return false
-	case needsBackup:
-		for _, update := range updates {
-			update.Cell.IsLogged = true
-		}
-		n.owner.Append(n.record, i.beginArrival(updates, done))
+	case needsBackup && (!isBroadcast || !i.deferRecord(n.record, updates)):
+		i.appendToLog(n.record, updates, i.beginArrival(updates, done))
 	default:
 		n.disk.Append(&wire.DiskEntry{Type: wire.EntryCells, Data: n.record})
 		i.unsynced = append(i.unsynced, updates)
@@ -123,6 +129,13 @@ func (i *intake) store(tile *section.Tile, updates []section.Update, done func()
 		})
 	}
 	return true
+}
+
+func (i *intake) appendToLog(record []byte, updates []section.Update, pending replication.Pending) {
+	for _, update := range updates {
+		update.Cell.IsLogged = true
+	}
+	i.node.owner.Append(record, pending)
 }
 
 func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
@@ -144,7 +157,7 @@ func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
 }
 
 func (i *intake) LearnBroadcast(tile *section.Tile, updates []section.Update) bool {
-	return i.Learn(tile, updates, func() {
+	return i.learn(tile, updates, true, func() {
 		for _, update := range updates {
 			i.node.engine.Join(update, true)
 		}

@@ -48,6 +48,8 @@ type Application interface {
 	PrepareLog(records []byte) (missing []byte, err error)
 	// Activate ends recovery. Every one of the records is committed.
 	Activate(incarnation uint64, records []byte)
+	// AppendDeferredRecords may call Append. It runs when a message to a backup is due anyway.
+	AppendDeferredRecords()
 	// Supersede reports that recovery must start again, above incarnation.
 	Supersede(incarnation uint64)
 	// Fail reports that the node cannot run with its topology.
@@ -172,6 +174,9 @@ func (o *Owner) addPending(pending Pending) {
 func (o *Owner) Flush() {
 	if o.recovery != nil {
 		return
+	}
+	if o.isActive && (o.primary.isDue || o.queuedEnd < o.replica.log.end) {
+		o.application.AppendDeferredRecords()
 	}
 	o.queueTail()
 	if o.isEpochDurable {

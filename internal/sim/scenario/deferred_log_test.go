@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/sim/promise"
+	"github.com/sarnhold-transit/sheafstore/internal/wire"
+)
+
+func hasRecords(m *wire.Append) bool { return len(m.Data) > 0 }
+
+// startDeferral returns a line on which c shows a broadcast write of the third tile that no backup
+// holds. The rule holds c's appends, and the third tile has stopped gossiping.
+func startDeferral(t *testing.T) (line, *promise.Write, *rule) {
+	t.Helper()
+	base := newScenario(t, makeLineFile("m-c"), 1, nil)
+	base.startAll()
+	s := line{base, base.GetNode("c"), base.GetNode("f"), base.GetNode("third")}
+	// A probe shows c that the reads of the surveys have ended.
+	s.RunFor(2 * s.c.Config.ProbeInterval)
+	appends := hold(s.scenario, s.c, nil, hasRecords)
+	hold[wire.Exchange](s.scenario, s.third, nil)
+	learned := s.commit(s.third, lineKey)
+	s.awaitWrite(s.c, learned)
+	s.awaitWrite(s.f, learned)
+	return s, learned, appends
+}
+
+func TestDeferredCellIsNotAgreedBeforeItsCommit(t *testing.T) {
+	s, learned, appends := startDeferral(t)
+	// The reads outlast a commit timeout, so the record is aborted and must be appended again.
+	for _, read := range []*promise.Read{s.beginRead(s.c, settleTime), s.beginRead(s.f, settleTime)} {
+		s.require(s.awaitRead(read).Status == node.StatusUnsettled, "an unsettled read while no backup holds the cell")
+	}
+	s.remove(appends)
+	s.requireAgreed(s.beginRead(s.f, settleTime), learned)
+	s.c.Machine.Wipe()
+	s.f.Start()
+	s.start(s.c)
+	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
+	s.requireConvergence()
+}
+
+func TestReadCommitsDeferredCellAtOnce(t *testing.T) {
+	s, learned, appends := startDeferral(t)
+	s.require(!appends.hasMatched(), "no append before a heartbeat or a read")
+	s.remove(appends)
+	s.requireAgreed(s.beginRead(s.f, 20*time.Millisecond), learned)
+}
+
+func TestRestartCommitsDeferredCell(t *testing.T) {
+	s, learned, appends := startDeferral(t)
+	s.c.Crash()
+	s.remove(appends)
+	s.start(s.c)
+	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
+	s.c.Machine.Wipe()
+	s.f.Start()
+	s.start(s.c)
+	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
+}
+
+// f proposes a version with the cell in its reply to a message that c sent before it was held.
+func TestHeldOverlapAcceptsNoVersion(t *testing.T) {
+	base := newScenario(t, makeLineFile("m-c"), 1, nil)
+	base.startAll()
+	s := line{base, base.GetNode("c"), base.GetNode("f"), base.GetNode("third")}
+	s.RunFor(s.c.Config.ProbeInterval)
+	probes := hold[wire.Exchange](s.scenario, s.c, s.f)
+	s.waitUntil("a probe", probes.hasMatched)
+	appends := hold(s.scenario, s.c, nil, hasRecords)
+	learned := s.commit(s.third, lineKey)
+	s.awaitWrite(s.c, learned)
+	s.awaitWrite(s.f, learned)
+	s.deliver(probes)
+	s.RunFor(10 * time.Millisecond)
+	var survey node.Survey
+	s.c.Submit(func(machine *node.Node) {
+		machine.Survey(&node.SurveyRequest{Timeout: 50 * time.Millisecond, ReadsOverlaps: true, MaxAge: time.Second, Done: func(result node.Survey) { survey = result }})
+	})
+	s.waitUntil("the survey to end", func() bool { return survey.Overlaps != nil })
+	s.require(survey.Overlaps[0].Status == node.StatusUnsettled, "no agreed version while no backup holds the cell")
+	s.require(appends.hasMatched(), "the survey to append the record")
+}

@@ -23,14 +23,22 @@ const (
 	// delta names only direct predecessors, so a tile that misses one shows an older write as a conflict
 	// until it arrives. The whole cell prevents that for every key with up to 16 writing tiles.
 	maxContextBytes = 16 * 17
+	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
+	maxSharedBytes = wire.MaxMessageSize / 3
+	// ackDelayAllowance extends the timeout of a delivery whose acknowledgement waits for the receiver's
+	// fsync or commit. Most samples of the round trip are heartbeats, which wait for neither.
+	ackDelayAllowance = 10 * time.Millisecond
 	// maxDeliveries bounds the unacknowledged sends, and the identifiers remembered against duplicates.
 	maxDeliveries = 4096
 )
 
 // Relay is the node as the broadcaster sees it.
 type Relay interface {
-	// LearnBroadcast joins updates once they are durable, and reports whether it accepted them.
-	LearnBroadcast(tile *section.Tile, updates []section.Update) bool
+	// LearnBroadcast joins updates once they are durable and then calls done. It reports whether it accepted them.
+	LearnBroadcast(tile *section.Tile, updates []section.Update, done func()) bool
+	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
+	// node's side, and whether on either side. A change of the strip then starts a round on it.
+	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
 	// FallBack hands the delivery of cells to the tile's overlaps.
 	FallBack(updates []section.Update)
 }
@@ -153,11 +161,34 @@ func (b *Broadcaster) send(d *delivery) {
 		b.forward(d.strip, bypassed, d.updates)
 	default:
 		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
-		b.link.Send(peer, wire.ClassGossip, b.scratch)
+		var startsRound, delaysAck bool
+		if d.attemptCount == 0 {
+			startsRound, delaysAck = b.relay.FindReaders(d.strip, peer.ID)
+		}
+		// Only the origin has joined the cells already, so only its round leaves now.
+		b.sendMessage(peer, b.scratch, startsRound && d.message.HopCount == 1)
+		timeout := peer.RoundTrip.GetTimeout(d.attemptCount)
+		if delaysAck {
+			timeout += ackDelayAllowance
+		}
 		b.deliveries[d.message.BroadcastID] = d
-		d.retryTimer.SetAfter(peer.RoundTrip.GetTimeout(d.attemptCount))
+		d.retryTimer.SetAfter(timeout)
 		d.attemptCount++
 	}
+}
+
+// sendMessage sends a message in the gossip class or, with sharesRound, in the datagram of a round.
+func (b *Broadcaster) sendMessage(peer *link.Peer, message []byte, sharesRound bool) {
+	if sharesRound && len(message) <= maxSharedBytes && b.link.Budgets[wire.ClassAgreement].IsAvailable() {
+		b.link.Send(peer, wire.ClassAgreement, message)
+	} else if b.link.Budgets[wire.ClassGossip].IsAvailable() {
+		b.link.Send(peer, wire.ClassGossip, message)
+	}
+}
+
+func (b *Broadcaster) acknowledge(peer *link.Peer, id wire.BroadcastID, sharesRound bool) {
+	b.scratch = (&wire.Broadcast{BroadcastID: id}).Append(b.scratch[:0], wire.TypeBroadcastAck)
+	b.sendMessage(peer, b.scratch, sharesRound)
 }
 
 // isSuspected reports that peer gets one attempt. With none, the first write after a heal would go
@@ -172,6 +203,7 @@ func (b *Broadcaster) retry(d *delivery) {
 }
 
 // HandleBroadcast forwards a broadcast before its own fsync, since the writes are already committed.
+// It acknowledges at once too, unless that fsync will end with a round's message to the sender.
 func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	var message wire.Broadcast
 	if err := message.Decode(received.Body); err != nil {
@@ -184,28 +216,31 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	if int(message.Root) >= len(strip.Members) {
 		return wire.ErrMalformed
 	}
-	isNew := !b.seen[message.BroadcastID] && !b.seenBefore[message.BroadcastID]
-	var updates []section.Update
-	if isNew {
-		tile := b.store.Tiles[strip.Tile.Index]
-		var err error
-		if updates, err = wire.DecodeCells(nil, b.store.Local, tile, message.Cells); err != nil || !b.relay.LearnBroadcast(tile, updates) {
-			return err
+	id, sender := message.BroadcastID, received.Peer
+	if b.seen[id] || b.seenBefore[id] {
+		b.acknowledge(sender, id, false)
+		return nil
+	}
+	tile := b.store.Tiles[strip.Tile.Index]
+	updates, err := wire.DecodeCells(nil, b.store.Local, tile, message.Cells)
+	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
+	if err != nil || !b.relay.LearnBroadcast(tile, updates, func() {
+		if delaysAck {
+			b.acknowledge(sender, id, true)
 		}
-		if len(b.seen) >= maxDeliveries {
-			b.seen, b.seenBefore = map[wire.BroadcastID]bool{}, b.seen
-		}
-		b.seen[message.BroadcastID] = true
-		b.MaxHopCount = max(b.MaxHopCount, message.HopCount)
+	}) {
+		return err
 	}
-	if b.link.Budgets[wire.ClassGossip].IsAvailable() {
-		b.scratch = (&wire.Broadcast{BroadcastID: message.BroadcastID}).Append(b.scratch[:0], wire.TypeBroadcastAck)
-		b.link.Send(received.Peer, wire.ClassGossip, b.scratch)
+	if !delaysAck {
+		b.acknowledge(sender, id, false)
 	}
-	if isNew {
-		message.Cells = bytes.Clone(message.Cells)
-		b.forward(strip, message, updates)
+	if len(b.seen) >= maxDeliveries {
+		b.seen, b.seenBefore = map[wire.BroadcastID]bool{}, b.seen
 	}
+	b.seen[id] = true
+	b.MaxHopCount = max(b.MaxHopCount, message.HopCount)
+	message.Cells = bytes.Clone(message.Cells)
+	b.forward(strip, message, updates)
 	return nil
 }
 

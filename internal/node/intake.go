@@ -90,15 +90,20 @@ func (i *intake) Learn(tile *section.Tile, updates []section.Update, done func()
 // learn waits for a cell that is already on its way instead of storing it again. On a watched wide
 // strip the broadcast and the round of each overlap deliver the same cell within one fsync.
 func (i *intake) learn(tile *section.Tile, updates []section.Update, isBroadcast bool, done func()) bool {
-	if len(i.pendingCells) > 0 && !i.node.disk.IsFull() {
-		for _, update := range updates {
-			if a := i.findArrival(update); a != nil {
-				a.actions = append(a.actions, func() { i.store(tile, updates, isBroadcast, done) })
-				return true
-			}
-		}
+	var awaited *arrival
+	for index := 0; index < len(updates) && awaited == nil && len(i.pendingCells) > 0; index++ {
+		awaited = i.findArrival(updates[index])
 	}
-	return i.store(tile, updates, isBroadcast, done)
+	switch {
+	case awaited == nil || i.node.disk.IsFull():
+		return i.store(tile, updates, isBroadcast, done)
+	case isBroadcast && !slices.ContainsFunc(updates, func(update section.Update) bool { return i.findArrival(update) != awaited }):
+		// The broadcast joins first, because a round's join would push the cells over every other overlap.
+		awaited.actions = slices.Insert(awaited.actions, 0, done)
+	default:
+		awaited.actions = append(awaited.actions, func() { i.store(tile, updates, isBroadcast, done) })
+	}
+	return true
 }
 
 // store writes the updates that change a cell, and calls done once they are durable.
@@ -156,19 +161,34 @@ func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
 	return a
 }
 
-func (i *intake) LearnBroadcast(tile *section.Tile, updates []section.Update) bool {
+func (i *intake) LearnBroadcast(tile *section.Tile, updates []section.Update, done func()) bool {
 	return i.learn(tile, updates, true, func() {
 		for _, update := range updates {
 			i.node.engine.Join(update, true)
 		}
+		done()
 	})
 }
 
-// FallBack waits for the disk, because a relay forwards cells before they are in its backlogs.
+func (i *intake) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {
+	for _, overlap := range strip.Overlaps {
+		if overlap.NeighbourNode.ID == peer {
+			edge := i.node.engine.GetEdge(overlap)
+			onThisSide, onEitherSide = onThisSide || edge.HasReaders(), onEitherSide || edge.IsInUse()
+		}
+	}
+	return onThisSide, onEitherSide
+}
+
+// FallBack waits for the disk and the backups, because a relay forwards cells before they are in its backlogs.
 func (i *intake) FallBack(updates []section.Update) {
 	i.node.disk.AfterDurable(func() {
 		for _, update := range updates {
-			i.node.engine.Promote(update.Cell)
+			if a := i.findArrival(update); a != nil {
+				a.actions = append(a.actions, func() { i.node.engine.Promote(update.Cell) })
+			} else {
+				i.node.engine.Promote(update.Cell)
+			}
 		}
 	})
 }

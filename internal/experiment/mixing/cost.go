@@ -30,7 +30,7 @@ const (
 	drainDuration = 2 * time.Second
 )
 
-// Work counts what the nodes of a city do. A datagram counts under its first message.
+// Work counts what the nodes of a city do. A datagram with an exchange counts as one, whatever else it carries.
 type Work struct{ Broadcasts, Acknowledgements, Exchanges, Replication, Fsyncs float64 }
 
 // CountDatagrams returns the datagrams of all kinds.
@@ -113,16 +113,21 @@ func MeasureCosts(ctx context.Context, tileCount int, seed uint64) ([]Cost, erro
 }
 
 func (c *watchedCity) countDatagram(_ *sim.Node, datagram wire.Datagram) {
-	switch messageType := (&sim.Packet{Payload: datagram.Payload}).MessageType(); {
-	case messageType == wire.TypeBroadcast:
-		c.work.Broadcasts++
-	case messageType == wire.TypeBroadcastAck:
-		c.work.Acknowledgements++
-	case datagram.Class == wire.ClassCommit && messageType != wire.TypeExchange:
-		c.work.Replication++
-	default:
-		c.work.Exchanges++
-	}
+	count := &c.work.Replication
+	_, frames, _ := wire.DecodeHeader(datagram.Payload)
+	_ = wire.VisitFrames(frames, func(frame []byte) error {
+		switch messageType := wire.MessageType(frame[0]); {
+		case count == &c.work.Exchanges:
+		case messageType == wire.TypeBroadcast:
+			count = &c.work.Broadcasts
+		case messageType == wire.TypeBroadcastAck:
+			count = &c.work.Acknowledgements
+		case messageType == wire.TypeExchange || datagram.Class != wire.ClassCommit:
+			count = &c.work.Exchanges
+		}
+		return nil
+	})
+	*count++
 }
 
 // startWatches gives each tile one watch, of the overlaps for which a coin has chosen its side.

@@ -68,6 +68,17 @@ func TestSharedMachinesAddNoMessages(t *testing.T) {
 	}
 }
 
+func TestWatchedJunctionCostsLittleMoreThanMinimum(t *testing.T) {
+	costs, err := MeasureCosts(t.Context(), 64, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual, minimum := costs[0].Actual, costs[0].Minimum
+	if actual.CountDatagrams() > 1.25*minimum.CountDatagrams() || actual.Fsyncs > 1.1*minimum.Fsyncs || actual.Fsyncs < costs[0].TileCount {
+		t.Errorf("a write costs %+v, expected at most 25%% more datagrams and 10%% more fsyncs than %+v", actual, minimum)
+	}
+}
+
 func TestProcessesSpreadWritesAndClearConflicts(t *testing.T) {
 	options := Options{
 		Layout:     Layout{Shape: generate.ShapeRing, TileCount: MinTileCount, Seed: 1},

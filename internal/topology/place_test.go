@@ -8,18 +8,23 @@ import (
 	"pgregory.net/rapid"
 )
 
+// newFileOfNodes returns a topology without tiles or backups that has nodeCounts[i] nodes on machine i.
+func newFileOfNodes(nodeCounts []int) *File {
+	file := &File{FormatVersion: FormatVersion, ClusterID: "test", Generation: 1}
+	for machine, nodeCount := range nodeCounts {
+		for index := range nodeCount {
+			file.Nodes = append(file.Nodes, NodeSpec{
+				Name: fmt.Sprint("n", len(file.Nodes)), Machine: fmt.Sprint("m", machine),
+				PeerAddress: fmt.Sprintf("host%d:%d", machine, 7000+index), ClientAddress: fmt.Sprintf("host%d:%d", machine, 7001+nodeCount+index),
+			})
+		}
+	}
+	return file
+}
+
 func TestPlaceCompletesAnyLayoutAndKeepsListedBackups(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		file := &File{FormatVersion: FormatVersion, ClusterID: "test", Generation: 1}
-		for machine, nodeCount := range rapid.SliceOfN(rapid.IntRange(1, 6), 2, 9).Draw(t, "nodeCounts") {
-			for range nodeCount {
-				number := len(file.Nodes) + 1
-				file.Nodes = append(file.Nodes, NodeSpec{
-					Name: fmt.Sprint("n", number), Machine: fmt.Sprint("m", machine),
-					PeerAddress: fmt.Sprint("127.0.0.1:", number), ClientAddress: fmt.Sprint("127.0.0.2:", number),
-				})
-			}
-		}
+		file := newFileOfNodes(rapid.SliceOfN(rapid.IntRange(1, 6), 2, 9).Draw(t, "nodeCounts"))
 		kept := file.Nodes[len(file.Nodes)-1].Name
 		file.Nodes[0].Backups = []string{kept}
 		if err := Place(file); err != nil || file.Nodes[0].Backups[0] != kept {

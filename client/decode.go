@@ -10,7 +10,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
-// Cells and write results are most of what a client receives, and the reflective decoder spends about
+// Events, cells and write results are most of what a client receives, and the reflective decoder spends about
 // ten allocations on a cell. The functions here decode their usual forms directly. They report false
 // for anything else, such as a conflict, a field of a newer server or damaged input, and proto.Unmarshal
 // then decodes that message. The result is therefore always the one that proto.Unmarshal gives
@@ -27,8 +27,13 @@ const (
 	tagCellOverlapValue, tagCellSettled           = 8<<3 | bytesTag, 9<<3 | varintTag
 	tagResultVersion, tagResultSupersedes         = 1<<3 | bytesTag, 2<<3 | bytesTag
 
+	tagWatchEventOverlap, tagWatchEventCells        = 1<<3 | bytesTag, 5<<3 | bytesTag
+	tagWatchEventStatus, tagWatchEventReason        = 2<<3 | varintTag, 4<<3 | varintTag
+	tagWatchEventVersion, tagWatchEventSnapshot     = 3<<3 | varintTag, 6<<3 | varintTag
+	tagWatchEventResidual, tagWatchEventResidualAge = 7<<3 | fixed64Tag, 8<<3 | varintTag
+	tagWatchEventPartial                            = 9<<3 | varintTag
+
 	tagWriteResponseResults, tagWatchResponseEvents       = 1<<3 | bytesTag, 1<<3 | bytesTag
-	tagWatchEventCells                                    = 5<<3 | bytesTag
 	tagReadOverlapResponseCells, tagReadTileResponseCells = 7<<3 | bytesTag, 1<<3 | bytesTag
 )
 
@@ -129,8 +134,42 @@ func decodeWithList[E any](data []byte, message proto.Message, listTag uint64, l
 }
 
 func decodeWatchEvent(data []byte) (*sheafv1.WatchEvent, error) {
-	event := &sheafv1.WatchEvent{}
-	return event, decodeWithList(data, event, tagWatchEventCells, &event.Cells, decodeCell)
+	storage := &struct {
+		event    sheafv1.WatchEvent
+		residual float64
+	}{}
+	event := &storage.event
+	for rest := data; len(rest) > 0; {
+		field, next, isDecoded := cutField(rest)
+		switch rest = next; {
+		case !isDecoded:
+		case field.tag == tagWatchEventCells:
+			cell, err := decodeCell(field.content)
+			event.Cells, isDecoded = append(event.Cells, cell), err == nil
+		case field.tag == tagWatchEventOverlap:
+			event.Overlap, isDecoded = string(field.content), utf8.Valid(field.content)
+		case field.tag == tagWatchEventStatus:
+			event.Status = sheafv1.OverlapStatus(field.number)
+		case field.tag == tagWatchEventVersion:
+			event.Version = field.number
+		case field.tag == tagWatchEventReason:
+			event.Reason = sheafv1.UnsettledReason(field.number)
+		case field.tag == tagWatchEventSnapshot:
+			event.Snapshot = field.number != 0
+		case field.tag == tagWatchEventResidual:
+			event.Residual, storage.residual = &storage.residual, math.Float64frombits(field.number)
+		case field.tag == tagWatchEventResidualAge:
+			event.ResidualAgeMs = uint32(field.number)
+		case field.tag == tagWatchEventPartial:
+			event.Partial = field.number != 0
+		default:
+			isDecoded = false
+		}
+		if !isDecoded {
+			return event, proto.Unmarshal(data, event)
+		}
+	}
+	return event, nil
 }
 
 // decodeCell allocates for each cell separately, so that keeping one cell does not keep its response.

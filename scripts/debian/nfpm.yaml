@@ -20,7 +20,8 @@ contents:
   - {src: dist/staging/docs, dst: /usr/share/doc/sheafstore/docs, type: tree}
   - {src: dist/staging/examples, dst: /usr/share/doc/sheafstore/examples, type: tree}
   - {src: dist/staging/deploy/alerts.yml, dst: /usr/share/doc/sheafstore/deploy/alerts.yml}
-depends: [passwd]
+# procps has /bin/kill, which the unit runs for a reload.
+depends: [passwd, procps]
 scripts:
   postinstall: scripts/debian/postinst
   preremove: scripts/debian/prerm

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -249,7 +248,7 @@ func (r *run) prepareKeys(ctx context.Context) (err error) {
 func (r *run) sendLoad(ctx context.Context, tasks []func(context.Context)) error {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	runtime.GC() // The garbage of the preparation is not to be collected during the measurement.
+	prepareHeap()
 	r.startAt = time.Now()
 	if !r.options.StartAt.IsZero() {
 		delay := r.options.StartAt.Sub(r.startAt)

@@ -5,6 +5,16 @@ import "cmp"
 // Join returns the least upper bound of a and b. If that equals a or b, Join returns that operand
 // and does not allocate.
 func Join(a, b Register) Register {
+	// Most keys have one writer.
+	switch {
+	case a == "":
+		return b
+	case len(a) == a.firstSize() && b != "" && len(b) == b.firstSize() && a.firstOrigin() == b.firstOrigin():
+		if compareEntries(a, b) >= 0 {
+			return a
+		}
+		return b
+	}
 	aContributes, bContributes := false, false
 	walkJoin(a, b, func(_ Register, order int) {
 		aContributes, bContributes = aContributes || order > 0, bContributes || order < 0

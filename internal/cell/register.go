@@ -37,11 +37,14 @@ const (
 var ErrMalformed = errors.New("malformed register")
 
 func readUint32(s Register) uint32 {
+	_ = s[3] // one bounds check, so that the compiler combines the loads
 	return uint32(s[0]) | uint32(s[1])<<8 | uint32(s[2])<<16 | uint32(s[3])<<24
 }
 
 func readUint64(s Register) uint64 {
-	return uint64(readUint32(s[:4])) | uint64(readUint32(s[4:8]))<<32
+	_ = s[7]
+	return uint64(s[0]) | uint64(s[1])<<8 | uint64(s[2])<<16 | uint64(s[3])<<24 |
+		uint64(s[4])<<32 | uint64(s[5])<<40 | uint64(s[6])<<48 | uint64(s[7])<<56
 }
 
 func (r Register) firstOrigin() TileID    { return TileID(readUint64(r)) }
@@ -114,23 +117,29 @@ func appendEntry(buffer []byte, entry Entry) []byte {
 // version of that write. The delta names only the live entries, so it stays small when many tiles
 // have written the key.
 func (r Register) Write(origin TileID, wallClock uint64, value Value) (Register, Version) {
+	delta, version := r.AppendWrite(nil, origin, wallClock, value)
+	return Register(delta), version
+}
+
+// AppendWrite is like Write, but appends the delta's encoding to buffer.
+func (r Register) AppendWrite(buffer []byte, origin TileID, wallClock uint64, value Value) ([]byte, Version) {
 	written := Entry{Version{origin, max(wallClock, 1)}, value}
-	for entry := range r.Entries() {
-		written.Timestamp = max(written.Timestamp, entry.Timestamp+1)
+	for rest := r; len(rest) > 0; rest = rest[rest.firstSize():] {
+		written.Timestamp = max(written.Timestamp, rest.firstTimestamp()+1)
 	}
-	buffer, isWritten := make([]byte, 0, 128), false
-	for entry := range r.Entries() {
-		if !isWritten && entry.Origin >= origin {
+	isWritten := false
+	for ; len(r) > 0; r = r[r.firstSize():] {
+		if !isWritten && r.firstOrigin() >= origin {
 			buffer, isWritten = appendEntry(buffer, written), true
 		}
-		if entry.IsLive() && entry.Origin != origin {
-			buffer = appendEntry(buffer, Entry{Version: entry.Version})
+		if r.firstKind() != KindSuperseded && r.firstOrigin() != origin {
+			buffer = appendEntry(buffer, Entry{Version: Version{r.firstOrigin(), r.firstTimestamp()}})
 		}
 	}
 	if !isWritten {
 		buffer = appendEntry(buffer, written)
 	}
-	return Register(buffer), written.Version
+	return buffer, written.Version
 }
 
 // HasOrigin reports whether origin has written the key.

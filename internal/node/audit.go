@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// Each auditInterval the node recomputes the digests of whole strips until it has covered
-	// auditCellCount cells, which takes about half a millisecond. A strip that is larger is followed by
-	// a longer wait in proportion.
+	// Each auditInterval the node recomputes the digests of auditCellCount cells, which stops the event
+	// loop for less than half a millisecond.
 	auditInterval  = 10 * time.Second
 	auditCellCount = 5000
 )
@@ -33,15 +32,17 @@ func (a *auditor) auditStrips() {
 			a.tile, a.strip = a.tile+1, 0
 			continue
 		}
-		strip := tiles[a.tile].Strips[a.strip]
-		if err := strip.Audit(); err != nil {
+		count, err := tiles[a.tile].Strips[a.strip].ContinueAudit(auditCellCount - cellCount)
+		if err != nil {
 			a.node.Stop(err)
 			return
 		}
-		a.strip, cellCount = a.strip+1, cellCount+len(strip.Cells)
+		if cellCount += count; cellCount < auditCellCount {
+			a.strip++
+		}
 	}
 	if a.tile == len(tiles) {
 		a.tile = 0
 	}
-	a.timer.SetAfter(auditInterval * time.Duration(max(cellCount/auditCellCount, 1)))
+	a.timer.SetAfter(auditInterval)
 }

@@ -35,14 +35,29 @@ func (c *Cell) computeDigest(register cell.Register) Digest {
 	return Digest{hash.Hi, hash.Lo}
 }
 
-// Audit recomputes the strip's digest from its cells. A difference means that memory is corrupt.
-func (s *Strip) Audit() error {
-	var recomputed Digest
-	for _, c := range s.Cells {
-		recomputed = recomputed.Add(c.computeDigest(c.Current().Register))
+// ContinueAudit recomputes the digests of up to maxCellCount further cells, and returns how many it
+// covered. A lower count ends the audit, and the next call begins another. An error means that the sum
+// differs from the strip's digest, so memory is corrupt. The cells may change between calls.
+func (s *Strip) ContinueAudit(maxCellCount int) (cellCount int, err error) {
+	cells := s.Cells[s.auditedCount:min(s.auditedCount+maxCellCount, len(s.Cells))]
+	for index := range cells {
+		c := GetPrefetched(cells, index)
+		s.auditedDigest = s.auditedDigest.Add(c.computeDigest(c.Current().Register))
 	}
-	if recomputed != s.digest {
-		return fmt.Errorf("tile %q strip %q: digest is %x, but its cells give %x", s.Tile.Name, s.Name, s.digest, recomputed)
+	if s.auditedCount += len(cells); len(cells) == maxCellCount {
+		return len(cells), nil
 	}
-	return nil
+	if s.auditedDigest != s.digest {
+		err = fmt.Errorf("tile %q strip %q: digest is %x, but its cells give %x", s.Tile.Name, s.Name, s.digest, s.auditedDigest)
+	}
+	s.auditedCount, s.auditedDigest = 0, Digest{}
+	return len(cells), err
+}
+
+// replaceDigest accounts for a change of c from the state old to the state current.
+func (s *Strip) replaceDigest(c *Cell, old, current *State) {
+	difference := current.Digest.Subtract(old.Digest)
+	if s.digest = s.digest.Add(difference); int(c.Index) < s.auditedCount {
+		s.auditedDigest = s.auditedDigest.Add(difference)
+	}
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// Using a cell reads a slot, the cell, its key and state, and the register, each through a pointer in
-// the one before. In a large section each is a cache miss. The functions here take one step for many
+// Using a cell reads a slot, the cell with its key, and the state with its register, each through a
+// pointer in the one before. In a large section each is a cache miss. The functions here take one step for many
 // cells before the next, so that the processor waits for those misses together. They change nothing
 // (journal/packed-node.md).
 
@@ -28,7 +28,7 @@ func loadCells(cells []*Cell) {
 		}
 	}
 	for _, c := range cells {
-		sum += uint64(c.Key[0]) + c.Current().sequence
+		sum += uint64(len(c.Current().Register))
 	}
 	for _, c := range cells {
 		if register := c.Current().Register; register != "" {
@@ -69,8 +69,17 @@ func loadUpdates(updates []Update) {
 			sum += uint64(update.Register[0])
 		}
 	}
-	discard(sum)
 	loadCells(cells[:len(updates)])
+	// A join unlinks the cell from its neighbours in the order of changes.
+	for _, c := range cells[:len(updates)] {
+		if c.older != nil && c.older.newer == nil {
+			sum++
+		}
+		if c.newer != nil && c.newer.older == nil {
+			sum++
+		}
+	}
+	discard(sum)
 }
 
 // Prefetcher loads the cells of keys that are about to be looked up. The zero value is ready to use.

@@ -16,6 +16,9 @@ const (
 	historyDuration = 6 * time.Second
 	// historyOverhead estimates the memory of a replaced state beyond its register.
 	historyOverhead = 96
+	// trimSlackDivisor lets Join exceed HistoryLimit by this fraction, so that it drops many states at
+	// once and the processor waits for their cache misses together.
+	trimSlackDivisor = 1024
 )
 
 // Update is a register to join into a cell.
@@ -30,6 +33,7 @@ type Tile struct {
 	// Strips is parallel to LocalTile.Strips.
 	Strips     []*Strip
 	StripsByID map[topology.StripID]*Strip
+	Store      *Store
 }
 
 // Store holds the sections of all tiles of a node.
@@ -40,6 +44,8 @@ type Store struct {
 	CellCount int
 	// HistoryBytes is the memory that replaced states use. HistoryLimit bounds it; 0 keeps none.
 	HistoryBytes, HistoryLimit int
+	// Arena makes the registers of updates, which Join does not retain.
+	Arena cell.Arena
 
 	clock *timer.Clock
 	// sequence counts the changes since the node started.
@@ -52,7 +58,7 @@ type Store struct {
 func NewStore(local *topology.Local, clock *timer.Clock) *Store {
 	store := &Store{Local: local, clock: clock}
 	for _, definition := range local.Tiles {
-		tile := &Tile{LocalTile: definition, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips))}
+		tile := &Tile{LocalTile: definition, Store: store, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips))}
 		for _, stripDefinition := range definition.Strips {
 			strip := &Strip{LocalStrip: stripDefinition, store: store}
 			tile.Strips = append(tile.Strips, strip)
@@ -76,7 +82,8 @@ func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
 		return joined, false
 	}
 	s.sequence++
-	state := &State{Register: joined, Digest: c.computeDigest(joined), sequence: s.sequence}
+	state := newState(joined)
+	state.Digest, state.sequence = c.computeDigest(joined), s.sequence
 	if old != emptyState {
 		state.previous = old
 		size := len(old.Register) + historyOverhead
@@ -84,9 +91,9 @@ func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
 		s.HistoryBytes += size
 	}
 	c.state.Store(state)
-	c.Strip.digest = c.Strip.digest.Subtract(old.Digest).Add(state.Digest)
+	c.Strip.replaceDigest(c, old, state)
 	c.Strip.moveToNewest(c)
-	if s.HistoryBytes > s.HistoryLimit {
+	if s.HistoryBytes > s.HistoryLimit+s.HistoryLimit/trimSlackDivisor {
 		s.TrimHistory()
 	}
 	return old.Register, true

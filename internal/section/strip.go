@@ -44,6 +44,8 @@ type Cell struct {
 	Pending      cell.Register
 	// IsLogged means that the replicated log may hold the only copy of the cell on the node's disk.
 	IsLogged bool
+	// BacklogPosition belongs to the backlog of the strip's overlap, if the strip has only one.
+	BacklogPosition int32
 
 	// state is atomic because a checkpoint reads it from another goroutine.
 	state atomic.Pointer[State]
@@ -82,6 +84,9 @@ type Strip struct {
 	newest *Cell
 	// horizon is the lowest sequence at which every cell's state is still known.
 	horizon uint64
+	// auditedDigest is the digest of the first auditedCount cells, which the running audit has covered.
+	auditedCount  int
+	auditedDigest Digest
 }
 
 // FindCell returns the cell with a key made by AppendKey, or nil.
@@ -89,7 +94,8 @@ func (s *Strip) FindCell(key []byte) *Cell { return s.index.findCell(key) }
 
 // CreateCell adds an empty cell for a key that FindCell did not find.
 func (s *Strip) CreateCell(field *topology.Field, key []byte) *Cell {
-	c := &Cell{Strip: s, Field: field, Key: string(key), KeyHash: xxh3.HashSeed(key, uint64(s.ID)), Index: int32(len(s.Cells))}
+	c := newCell(key)
+	c.Strip, c.Field, c.KeyHash, c.Index = s, field, xxh3.HashSeed(key, uint64(s.ID)), int32(len(s.Cells))
 	c.state.Store(emptyState)
 	s.Cells = append(s.Cells, c)
 	s.index.addCell(c, len(s.Cells))

@@ -2,6 +2,7 @@ package section_test
 
 import (
 	"maps"
+	"math"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestViewsKeepTheirContentsAndChangesRebuildThem(t *testing.T) {
 				t.Fatalf("view %d (-expected +actual):\n%s", later, difference)
 			}
 		}
-		if err := side.Strip.Audit(); err != nil {
+		if _, err := side.Strip.ContinueAudit(math.MaxInt32); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/section"
@@ -18,6 +19,9 @@ const (
 	prefetchCount    = 64
 	minPrefetchBytes = 1 << 10
 )
+
+// typicalCellBytes is the encoding of a cell with a short key and one integer.
+const typicalCellBytes = 64
 
 // AppendCell appends one cell, in the encoding that messages and records share.
 //
@@ -34,11 +38,12 @@ func EstimateCellSize(c *section.Cell) int { return 10 + len(c.Key) + len(c.Curr
 func DecodeCells(updates []section.Update, local *topology.Local, tile *section.Tile, input []byte) ([]section.Update, error) {
 	var strip *section.Strip
 	var prefetcher section.Prefetcher
+	updates = slices.Grow(updates, len(input)/typicalCellBytes)
 	for d, index := (decoder{input: input}), 0; d.hasMore(); index++ {
 		if index%prefetchCount == 0 && len(d.input) >= minPrefetchBytes {
 			prefetchCells(&prefetcher, tile, d)
 		}
-		stripID, key, register := topology.StripID(d.readFixed()), d.readBytes(), cell.Register(d.readBytes())
+		stripID, key, register := topology.StripID(d.readFixed()), d.readBytes(), tile.Store.Arena.CopyRegister(d.readBytes())
 		if d.err != nil || len(key) < section.FieldIDSize || register.Validate() != nil {
 			return updates, ErrMalformed
 		}

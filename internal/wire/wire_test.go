@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -107,7 +108,7 @@ func FuzzDecodeCells(f *testing.F) {
 			side.Store.Join(update)
 			side.Strip.AppendSiblings(nil, update.Cell.Field, update.Cell.Current().Register)
 		}
-		if err := side.Strip.Audit(); err != nil {
+		if _, err := side.Strip.ContinueAudit(math.MaxInt32); err != nil {
 			t.Error(err)
 		}
 	})

@@ -15,6 +15,10 @@ import (
 // the client API, which may share its only processor.
 const maxBusyDuration = time.Millisecond
 
+// maxYieldingProcessorCount is the most processors with which the loop yields. With more, the collector
+// cannot occupy all the others, and yielding would only move the loop to a core with cold caches.
+const maxYieldingProcessorCount = 2
+
 // maxRequestDuration is how long one iteration runs client requests. The rest wait for the next, so
 // that under overload acknowledgements and rounds do not queue behind new writes (journal/packed-node.md).
 const maxRequestDuration = 500 * time.Microsecond
@@ -118,7 +122,9 @@ func (l *eventLoop) run(tuner *runtimeTuner) {
 			busySince = l.now
 		case l.now.Sub(busySince) > maxBusyDuration:
 			wakeRuntimeMonitor()
-			runtime.Gosched()
+			if runtime.GOMAXPROCS(0) <= maxYieldingProcessorCount {
+				runtime.Gosched()
+			}
 			busySince = time.Time{}
 		}
 	}

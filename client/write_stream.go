@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
@@ -23,16 +25,23 @@ const (
 	maxHoldDelay = 100 * time.Millisecond
 	// maxHeldBytes is a batch that is worth its packets, so a bulk load stays pipelined.
 	maxHeldBytes = 16 << 10
+	// minHeldRoundTrip is the round trip from which requests are held. A node that answers sooner has CPU to
+	// spare, so holding would only add delay. If the smaller batches slow it, the hold returns
+	// (journal/write-path.md).
+	minHeldRoundTrip = 2500 * time.Microsecond
+	// Most streams are quiet, so the buffer of a socket write doubles only when a batch fills it.
+	minSendBufferBytes = 1 << 10
+	maxSendBufferBytes = 64 << 10
 )
 
-// writeStream is one WriteStream call on a connection of its own.
+// writeStream is one WriteStream call on a connection of its own, which is upgraded if the node allows.
 //
 // The generated stream hands each message through a pipe and flushes it, which costs two goroutine
-// switches and a system call per request. Here callers append frames to a buffer that is the body of
-// the HTTP/2 request, so whatever accumulates during one socket write leaves with the next.
+// switches and a system call per request. Here callers append frames to a buffer,
+// so whatever accumulates during one socket write leaves with the next.
 //
-// A request on an idle stream leaves at once. While earlier ones are unanswered, requests gather and
-// leave together, as in Nagle's algorithm. A node then handles one batch per round trip, with one
+// A request on an idle stream leaves at once. While a slow node has not answered earlier ones, requests gather
+// and leave together, as in Nagle's algorithm. A node then handles one batch per round trip, with one
 // fsync and one set of peer messages, and a busier node gets larger batches (journal/batching.md).
 type writeStream struct {
 	address         string
@@ -52,10 +61,14 @@ type writeStream struct {
 	releasedBytes int
 	releasedCount uint64
 	holdTimer     *time.Timer
+	// roundTrip is a moving average. A sample runs from sampledAt until answerCount reaches sampledCount.
+	roundTrip    time.Duration
+	sampledAt    time.Time
+	sampledCount uint64
 }
 
 func openWriteStream(ctx context.Context, transport *transport, address string, responseTimeout time.Duration) *writeStream {
-	s := &writeStream{address: address, responseTimeout: responseTimeout}
+	s := &writeStream{address: address, responseTimeout: responseTimeout, roundTrip: minHeldRoundTrip}
 	s.hasUnsent.L = &s.mutex
 	s.holdTimer = time.AfterFunc(maxHoldDelay, func() {
 		s.mutex.Lock()
@@ -88,7 +101,7 @@ func (s *writeStream) enqueue(request *writeRequest) {
 	s.unsent.Write(appendRequestFrame(s.unsent.AvailableBuffer(), request))
 	s.unanswered.push(request)
 	// A request also joins a released batch that the transport has not taken yet.
-	if s.answerCount == s.releasedCount || s.releasedBytes > 0 || s.unsent.Len() >= maxHeldBytes {
+	if s.answerCount == s.releasedCount || s.releasedBytes > 0 || s.unsent.Len() >= maxHeldBytes || s.roundTrip < minHeldRoundTrip {
 		s.release()
 	} else if !wasHolding {
 		s.holdTimer.Reset(maxHoldDelay)
@@ -102,6 +115,9 @@ func (s *writeStream) enqueue(request *writeRequest) {
 func (s *writeStream) release() {
 	if s.unsent.Len() > s.releasedBytes {
 		s.releasedBytes, s.releasedCount = s.unsent.Len(), s.answerCount+uint64(s.unanswered.len())
+		if s.sampledCount <= s.answerCount {
+			s.sampledAt, s.sampledCount = time.Now(), s.releasedCount
+		}
 		s.holdTimer.Stop()
 		s.hasUnsent.Signal()
 	}
@@ -126,7 +142,7 @@ func (s *writeStream) monitorProgress() {
 	})
 }
 
-// requestBody is the stream as the HTTP/2 transport sees it.
+// requestBody is the stream as the transport sees it.
 type requestBody struct{ *writeStream }
 
 // Read blocks until frames are released or the stream is closed.
@@ -155,6 +171,36 @@ func (b requestBody) Close() error {
 
 // run carries the call until it fails, and reports whether no unanswered request had an effect.
 func (s *writeStream) run(ctx context.Context, transport *transport) (isRefused bool, err error) {
+	connection, err := transport.upgrade(ctx, s.address, multiplex.WriteStreamPath, multiplex.WriteStreamProtocol)
+	if err != nil {
+		// An older node or a proxy needs HTTP/2, which also reports why a node refuses the call.
+		return s.runCall(ctx, transport)
+	}
+	// The caller ends ctx. A failed write leaves the connection open, since responses may still wait in it.
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	go s.sendRequests(connection)
+	return false, fmt.Errorf("write stream ended: %w", s.receiveResponses(connection))
+}
+
+// sendRequests writes whatever is released, until the stream is closed or a write fails.
+func (s *writeStream) sendRequests(connection io.Writer) {
+	buffer := make([]byte, minSendBufferBytes)
+	for {
+		size, err := requestBody{s}.Read(buffer)
+		if err == nil {
+			_, err = connection.Write(buffer[:size])
+		}
+		if err != nil {
+			return
+		}
+		if size == len(buffer) && size < maxSendBufferBytes {
+			buffer = make([]byte, 2*size)
+		}
+	}
+}
+
+// runCall is run for a node that does not upgrade the connection.
+func (s *writeStream) runCall(ctx context.Context, transport *transport) (isRefused bool, err error) {
 	url := transport.formatBaseURL(s.address) + sheafv1connect.SheafServiceWriteStreamProcedure
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, requestBody{s})
 	if err != nil {
@@ -196,7 +242,11 @@ func (s *writeStream) receiveResponses(body io.Reader) error {
 			return errors.New("received a response without a request")
 		}
 		request := s.unanswered.pop()
-		if s.answerCount++; s.answerCount == s.releasedCount {
+		if s.answerCount++; s.answerCount == s.sampledCount {
+			// A sample is limited, so that one stall does not start the hold.
+			s.roundTrip += (min(time.Since(s.sampledAt), 2*minHeldRoundTrip) - s.roundTrip) / 8
+		}
+		if s.answerCount == s.releasedCount {
 			s.release()
 		}
 		s.mutex.Unlock()

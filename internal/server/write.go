@@ -31,7 +31,9 @@ type pendingWrite struct {
 
 // admitWrite decodes data into pending and reserves its memory. It returns only refusals.
 func (s *Server) admitWrite(pending *pendingWrite, data []byte) error {
-	pending.request.Writes = pending.firstWrite[:0]
+	if pending.request.Writes == nil {
+		pending.request.Writes = pending.firstWrite[:0]
+	}
 	if err := codec.DecodeWriteRequest(s.topology, data, &pending.request); err != nil {
 		return err
 	}

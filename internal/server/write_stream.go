@@ -4,30 +4,39 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
-
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // maxStreamPendingBytes limits the requests of one stream that have no response yet. At the limit
-// the stream stops reading, and HTTP/2 flow control slows the client. It admits about 10,000 single
+// the stream stops reading, and flow control slows the client. It admits about 10,000 single
 // writes, which is 500,000 a second at a commit latency of 20 ms.
 const maxStreamPendingBytes = 4 << 20
+
+// maxPooledWriteCount is the largest capacity of a request's list of writes that is kept for reuse.
+const maxPooledWriteCount = 256
+
+// writeConnection carries the messages of one write stream. One goroutine receives and another sends.
+type writeConnection interface {
+	// receiveRequest returns the next encoded request, which is valid until the next call, or a refusal
+	// of it. err ends the input. It calls writeStream.submitBatch before it waits for the client.
+	receiveRequest() (data []byte, refusal, err error)
+	// interruptInput makes receiveRequest fail. Any goroutine may call it.
+	interruptInput()
+	// sendResponses sends the message that appendResponse encodes for each of writes, with one flush.
+	sendResponses(writes []*streamWrite, appendResponse func([]byte, *streamWrite) []byte) error
+}
 
 // writeStream serves one WriteStream with two goroutines, which exchange batches and not messages.
 // The receiver decodes everything that has arrived and submits it in few functions. The node marks
 // requests as complete, in any order. The sender encodes the complete prefix and flushes once.
 type writeStream struct {
 	server     *Server
-	connection connect.StreamingHandlerConn
-	call       *call
+	connection writeConnection
 
 	// batch holds the requests that the receiver has not submitted yet.
 	batch []*streamWrite
@@ -43,7 +52,37 @@ type writeStream struct {
 
 type streamWrite struct {
 	pendingWrite
+	stream     *writeStream
 	isComplete atomic.Bool
+	// done is complete, bound once.
+	done func(node.WriteResults, error)
+}
+
+// streamWritePool halves the garbage of a write, and with it the collections of a busy node.
+var streamWritePool = sync.Pool{New: func() any {
+	write := new(streamWrite)
+	write.done = write.complete
+	return write
+}}
+
+// complete runs in the event loop. The node does not use a request after calling its Done.
+func (w *streamWrite) complete(results node.WriteResults, err error) {
+	stream := w.stream
+	stream.server.completeWrite(&w.pendingWrite, results, err)
+	w.isComplete.Store(true) // From here on the sender may release w.
+	stream.hasProgress.notify()
+}
+
+// release returns a complete request to streamWritePool.
+func (w *streamWrite) release() {
+	writes := w.request.Writes
+	clear(writes)
+	w.pendingWrite, w.stream = pendingWrite{}, nil
+	w.isComplete.Store(false)
+	if cap(writes) <= maxPooledWriteCount {
+		w.request.Writes = writes[:0]
+	}
+	streamWritePool.Put(w)
 }
 
 // getQueuedBytes returns the size of the request, which is not 0 even if it was refused.
@@ -61,38 +100,31 @@ func (s signal) notify() {
 	}
 }
 
-func (s *Server) handleWriteStream(ctx context.Context, connectStream *connect.BidiStream[encodedWriteRequest, encodedMessage]) error {
-	stream := &writeStream{
-		server: s, connection: connectStream.Conn(), call: getCall(ctx),
-		hasProgress: newSignal(), hasCapacity: newSignal(),
-	}
-	stream.call.clearRefused()
-	stream.call.body.stopDeadline()
-	stream.call.body.beforeWait = stream.submitBatch
-	if err := stream.connection.Send(nil); err != nil { // only the response headers
-		return err
-	}
+func newWriteStream(server *Server) *writeStream {
+	return &writeStream{server: server, hasProgress: newSignal(), hasCapacity: newSignal()}
+}
 
+// serve returns when the input has ended and every request has its response, or when the connection fails.
+func (w *writeStream) serve(ctx context.Context) error {
 	// A shutdown ends the input alone, so that each submitted request still gets its response.
 	inputContext, endInput := context.WithCancelCause(ctx)
 	defer endInput(nil)
-	defer context.AfterFunc(s.lifetime, func() { endInput(errShuttingDown) })()
-	defer context.AfterFunc(inputContext, func() { _ = stream.call.body.Close() })()
+	defer context.AfterFunc(w.server.lifetime, func() { endInput(errShuttingDown) })()
+	defer context.AfterFunc(inputContext, w.connection.interruptInput)()
 
 	var sender sync.WaitGroup
-	sender.Go(func() { endInput(stream.sendResponses(ctx)) })
-	err := stream.receiveRequests(inputContext)
-	stream.submitBatch()
-	stream.mutex.Lock()
-	stream.isInputEnded = true
-	stream.mutex.Unlock()
-	stream.hasProgress.notify()
+	sender.Go(func() { endInput(w.sendResponses(ctx)) })
+	err := w.receiveRequests(inputContext)
+	w.submitBatch()
+	w.mutex.Lock()
+	w.isInputEnded = true
+	w.mutex.Unlock()
+	w.hasProgress.notify()
 	sender.Wait()
 	return err
 }
 
 func (w *writeStream) receiveRequests(ctx context.Context) error {
-	var message encodedWriteRequest
 	for {
 		for w.pendingBytes.Load() >= maxStreamPendingBytes {
 			w.submitBatch()
@@ -102,47 +134,22 @@ func (w *writeStream) receiveRequests(ctx context.Context) error {
 				return context.Cause(ctx)
 			}
 		}
-		message.data = recycleBuffer(message.data)
-		err := w.connection.Receive(&message)
-		w.call.body.endMessage()
-		w.call.body.stopDeadline()
-		if err == nil {
-			w.acceptRequest(message.data, nil)
-			continue
-		}
-		switch bodyErr, refusal := w.call.body.err, convertReceiveError(err); {
+		switch data, refusal, err := w.connection.receiveRequest(); {
+		case err == nil:
+			w.acceptRequest(data, refusal)
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case errors.Is(err, io.EOF):
 			return nil
-		case bodyErr != nil && !errors.Is(bodyErr, io.EOF):
-			return bodyErr
-		case refusal == nil:
-			return err
 		default:
-			w.acceptRequest(nil, refusal)
+			return err
 		}
-	}
-}
-
-// convertReceiveError returns a refusal if err concerns one message, which Connect has consumed, or
-// nil if the stream cannot continue.
-func convertReceiveError(err error) error {
-	switch failure := toConnectError(err); failure.Code() {
-	case connect.CodeResourceExhausted:
-		return codec.ErrRequestTooLarge
-	case connect.CodeInvalidArgument:
-		const maxMessageBytes = 200 // The decoder quotes the input.
-		message := strings.ToValidUTF8(failure.Message()[:min(len(failure.Message()), maxMessageBytes)], "")
-		return &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: message}
-	default:
-		return nil
 	}
 }
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.
 func (w *writeStream) acceptRequest(data []byte, refusal error) {
-	write := new(streamWrite)
+	write := streamWritePool.Get().(*streamWrite)
 	if refusal == nil {
 		refusal = w.server.admitWrite(&write.pendingWrite, data)
 	}
@@ -150,44 +157,36 @@ func (w *writeStream) acceptRequest(data []byte, refusal error) {
 		write.pendingWrite = pendingWrite{err: refusal}
 		write.isComplete.Store(true)
 	} else {
-		write.request.Done = func(results node.WriteResults, err error) {
-			w.server.completeWrite(&write.pendingWrite, results, err)
-			write.isComplete.Store(true)
-			w.hasProgress.notify()
-		}
+		write.stream, write.request.Done = w, write.done
 	}
 	w.pendingBytes.Add(write.getQueuedBytes())
 	w.batch = append(w.batch, write)
 }
 
 func (w *writeStream) submitBatch() {
-	batch := w.batch
-	if len(batch) == 0 {
+	if len(w.batch) == 0 {
 		return
 	}
-	w.batch = make([]*streamWrite, 0, len(batch))
-	now, refusalCount := w.server.backend.Now(), 0
-	for _, write := range batch {
-		write.startTime = now
-		if write.request.Done == nil {
-			refusalCount++
+	now, requests := w.server.backend.Now(), make([]*node.WriteRequest, 0, len(w.batch))
+	for _, write := range w.batch {
+		if write.startTime = now; write.request.Done != nil {
+			requests = append(requests, &write.request)
 		}
 	}
 	w.mutex.Lock()
-	w.queue = append(w.queue, batch...)
+	w.queue = append(w.queue, w.batch...)
 	w.mutex.Unlock()
-	if refusalCount > 0 {
+	if hasRefusal := len(requests) < len(w.batch); hasRefusal {
 		w.hasProgress.notify()
 	}
+	clear(w.batch)
+	w.batch = w.batch[:0]
 	// Several short functions let the event loop handle acknowledgements in between.
-	requests, writeCount := make([]*node.WriteRequest, 0, len(batch)-refusalCount), 0
-	for index, write := range batch {
-		if write.request.Done != nil {
-			requests, writeCount = append(requests, &write.request), writeCount+len(write.request.Writes)
-		}
-		if writeCount >= node.MaxPrefetchCount || index == len(batch)-1 && len(requests) > 0 {
-			w.submitRequests(requests)
-			requests, writeCount = requests[len(requests):], 0
+	start, writeCount := 0, 0
+	for index, request := range requests {
+		if writeCount += len(request.Writes); writeCount >= node.MaxPrefetchCount || index == len(requests)-1 {
+			w.submitRequests(requests[start : index+1])
+			start, writeCount = index+1, 0
 		}
 	}
 }
@@ -234,28 +233,21 @@ func (w *writeStream) sendResponses(ctx context.Context) error {
 
 // sendBatch sends the responses to writes with one flush.
 func (w *writeStream) sendBatch(writes []*streamWrite) error {
-	response := acquireResponse((*sheafv1.WriteResponse)(nil))
-	defer releaseResponse(response)
 	now := w.server.backend.Now()
-	var size int64
-	var err error
-	w.call.writer.cork()
-	for _, write := range writes {
-		size += write.getQueuedBytes()
-		response.data = response.data[:0]
+	err := w.connection.sendResponses(writes, func(buffer []byte, write *streamWrite) []byte {
 		if write.err != nil {
 			code, _ := codec.ClassifyError(write.err)
 			w.server.metrics.countFailure(sheafv1connect.SheafServiceWriteStreamProcedure, code)
-			response.data = codec.AppendWriteError(response.data, write.err)
-		} else {
-			w.server.metrics.writeLatency.observe(now - write.startTime)
-			response.data = codec.AppendWriteResults(response.data, w.server.topology, &write.request, write.results)
+			return codec.AppendWriteError(buffer, write.err)
 		}
-		if err = w.connection.Send(response); err != nil {
-			break
-		}
+		w.server.metrics.writeLatency.observe(now - write.startTime)
+		return codec.AppendWriteResults(buffer, w.server.topology, &write.request, write.results)
+	})
+	var size int64
+	for _, write := range writes {
+		size += write.getQueuedBytes()
+		write.release()
 	}
-	err = errors.Join(err, w.call.writer.uncork())
 	if w.pendingBytes.Add(-size)+size >= maxStreamPendingBytes {
 		w.hasCapacity.notify()
 	}

@@ -46,6 +46,9 @@ type Node struct {
 	broadcaster *gossip.Broadcaster
 	incarnation uint64
 
+	// logUpdates holds the cells of the adopted log until it has committed, so that it is decoded only once.
+	logUpdates []section.Update
+
 	// producers is parallel to the store's tiles.
 	producers     []producerTable
 	pendingWrites writeQueue

@@ -9,6 +9,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
+// minLoggedCellBytes is about the least that an integer cell takes in a log. It only sizes a slice.
+const minLoggedCellBytes = 48
+
 // Replay loads one stored block: those of the checkpoint, then those written after it, in order.
 // It does not retain block. Data that the topology does not define makes Start fail, not Replay.
 func (n *Node) Replay(block []byte) error {
@@ -31,17 +34,16 @@ func (n *Node) Replay(block []byte) error {
 	})
 }
 
-// recordLoader applies stored records to a node that serves no tile yet.
+// recordLoader decodes stored records for a node that serves no tile yet.
 type recordLoader struct {
-	node    *Node
-	tile    *section.Tile
-	record  wire.Record
+	node   *Node
+	tile   *section.Tile
+	record wire.Record
+	// updates collects the cells of the records.
 	updates []section.Update
-	// isLog is set for the records of the replicated log.
-	isLog bool
 }
 
-func (l *recordLoader) decode(frame []byte) (err error) {
+func (l *recordLoader) decodeRecord(frame []byte) error {
 	if err := l.record.Decode(frame); err != nil {
 		return err
 	}
@@ -51,21 +53,32 @@ func (l *recordLoader) decode(frame []byte) (err error) {
 		return fmt.Errorf("node %q holds cells of a tile (ID %x) that is removed, renamed or moved to another node: %w", local.Self.Name, l.record.Tile, wire.ErrUndefined)
 	}
 	l.tile = l.node.store.Tiles[tile.Index]
-	l.updates, err = wire.DecodeCells(l.updates[:0], local, l.tile, l.record.Cells)
+	return nil
+}
+
+func (l *recordLoader) collectUpdates(frame []byte) (err error) {
+	if err = l.decodeRecord(frame); err == nil {
+		l.updates, err = wire.DecodeCells(l.updates, l.node.config.Topology, l.tile, l.record.Cells)
+	}
 	return err
 }
 
+func (l *recordLoader) addReceipts() {
+	for _, receipt := range l.record.Receipts {
+		l.node.producers[l.tile.Index].getOrCreate(l.record.Producer).addReceipt(receipt)
+	}
+}
+
+// load applies a record that is durable on this node alone.
 func (l *recordLoader) load(frame []byte) error {
-	if err := l.decode(frame); err != nil {
+	l.updates = l.updates[:0]
+	if err := l.collectUpdates(frame); err != nil {
 		return err
 	}
 	for _, update := range l.updates {
 		l.node.store.Join(update)
-		update.Cell.IsLogged = update.Cell.IsLogged || l.isLog
 	}
-	for _, receipt := range l.record.Receipts {
-		l.node.producers[l.tile.Index].getOrCreate(l.record.Producer).addReceipt(receipt)
-	}
+	l.addReceipts()
 	return nil
 }
 
@@ -77,22 +90,19 @@ type logApplication Node
 func (n *logApplication) PrepareLog(records []byte) (missing []byte, err error) {
 	logged := map[*section.Cell]cell.Register{}
 	n.visitReplicatedCells(func(c *section.Cell) { logged[c] = "" })
-	loader := recordLoader{node: (*Node)(n)}
-	err = wire.VisitFrames(records, func(frame []byte) error {
-		if err := loader.decode(frame); err != nil {
-			return err
+	loader := recordLoader{node: (*Node)(n), updates: make([]section.Update, 0, len(records)/minLoggedCellBytes)}
+	err = wire.VisitFrames(records, loader.collectUpdates)
+	for _, update := range loader.updates {
+		if register, isStored := logged[update.Cell]; isStored {
+			logged[update.Cell] = cell.Join(register, update.Register)
 		}
-		for _, update := range loader.updates {
-			if register, isStored := logged[update.Cell]; isStored {
-				logged[update.Cell] = cell.Join(register, update.Register)
-			}
-		}
-		return nil
-	})
+	}
+	n.logUpdates = loader.updates
 	n.visitReplicatedCells(func(c *section.Cell) {
 		if stored := c.Current().Register; cell.Join(logged[c], stored) != logged[c] {
 			n.record = wire.AppendCell((&wire.Record{Tile: c.Strip.Tile.ID}).Append(n.record[:0]), c, stored)
 			missing = wire.AppendBytes(missing, n.record)
+			n.logUpdates = append(n.logUpdates, section.Update{Cell: c, Register: stored})
 		}
 	})
 	return missing, err
@@ -110,9 +120,22 @@ func (n *logApplication) visitReplicatedCells(visit func(*section.Cell)) {
 	}
 }
 
+// Activate applies the log, which consists of the records that PrepareLog received and returned.
 func (n *logApplication) Activate(incarnation uint64, records []byte) {
-	loader := recordLoader{node: (*Node)(n), isLog: true}
-	if err := wire.VisitFrames(records, loader.load); err != nil {
+	for _, update := range n.logUpdates {
+		n.store.Join(update)
+		update.Cell.IsLogged = true
+	}
+	n.logUpdates = nil
+	loader := recordLoader{node: (*Node)(n)}
+	err := wire.VisitFrames(records, func(frame []byte) error {
+		err := loader.decodeRecord(frame)
+		if err == nil {
+			loader.addReceipts()
+		}
+		return err
+	})
+	if err != nil {
 		panic(fmt.Errorf("a validated log does not load: %w", err))
 	}
 	(*Node)(n).activate(incarnation)

@@ -22,23 +22,9 @@ import (
 
 const testTimeout = 30 * time.Second
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func readExampleTopology(t *testing.T) []byte {
-	t.Helper()
-	content, err := os.ReadFile("../../examples/topology.json")
-	requireNoError(t, err)
-	return content
-}
-
 func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	t.Parallel()
-	return clustertest.Start(t, readExampleTopology(t), options)
+	return clustertest.Start(t, clustertest.ReadExampleTopology(t), options)
 }
 
 func waitUntil(t *testing.T, check func() error) {
@@ -94,17 +80,17 @@ func TestShutdownFinishesPendingWrite(t *testing.T) {
 		}
 		return callMethod(owner, "GetNodeStatus", "{}", "pendingWriteBytes")
 	})
-	requireNoError(t, localcluster.Group{owner}.Stop())
-	requireNoError(t, <-writeResult)
+	clustertest.RequireNoError(t, localcluster.Group{owner}.Stop())
+	clustertest.RequireNoError(t, <-writeResult)
 }
 
 func TestDiskErrorStopsTheProcess(t *testing.T) {
 	for name, flags := range map[string][]string{"io_uring": nil, "fdatasync": {"--disable-io-uring"}} {
 		t.Run(name, func(t *testing.T) {
 			owner := startCluster(t, localcluster.Options{NodeFlags: flags}).Node("n0")
-			requireNoError(t, writeNote(owner, "before"))
+			clustertest.RequireNoError(t, writeNote(owner, "before"))
 			// Every write to a file now fails with EFBIG.
-			requireNoError(t, unix.Prlimit(owner.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+			clustertest.RequireNoError(t, unix.Prlimit(owner.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 			if writeNote(owner, "after") == nil {
 				t.Error("a write was acknowledged after the disk had failed")
 			}
@@ -116,7 +102,7 @@ func TestDiskErrorStopsTheProcess(t *testing.T) {
 			if err := owner.CheckRunning(); !strings.Contains(err.Error(), "exit status 1") {
 				t.Errorf("%v, expected exit status 1", err)
 			}
-			requireNoError(t, localcluster.Group{owner}.Start(t.Context()))
+			clustertest.RequireNoError(t, localcluster.Group{owner}.Start(t.Context()))
 			waitUntil(t, func() error { return readNote(owner, "before") })
 		})
 	}
@@ -124,51 +110,51 @@ func TestDiskErrorStopsTheProcess(t *testing.T) {
 
 func TestDamagedDirectoryIsRestoredFromBackups(t *testing.T) {
 	owner := startCluster(t, localcluster.Options{}).Node("n0")
-	requireNoError(t, writeNote(owner, "saved"))
-	requireNoError(t, localcluster.Group{owner}.Stop())
+	clustertest.RequireNoError(t, writeNote(owner, "saved"))
+	clustertest.RequireNoError(t, localcluster.Group{owner}.Stop())
 	files, err := os.ReadDir(owner.DataDirectory())
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	for _, file := range files {
-		requireNoError(t, os.Truncate(filepath.Join(owner.DataDirectory(), file.Name()), 10))
+		clustertest.RequireNoError(t, os.Truncate(filepath.Join(owner.DataDirectory(), file.Name()), 10))
 	}
-	requireNoError(t, localcluster.Group{owner}.Start(t.Context()))
+	clustertest.RequireNoError(t, localcluster.Group{owner}.Start(t.Context()))
 	waitUntil(t, func() error { return readNote(owner, "saved") })
-	requireNoError(t, checkLog(owner, "damaged"))
+	clustertest.RequireNoError(t, checkLog(owner, "damaged"))
 }
 
 // TestSupersededNodeReloads resumes a node after a replacement on other ports has committed a write.
 func TestSupersededNodeReloads(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	original := cluster.Node("n0")
-	requireNoError(t, writeNote(original, "first"))
+	clustertest.RequireNoError(t, writeNote(original, "first"))
 	localcluster.Group{original}.Pause()
 
 	file, err := topology.Load(cluster.TopologyPath())
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	var ports localcluster.PortAllocator
 	defer ports.Release()
 	file.Nodes[0].PeerAddress, file.Nodes[0].ClientAddress, err = ports.AllocateNodeAddresses("n0")
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	topologyPath := filepath.Join(t.TempDir(), "moved.json")
-	requireNoError(t, localcluster.WriteTopology(topologyPath, file))
+	clustertest.RequireNoError(t, localcluster.WriteTopology(topologyPath, file))
 	moved, err := localcluster.Start(t.Context(), localcluster.Options{
 		BinaryPath: clustertest.BuildBinary(t), TopologyPath: topologyPath, DataDirectory: t.TempDir(), Machine: original.Machine(),
 	})
-	requireNoError(t, err)
+	clustertest.RequireNoError(t, err)
 	defer moved.Close()
 	waitUntil(t, func() error { return writeNote(moved.Node("n0"), "second") })
 	moved.Nodes().Kill()
 
 	localcluster.Group{original}.Resume()
 	waitUntil(t, func() error { return writeNote(original, "third") })
-	requireNoError(t, errors.Join(readNote(original, "first"), readNote(original, "second"), checkLog(original, "reloading")))
+	clustertest.RequireNoError(t, errors.Join(readNote(original, "first"), readNote(original, "second"), checkLog(original, "reloading")))
 }
 
 func TestInvalidStartIsRefused(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	remoteTopologyPath := filepath.Join(t.TempDir(), "remote.json")
-	remoteTopology := strings.ReplaceAll(string(readExampleTopology(t)), "127.0.0.1:7002", "host.invalid:7002")
-	requireNoError(t, os.WriteFile(remoteTopologyPath, []byte(remoteTopology), 0o600))
+	remoteTopology := strings.ReplaceAll(string(clustertest.ReadExampleTopology(t)), "127.0.0.1:7002", "host.invalid:7002")
+	clustertest.RequireNoError(t, os.WriteFile(remoteTopologyPath, []byte(remoteTopology), 0o600))
 	for expected, flags := range map[string][]string{
 		"--credentials is required":       {"--topology", remoteTopologyPath},
 		"ca.crt":                          {"--credentials", t.TempDir()},

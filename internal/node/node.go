@@ -113,6 +113,9 @@ func (n *Node) activate(incarnation uint64) {
 		Scheduler: gossip.NewScheduler(n.config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
 	}, incarnation)
 	n.broadcaster = gossip.NewBroadcaster(n.store, n.link, &n.clock, &n.intake, n.random.Uint64())
+	if !n.config.DisableShortcuts {
+		n.broadcaster.ConnectShortcuts()
+	}
 	n.snapshotter.start()
 	n.auditor.start()
 	n.config.Logger.Info("recovered", "incarnation", incarnation, "cell_count", n.store.CellCount)

@@ -25,7 +25,7 @@ type simulatedCluster struct {
 	links        map[nodePair]bool
 }
 
-// startSimulation returns a cluster whose nodes are ready. None of them may restart.
+// startSimulation returns a cluster whose nodes are ready. Their disks store nothing.
 func startSimulation(file *topology.File, options sim.Options) (*sim.Cluster, error) {
 	compiled, err := topology.Compile(file)
 	if err != nil {

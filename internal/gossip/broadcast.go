@@ -25,9 +25,9 @@ const (
 	maxContextBytes = 16 * 17
 	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
 	maxSharedBytes = wire.MaxMessageSize / 3
-	// ackDelayAllowance extends the timeout of a delivery whose acknowledgement waits for the receiver's
-	// fsync or commit. Most samples of the round trip are heartbeats, which wait for neither.
-	ackDelayAllowance = 10 * time.Millisecond
+	// A delivery whose acknowledgement waits for the receiver's fsync or commit gets a second timeout, of
+	// at least minAckDelayAllowance. Most samples of the round trip are heartbeats, which wait for neither.
+	minAckDelayAllowance = 10 * time.Millisecond
 	// maxDeliveries bounds the unacknowledged sends, and the identifiers remembered against duplicates.
 	maxDeliveries = 4096
 )
@@ -169,7 +169,7 @@ func (b *Broadcaster) send(d *delivery) {
 		b.sendMessage(peer, b.scratch, startsRound && d.message.HopCount == 1)
 		timeout := peer.RoundTrip.GetTimeout(d.attemptCount)
 		if delaysAck {
-			timeout += ackDelayAllowance
+			timeout += max(timeout, minAckDelayAllowance)
 		}
 		b.deliveries[d.message.BroadcastID] = d
 		d.retryTimer.SetAfter(timeout)

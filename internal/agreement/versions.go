@@ -9,8 +9,11 @@ import (
 
 const (
 	// countBits is the width of a version's count. The incarnation takes the other bits. At 10,000
-	// versions a second an overlap's count lasts 7 years without a restart.
+	// versions a second an overlap's count lasts 7 years without a restart. Its changes then stay
+	// unsettled until the coordinator restarts, since higher numbers belong to later incarnations.
 	countBits = 64 - wire.IncarnationBits
+	// maxCount leaves room for the follower's proposal after the coordinator's last number.
+	maxCount = 1<<countBits - 2
 	// historyDuration is how long an agreed version stays readable. It exceeds the promised 5 s by the
 	// time that the neighbour may take to report the version.
 	historyDuration = 5500 * time.Millisecond
@@ -49,6 +52,8 @@ func (v *versions) number(digest section.Digest) uint64 {
 	switch {
 	case digest == v.latest.digest:
 		return v.latest.version
+	case v.latest.version%(1<<countBits)+2 > maxCount:
+		return 0
 	case v.isCoordinator:
 		v.latest = numberedState{v.latest.version + 2, digest}
 		return v.latest.version

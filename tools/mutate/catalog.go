@@ -83,6 +83,10 @@ var catalog = []mutation{
 		"&read{minID: e.nextID,", "&read{minID: e.nextID - 1,",
 	},
 	{
+		"confirm-one-side", "A node that owns both tiles confirms an overlap without the other side's digest", "internal/agreement/local.go",
+		" && latest.digest == e.opposite.TakeView().Digest", "",
+	},
+	{
 		"accept-stale-proposal", "The coordinator accepts a version below its latest", "internal/agreement/versions.go",
 		"version == sentVersion+1 && v.latest.version == sentVersion", "version == sentVersion+1",
 	},

@@ -20,7 +20,7 @@ type Backlog struct {
 	Strips []*section.Strip
 
 	entries []entry
-	// positions holds, for each strip and cell index, the position in entries plus one.
+	// positions holds, for each cell of a strip that has several overlaps, the position in entries plus one.
 	positions  [][]int32
 	byteCount  int
 	eagerCount int
@@ -56,6 +56,9 @@ func (b *Backlog) CountBytes() int { return b.byteCount }
 func (b *Backlog) HasEagerCells() bool { return b.eagerCount > 0 }
 
 func (b *Backlog) getPosition(c *section.Cell) *int32 {
+	if len(c.Strip.Overlaps) == 1 {
+		return &c.BacklogPosition // saves a cache miss
+	}
 	stripIndex, _ := slices.BinarySearchFunc(b.Strips, c.Strip.Index, func(strip *section.Strip, index int) int { return strip.Index - index })
 	positions := &b.positions[stripIndex]
 	if missing := int(c.Index) + 1 - len(*positions); missing > 0 {

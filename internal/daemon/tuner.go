@@ -23,6 +23,9 @@ const (
 	// packedProcessorCount is the least that a packed node uses. With four, the collector has a processor
 	// of its own, and one is usually free to poll for disk completions (journal/packed-node.md).
 	packedProcessorCount = 4
+	// largeRecoveryBytes is the heap from which a node starts with as many. It applies its log in two long
+	// iterations, during which nothing is tuned and the collector would share its processor (journal/recovery-time.md).
+	largeRecoveryBytes = 16 << 20
 
 	// collectionInterval is the time between garbage collections that the heap's headroom aims for.
 	collectionInterval = 500 * time.Millisecond
@@ -82,9 +85,14 @@ func newRuntimeTuner(tileCount int) *runtimeTuner {
 		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(),
 	}
 	t.heapSamples[0].Name, t.heapSamples[1].Name = "/gc/heap/allocs:bytes", "/gc/heap/live:bytes"
-	t.allocatedBytes, _ = t.readHeap()
+	var liveBytes uint64
+	t.allocatedBytes, liveBytes = t.readHeap()
 	if os.Getenv("GOMAXPROCS") == "" {
-		t.maxProcessorCount = runtime.GOMAXPROCS(1)
+		t.maxProcessorCount = runtime.GOMAXPROCS(0)
+		if liveBytes > largeRecoveryBytes {
+			t.processorCount, t.lastBusyAt = min(packedProcessorCount, t.maxProcessorCount), t.sampledAt
+		}
+		runtime.GOMAXPROCS(t.processorCount)
 	}
 	if tileCount >= packedTileCount {
 		t.minProcessorCount, t.collectionInterval = min(packedProcessorCount, t.maxProcessorCount), packedCollectionInterval

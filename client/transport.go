@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -43,7 +44,10 @@ func newTransport(config Config) (*transport, error) {
 		},
 	}
 	t.upgrader = &http.Transport{
-		DialContext:           t.pool.DialContext,
+		// The probes find a machine that lost power while the connection was idle.
+		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, KeepAliveConfig: net.KeepAliveConfig{
+			Enable: true, Idle: config.ResponseTimeout, Interval: time.Second, Count: 3,
+		}}).DialContext,
 		TLSHandshakeTimeout:   config.ResponseTimeout,
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,

@@ -65,6 +65,7 @@ func (s *Server) newHandler() http.Handler {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
 	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleMultiplex)))
+	mux.Handle("GET "+multiplex.WriteStreamPath, s.requirePermission(permissionWrite, http.HandlerFunc(s.handleWriteUpgrade)))
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())

@@ -156,7 +156,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		endDrain()
 	}()
 	if s.httpServer.Shutdown(drainContext) == nil {
-		return nil
+		return s.waitForStreams(ctx)
 	}
 	if err := ctx.Err(); err != nil {
 		return errors.Join(fmt.Errorf("wait for open calls: %w", err), s.httpServer.Close())

@@ -28,6 +28,8 @@ const (
 	costDuration = 6 * time.Second
 	// costCountDuration leaves time in costDuration for perf to attach to every thread.
 	costCountDuration = 4 * time.Second
+
+	systemCallEventPrefix = "syscalls:sys_enter_"
 )
 
 // countedSystemCalls are reported apart from the total.
@@ -92,9 +94,9 @@ func measureNodeRates(b *testing.B, parentID int, clusterDirectory string) map[s
 	for _, path := range must(filepath.Glob(formatProcessPath(parentID, "task/*/children")))(b) {
 		processIDs = append(processIDs, strings.Fields(string(must(os.ReadFile(path))(b)))...)
 	}
-	events := []string{"context-switches", "page-faults", "raw_syscalls:sys_enter/name=syscalls/"}
+	events := []string{"context-switches", "page-faults", "raw_syscalls:sys_enter"}
 	for _, name := range countedSystemCalls {
-		events = append(events, fmt.Sprintf("syscalls:sys_enter_%s/name=%[1]s/", name))
+		events = append(events, systemCallEventPrefix+name)
 	}
 	nodes := must(topology.Load(filepath.Join(clusterDirectory, "topology.json")))(b).Nodes
 	identity := must(credentials.LoadClient(filepath.Join(clusterDirectory, "credentials")))(b)
@@ -111,7 +113,7 @@ func measureNodeRates(b *testing.B, parentID int, clusterDirectory string) map[s
 	for line := range strings.Lines(counts.stderr) {
 		// A line is: count, unit, event, and fields that are not needed.
 		if fields := strings.Split(line, ","); len(fields) > 2 {
-			rates[fields[2]] = must(strconv.ParseFloat(fields[0], 64))(b) / costCountDuration.Seconds()
+			rates[strings.TrimPrefix(fields[2], systemCallEventPrefix)] = must(strconv.ParseFloat(fields[0], 64))(b) / costCountDuration.Seconds()
 		}
 	}
 	return rates

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -125,24 +127,22 @@ func BenchmarkStartWithCityTopology(b *testing.B) {
 // trimmed and checkpoints are taken. n0 owns the log and holds the cells, n1 backs up the log and holds the
 // cells, and n2 only backs up the log.
 func BenchmarkSizing(b *testing.B) {
-	const passCount = 5
+	const minPassCount, minWriteCount = 5, 1_000_000
 	for _, keyCount := range []int{1000, 100_000, 1_000_000} {
 		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
 			f := startFixture(b, localcluster.Options{})
-			diskMegabytes := map[string]float64{}
+			stopSampling := f.startDiskSampling()
 			for b.Loop() {
-				for range passCount {
+				for range max(minPassCount, minWriteCount/keyCount) {
 					f.writeKeys("west", "west-tunnel", keyCount)
-					f.waitUntilRedundant()
-					for _, node := range f.Nodes() {
-						diskMegabytes[node.Name()] = max(diskMegabytes[node.Name()], measureDiskMegabytes(b, node))
-					}
 				}
+				f.waitUntilRedundant()
 			}
+			diskMegabytes := stopSampling()
 			b.ReportMetric(0, "ns/op")
 			for _, node := range f.Nodes() {
 				b.ReportMetric(readPeakMegabytes(b, node), node.Name()+"-peak-resident-MB")
-				b.ReportMetric(diskMegabytes[node.Name()], node.Name()+"-disk-MB")
+				b.ReportMetric(diskMegabytes[node.Name()], node.Name()+"-peak-disk-MB")
 			}
 		})
 	}
@@ -153,13 +153,31 @@ func readPeakMegabytes(b *testing.B, node *localcluster.Node) float64 {
 	return float64(status.VmHWM) / 1e6
 }
 
-func measureDiskMegabytes(b *testing.B, node *localcluster.Node) (megabytes float64) {
-	for _, entry := range must(os.ReadDir(node.DataDirectory()))(b) {
-		if info, err := entry.Info(); err == nil { // The node may have deleted the file since.
-			megabytes += float64(info.Size()) / 1e6
+// startDiskSampling returns a function that ends the sampling, and returns the peak size of each node's
+// data directory in MB.
+func (f *fixture) startDiskSampling() (stop func() map[string]float64) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	peaks := map[string]float64{}
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+			for _, node := range f.Nodes() {
+				var megabytes float64
+				entries, _ := os.ReadDir(node.DataDirectory()) // A failure loses one sample.
+				for _, entry := range entries {
+					if info, err := entry.Info(); err == nil { // The node may have deleted the file since.
+						megabytes += float64(info.Size()) / 1e6
+					}
+				}
+				peaks[node.Name()] = max(peaks[node.Name()], megabytes)
+			}
 		}
+	})
+	return func() map[string]float64 {
+		cancel()
+		sampler.Wait()
+		return peaks
 	}
-	return megabytes
 }
 
 func reportMedianAndWorst(b *testing.B, unit string, values []float64) {

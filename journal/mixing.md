@@ -47,8 +47,70 @@ write over its overlaps, but its neighbours already have it from the broadcast. 
 until their next probe. A flag on each cell of an exchange could fix that; I did not change the wire format for a
 network in which `--disable-shortcuts` is the right setting.
 
-With four consecutive tiles on a machine the target is still missed: 5.00 isolated and 3.58 sustained. The excess is
-the replication of learned cells, which keeps agreed versions through the loss of that machine, so it stays.
+## Four tiles on a machine cost 5.00 messages per tile
+
+The coordinator of an overlap within one machine commits what it learns to its backups, so that the loss of the
+machine cannot undo an agreed version. Three of four tiles did that for every write: 5.00 messages per tile isolated,
+and 3.58 sustained.
+
+Part of that was my count. To avoid the heartbeats' phases I had left them out and counted every append with records.
+But the second backup gets its records in a heartbeat, and an append to the first postpones one. With all messages
+counted, in windows of 90 s that every period divides, the same code costs 2.37 and 3.24. So only the sustained figure
+was a miss.
+
+| Option | Messages per tile, isolated and sustained | Verdict |
+|---|---|---|
+| Commit, then join (before) | 2.37 and 3.24 | p99 12.9 ms |
+| One coordinator commits for the whole machine | not built | after a wipe each overlap would depend on a third node |
+| Fetch from the origins after a restart | not built | one dead tile in 1,000 would block agreement |
+| Commit only when a read needs it | not built | the first read could wait for a whole strip, and probes would need versionless messages |
+| Join after the local fsync, hold the overlap, and send the record with the next heartbeat (chosen) | 1.98 and 2.01 | p99 10.8 ms |
+
+Only a version needs the backup, not the join. A held overlap sends nothing and accepts no version, for 300 ms at most
+while a backup answers, and anything that it has to send commits the record at once. An overlap with a reader still
+commits first, because a steady stream of cells would otherwise hold it for ever. Without the hold, 20 of the first
+5,045 seeds of the randomized simulation fail on P3(c).
+
+The price: if a whole machine is cut off within those 300 ms, its unwatched inner overlaps read unsettled until a
+backup is reachable again. Before, that window was one commit.
+
+I also tried the hold on watched overlaps, with an immediate commit, so that the tile's other overlaps need not wait
+for the backup. A junction write was then agreed on an overlap 0.6 ms sooner at the median and 0.4 ms at p99, for 0.35
+more datagrams. Busy machines are short of CPU time for datagrams, so I dropped it.
+
+## A junction write cost 41 datagrams and 15 fsyncs
+
+The city sends 2,400 writes a second to strips of 3 to 8 tiles. `sheaf bench mixing cost` showed that they caused
+about 98,000 datagrams and 35,000 fsyncs a second, over a fifth of what the city measured on 500 machines
+(reference-layout.md). I expected the acknowledgements to be the waste. It was duplicates: the broadcast and each
+overlap's round deliver the same cell within one fsync, the intake compared only with what it had joined, and so it
+wrote the cell, or committed it to the backups, once more for each.
+
+Each row adds one change; `--tiles 300`, where a junction has 5.6 tiles and 9.7 overlaps.
+
+| Change | Datagrams | fsyncs | p99 until agreed on every overlap |
+|---|---|---|---|
+| before | 40.7 | 14.7 | 13.6 ms |
+| a message waits for a cell that is already on its way to the disk | 34.4 | 8.9 | 10.9 ms |
+| the broadcast and its acknowledgement share the datagrams of rounds | 29.5 | 8.9 | 10.9 ms |
+| a broadcast that arrives second is joined first, so the cell is not pushed over every overlap | 29.0 | 8.9 | 10.7 ms |
+| minimum | 25.5 | 8.6 | |
+
+The second change needs no timer and no new message. The receiver acknowledges when its fsync ends, which is when its
+round or reply leaves, and in the same traffic class. The sender must allow for that. With fsyncs of 2 to 15 ms, up to
+4 ms for a datagram and up to 4 ms before each flush, a write cost:
+
+| Acknowledgement | Datagrams |
+|---|---|
+| at once, in its own datagram | 32.5 |
+| after the fsync, with the ordinary timeout | 32.1 |
+| the same with 10 ms more | 29.8 |
+| the same with twice the timeout, and at least 10 ms more (chosen) | 29.5 |
+
+What remains is a broadcast to each neighbour that does the watching, and both messages between tiles that share no
+overlap. The latter is most of a line's tree, but lines take only 20 writes a second. A tree along the overlaps, or
+one hop to all of a junction, would save a little more. Nodes of the previous release would compute other children, so
+I tried neither.
 
 ## A tile that was cut off pinged its whole strip forever
 
@@ -71,7 +133,7 @@ sent the 3.4 kB cell to every member itself, ran out of budget, and left the res
 
 ## Processes
 
-The p99 of 50 ms is not shown reliably on real processes. Every run shared a 32-core machine with other jobs.
+The first runs did not show the p99 of 50 ms reliably. Every one shared a 32-core machine with other jobs.
 
 | Nodes | Writes a second | Load average before the run | Runs | p50 | p99 |
 |---|---|---|---|---|---|
@@ -82,8 +144,24 @@ The p99 of 50 ms is not shown reliably on real processes. Every run shared a 32-
 | 1,000 | 5 | 48 | 1 | 97 ms | 341 ms |
 | 1,000 | 10 | 42 | 2 | 280 and 525 ms | 481 and 930 ms |
 
-I suspected the shared disk, but memory was no faster, and the figures follow the load. With 1,000 processes they also
-follow the write rate, which suggests that the run itself saturates the machine. I did not profile it. The candidates
-are the measurement (for each write, 1,000 watch events and a round on 500 overlaps), a first handshake on most shortcuts
-in so short a run, and retransmissions after the fixed 20 ms timeout, since a broadcast's acknowledgement does not
-feed the estimate of the round trip. It needs repeating on an idle machine.
+With 48 nodes the figures follow the load, and an idle machine meets the target. With 1,000 there were two causes.
+
+**The disk.** A write needs one fsync in each process, since a tile shows only what is durable. At the 26,000 a second
+that the disk sustains, that is 38 ms. A burst is slower: 1,000 threads that each wrote 100 bytes with `O_DSYNC` took
+a median of 57 and 60 ms in two runs, and 51 to 56 ms with `O_DIRECT`. The disk has one queue. `BenchmarkDiskFloor`
+keeps that measurement. The nodes made 1,002 appends for each write, so nothing is left to remove, and the target is
+below the floor of this machine. Showing a cell before its fsync would meet it, but a tile could then lose in a restart
+what it had shown.
+
+**Handshakes.** A profile of the first writes had 24% of the CPU time in key exchanges, and the metrics showed 144
+new sessions for each of 50 writes. A given shortcut near the root serves one write in hundreds, so nearly every write
+waited for several handshakes in series. A node now opens its at most 30 shortcuts of each strip when it starts. Three
+alternating runs of 30 writes with `--data-dir /dev/shm`, on a busy machine:
+
+| Sessions | p50 | p99 |
+|---|---|---|
+| opened by the first broadcast | 36 to 40 ms | 77 to 106 ms |
+| opened at the start | 17 to 23 ms | 39 to 43 ms |
+
+On the disk the fsyncs hide that gain: the median was 105 ms with and without, in one run each. Retransmissions, my
+other suspect, are under 10% of the broadcast's datagrams.

@@ -19,6 +19,8 @@ const (
 	defaultCalmTileCount = 200
 	// defaultCalmProcessCount leaves a machine with eight cores some idle time.
 	defaultCalmProcessCount = 12
+	// defaultStatusTileCount gives the tree of a survey two levels.
+	defaultStatusTileCount = 40
 )
 
 type calmFlags struct {
@@ -51,6 +53,7 @@ func newBenchCalmCommand() *cobra.Command {
 	flags.BoolVar(&f.usesProcesses, "processes", false, "run node processes under the checker of 'sheaf verify' instead of the simulator")
 	flags.StringVar(&f.plotPath, "plot", "", "write an SVG plot to this `file`")
 	command.MarkFlagsMutuallyExclusive("processes", "plot")
+	command.AddCommand(newBenchCalmStatusCommand())
 	return command
 }
 
@@ -110,4 +113,33 @@ func (f *calmFlags) runScenarios(command *cobra.Command, _ []string) error {
 		err = errors.Join(err, outcome.Err())
 	}
 	return err
+}
+
+func newBenchCalmStatusCommand() *cobra.Command {
+	var options calm.StatusOptions
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Check that a local cluster is reported as settled only when it is, and time 'sheaf status --wait'",
+		Long: "Check that a local cluster is reported as settled only when it is, and time 'sheaf status --wait'.\n\n" +
+			"Each trial pauses one node, writes across its overlaps, surveys the cluster and resumes the node.",
+		Example: "  sheaf bench calm status --tiles 2000 --nodes 200",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.BinaryPath, err = os.Executable(); err != nil {
+				return err
+			}
+			trials, err := calm.RunStatusTrials(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return calm.WriteStatusTable(command.OutOrStdout(), trials)
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&options.City.TileCount, "tiles", defaultStatusTileCount, "number of tiles, with 20 overlaps for each")
+	flags.IntVar(&options.City.NodeCount, "nodes", 0, "number of node processes (default one for each tile)")
+	flags.IntVar(&options.TrialCount, "trials", 5, "number of trials")
+	flags.Uint64Var(&options.City.Seed, "seed", 1, "seed of the topology and of the choice of nodes")
+	return command
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/experiment/plot"
 )
@@ -83,4 +85,20 @@ func listUnsettledPercents(timeline []Counts, getAgreed func(Counts) Share) (poi
 		points = append(points, plot.Point{X: float64(index) + 0.5, Y: 100 - getAgreed(counts).ComputePercent()})
 	}
 	return points
+}
+
+// WriteStatusTable writes one row for each trial, and the median and the worst delay.
+func WriteStatusTable(output io.Writer, trials []StatusTrial) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "trial\tidle: settled\tidle: call ms\trunning nodes missed\ttrue energy\treported\tunknown residuals\tworst overlaps at the paused node\tconverged to settled ms")
+	var delays []time.Duration
+	for index, t := range trials {
+		fmt.Fprintf(table, "%d\t%t\t%d\t%d\t%.0f\t%.0f\t%d\t%d of %d\t%d\n", index+1, t.IsIdleSettled, t.IdleDuration.Milliseconds(), t.MissedNodeCount,
+			t.TrueEnergy, t.Energy, t.UnknownResidualCount, t.WorstOverlaps.Count, t.WorstOverlaps.Total, t.SettledDelay.Milliseconds())
+		delays = append(delays, t.SettledDelay)
+	}
+	slices.Sort(delays)
+	fmt.Fprintf(table, "\nconverged to settled: median %d ms, worst %d ms, target %d ms\n",
+		delays[len(delays)/2].Milliseconds(), delays[len(delays)-1].Milliseconds(), maxSettledDelay.Milliseconds())
+	return table.Flush()
 }

@@ -21,6 +21,9 @@ func init() { commandConstructors = append(commandConstructors, newStatusCommand
 const (
 	// surveyInterval spaces the surveys of --wait, each of which runs rounds on every overlap.
 	surveyInterval = 250 * time.Millisecond
+	// waitRoundTimeout lets a survey of --wait outlast a short pause of a node. Some node of a large cluster
+	// may be paused at all times, and a survey ends as soon as the last one has answered.
+	waitRoundTimeout = time.Second
 	// waitProgressInterval spaces the progress lines of --wait.
 	waitProgressInterval = 2 * time.Second
 	// topologyTimeout ends a request to a node that has stalled since it answered the survey.
@@ -149,8 +152,11 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 		}
 	}
 	machine := s.flags.machine
-	status, err = s.store.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{IncludeNodes: machine != "" || s.flags.listsAllNodes})
-	if err != nil {
+	request := &sheafv1.GetClusterStatusRequest{IncludeNodes: machine != "" || s.flags.listsAllNodes}
+	if s.flags.waits {
+		request.TimeoutMs = uint32(waitRoundTimeout.Milliseconds())
+	}
+	if status, err = s.store.GetClusterStatus(ctx, request); err != nil {
 		return nil, err
 	}
 	if machine != "" {

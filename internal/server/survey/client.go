@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,8 +26,6 @@ const (
 	maxReportBytes = 128 << 20
 )
 
-type dialFunction func(ctx context.Context, network, address string) (net.Conn, error)
-
 // peerClient holds the connection to one node.
 type peerClient struct {
 	sheafv1connect.SurveyServiceClient
@@ -37,7 +35,7 @@ type peerClient struct {
 // newPeerClient returns a client of the node at address, which speaks cleartext if tlsConfig is nil.
 func newPeerClient(address string, dial dialFunction, tlsConfig *tls.Config) *peerClient {
 	transport := &http.Transport{
-		DialContext:         dial,
+		DialContext:         dial.dialHedged,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: connectTimeout,
 		IdleConnTimeout:     idleConnectionTimeout,
@@ -67,9 +65,15 @@ func (c *peerClient) Do(request *http.Request) (*http.Response, error) {
 
 type progressKey struct{}
 
-// withProgress makes a call run onProgress whenever bytes of its response arrive.
+// withProgress makes a call run onProgress whenever bytes of its response arrive, and when the peer has
+// completed a TLS handshake for it. A TCP handshake proves nothing: the kernel answers for a paused process.
 func withProgress(ctx context.Context, onProgress func()) context.Context {
-	return context.WithValue(ctx, progressKey{}, onProgress)
+	trace := &httptrace.ClientTrace{TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+		if err == nil {
+			onProgress()
+		}
+	}}
+	return context.WithValue(httptrace.WithClientTrace(ctx, trace), progressKey{}, onProgress)
 }
 
 type progressReader struct {

@@ -108,8 +108,24 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 	return response, nil
 }
 
+// surveyCluster runs one wave. If nodes are missing although every reported overlap is agreed, they have
+// answered their neighbours, and the fault is a stall or lies on the path from their parents. This node then
+// asks them once more itself, unless they are more than it takes as children.
 func (w *wave) surveyCluster(ctx context.Context) *sheafv1.SubtreeReport {
-	return w.surveyBelow(ctx, nil, w.local.Nodes)
+	report := w.surveyBelow(ctx, nil, w.local.Nodes)
+	if len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
+		return report
+	}
+	var missing []*topology.Peer
+	for _, name := range report.UnreachableNodes {
+		peer := w.local.NodesByName[name]
+		if peer == nil {
+			return report
+		}
+		missing = append(missing, peer)
+	}
+	report.UnreachableNodes = nil
+	return w.surveyBelow(ctx, func(context.Context) *sheafv1.SubtreeReport { return report }, missing)
 }
 
 // joinPassiveWave returns the running or recent passive wave with w's options, or starts w as one.

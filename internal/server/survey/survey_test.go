@@ -33,16 +33,19 @@ const (
 	faultPausedLater       // sends one sign of life first
 	faultResuming          // pauses for longer than takeoverTimeout, and then answers
 	faultRecovering
-	faultSlow // answers after several times silenceTimeout
+	faultSlow        // answers after several times silenceTimeout
+	faultLostSYN     // every other connection attempt takes as long as TCP's retransmission
+	faultStalledOnce // ignores the first call, while it answers its neighbours
+	faultLongPause   // answers after twice silenceTimeout
 )
 
 // testNode is a real Surveyor and HTTP/2 server around a scripted node. It is its own net.Listener,
 // which takes in-memory connections so that tests can run on a fake clock.
 type testNode struct {
 	*Surveyor
-	cluster     *testCluster
-	fault       fault
-	surveyCount atomic.Uint64
+	cluster                           *testCluster
+	fault                             fault
+	surveyCount, dialCount, callCount atomic.Uint64
 	// getVersion, unless nil, gives the version of the node's overlaps in each survey.
 	getVersion  func(surveyCount uint64) uint64
 	connections chan net.Conn
@@ -85,10 +88,17 @@ func startCluster(t testing.TB, nodeCount, overlapCount int) *testCluster {
 	return cluster
 }
 
-func (c *testCluster) dial(_ context.Context, _, address string) (net.Conn, error) {
+func (c *testCluster) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	member := c.nodesByAddress[address]
 	if member.fault == faultKilled {
 		return nil, errors.New("connection refused")
+	}
+	if member.fault == faultLostSYN && member.dialCount.Add(1)%2 == 1 {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	client, server := net.Pipe()
 	member.connections <- server
@@ -112,10 +122,13 @@ func (n *testNode) serveSubtree(ctx context.Context, request *connect.Request[sh
 	if n.fault == faultResuming {
 		time.Sleep(takeoverTimeout + 2*keepAliveInterval)
 	}
+	if n.fault == faultLongPause {
+		time.Sleep(2 * silenceTimeout)
+	}
 	if n.fault == faultPausedLater {
 		_ = stream.Send(new(sheafv1.SurveySubtreeResponse))
 	}
-	if n.fault == faultPaused || n.fault == faultPausedLater {
+	if n.fault == faultPaused || n.fault == faultPausedLater || n.fault == faultStalledOnce && n.callCount.Add(1) == 1 {
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -123,7 +136,7 @@ func (n *testNode) serveSubtree(ctx context.Context, request *connect.Request[sh
 }
 
 func (n *testNode) isServing() bool {
-	return n.fault == faultNone || n.fault == faultSlow || n.fault == faultResuming
+	return !slices.Contains([]fault{faultKilled, faultPaused, faultPausedLater, faultRecovering}, n.fault)
 }
 
 func (n *testNode) surveyNode(context.Context, time.Duration, time.Duration) (*NodeResult, error) {
@@ -247,6 +260,39 @@ func TestSlowNodesCountOnce(t *testing.T) {
 		if status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{TimeoutMs: 2000}); !status.Settled {
 			t.Errorf("expected a settled cluster, actual %v", status)
 		}
+	})
+}
+
+func TestLostSYNsListNoNode(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		for _, member := range cluster.nodes {
+			member.fault = faultLostSYN
+		}
+		if status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{}); !status.Settled {
+			t.Errorf("expected a settled cluster, actual unreachable nodes %v", status.UnreachableNodes)
+		}
+	})
+}
+
+func TestNodesThatAnswerTheirNeighboursAreAskedAgain(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		cluster.nodes[2].fault, cluster.nodes[299].fault = faultStalledOnce, faultStalledOnce
+		status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{})
+		if !status.Settled || status.CommittedWriteCount != 3*testNodeCount {
+			t.Errorf("expected a settled cluster with each node counted once, actual %v", status)
+		}
+	})
+}
+
+func TestLongerTimeoutOutlastsPause(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		cluster.nodes[2].fault = faultLongPause
+		for timeoutMs, expected := range map[uint32]bool{0: false, 1000: true} {
+			if status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{TimeoutMs: timeoutMs}); status.Settled != expected {
+				t.Errorf("settled is %t with timeout_ms %d, expected %t", status.Settled, timeoutMs, expected)
+			}
+		}
+		time.Sleep(2 * silenceTimeout)
 	})
 }
 

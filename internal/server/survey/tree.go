@@ -31,6 +31,7 @@ const (
 	keepAliveInterval = 50 * time.Millisecond
 	takeoverTimeout   = 200 * time.Millisecond
 	// silenceTimeout lists a node as unreachable. With two takeovers before it, a wave ends within 1 s.
+	// A caller that gives the rounds more than DefaultTimeout gives the nodes as much more.
 	silenceTimeout = 450 * time.Millisecond
 )
 
@@ -113,7 +114,7 @@ func (w *wave) surveySubtree(ctx context.Context, root *topology.Peer, descendan
 		}
 	}
 	return w.surveyBelow(ctx, func(ctx context.Context) *sheafv1.SubtreeReport {
-		report, err := w.callPeer(ctx, root, 0, silenceTimeout)
+		report, err := w.callPeer(ctx, root, 0, silenceTimeout+max(w.getTimeout()-DefaultTimeout, 0))
 		if err != nil {
 			return &sheafv1.SubtreeReport{UnreachableNodes: []string{root.Name}}
 		}
@@ -121,13 +122,17 @@ func (w *wave) surveySubtree(ctx context.Context, root *topology.Peer, descendan
 	}, descendants)
 }
 
-func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
+func (w *wave) getTimeout() time.Duration {
 	timeout, _ := resolveTimeout(w.options) // validated when the call arrived
+	return timeout
+}
+
+func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
 	var maxAge time.Duration
 	if w.options.GetPassive() {
 		maxAge = passiveMaxAge
 	}
-	result, err := w.surveyNode(ctx, timeout, maxAge)
+	result, err := w.surveyNode(ctx, w.getTimeout(), maxAge)
 	if err != nil {
 		return &sheafv1.SubtreeReport{UnreachableNodes: []string{w.local.Self.Name}}
 	}

@@ -1,0 +1,52 @@
+package survey
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// TCP repeats a lost SYN after 1 s, which is longer than silenceTimeout. At 2% loss, a wave without
+// connections would list one running node in 30 (journal/cluster-status.md).
+const (
+	dialHedgeInterval = 100 * time.Millisecond
+	// maxDialAttemptCount fits in silenceTimeout.
+	maxDialAttemptCount = 4
+)
+
+type dialFunction func(ctx context.Context, network, address string) (net.Conn, error)
+
+type dialResult struct {
+	connection net.Conn
+	err        error
+}
+
+// dialHedged starts another attempt after each dialHedgeInterval, and returns the result of the first that
+// ends. Only that connection gets a TLS handshake.
+func (dial dialFunction) dialHedged(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, hasReturned := make(chan dialResult), make(chan struct{})
+	defer close(hasReturned)
+	for attemptCount := 1; ; attemptCount++ {
+		go func() {
+			connection, err := dial(ctx, network, address)
+			select {
+			case results <- dialResult{connection, err}:
+			case <-hasReturned:
+				if err == nil {
+					_ = connection.Close() // Nothing was sent on it.
+				}
+			}
+		}()
+		var nextAttempt <-chan time.Time
+		if attemptCount < maxDialAttemptCount {
+			nextAttempt = time.After(dialHedgeInterval)
+		}
+		select {
+		case result := <-results:
+			return result.connection, result.err
+		case <-nextAttempt:
+		}
+	}
+}

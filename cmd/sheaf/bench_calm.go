@@ -140,6 +140,7 @@ func newBenchCalmStatusCommand() *cobra.Command {
 	flags.IntVar(&options.City.TileCount, "tiles", defaultStatusTileCount, "number of tiles, with 20 overlaps for each")
 	flags.IntVar(&options.City.NodeCount, "nodes", 0, "number of node processes (default one for each tile)")
 	flags.IntVar(&options.TrialCount, "trials", 5, "number of trials")
+	flags.BoolVar(&options.IsDegraded, "degraded", false, "drop 2% of the peer datagrams, and pause every node for 500 ms about every 20 s")
 	flags.Uint64Var(&options.City.Seed, "seed", 1, "seed of the topology and of the choice of nodes")
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
 )
 
 const testTileCount = 12
@@ -52,4 +53,16 @@ func TestProcessesAreNeverFalselyCalm(t *testing.T) {
 	scenario := Scenario{TileCount: minMachineCount, Seed: 1, Duration: 2 * time.Second, BusiestRate: 500, IsDegraded: true}
 	outcome, err := RunProcesses(t.Context(), scenario, clustertest.BuildBinary(t))
 	checkOutcome(t, outcome, err)
+}
+
+func TestClusterIsSettledOnlyAfterPausedNodeConverges(t *testing.T) {
+	options := StatusOptions{BinaryPath: clustertest.BuildBinary(t), City: generate.Options{TileCount: testTileCount, Seed: 1}, TrialCount: 1}
+	options.City.NodeCount = 4
+	trials, err := RunStatusTrials(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if trial := trials[0]; trial.TrueEnergy == 0 || trial.UnknownResidualCount == 0 || trial.WorstOverlaps.Count == 0 {
+		t.Errorf("trial is %+v, expected written keys, and overlaps of the paused node among the unknown and the worst", trial)
+	}
 }

@@ -39,6 +39,8 @@ type StatusOptions struct {
 	BinaryPath string
 	City       generate.Options
 	TrialCount int
+	// IsDegraded drops 2% of the peer datagrams, and pauses the other nodes as well while `sheaf status --wait` runs.
+	IsDegraded bool
 }
 
 // StatusTrial holds the measurements of one trial. It surveys the idle cluster, pauses one node, writes a
@@ -62,9 +64,9 @@ type StatusTrial struct {
 // statusRun is the state of a series of trials.
 type statusRun struct {
 	*bench.LocalCluster
-	binaryPath string
-	store      *client.Client
-	random     *rand.Rand
+	options StatusOptions
+	store   *client.Client
+	random  *rand.Rand
 }
 
 // RunStatusTrials starts a cluster and runs the trials on it. A cluster that is reported as settled when
@@ -73,16 +75,20 @@ func RunStatusTrials(ctx context.Context, options StatusOptions) ([]StatusTrial,
 	if options.TrialCount < 1 {
 		return nil, fmt.Errorf("--trials is %d, expected at least 1", options.TrialCount)
 	}
-	cluster, err := bench.StartLocalCluster(ctx, bench.LocalOptions{BinaryPath: options.BinaryPath, Generate: options.City, UsesTLS: true})
+	local := bench.LocalOptions{BinaryPath: options.BinaryPath, Generate: options.City, UsesTLS: true}
+	if options.IsDegraded {
+		local.LossPercent = bench.DegradedLossPercent
+	}
+	cluster, err := bench.StartLocalCluster(ctx, local)
 	if err != nil {
 		return nil, err
 	}
-	r := &statusRun{LocalCluster: cluster, binaryPath: options.BinaryPath, random: rand.New(rand.NewPCG(options.City.Seed, 0))}
-	trials, err := r.runTrials(ctx, options.TrialCount)
+	r := &statusRun{LocalCluster: cluster, options: options, random: rand.New(rand.NewPCG(options.City.Seed, 0))}
+	trials, err := r.runTrials(ctx)
 	return trials, errors.Join(err, cluster.CheckRunning(), cluster.Close())
 }
 
-func (r *statusRun) runTrials(ctx context.Context, trialCount int) (trials []StatusTrial, err error) {
+func (r *statusRun) runTrials(ctx context.Context) (trials []StatusTrial, err error) {
 	config := client.Config{Routes: map[string]string{}, CredentialsDirectory: r.CredentialsDirectory}
 	for _, route := range r.Topology.Routes {
 		config.Routes[route.Tile] = route.Node.ClientAddress
@@ -91,7 +97,7 @@ func (r *statusRun) runTrials(ctx context.Context, trialCount int) (trials []Sta
 		return nil, err
 	}
 	defer r.store.Close()
-	trials = make([]StatusTrial, trialCount)
+	trials = make([]StatusTrial, r.options.TrialCount)
 	for index := range trials {
 		if err := r.runTrial(ctx, &trials[index], "trial-"+strconv.Itoa(index)); err != nil {
 			return nil, fmt.Errorf("trial %d: %w", index+1, err)
@@ -176,8 +182,14 @@ func (t *StatusTrial) recordPausedStatus(status *sheafv1.GetClusterStatusRespons
 func (r *statusRun) timeSettling(ctx context.Context, address string, paused *topology.Local, reads []*sheafv1.ReadTileRequest) (time.Duration, error) {
 	var differedAt, exitedAt time.Time
 	group, ctx := errgroup.WithContext(ctx)
+	pauseContext, stopPauses := context.WithCancel(ctx)
+	if r.options.IsDegraded {
+		schedule := bench.PauseSchedule{Seed: r.random.Uint64()}
+		group.Go(func() error { return r.pauseOtherNodes(pauseContext, schedule, paused.Self.Name) })
+	}
 	group.Go(func() error {
-		output, err := exec.CommandContext(ctx, r.binaryPath, "status", "--wait", "--address", address, "--credentials", r.CredentialsDirectory).CombinedOutput()
+		defer stopPauses()
+		output, err := exec.CommandContext(ctx, r.options.BinaryPath, "status", "--wait", "--address", address, "--credentials", r.CredentialsDirectory).CombinedOutput()
 		if exitedAt = time.Now(); err != nil {
 			return fmt.Errorf("sheaf status --wait: %w: %s", err, bytes.TrimSpace(output))
 		}
@@ -195,6 +207,20 @@ func (r *statusRun) timeSettling(ctx context.Context, address string, paused *to
 		return 0, fmt.Errorf("sheaf status --wait exited %v before node %q had every key", differedAt.Sub(exitedAt), paused.Self.Name)
 	}
 	return exitedAt.Sub(differedAt), nil
+}
+
+// pauseOtherNodes applies schedule to all nodes but one, until ctx is cancelled.
+func (r *statusRun) pauseOtherNodes(ctx context.Context, schedule bench.PauseSchedule, excludedName string) error {
+	var names []string
+	for _, peer := range r.Topology.Nodes {
+		if peer.Name != excludedName {
+			names = append(names, peer.Name)
+		}
+	}
+	if err := schedule.Apply(ctx, r, names, time.Now(), trialTimeout); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
 
 // resumeUntilConverged resumes a node, and repeats reads until they list every key. It returns the last

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sarnhold-transit/sheafstore/internal/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
@@ -28,6 +30,8 @@ const (
 	costDuration = 6 * time.Second
 	// costCountDuration leaves time in costDuration for perf to attach to every thread.
 	costCountDuration = 4 * time.Second
+	// maxProcessesPerPerf keeps perf below the limit on open files. It opens one for each event and thread.
+	maxProcessesPerPerf = 20
 
 	systemCallEventPrefix = "syscalls:sys_enter_"
 )
@@ -67,12 +71,12 @@ func measureCosts(b *testing.B, binaryPath string, flags []string) {
 	command.Stdout = &report
 	progress := bufio.NewScanner(must(command.StderrPipe())(b))
 	checkNoError(b, command.Start())
-	var ratesPerSecond map[string]float64
+	var eventCounts map[string]float64
 	var lines []string
 	for progress.Scan() {
 		if lines = append(lines, progress.Text()); strings.Contains(progress.Text(), "sending the load") {
 			time.Sleep(costWarmup)
-			ratesPerSecond = measureNodeRates(b, command.Process.Pid, must(filepath.Glob(filepath.Join(directory, "*")))(b)[0])
+			eventCounts = countNodeEvents(b, command.Process.Pid, must(filepath.Glob(filepath.Join(directory, "*")))(b)[0])
 		}
 	}
 	if err := command.Wait(); err != nil {
@@ -83,13 +87,13 @@ func measureCosts(b *testing.B, binaryPath string, flags []string) {
 	for _, name := range []string{"writes_per_second", "cpu_us_per_write", "packets_per_write", "fsyncs_per_write"} {
 		b.ReportMetric(result.Summary[name].(float64), name)
 	}
-	for name, rate := range ratesPerSecond {
-		b.ReportMetric(rate/result.Summary["writes_per_second"].(float64), name+"/write")
+	for name, count := range eventCounts {
+		b.ReportMetric(count/costCountDuration.Seconds()/result.Summary["writes_per_second"].(float64), name+"/write")
 	}
 }
 
-// measureNodeRates returns events per second, summed over the children of the given process.
-func measureNodeRates(b *testing.B, parentID int, clusterDirectory string) map[string]float64 {
+// countNodeEvents returns the events of costCountDuration, summed over the children of the given process.
+func countNodeEvents(b *testing.B, parentID int, clusterDirectory string) map[string]float64 {
 	var processIDs []string
 	for _, path := range must(filepath.Glob(formatProcessPath(parentID, "task/*/children")))(b) {
 		processIDs = append(processIDs, strings.Fields(string(must(os.ReadFile(path))(b)))...)
@@ -101,22 +105,33 @@ func measureNodeRates(b *testing.B, parentID int, clusterDirectory string) map[s
 	nodes := must(topology.Load(filepath.Join(clusterDirectory, "topology.json")))(b).Nodes
 	identity := must(credentials.LoadClient(filepath.Join(clusterDirectory, "credentials")))(b)
 
-	startTime := time.Now()
+	var group errgroup.Group
+	chunks := slices.Collect(slices.Chunk(processIDs, maxProcessesPerPerf))
+	outputs := make([][]byte, len(chunks))
+	for index, chunk := range chunks {
+		group.Go(func() (err error) {
+			command := exec.CommandContext(b.Context(), "perf", "stat", "-x", ",", "-e", strings.Join(events, ","),
+				"-p", strings.Join(chunk, ","), "--timeout", fmt.Sprint(costCountDuration.Milliseconds()))
+			if outputs[index], err = command.CombinedOutput(); err != nil {
+				return fmt.Errorf("%s: %w\n%s", command, err, outputs[index])
+			}
+			return nil
+		})
+	}
+	endTime := time.Now().Add(costCountDuration)
 	firstCount, firstBytes := readAllocations(b, nodes, identity)
-	counts := runProgram(b, "perf", "stat", "-x", ",", "-e", strings.Join(events, ","), "-p", strings.Join(processIDs, ","),
-		"--timeout", fmt.Sprint(costCountDuration.Milliseconds()))
-	counts.checkExitStatus(0)
-	seconds := time.Since(startTime).Seconds()
+	time.Sleep(time.Until(endTime))
 	lastCount, lastBytes := readAllocations(b, nodes, identity)
+	checkNoError(b, group.Wait())
 
-	rates := map[string]float64{"allocations": (lastCount - firstCount) / seconds, "allocated-bytes": (lastBytes - firstBytes) / seconds}
-	for line := range strings.Lines(counts.stderr) {
+	counts := map[string]float64{"allocations": lastCount - firstCount, "allocated-bytes": lastBytes - firstBytes}
+	for line := range strings.Lines(string(bytes.Join(outputs, nil))) {
 		// A line is: count, unit, event, and fields that are not needed.
 		if fields := strings.Split(line, ","); len(fields) > 2 {
-			rates[strings.TrimPrefix(fields[2], systemCallEventPrefix)] = must(strconv.ParseFloat(fields[0], 64))(b) / costCountDuration.Seconds()
+			counts[strings.TrimPrefix(fields[2], systemCallEventPrefix)] += must(strconv.ParseFloat(fields[0], 64))(b)
 		}
 	}
-	return rates
+	return counts
 }
 
 // readAllocations sums the nodes' heap allocations since they started.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
@@ -21,9 +23,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
 )
 
-// BenchmarkReads times one call at a time on an overlap of the given size. In the city, a typical
+// BenchmarkCalls times one call at a time with the given number of cells. In the city, a typical
 // overlap has 25 cells and a tile 1,000.
-func BenchmarkReads(b *testing.B) {
+func BenchmarkCalls(b *testing.B) {
 	errSnapshotReceived := errors.New("snapshot received")
 	for _, cellCount := range []int{25, 250, 1000, 10_000} {
 		b.Run(fmt.Sprint(cellCount), func(b *testing.B) {
@@ -45,17 +47,27 @@ func BenchmarkReads(b *testing.B) {
 				err := f.store.Watch(f.ctx, &sheafv1.WatchRequest{Tile: "west"}, func(*sheafv1.WatchEvent) error { return errSnapshotReceived })
 				checkEqual(b, true, errors.Is(err, errSnapshotReceived))
 			})
-			runOperation("json", func(b *testing.B) {
-				url := f.Node("n1").URL() + "/sheaf.v1.SheafService/ReadTile"
-				response, err := http.Post(url, "application/json", strings.NewReader(`{"tile": "central"}`))
-				checkNoError(b, err)
-				defer response.Body.Close()
-				must(io.Copy(io.Discard, response.Body))(b)
-				checkEqual(b, http.StatusOK, response.StatusCode)
-			})
+			runOperation("json", func(b *testing.B) { postJSON(b, f.Node("n1"), "ReadTile", []byte(`{"tile": "central"}`)) })
 			runOperation("command", func(*testing.B) { f.runClientCommand("get", "central").checkSuccess() })
+
+			request := &sheafv1.WriteRequest{Tile: "west"}
+			for index := range cellCount {
+				request.Writes = append(request.Writes, newPositionWrite("west-depot", fmt.Sprint(index), int64(index)))
+			}
+			requestJSON := must(protojson.Marshal(request))(b)
+			runOperation("write", func(*testing.B) { f.write(request.Tile, request.Writes...) })
+			runOperation("json-write", func(b *testing.B) { postJSON(b, f.Node("n0"), "Write", requestJSON) })
 		})
 	}
+}
+
+// postJSON receives the response and does not decode it.
+func postJSON(b *testing.B, node *localcluster.Node, method string, request []byte) {
+	response, err := http.Post(node.URL()+"/sheaf.v1.SheafService/"+method, "application/json", bytes.NewReader(request))
+	checkNoError(b, err)
+	defer response.Body.Close()
+	must(io.Copy(io.Discard, response.Body))(b)
+	checkEqual(b, http.StatusOK, response.StatusCode)
 }
 
 // BenchmarkRecovery times a killed node until it acknowledges a write, and until redundancy is restored.

@@ -67,6 +67,7 @@ type Edge struct {
 	isVerified, wasEverVerified bool
 	isTouched, isInRounds       bool
 	ticket                      gossip.Ticket
+	repair                      repair
 
 	reads         []*read
 	subscriptions []*Subscription
@@ -145,7 +146,7 @@ func (e *Edge) explain(beganAt time.Duration) Reason {
 		return ReasonNeighbourRecovering
 	case !peer.IsReady():
 		return ReasonNeighbourUnreachable
-	case e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive():
+	case e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
 		return ReasonBacklog
 	case peer.LastHeardAt < beganAt && !peer.IsSelf():
 		return ReasonNeighbourUnreachable

@@ -158,7 +158,7 @@ func (g *Engine) Promote(c *section.Cell) {
 func (g *Engine) HandleRestart(peer *link.Peer) { g.visitEdges(peer, (*Edge).reset) }
 
 // HandleReady resumes the edges that lead to peer.
-func (g *Engine) HandleReady(peer *link.Peer) { g.visitEdges(peer, (*Edge).touch) }
+func (g *Engine) HandleReady(peer *link.Peer) { g.visitEdges(peer, (*Edge).resume) }
 
 func (g *Engine) visitEdges(peer *link.Peer, visit func(*Edge)) {
 	if n := g.neighbours[peer]; n != nil {

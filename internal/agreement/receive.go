@@ -80,10 +80,15 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	isFirstEcho := sent != nil && !sent.isEchoed
 	if isFirstEcho {
 		e.acknowledge(sent)
+		// In a repair, a reply with cells may have waited for the neighbour's congestion window.
+		if sent.requestsReply && (!e.repair.isActive || len(updates) == 0) {
+			e.neighbour.peer.RoundTrip.AddSample(e.engine.Clock.Now - sent.sentAt)
+		}
 	}
 	switch view, isVerified := e.verify(message, sent, updates); {
 	case isVerified:
 		e.isVerified, e.wasEverVerified, e.isProbeDue, e.search = true, true, false, nil
+		e.repair.isActive = false
 		if sent != nil && e.holdCount == 0 && e.versions.accept(sent.version, message.Version, message.Digest) {
 			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id)
 		}
@@ -103,9 +108,6 @@ func (e *Edge) acknowledge(sent *snapshot) {
 	sent.isEchoed, e.missCount = true, 0
 	for index := range sent.cells {
 		e.backlog.Acknowledge(section.GetPrefetched(sent.cells, index), &sent.view)
-	}
-	if sent.requestsReply {
-		e.neighbour.peer.RoundTrip.AddSample(e.engine.Clock.Now - sent.sentAt)
 	}
 	if e.searchID != 0 && sent.id >= e.searchID {
 		e.search, e.searchID = nil, 0

@@ -50,6 +50,7 @@ func (e *Edge) plan() {
 		e.confirmLocally()
 	case e.neighbour.peer.IsSelf():
 		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: maxRoundBytes})
+	case !e.requestGrant():
 	case !e.isRound():
 		e.engine.Scheduler.Add(&e.ticket)
 	case !e.isInRounds:
@@ -83,6 +84,7 @@ func (e *Edge) SendGossip(quota reconcile.Quota) {
 
 func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	g, s := e.engine, &e.snapshots[e.nextID%snapshotCount]
+	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
@@ -129,8 +131,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 }
 
 func (e *Edge) setRetryTimer() {
-	timeout := e.neighbour.peer.RoundTrip.GetTimeout(e.missCount)
-	e.retryTimer.SetAfter(e.engine.Scheduler.ComputeRetryInterval(e, timeout))
+	e.retryTimer.SetAfter(e.engine.Scheduler.ComputeRetryInterval(e, e.getReplyTimeout()))
 }
 
 // handleTimeout repeats nothing: the next message is a new snapshot, so it serves later reads too.

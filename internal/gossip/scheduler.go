@@ -11,7 +11,7 @@ import (
 
 const (
 	// MinCellBytes is the room for cells in one datagram, beside the other fields of an exchange.
-	MinCellBytes = wire.MaxMessageSize - 80
+	MinCellBytes = link.MinGrantBytes
 	// maxCellBytes bounds one gossip message, and with it the time that it holds the event loop.
 	maxCellBytes = 256 << 10
 	// floorPeriod gives one message in this many to the oldest cells of the overlap that has waited

@@ -64,6 +64,9 @@ func (b *Budget) charge(byteCount, packetCount int) {
 	b.SentPackets += uint64(packetCount)
 }
 
+// IsBudgeted reports whether gossip has a budget. Without one, nothing paces a repair either.
+func (l *Link) IsBudgeted() bool { return l.Budgets[wire.ClassGossip].Bytes.Rate > 0 }
+
 // catchUpShare is the part of the gossip budget that log catch-up may use. The rest keeps the
 // overlaps at their minimum rate while a backup is rebuilt.
 const catchUpShare = 0.9
@@ -72,7 +75,7 @@ const catchUpShare = 0.9
 // catch-up messages before it have had their share of that budget.
 func (l *Link) SendCatchUp(peer *Peer, message []byte) *Transfer {
 	gossip := &l.Budgets[wire.ClassGossip]
-	message = l.compress(message)
+	message = l.compress(peer, message)
 	transfer := l.startTransfer(peer, wire.ClassGossip, message)
 	transfer.notBefore = max(l.catchUp.ReadyAt(), l.clock.Now)
 	l.catchUp.Bytes.Rate = int64(math.Ceil(catchUpShare * float64(gossip.Bytes.Rate)))

@@ -6,8 +6,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
-// maxRetainedBytes is the largest compression buffer that is kept for reuse.
-const maxRetainedBytes = 512 << 10
+const (
+	// maxRetainedBytes is the largest compression buffer that is kept for reuse.
+	maxRetainedBytes = 512 << 10
+	// minCompressedRepairBytes is the smallest repair message that holds enough cells to shrink.
+	minCompressedRepairBytes = 256
+)
 
 // retainBuffer returns buffer if it is small enough to keep.
 func retainBuffer(buffer []byte) []byte {
@@ -19,9 +23,11 @@ func retainBuffer(buffer []byte) []byte {
 
 // compress returns a shorter form of a message that would need fragments, or else the message. Records
 // and cells repeat their tile, strip and field, so a batch shrinks to about a third, and a packet costs
-// far more than compressing it. The result is valid until the next call.
-func (l *Link) compress(message []byte) []byte {
-	if len(message) <= wire.MaxMessageSize || len(message) > maxTransferSize {
+// far more than compressing it. A repair is short of bytes too, so its smaller messages are compressed
+// as well. The result is valid until the next call.
+func (l *Link) compress(peer *Peer, message []byte) []byte {
+	isRepair := peer.probe.isDue && len(message) >= minCompressedRepairBytes
+	if len(message) <= wire.MaxMessageSize && !isRepair || len(message) > maxTransferSize {
 		return message
 	}
 	buffer := l.compressed

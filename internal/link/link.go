@@ -1,6 +1,6 @@
 // Package link packs a node's messages into datagrams. It fragments large messages, charges the
-// budgets, and tracks each peer's incarnation and liveness. Delivery is not reliable: every
-// protocol above it retries on its own timeout.
+// budgets, limits repair to a congestion window, and tracks each peer's incarnation and liveness.
+// Delivery is not reliable: every protocol above it retries on its own timeout.
 package link
 
 import (
@@ -35,6 +35,7 @@ type Handler interface {
 // Link is a node's side of the network.
 type Link struct {
 	Budgets [wire.ClassCount]Budget
+	Window  Window
 	// SeenIncarnation is the highest incarnation of this node that a peer has named.
 	SeenIncarnation uint64
 
@@ -55,6 +56,7 @@ type Link struct {
 	nextTransferID uint32
 	transferTimer  timer.Timer
 	catchUp        Budget
+	queueDelay     queueDelay
 
 	scratch, compressed, decompressed []byte
 }
@@ -66,6 +68,7 @@ func New(self topology.NodeID, clock *timer.Clock, handler Handler, start uint32
 		l.Budgets[class].clock = clock
 	}
 	l.catchUp.clock = clock
+	l.Window.init(l)
 	clock.Init(&l.transferTimer, func() {})
 	return l
 }
@@ -74,7 +77,7 @@ func New(self topology.NodeID, clock *timer.Clock, handler Handler, start uint32
 func (l *Link) GetPeer(id topology.NodeID) *Peer {
 	peer := l.peers[id]
 	if peer == nil {
-		peer = &Peer{ID: id, link: l}
+		peer = &Peer{ID: id, link: l, RoundTrip: l.NewRoundTrip()}
 		l.clock.Init(&peer.pingTimer, peer.ping)
 		l.peers[id] = peer
 	}
@@ -96,7 +99,7 @@ func (l *Link) Send(peer *Peer, class wire.Class, message []byte) *Transfer {
 		l.loopback = wire.AppendBytes(l.loopback, message)
 		return nil
 	}
-	if message = l.compress(message); len(message) <= wire.MaxMessageSize {
+	if message = l.compress(peer, message); len(message) <= wire.MaxMessageSize {
 		l.pack(peer, class, message)
 		return nil
 	}
@@ -188,6 +191,7 @@ func (l *Link) dispatch(peer *Peer, frame []byte, isBound bool) (err error) {
 	case wire.TypePing:
 		l.SendPong(peer)
 	case wire.TypePong:
+		l.Window.handlePong(peer)
 	case wire.TypeFragment:
 		err = l.receiveFragment(message)
 	case wire.TypeFragmentAck:

@@ -156,7 +156,7 @@ func TestMessageForAnEarlierIncarnationIsNotBound(t *testing.T) {
 }
 
 func TestPauseDoesNotInflateTheTimeout(t *testing.T) {
-	var r RoundTrip
+	r := newPair(t).links[0].NewRoundTrip()
 	for range 50 {
 		r.AddSample(3 * time.Millisecond)
 	}

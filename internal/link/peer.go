@@ -8,9 +8,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
-// silenceMissCount is the number of consecutive timeouts after which a peer gets only pings.
-// At 2% loss each way, a healthy peer reaches it once in 16,000 exchanges and for one round trip.
-const silenceMissCount = 3
+const (
+	// silenceMissCount is the number of consecutive timeouts after which a peer gets only pings.
+	// At 2% loss each way, a healthy peer reaches it once in 16,000 exchanges and for one round trip.
+	silenceMissCount = 3
+	// minOutageDuration is the silence that counts as an outage. A pause of 500 ms does not.
+	minOutageDuration = time.Second
+)
 
 // Peer is what the node knows about another node, or about itself.
 type Peer struct {
@@ -19,16 +23,20 @@ type Peer struct {
 	Incarnation uint64
 	// IsRecovering reports that its last datagram carried no incarnation.
 	IsRecovering bool
-	LastHeardAt  time.Duration
+	// HasReturned reports that the peer last became ready after an outage or a restart.
+	HasReturned bool
+	LastHeardAt time.Duration
 	// RoundTrip times exchanges, which include the peer's fsync.
 	RoundTrip RoundTrip
 
-	link       *Link
-	start      uint32
-	missCount  int
-	lastMissAt time.Duration
-	pingTimer  timer.Timer
-	pingCount  int
+	link      *Link
+	start     uint32
+	missCount int
+	// unansweredSince is when the first of the missed requests was sent.
+	unansweredSince, lastMissAt time.Duration
+	probe                       probe
+	pingTimer                   timer.Timer
+	pingCount                   int
 	// open holds, for each class, the position plus one of the datagram that still takes messages.
 	open     [wire.ClassCount]int
 	incoming map[uint32]*reassembly
@@ -48,6 +56,9 @@ func (p *Peer) IsReady() bool { return p.Incarnation != 0 && !p.IsRecovering && 
 func (p *Peer) RecordTimeout(sentAt time.Duration) {
 	if p.IsSelf() || p.LastHeardAt > sentAt || p.lastMissAt > sentAt {
 		return
+	}
+	if p.missCount == 0 {
+		p.unansweredSince = sentAt
 	}
 	p.missCount++
 	p.lastMissAt = p.link.clock.Now
@@ -80,6 +91,10 @@ func (p *Peer) observeHeader(header wire.Header) {
 		header.Sender++
 	}
 	wasReady, hasRestarted := p.IsReady(), header.Sender > p.Incarnation
+	if !wasReady || hasRestarted {
+		hadOutage := p.IsSilent() && p.link.clock.Now-p.unansweredSince > minOutageDuration
+		p.HasReturned = p.Incarnation != 0 && (hasRestarted || hadOutage)
+	}
 	p.LastHeardAt, p.missCount, p.IsRecovering = p.link.clock.Now, 0, header.Sender == 0 || isReused
 	if hasRestarted {
 		// What was composed for the old incarnation must not leave under a header that names the new one.

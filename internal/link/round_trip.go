@@ -9,25 +9,41 @@ const (
 	minTimeout = 5 * time.Millisecond
 	// maxTimeout bounds the backoff, and with it the time to notice that a partition has healed.
 	maxTimeout = 500 * time.Millisecond
+	// minimumLifetime is how long a longer route can pass for a queue.
+	minimumLifetime = time.Minute
 )
 
-// RoundTrip estimates the time from a request to its reply, as TCP does (RFC 6298).
-type RoundTrip struct{ mean, deviation time.Duration }
+// RoundTrip estimates the time from a request to its reply, as TCP does (RFC 6298), and allows for the
+// queue that the node's other round trips show. Create one with Link.NewRoundTrip.
+type RoundTrip struct {
+	link               *Link
+	mean, deviation    time.Duration
+	minimum, minimumAt time.Duration
+}
+
+// NewRoundTrip returns an estimator with no sample.
+func (l *Link) NewRoundTrip() RoundTrip { return RoundTrip{link: l} }
 
 // AddSample records one reply. A sample counts as at most twice the timeout, so that a peer's pause
 // does not slow the repair of losses afterwards, while a lasting increase is followed geometrically.
 func (r *RoundTrip) AddSample(sample time.Duration) {
-	sample = min(sample, 2*r.GetTimeout(0))
+	now, limited := r.link.clock.Now, min(sample, 2*r.GetTimeout(0))
 	if r.mean == 0 {
-		r.mean, r.deviation = max(sample, 1), sample/2
+		r.mean, r.deviation, r.minimum, r.minimumAt = max(limited, 1), limited/2, limited, now
 		return
 	}
-	r.deviation += ((sample - r.mean).Abs() - r.deviation) / 4
-	r.mean += (sample - r.mean) / 8
+	r.deviation += ((limited - r.mean).Abs() - r.deviation) / 4
+	r.mean += (limited - r.mean) / 8
+	if sample <= r.minimum || now-r.minimumAt > minimumLifetime {
+		r.minimum, r.minimumAt = min(sample, r.mean), now
+	}
+	r.link.queueDelay.addSample(r, sample-r.minimum, now-sample, now)
 }
 
-// Mean returns the smoothed round trip, or 0 before the first sample.
-func (r *RoundTrip) Mean() time.Duration { return r.mean }
+// GetExpected returns the smoothed round trip, or more if the request and its reply may each meet a queue.
+func (r *RoundTrip) GetExpected() time.Duration {
+	return max(r.mean, r.minimum+2*r.link.queueDelay.peak)
+}
 
 // GetTimeout returns the retransmission timeout after missCount consecutive timeouts.
 func (r *RoundTrip) GetTimeout(missCount int) time.Duration {
@@ -35,5 +51,6 @@ func (r *RoundTrip) GetTimeout(missCount int) time.Duration {
 	if r.mean != 0 {
 		timeout = max(r.mean+max(4*r.deviation, r.mean/2), minTimeout)
 	}
+	timeout = max(timeout, r.GetExpected()+r.link.queueDelay.peak)
 	return min(timeout<<min(missCount, 8), maxTimeout)
 }

@@ -62,12 +62,14 @@ func (l *Link) cancelTransfers(peer *Peer) {
 	}
 }
 
-// SendFragments continues the transfers, oldest first, as far as the budgets allow.
+// SendFragments continues the transfers, oldest first, as far as the budgets allow. It then sends the
+// probes of the congestion window, so it must be the last call before TakeDatagrams.
 func (l *Link) SendFragments() {
 	for _, t := range l.transfers {
 		t.sendFragments()
 	}
 	l.transfers = slices.DeleteFunc(l.transfers, func(t *Transfer) bool { return !t.IsActive() })
+	l.Window.sendProbes()
 }
 
 // findLastMissing returns the last fragment of the window that the peer lacks.

@@ -47,6 +47,7 @@ type follower struct {
 	// catchUpEnd is the end of the bytes that count as bulk catch-up.
 	catchUpEnd uint64
 	pacing     pacing
+	flow       link.Flow
 	// isDue makes the next Flush send an append even if it is empty or the backup is the secondary.
 	isDue bool
 
@@ -62,7 +63,7 @@ type follower struct {
 }
 
 func (o *Owner) newFollower(node *topology.Peer) *follower {
-	f := &follower{owner: o, node: node, peer: o.link.GetPeer(node.ID)}
+	f := &follower{owner: o, node: node, peer: o.link.GetPeer(node.ID), roundTrip: o.link.NewRoundTrip()}
 	o.clock.Init(&f.retryTimer, f.handleTimeout)
 	o.clock.Init(&f.idleTimer, f.sendHeartbeats)
 	return f
@@ -173,7 +174,7 @@ func (f *follower) setRetryTimer(sentAt time.Duration) {
 	}
 	f.retryTimer.Set(deadline)
 	if f == o.primary && len(o.pending) > 0 {
-		o.hedgeTimer.Set(sentAt + min(timeout, f.roundTrip.Mean()+maxHedgeDelay))
+		o.hedgeTimer.Set(sentAt + min(timeout, f.roundTrip.GetExpected()+maxHedgeDelay))
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 // A backup that returns from an outage with its disk is not needed while the other one commits. Sent
 // at the gossip budget, the logs of all such backups would fill the links in the first second after a
 // partition heals. The owner therefore reduces the lag at the rate at which it grew. That doubles one
-// backup's stream, whatever the load and the link, and takes at most as long as the outage.
+// backup's stream, whatever the load and the link, and takes at most as long as the outage. The
+// appends also wait for the congestion window, as do those to a wiped backup, which have no schedule.
 //
 // A fixed lower budget is the rejected alternative: any value is too high for a quiet node's link or
 // too low for a busy node's log, and it also delays a wiped node (journal/gossip-storms.md).
@@ -29,35 +30,52 @@ const (
 type pacing struct {
 	endAt          time.Duration
 	bytesPerSecond float64
+	// usesWindow is also set without a schedule, for any catch-up that no commit waits for.
+	usesWindow bool
 }
 
-func (p pacing) isActive() bool { return p.endAt != 0 }
+func (p pacing) isActive() bool { return p.usesWindow }
 
 // startPacing runs when a silent backup answers that it needs the log from offset next.
 func (f *follower) startPacing(next uint64) {
 	o := f.owner
-	lag, isBudgeted := float64(o.replica.log.end-max(next, o.replica.log.start)), o.link.Budgets[wire.ClassGossip].Bytes.Rate > 0
-	if lag <= pacedAppendBytes || !isBudgeted {
+	lag := float64(o.replica.log.end - max(next, o.replica.log.start))
+	if lag <= pacedAppendBytes || !o.link.IsBudgeted() {
 		return
 	}
 	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
 	growthPerSecond := float64(o.replica.log.end-f.received) / (o.clock.Now - f.unansweredSince).Seconds()
 	bytesPerSecond := max(growthPerSecond, lag/maxPacingDuration.Seconds(), pacedAppendBytes)
-	f.pacing, f.catchUpEnd = pacing{o.clock.Now + time.Duration(lag/bytesPerSecond*float64(time.Second)), bytesPerSecond}, o.replica.log.end
+	endAt := o.clock.Now + time.Duration(lag/bytesPerSecond*float64(time.Second))
+	f.pacing, f.catchUpEnd = pacing{endAt, bytesPerSecond, true}, o.replica.log.end
 }
 
 // advancePacing returns the number of bytes at the end of the log that the backup must not get yet. It
-// ends the pacing when its time has passed or the backup is needed for commits. It arms no timer,
-// because the heartbeats to the other backup cause a Flush several times a second.
+// ends the pacing when the backup is needed for commits. It arms no timer, because the heartbeats to the
+// other backup cause a Flush several times a second.
 func (f *follower) advancePacing() (withheldBytes uint64) {
-	o := f.owner
-	if !f.pacing.isActive() {
+	o, p := f.owner, &f.pacing
+	if p.endAt != 0 {
+		f.catchUpEnd = o.replica.log.end
+	}
+	if o.clock.Now >= p.endAt || !o.primary.canCommit() {
+		*p = pacing{}
+	}
+	p.usesWindow = p.endAt != 0 || f.catchUpEnd > f.received+pacedAppendBytes && o.primary.canCommit() && o.link.IsBudgeted()
+	if !p.usesWindow {
 		return 0
 	}
-	f.catchUpEnd = o.replica.log.end
-	if o.clock.Now >= f.pacing.endAt || !o.primary.canCommit() {
-		f.pacing = pacing{}
+	unsentBytes := o.replica.log.end - f.next
+	dueBytes := unsentBytes - min(uint64((p.endAt-o.clock.Now).Seconds()*p.bytesPerSecond), unsentBytes)
+	return unsentBytes - f.acquireWindow(dueBytes)
+}
+
+// acquireWindow returns the part of dueBytes that the congestion window permits in an append now.
+func (f *follower) acquireWindow(dueBytes uint64) uint64 {
+	window := &f.owner.link.Window
+	canSend := f.hasPosition && f.missCount < silenceMissCount && len(f.inFlight) == 0 && !f.transfer.IsActive()
+	if !canSend || dueBytes < pacedAppendBytes || !window.Request(&f.flow, int(dueBytes)) {
 		return 0
 	}
-	return uint64((f.pacing.endAt - o.clock.Now).Seconds() * f.pacing.bytesPerSecond)
+	return min(dueBytes, max(uint64(window.Consume(&f.flow, f.peer, wire.ClassGossip, &f.roundTrip)), pacedAppendBytes))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -17,6 +18,10 @@ const (
 	maxRatePerPacer = 20_000
 	// coresPerSender leaves cores for the responses and events that each closed-loop sender causes.
 	coresPerSender = 6
+	// The open loop uses processorsPerPacer processors for each pacer, and at least minProcessorCount. More
+	// only wake each other, and their idle collector workers take the cores of local nodes (journal/packed-tail.md).
+	processorsPerPacer = 2
+	minProcessorCount  = 6
 )
 
 // plannedWrite is a write that has been drawn and not yet sent.
@@ -175,6 +180,10 @@ func (r *run) sendOpenLoop(ctx context.Context) {
 	var group sync.WaitGroup
 	pacerCount := 1 + int(r.routeSampler.getTotal()/maxRatePerPacer)
 	rate := r.routeSampler.getTotal() / float64(pacerCount)
+	if limit := max(processorsPerPacer*pacerCount, minProcessorCount); os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > limit {
+		runtime.GOMAXPROCS(limit)
+		defer runtime.SetDefaultGOMAXPROCS()
+	}
 	for index := range pacerCount {
 		source, sender := newWriteSource(r.plan, index), r.newWriteSender(group.Done)
 		group.Go(func() {

@@ -129,7 +129,6 @@ func (n *Node) appendWrite(request *WriteRequest) {
 		delta := n.store.Arena.CopyRegister(n.delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
-		n.engine.PrepareRound(c.Strip)
 		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), appendResult(n.out, version, previous)
 	}
 	w.results = WriteResults(n.out)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // encodedMessage is a response in the protobuf wire format.
@@ -66,11 +67,11 @@ func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(message any) ([]byte, error) {
 	if encoded, isEncoded := message.(*encodedMessage); isEncoded {
-		generated := encoded.prototype.ProtoReflect().Type().New().Interface()
-		if err := proto.Unmarshal(encoded.data, generated); err != nil {
-			return nil, fmt.Errorf("convert %T to JSON: %w", generated, err)
+		converted, err := codec.ConvertToJSON(encoded.prototype, encoded.data)
+		if err != nil {
+			return nil, fmt.Errorf("convert %T to JSON: %w", encoded.prototype, err)
 		}
-		message = generated
+		return converted, nil
 	}
 	return protojson.Marshal(message.(proto.Message))
 }

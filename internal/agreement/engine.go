@@ -60,6 +60,8 @@ type neighbour struct {
 	peer       *link.Peer
 	edges      []*Edge
 	probeTimer timer.Timer
+	// lateReplyAt is the time of the last reply that took longer than the timeout.
+	lateReplyAt time.Duration
 }
 
 // NewEngine returns the edges of a node that has recovered as incarnation, and starts to connect them.

@@ -82,7 +82,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 		e.acknowledge(sent)
 		// In a repair, a reply with cells may have waited for the neighbour's congestion window.
 		if sent.requestsReply && (!e.repair.isActive || len(updates) == 0) {
-			e.neighbour.peer.RoundTrip.AddSample(e.engine.Clock.Now - sent.sentAt)
+			e.neighbour.recordReply(sent.sentAt, e.engine.Clock.Now)
 		}
 	}
 	switch view, isVerified := e.verify(message, sent, updates); {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/link"
+	"github.com/sarnhold-transit/sheafstore/internal/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
@@ -43,7 +44,12 @@ func (e *Edge) needsGrant() bool {
 // requestGrant reports whether the congestion window permits the next message. If not, it touches the
 // edge once it does.
 func (e *Edge) requestGrant() bool {
-	return !e.needsGrant() || e.engine.Link.Window.Request(&e.repair.flow, e.backlog.CountBytes())
+	return !e.needsGrant() || e.engine.Link.Window.Request(&e.repair.flow, e.getSendableBytes())
+}
+
+func (e *Edge) getSendableBytes() int {
+	backlogBytes := e.backlog.CountBytes()
+	return min(e.engine.Scheduler.AdjustQuota(reconcile.Quota{Bytes: backlogBytes}, e.missCount).Bytes, backlogBytes)
 }
 
 // consumeGrant returns the part of cellBytes that the congestion window permits in a message of class.
@@ -52,7 +58,7 @@ func (e *Edge) consumeGrant(class wire.Class, cellBytes int) int {
 		return cellBytes
 	}
 	r, peer, backlogBytes := &e.repair, e.neighbour.peer, e.backlog.CountBytes()
-	grantedBytes := e.engine.Link.Window.Consume(&r.flow, peer, class, &peer.RoundTrip)
+	grantedBytes := e.engine.Link.Window.Consume(&r.flow, min(cellBytes, e.getSendableBytes()), peer, class, &peer.RoundTrip)
 	if r.unsentBytes > 0 && e.missCount == 0 {
 		// New writes are free, so that the backlog of a busy overlap decreases at any window.
 		grantedBytes += max(backlogBytes-r.unsentBytes, 0)

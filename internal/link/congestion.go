@@ -78,10 +78,10 @@ type Window struct {
 	timer   timer.Timer
 
 	// The remaining fields describe the present flight.
-	flightBytes            int
-	duePeers, awaitedPeers []*Peer
-	sentAt                 time.Duration
-	isDelayed              bool
+	reservedBytes, consumedBytes int
+	duePeers, awaitedPeers       []*Peer
+	sentAt                       time.Duration
+	isDelayed                    bool
 }
 
 func (w *Window) init(l *Link) {
@@ -109,11 +109,12 @@ func (w *Window) Request(flow *Flow, byteCount int) bool {
 	return flow.grantedBytes > 0
 }
 
-// Consume ends the flow's turn. It returns the size, before compression, of the message that the caller
-// may now send to peer in class. roundTrip is the caller's estimator for peer.
-func (w *Window) Consume(flow *Flow, peer *Peer, class wire.Class, roundTrip *RoundTrip) (byteCount int) {
+// Consume ends the flow's turn. It returns the part of byteCount, a size before compression, that the
+// caller may now send to peer in class. roundTrip is the caller's estimator for peer.
+func (w *Window) Consume(flow *Flow, byteCount int, peer *Peer, class wire.Class, roundTrip *RoundTrip) int {
 	// The window may have decreased while the flow waited for a budget.
-	byteCount, flow.grantedBytes = max(min(flow.grantedBytes, w.sizeBytes), MinGrantBytes), 0
+	byteCount, flow.grantedBytes = min(byteCount, max(min(flow.grantedBytes, w.sizeBytes), MinGrantBytes)), 0
+	w.consumedBytes += byteCount + messageOverheadBytes
 	if !peer.probe.isDue {
 		w.duePeers = append(w.duePeers, peer)
 	}
@@ -122,7 +123,7 @@ func (w *Window) Consume(flow *Flow, peer *Peer, class wire.Class, roundTrip *Ro
 }
 
 func (w *Window) isOpen() bool {
-	hasRoom := w.flightBytes == 0 || w.sizeBytes > max(w.flightBytes, MinGrantBytes)
+	hasRoom := w.reservedBytes == 0 || w.sizeBytes > max(w.reservedBytes, MinGrantBytes)
 	return hasRoom && len(w.awaitedPeers) == 0 && w.readyAt <= w.link.clock.Now
 }
 
@@ -130,8 +131,8 @@ func (w *Window) grant(flow *Flow) {
 	if w.link.clock.Now-w.readyAt > windowIdleTimeout {
 		w.reset()
 	}
-	flow.grantedBytes = max(w.sizeBytes-w.flightBytes, MinGrantBytes)
-	w.flightBytes += min(flow.grantedBytes, flow.requestedBytes) + messageOverheadBytes
+	flow.grantedBytes = max(w.sizeBytes-w.reservedBytes, MinGrantBytes)
+	w.reservedBytes += min(flow.grantedBytes, flow.requestedBytes) + messageOverheadBytes
 	w.timer.SetAfter(unusedGrantTimeout)
 }
 
@@ -180,7 +181,8 @@ func (w *Window) endFlight() {
 		if w.sizeBytes == minWindowBytes {
 			w.delayTolerance = min(2*w.delayTolerance, maxFlightInterval)
 		}
-	case w.flightBytes >= w.sizeBytes || len(w.queue) > 0:
+	case w.sizeBytes <= max(2*w.consumedBytes, MinGrantBytes):
+		// A flight that used less, for lack of backlog or credit, is no evidence for a larger window.
 		w.timelyFlightCount = min(w.timelyFlightCount+1, slowStartFlightCount)
 		w.sizeBytes = min(w.sizeBytes+w.sizeBytes*w.timelyFlightCount/slowStartFlightCount, maxWindowBytes)
 	}
@@ -201,7 +203,7 @@ func (w *Window) handleTimer() {
 		w.endFlight()
 		return
 	}
-	for w.flightBytes = 0; len(w.queue) > 0 && w.isOpen(); {
+	for w.reservedBytes, w.consumedBytes = 0, 0; len(w.queue) > 0 && w.isOpen(); {
 		flow := w.queue[0]
 		flow.isQueued, w.queue = false, w.queue[1:]
 		if w.grant(flow); flow.HandleGrant != nil {

@@ -72,10 +72,10 @@ func (f *follower) advancePacing() (withheldBytes uint64) {
 
 // acquireWindow returns the part of dueBytes that the congestion window permits in an append now.
 func (f *follower) acquireWindow(dueBytes uint64) uint64 {
-	window := &f.owner.link.Window
+	window, byteCount := &f.owner.link.Window, int(min(dueBytes, uint64(f.owner.link.GetCatchUpSize())))
 	canSend := f.hasPosition && f.missCount < silenceMissCount && len(f.inFlight) == 0 && !f.transfer.IsActive()
-	if !canSend || dueBytes < pacedAppendBytes || !window.Request(&f.flow, int(dueBytes)) {
+	if !canSend || dueBytes < pacedAppendBytes || !window.Request(&f.flow, byteCount) {
 		return 0
 	}
-	return min(dueBytes, max(uint64(window.Consume(&f.flow, f.peer, wire.ClassGossip, &f.roundTrip)), pacedAppendBytes))
+	return max(uint64(window.Consume(&f.flow, byteCount, f.peer, wire.ClassGossip, &f.roundTrip)), pacedAppendBytes)
 }

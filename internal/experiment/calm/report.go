@@ -16,7 +16,7 @@ func formatPercent(share Share) string {
 	if share.Total == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%.3f%% of %d", share.ComputePercent(), share.Total)
+	return fmt.Sprintf("%.3f%% (%d of %d)", share.ComputePercent(), share.Count, share.Total)
 }
 
 func formatLatencies(o *Outcome) string {
@@ -60,11 +60,11 @@ func BuildCharts(outcomes []*Outcome) []plot.Chart {
 		name := o.GetNetworkName()
 		falseChart.Series = append(falseChart.Series,
 			plot.Series{Name: "naive, " + name, IsDashed: true, Points: accumulateCounts(o.Timeline, func(c Counts) int { return c.NaiveFalseAgreed.Count })},
-			plot.Series{Name: "default, " + name, Points: accumulateCounts(o.Timeline, func(c Counts) int { return c.FalseAgreed.Count })})
+			plot.Series{Name: "default, " + name, HasMarks: o.IsDegraded, Points: accumulateCounts(o.Timeline, func(c Counts) int { return c.FalseAgreed.Count })})
 		unsettledChart.Series = append(unsettledChart.Series,
 			plot.Series{Name: name + ", all", IsDashed: true, Points: listUnsettledPercents(o.Timeline, func(c Counts) Share { return c.Agreed })})
 		if o.IsDegraded {
-			unsettledChart.Y.Guides = []plot.Guide{{Value: 100 - minDegradedAgreedPercent, Label: "target with both tiles running"}}
+			unsettledChart.Y.Guides = []plot.Guide{{Value: 100 - minDegradedAgreedPercent, Label: "target"}}
 			unsettledChart.Series = append(unsettledChart.Series,
 				plot.Series{Name: name + ", both running", Points: listUnsettledPercents(o.Timeline, func(c Counts) Share { return c.RunningAgreed })})
 		}

@@ -18,5 +18,5 @@ func TestBalanceMeasuresARunningClusterOrSaysWhyItCannot(t *testing.T) {
 	balanced.Generation++
 	f.runCommand("topology", "balance", writeTopologyFile(t, balanced), "--duration", "1s").checkFailure("runs generation 1, expected the file's generation 2")
 	f.selectNodes("n1").Kill()
-	f.runCommand("topology", "balance", f.TopologyPath(), "--duration", "1s").checkFailure(`nodes ["n1"] did not answer`)
+	f.runCommand("topology", "balance", f.TopologyPath(), "--duration", "1s").checkFailure(`the load of node "n1" is unknown`)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -16,8 +17,8 @@ func init() {
 	topologyCommandConstructors = append(topologyCommandConstructors, newTopologyBalanceCommand)
 }
 
-// loadSurveyTimeout lets a survey reach the overloaded nodes that balancing is meant for.
-const loadSurveyTimeout = 2 * time.Second
+// maxStatusCallCount bounds the concurrent calls, and with them the TLS handshakes that wait for this machine's CPU.
+const maxStatusCallCount = 64
 
 func newTopologyBalanceCommand() *cobra.Command {
 	var duration time.Duration
@@ -42,7 +43,7 @@ func newTopologyBalanceCommand() *cobra.Command {
 				return err
 			}
 			defer store.Close()
-			loads, err := measureNodeLoads(command.Context(), store, file.Generation, duration)
+			loads, err := measureNodeLoads(command.Context(), store, file, duration)
 			if err != nil {
 				return err
 			}
@@ -63,10 +64,9 @@ func newTopologyBalanceCommand() *cobra.Command {
 	return command
 }
 
-// measureNodeLoads returns the cores that each node used during duration.
-func measureNodeLoads(ctx context.Context, store *client.Client, generation uint64, duration time.Duration) (map[string]float64, error) {
-	startTime := time.Now()
-	before, err := surveyAllNodes(ctx, store, generation)
+// measureNodeLoads returns the cores that each node of file used during duration.
+func measureNodeLoads(ctx context.Context, store *client.Client, file *topology.File, duration time.Duration) (map[string]float64, error) {
+	before, err := sampleNodes(ctx, store, file)
 	if err != nil {
 		return nil, err
 	}
@@ -75,36 +75,42 @@ func measureNodeLoads(ctx context.Context, store *client.Client, generation uint
 		return nil, ctx.Err()
 	case <-time.After(duration):
 	}
-	elapsed := time.Since(startTime)
-	after, err := surveyAllNodes(ctx, store, generation)
+	after, err := sampleNodes(ctx, store, file)
 	if err != nil {
 		return nil, err
 	}
 	loads := map[string]float64{}
-	for name, status := range after {
-		if status.Incarnation != before[name].GetIncarnation() {
-			return nil, fmt.Errorf("node %q restarted during the measurement", name)
+	for index, node := range file.Nodes {
+		if after[index].Incarnation != before[index].Incarnation {
+			return nil, fmt.Errorf("node %q restarted during the measurement", node.Name)
 		}
-		loads[name] = (status.CpuSeconds - before[name].GetCpuSeconds()) / elapsed.Seconds()
+		loads[node.Name] = (after[index].CpuSeconds - before[index].CpuSeconds) / after[index].receivedAt.Sub(before[index].receivedAt).Seconds()
 	}
 	return loads, nil
 }
 
-// surveyAllNodes returns each node's status by name, or an error unless all of them run generation.
-func surveyAllNodes(ctx context.Context, store *client.Client, generation uint64) (map[string]*sheafv1.GetNodeStatusResponse, error) {
-	status, err := store.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{IncludeNodes: true, Passive: true, TimeoutMs: uint32(loadSurveyTimeout.Milliseconds())})
-	if err != nil {
-		return nil, err
+type nodeSample struct {
+	*sheafv1.GetNodeStatusResponse
+	receivedAt time.Time
+}
+
+// sampleNodes asks each node directly. A survey would add work to the nodes that relay it, which may be the overloaded ones.
+func sampleNodes(ctx context.Context, store *client.Client, file *topology.File) ([]nodeSample, error) {
+	samples := make([]nodeSample, len(file.Nodes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStatusCallCount)
+	for index, node := range file.Nodes {
+		group.Go(func() error {
+			status, err := store.GetNodeStatus(ctx, node.ClientAddress)
+			if err != nil {
+				return fmt.Errorf("the load of node %q is unknown: %w", node.Name, err)
+			}
+			if status.Generation != file.Generation {
+				return fmt.Errorf("node %q runs generation %d, expected the file's generation %d", node.Name, status.Generation, file.Generation)
+			}
+			samples[index] = nodeSample{status, time.Now()}
+			return nil
+		})
 	}
-	if len(status.UnreachableNodes) > 0 {
-		return nil, fmt.Errorf("nodes %q did not answer, so their load is unknown", status.UnreachableNodes)
-	}
-	statuses := map[string]*sheafv1.GetNodeStatusResponse{}
-	for _, node := range status.Nodes {
-		if node.Generation != generation {
-			return nil, fmt.Errorf("node %q runs generation %d, expected the file's generation %d", node.Node, node.Generation, generation)
-		}
-		statuses[node.Node] = node
-	}
-	return statuses, nil
+	return samples, group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -243,6 +244,8 @@ func runScenario(opts options, target peer, servers *serverGroup, s scenario) (*
 			return nil, err
 		}
 	}
+	// The garbage of the set-up would otherwise cause a collection of the driver within the window.
+	runtime.GC()
 	used := l.sendWrites(opts.duration, servers, leaderIndex)
 	result := l.summarizeWindow(used)
 	result.Peer, result.BatchSize = opts.peerName, opts.batchSize

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // Directory is the part of a file system that a Store uses: one directory without subdirectories.
@@ -99,7 +100,34 @@ func (d osDirectory) Rename(oldName, newName string) error {
 	return os.Rename(d.join(oldName), d.join(newName))
 }
 
-func (d osDirectory) Remove(name string) error { return os.Remove(d.join(name)) }
+// freeStepBytes takes a file system that discards freed blocks about as long as one append.
+const freeStepBytes = 1 << 20
+
+// Remove frees a large file in steps. Freeing the files that a checkpoint replaces all at once stalled
+// every append on the disk for several milliseconds each (journal/write-path.md).
+func (d osDirectory) Remove(name string) error {
+	file, err := os.OpenFile(d.join(name), os.O_WRONLY, 0)
+	if err != nil {
+		return os.Remove(d.join(name))
+	}
+	defer file.Close() // frees whatever remains
+	if err := os.Remove(d.join(name)); err != nil {
+		return err
+	}
+	// A file that still has a name, such as a hard link in a backup, must keep its content.
+	var status syscall.Stat_t
+	if syscall.Fstat(int(file.Fd()), &status) != nil || status.Nlink > 0 {
+		return nil
+	}
+	for size := status.Size - freeStepBytes; size > 0; size -= freeStepBytes {
+		startTime := time.Now()
+		if file.Truncate(size) != nil {
+			break
+		}
+		pauseAfter(startTime)
+	}
+	return nil
+}
 
 func (d osDirectory) Sync() error {
 	file, err := os.Open(string(d))

@@ -52,10 +52,13 @@ func (s *Store) syncBulkWrite(file File) error {
 	startTime := time.Now()
 	err := file.Sync()
 	if !s.options.IsSynchronous {
-		time.Sleep(min(time.Since(startTime), maxBulkPause))
+		pauseAfter(startTime)
 	}
 	return err
 }
+
+// pauseAfter sleeps for as long as the disk operation that began at startTime took.
+func pauseAfter(startTime time.Time) { time.Sleep(min(time.Since(startTime), maxBulkPause)) }
 
 // switchSegment continues the log in a spare segment, if one is ready. It performs no disk write.
 func (s *Store) switchSegment() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 // diskFullRetryInterval is the delay before a block is appended again to a full disk. Meanwhile the
 // node sees a stalled disk and refuses writes.
 const diskFullRetryInterval = 100 * time.Millisecond
+
+// maxRingProcessorCount is the most processors with which appends use io_uring. With more, a thread that
+// blocks in fdatasync leaves enough of them, and saves the two wake-ups of the ring (journal/write-path.md).
+const maxRingProcessorCount = 2
 
 // diskWriter performs one node's disk writes outside the event loop and reports their completion.
 type diskWriter struct {
@@ -71,6 +76,7 @@ func (w *diskWriter) startWrite(block []byte, checkpoint iter.Seq[[]byte]) {
 func (w *diskWriter) run() {
 	completeWrite := w.skipIfStopped((*node.Node).CompleteDiskWrite)
 	for write := range w.writes {
+		w.store.SetRingBypassed(runtime.GOMAXPROCS(0) > maxRingProcessorCount)
 		if err := w.appendBlock(write.block); err != nil {
 			w.stopNode(err)
 			return

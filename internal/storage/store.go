@@ -52,7 +52,8 @@ type Store struct {
 	isSealed          bool
 	buffer            []byte
 	// ring is nil until EnableRing succeeds.
-	ring *ring
+	ring           *ring
+	isRingBypassed bool
 
 	// spares holds the allocated segments after current, in order.
 	spares        chan segment
@@ -118,10 +119,13 @@ func (s *Store) EnableRing() (err error) {
 	return err
 }
 
+// SetRingBypassed makes the following calls of Append block their thread although the ring is enabled.
+func (s *Store) SetRingBypassed(isBypassed bool) { s.isRingBypassed = isBypassed }
+
 // writeThroughRing writes and syncs the buffer in one operation. It leaves a short write, a full disk
 // and a cancellation to the separate calls, which write the record again and tell a failed write from a failed sync.
 func (s *Store) writeThroughRing() (isDone bool, err error) {
-	if s.ring == nil {
+	if s.ring == nil || s.isRingBypassed {
 		return false, nil
 	}
 	count, err := s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))

@@ -57,7 +57,7 @@ func (s *Store) fillCheckpoint(file File, number uint64, blocks iter.Seq[[]byte]
 		sequence++
 		size += uint64(recordHeaderSize + len(block))
 		if size-syncedSize >= bulkSyncBytes {
-			if err := s.syncBulkWrite(file); err != nil {
+			if err := file.Sync(); err != nil {
 				return 0, err
 			}
 			syncedSize = size

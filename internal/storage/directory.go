@@ -100,8 +100,12 @@ func (d osDirectory) Rename(oldName, newName string) error {
 	return os.Rename(d.join(oldName), d.join(newName))
 }
 
-// freeStepBytes takes a file system that discards freed blocks about as long as one append.
-const freeStepBytes = 1 << 20
+const (
+	// freeStepBytes takes a file system that discards freed blocks about as long as one append.
+	freeStepBytes = 1 << 20
+	// After each step the disk is left to the appends for as long as the step took, up to maxFreePause.
+	maxFreePause = time.Millisecond
+)
 
 // Remove frees a large file in steps. Freeing the files that a checkpoint replaces all at once stalled
 // every append on the disk for several milliseconds each (journal/write-path.md).
@@ -124,7 +128,7 @@ func (d osDirectory) Remove(name string) error {
 		if file.Truncate(size) != nil {
 			break
 		}
-		pauseAfter(startTime)
+		time.Sleep(min(time.Since(startTime), maxFreePause))
 	}
 	return nil
 }

@@ -154,7 +154,7 @@ func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 		if number == s.end.segment {
 			_, err = file.WriteAt(found.lastRecord, int64(s.end.offset)-int64(len(found.lastRecord)))
 		}
-		if err = cmp.Or(err, s.writeZeros(file, stored.tailStart, stored.tailEnd)); err != nil {
+		if err = cmp.Or(err, writeZeros(file, stored.tailStart, stored.tailEnd)); err != nil {
 			return 0, classifyError(err)
 		}
 		if err := file.Sync(); err != nil {

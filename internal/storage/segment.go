@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"time"
 )
 
 const (
@@ -13,9 +12,7 @@ const (
 	maxSegmentBytes = 16 << 20
 	// bulkSyncBytes is the amount of a spare segment or a checkpoint between two fsyncs. Every append
 	// that shares the disk waits for such an fsync, whichever node it belongs to (journal/packed-node.md).
-	bulkSyncBytes = 128 << 10
-	// maxBulkPause keeps a slow disk from halving the rate of those writes.
-	maxBulkPause = time.Millisecond
+	bulkSyncBytes = 512 << 10
 	// minSparseBlockBytes is the mean block size from which a spare is a sparse file. Writing every
 	// byte twice then costs more than allocating the space in each append.
 	minSparseBlockBytes = 32 << 10
@@ -23,7 +20,7 @@ const (
 
 // zeros is the source of preallocation. fallocate would be cheaper, but it leaves unwritten extents
 // whose conversion costs a journal commit in the fdatasync of an append (journal/storage.md).
-var zeros [bulkSyncBytes]byte
+var zeros [256 << 10]byte
 
 type segment struct {
 	file File
@@ -31,34 +28,20 @@ type segment struct {
 	number, size uint64
 }
 
-func (s *Store) writeZeros(file File, start, end uint64) error {
+func writeZeros(file File, start, end uint64) error {
 	for start < end {
 		count, err := file.WriteAt(zeros[:min(end-start, uint64(len(zeros)))], int64(start))
 		if err != nil {
 			return err
 		}
 		if start += uint64(count); start < end && start/bulkSyncBytes != (start-uint64(count))/bulkSyncBytes {
-			if err := s.syncBulkWrite(file); err != nil {
+			if err := file.Sync(); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
 }
-
-// syncBulkWrite syncs a part of a spare or a checkpoint, and then leaves the disk to the appends for as
-// long as that took. An append is several disk requests, each of which could otherwise wait for a part.
-func (s *Store) syncBulkWrite(file File) error {
-	startTime := time.Now()
-	err := file.Sync()
-	if !s.options.IsSynchronous {
-		pauseAfter(startTime)
-	}
-	return err
-}
-
-// pauseAfter sleeps for as long as the disk operation that began at startTime took.
-func pauseAfter(startTime time.Time) { time.Sleep(min(time.Since(startTime), maxBulkPause)) }
 
 // switchSegment continues the log in a spare segment, if one is ready. It performs no disk write.
 func (s *Store) switchSegment() {
@@ -108,9 +91,9 @@ func (s *Store) allocateSegment(isSparse bool) error {
 			return err
 		}
 		if isSparse {
-			return s.writeZeros(file, spare.size-1, spare.size)
+			return writeZeros(file, spare.size-1, spare.size)
 		}
-		return s.writeZeros(file, s.headerSize, spare.size)
+		return writeZeros(file, s.headerSize, spare.size)
 	})
 	if err == nil {
 		err = s.installFile(name, next)

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -260,13 +259,7 @@ func appendReply(buffer []byte, sent *reply) (_ []byte, err error) {
 	return multiplex.EndFrame(buffer, payloadOffset), err
 }
 
-// writeFrames gives large output transferTimeout, because it holds a share of a node-wide limit.
 func (m *multiplexer) writeFrames(data []byte) error {
-	if len(data) >= largeMessageBytes {
-		// Setting a deadline fails only on a closed connection, which Write reports.
-		_ = m.connection.SetWriteDeadline(time.Now().Add(transferTimeout))
-		defer func() { _ = m.connection.SetWriteDeadline(time.Time{}) }()
-	}
 	_, err := m.connection.Write(data)
 	return err
 }

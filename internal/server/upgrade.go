@@ -10,6 +10,26 @@ import (
 	"connectrpc.com/connect"
 )
 
+// deadlineRenewalInterval spares most writes the cost of resetting a timer.
+const deadlineRenewalInterval = time.Second
+
+// upgradedConnection gives every write about transferTimeout. No ping detects a paused client here, as on
+// HTTP/2, and the replies queued behind a blocked write hold their share of the node-wide limits.
+// One goroutine may call Write at a time.
+type upgradedConnection struct {
+	net.Conn
+	deadlineSetAt time.Time
+}
+
+func (c *upgradedConnection) Write(data []byte) (int, error) {
+	if time.Since(c.deadlineSetAt) > deadlineRenewalInterval {
+		c.deadlineSetAt = time.Now()
+		// Setting a deadline fails only on a closed connection, which Write reports.
+		_ = c.SetWriteDeadline(c.deadlineSetAt.Add(transferTimeout))
+	}
+	return c.Conn.Write(data)
+}
+
 // upgradeConnection switches an HTTP/1.1 connection to protocol. The caller must close the connection,
 // and read through reader, which may hold input already. A nil connection means that the request failed.
 func (s *Server) upgradeConnection(writer http.ResponseWriter, request *http.Request, protocol string) (connection net.Conn, reader *bufio.Reader) {
@@ -26,5 +46,5 @@ func (s *Server) upgradeConnection(writer http.ResponseWriter, request *http.Req
 	// After a failure of either call, the caller's first read fails too.
 	_ = connection.SetDeadline(time.Time{})
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
-	return connection, buffers.Reader
+	return &upgradedConnection{Conn: connection}, buffers.Reader
 }

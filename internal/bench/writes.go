@@ -205,11 +205,24 @@ func (r *run) sendOpenLoop(ctx context.Context) {
 	group.Wait()
 }
 
-// sendClosedLoop draws from one source, so the tiles keep their proportions and the slowest sets the rate.
+// closedLoopSourceCount is the number of goroutines that draw writes, each at most about 800,000 a second.
+// More would leave more writes of the quiet tiles in batches that never fill.
+const closedLoopSourceCount = 2
+
+// sendClosedLoop draws each source's writes over all tiles, so the tiles keep their proportions and the
+// slowest sets the rate.
 func (r *run) sendClosedLoop(ctx context.Context) {
 	var group sync.WaitGroup
-	var sourceMutex sync.Mutex
-	source := newWriteSource(r.plan, 0)
+	var sources sync.WaitGroup
+	batches := make(chan []plannedWrite, r.InFlight/r.BatchSize)
+	isSending := func() bool { return ctx.Err() == nil && r.readClock() < r.Warmup+r.Duration }
+	for index := range closedLoopSourceCount {
+		sources.Go(func() {
+			for source := newWriteSource(r.plan, index); isSending(); {
+				batches <- source.takeFullBatch()
+			}
+		})
+	}
 	requestsInFlight := make(chan struct{}, r.InFlight/r.BatchSize)
 	for range 1 + runtime.GOMAXPROCS(0)/coresPerSender {
 		sender := r.newWriteSender(func() {
@@ -217,10 +230,10 @@ func (r *run) sendClosedLoop(ctx context.Context) {
 			group.Done()
 		})
 		group.Go(func() {
-			for ctx.Err() == nil && r.readClock() < r.Warmup+r.Duration {
-				sourceMutex.Lock()
-				batch := source.takeFullBatch()
-				sourceMutex.Unlock()
+			for batch := range batches {
+				if !isSending() {
+					continue
+				}
 				requestsInFlight <- struct{}{}
 				now := r.readClock()
 				for index := range batch {
@@ -231,5 +244,7 @@ func (r *run) sendClosedLoop(ctx context.Context) {
 			}
 		})
 	}
+	sources.Wait()
+	close(batches)
 	group.Wait()
 }

@@ -39,6 +39,9 @@ On that layout at 6,000 writes/s, where the p99 was 39 to 48 ms, two runs each:
 | `GOGC=800` | 43, 39 | not the tail |
 | no writes to strips of three or more tiles | 31, 31 | they are 4% of the writes and 17% of the packets |
 
+The busiest node collects garbage every 2 s, for 10 to 35 ms, which looked like exactly the slowest 1%. With headroom for 10 s
+between collections the p99 was 39 and 43 ms, against 29 and 40 in alternating runs, and that node held twice the memory. It was not kept.
+
 `O_DIRECT` was tried in a throwaway program on five machines. It saved 0 to 32% of a durable write's CPU, 7% at the median, which would be
 under 2% of a machine. It was not built.
 
@@ -46,6 +49,10 @@ under 2% of a machine. It was not built.
 
 `sheaf topology balance` measures the running cluster, so it needs no model of the load and knows nothing of the benchmark. A node's
 CPU time includes its work as a backup and as a neighbour, and the tunnel's and the disk's shares grow with it.
+
+It asks each node directly. The first version used a cluster survey, and one that began on the saturated machine took over from its
+children, opened TLS connections to most of the cluster and missed 31 of 200 nodes, while that node aborted writes. Four further surveys from
+that machine's nodes took 455 to 644 ms and missed none, so the cause is not established, and a change to the survey was dropped.
 
 Nodes move, and tiles do not, because a tile's data is in its node's log and moving a node was already safe. A generation may empty the
 disks of only one machine's nodes, which rules out swaps. Greedy moves off the busiest machine end with the busiest node nearly alone.

@@ -15,7 +15,8 @@ import (
 
 const (
 	// maxRoundBytes bounds the cells of a round, as does the burst of the agreement budget.
-	maxRoundBytes = 1 << 20
+	// It holds the changes of 200 ms at saturation, so one stall does not leave the overlap to gossip.
+	maxRoundBytes = 4 << 20
 )
 
 // Intake makes learned cells durable.

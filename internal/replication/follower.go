@@ -21,6 +21,10 @@ const (
 	// secondaryHeartbeat. maxLazyBytes is what a hedge must send first, so it is a few datagrams.
 	secondaryHeartbeat = time.Second
 	maxLazyBytes       = 8 << 10
+	// A busy log fills maxLazyBytes in a millisecond, which would keep the other backup's disk as busy as
+	// the first's. Its batches are therefore minLazyInterval apart, unless they reach maxBusyLazyBytes.
+	minLazyInterval  = 8 * time.Millisecond
+	maxBusyLazyBytes = 64 << 10
 	// maxHedgeDelay bounds what a paused or lossy primary adds to a typical commit.
 	maxHedgeDelay = 6 * time.Millisecond
 	// maxAppendsInFlight lets one append travel while the backup syncs another. Records that arrive
@@ -105,6 +109,14 @@ func (f *follower) isEager() bool {
 	return f == o.primary || o.options.SendToBothBackups || !f.isInstalled || o.primary.missCount > 0 || !o.primary.canCommit()
 }
 
+// getLazyBytes returns the size from which the secondary gets a batch now.
+func (f *follower) getLazyBytes() uint64 {
+	if f.owner.clock.Now-time.Duration(f.lastAckStamp) < minLazyInterval || len(f.inFlight) > 0 {
+		return maxBusyLazyBytes
+	}
+	return maxLazyBytes
+}
+
 func (f *follower) sendRecords() {
 	o := f.owner
 	log := &o.replica.log
@@ -124,7 +136,7 @@ func (f *follower) sendRecords() {
 			size = 0
 		}
 		isCatchUp := f.next < f.catchUpEnd
-		if !f.isDue && (size == 0 || f.pacing.isActive() && size < pacedAppendBytes || size < maxLazyBytes && !isCatchUp && !f.isEager()) {
+		if !f.isDue && (size == 0 || f.pacing.isActive() && size < pacedAppendBytes || size < f.getLazyBytes() && !isCatchUp && !f.isEager()) {
 			return
 		}
 		if isCatchUp {

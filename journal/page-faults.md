@@ -29,9 +29,14 @@ This also explains two earlier surprises: huge pages showed no gain (packed-node
 | touch the whole reservation at start | gigabytes resident on every node. Not built |
 | populate ahead of the heap, on other threads | chosen: `internal/hugepage/prefault_linux.go` |
 
-The prefaulter samples the heap's size every 100 ms, and calls `MADV_POPULATE_WRITE` for one second of growth above it, but not beyond the
+The prefaulter samples the heap's size every 100 ms, and touches one second of growth above it, but not beyond the
 collector's goal. It does nothing below the first huge page (96 MiB on a one-tile node), for a heap that is not growing, or on one core.
 The reservation is now 768 MiB for each of up to three cores, because a node with a million keys outgrew 768 MiB.
+
+The first version called `MADV_POPULATE_WRITE` (commit cd84366). The owner's loop then still stopped for 13 to 22 ms about once a second
+while the heap grew. `perf` showed no sample of the loop during those stalls, and the prefaulter in every millisecond of them. The call
+holds the process's mmap lock, and the allocator maps more metadata for every few megabytes of heap. A fault from user mode takes only the
+lock of its own mapping, so the workers now add 0 to one word of each page. That keeps a processor during the fault, hence their limit.
 
 ## Gain
 

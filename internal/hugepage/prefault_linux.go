@@ -3,9 +3,9 @@ package hugepage
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
+	"unsafe"
 )
 
 const (
@@ -17,9 +17,9 @@ const (
 	// resident in vain if the growth stops.
 	minLookaheadBytes = 16 << 20
 	maxLookaheadBytes = 256 << 20
-	// taskBytes is the range of one goroutine. A thread populates only about 200 MB/s in a new VM, which
-	// a saturated node exceeds.
-	taskBytes = 16 << 20
+	// A worker keeps its processor during a fault, and populates about 200 MB/s in a new VM. There is at
+	// most one for each processorsPerWorker, so that the node keeps the rest.
+	processorsPerWorker = 4
 )
 
 // Prefaulter makes the pages above a growing heap resident before the allocator reaches them.
@@ -37,6 +37,9 @@ type Prefaulter struct {
 	retainedBytes uintptr
 	sampledAt     time.Time
 	samples       []metrics.Sample
+	// pages holds the addresses that wait for a worker. If it is full, the allocator takes the fault.
+	pages       chan uintptr
+	workerCount atomic.Int32
 }
 
 // The indexes of Prefaulter.samples. The samples from objectsIndex on add up to the resident heap.
@@ -52,12 +55,15 @@ func newPrefaulter(start, end uintptr) *Prefaulter {
 	if runtime.NumCPU() == 1 {
 		return nil
 	}
-	p := &Prefaulter{start: start, end: end, samples: []metrics.Sample{
+	p := &Prefaulter{start: start, end: end, pages: make(chan uintptr, maxLookaheadBytes/hugePageBytes), samples: []metrics.Sample{
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 	}}
 	p.retainedBytes = p.readRetainedBytes()
 	p.heapStart = end - p.retainedBytes - uintptr(p.samples[releasedIndex].Value.Uint64())
+	if start < p.heapStart || start > end {
+		return nil // The heap is not contiguous, so the range may include addresses that are not mapped.
+	}
 	return p
 }
 
@@ -78,8 +84,12 @@ func (p *Prefaulter) Advance(now time.Time) {
 	elapsed, retainedBytes := now.Sub(p.sampledAt), p.readRetainedBytes()
 	p.sampledAt = now
 	start, end := p.takeRange(retainedBytes, uintptr(p.samples[goalIndex].Value.Uint64()), elapsed)
-	for ; start < end; start += taskBytes {
-		go populateRange(start, min(start+taskBytes, end))
+	for ; start < end && len(p.pages) < cap(p.pages); start += hugePageBytes {
+		p.pages <- start
+	}
+	for range min(len(p.pages), max(runtime.GOMAXPROCS(0)/processorsPerWorker, 1)-int(p.workerCount.Load())) {
+		p.workerCount.Add(1)
+		go p.populatePages()
 	}
 }
 
@@ -102,12 +112,27 @@ func (p *Prefaulter) takeRange(retainedBytes, goalBytes uintptr, elapsed time.Du
 	return start, end
 }
 
-// populateRange changes no content. Each call covers one page, because it delays the process's mmap calls.
-func populateRange(start, end uintptr) {
-	for ; start < end; start += hugePageBytes {
-		// MADV_POPULATE_WRITE needs Linux 5.14. After a failure the allocator takes the fault as usual.
-		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+// populatePages takes the faults of the queued pages, until there are none.
+func (p *Prefaulter) populatePages() {
+	defer p.workerCount.Add(-1)
+	for {
+		select {
+		case address := <-p.pages:
+			touchPage(address)
+			runtime.Gosched()
+		default:
 			return
 		}
 	}
 }
+
+// touchPage writes to a page without changing it. MADV_POPULATE_WRITE is the rejected alternative: it holds
+// the process's mmap lock during the fault, and the allocator calls mmap for its metadata as the heap grows.
+//
+// The collector must not see a pointer to a free page. With no safe point in the function, it never scans
+// this frame precisely.
+//
+//go:noinline
+//go:nosplit
+//go:nocheckptr
+func touchPage(address uintptr) { atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0) }

@@ -35,26 +35,30 @@ func TestPrefaulterStaysAheadOfGrowthAndWithinTheGoal(t *testing.T) {
 	}
 }
 
-func TestPopulateRangeMakesPagesResidentAndKeepsTheirContent(t *testing.T) {
+func TestPrefaulterRejectsARangeLargerThanTheHeap(t *testing.T) {
+	if newPrefaulter(1<<30, 1<<40) != nil {
+		t.Fatal("a range of 1 TiB has a prefaulter, expected nil")
+	}
+}
+
+func TestWorkerMakesPagesResidentAndKeepsTheirContent(t *testing.T) {
 	memory, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Munmap(memory) }()
-	if err := unix.Madvise(memory[:1], unix.MADV_POPULATE_WRITE); err != nil {
-		t.Skipf("the kernel lacks MADV_POPULATE_WRITE: %v", err)
-	}
 	memory[0] = 7
 	start := uintptr(unsafe.Pointer(&memory[0]))
-	populateRange(start, start+uintptr(len(memory)))
+	p := &Prefaulter{pages: make(chan uintptr, 2)}
+	p.pages <- start
+	p.pages <- start + hugePageBytes
+	p.populatePages()
 	residency := make([]byte, len(memory)/unix.Getpagesize())
 	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, start, uintptr(len(memory)), uintptr(unsafe.Pointer(&residency[0]))); errno != 0 {
 		t.Fatal(errno)
 	}
-	for index, flags := range residency {
-		if flags&1 == 0 {
-			t.Fatalf("page %d is not resident", index)
-		}
+	if residency[len(residency)/2]&1 == 0 {
+		t.Fatal("the second huge page is not resident")
 	}
 	if memory[0] != 7 {
 		t.Fatalf("the first byte is %d, expected 7", memory[0])

@@ -74,6 +74,12 @@ commits first, because a steady stream of cells would otherwise hold it for ever
 The price: if a whole machine is cut off within those 300 ms, its unwatched inner overlaps read unsettled until a
 backup is reachable again. Before, that window was one commit.
 
+The hold also mended a failure that I had never run into, because `dead-relays` had only run with one tile on a machine.
+With four, it did not converge: a coordinator that had lost both backups refused every cell of the strip for as long as
+they were down. It now defers up to 1 MiB of them, and only its overlaps within the machine are unsettled. The maximum
+is 1.16 s, above the 1 s target. My explanation, not traced: a cell that is committed before it is joined, in the
+second before the node knows that its backups are gone, waits for the commit timeout.
+
 I also tried the hold on watched overlaps, with an immediate commit, so that the tile's other overlaps need not wait
 for the backup. A junction write was then agreed on an overlap 0.6 ms sooner at the median and 0.4 ms at p99, for 0.35
 more datagrams. Busy machines are short of CPU time for datagrams, so I dropped it.

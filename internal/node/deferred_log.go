@@ -8,11 +8,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/section"
 )
 
-// maxDeferredBytes bounds what the first read of a held overlap waits for, at a few datagrams. Further
-// cells are committed before they are joined, as on an overlap in use.
-const maxDeferredBytes = 8 << 10
+const (
+	// maxDeferredBytes bounds what the first read of a held overlap waits for, at a few datagrams. Further
+	// cells are committed before they are joined, as on an overlap in use.
+	maxDeferredBytes = 8 << 10
+	// maxUnwritableDeferredBytes applies while the log refuses records. It holds about 10,000 writes and
+	// commits well within the timeout. Further cells are refused, and their senders repeat them.
+	maxUnwritableDeferredBytes = 1 << 20
+)
 
-// deferredLog postpones the replication of broadcast cells on overlaps that nobody reads or watches.
+// deferredLog postpones the replication of broadcast cells on overlaps that nobody reads or watches,
+// and of all learned cells while no backup is in reach, so that the tile's other overlaps go on agreeing.
 // Such a cell is joined after the local fsync alone, and the overlaps that need a backup of it are held.
 // Its record leaves with the next append or heartbeat, so it costs no message, or at once if a held
 // overlap has something to send. After a crash, PrepareLog finds the cells that were still deferred.
@@ -41,9 +47,13 @@ func (n *Node) listReplicatedEdges(updates []section.Update) iter.Seq[*agreement
 	}
 }
 
-// deferRecord postpones the record of updates and reports true, unless that could delay a reader.
-func (i *intake) deferRecord(record []byte, updates []section.Update) bool {
-	if i.deferred.byteCount+len(record) > maxDeferredBytes {
+// canDefer reports whether a record of updates fits, and a hold would delay no reader that a commit could serve.
+func (i *intake) canDefer(recordBytes int, updates []section.Update, isBroadcast bool) bool {
+	byteCount := i.deferred.byteCount + recordBytes
+	if i.node.owner.CheckWritable() != nil {
+		return byteCount <= maxUnwritableDeferredBytes
+	}
+	if !isBroadcast || byteCount > maxDeferredBytes {
 		return false
 	}
 	for edge := range i.node.listReplicatedEdges(updates) {
@@ -51,12 +61,15 @@ func (i *intake) deferRecord(record []byte, updates []section.Update) bool {
 			return false
 		}
 	}
+	return true
+}
+
+func (i *intake) deferRecord(record []byte, updates []section.Update) {
 	for edge := range i.node.listReplicatedEdges(updates) {
 		edge.Hold()
 	}
 	i.deferred.records = append(i.deferred.records, &deferredRecord{i, bytes.Clone(record), updates})
 	i.deferred.byteCount += len(record)
-	return true
 }
 
 // AppendDeferredRecords implements agreement.Intake. If the log refuses records, the next heartbeat tries again.

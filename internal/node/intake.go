@@ -77,14 +77,18 @@ func (i *intake) store(tile *section.Tile, updates []section.Update, isBroadcast
 			hasChanges, needsBackup = true, needsBackup || n.isReplicated(update.Cell.Strip.LocalStrip)
 		}
 	}
+	needsCommit := needsBackup && !i.canDefer(len(n.record), updates, isBroadcast)
 	switch {
 	case !hasChanges:
 		done()
-	case n.disk.IsFull() || needsBackup && n.owner.CheckWritable() != nil:
+	case n.disk.IsFull() || needsCommit && n.owner.CheckWritable() != nil:
 		return false
-	case needsBackup && (!isBroadcast || !i.deferRecord(n.record, updates)):
+	case needsCommit:
 		i.appendToLog(n.record, updates, i.beginArrival(updates, done))
 	default:
+		if needsBackup {
+			i.deferRecord(n.record, updates)
+		}
 		n.disk.Append(&wire.DiskEntry{Type: wire.EntryCells, Data: n.record})
 		i.unsynced = append(i.unsynced, updates)
 		a := i.beginArrival(updates, done)

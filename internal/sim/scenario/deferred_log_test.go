@@ -84,3 +84,14 @@ func TestHeldOverlapAcceptsNoVersion(t *testing.T) {
 	s.require(survey.Overlaps[0].Status == node.StatusUnsettled, "no agreed version while no backup holds the cell")
 	s.require(appends.hasMatched(), "the survey to append the record")
 }
+
+func TestCoordinatorWithoutBackupsLearnsButDoesNotAgree(t *testing.T) {
+	s := startLine(t, "m-c", noSnapshots)
+	appends := hold[wire.Append](s.scenario, s.c, nil)
+	s.waitUntil("c to refuse writes", func() bool { return s.c.State() == node.StateReadOnly })
+	learned := s.commit(s.third, lineKey)
+	s.awaitWrite(s.c, learned)
+	s.require(s.awaitRead(s.beginRead(s.f, settleTime)).Status == node.StatusUnsettled, "an unsettled read while no backup holds the cell")
+	s.remove(appends)
+	s.requireAgreed(s.beginRead(s.f, settleTime), learned)
+}

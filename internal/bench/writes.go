@@ -11,6 +11,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/daemon/affinity"
 )
 
 const (
@@ -167,6 +168,8 @@ func (r *run) recordResponse(writer *tile, records []*writeRecord, results []*sh
 
 // sendWrites returns when every write of the run has its outcome.
 func (r *run) sendWrites(ctx context.Context) {
+	// A stall of the generator would be charged to the cluster. After a failure it runs on every core.
+	_ = affinity.AvoidDiskInterruptCore()
 	switch {
 	case r.routeSampler.getTotal() == 0:
 	case r.Saturate:

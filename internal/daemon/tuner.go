@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/daemon/affinity"
 	"github.com/sarnhold-transit/sheafstore/internal/hugepage"
 )
 
@@ -84,6 +85,7 @@ func newRuntimeTuner(tileCount int) *runtimeTuner {
 		minProcessorCount: 1, maxProcessorCount: 1, processorCount: 1, collectionInterval: collectionInterval,
 		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(),
 	}
+	_ = affinity.AvoidDiskInterruptCore() // After a failure the node runs on every core.
 	t.heapSamples[0].Name, t.heapSamples[1].Name = "/gc/heap/allocs:bytes", "/gc/heap/live:bytes"
 	var liveBytes uint64
 	t.allocatedBytes, liveBytes = t.readHeap()

@@ -152,6 +152,41 @@ func TestWatchReportsSilenceAndTrustsNoLateEvent(t *testing.T) {
 	}
 }
 
+func TestWatchTrustsNoEventThatWaitedForASlowHandler(t *testing.T) {
+	// Each event waits less than a heartbeat interval longer than the one before, and the queue grows.
+	const eventCount, handlerDuration = 6, 100 * time.Millisecond
+	node := startFakeNode(t)
+	node.update(func() {
+		node.serveWatch = func(ctx context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) (err error) {
+			for index := range uint64(eventCount) {
+				elapsedMs := index
+				if index == eventCount-1 {
+					elapsedMs = 3_600_000 // later than any arrival
+				}
+				event := &sheafv1.WatchEvent{Overlap: "a", Status: agreed, Version: index + 1}
+				err = errors.Join(err, stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{event}, ElapsedMs: elapsedMs}))
+			}
+			<-ctx.Done()
+			return err
+		}
+	})
+	var statuses []sheafv1.OverlapStatus
+	errComplete := errors.New("received all events")
+	err := node.connect(t, client.Config{}).Watch(t.Context(), &sheafv1.WatchRequest{Tile: tileName}, func(event *sheafv1.WatchEvent) error {
+		if statuses = append(statuses, event.Status); len(statuses) == eventCount {
+			return errComplete
+		}
+		time.Sleep(handlerDuration)
+		return nil
+	})
+	if !errors.Is(err, errComplete) {
+		t.Fatal(err)
+	}
+	if expected := []sheafv1.OverlapStatus{unsettled, unsettled, agreed}; !cmp.Equal(statuses[3:], expected) {
+		t.Errorf("the statuses are %v, expected them to end with %v", statuses, expected)
+	}
+}
+
 func TestWatchJoinsPartialEvents(t *testing.T) {
 	node := startFakeNode(t)
 	node.update(func() {

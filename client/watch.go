@@ -18,6 +18,9 @@ import (
 // unsettled event with the reason NODE_UNREACHABLE. Watch reconnects if the connection has failed, or
 // if no timely event follows within RetryTimeout (with DisableRetries it returns at once). The caller
 // keeps an overlap's cells until a snapshot replaces them.
+//
+// An agreed event that has waited for longer than a heartbeat interval, in transit or behind a slow
+// handle, is delivered as unsettled with the reason TIMEOUT.
 func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handle func(*sheafv1.WatchEvent) error) error {
 	w := watch{client: c, request: request, handle: handle, unreported: map[string]struct{}{}}
 	for _, overlap := range request.Overlaps {
@@ -99,12 +102,12 @@ func (w *watch) receiveEvents(ctx context.Context) error {
 			monitor.postponeReconnect()
 			continue
 		}
-		isLate := monitor.pause(stream.Msg())
+		monitor.pause(stream.Msg())
 		if ctx.Err() != nil {
 			break
 		}
 		w.backoff = backoff{}
-		if w.deliverEvents(events, isLate); w.handlerError != nil {
+		if w.deliverEvents(events, monitor); w.handlerError != nil {
 			return w.handlerError
 		}
 		monitor.resume()
@@ -112,9 +115,9 @@ func (w *watch) receiveEvents(ctx context.Context) error {
 	return convertError(stream.Err())
 }
 
-func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, isLate bool) {
+func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, monitor *watchMonitor) {
 	for _, event := range events {
-		if isLate && event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED {
+		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && monitor.isStale() {
 			event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0
 			event.Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
 		}

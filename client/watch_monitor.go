@@ -14,6 +14,9 @@ const (
 	defaultReadTimeoutMs       = 100
 )
 
+// maxClockDrift is the rate at which two monotonic clocks may diverge: Linux slews each by at most 0.05%.
+const maxClockDrift = 0.001
+
 // watchMonitor detects that a watch stream is silent or behind. It is paused while the caller handles a
 // response, so a slow handler is not mistaken for a silent node, and never runs beside reportSilence.
 type watchMonitor struct {
@@ -31,6 +34,10 @@ type watchMonitor struct {
 	isLate bool
 	// startTime is the arrival of the last timely response, less its elapsed_ms.
 	startTime time.Time
+	// earliestStartTime is the least such time of any response, which a growing queue cannot postpone.
+	// elapsed is the elapsed_ms of the last response.
+	earliestStartTime time.Time
+	elapsed           time.Duration
 }
 
 func startWatchMonitor(request *sheafv1.WatchRequest, config *Config, reconnect, reportSilence func()) *watchMonitor {
@@ -49,17 +56,27 @@ func startWatchMonitor(request *sheafv1.WatchRequest, config *Config, reconnect,
 	return m
 }
 
-// pause records the arrival of a response, and reports whether it is too old to show an overlap as agreed.
-func (m *watchMonitor) pause(response *sheafv1.WatchResponse) (isLate bool) {
+// pause records the arrival of a response.
+func (m *watchMonitor) pause(response *sheafv1.WatchResponse) {
 	m.stopSilenceTimer()
-	startTime := time.Now().Add(-time.Duration(response.ElapsedMs) * time.Millisecond)
+	elapsed := time.Duration(response.ElapsedMs) * time.Millisecond
+	startTime, drifted := time.Now().Add(-elapsed), m.earliestStartTime.Add(time.Duration(maxClockDrift*float64(elapsed-m.elapsed)))
+	if m.earliestStartTime.IsZero() || startTime.Before(drifted) {
+		drifted = startTime
+	}
+	m.earliestStartTime, m.elapsed = drifted, elapsed
 	if m.isLate = m.isLate && startTime.Sub(m.startTime) > m.maxDelay; !m.isLate {
 		m.startTime = startTime
 		m.reconnectTimer.Stop()
 	} else if slices.ContainsFunc(response.Events, (*sheafv1.WatchEvent).GetSnapshot) {
 		m.postponeReconnect()
 	}
-	return m.isLate
+}
+
+// isStale reports whether the last response is by now too old to show an overlap as agreed. It may
+// have waited in transit, or behind the events of a slow handler.
+func (m *watchMonitor) isStale() bool {
+	return m.isLate || time.Since(m.earliestStartTime)-m.elapsed > m.maxDelay
 }
 
 func (m *watchMonitor) resume() {

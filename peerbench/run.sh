@@ -93,9 +93,10 @@ trap 'ip netns delete "$namespace"' EXIT
 ip -n "$namespace" link set lo up
 
 go_environment=(-server-env "GOMAXPROCS=8 GOGC=400")
-# The default budgets suit a tile's share of a network link, and would throttle agreement at saturation.
+# The default budgets suit a tile's share of a network link. Above about 350,000 writes/s on one overlap
+# they throttle agreement, so the batched configuration raises them.
 budgets="--gossip-bytes-per-second 100000000 --gossip-packets-per-second 100000 --agreement-bytes-per-second 100000000"
-sheafstore=(-peer sheafstore -server "$binary_directory/sheaf" "${go_environment[@]}" -node-flags "$budgets ${NODE_FLAGS:-}")
+sheafstore=(-peer sheafstore -server "$binary_directory/sheaf" "${go_environment[@]}")
 etcd=(-peer etcd -server "$binary_directory/etcd" "${go_environment[@]}")
 nats=(-peer nats -server "$binary_directory/nats-server" "${go_environment[@]}")
 valkey=(-peer valkey -server "$binary_directory/valkey-server" -getack-interval 1ms)
@@ -104,11 +105,11 @@ exit_status=0 result_paths=()
 for name in "${configurations[@]}"; do
   driver_procs=8
   case $name in
-    sheafstore) flags=("${sheafstore[@]}" -workers 4096 -scenarios 5000:loss,60000,saturation) ;;
-    sheafstore-batch64) flags=("${sheafstore[@]}" -workers 128 -batch 64 -scenarios 60000@32,saturation@32,saturation) ;;
+    sheafstore) flags=("${sheafstore[@]}" -node-flags "${NODE_FLAGS:-}" -workers 4096 -scenarios 5000:loss,60000,saturation) ;;
+    sheafstore-batch64) flags=("${sheafstore[@]}" -node-flags "$budgets ${NODE_FLAGS:-}" -workers 128 -batch 64 -scenarios 60000@32,saturation) ;;
     valkey) flags=("${valkey[@]}" -workers 512 -scenarios 5000:loss,saturation) ;;
     valkey-io4) flags=("${valkey[@]}" -workers 512 -io-threads 4 -scenarios saturation) ;;
-    valkey-batch64) flags=("${valkey[@]}" -workers 128 -batch 64 -scenarios 60000@32,saturation) ;;
+    valkey-batch64) flags=("${valkey[@]}" -workers 128 -batch 64 -scenarios 60000@8,60000@32,saturation) ;;
     etcd) flags=("${etcd[@]}" -workers 1024 -scenarios 5000:loss,saturation) ;;
     etcd-txn64) flags=("${etcd[@]}" -workers 32 -batch 64 -scenarios 60000,saturation) ;;
     nats) flags=("${nats[@]}" -workers 512 -scenarios 5000:loss@64,saturation) ;;

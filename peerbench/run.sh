@@ -106,7 +106,7 @@ for name in "${configurations[@]}"; do
   driver_procs=8
   case $name in
     sheafstore) flags=("${sheafstore[@]}" -node-flags "${NODE_FLAGS:-}" -workers 4096 -scenarios 5000:loss,60000,saturation) ;;
-    sheafstore-batch64) flags=("${sheafstore[@]}" -node-flags "$budgets ${NODE_FLAGS:-}" -workers 128 -batch 64 -scenarios 60000@32,saturation) ;;
+    sheafstore-batch64) flags=("${sheafstore[@]}" -node-flags "$budgets ${NODE_FLAGS:-}" -workers 128 -batch 64 -scenarios 60000@32,60000,saturation) ;;
     valkey) flags=("${valkey[@]}" -workers 512 -scenarios 5000:loss,saturation) ;;
     valkey-io4) flags=("${valkey[@]}" -workers 512 -io-threads 4 -scenarios saturation) ;;
     valkey-batch64) flags=("${valkey[@]}" -workers 128 -batch 64 -scenarios 60000@8,60000@32,saturation) ;;

@@ -19,7 +19,7 @@ func newTestStrip() *Strip {
 	return &Strip{LocalStrip: &topology.LocalStrip{Strip: new(topology.Strip), Tile: new(topology.LocalTile)}, store: store}
 }
 
-func writeText(strip *Strip, name, text string) *Cell {
+func writeText(strip *Strip, name, text string) {
 	field := new(topology.Field)
 	key := AppendKey(nil, field, name)
 	c := strip.FindCell(key)
@@ -28,7 +28,6 @@ func writeText(strip *Strip, name, text string) *Cell {
 	}
 	delta, _ := c.Current().Register.AppendWrite(nil, 1, 1, cell.NewText(text))
 	strip.store.Join(Update{c, strip.store.Arena.CopyRegister(delta)})
-	return c
 }
 
 func TestAuditInStepsFailsOnlyForAWrongDigest(t *testing.T) {

@@ -75,8 +75,8 @@ are dropped after 30 s without a survey, so nearly every call by a person opens 
 | all that was kept, two runs | 0 in all six | 0 in all six |
 | none, alternating with those | 24 to 38 | 0 to 3 |
 
-**Repeating the whole call** was the first attempt, since it covers a lost SYN and a lost segment alike. It removed most
-misses under loss, but each repeat of a call without a connection starts another TLS handshake. When 2,000 nodes were short of
+**Repeating the whole call** was the first attempt, since it covers a lost SYN and a lost segment alike. It helped
+under loss, but each repeat of a call without a connection starts another TLS handshake. When 2,000 nodes were short of
 CPU, the wave after an overloaded one listed 1,080 nodes instead of 68 (one run). Limited to open connections it gained nothing, and
 was removed. Hedging only the TCP handshake costs no cryptography.
 
@@ -90,7 +90,7 @@ address resolution, which the hedge does not cover. It has a test, and no measur
 ## A city with pauses was never settled
 
 With 500 ms pauses every 20 s, one node in 40 is paused at any time, and its overlaps fail their 200 ms rounds. I expected a
-slow answer. On 300 processes with 2% loss and those pauses, `sheaf status --wait` did not exit at all in the 50 s of the run: every survey had 2 to 249
+slow answer. On 300 processes with 2% loss and those pauses, `sheaf status --wait` did not exit at all in the 50 s of the run: each survey that it printed had 2 to 249
 unsettled overlaps. A larger `timeoutMs` could not help, because the paused node was still listed after 450 ms.
 
 The silence limit now grows with `timeoutMs`, and `--wait` asks for 1 s. A wave still ends when the last node has answered, so this

@@ -12,6 +12,8 @@ import (
 	"runtime/pprof"
 	"strings"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/daemon/affinity"
 )
 
 type options struct {
@@ -107,6 +109,10 @@ func runBenchmark(opts options) error {
 }
 
 func measurePeer(opts options, target peer, directory string) error {
+	// A Sheafstore node does this by itself. The servers inherit the affinity, so every peer gains alike.
+	if err := affinity.AvoidDiskInterruptCore(); err != nil {
+		log.Printf("avoid the disk's interrupt core: %v", err)
+	}
 	var scenarios []scenario
 	for text := range strings.SplitSeq(opts.scenarios, ",") {
 		parsed, err := parseScenario(text, opts.workerCount)

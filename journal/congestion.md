@@ -56,7 +56,7 @@ All of these have the new timeouts.
 | Idle for four times every flight's duration | 1.90, 1.28, 1.29 | 1.3, 0.8, 1.4 |
 | No feedback: half of the node's mean traffic | 1.30, 1.19, 1.31 | 3.3, 2.9, 3.8 |
 | A window down to 1/16 of a datagram, with no tolerance | 1.71, 1.42, 1.32 | over 3, 2.3, 2.0 |
-| A window down to 1/8 of a datagram, starting there (chosen) | 1.48, 1.13, 1.40 | 1.8, 1.3, 1.5 |
+| A window down to 1/8 of a datagram, starting there (chosen; it grew by a constant eighth here) | 1.48, 1.13, 1.40 | 1.8, 1.3, 1.5 |
 
 A window of whole datagrams keeps a slow link busy, and four nodes share each link. The fixed share has
 the best p99, misses agreement, and would take as long on a fast network. Each design trades one target for the other.
@@ -94,7 +94,7 @@ The third row has the window of the following commit.
 | | Before | After |
 |---|---|---|
 | Wiped node with 100,000 keys serves, worst of three starts, s | 0.36, 0.37, 0.41 | 0.37, 0.39, 0.38 |
-| Saturation of three overlaps, 64 writes a request, 1,000 writes/s | 480, 517, 498 | 483, 469, 518 |
+| Saturation of three overlaps, 64 writes a request, thousands of writes/s | 480, 517, 498 | 483, 469, 518 |
 | The wiped node on two shared cores, s | 0.31, 0.44, 0.33 | 0.37, 0.53, 0.39 |
 | 20 tiles, 2% loss and pauses: write-to-agreed p99 with own tiles running, ms | 13.4, 9.5, 17.8 | 11.7, 10.6, 14.1 |
 | The same, packets per write | 10.4, 10.0, 9.6 | 10.4, 10.0, 9.6 |

@@ -149,7 +149,7 @@ func (m *multiplexer) sendWatchBatch(ctx context.Context, responses []multiplexe
 			output.data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
 		}
 	}
-	if err := m.writeFrames(output.data); err != nil {
+	if _, err := m.connection.Write(output.data); err != nil {
 		return err
 	}
 	for index := range responses {

@@ -244,7 +244,8 @@ func (m *multiplexer) sendReplies(replies []reply) (err error) {
 			output.data, err = appendReply(output.data, &replies[index])
 		}
 		if err == nil && (len(output.data) >= largeMessageBytes || index == len(replies)-1) {
-			output.data, err = output.data[:0], m.writeFrames(output.data)
+			_, err = m.connection.Write(output.data)
+			output.data = output.data[:0]
 		}
 		m.releaseReply(&replies[index])
 	}
@@ -257,9 +258,4 @@ func appendReply(buffer []byte, sent *reply) (_ []byte, err error) {
 		buffer, err = sent.appendPayload(buffer)
 	}
 	return multiplex.EndFrame(buffer, payloadOffset), err
-}
-
-func (m *multiplexer) writeFrames(data []byte) error {
-	_, err := m.connection.Write(data)
-	return err
 }

@@ -117,17 +117,11 @@ func appendEntry(buffer []byte, entry Entry) []byte {
 // version of that write. The delta names only the live entries, so it stays small when many tiles
 // have written the key.
 func (r Register) Write(origin TileID, wallClock uint64, value Value) (Register, Version) {
-	delta, version := r.AppendWrite(nil, origin, wallClock, value)
-	return Register(delta), version
-}
-
-// AppendWrite is like Write, but appends the delta's encoding to buffer.
-func (r Register) AppendWrite(buffer []byte, origin TileID, wallClock uint64, value Value) ([]byte, Version) {
 	written := Entry{Version{origin, max(wallClock, 1)}, value}
 	for rest := r; len(rest) > 0; rest = rest[rest.firstSize():] {
 		written.Timestamp = max(written.Timestamp, rest.firstTimestamp()+1)
 	}
-	isWritten := false
+	buffer, isWritten := make([]byte, 0, 128), false
 	for ; len(r) > 0; r = r[r.firstSize():] {
 		if !isWritten && r.firstOrigin() >= origin {
 			buffer, isWritten = appendEntry(buffer, written), true
@@ -139,7 +133,7 @@ func (r Register) AppendWrite(buffer []byte, origin TileID, wallClock uint64, va
 	if !isWritten {
 		buffer = appendEntry(buffer, written)
 	}
-	return buffer, written.Version
+	return Register(buffer), written.Version
 }
 
 // HasOrigin reports whether origin has written the key.

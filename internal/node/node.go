@@ -63,9 +63,9 @@ type Node struct {
 	sharedCells map[overlapContent][]Cell
 
 	// counters holds the fields of Summary that count events.
-	counters                Summary
-	nextWarningAt           time.Duration
-	record, key, delta, out []byte
+	counters         Summary
+	nextWarningAt    time.Duration
+	record, key, out []byte
 }
 
 // New returns a node with no state.

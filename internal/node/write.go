@@ -124,9 +124,7 @@ func (n *Node) appendWrite(request *WriteRequest) {
 			c = n.store.GetStrip(write.Strip).CreateCell(write.Field, n.key)
 		}
 		previous := getAcceptedRegister(c)
-		var version cell.Version
-		n.delta, version = previous.AppendWrite(n.delta[:0], request.Tile.ID, n.wallClock, write.Value)
-		delta := n.store.Arena.CopyRegister(n.delta)
+		delta, version := previous.Write(request.Tile.ID, n.wallClock, write.Value)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
 		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), appendResult(n.out, version, previous)

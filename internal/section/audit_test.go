@@ -26,8 +26,8 @@ func writeText(strip *Strip, name, text string) {
 	if c == nil {
 		c = strip.CreateCell(field, key)
 	}
-	delta, _ := c.Current().Register.AppendWrite(nil, 1, 1, cell.NewText(text))
-	strip.store.Join(Update{c, strip.store.Arena.CopyRegister(delta)})
+	delta, _ := c.Current().Register.Write(1, 1, cell.NewText(text))
+	strip.store.Join(Update{c, delta})
 }
 
 func TestAuditInStepsFailsOnlyForAWrongDigest(t *testing.T) {

@@ -40,7 +40,7 @@ func allocateWithText[Header any](text string) (*Header, string) {
 	}
 }
 
-// newState returns a state with a copy of register, which may therefore belong to a cell.Arena.
+// newState returns a state with a copy of register.
 func newState(register cell.Register) *State {
 	state, text := allocateWithText[State](string(register))
 	state.Register = cell.Register(text)

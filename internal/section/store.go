@@ -33,7 +33,6 @@ type Tile struct {
 	// Strips is parallel to LocalTile.Strips.
 	Strips     []*Strip
 	StripsByID map[topology.StripID]*Strip
-	Store      *Store
 }
 
 // Store holds the sections of all tiles of a node.
@@ -44,8 +43,6 @@ type Store struct {
 	CellCount int
 	// HistoryBytes is the memory that replaced states use. HistoryLimit bounds it; 0 keeps none.
 	HistoryBytes, HistoryLimit int
-	// Arena makes the registers of updates, which Join does not retain.
-	Arena cell.Arena
 
 	clock *timer.Clock
 	// sequence counts the changes since the node started.
@@ -58,7 +55,7 @@ type Store struct {
 func NewStore(local *topology.Local, clock *timer.Clock) *Store {
 	store := &Store{Local: local, clock: clock}
 	for _, definition := range local.Tiles {
-		tile := &Tile{LocalTile: definition, Store: store, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips))}
+		tile := &Tile{LocalTile: definition, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips))}
 		for _, stripDefinition := range definition.Strips {
 			strip := &Strip{LocalStrip: stripDefinition, store: store}
 			tile.Strips = append(tile.Strips, strip)

@@ -43,7 +43,7 @@ func DecodeCells(updates []section.Update, local *topology.Local, tile *section.
 		if index%prefetchCount == 0 && len(d.input) >= minPrefetchBytes {
 			prefetchCells(&prefetcher, tile, d)
 		}
-		stripID, key, register := topology.StripID(d.readFixed()), d.readBytes(), tile.Store.Arena.CopyRegister(d.readBytes())
+		stripID, key, register := topology.StripID(d.readFixed()), d.readBytes(), cell.Register(d.readBytes())
 		if d.err != nil || len(key) < section.FieldIDSize || register.Validate() != nil {
 			return updates, ErrMalformed
 		}

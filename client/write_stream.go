@@ -28,7 +28,7 @@ const (
 	// minHeldRoundTrip is the round trip from which requests are held. A node that answers sooner has CPU to
 	// spare, so holding would only add delay. If the smaller batches slow it, the hold returns
 	// (journal/write-path.md).
-	minHeldRoundTrip = 2500 * time.Microsecond
+	minHeldRoundTrip = 4 * time.Millisecond
 	// Most streams are quiet, so the buffer of a socket write doubles only when a batch fills it.
 	minSendBufferBytes = 1 << 10
 	maxSendBufferBytes = 64 << 10

@@ -47,4 +47,7 @@ peerbench at 60,000 writes/s, the backup's loop over one second, on a busy machi
 | without (three seconds) | 29 to 44 ms | 8.6 to 10.8 ms |
 | with (two seconds) | 0 | 0.3 to 0.5 ms |
 
-In a saturated packed city on the same machine the prefaulter took 9% of the nodes' CPU, which the event loops and the handlers paid before.
+The change from `MADV_POPULATE_WRITE` removed the owner's iterations above 5 ms on that machine (none in five runs after the preload). On an idle VM
+that had already been under load, the two versions did not differ, as expected where faults are cheap.
+
+In a saturated packed city on the same machine the first version took 9% of the nodes' CPU, which the event loops and the handlers paid before.

@@ -27,7 +27,7 @@ Commit 5efce63 with one change removed from the nodes, 12 nodes, `--saturate --b
 
 Only local confirmation shows a gain here. **Huge pages, time slices and the disk changes show none at saturation**, and may cost a little;
 huge pages were expected to gain the most. The two runs of the unchanged node differ by more than those effects. None of the three was
-timed alone at 60,000 writes/s, where the disk changes aim at the p99. Longer alternating runs should decide whether they stay.
+timed alone at 60,000 writes/s, where the disk changes aim at the p99. Later alternating runs kept the huge pages (packed-tail.md).
 
 ## Huge pages
 

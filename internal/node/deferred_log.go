@@ -1,20 +1,24 @@
 package node
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/sarnhold-transit/sheafstore/internal/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/section"
+	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
 const (
 	// maxDeferredBytes bounds what the first read of a held overlap waits for, at a few datagrams. Further
 	// cells are committed before they are joined, as on an overlap in use.
 	maxDeferredBytes = 8 << 10
-	// maxUnwritableDeferredBytes applies while the log refuses records. It holds about 10,000 writes and
-	// commits well within the timeout. Further cells are refused, and their senders repeat them.
+	// maxUnwritableDeferredBytes applies while the log refuses records. It holds about 10,000 writes.
+	// Further cells are refused, and their senders repeat them.
 	maxUnwritableDeferredBytes = 1 << 20
+	// maxDeferredStepBytes is the size from which a record ends, and from which further records wait for a
+	// commit. An aborted record is repeated until it commits, so if they all missed the commit timeout
+	// together on a slow link, every later write would be aborted with them.
+	maxDeferredStepBytes = 2 * maxDeferredBytes
 )
 
 // deferredLog postpones the replication of broadcast cells on overlaps that nobody reads or watches,
@@ -24,8 +28,10 @@ const (
 // overlap has something to send. After a crash, PrepareLog finds the cells that were still deferred.
 type deferredLog struct {
 	records []*deferredRecord
-	// byteCount includes the records that are in the log and have not committed.
-	byteCount int
+	// byteCount includes appendedBytes, the records that are in the log and have not committed.
+	byteCount, appendedBytes int
+	// hasNextStep is set while records wait only for the commit of earlier ones.
+	hasNextStep bool
 }
 
 type deferredRecord struct {
@@ -64,23 +70,35 @@ func (i *intake) canDefer(recordBytes int, updates []section.Update, isBroadcast
 	return true
 }
 
-func (i *intake) deferRecord(record []byte, updates []section.Update) {
+// deferUpdates holds the edges that need a backup of updates, and queues the records of their changes.
+func (i *intake) deferUpdates(tile *section.Tile, updates []section.Update) {
 	for edge := range i.node.listReplicatedEdges(updates) {
 		edge.Hold()
 	}
-	i.deferred.records = append(i.deferred.records, &deferredRecord{i, bytes.Clone(record), updates})
-	i.deferred.byteCount += len(record)
+	for len(updates) > 0 {
+		data, count := (&wire.Record{Tile: tile.ID}).Append(nil), 0
+		for ; count < len(updates) && len(data) < maxDeferredStepBytes; count++ {
+			if update := updates[count]; changesCell(update) {
+				data = wire.AppendCell(data, update.Cell, update.Register)
+			}
+		}
+		i.deferred.records = append(i.deferred.records, &deferredRecord{i, data, updates[:count]})
+		i.deferred.byteCount, updates = i.deferred.byteCount+len(data), updates[count:]
+	}
 }
 
 // AppendDeferredRecords implements agreement.Intake. If the log refuses records, the next heartbeat tries again.
 func (i *intake) AppendDeferredRecords() {
-	if len(i.deferred.records) == 0 || i.node.owner.CheckWritable() != nil {
+	d := &i.deferred
+	if len(d.records) == 0 || i.node.owner.CheckWritable() != nil {
 		return
 	}
-	for _, r := range i.deferred.records {
+	for len(d.records) > 0 && d.appendedBytes < maxDeferredStepBytes {
+		r := d.records[0]
+		d.records[0], d.records, d.appendedBytes = nil, d.records[1:], d.appendedBytes+len(r.data)
 		i.appendToLog(r.data, r.updates, r)
 	}
-	i.deferred.records = nil
+	d.hasNextStep = len(d.records) > 0
 }
 
 // AppendDeferredRecords implements replication.Application.
@@ -89,12 +107,15 @@ func (n *logApplication) AppendDeferredRecords() { n.intake.AppendDeferredRecord
 // Finish implements replication.Pending. An aborted record is deferred again, since its cells are joined.
 func (r *deferredRecord) Finish(err error) {
 	deferred := &r.intake.deferred
-	if err != nil {
+	if deferred.appendedBytes -= len(r.data); err != nil {
 		deferred.records = append(deferred.records, r)
 		return
 	}
 	deferred.byteCount -= len(r.data)
 	for edge := range r.intake.node.listReplicatedEdges(r.updates) {
 		edge.Release()
+	}
+	if deferred.hasNextStep {
+		r.intake.AppendDeferredRecords()
 	}
 }

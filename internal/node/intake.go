@@ -66,13 +66,18 @@ func (i *intake) learn(tile *section.Tile, updates []section.Update, isBroadcast
 	return true
 }
 
+func changesCell(update section.Update) bool {
+	current := update.Cell.Current().Register
+	return cell.Join(current, update.Register) != current
+}
+
 // store writes the updates that change a cell, and calls done once they are durable.
 func (i *intake) store(tile *section.Tile, updates []section.Update, isBroadcast bool, done func()) bool {
 	n := i.node
 	n.record = (&wire.Record{Tile: tile.ID}).Append(n.record[:0])
 	hasChanges, needsBackup := false, false
 	for update := range section.PrefetchUpdates(updates) {
-		if current := update.Cell.Current().Register; cell.Join(current, update.Register) != current {
+		if changesCell(update) {
 			n.record = wire.AppendCell(n.record, update.Cell, update.Register)
 			hasChanges, needsBackup = true, needsBackup || n.isReplicated(update.Cell.Strip.LocalStrip)
 		}
@@ -87,7 +92,7 @@ func (i *intake) store(tile *section.Tile, updates []section.Update, isBroadcast
 		i.appendToLog(n.record, updates, i.beginArrival(updates, done))
 	default:
 		if needsBackup {
-			i.deferRecord(n.record, updates)
+			i.deferUpdates(tile, updates)
 		}
 		n.disk.Append(&wire.DiskEntry{Type: wire.EntryCells, Data: n.record})
 		i.unsynced = append(i.unsynced, updates)

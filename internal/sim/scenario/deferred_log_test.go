@@ -1,10 +1,14 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/experiment/citysim"
 	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/sim/promise"
 	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
@@ -94,4 +98,52 @@ func TestCoordinatorWithoutBackupsLearnsButDoesNotAgree(t *testing.T) {
 	s.require(s.awaitRead(s.beginRead(s.f, settleTime)).Status == node.StatusUnsettled, "an unsettled read while no backup holds the cell")
 	s.remove(appends)
 	s.requireAgreed(s.beginRead(s.f, settleTime), learned)
+}
+
+// The deferred cells take the link several commit timeouts, and cannot be compressed.
+func TestDeferredRecordsAbortNoWriteOnASlowLink(t *testing.T) {
+	const cellCount, textBytes, bytesPerSecond = 900, 1000, 200_000
+	cluster, err := citysim.StartCluster(makeLineFile("m-c"), sim.NewOptions(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, third := cluster.GetNode("c"), cluster.GetNode("third")
+	writeText := func(owner *sim.Node, strip, key string, done func(node.WriteResults, error)) {
+		text := make([]byte, textBytes)
+		for index := range text {
+			text[index] = byte('!' + cluster.Random.IntN(90))
+		}
+		tile := owner.Local.Tiles[0]
+		write := node.Write{Key: node.Key{Strip: tile.StripsByName[strip], Field: owner.Local.FieldsByName["note"], Name: key}, Value: cell.NewText(string(text))}
+		owner.Submit(func(n *node.Node) { n.Write(&node.WriteRequest{Tile: tile, Writes: []node.Write{write}, Done: done}) })
+	}
+	cluster.Network.Block([]*sim.Node{c}, []*sim.Node{cluster.GetNode("b1"), cluster.GetNode("b2")})
+	cluster.RunFor(2 * time.Second)
+	for index := range cellCount {
+		writeText(third, "line", fmt.Sprint(index), func(node.WriteResults, error) {})
+		cluster.RunFor(time.Millisecond)
+	}
+	cluster.RunFor(time.Second)
+	if actual := c.StateMachine().Summarize().CellCount; actual != cellCount {
+		t.Fatalf("c holds %d cells, expected %d", actual, cellCount)
+	}
+	cluster.Network.Heal()
+	cluster.Network.BytesPerSecond, cluster.Network.MaxQueueDelay = bytesPerSecond, 200*time.Millisecond
+	cluster.RunFor(time.Second)
+	failedCount := 0
+	for range 300 {
+		writeText(c, "c", "k", func(_ node.WriteResults, err error) {
+			if err != nil {
+				failedCount++
+			}
+		})
+		cluster.RunFor(100 * time.Millisecond)
+	}
+	var result node.OverlapResult
+	c.Submit(func(n *node.Node) {
+		n.ReadOverlap(&node.ReadOverlapRequest{Overlap: c.Local.Tiles[0].Overlaps[0], Timeout: time.Second, Done: func(read node.OverlapResult, _ error) { result = read }})
+	})
+	if cluster.RunFor(2 * time.Second); failedCount > 0 || result.Status != node.StatusAgreed || cluster.Err() != nil {
+		t.Errorf("%d writes failed and the read has status %v, expected none and agreement; simulator error: %v", failedCount, result.Status, cluster.Err())
+	}
 }

@@ -49,6 +49,8 @@ const (
 	pingInterval    = 30 * time.Second
 	// lingerDuration lets the last responses leave before a shutdown closes the connections.
 	lingerDuration = 100 * time.Millisecond
+	// streamPollInterval is the delay that waitForStreams may add to a shutdown.
+	streamPollInterval = 5 * time.Millisecond
 	// eventLoopTimeout is how long a status call waits for a stalled event loop.
 	eventLoopTimeout = time.Second
 )

@@ -1,11 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"maps"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -48,16 +48,7 @@ type reply struct {
 	callCount, responseBytes int
 }
 
-func (s *Server) handleMultiplex(writer http.ResponseWriter, request *http.Request) {
-	if err := s.limits.streams.reserve(1); err != nil {
-		s.refuseRequest(writer, request, err)
-		return
-	}
-	defer s.limits.streams.release(1)
-	connection, reader := s.upgradeConnection(writer, request, multiplex.Protocol)
-	if connection == nil {
-		return
-	}
+func (s *Server) serveMultiplexedCalls(connection net.Conn, reader *bufio.Reader) {
 	m := &multiplexer{
 		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
 	}

@@ -164,6 +164,19 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return s.httpServer.Close()
 }
 
+// waitForStreams returns when no stream is open. http.Server.Shutdown does not wait for upgraded
+// connections, whose submitted requests must still get their responses.
+func (s *Server) waitForStreams(ctx context.Context) error {
+	for s.limits.streams.usage.Load() > 0 {
+		select {
+		case <-time.After(streamPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("wait for open streams: %w", ctx.Err())
+		}
+	}
+	return nil
+}
+
 // waitUntilIdle returns lingerDuration after the last call has ended, or when ctx ends. net/http
 // alone would keep an idle HTTP/2 connection for a second, during which the tiles are not served.
 func (s *Server) waitUntilIdle(ctx context.Context) {

@@ -30,21 +30,35 @@ func (c *upgradedConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// upgradeConnection switches an HTTP/1.1 connection to protocol. The caller must close the connection,
-// and read through reader, which may hold input already. A nil connection means that the request failed.
-func (s *Server) upgradeConnection(writer http.ResponseWriter, request *http.Request, protocol string) (connection net.Conn, reader *bufio.Reader) {
+// newUpgradeHandler returns a handler that switches an HTTP/1.1 connection to protocol, and counts it as a
+// stream until serve returns. serve must read through reader, which may hold input already.
+func (s *Server) newUpgradeHandler(protocol string, serve func(connection net.Conn, reader *bufio.Reader)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := s.limits.streams.reserve(1); err != nil {
+			s.refuseRequest(writer, request, err)
+			return
+		}
+		defer s.limits.streams.release(1)
+		connection, reader, err := upgradeConnection(writer, request, protocol)
+		if err != nil {
+			s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument, err))
+			return
+		}
+		defer connection.Close()
+		serve(connection, reader)
+	})
+}
+
+func upgradeConnection(writer http.ResponseWriter, request *http.Request, protocol string) (net.Conn, *bufio.Reader, error) {
 	if offered := request.Header.Get("Upgrade"); offered != protocol {
-		s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument,
-			fmt.Errorf("header Upgrade is %.80q, expected %q over HTTP/1.1", offered, protocol)))
-		return nil, nil
+		return nil, nil, fmt.Errorf("header Upgrade is %.80q, expected %q over HTTP/1.1", offered, protocol)
 	}
 	connection, buffers, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
-		s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("upgrade to %q: %w", protocol, err)))
-		return nil, nil
+		return nil, nil, fmt.Errorf("upgrade to %q: %w", protocol, err)
 	}
 	// After a failure of either call, the caller's first read fails too.
 	_ = connection.SetDeadline(time.Time{})
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
-	return &upgradedConnection{Conn: connection}, buffers.Reader
+	return &upgradedConnection{Conn: connection}, buffers.Reader, nil
 }

@@ -88,18 +88,6 @@ func (w *streamWrite) release() {
 // getQueuedBytes returns the size of the request, which is not 0 even if it was refused.
 func (w *streamWrite) getQueuedBytes() int64 { return int64(max(w.size, requestOverheadBytes)) }
 
-// signal wakes one goroutine. Notifications that it has not consumed yet merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 func newWriteStream(server *Server) *writeStream {
 	return &writeStream{server: server, hasProgress: newSignal(), hasCapacity: newSignal()}
 }

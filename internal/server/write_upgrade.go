@@ -7,16 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
-
-// streamPollInterval is the delay that waitForStreams may add to a shutdown.
-const streamPollInterval = 5 * time.Millisecond
 
 // upgradedWriteConnection carries a write stream directly on a socket. That saves three goroutine
 // switches for each batch in each direction, and Connect's work for each message (journal/write-path.md).
@@ -31,34 +27,11 @@ type upgradedWriteConnection struct {
 	message    []byte
 }
 
-func (s *Server) handleWriteUpgrade(writer http.ResponseWriter, request *http.Request) {
-	if err := s.limits.streams.reserve(1); err != nil {
-		s.refuseRequest(writer, request, err)
-		return
-	}
-	defer s.limits.streams.release(1)
-	connection, reader := s.upgradeConnection(writer, request, multiplex.WriteStreamProtocol)
-	if connection == nil {
-		return
-	}
-	defer connection.Close()
+func (s *Server) serveUpgradedWrites(connection net.Conn, reader *bufio.Reader) {
 	stream := newWriteStream(s)
 	stream.connection = &upgradedWriteConnection{connection: connection, reader: reader, receivingBytes: s.limits.receivingBytes, beforeWait: stream.submitBatch}
 	// The client retries its unanswered requests whatever ended the stream, so no cause is reported.
 	_ = stream.serve(context.Background())
-}
-
-// waitForStreams returns when no stream is open. http.Server.Shutdown does not wait for upgraded
-// connections, whose submitted requests must still get their responses.
-func (s *Server) waitForStreams(ctx context.Context) error {
-	for s.limits.streams.usage.Load() > 0 {
-		select {
-		case <-time.After(streamPollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("wait for open streams: %w", ctx.Err())
-		}
-	}
-	return nil
 }
 
 func (c *upgradedWriteConnection) receiveRequest() (data []byte, refusal, err error) {

@@ -24,7 +24,7 @@ type Intake interface {
 	// Learn calls done once the updates may be joined into tile, which can be at once. It may drop
 	// them, and reports whether it has not done so yet.
 	Learn(tile *section.Tile, updates []section.Update, done func()) bool
-	// AppendDeferredRecords hastens the Release of every held edge.
+	// AppendDeferredRecords starts the commits that the held edges wait for.
 	AppendDeferredRecords()
 }
 

@@ -1,8 +1,8 @@
 package agreement
 
 // An edge whose two tiles share a machine may agree only on cells that its coordinator's backups hold.
-// While nobody uses the edge, the node may join a cell before that and hold the edge instead. A held
-// edge sends no message and accepts no version, so no version includes the cell too early.
+// While nobody uses the edge, or no backup is in reach, the node may join a cell before that and hold the
+// edge instead. A held edge sends no message and accepts no version, so no version includes the cell too early.
 
 // Hold suspends the edge until a matching Release.
 func (e *Edge) Hold() { e.holdCount++ }
@@ -17,8 +17,5 @@ func (e *Edge) Release() {
 func (e *Edge) IsInUse() bool {
 	return e.HasReaders() || e.received.HasReaders || e.isWaitingForRelease()
 }
-
-// HasReaders reports that a read or a watch is open on this side.
-func (e *Edge) HasReaders() bool { return len(e.reads)+len(e.subscriptions) > 0 }
 
 func (e *Edge) isWaitingForRelease() bool { return e.holdCount > 0 && e.hasMessage() }

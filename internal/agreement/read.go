@@ -45,6 +45,9 @@ func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 	e.touch()
 }
 
+// HasReaders reports that a read or a watch is open on this side.
+func (e *Edge) HasReaders() bool { return len(e.reads)+len(e.subscriptions) > 0 }
+
 func (e *Edge) describeUnsettled(beganAt time.Duration) *Outcome {
 	outcome := &Outcome{Reason: e.explain(beganAt), View: e.TakeView()}
 	// The failed round is newer evidence than the comparison behind a residual of zero.
@@ -78,7 +81,7 @@ func (g *Engine) Stop() {
 func (e *Edge) reportAgreed(outcome Outcome, sentID uint64) {
 	outcome.Estimate.IsKnown = true
 	e.lastAgreed = outcome
-	if len(e.reads)+len(e.subscriptions) == 0 {
+	if !e.HasReaders() {
 		return
 	}
 	e.history.record(outcome.Version, outcome.View, e.engine.Clock.Now)

@@ -99,7 +99,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	view := e.TakeView()
 	message := wire.Exchange{
 		Receiver: e.side.Opposite(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
-		IsRound: e.hasDemand(), HasReaders: len(e.reads)+len(e.subscriptions) > 0, IsPartial: len(cells) < e.backlog.CountCells(),
+		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells(),
 		Credit: e.computeCredit(), Ranges: e.search, Cells: g.cells,
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil

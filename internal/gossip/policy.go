@@ -32,7 +32,7 @@ const (
 	unbudgetedGain = 1e-4
 	// minRepeatInterval stands for the speed of the event loop, which no residual can exceed.
 	minRepeatInterval = time.Millisecond
-	// unbudgetedCellBytes bounds a message of PolicyUnbudgeted, like that of the largest round.
+	// unbudgetedCellBytes bounds a message of PolicyUnbudgeted, and with it the time that it holds the event loop.
 	unbudgetedCellBytes = 1 << 20
 	// shrinkMissCount is the number of consecutive timeouts after which a message is one datagram.
 	shrinkMissCount = 3

@@ -30,7 +30,7 @@ const (
 	// minWindowBytes is also the initial window. It keeps a flight in the network an eighth of the time,
 	// so four nodes on one link take at most half of it.
 	minWindowBytes = MinGrantBytes / 8
-	// maxWindowBytes is the size of the largest round.
+	// maxWindowBytes is what the default gossip budget of one tile permits in a round trip of 100 ms.
 	maxWindowBytes = 1 << 20
 	// maxFlightInterval sets the minimum rate: each of n flows gets a datagram within n intervals.
 	maxFlightInterval = 250 * time.Millisecond

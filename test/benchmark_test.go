@@ -12,17 +12,33 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
 )
 
+// startPollInterval is the resolution of a measured start. Group.Start polls far less often.
+const startPollInterval = 2 * time.Millisecond
+
+// measureStart returns the time from the start of the node's process until check succeeds.
+func measureStart(t testing.TB, node *localcluster.Node, check func() error) time.Duration {
+	t.Helper()
+	startTime, started := time.Now(), make(chan error, 1)
+	go func() { started <- localcluster.Group{node}.Start(t.Context()) }()
+	for err := check(); err != nil; err = check() {
+		if time.Since(startTime) > hangTimeout {
+			t.Fatalf("after %v: %v", hangTimeout, err)
+		}
+		time.Sleep(startPollInterval)
+	}
+	elapsed := time.Since(startTime)
+	checkNoError(t, <-started)
+	return elapsed
+}
+
 // measureRestart returns the time from the start of n0's process until it acknowledges a write.
 func (f *fixture) measureRestart() time.Duration {
 	f.t.Helper()
-	startTime := time.Now()
-	checkNoError(f.t, f.selectNodes("n0").Start(f.ctx))
 	request := &sheafv1.WriteRequest{Tile: "west", Writes: []*sheafv1.Write{newPositionWrite("west-depot", "probe", 1)}}
-	waitUntil(f.t, func() error {
+	return measureStart(f.t, f.Node("n0"), func() error {
 		_, err := f.getService("n0").Write(f.ctx, request)
 		return err
 	})
-	return time.Since(startTime)
 }
 
 // BenchmarkRestartWithDeadBackup restarts a node whose backup has been dead for a minute.

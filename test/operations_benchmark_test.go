@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -120,12 +121,16 @@ func BenchmarkStartWithCityTopology(b *testing.B) {
 				Machine: city.Nodes[0].Machine,
 			}))(b)
 			defer cluster.Close()
-			node := cluster.Nodes()[0]
+			node := cluster.Node(city.Nodes[0].Name)
 			var seconds, peakMegabytes []float64
 			for b.Loop() {
-				startTime := time.Now()
-				checkNoError(b, localcluster.Group{node}.Start(b.Context()))
-				seconds = append(seconds, time.Since(startTime).Seconds())
+				seconds = append(seconds, measureStart(b, node, func() error {
+					connection, err := net.Dial("tcp", city.Nodes[0].ClientAddress)
+					if err != nil {
+						return err
+					}
+					return connection.Close()
+				}).Seconds())
 				peakMegabytes = append(peakMegabytes, readPeakMegabytes(b, node))
 				localcluster.Group{node}.Kill()
 			}

@@ -74,7 +74,7 @@ func TestBadReadsAreNamed(t *testing.T) {
 func TestPagesCoverEveryCellOnce(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
-	const requestCount, writeCount = 6, 10_000
+	const requestCount, writeCount = 60, 1000
 	for request := range requestCount {
 		var writes []*sheafv1.Write
 		for index := range writeCount {

@@ -69,3 +69,47 @@ These were found by reading, and not measured.
 
 `s2.Encode` is deprecated. On 32 kB of synthetic log records it gave 8,786 bytes in 30 µs,
 `s2.EncodeSnappy` the same size in 30 µs, and MinLZ 7,908 bytes in 25 µs. Snappy needs no new dependency.
+
+## Second review: the changes for speed after 30f4c50
+
+This review read every product change from 30f4c50 to d250a01 for wrong results, leaks, races, missing limits,
+mixed versions and hangs. It found no lost write and no false agreement.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A coordinator that regained its backups appended all its deferred cells at once, up to 1 MiB. A client's request gives up after an abort, but a deferred record is repeated until it commits, and each abort also removes the writes behind it. | `TestDeferredRecordsAbortNoWriteOnASlowLink`, with 900 kB that does not compress. Of 300 later writes, 0 failed at 2 MB/s, 15 at 1 MB/s, 24 at 500 kB/s, and all 300 at 200 kB/s. | Steps of 16 KiB, each after the previous commit. None fails from 200 kB/s up. At 100 kB/s 104 fail, and the overlap then agrees. |
+| On an upgraded connection only large writes had a deadline, and no ping replaced those of HTTP/2. A client that stopped reading kept its stream, and the queued replies kept their share of the node-wide limits. | `TestUpgradedConnectionEndsWhenClientStopsReading` | Every write has a deadline, which is renewed at most once a second. |
+
+The simulator missed the first because its values are one repeated letter, and because a randomized run
+caps no link.
+
+### Suspicions that were wrong
+
+- **A deferred cell in an agreed version.** Every version is numbered or accepted by the coordinator, which does neither
+  while it is held. The local confirmation needs the digest of a version that is already numbered, and a restart
+  logs the deferred cells before the node serves.
+- **A window held closed by a one-way partition.** I expected each peer that is heard but answers no probe to cost a
+  flight of 250 ms, and so to starve the other flows. Such peers turn silent, their flows keep their grants, and
+  later they share one flight. Beside 1 to 30 of them, a repair of 25,000 keys took 0.36 to 0.76 s
+  (`TestOneWayPartitionDelaysNoOtherRepair`).
+- **Freeing a file in steps.** A truncation may outlast its unlink in a crash, but the manifest has durably
+  dropped the file by then, so the next start removes it unread.
+- **The prefaulter's write to the live heap.** An atomic addition of 0 loses no concurrent store.
+
+### Other checks
+
+- Simulator seeds 77,000,000 to 77,059,999 passed before the prefaulter's and the deferral's last changes, and 12,000 seeds from 78,000,000 with the fix above.
+- The race detector reported nothing in the client, server, daemon and end-to-end tests, or in 60 s of
+  `sheaf verify --seed 90817` with every node built with it.
+- No existing fault test changed its limits, timing, workload or seed. `TestUnreachableShortcutsCauseNoLastingTraffic` now
+  counts pings of every class, and no longer counts appends with records, which an idle line has no cause to send.
+
+### Left as it is
+
+These were found by reading, and not measured.
+
+- The watches of one Go client share a connection to each node. A large snapshot that waits for the node's 256 MiB of
+  watch responses delays the others, and the answer to a ping.
+- The Go client judges an event's age against the fastest response of its stream. If the delay rises for good by more
+  than a heartbeat interval, in steps too small to count as silence, events stay unsettled for 1,000 times the excess.
+- One cell is still one deferred record, so a text of 64 KiB needs a link that carries it within the commit timeout.

@@ -76,6 +76,10 @@ So a node with more than two processors blocks a thread, and a quiet node keeps 
 each: 625,000 against 665,000 writes/s with the ring, and a p99 of 23 against 21 ms). The lazy backup's batches are now 8 ms apart; the
 run above used 48 KiB instead, which is about the same.
 
+**A quiet node on one core** is no worse. `taskset -c 9 sheaf bench --tiles 4 --overlaps 6 --rate 120 --duration 4s --warmup 1s`, three
+alternating runs on a busy machine: 1.10 to 1.20 ms of CPU per write against 1.37 to 1.39 at commit 30f4c50, and about 27,500 context switches
+for the whole run either way. That includes every other change since that commit.
+
 ## What failed
 
 | option | result |

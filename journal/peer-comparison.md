@@ -35,7 +35,7 @@ With 128 requests in flight, the watcher's p50 was 1.4 s. The guess was the goss
 did not help (1.9 s). With 32 in flight the watcher kept up (p99 71 ms) at 123,000 writes/s, against 159,000. The likely cause is that a round waits
 behind the queued writes for longer than the watch's 100 ms timeout, so events stay unsettled; that was not confirmed.
 
-## The two comparisons before the published one
+## Two early comparisons
 
 Commit a498ccc, Valkey 9.1.0, etcd 3.7.5, NATS 2.15.3.
 
@@ -69,3 +69,22 @@ sudo peerbench/run.sh -d 2s -r 3 valkey valkey-io4 sheafstore valkey-batch64 she
 | p99 acknowledgement at 60,000/s, ms | 6.4 (12.7) | 8.2 (9.3) | 0.77 | 0.5: missed |
 | p99 until the watcher has it at 60,000/s, ms | 9.5 (22.3) | 7.9 (9.1) | 1.21 | below 1: missed |
 | p99 acknowledgement, 2% loss, 5,000/s, ms | 6.7 (7.3) | 206 (403) | 0.03 | 0.1: met |
+
+## The comparison before the write path's changes
+
+Commit 1c4589a, `sudo peerbench/run.sh -d 2s -r 3`, on a VM that had already been under load.
+
+| | Sheafstore | Valkey | ratio |
+|---|---|---|---|
+| saturation, one write per request, writes/s | 238,428 (189,320) | 56,990 (55,341) | 4.18 |
+| saturation, 64 per request, writes/s | 333,984 (219,584) | 203,968 (188,736) | 1.64 |
+| server CPU per write, one per request, µs | 14.4 (17.1) | 30.5 (33.1) | 0.47 |
+| p99 acknowledgement at 60,000/s, ms | 5.4 (5.5) | 6.4 (7.8) | 0.84 |
+| p99 until the watcher has it at 60,000/s, ms | 8.4 (8.7) | 5.8 (6.7) | 1.45 |
+
+The difference between new and used VMs was the first touch of memory (page-faults.md). At commit d250a01 Sheafstore ran first on a new VM,
+the case that had given 1.80 and 1.06 above, and its single-write ratios were 4.23 and 0.37. write-path.md has the other changes.
+
+Three changes to the driver apply to every system. It collects its own garbage before each run, and it and the servers avoid the core
+that takes the disk's interrupts, as a node does by itself. Valkey also runs 60,000 writes/s with 8 workers: in a sweep of two runs each, its
+p99 acknowledgement was 6.3 and 5.5 ms with 8, 6.1 and 5.2 with 32, 7.6 with 128, and 24 to 28 with 512.

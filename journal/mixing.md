@@ -74,10 +74,10 @@ commits first, because a steady stream of cells would otherwise hold it for ever
 The price: if a whole machine is cut off within those 300 ms, its unwatched inner overlaps read unsettled until a
 backup is reachable again. Before, that window was one commit.
 
-The hold also mended a failure that I had never run into, because `dead-relays` had only run with one tile on a machine.
+The hold also fixed a failure that had gone unnoticed, because `dead-relays` had only run with one tile on a machine.
 With four, it did not converge: a coordinator that had lost both backups refused every cell of the strip for as long as
 they were down. It now defers up to 1 MiB of them, and only its overlaps within the machine are unsettled. The maximum
-is 1.16 s, above the 1 s target. My explanation, not traced: a cell that is committed before it is joined, in the
+is 1.19 s over three seeds, above the 1 s target. My explanation, not traced: a cell that is committed before it is joined, in the
 second before the node knows that its backups are gone, waits for the commit timeout.
 
 I also tried the hold on watched overlaps, with an immediate commit, so that the tile's other overlaps need not wait
@@ -171,3 +171,11 @@ alternating runs of 30 writes with `--data-dir /dev/shm`, on a busy machine:
 
 On the disk the fsyncs hide that gain: the median was 105 ms with and without, in one run each. Retransmissions, my
 other suspect, are under 10% of the broadcast's datagrams.
+
+On commit d250a01 and an idle machine, the p99 is 91 to 126 ms on the disk, whose floor in the same runs had a p99 of
+59 to 75 ms, and 24 to 54 ms in memory. In memory, the corridor's maximum was the higher in each of three pairs of runs;
+I did not find out why.
+
+With 5% of 1,000 processes dead, the maximum is now 557 to 840 ms on a busy machine, where one earlier run had 404 ms.
+I did not compare the two commits side by side. The longer timeout of a delayed acknowledgement may be part of it,
+since it also delays the bypass of a dead neighbour.

@@ -20,7 +20,8 @@ import (
 // keeps an overlap's cells until a snapshot replaces them.
 //
 // An agreed event that has waited for longer than a heartbeat interval, in transit or behind a slow
-// handle, is delivered as unsettled with the reason TIMEOUT.
+// handle, is delivered as unsettled with the reason TIMEOUT. The wait is counted from the stream's fastest
+// response, so a delay that begins with its first response goes unnoticed.
 func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handle func(*sheafv1.WatchEvent) error) error {
 	w := watch{client: c, request: request, handle: handle, unreported: map[string]struct{}{}}
 	for _, overlap := range request.Overlaps {

@@ -113,3 +113,9 @@ These were found by reading, and not measured.
 - The Go client judges an event's age against the fastest response of its stream. If the delay rises for good by more
   than a heartbeat interval, in steps too small to count as silence, events stay unsettled for 1,000 times the excess.
 - One cell is still one deferred record, so a text of 64 KiB needs a link that carries it within the commit timeout.
+- A watch whose first response is delayed has no faster one to compare with. The time of the request is a sound
+  bound, but it includes the connection's setup, so a slow start would leave the watch unsettled until it reconnects.
+
+A wiped backup is paced like a returning one after a long outage, as at 30f4c50. In the simulator, redundancy returned 0.6,
+4.6 and 22.2 s after outages of 25, 55 and 100 s. By reading, the cause is a trimmed log: both kinds of backup then answer
+with the log's start, and telling them apart needs a new field in the acknowledgement.

@@ -11,6 +11,8 @@ import (
 // partition heals. The owner therefore reduces the lag at the rate at which it grew. That doubles one
 // backup's stream, whatever the load and the link, and takes at most as long as the outage. The
 // appends also wait for the congestion window, as do those to a wiped backup, which have no schedule.
+// A wipe shows only as a position below the acknowledged one, so a wiped backup is paced too if it had
+// acknowledged nothing, or if the log has been trimmed beyond that position.
 //
 // A fixed lower budget is the rejected alternative: any value is too high for a quiet node's link or
 // too low for a busy node's log, and it also delays a wiped node (journal/gossip-storms.md).

@@ -53,7 +53,7 @@ exchanges between a node's own tiles.
 
 | change | without | with |
 |---|---|---|
-| Avoiding the interrupt core (79a9c31) | p99 21.2 and 25.2 ms | 9.5 ms; see also the last section |
+| Avoiding the interrupt core (79a9c31) | p99 21.2 and 25.2 ms | 9.5 ms; three pairs follow below |
 | The client holds writes from a round trip of 4 ms, not 2.5 (575043f; timed with 5) | p99 17.8 ms with steal, 8.5 without; 10.9 and 12.9 cores | 14.5 and 7.5 ms; 12.8 and 13.7 cores |
 | Four appends in flight instead of two. Not adopted: it is within the noise, and one-core machines pay for each packet | p99 7.5 ms, 0.98 packets per write | 7.2 ms, 1.17 packets |
 | Six processors for the generator instead of 32 (9fdf08a) | 5.1 to 6.3 cores | 3.7 to 4.1 cores; at the lowest steal, the p99 of its send delay fell from 1.9 to 0.9 ms |
@@ -73,3 +73,15 @@ with 0.8 to 6.9 cores of steal:
 **Node count.** With the fix and no steal, 8 nodes had a p99 of 12.4 ms where 12 had 7.2, because their loops are 56% busy instead of 47%. Before it, 24
 nodes took 3 more cores than 12 and gained nothing. At saturation one node's loop is full while the mean is 77%, and most requests in flight queue
 there; 16 nodes reached 667,000 writes/s right after 12 reached 579,000.
+
+## The result
+
+Commit d250a01, `--duration 10s --warmup 3s`, three rounds with up to 1.4 cores of steal. `taskset -c 1-31` restricts the affinity, so the nodes
+keep the interrupt core and lose another instead.
+
+| | write-to-agreed p50, ms | p99, ms |
+|---|---|---|
+| as shipped | 5.0, 4.2, 4.5 | 12.5, 10.0, 12.9 |
+| on the interrupt core too | 4.4, 4.3, 6.1 | 30.3, 27.3, 26.0 |
+
+The target of 10 ms is missed. Runs of 5 s without steal had given 7.2 to 8.5 ms, so **the short runs promised too much**.

@@ -56,7 +56,7 @@ Callers of one node share a passive wave for 750 ms.
 
 On 2,000 nodes and 500 machines, one `sheaf status` call in four listed 4 running nodes. Nothing else was recorded, so
 the cause on that cluster is not established. Four nodes are one machine there, which suggests a stall of that machine or
-of the path to it. What could be reproduced is below. 2,000 processes on loopback missed no node, even on the first call.
+of the path to it. What could be reproduced is below. 2,000 processes on loopback missed no node in three trials, even on the first call.
 
 **Reproduction.** 1,000 scripted nodes in one process, over real TCP and TLS, in a network namespace that drops 2% of all
 packets. Each cycle closes the idle connections and runs a wave, and a second one 1.2 s later. The host was busy (load
@@ -105,3 +105,10 @@ Only an overlap's coordinator adds to the energy. While it is silent, a follower
 although the follower knows a lower bound. In the trials that is half of the true energy. Adding it needs the root to know, for
 every follower's overlap, whether its coordinator answered, and the reports carry only the 20 worst. It was left as it is: the
 figure is documented as a lower bound, and `unknownResidualCount` says how many overlaps it lacks.
+
+## A host without spare CPU still fails single surveys
+
+The five trials on 2,000 processes above found the idle city settled four times and listed no running node. On the same host at a load average of 64 to
+111, commit d250a01 found it settled in 3 of 12 trials, and the first survey of each run listed 17 and 3 running nodes. I suspected a
+regression, but the earlier commit 2b5f663, run directly afterwards, found it settled in 1 of 5 (and listed none). Rounds that wait
+200 ms for a core time out. That errs towards "not settled", and `--wait` still exited within 1.2 s of convergence.

@@ -80,7 +80,7 @@ Decisions that the table does not show:
   Counting what a flight used gave 24 ms.
 - With a route that was 40 ms longer after the heal, one peer's stale mean made every fourth flight late. The window
   stayed just above its minimum, where the tolerance did not grow, and 100,000 keys took 15.6 s. The tolerance now
-  grows whenever a decrease ends at the minimum: 3.2 s. That case is still slower than with no window, which took about 1 s.
+  grows whenever a decrease ends at the minimum: 3.2 to 5.6 s, by the random sequence. That case is still slower than with no window, which took about 1 s.
 - A backup is usually no neighbour, so the peer's estimator had no sample, and no flight to it counted as late. A
   flow now brings its own estimator.
 - Measuring delay from the minimum round trip, as LEDBAT does, a slower growth of the tolerance, and a smaller
@@ -104,7 +104,7 @@ to 0.5 s is finding the heal. It takes 0.76 s at 2% loss, 0.74 s with event loop
 
 ## What still misses
 
-At 2,000 tiles with one queue (seed 1), the p99 of the ten seconds after the heal, against a steady 19.7 ms:
+At 2,000 tiles with one queue (seed 1, commit 9440dd5), the p99 of the ten seconds after the heal, against a steady 19.7 ms:
 
 | | ms |
 |---|---|
@@ -116,6 +116,24 @@ first seconds. The heal adds 9 ms in one second. The smallest links carry 30 to 
 and agreement already takes 2.6 of its 3 s, so a slower repair is no way out. Fewer bytes would be: each
 neighbour sends a returning tile its own copy of a wide strip's changes.
 
-Two sources remain outside the controller. Broadcasts feed no estimator, so on a link with priorities their
-repeats still fill the gossip class's queue. A recovering owner's own log, and catch-up that commits wait for,
-leave at the gossip budget.
+**Wrong guess:** that seed 1 stood for the city. I compared the designs at 2,000 tiles on that seed alone. The final code:
+
+| 2,000 tiles, seeds 1, 2, 3 | Peak p99, times steady | Agreed, s |
+|---|---|---|
+| `capped` | 1.37, 1.23, 1.20 | 1.8, 2.4, 3.5 |
+| `capped-fifo` | 2.85, 4.74, 1.75 | 2.2, 9.2, over 10 |
+| `capped-fifo` before this work, seeds 1 and 3 | 12.6, 11.3 | 6.3, over 10 |
+
+Seed 1 moved from 1.74 to 2.85 between two commits, and at 200 tiles it gave 1.4 to 3.5, so a single run says little.
+In the last run 11 overlaps were late, all on machines capped at 34 to 56 kB/s. The worst machine, cut off and
+capped at 40 kB/s, kept a full queue for all ten seconds. In most intervals it offered 30 to 87 kB/s of fragments in
+the commit class and up to 36 kB/s of broadcasts. Neither passes the window. An append of several datagrams that loses
+one at a full queue is sent again whole, which probably sustains the queue. That is what I would bound next. The window's
+tolerance grows under such a queue too, so its own catch-up stops yielding there.
+
+Broadcasts feed no estimator, so on a link with priorities their repeats still fill the gossip class's queue. A
+recovering owner's own log, and catch-up that commits wait for, leave at the gossip budget.
+
+The scheduler's gain over `uniform` at 200 tiles is 0.32 to 0.35 at a budget of 8,000 bytes/s. At 20,000 it is 0.49 to 0.57, and at
+50,000 0.72 to 0.87, where single runs before this work gave 0.41 and 0.65. The window admits overlaps in order of arrival,
+which probably costs that. I did not try admitting them by energy.

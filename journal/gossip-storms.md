@@ -54,7 +54,7 @@ A quiet machine's capped link carries about 100 kB/s, so one full datagram takes
 
 None meets 1.5, and each slows every heal to help one kind of link, so none is kept. Even the seconds that
 carry only the paced catch-up are at 1.3 to 2.2 times. A limit on repair bytes in flight that reacts to queueing
-delay would cost a fast network nothing, and is what I would try next.
+delay would cost a fast network nothing, and is what I would try next. It was built: see [congestion.md](congestion.md).
 
 With priority by DSCP, a commit still waits for the datagram on the wire. The result depends on the seed
 and the size: 1.11 times at 100 tiles, 1.28 and 1.56 at 200 (seeds 2 and 3), and 2.09 at 2,000, where the first

@@ -45,7 +45,7 @@ All with about 0.1 to 1.5 cores of steal, before the fix. The unchanged build ga
 | Waiting for a core | `chrt -f 1` | 47.9: the loops no longer stalled, but appends took twice as long |
 | Waking the loop is slow | it polls for 300 µs before it sleeps | 18.8, for 4 more cores. Not kept |
 
-The collector was not the cause either: seconds without a collection had the same p99. The wide strip does appear once the interrupts
+The collector was not that cause either: seconds without a collection had the same p99. The wide strip does appear once the interrupts
 are out of the way. What remains are single iterations of 7 to 12 ms, about two a second among all nodes, whose few samples are mostly
 exchanges between a node's own tiles.
 
@@ -85,3 +85,14 @@ keep the interrupt core and lose another instead.
 | on the interrupt core too | 4.4, 4.3, 6.1 | 30.3, 27.3, 26.0 |
 
 The target of 10 ms is missed. Runs of 5 s without steal had given 7.2 to 8.5 ms, so **the short runs promised too much**.
+
+On a second VM, alternating after two warm-up rounds:
+
+| nodes | p99, ms (cores of steal) | warm-up rounds |
+|---|---|---|
+| 12 | 24.1 (1.0), 12.2 (0.1), 12.2 (0.1) | 18.0 (0.9), 23.4 (1.2) |
+| 16 | 21.6 (1.5), 12.8 (0.1), 31.6 (2.2) | 190 (1.0), 14.6 (0.5) |
+
+In the three runs without steal, most seconds had a p99 of 7 to 10 ms, and two to four of ten had 13 to 25 ms. Those seconds make the miss, and
+**their cause is not established**. The generator's send delay has a p99.9 of 6 to 8 ms in the same runs, so its collector is a candidate, as are
+the nodes' collectors and the strip of 1,000 tiles. The wrong guesses above were tested while the interrupts hid everything else, and deserve a second test.

@@ -61,3 +61,39 @@ generations (tiles, offsets, a field, nodes added, removed and moved, a backup),
   to 740 MB, and small writes took at most 14 ms. A JSON request of 1.3 million empty writes is refused only after it is
   decoded, in about 0.5 s, and such requests are decoded one at a time.
 - Each of the 11 fuzz targets ran for 15 s without a failure.
+
+## Second pass, at commit 894161f
+
+The README's commands, `go test ./...`, curl, both examples, the dashboard, kill, pause and wipe, and three namespaces with
+credentials worked as documented. So did `sheaf bench floor` and `sheaf bench calm`. One program (1,000 pipelined writes, a
+watch, both reads, a refused write) compiled unchanged against the client of 30f4c50 and the present one, and gave the same
+results. Topology files with a byte order mark or CRLF ran in one cluster with a plain one.
+
+### The roll-out of `balance` stalled
+
+The manual's order, old machine and then new machine, was written for one node. `balance` moves several, often to different
+machines. The first of those restarted a node whose backup was moving to the second, and never logged `reload complete`.
+
+18 nodes on six namespaces, `sheaf bench --rate 200 --busiest-rate 2500` throughout, `balance --duration 4s`, one run each:
+
+| order of the new machines | generations | with two new machines | stalled | writes refused | slowest acknowledgement | violations |
+|---|---|---|---|---|---|---|
+| one at a time; a stall was ended after 15 s by going on | 3 | 2 | 2 | 371 of 121,450 | past the retry timeout | 0 |
+| all at once (now in the manual) | 8 | 2 | 0 | 0 of 269,334 | 1.8 s | 0 |
+
+Limiting a step to one new machine would also avoid the stall. It was not tried: it needs more generations, and each restarts
+every node.
+
+- The steps did not mention the moved nodes' credentials. Without them the node fails in a loop, with a clear message, and its
+  machine may still log `reload complete`. The manual now copies them first and checks that every node answers.
+- "Repeat until nothing moves" took eight generations. Only the first relieved the busiest machine, whose remaining node used
+  0.43 cores; the others moved nodes among machines at about 0.2 to 0.3 cores, and one node went back where it came from. The manual now says when to stop.
+- Nothing can move among three machines, and `nodes moved: 0` does not say why.
+
+### Smaller findings of this pass
+
+- The manual wrote `AGREED` where JSON has `OVERLAP_STATUS_AGREED`, so a comparison copied from it was never true.
+- A node with credentials listens on every interface, so `sheaf machine` under another machine's name starts and then waits for its backups.
+- `sheaf bench` undercounts the CPU, traffic and fsyncs of nodes that restart or move during a run.
+- 50 to 66 rewritten forms of the example topology and of each GTFS file gave no crash. Forms with the same content gave the
+  same result or an error that names the line; GTFS files with semicolons, tabs or CR alone are refused.

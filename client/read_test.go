@@ -187,6 +187,38 @@ func TestWatchTrustsNoEventThatWaitedForASlowHandler(t *testing.T) {
 	}
 }
 
+func TestWatchTrustsNoDelayedFirstResponse(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	node := startFakeNode(t)
+	isDelivered := make(chan struct{})
+	node.update(func() {
+		node.serveWatch = func(ctx context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
+			time.Sleep(delay)
+			err := stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{{Overlap: "a", Status: agreed, Version: 1, Snapshot: true}}})
+			<-isDelivered
+			time.Sleep(delay)
+			timely := &sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{{Overlap: "a", Status: agreed, Version: 2}}, ElapsedMs: 3_600_000}
+			err = errors.Join(err, stream.Send(timely))
+			<-ctx.Done()
+			return err
+		}
+	})
+	var events []*sheafv1.WatchEvent
+	errComplete := errors.New("received an agreed event")
+	err := node.connect(t, client.Config{}).Watch(t.Context(), &sheafv1.WatchRequest{Tile: tileName}, func(event *sheafv1.WatchEvent) error {
+		if events = append(events, event); len(events) == 1 {
+			close(isDelivered)
+		}
+		if event.Status == agreed {
+			return errComplete
+		}
+		return nil
+	})
+	if !errors.Is(err, errComplete) || !events[0].Snapshot || events[len(events)-1].Version != 2 {
+		t.Errorf("error is %v and the events are %v, expected an unsettled snapshot and then version 2", err, events)
+	}
+}
+
 func TestWatchJoinsPartialEvents(t *testing.T) {
 	node := startFakeNode(t)
 	node.update(func() {

@@ -38,6 +38,9 @@ type watchMonitor struct {
 	// elapsed is the elapsed_ms of the last response.
 	earliestStartTime time.Time
 	elapsed           time.Duration
+	// trustedFrom is after the first response if that may have waited in transit. The responses behind it
+	// have then arrived too, and have corrected earliestStartTime.
+	trustedFrom time.Time
 }
 
 func startWatchMonitor(request *sheafv1.WatchRequest, config *Config, reconnect, reportSilence func()) *watchMonitor {
@@ -61,6 +64,10 @@ func (m *watchMonitor) pause(response *sheafv1.WatchResponse) {
 	m.stopSilenceTimer()
 	elapsed := time.Duration(response.ElapsedMs) * time.Millisecond
 	startTime, drifted := time.Now().Add(-elapsed), m.earliestStartTime.Add(time.Duration(maxClockDrift*float64(elapsed-m.elapsed)))
+	// Until the first response, m.startTime is the time of the request.
+	if m.earliestStartTime.IsZero() && startTime.Sub(m.startTime) > m.maxDelay {
+		m.trustedFrom = time.Now().Add(m.maxDelay)
+	}
 	if m.earliestStartTime.IsZero() || startTime.Before(drifted) {
 		drifted = startTime
 	}
@@ -76,7 +83,8 @@ func (m *watchMonitor) pause(response *sheafv1.WatchResponse) {
 // isStale reports whether the last response is by now too old to show an overlap as agreed. It may
 // have waited in transit, or behind the events of a slow handler.
 func (m *watchMonitor) isStale() bool {
-	return m.isLate || time.Since(m.earliestStartTime)-m.elapsed > m.maxDelay
+	now := time.Now()
+	return m.isLate || now.Before(m.trustedFrom) || now.Sub(m.earliestStartTime)-m.elapsed > m.maxDelay
 }
 
 func (m *watchMonitor) resume() {

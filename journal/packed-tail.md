@@ -27,7 +27,7 @@ against 1.0% overall. The virtio disk has one queue, and `/proc/interrupts` put 
 `CONFIG_IRQ_TIME_ACCOUNTING`, so its scheduler cannot subtract interrupt time from that core's capacity. That it also pulls woken threads there
 is inferred, not traced.
 
-`taskset -c 0-30` gave the last column. Nodes and the generator now do the same by themselves (internal/daemon/affinity), from
+`taskset -c 0-30` gave the last column. Nodes and the generator now do the same by themselves (internal/affinity), from
 `/proc/softirqs`, on machines of 16 cores or more whose disk completions go to one core. Changing the interrupt's own affinity needs root and
 only moves the problem. The choice is made once at start, so it does not follow `irqbalance`.
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/daemon/affinity"
+	"github.com/sarnhold-transit/sheafstore/internal/affinity"
 )
 
 type options struct {

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/daemon/affinity"
+	"github.com/sarnhold-transit/sheafstore/internal/affinity"
 	"github.com/sarnhold-transit/sheafstore/internal/hugepage"
 )
 

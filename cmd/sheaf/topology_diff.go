@@ -55,6 +55,6 @@ func printTopologyDifference(output io.Writer, difference *topology.Difference) 
 		fmt.Fprintln(output, "unsafe:", refusal)
 	}
 	if len(difference.Refusals) == 0 {
-		fmt.Fprintln(output, "safe: apply it to one machine at a time, and wait for restored redundancy before the next generation")
+		fmt.Fprintln(output, "safe: apply it to one machine at a time (to all new machines of moved nodes together), and wait for restored redundancy before the next generation")
 	}
 }

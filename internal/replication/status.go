@@ -81,7 +81,7 @@ func (o *Owner) DescribeWait() string {
 			counted = append(counted, f.node)
 		}
 	}
-	return fmt.Sprintf("waiting for %s to answer and catch up; start one of them or restore the network to it", describeNodes(counted))
+	return fmt.Sprintf("waiting for %s to answer and catch up; start a backup named here or restore the network to it", describeNodes(counted))
 }
 
 func (r *recovery) describeWait() string {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,6 +40,11 @@ func (f *clientFlags) register(command *cobra.Command) {
 func (f *clientFlags) buildConfig() (client.Config, error) {
 	config := client.Config{Seeds: f.addresses, CredentialsDirectory: credentialsDirectory, DisableRetries: true}
 	if f.topologyPath == "" {
+		for _, address := range f.addresses {
+			if strings.Contains(address, "/") {
+				return config, fmt.Errorf("--address is %q, expected HOST:PORT without a scheme or path", address)
+			}
+		}
 		return config, nil
 	}
 	compiled, err := topology.LoadTopology(f.topologyPath)
@@ -68,10 +74,14 @@ func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
 
 func connectWithHint(ctx context.Context, config client.Config) (*client.Client, error) {
 	store, err := client.Connect(ctx, config)
-	if connect.CodeOf(err) == connect.CodeUnavailable {
+	switch connect.CodeOf(err) {
+	case connect.CodeDeadlineExceeded:
+		return nil, fmt.Errorf("%w\nThe node does not answer; pass another node's --address, or --topology", err)
+	case connect.CodeUnavailable:
 		return nil, fmt.Errorf("%w\nPass --address or --topology for a running cluster, and --credentials if it uses TLS; 'sheaf dev' starts one", err)
+	default:
+		return store, err
 	}
-	return store, err
 }
 
 // nameLister returns the completions of one argument.

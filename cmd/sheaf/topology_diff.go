@@ -55,6 +55,10 @@ func printTopologyDifference(output io.Writer, difference *topology.Difference) 
 		fmt.Fprintln(output, "unsafe:", refusal)
 	}
 	if len(difference.Refusals) == 0 {
-		fmt.Fprintln(output, "safe: apply it to one machine at a time (to all new machines of moved nodes together), and wait for restored redundancy before the next generation")
+		order := "to one machine at a time"
+		if difference.MovesNodes {
+			order = "to the moving nodes' old machine, then to all their new machines at once, then to the rest one at a time"
+		}
+		fmt.Fprintf(output, "safe: apply it %s, and wait for restored redundancy before the next generation\n", order)
 	}
 }

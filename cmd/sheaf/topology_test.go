@@ -55,6 +55,10 @@ func TestTopologyCommandsRepairARing(t *testing.T) {
 	if output, _, err := runTopologyCommand("diff", calibrated, saveFile(ring)); err == nil || !strings.Contains(output, "unsafe: generation") {
 		t.Errorf("diff gave error %v and %s, expected a refusal of the lower generation", err, output)
 	}
+	relocated := saveFile(strings.NewReplacer(`"generation": 1`, `"generation": 2`, `"machine":"m0"`, `"machine":"m3"`).Replace(ring))
+	if output, _, err := runTopologyCommand("diff", saveFile(ring), relocated); err != nil || !strings.Contains(output, "all their new machines at once") {
+		t.Errorf("diff gave error %v and %s, expected the roll-out order for moving nodes", err, output)
+	}
 	if _, _, err := runTopologyCommand("chekc", calibrated); err == nil {
 		t.Error("an unknown subcommand succeeded")
 	}

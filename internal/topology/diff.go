@@ -15,6 +15,8 @@ type Difference struct {
 	// RedefinedOverlapCount counts the existing overlaps whose definition changes. Each is unsettled
 	// while its two nodes run different generations.
 	RedefinedOverlapCount int `json:"redefined_overlap_count"`
+	// MovesNodes is set if a node changes machine, which needs a roll-out in a particular order.
+	MovesNodes bool `json:"moves_nodes"`
 }
 
 type differ struct {
@@ -82,6 +84,7 @@ func (d *differ) compareNodes() {
 			d.compareBackups(previous, next)
 		}
 	}
+	d.MovesNodes = len(vacatedMachines) > 0
 	if len(vacatedMachines) > 1 {
 		d.addRefusal("nodes move off machines %q: only one machine at a time may lose its disk", slices.Sorted(maps.Keys(vacatedMachines)))
 	}

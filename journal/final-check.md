@@ -91,10 +91,10 @@ Seed 91 once counted 3 late conflicts with 10 tiles, at commit 77c640d. Five run
 60s` at efed476 counted none in 2,369,436 cells. The manual already names a lost disk as a cause, and that seed wipes
 and rolls back machines, so the sentence was left as it is. The cause of those three is not established.
 
-## The check of the final code
+## The check of commit 1c4589a
 
 The check was repeated with new seeds, again without reading the implementation. The commands, faults and counts are in
-[docs/verification.md](../docs/verification.md#results). No run reported a violation, and no rule was changed.
+docs/verification.md at commit 30f4c50. No run reported a violation, and no rule was changed.
 
 - **Real machines.** The binary was built from aa350ce, which differs from 1c4589a only in documents. The load was a
   third of that of the 50-machine run, on half as many machines. The nodes' logs show 200 starts, exactly those that the
@@ -106,9 +106,55 @@ The check was repeated with new seeds, again without reading the implementation.
 - **Late conflicts** appeared in exactly the three runs with more than 16 tiles, as the manual allows: 1,596 of 2,056,365
   cells on the real machines, 1,207 of 624,993 with 24 tiles and 1,762 of 811,351 with 20. The other six runs had none.
 - **Planted bugs.** All 27 were detected, in two complete runs. `sheaf verify` detected `unreplicated-learned-cells` in
-  the first and not in the second, so its column depends on timing. The manual shows the second.
+  the first and not in the second, so its column depends on timing. The manual showed the second.
 
 Earlier code was checked for longer, and those runs were not repeated: 35 seeds of 25 to 100 s (1,171 faults, 1.3 million
 writes, 3.6 million reads and watch events), and `sheaf verify --seed 102 --faults degraded --duration 7m --read-rate 3000
 --write-rate 1200 --watchers 12 --heartbeat 20ms` (1.3 million reads and 19.0 million watch events, checked in 9 minutes
 and 692 MB; agreed share 99.96%, and 98.59% on a starved host). They found no violation, and so missed the atomicity fault.
+
+## The check of commit e8f4e55
+
+The Go client had gained multiplexed reads and watches and its own write stream, and `sheaf verify` uses neither. So a
+second checker was written, from the manual and `go doc` alone. The counts are in
+[docs/verification.md](../docs/verification.md#results).
+
+It gives each write a unique value, and judges each response against running maxima of what was acknowledged or agreed
+before the call began. Where timestamps cannot show that a cell includes a write, it follows `supersedes` at the end.
+
+| New or changed promise | Covered by |
+|---|---|
+| P3 and P4 through multiplexed reads, shared reads and watches | second checker, with watches cancelled at random on a shared connection |
+| The Go client's writes apply once and in call order; `ErrRefused` has no effect | second checker: bursts of up to 300 to one key, and counters, under resets of client connections |
+| The Go client reports silence, and delivers no old event as agreed | second checker, with a bound of 1.5 s |
+| P3(c) on an overlap within one machine, whose learned cells are replicated later | second checker and `sheaf verify`, with wipes and up to 16 tiles on a machine |
+| Repair converges under the congestion window | rule P2 of both checkers, after loss of up to 25% and a last partition |
+| A `balance` generation rolls out under load and loses nothing | second checker, locally and on 24 machines |
+| Nodes of consecutive releases work together | second checker, with 30f4c50 and this commit mixed |
+| The time that a returning backup needs | a script; see below |
+| P6, P7, and the P5 deadlines through the Go client | not by the second checker. The simulator and the experiments cover the first two |
+
+**Can it fail?** It ran for 40 s against each of eight planted bugs and detected seven, `unreplicated-learned-cells`
+among them. It missed `forget-producers`, which needs a retry across a snapshot and a restart.
+
+### What it found
+
+No run broke P1 to P5. Five statements of the manual were wrong or missing.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| A watch function that blocked was then given the queued events as agreed | a superseded version was delivered as agreed 35 s late; 30f4c50 queues them too | the client now delivers them as unsettled |
+| After that fix, a delayed *first* response still counted as timely, with all behind it | two of five runs at d250a01, up to 2.9 s late, each just after dropped client packets; reproduced by opening a watch during such a drop | fixed in eeb1020; both seeds then passed |
+| `ErrUnknownOutcome` also follows a retry that fails its precondition | 57 times in 150 s | documented |
+| A backup that is still catching up cannot replace the other one | one machine paused for 25 s, and another killed 1 s after it resumed: four nodes stayed read-only for 10 minutes, until the killed one returned | safe, and now a documented limit |
+| A wiped backup is paced too, after a longer outage | down for 1, 8, 25 and 55 s: current after 1.1, 1.3, 10.0 and 26.5 s; 28.9 s at 30f4c50 for the last | documented |
+
+### Wrong guesses
+
+- The first run on 24 machines reported 160,000 stale watch events. The checker's watch function took the checker's one
+  lock, so events queued behind it: the first finding above, caused by the checker. With a queue between the two, the
+  next run on the same nodes reported none.
+- A backup that needed as long to catch up as it had been paused (2.4, 7.3, 16.4 and 30.4 s after 2, 7, 15 and 30 s)
+  looked like a round-trip estimate with no upper limit. It is the documented pacing. After 100 s it took 32 s, within the cap.
+- While the delayed first response was going to stay a documented limit, the bound for the 2 s after a snapshot was
+  raised to 4.5 s. It went back to 1.5 s with the fix, and every published run used 1.5 s.

@@ -94,6 +94,7 @@ every node.
 
 - The manual wrote `AGREED` where JSON has `OVERLAP_STATUS_AGREED`, so a comparison copied from it was never true.
 - A node with credentials listens on every interface, so `sheaf machine` under another machine's name starts and then waits for its backups.
+- `--address http://...` was reported as a failed DNS lookup, and a paused seed only as an exceeded deadline. Both now name the fix.
 - `sheaf bench` undercounts the CPU, traffic and fsyncs of nodes that restart or move during a run.
 - 50 to 66 rewritten forms of the example topology and of each GTFS file gave no crash. Forms with the same content gave the
   same result or an error that names the line; GTFS files with semicolons, tabs or CR alone are refused.

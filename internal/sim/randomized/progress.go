@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/sim/promise"
+	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
 const (
@@ -44,15 +47,44 @@ func (r *run) checkProgress() {
 }
 
 // checkQuiescence requires that an idle cluster sends little more than heartbeats and probes, which
-// exposes an exchange that never ends although the cells are equal.
+// exposes an exchange that never ends although the cells are equal. A cluster in which a backup is still
+// catching up is not idle. It is measured once more, after that has ended and after new writes.
 func (r *run) checkQuiescence() {
 	const maxIdlePacketsPerSecond = 60
-	r.cluster.RunFor(3 * time.Second)
-	before := r.countPackets()
-	r.cluster.RunFor(time.Second)
-	if count, limit := r.countPackets()-before, uint64(maxIdlePacketsPerSecond*len(r.cluster.Nodes)); count > limit {
+	limit := uint64(maxIdlePacketsPerSecond * len(r.cluster.Nodes))
+	count, isCatchingUp := r.measureIdleSecond()
+	if count > limit && isCatchingUp {
+		r.awaitRedundancy()
+		r.checkRecovery()
+		count, _ = r.measureIdleSecond()
+	}
+	if count > limit {
 		r.cluster.Failf("P6: the idle cluster sent %d packets in a second, expected at most %d", count, limit)
 	}
+}
+
+// measureIdleSecond counts the packets of the fourth second from now. It reports whether a backup
+// acknowledged a growing log more than once in it, which a lazy backup's one batch a second does not.
+func (r *run) measureIdleSecond() (packetCount uint64, isCatchingUp bool) {
+	r.cluster.RunFor(3 * time.Second)
+	type progress struct{ next, stepCount uint64 }
+	before, onSend, backups := r.countPackets(), r.cluster.OnSend, map[[2]topology.NodeID]progress{}
+	r.cluster.OnSend = func(from *sim.Node, datagram wire.Datagram) {
+		onSend(from, datagram)
+		for _, packet := range (&sim.Packet{Payload: datagram.Payload}).Split() {
+			if ack, isAck := packet.DecodeMessage().(*wire.AppendAck); isAck {
+				key := [2]topology.NodeID{from.Local.Self.ID, datagram.Peer}
+				if last, exists := backups[key]; !exists {
+					backups[key] = progress{next: ack.Next}
+				} else if ack.Next > last.next {
+					backups[key], isCatchingUp = progress{ack.Next, last.stepCount + 1}, isCatchingUp || last.stepCount > 0
+				}
+			}
+		}
+	}
+	r.cluster.RunFor(time.Second)
+	r.cluster.OnSend = onSend
+	return r.countPackets() - before, isCatchingUp
 }
 
 func (r *run) repairAll() {

@@ -93,3 +93,19 @@ Seeds 1 to 250,000 pass at commit a9e0843: 13.5 million acknowledged writes, 10.
 2.4 million starts, 319,000 disk losses and 61,000 generations in 469 simulated hours.
 `GOMAXPROCS=8 go test ./internal/sim/randomized -run TestSeeds -seed-count 250000 -v` took 357 s and
 2,340 s of CPU, in one run on a busy 32-core AMD EPYC machine.
+
+## One seed in a million: an idle cluster that was not idle
+
+At commit e8f4e55, seed 2777558 was the only failure among seeds 2,000,001 to 3,000,000: "the idle cluster sent 186 packets in a second,
+expected at most 180". A restarted backup was still receiving 290 kB of log, in appends of 1,250 bytes under the run's small budget.
+The congestion window's pongs were 51 of those packets. The check assumed that catch-up ends within 3 s, so the check was wrong.
+
+Each replacement was compared with the old check on planted bugs, by a model that had not written it. The table counts failures in 1,500 seeds.
+
+| replacement | an 8 s exchange with disk writes (old: 186) | a 5 s exchange after a restart (old: 187) | verdict |
+|---|---|---|---|
+| measure again while any disk is written | 0 | not run | rejected |
+| always wait for redundancy and write again first | 185 | 165 | rejected |
+| measure as before, and again only after a failure in which a backup's log was growing | 186 | 187 | kept |
+
+The second measurement cannot see redundant traffic that only a restart starts. It ran in none of those 1,500 seeds.

@@ -21,7 +21,7 @@ import (
 //
 // An agreed event that has waited for longer than a heartbeat interval, in transit or behind a slow
 // handle, is delivered as unsettled with the reason TIMEOUT. The wait is counted from the stream's fastest
-// response, so a delay that begins with its first response goes unnoticed.
+// response, so a watch that takes longer than that interval to open is unsettled for one more.
 func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handle func(*sheafv1.WatchEvent) error) error {
 	w := watch{client: c, request: request, handle: handle, unreported: map[string]struct{}{}}
 	for _, overlap := range request.Overlaps {

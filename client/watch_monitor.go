@@ -63,20 +63,26 @@ func startWatchMonitor(request *sheafv1.WatchRequest, config *Config, reconnect,
 func (m *watchMonitor) pause(response *sheafv1.WatchResponse) {
 	m.stopSilenceTimer()
 	elapsed := time.Duration(response.ElapsedMs) * time.Millisecond
-	startTime, drifted := time.Now().Add(-elapsed), m.earliestStartTime.Add(time.Duration(maxClockDrift*float64(elapsed-m.elapsed)))
-	// Until the first response, m.startTime is the time of the request.
-	if m.earliestStartTime.IsZero() && startTime.Sub(m.startTime) > m.maxDelay {
-		m.trustedFrom = time.Now().Add(m.maxDelay)
-	}
-	if m.earliestStartTime.IsZero() || startTime.Before(drifted) {
-		drifted = startTime
-	}
-	m.earliestStartTime, m.elapsed = drifted, elapsed
+	startTime := time.Now().Add(-elapsed)
+	m.updateEarliestStartTime(startTime, elapsed)
 	if m.isLate = m.isLate && startTime.Sub(m.startTime) > m.maxDelay; !m.isLate {
 		m.startTime = startTime
 		m.reconnectTimer.Stop()
 	} else if slices.ContainsFunc(response.Events, (*sheafv1.WatchEvent).GetSnapshot) {
 		m.postponeReconnect()
+	}
+}
+
+// updateEarliestStartTime must run before m.startTime changes, which until the first response is the time of the request.
+func (m *watchMonitor) updateEarliestStartTime(startTime time.Time, elapsed time.Duration) {
+	isFirst := m.earliestStartTime.IsZero()
+	if isFirst && startTime.Sub(m.startTime) > m.maxDelay {
+		m.trustedFrom = time.Now().Add(m.maxDelay)
+	}
+	drift := time.Duration(maxClockDrift * float64(elapsed-m.elapsed))
+	m.earliestStartTime, m.elapsed = m.earliestStartTime.Add(drift), elapsed
+	if isFirst || startTime.Before(m.earliestStartTime) {
+		m.earliestStartTime = startTime
 	}
 }
 

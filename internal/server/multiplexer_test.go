@@ -36,15 +36,21 @@ type testConnection struct {
 	frames *multiplex.Reader
 }
 
-func (n *testNode) upgradeConnection(t testing.TB) *testConnection {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+multiplex.Path, nil)
+// dialUpgraded returns a connection that has switched to protocol.
+func (n *testNode) dialUpgraded(t testing.TB, path, protocol string) io.ReadWriteCloser {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+path, nil)
 	requireNoError(t, err)
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", multiplex.Protocol)
+	request.Header.Set("Upgrade", protocol)
 	response, err := n.httpClient.Do(request)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
-	return &testConnection{response.Body.(io.ReadWriteCloser), multiplex.NewReader(response.Body, 4<<20)}
+	return response.Body.(io.ReadWriteCloser)
+}
+
+func (n *testNode) upgradeConnection(t testing.TB) *testConnection {
+	connection := n.dialUpgraded(t, multiplex.Path, multiplex.Protocol)
+	return &testConnection{connection, multiplex.NewReader(connection, 4<<20)}
 }
 
 func (c *testConnection) sendFrame(t testing.TB, kind multiplex.Kind, callID uint64, message proto.Message) {

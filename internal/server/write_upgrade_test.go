@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -20,14 +19,7 @@ import (
 type testWriteStream struct{ io.ReadWriteCloser }
 
 func (n *testNode) upgradeWriteStream(t *testing.T) testWriteStream {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+multiplex.WriteStreamPath, nil)
-	requireNoError(t, err)
-	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", multiplex.WriteStreamProtocol)
-	response, err := n.httpClient.Do(request)
-	requireNoError(t, err)
-	t.Cleanup(func() { _ = response.Body.Close() })
-	return testWriteStream{response.Body.(io.ReadWriteCloser)}
+	return testWriteStream{n.dialUpgraded(t, multiplex.WriteStreamPath, multiplex.WriteStreamProtocol)}
 }
 
 func appendPrefix(buffer []byte, length int) []byte {

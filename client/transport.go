@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
-	"github.com/sarnhold-transit/sheafstore/internal/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
 // transport opens HTTP/2 connections to nodes and authenticates requests.

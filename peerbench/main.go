@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/affinity"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/affinity"
 )
 
 type options struct {

@@ -3,8 +3,8 @@ package test
 import (
 	"testing"
 
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 func TestBalanceMeasuresARunningClusterOrSaysWhyItCannot(t *testing.T) {

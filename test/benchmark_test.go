@@ -9,7 +9,7 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 // startPollInterval is the resolution of a measured start. Group.Start polls far less often.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 // collapseSpaces removes the alignment of a table.

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sarnhold-transit/sheafstore/internal/credentials"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/client"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 func TestGatewayExampleHandsTrainOver(t *testing.T) {

@@ -19,9 +19,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 // BenchmarkCalls times one call at a time with the given number of cells. In the city, a typical

@@ -10,7 +10,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 func TestCredentialsRequireTLSAndTokens(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 // overwriteText writes mebibyteCount MiB to the same 16 keys of west-depot, and returns the last text.

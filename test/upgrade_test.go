@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/client"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster"
-	"github.com/sarnhold-transit/sheafstore/internal/localcluster/clustertest"
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 // previousBinaryVariable names the environment variable with the path of the previous release's executable.

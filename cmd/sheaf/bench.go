@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/sarnhold-transit/sheafstore/internal/bench"
-	"github.com/sarnhold-transit/sheafstore/internal/hugepage"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 // benchGCPercent trades the generator's memory for fewer collections, whose pauses and assists would be

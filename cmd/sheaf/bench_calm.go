@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sarnhold-transit/sheafstore/internal/experiment/calm"
-	"github.com/sarnhold-transit/sheafstore/internal/experiment/plot"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/calm"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/plot"
 )
 
 const (

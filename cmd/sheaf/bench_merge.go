@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/bench"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/experiment/mixing"
-	"github.com/sarnhold-transit/sheafstore/internal/experiment/plot"
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/mixing"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/plot"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 // mixingFlags holds the flags that bench mixing and bench mixing rounds share.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/sarnhold-transit/sheafstore/internal/bench"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
 )
 
 // benchOutputFlags holds the flags that bench and bench merge share.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/bench"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
 )
 
 func newBenchPauseCommand() *cobra.Command {

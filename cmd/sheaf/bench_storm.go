@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sarnhold-transit/sheafstore/internal/experiment/plot"
-	"github.com/sarnhold-transit/sheafstore/internal/experiment/storm"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/plot"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/storm"
 )
 
 const (

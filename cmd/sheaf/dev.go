@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/dev"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/dev"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDevCommand) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/daemon"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
 )
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 // topologyCommandConstructors lists the subcommands of 'sheaf topology'.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/topology/gtfs"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
 )
 
 func init() {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sarnhold-transit/sheafstore/internal/verify"
-	"github.com/sarnhold-transit/sheafstore/internal/verify/check"
-	"github.com/sarnhold-transit/sheafstore/internal/verify/history"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/check"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
 
 // defaultAttachedTileCount spreads a run over a few dozen machines and keeps its probes to 1,200 a second.

@@ -10,7 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // permission is what a path requires of the caller's token.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 )
 
 // Limits on what the server holds in memory. Work past a limit is refused as resource_exhausted,

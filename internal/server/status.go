@@ -15,9 +15,9 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
-	"github.com/sarnhold-transit/sheafstore/internal/wire"
 )
 
 var errEventLoopStalled = fmt.Errorf("the node's event loop has not answered within %s", eventLoopTimeout)

@@ -15,7 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // pipeResponseWriter lets a handler hijack one end of a net.Pipe, whose writes block until they are read.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
 )
 
 // watchResponse is one response of a watch, from prepareResponse until finishResponse.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 )
 
 type watchStream = connect.ServerStreamForClient[sheafv1.WatchResponse]

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/verify/check"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/check"
 )
 
 const (
@@ -83,7 +83,7 @@ func (w *workspace) newVerdictError(name string) error {
 }
 
 func runSimulator(ctx context.Context, w *workspace, s *settings) (string, error) {
-	output, err := w.runTests(ctx, "simulator", "./internal/sim/randomized", "-test.run=^TestSeeds$", "-seed-count="+strconv.Itoa(s.seedCount))
+	output, err := w.runTests(ctx, "simulator", "./internal/testing/sim/randomized", "-test.run=^TestSeeds$", "-seed-count="+strconv.Itoa(s.seedCount))
 	if output == "" {
 		return "", err
 	}
@@ -104,7 +104,7 @@ func describeSeedFailures(output string) string {
 }
 
 func runScenarios(ctx context.Context, w *workspace, _ *settings) (string, error) {
-	output, err := w.runTests(ctx, "scenarios", "./internal/sim/scenario")
+	output, err := w.runTests(ctx, "scenarios", "./internal/testing/sim/scenario")
 	return describeTestFailures(output), err
 }
 

@@ -28,7 +28,7 @@ func TestSeedFailuresNameLowestSeed(t *testing.T) {
 	const output = `--- FAIL: TestSeeds (0.20s)
     run_test.go:52: seed 11: at 2s: P1: a write is lost
     run_test.go:52: seed 9: at 1.5s: P3b: a version is stale
-        replay: go test ./internal/sim/randomized -run TestReplay -seed 9
+        replay: go test ./internal/testing/sim/randomized -run TestReplay -seed 9
     run_test.go:56: the trace of seed 11 ends:
     run_test.go:66: totals: map[packets:7 seeds:40]`
 	if actual, expected := describeSeedFailures(output), "seed 9: P3b (2 of 40)"; actual != expected {

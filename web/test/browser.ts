@@ -1,4 +1,4 @@
-// Drives the dashboard in Chromium. TestDashboardInBrowser in internal/dev starts the cluster, which
+// Drives the dashboard in Chromium. TestDashboardInBrowser in internal/tooling/dev starts the cluster, which
 // runs examples/topology.json with credentials, and sets the environment. The steps share one page.
 
 import assert from "node:assert/strict";

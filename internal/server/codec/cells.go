@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sarnhold-transit/sheafstore/internal/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // cellOverheadBytes approximates the names, tags and lengths that encoding adds to a cell.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/sarnhold-transit/sheafstore/internal/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // DecodeWriteRequest decodes and validates a sheaf.v1.WriteRequest into request, all but its Done.

@@ -11,9 +11,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
 )
 
 // worstOverlapCount is the length of worst_overlaps: one screen of a table.

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
 )
 
 const (

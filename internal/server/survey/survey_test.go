@@ -16,10 +16,10 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
-	"github.com/sarnhold-transit/sheafstore/internal/agreement"
-	"github.com/sarnhold-transit/sheafstore/internal/node"
-	"github.com/sarnhold-transit/sheafstore/internal/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/topology/generate"
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 const testAuthorization = "Bearer test-token"

@@ -1,0 +1,155 @@
+package agreement
+
+import (
+	"math"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// snapshotCount is the number of recent messages whose echo an edge can still use.
+const snapshotCount = 4
+
+// snapshot is what an edge remembers of a message that it sent.
+type snapshot struct {
+	id, version uint64
+	view        section.View
+	cells       []*section.Cell
+	sentAt      time.Duration
+	// isInconclusive is set if the message was partial or part of a search, so that digests may still differ.
+	isInconclusive, requestsReply, isEchoed bool
+}
+
+// Edge is one side of one overlap.
+type Edge struct {
+	Overlap *topology.LocalOverlap
+	// MessageCount counts the messages sent and received.
+	MessageCount uint64
+
+	engine    *Engine
+	tile      *section.Tile
+	neighbour *neighbour
+	// opposite is the other side of the overlap if this node owns it too, or nil.
+	opposite *Edge
+	side     wire.Side
+	backlog  reconcile.Backlog
+	versions versions
+	history  history
+
+	// nextID is never reset, so that a read can require a snapshot taken after it began.
+	nextID    uint64
+	snapshots [snapshotCount]snapshot
+	// awaitedID is the unanswered message, or 0.
+	awaitedID  uint64
+	missCount  int
+	retryTimer timer.Timer
+	transfer   *link.Transfer
+	// search is the next step of the search for differing cells, until the neighbour has echoed it.
+	search   *wire.Ranges
+	searchID uint64
+
+	// received is the last message applied from the neighbour's present incarnation, without its cells.
+	received   wire.Exchange
+	receivedAt time.Duration
+	// holdCount is the number of calls of Hold without a Release.
+	holdCount int
+	// resetCount invalidates the messages that wait for an fsync when the neighbour restarts.
+	resetCount uint32
+
+	isReplyOwed, isProbeDue, isMismatched bool
+	// isVerified reports that the last conclusive comparison of digests found no unknown difference.
+	isVerified, wasEverVerified bool
+	isTouched, isInRounds       bool
+	ticket                      gossip.Ticket
+	repair                      repair
+
+	reads         []*read
+	subscriptions []*Subscription
+	// waitingCount is the number of subscriptions that wait for a round.
+	waitingCount int
+	lastAgreed   Outcome
+}
+
+func (e *Edge) reset() {
+	e.stopWaiting()
+	e.setReceived(wire.Exchange{})
+	e.snapshots, e.missCount, e.search = [snapshotCount]snapshot{}, 0, nil
+	e.isReplyOwed, e.isProbeDue, e.isMismatched, e.isVerified = false, true, false, false
+	e.resetCount++
+	e.versions.forgetNeighbour()
+	e.touch()
+}
+
+func (e *Edge) stopWaiting() {
+	e.awaitedID = 0
+	e.retryTimer.Stop()
+}
+
+func (e *Edge) touch() {
+	if !e.isTouched {
+		e.isTouched = true
+		e.engine.touched = append(e.engine.touched, e)
+	}
+}
+
+// TakeView returns the tile's current state of the overlap.
+func (e *Edge) TakeView() section.View { return e.engine.Store.TakeView(e.backlog.Strips) }
+
+// CountBacklogCells returns the number of cells that the neighbour has not acknowledged.
+func (e *Edge) CountBacklogCells() int { return e.backlog.CountCells() }
+
+// IsRestored reports that the tile has, since it started, received all that the neighbour held at
+// some moment. A topology mismatch is no exception: the neighbour may hold the only copy of what they
+// agreed before it.
+func (e *Edge) IsRestored() bool { return e.wasEverVerified }
+
+// GetEnergy returns the estimated squared residual: what the neighbour has not acknowledged, and
+// what it reports that this side lacks.
+func (e *Edge) GetEnergy() float64 { return e.backlog.GetEnergy() + e.received.Energy }
+
+// Estimate is a residual with its age. It schedules gossip and informs people; it never proves agreement.
+type Estimate struct {
+	IsKnown  bool
+	Residual float64
+	Age      time.Duration
+}
+
+// EstimateResidual returns the residual. Zero is claimed only on the evidence of a recent comparison
+// with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
+func (e *Edge) EstimateResidual() Estimate {
+	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
+	isCurrent := e.isVerified && e.neighbour.peer.IsReady() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
+	if e.isMismatched || residual == 0 && !isCurrent {
+		return Estimate{}
+	}
+	return Estimate{true, residual, age}
+}
+
+// isBacklogged reports that the overlap needs gossip before a round can succeed.
+func (e *Edge) isBacklogged() bool {
+	return e.search != nil || e.backlog.CountBytes() > e.engine.getRoundBytes()
+}
+
+// explain returns the reason why a read that began at beganAt has not been agreed.
+func (e *Edge) explain(beganAt time.Duration) Reason {
+	peer := e.neighbour.peer
+	switch {
+	case e.isMismatched:
+		return ReasonTopologyMismatch
+	case peer.IsRecovering && e.engine.Clock.Now-peer.LastHeardAt < time.Second:
+		return ReasonNeighbourRecovering
+	case !peer.IsReady():
+		return ReasonNeighbourUnreachable
+	case e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
+		return ReasonBacklog
+	case peer.LastHeardAt < beganAt && !peer.IsSelf():
+		return ReasonNeighbourUnreachable
+	}
+	return ReasonTimeout
+}

@@ -1,0 +1,104 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+)
+
+// Outcome is the result of a read. View is readable during the call that delivers it.
+type Outcome struct {
+	// Version is 0 unless the overlap is agreed. Reason then tells why, and View is the local state.
+	Version uint64
+	Reason  Reason
+	View    section.View
+	// BeganAt is the time of the snapshot that began the agreeing round.
+	BeganAt  time.Duration
+	Estimate Estimate
+}
+
+type read struct {
+	// minID is the first message sent after the read began.
+	minID uint64
+	done  func(*Outcome)
+	timer timer.Timer
+}
+
+// Read calls done with the outcome of a round that begins after this call, or after timeout.
+// Concurrent reads share rounds.
+func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
+	beganAt := e.engine.Clock.Now
+	if e.isMismatched {
+		done(e.describeUnsettled(beganAt))
+		return
+	}
+	r := &read{minID: e.nextID, done: done}
+	e.engine.Clock.Init(&r.timer, func() {
+		index := slices.Index(e.reads, r)
+		e.reads = slices.Delete(e.reads, index, index+1)
+		done(e.describeUnsettled(beganAt))
+	})
+	r.timer.SetAfter(timeout)
+	e.reads = append(e.reads, r)
+	e.touch()
+}
+
+// HasReaders reports that a read or a watch is open on this side.
+func (e *Edge) HasReaders() bool { return len(e.reads)+len(e.subscriptions) > 0 }
+
+func (e *Edge) describeUnsettled(beganAt time.Duration) *Outcome {
+	outcome := &Outcome{Reason: e.explain(beganAt), View: e.TakeView()}
+	// The failed round is newer evidence than the comparison behind a residual of zero.
+	if estimate := e.EstimateResidual(); estimate.Residual > 0 {
+		outcome.Estimate = estimate
+	}
+	return outcome
+}
+
+// finishReads ends the first count reads.
+func (e *Edge) finishReads(count int, outcome *Outcome) {
+	for _, r := range e.reads[:count] {
+		r.timer.Stop()
+		r.done(outcome)
+	}
+	e.reads = slices.Delete(e.reads, 0, count)
+}
+
+func (e *Edge) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.engine.Clock.Now)) }
+
+// Stop ends every open read as unsettled.
+func (g *Engine) Stop() {
+	for _, edges := range g.Edges {
+		for _, e := range edges {
+			e.failReads()
+		}
+	}
+}
+
+// reportAgreed gives an agreed version to the reads and watches that began before message sentID.
+func (e *Edge) reportAgreed(outcome Outcome, sentID uint64) {
+	outcome.Estimate.IsKnown = true
+	e.lastAgreed = outcome
+	if !e.HasReaders() {
+		return
+	}
+	e.history.record(outcome.Version, outcome.View, e.engine.Clock.Now)
+	count := 0
+	for count < len(e.reads) && e.reads[count].minID <= sentID {
+		count++
+	}
+	e.finishReads(count, &e.lastAgreed)
+	for _, s := range e.subscriptions {
+		s.offer(&e.lastAgreed, sentID)
+	}
+}
+
+// GetRecentVersion returns the version of a round that began within maxAge, or 0.
+func (e *Edge) GetRecentVersion(maxAge time.Duration) uint64 {
+	if e.engine.Clock.Now-e.lastAgreed.BeganAt > maxAge || !e.neighbour.peer.IsReady() {
+		return 0
+	}
+	return e.lastAgreed.Version
+}

@@ -1,0 +1,78 @@
+package agreement
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// An edge is in repair from its neighbour's return until the digests agree again. Its backlog then waits
+// for the node's congestion window, whether gossip, a round or a reply would carry it. No other message
+// waits for the window, so it adds nothing to the latency or the packets of the steady state.
+
+const (
+	// minDeferredBytes exempts a backlog that is smaller than the rest of its message.
+	minDeferredBytes = 100
+	// minDeferredReplyTimeout applies while the reply may wait for the neighbour's window. The repeats are
+	// then no more frequent than the rounds of a watch.
+	minDeferredReplyTimeout = MaxCheckInterval
+)
+
+// repair is an edge's state of the repair.
+type repair struct {
+	isActive bool
+	beganAt  time.Duration
+	flow     link.Flow
+	// unsentBytes is the backlog that the previous message left out.
+	unsentBytes int
+}
+
+// resume runs when the neighbour has become ready.
+func (e *Edge) resume() {
+	if r := &e.repair; e.neighbour.peer.HasReturned && e.engine.Link.IsBudgeted() {
+		r.isActive, r.beganAt, r.unsentBytes, r.flow.HandleGrant = true, e.engine.Clock.Now, 0, e.touch
+	}
+	e.touch()
+}
+
+func (e *Edge) needsGrant() bool {
+	return e.repair.isActive && e.backlog.CountBytes() > minDeferredBytes
+}
+
+// requestGrant reports whether the congestion window permits the next message. If not, it touches the
+// edge once it does.
+func (e *Edge) requestGrant() bool {
+	return !e.needsGrant() || e.engine.Link.Window.Request(&e.repair.flow, e.getSendableBytes())
+}
+
+func (e *Edge) getSendableBytes() int {
+	backlogBytes := e.backlog.CountBytes()
+	return min(e.engine.Scheduler.AdjustQuota(reconcile.Quota{Bytes: backlogBytes}, e.missCount).Bytes, backlogBytes)
+}
+
+// consumeGrant returns the part of cellBytes that the congestion window permits in a message of class.
+func (e *Edge) consumeGrant(class wire.Class, cellBytes int) int {
+	if !e.needsGrant() {
+		return cellBytes
+	}
+	r, peer, backlogBytes := &e.repair, e.neighbour.peer, e.backlog.CountBytes()
+	grantedBytes := e.engine.Link.Window.Consume(&r.flow, min(cellBytes, e.getSendableBytes()), peer, class, &peer.RoundTrip)
+	if r.unsentBytes > 0 && e.missCount == 0 {
+		// New writes are free, so that the backlog of a busy overlap decreases at any window.
+		grantedBytes += max(backlogBytes-r.unsentBytes, 0)
+	}
+	cellBytes = min(cellBytes, grantedBytes)
+	r.unsentBytes = backlogBytes - cellBytes
+	return cellBytes
+}
+
+// getReplyTimeout allows for a reply that waits for the neighbour's window.
+func (e *Edge) getReplyTimeout() time.Duration {
+	timeout := e.neighbour.peer.RoundTrip.GetTimeout(e.missCount)
+	if e.repair.isActive && (e.received.IsPartial || e.receivedAt < e.repair.beganAt) {
+		return max(timeout, minDeferredReplyTimeout<<min(e.missCount, 1))
+	}
+	return timeout
+}

@@ -1,0 +1,151 @@
+package agreement
+
+import (
+	"math"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// maxRetainedCells is the largest cell list that a snapshot keeps for reuse.
+const maxRetainedCells = 256
+
+func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 }
+
+// GetExpectedEnergy returns the energy that sending the backlog is expected to remove.
+func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
+
+// shouldSend reports whether the edge has something to say and may say it now.
+func (e *Edge) shouldSend() bool { return e.holdCount == 0 && e.hasMessage() }
+
+func (e *Edge) hasMessage() bool {
+	switch {
+	case !e.neighbour.peer.IsReady() || e.isMismatched || e.transfer.IsActive():
+		return false
+	case e.awaitedID != 0:
+		return e.isReplyOwed && !e.Overlap.IsCoordinator
+	}
+	return e.isReplyOwed || e.isProbeDue || e.search != nil || e.hasDemand() || e.backlog.HasEagerCells()
+}
+
+func (e *Edge) isRound() bool {
+	return (e.hasDemand() || e.isReplyOwed && e.received.IsRound) && !e.isBacklogged()
+}
+
+// plan queues the edge's next message under the budget that pays for it.
+func (e *Edge) plan() {
+	for _, s := range e.subscriptions {
+		s.checkForChange()
+	}
+	e.isTouched = false
+	switch {
+	case e.isWaitingForRelease():
+		e.engine.Intake.AppendDeferredRecords()
+	case !e.shouldSend():
+		if e.transfer.IsActive() && !e.retryTimer.IsArmed() {
+			e.setRetryTimer()
+		}
+	case e.canConfirmLocally():
+		e.confirmLocally()
+	case e.neighbour.peer.IsSelf():
+		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: maxRoundBytes})
+	case !e.requestGrant():
+	case !e.isRound():
+		e.engine.Scheduler.Add(&e.ticket)
+	case !e.isInRounds:
+		e.isInRounds = true
+		e.engine.rounds = append(e.engine.rounds, e)
+	}
+}
+
+func (e *Edge) sendRound() {
+	e.isInRounds = false
+	switch {
+	case !e.shouldSend():
+	case e.isRound():
+		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: math.MaxInt})
+	default:
+		e.engine.Scheduler.Add(&e.ticket)
+	}
+}
+
+// SendGossip sends one message within the scheduler's share and the neighbour's credit.
+func (e *Edge) SendGossip(quota reconcile.Quota) {
+	switch cellBytes, readyAt := e.getAllowance(); {
+	case !e.shouldSend():
+	case readyAt > e.engine.Clock.Now && e.awaitedID == 0:
+		e.retryTimer.Set(readyAt)
+	default:
+		quota.Bytes = min(quota.Bytes, cellBytes)
+		e.send(wire.ClassGossip, quota)
+	}
+}
+
+func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
+	g, s := e.engine, &e.snapshots[e.nextID%snapshotCount]
+	quota.Bytes = e.consumeGrant(class, quota.Bytes)
+	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
+	var cells []*section.Cell
+	if cap(s.cells) <= maxRetainedCells {
+		cells = s.cells[:0]
+	}
+	cells = e.backlog.Select(cells, quota, g.Clock.Now)
+	g.cells = g.cells[:0]
+	for index := range cells {
+		c := section.GetPrefetched(cells, index)
+		g.cells = wire.AppendCell(g.cells, c, c.Current().Register)
+	}
+	view := e.TakeView()
+	message := wire.Exchange{
+		Receiver: e.side.Opposite(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
+		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells(),
+		Credit: e.computeCredit(), Ranges: e.search, Cells: g.cells,
+	}
+	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
+	if message.IsPartial {
+		message.Energy = e.backlog.GetEnergyWithout(cells)
+	}
+	if e.received.HasReaders && message.Version != 0 {
+		// The neighbour may report this version without another message.
+		e.history.record(message.Version, view, g.Clock.Now)
+	}
+	*s = snapshot{
+		id: message.ID, version: message.Version, view: view, cells: cells, sentAt: g.Clock.Now,
+		isInconclusive: message.IsPartial || e.search != nil, requestsReply: message.RequestsReply,
+	}
+	if e.search != nil && e.searchID == 0 {
+		e.searchID = message.ID
+	}
+	g.message = message.Append(g.message[:0])
+	e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
+	e.nextID++
+	e.MessageCount++
+	e.isReplyOwed = false
+	if message.RequestsReply {
+		e.awaitedID = message.ID
+		e.setRetryTimer()
+	} else {
+		e.stopWaiting()
+	}
+}
+
+func (e *Edge) setRetryTimer() {
+	e.retryTimer.SetAfter(e.engine.Scheduler.ComputeRetryInterval(e, e.getReplyTimeout()))
+}
+
+// handleTimeout repeats nothing: the next message is a new snapshot, so it serves later reads too.
+func (e *Edge) handleTimeout() {
+	if e.transfer != nil {
+		// The reply's timeout begins only when the last fragment has left.
+		if !e.transfer.IsActive() {
+			e.transfer = nil
+		}
+		e.setRetryTimer()
+	} else if e.awaitedID != 0 {
+		e.neighbour.peer.RecordTimeout(e.snapshots[e.awaitedID%snapshotCount].sentAt)
+		e.awaitedID = 0
+		e.missCount++
+	}
+	e.touch()
+}

@@ -1,0 +1,141 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+)
+
+const (
+	// MaxCheckInterval is the longest time between two rounds of a watched overlap.
+	MaxCheckInterval = 250 * time.Millisecond
+	// silenceTimeout ends a watch's read early if the neighbour has sent nothing for this long, so
+	// that a long timeout still reports a silent neighbour within 500 ms.
+	silenceTimeout = MaxCheckInterval + 150*time.Millisecond
+	// minSilenceWait is the least that such a read waits.
+	minSilenceWait = 100 * time.Millisecond
+)
+
+// Subscriber receives the outcomes of a Subscription.
+type Subscriber interface {
+	// IsFull makes the subscription wait, which coalesces the changes meanwhile.
+	IsFull() bool
+	// Notify delivers an outcome. previous is the view of the one before, or nil.
+	Notify(e *Edge, outcome *Outcome, previous *section.View)
+}
+
+// Subscription reads one overlap over and over, and reports each change of its cells or status.
+//
+// Its next read begins as soon as the previous one is reported, and every message of the edge serves
+// it. On a busy overlap the acknowledgement of one push has therefore already begun the round that
+// the next push completes, and the watch adds no message and no round trip.
+type Subscription struct {
+	edge       *Edge
+	subscriber Subscriber
+	timeout    time.Duration
+
+	// minID is the first message sent after the last report.
+	minID uint64
+	// last is the view of the last report, and lastVersion is 0 unless that was agreed.
+	last        section.View
+	lastVersion uint64
+	hasReported bool
+	// isReportDue asks for a report even if nothing has changed.
+	isReportDue bool
+	// deadline is armed while the subscription waits for a round, which it has done since waitingSince.
+	deadline     timer.Timer
+	waitingSince time.Duration
+}
+
+// Subscribe starts a subscription whose reads have the given timeout.
+func (e *Edge) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscription {
+	s := &Subscription{edge: e, subscriber: subscriber, timeout: timeout, minID: e.nextID}
+	e.engine.Clock.Init(&s.deadline, s.handleDeadline)
+	e.subscriptions = append(e.subscriptions, s)
+	s.Check(true)
+	return s
+}
+
+// Cancel ends the subscription.
+func (s *Subscription) Cancel() {
+	s.stopWaiting()
+	s.edge.subscriptions = slices.DeleteFunc(s.edge.subscriptions, func(other *Subscription) bool { return other == s })
+}
+
+// RequestReport makes the next outcome be reported, even if it equals the last.
+func (s *Subscription) RequestReport() { s.isReportDue = true }
+
+// Check asks for a round. Its outcome is reported if it differs from the last, or if isReportDue is set.
+func (s *Subscription) Check(isReportDue bool) {
+	s.isReportDue = s.isReportDue || isReportDue
+	if s.deadline.IsArmed() || s.subscriber.IsFull() {
+		return
+	}
+	s.waitingSince = s.edge.engine.Clock.Now
+	s.deadline.Set(s.getDeadline())
+	s.edge.waitingCount++
+	s.edge.touch()
+}
+
+// getDeadline gives a round that had to wait for the previous exchange its own whole timeout. Reporting
+// a timeout sooner would void that round, and with a round trip above half the timeout the next one too.
+func (s *Subscription) getDeadline() time.Duration {
+	e, beganAt := s.edge, s.waitingSince
+	if sent := &e.snapshots[e.awaitedID%snapshotCount]; e.awaitedID != 0 && e.missCount == 0 {
+		beganAt = min(max(beganAt, sent.sentAt), beganAt+s.timeout)
+	}
+	silentAt := max(e.neighbour.peer.LastHeardAt+silenceTimeout, s.waitingSince+minSilenceWait)
+	return min(beganAt+s.timeout, silentAt)
+}
+
+func (s *Subscription) checkForChange() {
+	if !s.deadline.IsArmed() && s.edge.TakeView().Digest != s.last.Digest {
+		s.Check(false)
+	}
+}
+
+func (s *Subscription) stopWaiting() {
+	if s.deadline.IsArmed() {
+		s.deadline.Stop()
+		s.edge.waitingCount--
+	}
+}
+
+func (s *Subscription) handleDeadline() {
+	if deadline := s.getDeadline(); deadline > s.edge.engine.Clock.Now {
+		s.deadline.Set(deadline)
+		return
+	}
+	s.edge.waitingCount--
+	s.report(s.edge.describeUnsettled(s.waitingSince))
+}
+
+// offer considers an agreed version whose round began with message sentID.
+func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
+	// A round that the subscription did not wait for must leave time to send its event.
+	maxAge := s.timeout / 2
+	if s.deadline.IsArmed() && outcome.BeganAt >= s.waitingSince {
+		maxAge = s.timeout
+	}
+	if sentID >= s.minID && s.edge.engine.Clock.Now-outcome.BeganAt <= maxAge {
+		s.stopWaiting()
+		s.report(outcome)
+	} else if s.lastVersion == 0 {
+		s.Check(false)
+	}
+}
+
+func (s *Subscription) report(outcome *Outcome) {
+	isChanged := outcome.Version != s.lastVersion || outcome.View.Digest != s.last.Digest
+	if !isChanged && !s.isReportDue || s.subscriber.IsFull() {
+		return
+	}
+	previous := &s.last
+	if !s.hasReported {
+		previous = nil
+	}
+	s.subscriber.Notify(s.edge, outcome, previous)
+	s.minID, s.last, s.lastVersion, s.hasReported, s.isReportDue = s.edge.nextID, outcome.View, outcome.Version, true, false
+}

@@ -1,0 +1,121 @@
+package agreement
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+const (
+	// countBits is the width of a version's count. The incarnation takes the other bits. At 10,000
+	// versions a second an overlap's count lasts 7 years without a restart. Its changes then stay
+	// unsettled until the coordinator restarts, since higher numbers belong to later incarnations.
+	countBits = 64 - wire.IncarnationBits
+	// maxCount leaves room for the follower's proposal after the coordinator's last number.
+	maxCount = 1<<countBits - 2
+	// historyDuration is how long an agreed version stays readable. It exceeds the promised 5 s by the
+	// time that the neighbour may take to report the version.
+	historyDuration = 5500 * time.Millisecond
+)
+
+type numberedState struct {
+	version uint64
+	digest  section.Digest
+}
+
+// versions numbers the snapshots of one side, as the package comment describes.
+type versions struct {
+	isCoordinator bool
+	// latest is the highest version that the coordinator has issued or accepted, as this side knows it.
+	latest numberedState
+	// proposal is the follower's last use of a number of its own.
+	proposal numberedState
+}
+
+func newVersions(isCoordinator bool, incarnation uint64) versions {
+	if !isCoordinator {
+		return versions{}
+	}
+	// The first version is that of the empty overlap, whose digest is zero.
+	return versions{isCoordinator: true, latest: numberedState{version: incarnation << countBits}}
+}
+
+func (v *versions) forgetNeighbour() {
+	if !v.isCoordinator {
+		*v = versions{}
+	}
+}
+
+// number returns the version under which a snapshot of this side may be agreed, or 0.
+func (v *versions) number(digest section.Digest) uint64 {
+	switch {
+	case digest == v.latest.digest:
+		return v.latest.version
+	case v.latest.version%(1<<countBits)+2 > maxCount:
+		return 0
+	case v.isCoordinator:
+		v.latest = numberedState{v.latest.version + 2, digest}
+		return v.latest.version
+	case v.latest.version == 0:
+		return 0
+	case v.proposal.version != v.latest.version+1:
+		v.proposal = numberedState{v.latest.version + 1, digest}
+	}
+	if v.proposal.digest != digest {
+		return 0
+	}
+	return v.proposal.version
+}
+
+// observe records the version of the neighbour's latest snapshot.
+func (v *versions) observe(version uint64, digest section.Digest) {
+	if !v.isCoordinator {
+		v.latest = numberedState{version, digest}
+	}
+}
+
+// accept reports whether the neighbour's snapshot, which this side holds and which includes this
+// side's snapshot numbered sentVersion, may be reported under its version.
+func (v *versions) accept(sentVersion, version uint64, digest section.Digest) bool {
+	switch {
+	case version == 0:
+		return false
+	case !v.isCoordinator || version == sentVersion || v.latest == numberedState{version, digest}:
+		return true
+	case version == sentVersion+1 && v.latest.version == sentVersion:
+		v.latest = numberedState{version, digest}
+		return true
+	}
+	return false
+}
+
+type historyEntry struct {
+	version    uint64
+	view       section.View
+	recordedAt time.Duration
+}
+
+// history holds the recent versions of one overlap, oldest first.
+type history struct{ entries []historyEntry }
+
+func (h *history) record(version uint64, view section.View, now time.Duration) {
+	if last := len(h.entries) - 1; last >= 0 && h.entries[last].version == version {
+		h.entries = h.entries[:last]
+	}
+	for len(h.entries) > 0 && now-h.entries[0].recordedAt > historyDuration {
+		h.entries[0], h.entries = historyEntry{}, h.entries[1:]
+	}
+	h.entries = append(h.entries, historyEntry{version, view, now})
+}
+
+// FindVersion returns the view of a recently agreed version.
+func (e *Edge) FindVersion(version uint64) (section.View, bool) {
+	for index := len(e.history.entries) - 1; index >= 0; index-- {
+		entry := &e.history.entries[index]
+		if entry.version == version && e.engine.Clock.Now-entry.recordedAt <= historyDuration && entry.view.IsReadable() {
+			return entry.view, true
+		}
+	}
+	return section.View{}, false
+}

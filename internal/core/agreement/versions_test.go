@@ -1,0 +1,31 @@
+package agreement
+
+import (
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+)
+
+func TestVersionsNeverReachTheNextIncarnation(t *testing.T) {
+	const incarnation = 7
+	nextFirstVersion := newVersions(true, incarnation+1).latest.version
+	for _, remainingCount := range []uint64{9, 10} {
+		coordinator, follower := newVersions(true, incarnation), newVersions(false, 1)
+		coordinator.latest.version = nextFirstVersion - remainingCount
+		var numberedCount int
+		for state := uint64(1); state < 40; state += 2 {
+			version := coordinator.number(section.Digest{Low: state})
+			follower.observe(version, section.Digest{Low: state})
+			proposal := follower.number(section.Digest{Low: state + 1})
+			if highest := max(version, proposal); highest >= nextFirstVersion {
+				t.Fatalf("version is %d, expected less than the next incarnation's first, %d", highest, nextFirstVersion)
+			}
+			if coordinator.accept(version, proposal, section.Digest{Low: state + 1}) {
+				numberedCount++
+			}
+		}
+		if numberedCount == 0 {
+			t.Fatalf("no proposal was accepted with %d numbers left", remainingCount)
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package gossip
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// MinWideStripSize is the number of tiles from which a strip's writes are broadcast.
+	MinWideStripSize = 3
+	// maxAttemptCount is the number of unacknowledged sends after which a relay is bypassed.
+	maxAttemptCount = 3
+	// maxBroadcastBytes is the largest batch that is broadcast; the overlaps carry larger ones.
+	maxBroadcastBytes = 8 * wire.FragmentSize
+	// maxContextBytes is how much a whole cell may exceed a write's delta and still be sent instead. A
+	// delta names only direct predecessors, so a tile that misses one shows an older write as a conflict
+	// until it arrives. The whole cell prevents that for every key with up to 16 writing tiles.
+	maxContextBytes = 16 * 17
+	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
+	maxSharedBytes = wire.MaxMessageSize / 3
+	// A delivery whose acknowledgement waits for the receiver's fsync or commit gets a second timeout, of
+	// at least minAckDelayAllowance. Most samples of the round trip are heartbeats, which wait for neither.
+	minAckDelayAllowance = 10 * time.Millisecond
+	// maxDeliveries bounds the unacknowledged sends, and the identifiers remembered against duplicates.
+	maxDeliveries = 4096
+)
+
+// Relay is the node as the broadcaster sees it.
+type Relay interface {
+	// LearnBroadcast joins updates once they are durable and then calls done. It reports whether it accepted them.
+	LearnBroadcast(tile *section.Tile, updates []section.Update, done func()) bool
+	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
+	// node's side, and whether on either side. A change of the strip then starts a round on it.
+	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
+	// FallBack hands the delivery of cells to the tile's overlaps.
+	FallBack(updates []section.Update)
+}
+
+// Broadcaster sends the committed writes of wide strips down the tree of sheaf.AppendBroadcastChildren.
+// It is only an accelerator: the cells are in the backlogs of the overlaps too, so whatever it drops
+// still arrives hop by hop.
+type Broadcaster struct {
+	// MaxHopCount is the most hops that a received broadcast had travelled.
+	MaxHopCount uint8
+
+	store  *section.Store
+	link   *link.Link
+	clock  *timer.Clock
+	relay  Relay
+	strips map[stripAddress]*section.Strip
+	serial uint64
+
+	// unsent collects this step's writes for each strip, in the order of unsentStrips.
+	unsent       map[*section.Strip][]section.Update
+	unsentStrips []*section.Strip
+	deliveries   map[wire.BroadcastID]*delivery
+	// bypassedAt holds the time at which each node was last bypassed. The link's own
+	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
+	bypassedAt map[topology.NodeID]time.Duration
+	// seen and seenBefore are two generations of received broadcasts.
+	seen, seenBefore map[wire.BroadcastID]bool
+	scratch          []byte
+}
+
+type stripAddress struct {
+	definition uint64
+	member     uint32
+}
+
+// delivery is one broadcast on its way to one child.
+type delivery struct {
+	strip        *section.Strip
+	message      wire.Broadcast
+	updates      []section.Update
+	attemptCount int
+	retryTimer   timer.Timer
+}
+
+// NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
+func NewBroadcaster(store *section.Store, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
+	b := &Broadcaster{
+		store: store, link: l, clock: clock, relay: relay, serial: firstSerial,
+		strips: map[stripAddress]*section.Strip{}, unsent: map[*section.Strip][]section.Update{},
+		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
+		bypassedAt: map[topology.NodeID]time.Duration{},
+	}
+	for _, tile := range store.Tiles {
+		for _, strip := range tile.Strips {
+			if len(strip.Members) >= MinWideStripSize {
+				b.strips[stripAddress{strip.Definition, uint32(strip.MemberIndex)}] = strip
+			}
+		}
+	}
+	return b
+}
+
+// Add queues a committed write of a wide strip for the next Flush.
+func (b *Broadcaster) Add(update section.Update) {
+	strip := update.Cell.Strip
+	if b.unsent[strip] == nil {
+		b.unsentStrips = append(b.unsentStrips, strip)
+	}
+	b.unsent[strip] = append(b.unsent[strip], update)
+}
+
+// Flush starts one broadcast for each strip with queued writes.
+func (b *Broadcaster) Flush() {
+	for _, strip := range b.unsentStrips {
+		b.serial++
+		root, updates := uint32(strip.MemberIndex), b.unsent[strip]
+		message := wire.Broadcast{BroadcastID: wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}}
+		for _, update := range updates {
+			register := update.Register
+			if whole := update.Cell.Current().Register; len(whole) <= len(register)+maxContextBytes {
+				register = whole
+			}
+			message.Cells = wire.AppendCell(message.Cells, update.Cell, register)
+		}
+		if len(message.Cells) > maxBroadcastBytes {
+			b.relay.FallBack(updates)
+		} else {
+			b.forward(strip, message, updates)
+		}
+		delete(b.unsent, strip)
+	}
+	b.unsentStrips = b.unsentStrips[:0]
+}
+
+// forward sends a broadcast to the children of message.Member.
+func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
+	for _, child := range sheaf.AppendBroadcastChildren(nil, len(strip.Members), int(message.Root), int(message.Member)) {
+		d := &delivery{strip: strip, message: message, updates: updates}
+		d.message.Member = uint32(child)
+		d.message.HopCount++
+		if b.deliveries[d.message.BroadcastID] == nil {
+			b.clock.Init(&d.retryTimer, func() { b.retry(d) })
+			b.send(d)
+		}
+	}
+}
+
+// send makes the next attempt of a delivery, or bypasses its receiver.
+func (b *Broadcaster) send(d *delivery) {
+	peer := b.link.GetPeer(d.strip.Members[d.message.Member].Node)
+	switch {
+	case len(b.deliveries) >= maxDeliveries || !b.link.Budgets[wire.ClassGossip].IsAvailable():
+		// The scheduler decides how a scarce budget is spent.
+		b.relay.FallBack(d.updates)
+	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):
+		b.bypassedAt[peer.ID] = b.clock.Now
+		b.relay.FallBack(d.updates)
+		bypassed := d.message
+		bypassed.HopCount--
+		b.forward(d.strip, bypassed, d.updates)
+	default:
+		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
+		var startsRound, delaysAck bool
+		if d.attemptCount == 0 {
+			startsRound, delaysAck = b.relay.FindReaders(d.strip, peer.ID)
+		}
+		// Only the origin has joined the cells already, so only its round leaves now.
+		b.sendMessage(peer, b.scratch, startsRound && d.message.HopCount == 1)
+		timeout := peer.RoundTrip.GetTimeout(d.attemptCount)
+		if delaysAck {
+			timeout += max(timeout, minAckDelayAllowance)
+		}
+		b.deliveries[d.message.BroadcastID] = d
+		d.retryTimer.SetAfter(timeout)
+		d.attemptCount++
+	}
+}
+
+// sendMessage sends a message in the gossip class or, with sharesRound, in the datagram of a round.
+func (b *Broadcaster) sendMessage(peer *link.Peer, message []byte, sharesRound bool) {
+	if sharesRound && len(message) <= maxSharedBytes && b.link.Budgets[wire.ClassAgreement].IsAvailable() {
+		b.link.Send(peer, wire.ClassAgreement, message)
+	} else if b.link.Budgets[wire.ClassGossip].IsAvailable() {
+		b.link.Send(peer, wire.ClassGossip, message)
+	}
+}
+
+func (b *Broadcaster) acknowledge(peer *link.Peer, id wire.BroadcastID, sharesRound bool) {
+	b.scratch = (&wire.Broadcast{BroadcastID: id}).Append(b.scratch[:0], wire.TypeBroadcastAck)
+	b.sendMessage(peer, b.scratch, sharesRound)
+}
+
+// isSuspected reports that peer gets one attempt. With none, the first write after a heal would go
+// from its origin straight to every member, which exceeds the origin's budget.
+func (b *Broadcaster) isSuspected(peer *link.Peer) bool {
+	return peer.IsSilent() || b.bypassedAt[peer.ID] > peer.LastHeardAt
+}
+
+func (b *Broadcaster) retry(d *delivery) {
+	delete(b.deliveries, d.message.BroadcastID)
+	b.send(d)
+}
+
+// HandleBroadcast forwards a broadcast before its own fsync, since the writes are already committed.
+// It acknowledges at once too, unless that fsync will end with a round's message to the sender.
+func (b *Broadcaster) HandleBroadcast(received link.Message) error {
+	var message wire.Broadcast
+	if err := message.Decode(received.Body); err != nil {
+		return err
+	}
+	strip := b.strips[stripAddress{message.Strip, message.Member}]
+	if strip == nil {
+		return nil
+	}
+	if int(message.Root) >= len(strip.Members) {
+		return wire.ErrMalformed
+	}
+	id, sender := message.BroadcastID, received.Peer
+	if b.seen[id] || b.seenBefore[id] {
+		b.acknowledge(sender, id, false)
+		return nil
+	}
+	tile := b.store.Tiles[strip.Tile.Index]
+	updates, err := wire.DecodeCells(nil, b.store.Local, tile, message.Cells)
+	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
+	if err != nil || !b.relay.LearnBroadcast(tile, updates, func() {
+		if delaysAck {
+			b.acknowledge(sender, id, true)
+		}
+	}) {
+		return err
+	}
+	if !delaysAck {
+		b.acknowledge(sender, id, false)
+	}
+	if len(b.seen) >= maxDeliveries {
+		b.seen, b.seenBefore = map[wire.BroadcastID]bool{}, b.seen
+	}
+	b.seen[id] = true
+	b.MaxHopCount = max(b.MaxHopCount, message.HopCount)
+	message.Cells = bytes.Clone(message.Cells)
+	b.forward(strip, message, updates)
+	return nil
+}
+
+// HandleAck ends a delivery.
+func (b *Broadcaster) HandleAck(received link.Message) error {
+	var ack wire.Broadcast
+	if err := ack.Decode(received.Body); err != nil {
+		return err
+	}
+	if d := b.deliveries[ack.BroadcastID]; d != nil {
+		d.retryTimer.Stop()
+		delete(b.deliveries, ack.BroadcastID)
+	}
+	return nil
+}

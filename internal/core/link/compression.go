@@ -1,0 +1,55 @@
+package link
+
+import (
+	"github.com/klauspost/compress/s2"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+const (
+	// maxRetainedBytes is the largest compression buffer that is kept for reuse.
+	maxRetainedBytes = 512 << 10
+	// minCompressedRepairBytes is the smallest repair message that holds enough cells to shrink.
+	minCompressedRepairBytes = 256
+)
+
+// retainBuffer returns buffer if it is small enough to keep.
+func retainBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBytes {
+		return nil
+	}
+	return buffer
+}
+
+// compress returns a shorter form of a message that would need fragments, or else the message. Records
+// and cells repeat their tile, strip and field, so a batch shrinks to about a third, and a packet costs
+// far more than compressing it. A repair is short of bytes too, so its smaller messages are compressed
+// as well. The result is valid until the next call.
+func (l *Link) compress(peer *Peer, message []byte) []byte {
+	isRepair := peer.probe.isDue && len(message) >= minCompressedRepairBytes
+	if len(message) <= wire.MaxMessageSize && !isRepair || len(message) > maxTransferSize {
+		return message
+	}
+	buffer := l.compressed
+	if size := 1 + s2.MaxEncodedLen(len(message)); len(buffer) < size {
+		buffer = make([]byte, size)
+		l.compressed = retainBuffer(buffer)
+	}
+	buffer[0] = byte(wire.TypeCompressed)
+	if size := 1 + len(s2.EncodeSnappy(buffer[1:], message)); size < len(message) {
+		return buffer[:size]
+	}
+	return message
+}
+
+func (l *Link) receiveCompressed(message Message) error {
+	if size, err := s2.DecodedLen(message.Body); err != nil || size == 0 || size > maxTransferSize {
+		return wire.ErrMalformed
+	}
+	frame, err := s2.Decode(l.decompressed, message.Body)
+	if err != nil || wire.MessageType(frame[0]) == wire.TypeCompressed || wire.MessageType(frame[0]) == wire.TypeFragment {
+		return wire.ErrMalformed
+	}
+	l.decompressed = retainBuffer(frame)
+	return l.dispatch(message.Peer, frame, message.IsBound)
+}

@@ -1,0 +1,208 @@
+// Package link packs a node's messages into datagrams. It fragments large messages, charges the
+// budgets, limits repair to a congestion window, and tracks each peer's incarnation and liveness.
+// Delivery is not reliable: every protocol above it retries on its own timeout.
+package link
+
+import (
+	"fmt"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// maxRetainedDatagrams bounds the payload buffers of one class that are kept for reuse.
+const maxRetainedDatagrams = 512
+
+// Message is a received message. Body is valid only during the call that delivers it.
+type Message struct {
+	Peer *Peer
+	Type wire.MessageType
+	Body []byte
+	// IsBound reports that the sender composed the message for the present incarnations of both nodes.
+	IsBound bool
+}
+
+// Handler receives the link's events.
+type Handler interface {
+	HandleMessage(Message) error
+	// HandleRestart reports a higher incarnation of peer, before any message from it.
+	HandleRestart(peer *Peer)
+	// HandleReady reports that peer.IsReady became true.
+	HandleReady(peer *Peer)
+}
+
+// Link is a node's side of the network.
+type Link struct {
+	Budgets [wire.ClassCount]Budget
+	Window  Window
+	// SeenIncarnation is the highest incarnation of this node that a peer has named.
+	SeenIncarnation uint64
+
+	self        topology.NodeID
+	incarnation uint64
+	start       uint32
+	clock       *timer.Clock
+	handler     Handler
+	peers       map[topology.NodeID]*Peer
+
+	outbox    [wire.ClassCount][]wire.Datagram
+	openPeers []*Peer
+	taken     []wire.Datagram
+	// loopback holds the frames that the node has sent to itself.
+	loopback, spareLoopback []byte
+
+	transfers      []*Transfer
+	nextTransferID uint32
+	transferTimer  timer.Timer
+	catchUp        Budget
+	queueDelay     queueDelay
+
+	scratch, compressed, decompressed []byte
+}
+
+// New returns a link with unlimited budgets. start must be random.
+func New(self topology.NodeID, clock *timer.Clock, handler Handler, start uint32) *Link {
+	l := &Link{self: self, clock: clock, handler: handler, peers: map[topology.NodeID]*Peer{}, start: start, nextTransferID: start}
+	for class := range l.Budgets {
+		l.Budgets[class].clock = clock
+	}
+	l.catchUp.clock = clock
+	l.Window.init(l)
+	clock.Init(&l.transferTimer, func() {})
+	return l
+}
+
+// GetPeer returns the state of a node, and creates it on first use.
+func (l *Link) GetPeer(id topology.NodeID) *Peer {
+	peer := l.peers[id]
+	if peer == nil {
+		peer = &Peer{ID: id, link: l, RoundTrip: l.NewRoundTrip()}
+		l.clock.Init(&peer.pingTimer, peer.ping)
+		l.peers[id] = peer
+	}
+	return peer
+}
+
+// SetIncarnation ends recovery: later datagrams carry the incarnation.
+func (l *Link) SetIncarnation(incarnation uint64) {
+	l.incarnation = incarnation
+	l.GetPeer(l.self).Incarnation = incarnation
+	l.closeDatagrams()
+}
+
+// Send queues a message and charges it to class. Unless the class is unlimited, the caller first
+// checks Budget.IsAvailable. A message that needs fragments leaves as the budget allows, and Send
+// returns its transfer; otherwise it returns nil. Send does not retain message.
+func (l *Link) Send(peer *Peer, class wire.Class, message []byte) *Transfer {
+	if peer.IsSelf() {
+		l.loopback = wire.AppendBytes(l.loopback, message)
+		return nil
+	}
+	if message = l.compress(peer, message); len(message) <= wire.MaxMessageSize {
+		l.pack(peer, class, message)
+		return nil
+	}
+	transfer := l.startTransfer(peer, class, message)
+	transfer.sendFragments()
+	return transfer
+}
+
+// pack adds a message to the peer's open datagram of that class, or to a new one.
+func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
+	outbox, position := l.outbox[class], peer.open[class]
+	if position == 0 || len(outbox[position-1].Payload)+2+len(message) > wire.MaxPayloadSize {
+		if len(outbox) < cap(outbox) {
+			outbox = outbox[:len(outbox)+1]
+		} else {
+			outbox = append(outbox, wire.Datagram{})
+		}
+		position = len(outbox)
+		datagram := &outbox[position-1]
+		if datagram.Payload == nil {
+			datagram.Payload = make([]byte, 0, wire.MaxPayloadSize)
+		}
+		header := wire.Header{Sender: l.incarnation, Receiver: peer.Incarnation, Start: l.start}
+		*datagram = wire.Datagram{Peer: peer.ID, Class: class, Payload: header.Append(datagram.Payload[:0])}
+		l.Budgets[class].charge(wire.PacketOverhead+len(datagram.Payload), 1)
+		l.outbox[class], peer.open[class], l.openPeers = outbox, position, append(l.openPeers, peer)
+	}
+	datagram := &outbox[position-1]
+	previousSize := len(datagram.Payload)
+	datagram.Payload = wire.AppendBytes(datagram.Payload, message)
+	l.Budgets[class].charge(len(datagram.Payload)-previousSize, 0)
+}
+
+func (l *Link) closeDatagrams() {
+	for _, peer := range l.openPeers {
+		peer.open = [wire.ClassCount]int{}
+	}
+	l.openPeers = l.openPeers[:0]
+}
+
+// TakeDatagrams returns the queued datagrams in order of priority. They are valid until the next Send.
+func (l *Link) TakeDatagrams() []wire.Datagram {
+	l.closeDatagrams()
+	clear(l.taken)
+	l.taken = l.taken[:0]
+	for class, outbox := range l.outbox {
+		l.taken = append(l.taken, outbox...)
+		if len(outbox) > maxRetainedDatagrams {
+			clear(outbox[maxRetainedDatagrams:])
+		}
+		l.outbox[class] = outbox[:0]
+	}
+	return l.taken
+}
+
+// Receive delivers the messages of a datagram.
+func (l *Link) Receive(from topology.NodeID, payload []byte) error {
+	header, frames, err := wire.DecodeHeader(payload)
+	if err != nil {
+		return err
+	}
+	peer := l.GetPeer(from)
+	l.SeenIncarnation = max(l.SeenIncarnation, header.Receiver)
+	peer.observeHeader(header)
+	isBound := l.incarnation != 0 && header.Receiver == l.incarnation && header.Sender != 0 && header.Sender == peer.Incarnation
+	return wire.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, isBound) })
+}
+
+// HasLoopback reports whether messages wait for DeliverLoopback.
+func (l *Link) HasLoopback() bool { return len(l.loopback) > 0 }
+
+// DeliverLoopback delivers the messages that the node has sent to itself so far.
+func (l *Link) DeliverLoopback() error {
+	self, frames := l.GetPeer(l.self), l.loopback
+	self.LastHeardAt = l.clock.Now
+	l.loopback, l.spareLoopback = l.spareLoopback[:0], frames
+	return wire.VisitFrames(frames, func(frame []byte) error { return l.dispatch(self, frame, true) })
+}
+
+// SendPong shows the peer this node's incarnation, and which of the peer's it knows.
+func (l *Link) SendPong(peer *Peer) { l.Send(peer, wire.ClassCommit, []byte{byte(wire.TypePong)}) }
+
+func (l *Link) dispatch(peer *Peer, frame []byte, isBound bool) (err error) {
+	if len(frame) == 0 {
+		return wire.ErrMalformed
+	}
+	message := Message{Peer: peer, Type: wire.MessageType(frame[0]), Body: frame[1:], IsBound: isBound}
+	switch message.Type {
+	case wire.TypePing:
+		l.SendPong(peer)
+	case wire.TypePong:
+		l.Window.handlePong(peer)
+	case wire.TypeFragment:
+		err = l.receiveFragment(message)
+	case wire.TypeFragmentAck:
+		err = l.receiveFragmentAck(message)
+	case wire.TypeCompressed:
+		err = l.receiveCompressed(message)
+	default:
+		err = l.handler.HandleMessage(message)
+	}
+	if err != nil {
+		return fmt.Errorf("message type %d: %w", message.Type, err)
+	}
+	return nil
+}

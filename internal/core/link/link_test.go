@@ -1,0 +1,202 @@
+package link
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+type recorder struct {
+	bodies       [][]byte
+	boundCount   int
+	restartCount int
+}
+
+func (r *recorder) HandleMessage(message Message) error {
+	r.bodies = append(r.bodies, bytes.Clone(message.Body))
+	if message.IsBound {
+		r.boundCount++
+	}
+	return nil
+}
+
+func (r *recorder) HandleRestart(*Peer) { r.restartCount++ }
+func (r *recorder) HandleReady(*Peer)   {}
+
+// pair is two links joined by a network with a delay of 1 ms.
+type pair struct {
+	t         *testing.T
+	clock     timer.Clock
+	links     [2]*Link
+	recorders [2]recorder
+	random    *rand.Rand
+	lossRate  float64
+	// sentBytes counts what link 0 has emitted, as a packet filter would.
+	sentBytes int
+}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t, random: rand.New(rand.NewPCG(1, 2))}
+	for index := range p.links {
+		p.links[index] = New(topology.NodeID(index), &p.clock, &p.recorders[index], 0)
+		p.links[index].SetIncarnation(1)
+	}
+	p.links[0].GetPeer(1).Connect()
+	p.runFor(time.Second)
+	p.sentBytes = 0
+	return p
+}
+
+func (p *pair) runFor(duration time.Duration) {
+	for end := p.clock.Now + duration; p.clock.Now < end; p.clock.Now += time.Millisecond {
+		p.clock.RunDueTimers()
+		for index, l := range p.links {
+			l.SendFragments()
+			datagrams := l.TakeDatagrams()
+			p.random.Shuffle(len(datagrams), func(i, j int) { datagrams[i], datagrams[j] = datagrams[j], datagrams[i] })
+			for _, datagram := range datagrams {
+				if len(datagram.Payload) > wire.MaxPayloadSize {
+					p.t.Fatalf("a payload has %d bytes, expected at most %d", len(datagram.Payload), wire.MaxPayloadSize)
+				}
+				if index == 0 {
+					p.sentBytes += len(datagram.Payload) + wire.PacketOverhead
+				}
+				if p.random.Float64() >= p.lossRate {
+					if err := p.links[1-index].Receive(topology.NodeID(index), datagram.Payload); err != nil {
+						p.t.Fatal(err)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (p *pair) send(class wire.Class, size int) (body []byte) {
+	message := make([]byte, size)
+	for index := range message {
+		message[index] = byte(p.random.Uint32())
+	}
+	message[0] = byte(wire.TypeExchange)
+	p.links[0].Send(p.links[0].GetPeer(1), class, message)
+	return message[1:]
+}
+
+func (p *pair) expectOnly(body []byte) {
+	p.t.Helper()
+	if bodies := p.recorders[1].bodies; len(bodies) != 1 || !bytes.Equal(bodies[0], body) {
+		p.t.Fatalf("received %d messages, expected exactly the one of %d bytes", len(bodies), len(body))
+	}
+}
+
+func TestMessagesOfEverySizeArrive(t *testing.T) {
+	for _, size := range []int{1, wire.MaxMessageSize, wire.MaxMessageSize + 1, 8 * wire.FragmentSize, wire.WindowSize*wire.FragmentSize + 1} {
+		p := newPair(t)
+		body := p.send(wire.ClassCommit, size)
+		p.runFor(time.Second)
+		p.expectOnly(body)
+	}
+}
+
+func TestSmallMessagesShareADatagram(t *testing.T) {
+	p := newPair(t)
+	for range 20 {
+		p.send(wire.ClassAgreement, 50)
+	}
+	if count := len(p.links[0].TakeDatagrams()); count != 1 {
+		t.Errorf("20 messages of 50 bytes took %d datagrams, expected 1", count)
+	}
+}
+
+func TestLargeMessageRepeatsOnlyLostFragments(t *testing.T) {
+	const size = 3 << 20
+	p := newPair(t)
+	p.lossRate = 0.05
+	body := p.send(wire.ClassCommit, size)
+	p.runFor(30 * time.Second)
+	p.expectOnly(body)
+	if limit := size * 125 / 100; p.sentBytes > limit {
+		t.Errorf("sent %d bytes for a message of %d at 5%% loss, expected at most %d", p.sentBytes, size, limit)
+	}
+}
+
+func TestMessageLargerThanASecondOfBudgetIsPaced(t *testing.T) {
+	const rate = 20_000
+	p := newPair(t)
+	p.links[0].Budgets[wire.ClassGossip].Bytes.Rate = rate
+	body := p.send(wire.ClassGossip, 5*rate)
+	for second := range 7 {
+		p.sentBytes = 0
+		p.runFor(time.Second)
+		if limit := int(rate*(time.Second+BurstDuration).Seconds()) + wire.MaxPayloadSize + wire.PacketOverhead; p.sentBytes > limit {
+			t.Errorf("second %d: sent %d bytes, expected at most %d", second, p.sentBytes, limit)
+		}
+	}
+	p.expectOnly(body)
+}
+
+func TestMessageForAnEarlierIncarnationIsNotBound(t *testing.T) {
+	p := newPair(t)
+	p.links[1].SetIncarnation(2)
+	p.send(wire.ClassAgreement, 10)
+	p.links[1].SendPong(p.links[1].GetPeer(0))
+	p.runFor(10 * time.Millisecond)
+	if p.recorders[1].boundCount != 0 || p.recorders[0].restartCount != 2 {
+		t.Fatalf("%d bound messages and %d restarts, expected 0 and 2", p.recorders[1].boundCount, p.recorders[0].restartCount)
+	}
+	p.send(wire.ClassAgreement, 10)
+	p.runFor(10 * time.Millisecond)
+	if p.recorders[1].boundCount != 1 {
+		t.Errorf("%d bound messages after the restart was seen, expected 1", p.recorders[1].boundCount)
+	}
+}
+
+func TestPauseDoesNotInflateTheTimeout(t *testing.T) {
+	r := newPair(t).links[0].NewRoundTrip()
+	for range 50 {
+		r.AddSample(3 * time.Millisecond)
+	}
+	r.AddSample(500 * time.Millisecond)
+	if timeout := r.GetTimeout(0); timeout > 15*time.Millisecond {
+		t.Errorf("timeout after one 500 ms sample is %v, expected at most 15ms", timeout)
+	}
+	for range 20 {
+		r.AddSample(80 * time.Millisecond)
+	}
+	if timeout := r.GetTimeout(0); timeout < 80*time.Millisecond {
+		t.Errorf("timeout after lasting 80 ms samples is %v, expected at least 80ms", timeout)
+	}
+}
+
+func TestRepetitiveMessageIsCompressed(t *testing.T) {
+	p := newPair(t)
+	message := append([]byte{byte(wire.TypeExchange)}, bytes.Repeat([]byte("one record "), 1000)...)
+	p.links[0].Send(p.links[0].GetPeer(1), wire.ClassCommit, message)
+	p.runFor(time.Second)
+	p.expectOnly(message[1:])
+	if p.sentBytes > wire.MaxDatagramSize {
+		t.Errorf("sent %d bytes, expected one datagram", p.sentBytes)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	sender := New(0, &timer.Clock{}, &recorder{}, 0)
+	for _, message := range [][]byte{{byte(wire.TypePing)}, bytes.Repeat([]byte{byte(wire.TypeAppend)}, 5000)} {
+		sender.Send(sender.GetPeer(1), wire.ClassCommit, message)
+		f.Add(bytes.Clone(sender.TakeDatagrams()[0].Payload))
+	}
+	f.Add(wire.AppendBytes(wire.Header{Sender: 1, Receiver: 1}.Append(nil), (&wire.Fragment{TotalSize: 1, RequestsAck: true, Data: []byte{byte(wire.TypePing)}}).Append(nil)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		p := newPair(t)
+		_ = p.links[1].Receive(0, payload) // An error is a valid answer; the link must keep working.
+		p.runFor(10 * time.Millisecond)
+		p.recorders[1].bodies = nil
+		body := p.send(wire.ClassCommit, 100)
+		p.runFor(10 * time.Millisecond)
+		p.expectOnly(body)
+	})
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// arrival is one record of learned cells on its way to the disk or to the backups.
+type arrival struct {
+	intake  *intake
+	updates []section.Update
+	// actions run in order once the updates may be joined.
+	actions []func()
+	// firstAction backs actions until a second message waits.
+	firstAction [1]func()
+}
+
+// pendingCell is a state of a cell that an arrival will make durable.
+type pendingCell struct {
+	register cell.Register
+	arrival  *arrival
+}
+
+// beginArrival registers the changes that updates make to wide strips, which alone have several paths to a tile.
+func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
+	a := &arrival{intake: i, updates: updates}
+	a.actions = append(a.firstAction[:0], done)
+	for _, update := range updates {
+		if len(update.Cell.Strip.Members) < gossip.MinWideStripSize {
+			continue
+		}
+		current := update.Cell.Current().Register
+		if joined := cell.Join(current, update.Register); joined != current {
+			if i.pendingCells == nil {
+				i.pendingCells = map[*section.Cell]pendingCell{}
+			}
+			i.pendingCells[update.Cell] = pendingCell{joined, a}
+		}
+	}
+	return a
+}
+
+// Finish implements replication.Pending. An aborted record runs no action, so its senders repeat it.
+func (a *arrival) Finish(err error) {
+	if len(a.intake.pendingCells) > 0 {
+		for _, update := range a.updates {
+			if a.intake.pendingCells[update.Cell].arrival == a {
+				delete(a.intake.pendingCells, update.Cell)
+			}
+		}
+	}
+	if err == nil {
+		for _, action := range a.actions {
+			action()
+		}
+	}
+}
+
+// findArrival returns the arrival that already carries all of update, or nil.
+func (i *intake) findArrival(update section.Update) *arrival {
+	if pending, isPending := i.pendingCells[update.Cell]; isPending && cell.Join(pending.register, update.Register) == pending.register {
+		return pending.arrival
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+)
+
+const (
+	// Each auditInterval the node recomputes the digests of auditCellCount cells, which stops the event
+	// loop for less than half a millisecond.
+	auditInterval  = 10 * time.Second
+	auditCellCount = 5000
+)
+
+// auditor recomputes digests from the cells in turn, so that an incremental digest cannot drift unnoticed.
+type auditor struct {
+	node        *Node
+	tile, strip int
+	timer       timer.Timer
+}
+
+func (a *auditor) start() {
+	a.node.clock.Init(&a.timer, a.auditStrips)
+	a.timer.SetAfter(auditInterval)
+}
+
+func (a *auditor) auditStrips() {
+	tiles, cellCount := a.node.store.Tiles, 0
+	for a.tile < len(tiles) && cellCount < auditCellCount {
+		if a.strip == len(tiles[a.tile].Strips) {
+			a.tile, a.strip = a.tile+1, 0
+			continue
+		}
+		count, err := tiles[a.tile].Strips[a.strip].ContinueAudit(auditCellCount - cellCount)
+		if err != nil {
+			a.node.Stop(err)
+			return
+		}
+		if cellCount += count; cellCount < auditCellCount {
+			a.strip++
+		}
+	}
+	if a.tile == len(tiles) {
+		a.tile = 0
+	}
+	a.timer.SetAfter(auditInterval)
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"iter"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// Output lists what the driver must do after Flush. The node itself holds back every message and
+// result that depends on a disk write, so the driver may perform the actions in any order.
+type Output struct {
+	// Datagrams is in order of priority. The payloads are valid until the next call of the node.
+	Datagrams []wire.Datagram
+	// DiskWrite, unless empty, is a block to append atomically and fsync. The driver then calls
+	// CompleteDiskWrite. The block stays valid, and no other is issued, until that call.
+	DiskWrite []byte
+	// Checkpoint, unless nil, yields blocks that replace every block written so far, this Output's
+	// DiskWrite included. Any goroutine may iterate over it, once, at any later time; each block is
+	// valid until the next is yielded. The driver installs the blocks atomically and then calls
+	// CompleteCheckpoint, with or without success. It is only ever issued together with a DiskWrite.
+	Checkpoint iter.Seq[[]byte]
+	// Deadline is the node time at which the driver must call SetTime and Flush again.
+	Deadline time.Duration
+	// Err, unless nil, means that the node has stopped and has failed all of its requests.
+	Err error
+}
+
+// State is the phase of a node. The numbers equal those of sheaf.v1.NodeState.
+type State uint8
+
+// The states.
+const (
+	StateRecovering State = iota + 1
+	StateReady
+	StateReadOnly
+)
+
+// Summary holds the state and the counters of a node.
+type Summary struct {
+	State State
+	// Detail says, unless State is StateReady, what the node waits for and what the operator can do.
+	Detail      string
+	Incarnation uint64
+	Traffic     [wire.ClassCount]Traffic
+
+	CellCount, LogBytes, HistoryBytes, PendingWriteBytes, WatchCount uint64
+	// BacklogCellCount is the number of cells that neighbours have not acknowledged.
+	BacklogCellCount uint64
+	// Energy is the sum of the known squared residuals of the overlaps that the node coordinates.
+	Energy float64
+	// UnknownResidualCount is the number of those overlaps whose residual is unknown.
+	UnknownResidualCount uint64
+
+	CommittedWriteCount, RefusedRequestCount, AbortCount, DiskWriteCount uint64
+	AgreedReadCount, UnsettledReadCount                                  uint64
+	// MaxBroadcastHopCount is the most hops that a received broadcast had travelled.
+	MaxBroadcastHopCount uint64
+}
+
+// Traffic counts what one class has sent, with wire.PacketOverhead for each packet.
+type Traffic struct {
+	SentBytes, SentPackets uint64
+	// A budget of 0 is unlimited.
+	BudgetBytesPerSecond, BudgetPacketsPerSecond uint64
+}

@@ -1,0 +1,134 @@
+// Package reconcile tracks which cells of an overlap the neighbour may lack, and finds them again
+// after that knowledge is lost. Gossip and agreement share it.
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// Backlog is the set of cells of one overlap that the neighbour has not acknowledged. It holds each
+// key once however often it is written, so its size is bounded by the overlap's.
+//
+// Invariant: unless either side has restarted, the neighbour durably holds every cell outside the set.
+type Backlog struct {
+	// Strips lists the overlap's strips in the tile's order.
+	Strips []*section.Strip
+
+	entries []entry
+	// positions holds, for each cell of a strip that has several overlaps, the position in entries plus one.
+	positions  [][]int32
+	byteCount  int
+	eagerCount int
+	blocks     []blockSummary
+}
+
+type entry struct {
+	cell *section.Cell
+	// baseline is the register that the neighbour is believed to hold.
+	baseline cell.Register
+	energy   float64
+	markedAt time.Duration
+	size     int32
+	// isLazy is set while a broadcast is expected to deliver the cell. It then causes no message and
+	// adds no residual, but any message of the overlap carries it.
+	isLazy bool
+	// isSent is set once a message has carried the cell's current state.
+	isSent bool
+}
+
+// NewBacklog returns an empty backlog.
+func NewBacklog(strips []*section.Strip) Backlog {
+	return Backlog{Strips: strips, positions: make([][]int32, len(strips))}
+}
+
+// CountCells returns the number of cells in the set.
+func (b *Backlog) CountCells() int { return len(b.entries) }
+
+// CountBytes returns the approximate encoded size of the set.
+func (b *Backlog) CountBytes() int { return b.byteCount }
+
+// HasEagerCells reports whether some cell relies on this overlap for its delivery.
+func (b *Backlog) HasEagerCells() bool { return b.eagerCount > 0 }
+
+func (b *Backlog) getPosition(c *section.Cell) *int32 {
+	if len(c.Strip.Overlaps) == 1 {
+		return &c.BacklogPosition // saves a cache miss
+	}
+	stripIndex, _ := slices.BinarySearchFunc(b.Strips, c.Strip.Index, func(strip *section.Strip, index int) int { return strip.Index - index })
+	positions := &b.positions[stripIndex]
+	if missing := int(c.Index) + 1 - len(*positions); missing > 0 {
+		*positions = append(*positions, make([]int32, missing)...)
+	}
+	return &(*positions)[c.Index]
+}
+
+// account adds an entry to the totals, or with sign -1 removes it.
+func (b *Backlog) account(e *entry, sign int) {
+	b.byteCount += sign * int(e.size)
+	if !e.isLazy {
+		b.eagerCount += sign
+	}
+}
+
+// Add marks a cell as possibly missing at the neighbour, which is believed to hold baseline.
+func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now time.Duration) {
+	position := b.getPosition(c)
+	if *position == 0 {
+		b.entries = append(b.entries, entry{cell: c, baseline: baseline, markedAt: now, isLazy: true})
+		*position = int32(len(b.entries))
+	}
+	e := &b.entries[*position-1]
+	b.account(e, -1)
+	e.size, e.energy, e.isLazy, e.isSent = int32(wire.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
+	b.account(e, 1)
+	b.invalidate(int(*position - 1))
+}
+
+// Promote makes a lazy cell eager.
+func (b *Backlog) Promote(c *section.Cell) {
+	if *b.getPosition(c) != 0 {
+		b.Add(c, "", false, 0)
+	}
+}
+
+// Remove records that the neighbour holds the cell's current state.
+func (b *Backlog) Remove(c *section.Cell) {
+	position := b.getPosition(c)
+	if *position == 0 {
+		return
+	}
+	index, last := *position-1, len(b.entries)-1
+	b.account(&b.entries[index], -1)
+	b.invalidate(int(index))
+	b.invalidate(last)
+	*b.getPosition(b.entries[last].cell) = index + 1
+	b.entries[index], b.entries[last] = b.entries[last], entry{}
+	b.entries = b.entries[:last]
+	*b.getPosition(c) = 0
+}
+
+// Acknowledge records that the neighbour holds c as it was in view.
+func (b *Backlog) Acknowledge(c *section.Cell, view *section.View) {
+	if !c.HasChangedSince(view.Sequence) {
+		b.Remove(c)
+	} else if position := *b.getPosition(c); position != 0 {
+		e := &b.entries[position-1]
+		e.baseline, e.energy = view.GetRegister(c), unknownEnergy
+		b.invalidate(int(position - 1))
+	}
+}
+
+// AcknowledgeAll records that the neighbour holds all of view.
+func (b *Backlog) AcknowledgeAll(view *section.View) {
+	for index := len(b.entries) - 1; index >= 0; index-- {
+		b.Acknowledge(b.entries[index].cell, view)
+	}
+	if len(b.entries) == 0 && cap(b.entries) > maxCandidates {
+		b.entries = nil
+	}
+}

@@ -1,0 +1,120 @@
+package section
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// FieldIDSize is the length of the field ID that begins a cell's key.
+const FieldIDSize = 4
+
+// AppendKey appends the key of a cell: its field's ID, little-endian, and its name.
+func AppendKey(buffer []byte, field *topology.Field, name string) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(field.ID)), name...)
+}
+
+// State is one immutable content of a cell.
+type State struct {
+	Register cell.Register
+	Digest   Digest
+	// sequence is the number of the change that produced this state.
+	sequence uint64
+	// previous is the state that this one replaced, until the store's history drops it.
+	previous *State
+}
+
+var emptyState = &State{}
+
+// Cell is one key of one tile. Cells are never removed: a delete is a write.
+type Cell struct {
+	Strip *Strip
+	Field *topology.Field
+	Key   string
+	// KeyHash is the same on every tile. It seeds the digest and places the cell in a key range.
+	KeyHash uint64
+	// Index is the position in Strip.Cells.
+	Index int32
+	// Pending is the join of the PendingCount writes that the tile has accepted and not committed.
+	PendingCount int32
+	Pending      cell.Register
+	// IsLogged means that the replicated log may hold the only copy of the cell on the node's disk.
+	IsLogged bool
+	// BacklogPosition belongs to the backlog of the strip's overlap, if the strip has only one.
+	BacklogPosition int32
+
+	// state is atomic because a checkpoint reads it from another goroutine.
+	state atomic.Pointer[State]
+	// older and newer link the strip's cells in the order of their last change.
+	older, newer *Cell
+}
+
+// Name returns the key without its field.
+func (c *Cell) Name() string { return c.Key[FieldIDSize:] }
+
+// Current returns the committed state. Any goroutine may call it.
+func (c *Cell) Current() *State { return c.state.Load() }
+
+// HasChangedSince reports whether a change numbered above sequence altered the cell.
+func (c *Cell) HasChangedSince(sequence uint64) bool { return c.Current().sequence > sequence }
+
+// GetStateAt returns the state after the change numbered sequence, which must be within the history.
+func (c *Cell) GetStateAt(sequence uint64) *State {
+	for state := c.Current(); state != nil; state = state.previous {
+		if state.sequence <= sequence {
+			return state
+		}
+	}
+	return emptyState
+}
+
+// Strip holds the cells of one strip of one tile.
+type Strip struct {
+	*topology.LocalStrip
+	// Cells is in order of creation. It may hold cells whose register is still empty.
+	Cells []*Cell
+
+	store  *Store
+	index  cellIndex
+	digest Digest
+	newest *Cell
+	// horizon is the lowest sequence at which every cell's state is still known.
+	horizon uint64
+	// auditedDigest is the digest of the first auditedCount cells, which the running audit has covered.
+	auditedCount  int
+	auditedDigest Digest
+}
+
+// FindCell returns the cell with a key made by AppendKey, or nil.
+func (s *Strip) FindCell(key []byte) *Cell { return s.index.findCell(key) }
+
+// CreateCell adds an empty cell for a key that FindCell did not find.
+func (s *Strip) CreateCell(field *topology.Field, key []byte) *Cell {
+	c := newCell(key)
+	c.Strip, c.Field, c.KeyHash, c.Index = s, field, xxh3.HashSeed(key, uint64(s.ID)), int32(len(s.Cells))
+	c.state.Store(emptyState)
+	s.Cells = append(s.Cells, c)
+	s.index.addCell(c, len(s.Cells))
+	s.store.CellCount++
+	return c
+}
+
+func (s *Strip) moveToNewest(c *Cell) {
+	if s.newest == c {
+		return
+	}
+	if c.newer != nil {
+		c.newer.older = c.older
+	}
+	if c.older != nil {
+		c.older.newer = c.newer
+	}
+	if s.newest != nil {
+		s.newest.newer = c
+	}
+	c.older, c.newer, s.newest = s.newest, nil, c
+}

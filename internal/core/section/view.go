@@ -1,0 +1,93 @@
+package section
+
+import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
+
+// View is an immutable state of some strips: their state at one moment, optionally joined with
+// updates that the section has joined since. Taking a view copies nothing.
+type View struct {
+	Digest Digest
+	// Sequence is the number of the last change that the view includes in full.
+	Sequence uint64
+	strips   []*Strip
+	overlay  map[*Cell]cell.Register
+}
+
+// TakeView returns the current state of strips.
+func (s *Store) TakeView(strips []*Strip) View {
+	view := View{Sequence: s.sequence, strips: strips}
+	for _, strip := range strips {
+		view.Digest = view.Digest.Add(strip.digest)
+	}
+	return view
+}
+
+// IsReadable reports whether the history still holds the view. Its other methods require that.
+func (v *View) IsReadable() bool {
+	for _, strip := range v.strips {
+		if strip.horizon > v.Sequence {
+			return false
+		}
+	}
+	return true
+}
+
+// Join returns the join of a view from TakeView with updates, each of a different cell.
+func (v *View) Join(updates []Update) View {
+	joined := *v
+	for _, update := range updates {
+		state := update.Cell.GetStateAt(v.Sequence)
+		register := cell.Join(state.Register, update.Register)
+		if register == state.Register {
+			continue
+		}
+		if joined.overlay == nil {
+			joined.overlay = make(map[*Cell]cell.Register, len(updates))
+		}
+		joined.overlay[update.Cell] = register
+		joined.Digest = joined.Digest.Subtract(state.Digest).Add(update.Cell.computeDigest(register))
+	}
+	return joined
+}
+
+// GetRegister returns the content of c in the view.
+func (v *View) GetRegister(c *Cell) cell.Register {
+	if register, isOverlaid := v.overlay[c]; isOverlaid {
+		return register
+	}
+	return c.GetStateAt(v.Sequence).Register
+}
+
+// VisitChanges calls visit for each cell that differs from an earlier view, which need not be
+// readable. After the zero View it visits every cell that is not empty. The time is proportional to
+// the number of cells changed since the earlier view.
+func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
+	if v.Digest == earlier.Digest {
+		return
+	}
+	for _, strip := range v.strips {
+		if earlier.Sequence == 0 && len(strip.Cells) <= prefetchCount {
+			loadCells(strip.Cells)
+		}
+		for c := strip.newest; c != nil && c.HasChangedSince(earlier.Sequence); c = c.older {
+			register, isOverlaid := v.overlay[c]
+			if !isOverlaid {
+				state := c.GetStateAt(v.Sequence)
+				if state.sequence <= earlier.Sequence {
+					continue
+				}
+				register = state.Register
+			}
+			if register != earlier.overlay[c] {
+				visit(c, register)
+			}
+		}
+	}
+}
+
+// CountCells returns an upper bound of the number of cells in the view.
+func (v *View) CountCells() (count int) {
+	for _, strip := range v.strips {
+		count += len(strip.Cells)
+	}
+	return count
+}

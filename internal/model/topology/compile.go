@@ -1,0 +1,129 @@
+package topology
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// Topology is a valid topology. It is immutable and safe for concurrent use, and its slices are in
+// name order. The Local values made from one Topology share its nodes, routes and fields.
+type Topology struct {
+	// File is the source, which must not be modified.
+	File *File
+
+	Nodes        []*Peer
+	NodesByID    map[NodeID]*Peer
+	NodesByName  map[string]*Peer
+	Routes       []Route
+	RoutesByTile map[string]*Route
+	Fields       []*Field
+	FieldsByID   map[FieldID]*Field
+	FieldsByName map[string]*Field
+
+	// tileIndexes and overlapTiles hold indexes into File.Tiles.
+	tileIndexes  nameIndex[cell.TileID]
+	overlapTiles [][2]int
+	strips       map[StripID]*stripRecord
+}
+
+// Compile validates file and indexes it. An invalid file gives a *ValidationError with every problem.
+func Compile(file *File) (*Topology, error) {
+	v := newValidator(file)
+	v.checkStrips(v.reportOpenLoops)
+	return v.finish()
+}
+
+// LoadTopology reads, parses and compiles the topology file at path.
+func LoadTopology(path string) (*Topology, error) {
+	file, err := Load(path)
+	if invalid, isInvalid := errors.AsType[*ValidationError](err); isInvalid && invalid.knownProperties != nil {
+		// An unknown property does not hide the file's other errors.
+		v := newValidator(invalid.knownProperties)
+		v.checkStrips(v.reportOpenLoops)
+		return nil, fmt.Errorf("%s: %w", path, slices.Concat(invalid.Problems, v.problems).asError())
+	}
+	if err != nil {
+		return nil, err
+	}
+	compiled, err := Compile(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return compiled, nil
+}
+
+// newValidator runs the checks that look at one entry at a time.
+func newValidator(file *File) *validator {
+	v := &validator{Topology: &Topology{
+		File:   file,
+		strips: make(map[StripID]*stripRecord, len(file.Tiles)+len(file.Overlaps)),
+	}}
+	v.checkHeader()
+	v.checkNodes()
+	v.checkFields()
+	v.checkTiles()
+	v.checkOverlaps()
+	v.buildFields()
+	return v
+}
+
+func (v *validator) finish() (*Topology, error) {
+	if err := v.problems.asError(); err != nil {
+		return nil, err
+	}
+	v.buildNodes()
+	v.buildRoutes()
+	return v.Topology, nil
+}
+
+func (t *Topology) buildFields() {
+	t.FieldsByID = make(map[FieldID]*Field, len(t.File.Fields))
+	t.FieldsByName = make(map[string]*Field, len(t.File.Fields))
+	for _, spec := range t.File.Fields {
+		field := &Field{ID: NewFieldID(spec.Name), Name: spec.Name, Type: fieldTypes[spec.Type], Merge: mergeRules[spec.Merge], ResidualUnit: 1}
+		if spec.Modulus != nil {
+			field.Modulus = *spec.Modulus
+		}
+		if spec.ResidualUnit != nil {
+			field.ResidualUnit = *spec.ResidualUnit
+		}
+		t.Fields = append(t.Fields, field)
+		t.FieldsByID[field.ID], t.FieldsByName[field.Name] = field, field
+	}
+	slices.SortFunc(t.Fields, func(a, b *Field) int { return cmp.Compare(a.Name, b.Name) })
+	for index, field := range t.Fields {
+		field.Index = index
+	}
+}
+
+func (t *Topology) buildNodes() {
+	t.NodesByID = make(map[NodeID]*Peer, len(t.File.Nodes))
+	t.NodesByName = make(map[string]*Peer, len(t.File.Nodes))
+	t.Nodes = make([]*Peer, len(t.File.Nodes))
+	for index, spec := range t.File.Nodes {
+		node := &Peer{ID: NewNodeID(spec.Name), Name: spec.Name, Machine: spec.Machine, PeerAddress: spec.PeerAddress, ClientAddress: spec.ClientAddress}
+		t.Nodes[index], t.NodesByID[node.ID], t.NodesByName[node.Name] = node, node, node
+	}
+	for index, spec := range t.File.Nodes {
+		for _, name := range spec.Backups {
+			t.Nodes[index].Backups = append(t.Nodes[index].Backups, t.NodesByName[name])
+		}
+	}
+	slices.SortFunc(t.Nodes, func(a, b *Peer) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+func (t *Topology) buildRoutes() {
+	t.Routes = make([]Route, len(t.File.Tiles))
+	for index, tile := range t.File.Tiles {
+		t.Routes[index] = Route{Tile: tile.Name, Node: t.NodesByName[tile.Node], Location: tile.Location}
+	}
+	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
+	t.RoutesByTile = make(map[string]*Route, len(t.Routes))
+	for index := range t.Routes {
+		t.RoutesByTile[t.Routes[index].Tile] = &t.Routes[index]
+	}
+}

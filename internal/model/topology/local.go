@@ -1,0 +1,155 @@
+package topology
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+)
+
+// IDs are hashes of names, so they survive edits of the topology file. They are never 0, and
+// validation rejects a collision. They are part of the stored format.
+type (
+	// NodeID identifies a node.
+	NodeID uint64
+	// StripID identifies a strip.
+	StripID uint64
+	// OverlapID identifies an overlap.
+	OverlapID uint64
+	// FieldID identifies a field.
+	FieldID uint32
+)
+
+// Local is the part of a valid topology that one node keeps in memory. It is immutable, and its
+// slices are in name order unless stated otherwise.
+type Local struct {
+	ClusterID  string
+	Generation uint64
+	Self       *Peer
+	// Nodes lists every node of the cluster, Self included.
+	Nodes       []*Peer
+	NodesByID   map[NodeID]*Peer
+	NodesByName map[string]*Peer
+	// Routes lists every tile of the cluster.
+	Routes       []Route
+	RoutesByTile map[string]*Route
+	// OverlapCount is the number of overlaps in the whole cluster.
+	OverlapCount int
+
+	Fields       []*Field
+	FieldsByID   map[FieldID]*Field
+	FieldsByName map[string]*Field
+
+	// Tiles lists the tiles that Self owns.
+	Tiles       []*LocalTile
+	TilesByID   map[cell.TileID]*LocalTile
+	TilesByName map[string]*LocalTile
+}
+
+// Peer is one node of the cluster.
+type Peer struct {
+	ID            NodeID
+	Name          string
+	Machine       string
+	PeerAddress   string
+	ClientAddress string
+	// Backups is in the order of the file.
+	Backups []*Peer
+}
+
+// Route names the owner of a tile.
+type Route struct {
+	Tile string
+	Node *Peer
+	// Location is longitude and latitude, or nil.
+	Location []float64
+}
+
+// Field is a kind of track state.
+type Field struct {
+	ID   FieldID
+	Name string
+	// Index is the field's position in Local.Fields.
+	Index        int
+	Type         cell.Kind
+	Merge        cell.MergeRule
+	Modulus      int64
+	ResidualUnit float64
+}
+
+// FieldMaps holds one restriction map for each field, by Field.Index. nil is the identity for all.
+type FieldMaps []sheaf.Map
+
+// Get returns the map of field.
+func (maps FieldMaps) Get(field *Field) sheaf.Map {
+	if maps == nil {
+		return sheaf.Map{}
+	}
+	return maps[field.Index]
+}
+
+// LocalTile is a tile that the node owns.
+type LocalTile struct {
+	ID   cell.TileID
+	Name string
+	// Index is the tile's position in Local.Tiles.
+	Index          int
+	Strips         []*LocalStrip
+	StripsByName   map[string]*LocalStrip
+	Overlaps       []*LocalOverlap
+	OverlapsByName map[string]*LocalOverlap
+}
+
+// Strip is the definition that all tiles of a strip share.
+type Strip struct {
+	ID   StripID
+	Name string
+	// Definition is a hash of the strip's name, its members in order with their ToRoot maps, and
+	// every field's name, type, merge rule and modulus. It excludes where the tiles run.
+	Definition uint64
+	// Members lists the tiles that share the strip, in an order that keeps neighbours close and does
+	// not depend on the order of the file. A private strip has one member.
+	Members []Member
+	// MemberIndexes gives each member's position in Members.
+	MemberIndexes map[cell.TileID]int
+}
+
+// Member is one of the tiles that share a strip.
+type Member struct {
+	Tile cell.TileID
+	Name string
+	Node NodeID
+	// ToRoot maps this tile's coordinates to those of Members[0]. The maps close around every loop,
+	// so it does not depend on the path.
+	ToRoot FieldMaps
+}
+
+// LocalStrip is a strip as one owned tile holds it.
+type LocalStrip struct {
+	*Strip
+	Tile *LocalTile
+	// Index is the strip's position in Tile.Strips.
+	Index int
+	// MemberIndex is the position of Tile in Members.
+	MemberIndex int
+	// Overlaps lists the overlaps of Tile that carry the strip.
+	Overlaps []*LocalOverlap
+}
+
+// LocalOverlap is one side of an overlap. A node that owns both tiles has both sides.
+type LocalOverlap struct {
+	ID   OverlapID
+	Name string
+	Tile *LocalTile
+	// Index is the overlap's position in Tile.Overlaps.
+	Index int
+	// IsCoordinator is true for the side that the file lists first.
+	IsCoordinator bool
+	Neighbour     string
+	NeighbourNode *Peer
+	// Definition is a hash of the overlap's two tile names in order, and of each strip's Definition
+	// and restriction maps. Both sides compute the same number from equivalent files.
+	Definition uint64
+	// Strips is in name order, like the tile's.
+	Strips []*LocalStrip
+	// ToOverlap holds this side's restriction maps, parallel to Strips.
+	ToOverlap []FieldMaps
+}

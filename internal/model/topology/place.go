@@ -1,0 +1,126 @@
+package topology
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+)
+
+// backupSteps lists where a machine's backups may go, as steps along the ring of machines. Near
+// steps keep a region writable when it is cut off; four of them spread one machine's recovery.
+var backupSteps = [...]int{1, -1, 2, -2}
+
+type machine struct {
+	// nodes is in name order.
+	nodes []*NodeSpec
+	// backupCount is the number of logs of other machines that this one holds.
+	backupCount int
+}
+
+// Place fills in the missing backups of every node of file, on nearby machines and evenly spread,
+// and then validates the file. It keeps the backups that are already listed.
+func Place(file *File) error {
+	machines := orderMachines(file)
+	machinesByNode, backupCounts := map[string]*machine{}, map[string]int{}
+	maxNodeCount := 0
+	for _, host := range machines {
+		maxNodeCount = max(maxNodeCount, len(host.nodes))
+		for _, node := range host.nodes {
+			machinesByNode[node.Name] = host
+		}
+	}
+	countBackup := func(name string) {
+		if host := machinesByNode[name]; host != nil {
+			host.backupCount++
+			backupCounts[name]++
+		}
+	}
+	for _, node := range file.Nodes {
+		for _, name := range node.Backups {
+			countBackup(name)
+		}
+	}
+
+	// In one pass over the ring every machine prefers the same step, so machines of equal size end
+	// up with exactly equal loads. Otherwise the least loaded candidate wins.
+	for slot := range getBackupCount(len(machines)) {
+		for rank := range maxNodeCount {
+			for position, host := range machines {
+				if rank >= len(host.nodes) || len(host.nodes[rank].Backups) > slot {
+					continue
+				}
+				node := host.nodes[rank]
+				var best *machine
+				for attempt := range backupSteps {
+					step := backupSteps[(rank^slot^attempt)%len(backupSteps)]
+					candidate := machines[(position+step+2*len(machines))%len(machines)]
+					isUsed := candidate == host ||
+						slices.ContainsFunc(node.Backups, func(name string) bool { return machinesByNode[name] == candidate })
+					if !isUsed && (best == nil || candidate.backupCount < best.backupCount) {
+						best = candidate
+					}
+				}
+				backup := slices.MinFunc(best.nodes, func(a, b *NodeSpec) int {
+					return cmp.Compare(backupCounts[a.Name], backupCounts[b.Name])
+				})
+				node.Backups = append(node.Backups, backup.Name)
+				countBackup(backup.Name)
+			}
+		}
+	}
+	_, err := Compile(file)
+	return err
+}
+
+// orderMachines lists the machines so that consecutive ones are near each other: by the locations
+// of their tiles if every machine has one, and otherwise by the overlaps between them.
+func orderMachines(file *File) []*machine {
+	nodesByMachine := map[string][]*NodeSpec{}
+	for index, node := range file.Nodes {
+		nodesByMachine[node.Machine] = append(nodesByMachine[node.Machine], &file.Nodes[index])
+	}
+	names := slices.Sorted(maps.Keys(nodesByMachine))
+	machinesByNode := map[string]int{}
+	for index, name := range names {
+		slices.SortFunc(nodesByMachine[name], func(a, b *NodeSpec) int { return cmp.Compare(a.Name, b.Name) })
+		for _, node := range nodesByMachine[name] {
+			machinesByNode[node.Name] = index
+		}
+	}
+
+	machinesByTile := map[string]int{}
+	centres, locationCounts := make([][2]float64, len(names)), make([]int, len(names))
+	for _, tile := range slices.SortedFunc(slices.Values(file.Tiles), func(a, b TileSpec) int { return cmp.Compare(a.Name, b.Name) }) {
+		index, exists := machinesByNode[tile.Node]
+		if !exists {
+			continue
+		}
+		machinesByTile[tile.Name] = index
+		if isLocation(tile.Location) {
+			locationCounts[index]++
+			for axis, coordinate := range tile.Location {
+				centres[index][axis] += (coordinate - centres[index][axis]) / float64(locationCounts[index])
+			}
+		}
+	}
+
+	var order []int
+	if slices.Contains(locationCounts, 0) {
+		var edges []sheaf.Edge
+		for _, overlap := range file.Overlaps {
+			if len(overlap.Tiles) == 2 {
+				edges = append(edges, sheaf.Edge{Tail: machinesByTile[overlap.Tiles[0]], Head: machinesByTile[overlap.Tiles[1]]})
+			}
+		}
+		order = sheaf.NewGraph(len(names), edges).OrderByLocality()
+	} else {
+		order = OrderByLocation(centres)
+	}
+	machines := make([]*machine, len(order))
+	for position, index := range order {
+		machines[position] = &machine{nodes: nodesByMachine[names[index]]}
+	}
+	return machines
+}

@@ -1,0 +1,153 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+)
+
+// stripListing locates one mention of a strip: File.Overlaps[Overlap].Strips[Strip].
+type stripListing struct{ Overlap, Strip int }
+
+// stripRecord collects the mentions of one strip in the file.
+type stripRecord struct {
+	name string
+	// privateTile is the index in File.Tiles of the tile that lists the strip as private, or -1.
+	privateTile int
+	listings    []stripListing
+	// isMalformed is true if a listing has an error, which makes checks of the whole strip meaningless.
+	isMalformed bool
+
+	// A node holds few of the cluster's strips, so each definition is built on first use.
+	buildOnce  sync.Once
+	definition *Strip
+}
+
+// stripGraph is the graph of the tiles that share a strip. It does not depend on the file's order.
+type stripGraph struct {
+	*sheaf.Graph
+	Name string
+	// Tiles gives each vertex's index in File.Tiles. Vertex i is the strip's member i.
+	Tiles []int
+	// Listings is parallel to Edges, which point from an overlap's first tile to its second.
+	Listings []stripListing
+}
+
+func (t *Topology) buildStripGraph(record *stripRecord) *stripGraph {
+	if record.privateTile >= 0 {
+		return &stripGraph{Graph: sheaf.NewGraph(1, nil), Name: record.name, Tiles: []int{record.privateTile}}
+	}
+	listings := slices.Clone(record.listings)
+	slices.SortFunc(listings, func(a, b stripListing) int {
+		return cmp.Compare(t.File.Overlaps[a.Overlap].Name, t.File.Overlaps[b.Overlap].Name)
+	})
+	tiles := make([]int, 0, 2*len(listings))
+	for _, listing := range listings {
+		tiles = append(tiles, t.overlapTiles[listing.Overlap][:]...)
+	}
+	compareNames := func(a, b int) int { return cmp.Compare(t.File.Tiles[a].Name, t.File.Tiles[b].Name) }
+	slices.SortFunc(tiles, compareNames)
+	tiles = slices.Compact(tiles)
+	edges := make([]sheaf.Edge, len(listings))
+	for index, listing := range listings {
+		edges[index].Tail, _ = slices.BinarySearchFunc(tiles, t.overlapTiles[listing.Overlap][0], compareNames)
+		edges[index].Head, _ = slices.BinarySearchFunc(tiles, t.overlapTiles[listing.Overlap][1], compareNames)
+	}
+
+	// Renumber the vertices from name order to locality order.
+	order := sheaf.NewGraph(len(tiles), edges).OrderByLocality()
+	ranks := make([]int, len(tiles))
+	for rank, vertex := range order {
+		ranks[vertex], order[rank] = rank, tiles[vertex]
+	}
+	for index, edge := range edges {
+		edges[index] = sheaf.Edge{Tail: ranks[edge.Tail], Head: ranks[edge.Head]}
+	}
+	return &stripGraph{Graph: sheaf.NewGraph(len(order), edges), Name: record.name, Tiles: order, Listings: listings}
+}
+
+func (t *Topology) getStripSpec(listing stripListing) *StripSpec {
+	return &t.File.Overlaps[listing.Overlap].Strips[listing.Strip]
+}
+
+// collectRestrictions returns the maps of field on each edge of graph, or nil if all are identities.
+func (t *Topology) collectRestrictions(graph *stripGraph, field *Field) []sheaf.Restriction {
+	var restrictions []sheaf.Restriction
+	for index, listing := range graph.Listings {
+		if restriction := t.getStripSpec(listing).GetRestriction(field); restriction != (sheaf.Restriction{}) {
+			if restrictions == nil {
+				restrictions = make([]sheaf.Restriction, len(graph.Listings))
+			}
+			restrictions[index] = restriction
+		}
+	}
+	return restrictions
+}
+
+// listWideRecords returns the well-formed strips that several overlaps list, in name order. A strip
+// on one overlap is connected and has no loop.
+func (t *Topology) listWideRecords() []*stripRecord {
+	var records []*stripRecord
+	for _, record := range t.strips {
+		if len(record.listings) > 1 && !record.isMalformed {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(a, b *stripRecord) int { return cmp.Compare(a.name, b.name) })
+	return records
+}
+
+// GetStrip returns the definition of the named strip, or nil if the file does not mention it.
+func (t *Topology) GetStrip(name string) *Strip {
+	record := t.strips[NewStripID(name)]
+	if record == nil || record.name != name {
+		return nil
+	}
+	record.buildOnce.Do(func() { record.definition = t.buildStrip(t.buildStripGraph(record)) })
+	return record.definition
+}
+
+func (t *Topology) buildStrip(graph *stripGraph) *Strip {
+	strip := &Strip{
+		ID:            NewStripID(graph.Name),
+		Name:          graph.Name,
+		Members:       make([]Member, len(graph.Tiles)),
+		MemberIndexes: make(map[cell.TileID]int, len(graph.Tiles)),
+	}
+	for index, tileIndex := range graph.Tiles {
+		tile := &t.File.Tiles[tileIndex]
+		strip.Members[index] = Member{Tile: NewTileID(tile.Name), Name: tile.Name, Node: NewNodeID(tile.Node)}
+		strip.MemberIndexes[strip.Members[index].Tile] = index
+	}
+	forest := graph.BuildForest(0)
+	for _, field := range t.Fields {
+		restrictions := t.collectRestrictions(graph, field)
+		if restrictions == nil {
+			continue
+		}
+		toRoots, err := forest.ComposeToRoots(restrictions, field.Modulus)
+		if err != nil {
+			panic(fmt.Sprintf("strip %q passed validation, but %v", graph.Name, err))
+		}
+		for index, toRoot := range toRoots {
+			t.setFieldMap(&strip.Members[index].ToRoot, field, toRoot)
+		}
+	}
+	strip.Definition = hashStrip(strip, t.Fields)
+	return strip
+}
+
+// setFieldMap stores restriction in maps, which stays nil while it holds only identities.
+func (t *Topology) setFieldMap(maps *FieldMaps, field *Field, restriction sheaf.Map) {
+	if restriction == (sheaf.Map{}) {
+		return
+	}
+	if *maps == nil {
+		*maps = make(FieldMaps, len(t.Fields))
+	}
+	(*maps)[field.Index] = restriction
+}

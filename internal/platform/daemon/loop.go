@@ -1,0 +1,189 @@
+package daemon
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
+)
+
+// maxBusyDuration is how long the loop runs without parking before it yields to the disk writer and
+// the client API, which may share its only processor.
+const maxBusyDuration = time.Millisecond
+
+// maxYieldingProcessorCount is the most processors with which the loop yields. With more, the collector
+// cannot occupy all the others, and yielding would only move the loop to a core with cold caches.
+const maxYieldingProcessorCount = 2
+
+// maxRequestDuration is how long one iteration runs client requests. The rest wait for the next, so
+// that under overload acknowledgements and rounds do not queue behind new writes (journal/packed-node.md).
+const maxRequestDuration = 500 * time.Microsecond
+
+// maxWaitDuration stands in for a deadline of "never", which would overflow a time.Time.
+const maxWaitDuration = time.Hour
+
+// eventLoop is the goroutine that owns the node. It implements server.Backend.
+//
+// Each iteration gives the node the inputs that have accumulated and then flushes it once, so batches
+// of packets and disk records grow with the load and no timer delays a lone write. The loop sleeps on
+// the peer socket itself; other goroutines queue a function and interrupt that sleep.
+type eventLoop struct {
+	startTime  time.Time
+	transport  *transport.Transport
+	metrics    *metrics
+	prefaulter *hugepage.Prefaulter
+	// stopCauses receives the cause when a node stops, once for each node.
+	stopCauses chan error
+	exited     chan struct{}
+
+	mutex sync.Mutex
+	// The queues are bounded by their producers: the server limits the requests in flight, and the
+	// disk has at most one write and one checkpoint.
+	submitted, completions []func(*node.Node)
+
+	// These fields belong to the loop's goroutine.
+	node *node.Node
+	// disk is nil while node is stopped. A stopped node only refuses requests.
+	disk *diskWriter
+	// running is a batch taken from submitted, of which runCount functions have run.
+	running, spareCompletions []func(*node.Node)
+	runCount                  int
+	now                       time.Time
+	isClosed                  bool
+}
+
+func newEventLoop() *eventLoop {
+	return &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
+}
+
+// Now returns the node time.
+func (l *eventLoop) Now() time.Duration { return time.Since(l.startTime) }
+
+// Submit queues function for the loop. It does not block.
+func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }
+
+// submitCompletion queues a result of the disk, which runs before any function that waits in Submit's queue.
+func (l *eventLoop) submitCompletion(function func(*node.Node)) {
+	l.enqueueFunction(&l.completions, function)
+}
+
+func (l *eventLoop) enqueueFunction(queue *[]func(*node.Node), function func(*node.Node)) {
+	l.mutex.Lock()
+	*queue = append(*queue, function)
+	isFirst := len(*queue) == 1
+	l.mutex.Unlock()
+	if isFirst {
+		l.transport.Interrupt()
+	}
+}
+
+// installNode makes a started node the current one. The first call precedes run.
+func (l *eventLoop) installNode(started *node.Node, disk *diskWriter) {
+	if l.transport == nil {
+		l.node, l.disk = started, disk
+		return
+	}
+	l.Submit(func(*node.Node) {
+		l.node, l.disk = started, disk
+		started.SetTime(l.Now(), time.Now())
+	})
+}
+
+// close runs the functions that are queued and ends the loop.
+func (l *eventLoop) close() {
+	l.Submit(func(*node.Node) { l.isClosed = true })
+	<-l.exited
+}
+
+func (l *eventLoop) run(tuner *runtimeTuner) {
+	defer close(l.exited)
+	var busySince time.Time
+	for {
+		l.now = time.Now()
+		l.node.SetTime(l.now.Sub(l.startTime), l.now)
+		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
+		l.transport.Receive(l.now, l.deliverDatagram)
+		l.runSubmitted()
+		if l.isClosed {
+			return
+		}
+		deadline := l.flushNode()
+		l.metrics.iterationCount.Inc()
+		tuner.tune(l.now)
+		l.prefaulter.Advance(l.now)
+		switch hasParked := l.transport.Wait(deadline); {
+		case hasParked:
+			busySince = time.Time{}
+		case busySince.IsZero():
+			busySince = l.now
+		case l.now.Sub(busySince) > maxBusyDuration:
+			wakeRuntimeMonitor()
+			if runtime.GOMAXPROCS(0) <= maxYieldingProcessorCount {
+				runtime.Gosched()
+			}
+			busySince = time.Time{}
+		}
+	}
+}
+
+func (l *eventLoop) deliverDatagram(peer topology.NodeID, payload []byte) {
+	if l.disk != nil {
+		l.node.Receive(peer, payload)
+	}
+}
+
+func (l *eventLoop) runSubmitted() {
+	l.mutex.Lock()
+	completions := l.completions
+	l.completions, l.spareCompletions = l.spareCompletions[:0], completions
+	if l.runCount == len(l.running) {
+		l.running, l.submitted, l.runCount = l.submitted, l.running[:0], 0
+	}
+	hasMore := len(l.submitted) > 0
+	l.mutex.Unlock()
+	for _, function := range completions {
+		function(l.node)
+	}
+	clear(completions)
+
+	for deadline := l.Now() + maxRequestDuration; l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
+		l.running[l.runCount](l.node)
+		l.running[l.runCount] = nil
+	}
+	if hasMore || l.runCount < len(l.running) {
+		l.transport.Interrupt()
+	}
+}
+
+// flushNode performs the node's actions and returns when it must run again.
+func (l *eventLoop) flushNode() (deadline time.Time) {
+	if l.disk == nil {
+		l.transport.Send(l.now, nil)
+		return l.now.Add(maxWaitDuration)
+	}
+	output := l.node.Flush()
+	if output.Err != nil {
+		l.stopNode(output.Err)
+		return l.now
+	}
+	if len(output.DiskWrite) > 0 {
+		l.disk.startWrite(output.DiskWrite, output.Checkpoint)
+	}
+	l.transport.Send(l.now, output.Datagrams)
+	return l.startTime.Add(min(output.Deadline, l.now.Sub(l.startTime)+maxWaitDuration))
+}
+
+// stopNode fails the node's open requests and tells the supervisor. Only the loop may call it.
+func (l *eventLoop) stopNode(cause error) {
+	if l.disk == nil {
+		return
+	}
+	l.disk = nil
+	l.node.Stop(cause)
+	// The channel has room: the supervisor installs the next node only after it has received.
+	l.stopCauses <- cause
+}

@@ -1,0 +1,173 @@
+package daemon
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"syscall"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/affinity"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
+)
+
+const (
+	// tuneInterval is short enough that a burst gets its processors before queues grow long.
+	tuneInterval = 100 * time.Millisecond
+	// The processor count doubles when its utilization exceeds growUtilization, and halves after
+	// shrinkDelay below shrinkUtilization. A second processor adds wake-ups, so it pays only near
+	// saturation. Halving at shrinkUtilization stays below growUtilization.
+	growUtilization   = 0.8
+	shrinkUtilization = 0.35
+	shrinkDelay       = 2 * time.Second
+	// packedProcessorCount is the least that a packed node uses. With four, the collector has a processor
+	// of its own, and one is usually free to poll for disk completions (journal/packed-node.md).
+	packedProcessorCount = 4
+	// largeRecoveryBytes is the heap from which a node starts with as many. It applies its log in two long
+	// iterations, during which nothing is tuned and the collector would share its processor (journal/recovery-time.md).
+	largeRecoveryBytes = 16 << 20
+
+	// collectionInterval is the time between garbage collections that the heap's headroom aims for.
+	collectionInterval = 500 * time.Millisecond
+	// packedCollectionInterval is longer because a packed node's collection marks millions of cells.
+	packedCollectionInterval = 10 * time.Second
+	// baseHeadroomBytes and tileHeadroomBytes limit that headroom, for the node and for each tile.
+	baseHeadroomBytes = 64 << 20
+	tileHeadroomBytes = 4 << 20
+	// defaultGCPercent is Go's default and the lowest setting; at it, the heap may reach minHeapBytes.
+	defaultGCPercent = 100
+	minHeapBytes     = 4 << 20
+
+	// packedTileCount is the number of tiles from which a node's heap is large whatever its load.
+	packedTileCount = 16
+	// coreReservedBytes, for each of up to maxReservedCoreCount cores, and tileReservedBytes are the address
+	// space that may get huge pages. It costs a thousandth of its size in resident metadata. A heap that
+	// outgrows it continues on small pages.
+	coreReservedBytes    = 768 << 20
+	maxReservedCoreCount = 3
+	tileReservedBytes    = 8 << 20
+	// smallPageBytes covers the peak of parsing a city's topology, so a quiet node gets no huge page.
+	smallPageBytes = 96 << 20
+)
+
+// reserveHeap prepares huge pages for the heap of a packed node, and of any other that grows large.
+func reserveHeap(tileCount int) *hugepage.Prefaulter {
+	reservedBytes := coreReservedBytes * min(runtime.NumCPU(), maxReservedCoreCount)
+	if tileCount < packedTileCount {
+		return hugepage.ReserveHeap(reservedBytes, smallPageBytes)
+	}
+	return hugepage.ReserveHeap(reservedBytes+tileCount*tileReservedBytes, 0)
+}
+
+// runtimeTuner fits the Go runtime to the node's load. Load differs a hundredfold between tiles and
+// over time, so no fixed setting suits a given tile count (journal/wake-ups.md).
+//
+// A quiet node runs on one processor, where passing work between goroutines wakes no thread, and
+// keeps a small heap. A busy node gets more processors and collects garbage less often. The
+// environment variables GOMAXPROCS and GOGC each turn off their half.
+type runtimeTuner struct {
+	minProcessorCount, maxProcessorCount, processorCount int
+	lastBusyAt                                           time.Time
+	// maxHeadroomBytes is 0 if the collector is not tuned.
+	maxHeadroomBytes   uint64
+	collectionInterval time.Duration
+	gcPercent          int
+
+	sampledAt      time.Time
+	cpuTime        time.Duration
+	allocatedBytes uint64
+	heapSamples    [2]runtimemetrics.Sample
+}
+
+func newRuntimeTuner(tileCount int) *runtimeTuner {
+	t := &runtimeTuner{
+		minProcessorCount: 1, maxProcessorCount: 1, processorCount: 1, collectionInterval: collectionInterval,
+		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(),
+	}
+	_ = affinity.AvoidDiskInterruptCore() // After a failure the node runs on every core.
+	t.heapSamples[0].Name, t.heapSamples[1].Name = "/gc/heap/allocs:bytes", "/gc/heap/live:bytes"
+	var liveBytes uint64
+	t.allocatedBytes, liveBytes = t.readHeap()
+	if os.Getenv("GOMAXPROCS") == "" {
+		t.maxProcessorCount = runtime.GOMAXPROCS(0)
+		if liveBytes > largeRecoveryBytes {
+			t.processorCount, t.lastBusyAt = min(packedProcessorCount, t.maxProcessorCount), t.sampledAt
+		}
+		runtime.GOMAXPROCS(t.processorCount)
+	}
+	if tileCount >= packedTileCount {
+		t.minProcessorCount, t.collectionInterval = min(packedProcessorCount, t.maxProcessorCount), packedCollectionInterval
+	}
+	if os.Getenv("GOGC") == "" {
+		t.maxHeadroomBytes = baseHeadroomBytes + uint64(tileCount)*tileHeadroomBytes
+	}
+	return t
+}
+
+// tune is called by every iteration of the event loop, so it needs no timer.
+func (t *runtimeTuner) tune(now time.Time) {
+	elapsed := now.Sub(t.sampledAt)
+	if elapsed < tuneInterval {
+		return
+	}
+	t.sampledAt = now
+	if t.maxProcessorCount > 1 {
+		cpuTime := readCPUTime()
+		if count := max(t.chooseProcessorCount(now, float64(cpuTime-t.cpuTime)/float64(elapsed)), t.minProcessorCount); count != t.processorCount {
+			t.processorCount = count
+			runtime.GOMAXPROCS(count)
+		}
+		t.cpuTime = cpuTime
+	}
+	if t.maxHeadroomBytes > 0 {
+		allocatedBytes, liveBytes := t.readHeap()
+		if percent := t.chooseGCPercent(float64(allocatedBytes-t.allocatedBytes)/elapsed.Seconds(), liveBytes); percent != t.gcPercent {
+			t.gcPercent = percent
+			debug.SetGCPercent(percent)
+		}
+		t.allocatedBytes = allocatedBytes
+	}
+}
+
+func (t *runtimeTuner) chooseProcessorCount(now time.Time, usedCores float64) int {
+	utilization := usedCores / float64(t.processorCount)
+	if utilization < shrinkUtilization && now.Sub(t.lastBusyAt) < shrinkDelay {
+		return t.processorCount
+	}
+	t.lastBusyAt = now
+	switch {
+	case utilization > growUtilization:
+		return min(2*t.processorCount, t.maxProcessorCount)
+	case utilization < shrinkUtilization:
+		return max(t.processorCount/2, 1)
+	default:
+		return t.processorCount
+	}
+}
+
+// chooseGCPercent returns defaultGCPercent times a power of two. A change stops the world, so the
+// setting moves one step at a time, and down only when it is four times what the load needs.
+func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveBytes uint64) int {
+	headroomBytes := float64(max(liveBytes, minHeapBytes)) * float64(t.gcPercent) / 100
+	neededBytes, limitBytes := allocatedBytesPerSecond*t.collectionInterval.Seconds(), float64(t.maxHeadroomBytes)
+	switch {
+	case headroomBytes < neededBytes && 2*headroomBytes <= limitBytes:
+		return 2 * t.gcPercent
+	case headroomBytes > min(4*neededBytes, limitBytes):
+		return max(t.gcPercent/2, defaultGCPercent)
+	default:
+		return t.gcPercent
+	}
+}
+
+func (t *runtimeTuner) readHeap() (allocatedBytes, liveBytes uint64) {
+	runtimemetrics.Read(t.heapSamples[:])
+	return t.heapSamples[0].Value.Uint64(), t.heapSamples[1].Value.Uint64()
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,260 @@
+package transport
+
+import (
+	"bytes"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+)
+
+const (
+	// maxSessionCount keeps both sessions of a simultaneous open and their predecessor, whose packets
+	// may be in flight. It also limits, separately, the sessions that wait for confirmation.
+	maxSessionCount = 3
+	// maxQueueLength and maxQueuedBytes limit the datagrams that wait for a handshake, for one peer and
+	// for all. The oldest, or at maxQueuedBytes the newest, is dropped; the node retransmits.
+	maxQueueLength = 64
+	maxQueuedBytes = 2 << 20
+	// queueTimeout drops a queue whose datagrams the node has long since retransmitted or abandoned.
+	queueTimeout = time.Second
+	// silenceTimeout is how long a peer may leave packets unanswered before its address is checked.
+	// It exceeds the pauses that a healthy process suffers.
+	silenceTimeout = 2 * time.Second
+)
+
+// endpoint is the protocol between the plaintext datagrams of a node and the packets of its socket.
+// It has no socket, clock or goroutine: its owner sets now and empties outbox.
+type endpoint struct {
+	topology *topology.Local
+	identity *credentials.PeerIdentity
+	logger   *slog.Logger
+	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
+	startLookup func(*topology.Peer)
+
+	now    time.Time
+	outbox outbox
+	// peers holds only the nodes that this one has exchanged packets with.
+	peers map[topology.NodeID]*peer
+	// waitingPeers holds the peers whose handshake needs a timer.
+	waitingPeers []*peer
+	queuedBytes  int
+	// reconnectLimiter limits the handshakes that unauthenticated packets start.
+	reconnectLimiter *rate.Limiter
+	warningLimiter   rate.Sometimes
+	counters         counters
+}
+
+// peer is the state of the link to one node.
+type peer struct {
+	*topology.Peer
+	peerAddress
+
+	// sessions holds the confirmed sessions, oldest first. The last one sends; all of them receive.
+	sessions []*session
+	// unconfirmedSessions holds those that this node has answered and the initiator has not yet used.
+	unconfirmedSessions []*session
+	initiation          *initiation
+	responseLimiter     *rate.Limiter
+	nextReconnectAt     time.Time
+
+	queue []wire.Datagram
+	// waitDeadline, unless zero, is when the peer leaves endpoint.waitingPeers and loses its queue.
+	waitDeadline time.Time
+	// silenceDeadline is zero if the sending session's address has answered since the last packet was sent.
+	silenceDeadline time.Time
+}
+
+func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logger *slog.Logger, startLookup func(*topology.Peer)) *endpoint {
+	return &endpoint{
+		topology:         local,
+		identity:         identity,
+		logger:           logger,
+		startLookup:      startLookup,
+		peers:            map[topology.NodeID]*peer{},
+		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
+		warningLimiter:   rate.Sometimes{Interval: 10 * time.Second},
+	}
+}
+
+// getPeer returns nil unless id names another node of the topology.
+func (e *endpoint) getPeer(id topology.NodeID) *peer {
+	if known := e.peers[id]; known != nil {
+		return known
+	}
+	node := e.topology.NodesByID[id]
+	if node == nil || id == e.topology.Self.ID {
+		return nil
+	}
+	created := &peer{
+		Peer:            node,
+		peerAddress:     parsePeerAddress(node.PeerAddress),
+		responseLimiter: rate.NewLimiter(responsesPerSecond, responseBurst),
+	}
+	e.peers[id] = created
+	return created
+}
+
+// getSendingSession returns nil if the peer has no usable session.
+func (p *peer) getSendingSession() *session {
+	if count := len(p.sessions); count > 0 && p.sessions[count-1].sentCount < maxPacketCount {
+		return p.sessions[count-1]
+	}
+	return nil
+}
+
+// send encrypts a datagram, or queues it until a handshake completes.
+func (e *endpoint) send(datagram wire.Datagram) {
+	p := e.getPeer(datagram.Peer)
+	if p == nil || len(datagram.Payload) > wire.MaxPayloadSize {
+		e.counters.drop(dropUnsendable, 1)
+		return
+	}
+	e.checkSilence(p)
+	current := p.getSendingSession()
+	if current == nil {
+		e.enqueue(p, datagram)
+		e.connect(p)
+		return
+	}
+	e.pushData(current, datagram.Class, datagram.Payload)
+	if current.sentCount >= rekeyPacketCount {
+		e.connect(p)
+	}
+}
+
+func (e *endpoint) pushData(s *session, class wire.Class, payload []byte) {
+	e.outbox.push(s.address, class, s.appendPacket(e.outbox.buffer, e.topology.Self.ID, payload))
+}
+
+func (e *endpoint) enqueue(p *peer, datagram wire.Datagram) {
+	if len(p.queue) == maxQueueLength {
+		e.counters.drop(dropNoSession, 1)
+		e.queuedBytes -= len(p.queue[0].Payload)
+		p.queue = slices.Delete(p.queue, 0, 1)
+	}
+	if e.queuedBytes+len(datagram.Payload) > maxQueuedBytes {
+		e.counters.drop(dropNoSession, 1)
+		return
+	}
+	datagram.Payload = bytes.Clone(datagram.Payload)
+	e.queuedBytes += len(datagram.Payload)
+	p.queue = append(p.queue, datagram)
+}
+
+// stopWaiting stops the peer's handshake timer and returns its queue.
+func (e *endpoint) stopWaiting(p *peer) []wire.Datagram {
+	e.waitingPeers = slices.DeleteFunc(e.waitingPeers, func(other *peer) bool { return other == p })
+	queue := p.queue
+	p.queue, p.waitDeadline = nil, time.Time{}
+	for _, datagram := range queue {
+		e.queuedBytes -= len(datagram.Payload)
+	}
+	return queue
+}
+
+// adoptSession makes a confirmed session the one that sends, and sends the queue on it.
+func (e *endpoint) adoptSession(p *peer, s *session, address netip.AddrPort) {
+	s.address = address
+	p.sessions = appendSession(p.sessions, s)
+	p.initiation, p.silenceDeadline = nil, time.Time{}
+	e.counters.sessionCount.Add(1)
+	for _, datagram := range e.stopWaiting(p) {
+		e.pushData(s, datagram.Class, datagram.Payload)
+	}
+}
+
+func appendSession(sessions []*session, s *session) []*session {
+	if len(sessions) == maxSessionCount {
+		sessions = slices.Delete(sessions, 0, 1)
+	}
+	return append(sessions, s)
+}
+
+// receive handles one packet, which it may overwrite. The payload is empty unless the packet is an
+// authentic datagram that has not arrived before.
+func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topology.NodeID, payload []byte) {
+	if len(packet) < headerSize+tagSize || len(packet) > wire.MaxDatagramSize {
+		e.counters.drop(dropUnauthenticated, 1)
+		return 0, nil
+	}
+	h := parseHeader(packet)
+	switch p := e.getPeer(h.sender); {
+	case p != nil && h.kind == kindData:
+		payload = e.receiveData(p, h, packet, source)
+	case p != nil && h.kind == kindInitiation:
+		e.receiveInitiation(p, h, packet, source)
+	case p != nil && h.kind == kindResponse:
+		e.receiveResponse(p, h, packet, source)
+	default:
+		e.counters.drop(dropUnauthenticated, 1)
+	}
+	return h.sender, payload
+}
+
+func (e *endpoint) receiveData(p *peer, h header, packet []byte, source netip.AddrPort) []byte {
+	s, isConfirmed := p.findSession(h.sessionIndex)
+	if s == nil {
+		e.counters.drop(dropUnknownSession, 1)
+		e.reconnect(p)
+		return nil
+	}
+	payload, err := s.decrypt(h.counter, packet)
+	if err != nil {
+		// After a restart, a new session can have the index of one that the peer still uses.
+		e.counters.drop(dropUnauthenticated, 1)
+		e.reconnect(p)
+		return nil
+	}
+	if !s.window.accept(h.counter) {
+		e.counters.drop(dropReplayed, 1)
+		return nil
+	}
+	s.hasReceived = true
+	if !isConfirmed {
+		// Earlier unconfirmed sessions belong to abandoned handshakes, and must not replace this one.
+		p.unconfirmedSessions = slices.Delete(p.unconfirmedSessions, 0, slices.Index(p.unconfirmedSessions, s)+1)
+		s.response = nil
+		e.adoptSession(p, s, source)
+	}
+	// A process that resumes on its old host must not hide the silence of its stopped replacement.
+	if s.address == p.sessions[len(p.sessions)-1].address {
+		p.silenceDeadline = time.Time{}
+	}
+	return payload
+}
+
+func (p *peer) findSession(index uint32) (found *session, isConfirmed bool) {
+	for _, s := range slices.Backward(p.sessions) {
+		if s.index == index {
+			return s, true
+		}
+	}
+	for _, s := range slices.Backward(p.unconfirmedSessions) {
+		if s.index == index {
+			return s, false
+		}
+	}
+	return nil, false
+}
+
+// runTimers retransmits the initiations that are due, and returns the time of the next, or zero.
+func (e *endpoint) runTimers() (deadline time.Time) {
+	for index := len(e.waitingPeers) - 1; index >= 0; index-- {
+		p := e.waitingPeers[index]
+		if !e.now.Before(p.waitDeadline) {
+			e.counters.drop(dropNoSession, len(e.stopWaiting(p)))
+			continue
+		}
+		if next := e.transmitInitiation(p); deadline.IsZero() || next.Before(deadline) {
+			deadline = next
+		}
+	}
+	return deadline
+}

@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// The handshake is Noise_IXpsk0_25519_AESGCM_SHA256. Each side's payload is its certificate.
+//
+//	initiation  -> psk, e, s
+//	response    <- e, ee, se, s, es
+//	data        -> confirms the session
+//
+// IX takes one round trip and needs no list of public keys, so adding a node changes no other node's
+// credentials. With psk0, rejecting an outsider's initiation costs no Diffie-Hellman operation.
+//
+// An initiation proves nothing about its sender: it may be a replay, or another member may have
+// copied the certificate. So the responder neither sends on the new session nor disturbs an existing
+// one until a data packet confirms it. WireGuard rejects replayed initiations by their timestamps
+// instead, which would lock out a node that restarts with its wall clock set back.
+//
+// A simultaneous open yields two sessions. Each side sends on the one that it adopted last and
+// receives on both, so no tie-break is needed.
+
+const (
+	// The initiation is retransmitted unchanged, after an interval that doubles between these bounds.
+	// The first is a few round trips of a city network; the second bounds the delay after a heal.
+	minRetransmitInterval = 10 * time.Millisecond
+	maxRetransmitInterval = 250 * time.Millisecond
+
+	// responsesPerSecond and responseBurst limit the key exchanges that replays of one peer's
+	// initiations can cause. A real peer needs one for each restart.
+	responsesPerSecond = 10
+	responseBurst      = 10
+
+	// reconnectInterval, for one peer, and reconnectsPerSecond, for all, limit the reactions to packets
+	// of unknown sessions. A handshake takes under 0.5 ms, so forged packets cost under a tenth of a core.
+	reconnectInterval   = 20 * time.Millisecond
+	reconnectsPerSecond = 200
+	// confirmationTimeout is how long such a packet means that the peer has missed the confirmation of
+	// the newest session. It exceeds any round trip.
+	confirmationTimeout = time.Second
+)
+
+var (
+	cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+	errInvalidCertificate = errors.New("the certificate was not issued to this node by the cluster's authority")
+)
+
+// initiation is a handshake that this node has started.
+type initiation struct {
+	index  uint32
+	state  *noise.HandshakeState
+	packet []byte
+
+	nextTransmitAt     time.Time
+	retransmitInterval time.Duration
+}
+
+// newHandshakeState binds the handshake to the session index and to both nodes.
+func (e *endpoint) newHandshakeState(index uint32, initiator, responder topology.NodeID) *noise.HandshakeState {
+	prologue := header{kind: kindInitiation, sessionIndex: index, sender: initiator}.append([]byte("sheafstore"))
+	state, err := noise.NewHandshakeState(noise.Config{
+		CipherSuite:   cipherSuite,
+		Pattern:       noise.HandshakeIX,
+		Initiator:     initiator == e.topology.Self.ID,
+		Prologue:      header{kind: kindResponse, sessionIndex: index, sender: responder}.append(prologue),
+		PresharedKey:  e.identity.ClusterKey[:],
+		StaticKeypair: noise.DHKey{Private: e.identity.PrivateKey.Bytes(), Public: e.identity.PrivateKey.PublicKey().Bytes()},
+	})
+	if err != nil {
+		panic(err) // only for a pre-shared key of the wrong size, which its type rules out
+	}
+	return state
+}
+
+// connect starts a handshake unless one is running, and keeps retransmitting for queueTimeout.
+func (e *endpoint) connect(p *peer) {
+	if p.waitDeadline.IsZero() {
+		e.waitingPeers = append(e.waitingPeers, p)
+		p.waitDeadline = e.now.Add(queueTimeout)
+	}
+	e.transmitInitiation(p)
+}
+
+// transmitInitiation sends the initiation if it is due, and returns when to call it again.
+func (e *endpoint) transmitInitiation(p *peer) time.Time {
+	if !p.address.IsValid() {
+		e.lookUpAddress(p)
+		return e.now.Add(maxRetransmitInterval)
+	}
+	if p.initiation == nil {
+		p.initiation = e.newInitiation(p)
+	}
+	i := p.initiation
+	if !e.now.Before(i.nextTransmitAt) {
+		e.outbox.pushHandshake(p.address, i.packet)
+		i.nextTransmitAt = e.now.Add(i.retransmitInterval)
+		i.retransmitInterval = min(2*i.retransmitInterval, maxRetransmitInterval)
+	}
+	return i.nextTransmitAt
+}
+
+func (e *endpoint) newInitiation(p *peer) *initiation {
+	self, index := e.topology.Self.ID, rand.Uint32()&sessionIndexMask
+	state := e.newHandshakeState(index, self, p.ID)
+	packet, _, _, err := state.WriteMessage(header{kind: kindInitiation, sessionIndex: index, sender: self}.append(nil), e.identity.Certificate)
+	if err != nil {
+		panic(err) // the first message depends on no input from the peer
+	}
+	return &initiation{index: index, state: state, packet: packet, retransmitInterval: minRetransmitInterval}
+}
+
+// reconnect reacts to a data packet that no session decrypts, usually because this node has restarted.
+// The packet is unauthenticated, so it ends no session, and its source address is not used.
+func (e *endpoint) reconnect(p *peer) {
+	if e.now.Before(p.nextReconnectAt) || !e.reconnectLimiter.AllowN(e.now, 1) {
+		return
+	}
+	p.nextReconnectAt = e.now.Add(reconnectInterval)
+	if s := p.getSendingSession(); s != nil && !s.hasReceived && e.now.Sub(s.createdAt) < confirmationTimeout {
+		e.pushData(s, wire.ClassCommit, nil)
+		return
+	}
+	if p.initiation != nil {
+		p.initiation.nextTransmitAt = e.now // the peer is reachable, so skip the rest of the backoff
+	}
+	e.connect(p)
+}
+
+func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source netip.AddrPort) {
+	state := e.newHandshakeState(h.sessionIndex, p.ID, e.topology.Self.ID)
+	certificate, _, _, err := state.ReadMessage(nil, packet[headerSize:])
+	if err != nil {
+		e.rejectHandshake(p, source, err)
+		return
+	}
+	initiatorKey := string(state.PeerEphemeral())
+	for _, s := range slices.Concat(p.sessions, p.unconfirmedSessions) {
+		if s.initiatorKey == initiatorKey {
+			if s.response != nil {
+				e.outbox.pushHandshake(source, s.response)
+			}
+			return
+		}
+	}
+	if !p.responseLimiter.AllowN(e.now, 1) {
+		e.counters.drop(dropRateLimited, 1)
+		return
+	}
+	if !e.identity.VerifyCertificate(p.Name, state.PeerStatic(), certificate) {
+		e.rejectHandshake(p, source, errInvalidCertificate)
+		return
+	}
+	response := header{kind: kindResponse, sessionIndex: h.sessionIndex, sender: e.topology.Self.ID}.append(nil)
+	response, fromInitiator, toInitiator, err := state.WriteMessage(response, e.identity.Certificate)
+	if err != nil {
+		e.rejectHandshake(p, source, err)
+		return
+	}
+	s := newSession(h.sessionIndex, toInitiator, fromInitiator, e.now)
+	s.initiatorKey, s.response = initiatorKey, response
+	p.unconfirmedSessions = appendSession(p.unconfirmedSessions, s)
+	e.outbox.pushHandshake(source, response)
+}
+
+func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source netip.AddrPort) {
+	i := p.initiation
+	if i == nil || i.index != h.sessionIndex {
+		e.counters.drop(dropReplayed, 1)
+		return
+	}
+	certificate, toResponder, fromResponder, err := i.state.ReadMessage(nil, packet[headerSize:])
+	if err == nil && !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), certificate) {
+		err = errInvalidCertificate
+	}
+	if err != nil {
+		// ReadMessage does not restore its state after every kind of failure. The replacement inherits
+		// the backoff, so that a peer that always fails does not cause a loop of handshakes.
+		p.initiation = e.newInitiation(p)
+		p.initiation.nextTransmitAt, p.initiation.retransmitInterval = i.nextTransmitAt, i.retransmitInterval
+		e.rejectHandshake(p, source, err)
+		return
+	}
+	s := newSession(i.index, toResponder, fromResponder, e.now)
+	e.adoptSession(p, s, p.address) // source may be another interface of the peer, which no route need reach
+	if s.sentCount == 0 {
+		e.pushData(s, wire.ClassCommit, nil)
+	}
+}
+
+func (e *endpoint) rejectHandshake(p *peer, source netip.AddrPort, err error) {
+	e.counters.drop(dropUnauthenticated, 1)
+	e.warningLimiter.Do(func() {
+		e.logger.Warn("rejected a peer handshake; check that both nodes use the same credentials and peer addresses",
+			"claimed_peer", p.Name, "source", source, "error", err)
+	})
+}

@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/bench/floor"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+// LocalOptions describes a cluster that a run starts on this machine.
+type LocalOptions struct {
+	// BinaryPath is the sheaf executable that the nodes run.
+	BinaryPath string
+	// ResponderBinaryPath, unless empty, is the sheaf executable that answers floor probes for each machine.
+	ResponderBinaryPath string
+	Generate            generate.Options
+	// ParentDirectory receives the cluster's directory, and so selects the disk under test.
+	ParentDirectory string
+	KeepsDirectory  bool
+	// UsesTLS gives the cluster credentials. Peer datagrams are encrypted in any case.
+	UsesTLS   bool
+	NodeFlags []string
+	// A LossPercent or a Cut routes all peer datagrams through a relay in this process.
+	LossPercent float64
+	Cut         Cut
+}
+
+// LocalCluster is a running cluster of node processes.
+type LocalCluster struct {
+	Topology             *topology.Topology
+	CredentialsDirectory string
+	Directory            string
+
+	keepsDirectory bool
+	isCutOneWay    bool
+	// cutNodes and otherNodes are the two sides of the Cut.
+	cutNodes, otherNodes []string
+	ports                localcluster.PortAllocator
+	cluster              *localcluster.Cluster
+	stopResponders       []func() error
+}
+
+// StartLocalCluster generates a topology on free ports, and starts one process for each node.
+func StartLocalCluster(ctx context.Context, options LocalOptions) (*LocalCluster, error) {
+	if !(options.LossPercent >= 0 && options.LossPercent < 100) {
+		return nil, fmt.Errorf("--loss-percent is %g, expected at least 0 and below 100", options.LossPercent)
+	}
+	file, err := generate.Generate(options.Generate)
+	if err != nil {
+		return nil, err
+	}
+	c := &LocalCluster{keepsDirectory: options.KeepsDirectory, isCutOneWay: options.Cut.IsOneWay}
+	if c.Directory, err = os.MkdirTemp(options.ParentDirectory, "sheaf-bench-"); err != nil {
+		return nil, err
+	}
+	if err := c.startNodes(ctx, file, options); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, options LocalOptions) (err error) {
+	var subjects []credentials.Subject
+	for index := range file.Nodes {
+		n := &file.Nodes[index]
+		if n.PeerAddress, n.ClientAddress, err = c.ports.AllocateNodeAddresses(n.Name); err != nil {
+			return err
+		}
+		subjects = append(subjects, credentials.Subject{Name: n.Name, ClientAddress: n.ClientAddress})
+	}
+	if c.Topology, err = topology.Compile(file); err != nil {
+		return err
+	}
+	if options.Cut.TileCount != 0 {
+		if c.cutNodes, c.otherNodes, err = options.Cut.SplitNodes(c.Topology, options.Generate.Seed); err != nil {
+			return err
+		}
+	}
+	topologyPath := filepath.Join(c.Directory, "topology.json")
+	var content bytes.Buffer
+	if err := errors.Join(file.Write(&content), os.WriteFile(topologyPath, content.Bytes(), 0o600)); err != nil {
+		return err
+	}
+	if options.UsesTLS {
+		c.CredentialsDirectory = filepath.Join(c.Directory, "credentials")
+		if _, err := credentials.Create(c.CredentialsDirectory, file.ClusterID, subjects); err != nil {
+			return err
+		}
+	}
+	c.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
+		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags, RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil,
+	})
+	if err != nil {
+		return err
+	}
+	if options.LossPercent > 0 {
+		c.cluster.Network().SetConditions(localcluster.Conditions{LossProbability: options.LossPercent / 100})
+	}
+	if options.ResponderBinaryPath == "" {
+		return nil
+	}
+	return c.startResponders(options.ResponderBinaryPath, topologyPath)
+}
+
+func (c *LocalCluster) startResponders(binaryPath, topologyPath string) error {
+	machines, err := floor.ResolveMachines(c.Topology.File)
+	if err != nil {
+		return err
+	}
+	for _, name := range machines.Names {
+		command := exec.Command(binaryPath, "bench", "floor", "--topology", topologyPath, "--name", name, "--data-dir", c.Directory)
+		command.Stderr = os.Stderr
+		stop, err := localcluster.StartCommand(command)
+		if err != nil {
+			return err
+		}
+		c.stopResponders = append(c.stopResponders, stop)
+	}
+	return nil
+}
+
+// Pause implements Pauser.
+func (c *LocalCluster) Pause(nodeName string) error {
+	localcluster.Group{c.cluster.Node(nodeName)}.Pause()
+	return nil
+}
+
+// Resume implements Pauser.
+func (c *LocalCluster) Resume(nodeName string) error {
+	localcluster.Group{c.cluster.Node(nodeName)}.Resume()
+	return nil
+}
+
+// Cut implements Partitioner. It requires a LocalOptions.Cut.
+func (c *LocalCluster) Cut() {
+	if c.isCutOneWay {
+		c.cluster.Network().CutOneWay(c.cutNodes, c.otherNodes)
+	} else {
+		c.cluster.Network().Isolate(c.cutNodes)
+	}
+}
+
+// Heal implements Partitioner.
+func (c *LocalCluster) Heal() { c.cluster.Network().Heal() }
+
+// CheckRunning returns the exit status and last output of every node that has exited.
+func (c *LocalCluster) CheckRunning() error { return c.cluster.Nodes().CheckRunning() }
+
+// Close stops the nodes, and deletes the directory unless it is to be kept.
+func (c *LocalCluster) Close() (err error) {
+	for _, stop := range c.stopResponders {
+		err = errors.Join(err, stop())
+	}
+	if c.cluster != nil {
+		if c.keepsDirectory {
+			err = errors.Join(err, c.cluster.Nodes().Stop())
+		}
+		c.cluster.Close()
+	}
+	c.ports.Release()
+	if c.keepsDirectory {
+		return err
+	}
+	return errors.Join(err, os.RemoveAll(c.Directory))
+}

@@ -1,0 +1,40 @@
+package mixing
+
+import (
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+func TestStartingNodeContactsItsShortcuts(t *testing.T) {
+	for _, disablesShortcuts := range []bool{false, true} {
+		l, err := newLine(Layout{Shape: generate.ShapeCorridor, TileCount: 100, Seed: 1})
+		requireSuccess(t, err)
+		options := sim.NewOptions(1)
+		options.Configure = func(config *node.Config) { config.DisableShortcuts = disablesShortcuts }
+		cluster, err := startSimulation(l.file, options)
+		requireSuccess(t, err)
+		// An empty node recovers from its backups. Its shortcuts have long since made their own contact.
+		restarted := cluster.GetNode(l.getOwner(0))
+		cluster.RunFor(warmUpDuration)
+		restarted.Crash()
+		isContacted := map[string]bool{}
+		cluster.OnReceive = func(from, to *sim.Node) { isContacted[to.Name] = isContacted[to.Name] || from == restarted }
+		restarted.Start()
+		cluster.RunFor(warmUpDuration)
+		requireSuccess(t, cluster.Err())
+		ordinaryLinks, shortcutCount := l.listLinks(l.overlaps), 0
+		for link := range l.listLinks(l.shortcuts) {
+			if link[0] == restarted.Name && !ordinaryLinks[link] {
+				if shortcutCount++; isContacted[link[1]] == disablesShortcuts {
+					t.Errorf("contact with %s is %t while disablesShortcuts is %t", link[1], isContacted[link[1]], disablesShortcuts)
+				}
+			}
+		}
+		if shortcutCount == 0 {
+			t.Error("tile 0 has no shortcut, expected several")
+		}
+	}
+}

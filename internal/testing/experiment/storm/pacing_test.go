@@ -1,0 +1,65 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/citysim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+// startOutage returns a hub that has been written for duration while its second backup was down.
+func startOutage(t *testing.T, duration time.Duration) (s *star, backup *sim.Node) {
+	s = startStar(t, 1, nil)
+	backup = s.GetNode("backup1")
+	// A backup that held nothing would lose nothing in a wipe.
+	s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 50, s.drawPosition)
+	s.RunFor(2 * time.Second)
+	backup.Crash()
+	for range duration / (100 * time.Millisecond) {
+		s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 50, s.drawPosition)
+		s.RunFor(100 * time.Millisecond)
+	}
+	return s, backup
+}
+
+// requireRedundancyBetween requires that the hub first reports redundancy between earliest and latest.
+func (s *star) requireRedundancyBetween(earliest, latest time.Duration) {
+	s.t.Helper()
+	startedAt, isRedundant := s.Now(), false
+	request := &node.SurveyRequest{Timeout: citysim.ReadTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
+	s.PollUntil(latest, 2*citysim.ReadTimeout, func() bool {
+		s.hub.Owner.Submit(func(n *node.Node) { n.Survey(request) })
+		return isRedundant
+	})
+	if elapsed := s.Now() - startedAt; !isRedundant || elapsed < earliest {
+		s.t.Errorf("redundancy is %t after %v, expected it from %v to %v; simulator error: %v", isRedundant, elapsed, earliest, latest, s.Err())
+	}
+}
+
+func TestCatchUpTakesAsLongAsTheOutage(t *testing.T) {
+	s, backup := startOutage(t, 10*time.Second)
+	backup.Start()
+	s.requireRedundancyBetween(8*time.Second, 12*time.Second)
+}
+
+func TestWipedBackupIsNotPaced(t *testing.T) {
+	s, backup := startOutage(t, 10*time.Second)
+	backup.Machine.Wipe()
+	backup.Start()
+	s.requireRedundancyBetween(0, 2*time.Second)
+}
+
+func TestPacingEndsWhenCommitsNeedTheBackup(t *testing.T) {
+	// The outage is too short for an exclusion, after which only the other backup could commit.
+	s, backup := startOutage(t, 4*time.Second)
+	backup.Start()
+	s.RunFor(time.Second)
+	s.GetNode("backup0").Crash()
+	s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 1, s.drawPosition)
+	if s.RunFor(1100 * time.Millisecond); s.Err() != nil || !s.hub.Owner.IsReady() {
+		t.Errorf("the hub's state is %d, expected it to commit and stay ready; simulator error: %v", s.hub.Owner.State(), s.Err())
+	}
+}

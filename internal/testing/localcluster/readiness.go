@@ -1,0 +1,98 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+)
+
+const (
+	// The interval between two probes of a node doubles from minProbeInterval to maxProbeInterval.
+	minProbeInterval = 5 * time.Millisecond
+	maxProbeInterval = 200 * time.Millisecond
+	// probeTimeout ends a probe of a node that accepts connections and does not answer.
+	probeTimeout = 2 * time.Second
+	// maxConcurrentProbes keeps the probes of 2,000 nodes from competing with their recovery.
+	maxConcurrentProbes = 64
+	// maxProbeBodyBytes is how much of a /readyz response an error message quotes.
+	maxProbeBodyBytes = 1024
+)
+
+func (c *Cluster) configureHTTPClient() error {
+	c.urlScheme = "http"
+	transport := &http.Transport{DisableKeepAlives: true}
+	c.httpClient = &http.Client{Transport: transport, Timeout: probeTimeout}
+	if c.options.CredentialsDirectory == "" {
+		return nil
+	}
+	var err error
+	c.urlScheme = "https"
+	transport.TLSClientConfig, err = credentials.LoadProbeTLSConfig(c.options.CredentialsDirectory)
+	return err
+}
+
+func (n *Node) waitUntilListening(ctx context.Context) error {
+	return n.pollUntil(ctx, "listening", func() error { return probeListener(ctx, n.ClientAddress()) })
+}
+
+// probeListener returns nil if a program accepts TCP connections at address.
+func probeListener(ctx context.Context, address string) error {
+	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}
+
+func (n *Node) waitUntilReady(ctx context.Context) error {
+	if err := n.pollUntil(ctx, "ready", func() error { return n.probeReadiness(ctx) }); err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.needsBootstrap = false
+	return nil
+}
+
+func (n *Node) probeReadiness(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := n.cluster.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes))
+	return fmt.Errorf("/readyz answered %s: %s", response.Status, strings.TrimSpace(string(body)))
+}
+
+// pollUntil repeats probe until it succeeds, the node exits or ctx ends.
+func (n *Node) pollUntil(ctx context.Context, stateName string, probe func() error) error {
+	var lastErr error
+	for interval := minProbeInterval; ; interval = min(2*interval, maxProbeInterval) {
+		err := probe()
+		if exitErr := n.CheckRunning(); exitErr != nil || err == nil {
+			return exitErr
+		}
+		if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("node %s is not %s: %w (%w)%s", n.name, stateName, ctx.Err(), lastErr, n.quoteLogTail())
+		case <-n.Exited():
+		case <-time.After(interval):
+		}
+	}
+}

@@ -1,0 +1,177 @@
+// Package sim runs the production node and storage code against a simulated network, disk and clock.
+// A run is a pure function of its seed and of the calls made on the Cluster.
+//
+// This package is the harness: it has no workload and checks no promise. Package promise records
+// and checks what clients see, and package randomized draws topologies, workloads and faults.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Latency is a delay that is uniform between Min and Max.
+type Latency struct{ Min, Max time.Duration }
+
+// Draw returns one delay.
+func (l Latency) Draw(random *rand.Rand) time.Duration {
+	if l.Max <= l.Min {
+		return l.Min
+	}
+	return l.Min + time.Duration(random.Int64N(int64(l.Max-l.Min)))
+}
+
+// Options holds the settings of a Cluster. Start from NewOptions.
+type Options struct {
+	Seed    uint64
+	Network Conditions
+	// DiskLatency is the duration of one append with its fsync.
+	DiskLatency Latency
+	// CheckpointLatency is the time from a checkpoint's issue until it is read and installed.
+	CheckpointLatency Latency
+	// BatchLatency is the time from an input until Flush, during which further inputs join it.
+	BatchLatency Latency
+	// DiscardsDiskWrites keeps the latency of the disks and stores nothing, so that every start finds
+	// an empty disk. It saves the memory of a large experiment in which no node restarts.
+	DiscardsDiskWrites bool
+	// Configure, unless nil, adjusts the configuration of a node before each start.
+	Configure func(*node.Config)
+	// Trace, unless nil, receives one line for each event.
+	Trace io.Writer
+}
+
+// NewOptions returns the settings of a healthy local network with solid-state disks.
+func NewOptions(seed uint64) Options {
+	return Options{
+		Seed:              seed,
+		Network:           Conditions{Latency: Latency{400 * time.Microsecond, 1200 * time.Microsecond}},
+		DiskLatency:       Latency{500 * time.Microsecond, 1500 * time.Microsecond},
+		CheckpointLatency: Latency{2 * time.Millisecond, 20 * time.Millisecond},
+		BatchLatency:      Latency{10 * time.Microsecond, 50 * time.Microsecond},
+	}
+}
+
+// Hooks observe a cluster. Each may be nil, and none may retain a slice.
+type Hooks struct {
+	// OnSend sees every datagram that a node emits, before the network can lose it.
+	OnSend func(from *Node, datagram wire.Datagram)
+	// OnReceive sees every datagram that reaches a node's state machine.
+	OnReceive func(from, to *Node)
+	// OnDurable sees every block when its append has returned.
+	OnDurable func(n *Node, block []byte)
+	// OnRecovered runs when a process begins to serve its tiles.
+	OnRecovered func(n *Node)
+	// OnProcessEnd runs just before a process ends for any reason. Its open requests never complete.
+	OnProcessEnd func(n *Node)
+	// OnFatalError sees a node stop for a reason that no restart repairs. Without it the run fails.
+	OnFatalError func(n *Node, err error)
+	// OnWipe runs when a node has got an empty disk.
+	OnWipe func(n *Node)
+	// OnReachabilityChange runs after a start, a stop or a change of the partitions.
+	OnReachabilityChange func()
+}
+
+// Cluster is a set of simulated machines. It is not safe for concurrent use.
+type Cluster struct {
+	Clock
+	Hooks
+	Options Options
+	Random  *rand.Rand
+	Network Network
+	// Topology is the generation that a node loads at its next start.
+	Topology *topology.Topology
+	// Nodes and Machines are in order of first appearance.
+	Nodes    []*Node
+	Machines []*Machine
+
+	nodesByID      map[topology.NodeID]*Node
+	machinesByName map[string]*Machine
+}
+
+// NewCluster returns a cluster with empty disks and no running node.
+func NewCluster(compiled *topology.Topology, options Options) *Cluster {
+	c := &Cluster{
+		Options:        options,
+		Random:         rand.New(rand.NewPCG(options.Seed, 0)),
+		nodesByID:      map[topology.NodeID]*Node{},
+		machinesByName: map[string]*Machine{},
+	}
+	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
+	c.SetTopology(compiled)
+	return c
+}
+
+// SetTopology installs a generation, which may add nodes and machines. Running nodes keep theirs. A
+// node that it moves is stopped, and finds an empty disk on its new machine.
+func (c *Cluster) SetTopology(compiled *topology.Topology) {
+	c.Topology = compiled
+	for _, peer := range compiled.Nodes {
+		machine := c.machinesByName[peer.Machine]
+		if machine == nil {
+			machine = &Machine{cluster: c, Name: peer.Machine}
+			c.Machines, c.machinesByName[peer.Machine] = append(c.Machines, machine), machine
+		}
+		switch n := c.nodesByID[peer.ID]; {
+		case n == nil:
+			n = newNode(c, peer, machine)
+			c.Nodes, machine.Nodes, c.nodesByID[peer.ID] = append(c.Nodes, n), append(machine.Nodes, n), n
+		case n.Machine != machine:
+			n.wipeDisk()
+			n.Machine.Nodes = slices.DeleteFunc(slices.Clone(n.Machine.Nodes), func(other *Node) bool { return other == n })
+			n.Machine, machine.Nodes = machine, append(machine.Nodes, n)
+		}
+	}
+}
+
+// GetNode returns the named node, or nil.
+func (c *Cluster) GetNode(name string) *Node { return c.nodesByID[topology.NewNodeID(name)] }
+
+// GetNodeByID returns the node with the given ID, or nil.
+func (c *Cluster) GetNodeByID(id topology.NodeID) *Node { return c.nodesByID[id] }
+
+// GetOwner returns the node that owns the named tile.
+func (c *Cluster) GetOwner(tile string) *Node {
+	return c.nodesByID[c.Topology.RoutesByTile[tile].Node.ID]
+}
+
+// StartAll starts every node that is not running.
+func (c *Cluster) StartAll() {
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+}
+
+// WaitUntilReady reports whether every node is ready within timeout.
+func (c *Cluster) WaitUntilReady(timeout time.Duration) bool {
+	return c.PollUntil(timeout, 10*time.Millisecond, func() bool {
+		for _, n := range c.Nodes {
+			if !n.IsReady() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// IsTracing lets a frequent event skip the arguments of Tracef.
+func (c *Cluster) IsTracing() bool { return c.Options.Trace != nil }
+
+// Tracef writes one line of the trace.
+func (c *Cluster) Tracef(subject, format string, arguments ...any) {
+	if c.IsTracing() {
+		fmt.Fprintf(c.Options.Trace, "%11.6f %-8s %s\n", c.now.Seconds(), subject, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *Cluster) reportReachabilityChange() {
+	if c.OnReachabilityChange != nil {
+		c.OnReachabilityChange()
+	}
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
+)
+
+const (
+	// segmentBytes is small so that short runs switch and delete segments.
+	segmentBytes = 2048
+	// restartDelay is the time that a supervisor takes to replace a process that stopped by itself.
+	restartDelay = 50 * time.Millisecond
+)
+
+// Node is a data directory and the process, if any, that runs on it.
+type Node struct {
+	ID      topology.NodeID
+	Name    string
+	Machine *Machine
+	// Disk accepts injected faults at any time.
+	Disk *memdisk.Disk
+	// Local is the topology of the latest start.
+	Local *topology.Local
+	// Config is the configuration of the latest start.
+	Config node.Config
+	// Sent and Received count the traffic of all of the node's processes.
+	Sent, Received [wire.ClassCount]Traffic
+	// StartCount, DiskLossCount and SupersededCount count processes, calls of ReplaceDisk, and
+	// processes that ended with a node.SupersededError.
+	StartCount, DiskLossCount, SupersededCount int
+	// RunningSince is the time of the latest start or resumption.
+	RunningSince time.Duration
+	// DiskBlockedUntil is the latest time at which a stalled or full disk delayed, or will delay, a write.
+	DiskBlockedUntil time.Duration
+	// Recovery is what the storage reported at the latest start.
+	Recovery storage.Recovery
+
+	cluster *Cluster
+	process *process
+	// hasRecovered is set once a process has left StateRecovering. Later ones start without Bootstrap.
+	hasRecovered bool
+}
+
+func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {
+	return &Node{cluster: cluster, ID: peer.ID, Name: peer.Name, Machine: machine, Disk: memdisk.New()}
+}
+
+func (n *Node) String() string { return n.Name }
+
+// IsRunning reports whether the node has a process, paused or not.
+func (n *Node) IsRunning() bool { return n.process != nil }
+
+// IsPaused reports whether the node has a paused process.
+func (n *Node) IsPaused() bool { return n.process != nil && n.process.isPaused }
+
+// IsReady reports whether the node has a process that can commit.
+func (n *Node) IsReady() bool { return n.State() == node.StateReady }
+
+// IsServing reports whether the node has a process that has recovered.
+func (n *Node) IsServing() bool { return n.State() > node.StateRecovering }
+
+// State returns the phase of the process, or 0 if there is none.
+func (n *Node) State() node.State {
+	if n.process == nil {
+		return 0
+	}
+	state, _ := n.process.machine.State()
+	return state
+}
+
+// StateMachine returns the running state machine, or nil. It is for inspection; inputs go through Submit.
+func (n *Node) StateMachine() *node.Node {
+	if n.process == nil {
+		return nil
+	}
+	return n.process.machine
+}
+
+// NodeTime returns the monotonic clock of the running process.
+func (n *Node) NodeTime() time.Duration { return n.cluster.now - n.process.startTime }
+
+// Submit passes an input to the state machine, after the pause if there is one, and then flushes it.
+// It returns false if the node has no process.
+func (n *Node) Submit(input func(*node.Node)) bool {
+	if n.process == nil {
+		return false
+	}
+	n.process.submit(input)
+	return true
+}
+
+// Start starts a process on the cluster's current topology, unless one is running.
+func (n *Node) Start() { n.start(0) }
+
+func (n *Node) start(minIncarnation uint64) {
+	if n.process != nil {
+		return
+	}
+	c := n.cluster
+	config, err := n.makeConfig(minIncarnation)
+	if err != nil {
+		c.Failf("%s: %w", n, err)
+		return
+	}
+	c.Tracef(n.Name, "starts on generation %d", n.Local.Generation)
+	p := &process{node: n, cluster: c, machine: node.New(config), startTime: c.now, timerTime: never}
+	if !c.Options.DiscardsDiskWrites {
+		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
+		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true}
+		if p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, p.machine.Replay); err != nil {
+			n.Disk.EndProcess()
+			n.handleStop(err)
+			return
+		}
+		if n.Recovery != (storage.Recovery{}) {
+			c.Tracef(n.Name, "storage reports %+v", n.Recovery)
+		}
+		if n.Recovery.Damage != nil && n.DiskLossCount == 0 {
+			c.Failf("%s: no damage was injected: %w", n, n.Recovery.Damage)
+		}
+	}
+	n.process, n.Config, n.RunningSince = p, config, c.now
+	n.StartCount++
+	p.submit(func(machine *node.Node) {
+		if err := machine.Start(); err != nil {
+			machine.Stop(err)
+		}
+	})
+	c.reportReachabilityChange()
+}
+
+func (n *Node) makeConfig(minIncarnation uint64) (config node.Config, err error) {
+	c := n.cluster
+	if n.Local == nil || n.Local.Generation != c.Topology.File.Generation {
+		if n.Local, err = c.Topology.Localize(n.Name); err != nil {
+			return config, err
+		}
+	}
+	config = node.NewConfig(n.Local)
+	config.Bootstrap, config.MinIncarnation = !n.hasRecovered, minIncarnation
+	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
+	if c.IsTracing() {
+		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))
+	}
+	if c.Options.Configure != nil {
+		c.Options.Configure(&config)
+	}
+	return config, nil
+}
+
+// logWriter copies a node's log into the trace.
+type logWriter struct{ node *Node }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.node.cluster.Tracef(w.node.Name, "logs %s", strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+func dropTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
+// handleStop acts as the supervisor of a process that has stopped by itself.
+func (n *Node) handleStop(cause error) {
+	c := n.cluster
+	c.Tracef(n.Name, "stops: %v", cause)
+	switch superseded, isSuperseded := errors.AsType[*node.SupersededError](cause); {
+	case isSuperseded:
+		n.SupersededCount++
+		n.start(superseded.Incarnation + 1)
+	case memdisk.IsInjected(cause):
+		c.Schedule(restartDelay, n.Start)
+	case c.OnFatalError != nil:
+		c.OnFatalError(n, cause)
+	default:
+		c.Failf("%s stopped: %w", n, cause)
+	}
+}
+
+// Crash kills the process, at a random point of any disk operation that is under way. The page
+// cache survives.
+func (n *Node) Crash() {
+	if n.process != nil {
+		n.cluster.Tracef(n.Name, "crashes")
+		n.process.interruptDiskOperation()
+		n.endProcess()
+	}
+}
+
+// Stop shuts the process down, so that its open requests fail.
+func (n *Node) Stop() {
+	if n.process != nil {
+		n.cluster.Tracef(n.Name, "shuts down")
+		n.process.stop(errShutdown)
+	}
+}
+
+var errShutdown = errors.New("the node is shutting down")
+
+func (n *Node) endProcess() {
+	if n.cluster.OnProcessEnd != nil {
+		n.cluster.OnProcessEnd(n)
+	}
+	n.process = nil
+	n.Disk.EndProcess()
+	n.cluster.reportReachabilityChange()
+}
+
+// ReplaceDisk crashes the process and gives the node another data directory.
+func (n *Node) ReplaceDisk(disk *memdisk.Disk) {
+	n.Crash()
+	n.Disk = disk
+	n.DiskLossCount++
+}
+
+func (n *Node) wipeDisk() {
+	n.ReplaceDisk(memdisk.New())
+	if n.cluster.OnWipe != nil {
+		n.cluster.OnWipe(n)
+	}
+}
+
+// Pause freezes the process. Its inputs wait until Resume.
+func (n *Node) Pause() {
+	if n.process != nil {
+		n.cluster.Tracef(n.Name, "pauses")
+		n.process.isPaused = true
+	}
+}
+
+// Resume ends a pause.
+func (n *Node) Resume() {
+	if n.IsPaused() {
+		n.cluster.Tracef(n.Name, "resumes")
+		n.RunningSince = n.cluster.now
+		n.process.resume()
+	}
+}
+
+// StallDisk lets no disk write complete for duration, which replaces that of an earlier stall.
+func (n *Node) StallDisk(duration time.Duration) {
+	n.cluster.Tracef(n.Name, "disk stalls for %v", duration)
+	n.DiskBlockedUntil = n.cluster.now + duration
+}

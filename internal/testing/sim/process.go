@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"errors"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// diskRetryInterval is the time between two attempts of a write to a full or stalled disk.
+	diskRetryInterval = 20 * time.Millisecond
+	// maxQueuedInputs is the socket buffer of a paused process. Further datagrams are lost.
+	maxQueuedInputs = 2048
+)
+
+// process drives one state machine, as the daemon does. Its events do nothing once it has ended.
+type process struct {
+	node      *Node
+	cluster   *Cluster
+	machine   *node.Node
+	store     *storage.Store
+	startTime time.Duration
+
+	isPaused, isFlushScheduled bool
+	queuedInputs               []func(*node.Node)
+	// deadline is when the node expects a Flush, and timerTime is the earliest scheduled timer event.
+	deadline, timerTime time.Duration
+	lastState           node.State
+
+	// A disk operation takes effect at its end, or in part when the process crashes before that.
+	pendingBlock      []byte
+	pendingCheckpoint func() (int64, error)
+}
+
+func (p *process) hasEnded() bool { return p.node.process != p }
+
+func (p *process) setTime() {
+	p.machine.SetTime(p.cluster.now-p.startTime, p.node.Machine.readWallClock())
+}
+
+func (p *process) submit(input func(*node.Node)) {
+	if p.isPaused {
+		p.queuedInputs = append(p.queuedInputs, input)
+		return
+	}
+	p.setTime()
+	input(p.machine)
+	p.scheduleFlush()
+}
+
+func (p *process) receive(packet *Packet) {
+	// The transport drops a datagram from a node that the topology does not list.
+	if len(p.queuedInputs) >= maxQueuedInputs || p.node.Local.NodesByID[packet.From.ID] == nil {
+		return
+	}
+	p.submit(func(machine *node.Node) {
+		if p.cluster.IsTracing() {
+			p.cluster.Tracef(p.node.Name, "receives from %s: %s", packet.From, packet)
+		}
+		p.node.Received[packet.Class].add(packet)
+		if p.cluster.OnReceive != nil {
+			p.cluster.OnReceive(packet.From, p.node)
+		}
+		machine.Receive(packet.From.ID, packet.Payload)
+	})
+}
+
+func (p *process) resume() {
+	inputs := p.queuedInputs
+	p.isPaused, p.queuedInputs = false, nil
+	for _, input := range inputs {
+		p.submit(input)
+	}
+	p.scheduleFlush()
+}
+
+func (p *process) scheduleFlush() {
+	if !p.isFlushScheduled {
+		p.isFlushScheduled = true
+		p.cluster.Schedule(p.cluster.Options.BatchLatency.Draw(p.cluster.Random), p.flush)
+	}
+}
+
+func (p *process) flush() {
+	p.isFlushScheduled = false
+	if p.hasEnded() || p.isPaused {
+		return
+	}
+	p.setTime()
+	output := p.machine.Flush()
+	for _, datagram := range output.Datagrams {
+		p.cluster.Network.send(p.node, datagram)
+	}
+	if output.Err != nil {
+		p.interruptDiskOperation()
+		p.node.endProcess()
+		p.node.handleStop(output.Err)
+		return
+	}
+	if state, detail := p.machine.State(); state != p.lastState {
+		hasRecovered := state > node.StateRecovering && p.lastState <= node.StateRecovering
+		p.lastState, p.node.hasRecovered = state, p.node.hasRecovered || hasRecovered
+		if hasRecovered && p.cluster.OnRecovered != nil {
+			p.cluster.OnRecovered(p.node)
+		}
+		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
+	}
+	if len(output.DiskWrite) > 0 {
+		if p.pendingBlock != nil {
+			p.cluster.Failf("%s issued a disk write before the previous one completed", p.node)
+		}
+		p.pendingBlock = output.DiskWrite
+		p.scheduleAppend(p.cluster.Options.DiskLatency.Draw(p.cluster.Random), output.Checkpoint)
+	}
+	p.deadline = p.startTime + min(output.Deadline, never-p.startTime)
+	p.scheduleTimer()
+}
+
+// scheduleTimer flushes at the deadline and never earlier, so a deadline that is too late shows.
+func (p *process) scheduleTimer() {
+	due := max(p.deadline, p.cluster.now)
+	if due >= p.timerTime {
+		return
+	}
+	p.timerTime = due
+	p.cluster.Schedule(due-p.cluster.now, func() {
+		if p.hasEnded() || p.timerTime != due {
+			return
+		}
+		p.timerTime = never
+		if p.deadline <= due {
+			p.scheduleFlush()
+		} else {
+			p.scheduleTimer()
+		}
+	})
+}
+
+func (p *process) scheduleAppend(delay time.Duration, checkpoint iter.Seq[[]byte]) {
+	p.cluster.Schedule(delay, func() {
+		if !p.hasEnded() {
+			p.appendBlock(checkpoint)
+		}
+	})
+}
+
+func (p *process) appendBlock(checkpoint iter.Seq[[]byte]) {
+	c, block := p.cluster, p.pendingBlock
+	if c.now < p.node.DiskBlockedUntil {
+		p.scheduleAppend(diskRetryInterval, checkpoint)
+		return
+	}
+	if p.store != nil {
+		if err := p.store.Append(block); errors.Is(err, storage.ErrDiskFull) {
+			p.node.DiskBlockedUntil = c.now + diskRetryInterval
+			p.scheduleAppend(diskRetryInterval, checkpoint)
+			return
+		} else if err != nil {
+			p.stopAfterDiskError(err)
+			return
+		}
+	}
+	if c.IsTracing() {
+		c.Tracef(p.node.Name, "has synced %d bytes", len(block))
+	}
+	if c.OnDurable != nil {
+		c.OnDurable(p.node, block)
+	}
+	p.pendingBlock = nil
+	if checkpoint != nil {
+		p.scheduleCheckpoint(checkpoint)
+	}
+	if !p.hasEnded() {
+		p.submit((*node.Node).CompleteDiskWrite)
+	}
+}
+
+func (p *process) scheduleCheckpoint(blocks iter.Seq[[]byte]) {
+	if p.store == nil {
+		p.pendingCheckpoint = func() (size int64, _ error) {
+			for block := range blocks {
+				size += int64(len(block))
+			}
+			return size, nil
+		}
+	} else {
+		position := p.store.Position()
+		p.pendingCheckpoint = func() (int64, error) { return p.store.WriteCheckpoint(position, blocks) }
+	}
+	// Some checkpoints overtake the completion of their own block.
+	if p.cluster.Random.IntN(4) == 0 {
+		p.writeCheckpoint()
+	} else {
+		p.cluster.Schedule(p.cluster.Options.CheckpointLatency.Draw(p.cluster.Random), p.writeCheckpoint)
+	}
+}
+
+func (p *process) writeCheckpoint() {
+	if p.hasEnded() {
+		return
+	}
+	size, err := p.pendingCheckpoint()
+	p.pendingCheckpoint = nil
+	p.cluster.Tracef(p.node.Name, "ends a checkpoint of %d bytes: error %v", size, err)
+	if err != nil && !errors.Is(err, storage.ErrDiskFull) {
+		p.stopAfterDiskError(err)
+		return
+	}
+	p.submit(func(machine *node.Node) { machine.CompleteCheckpoint(size) })
+}
+
+// interruptDiskOperation performs a random prefix of the pending disk operations.
+func (p *process) interruptDiskOperation() {
+	// These exceed the number of file operations in an append and in a checkpoint.
+	const appendSteps, checkpointSteps = 3, 12
+	if p.store == nil {
+		return
+	}
+	steps := appendSteps
+	if p.pendingCheckpoint != nil {
+		steps += checkpointSteps
+	}
+	p.node.Disk.CrashAfter(p.cluster.Random.IntN(steps))
+	if p.pendingBlock != nil {
+		// The block may survive whatever Append returns.
+		if p.cluster.OnDurable != nil {
+			p.cluster.OnDurable(p.node, p.pendingBlock)
+		}
+		_ = p.store.Append(p.pendingBlock)
+	}
+	if p.pendingCheckpoint != nil {
+		_, _ = p.pendingCheckpoint()
+	}
+}
+
+func (p *process) stopAfterDiskError(err error) {
+	p.stop(err)
+	p.node.handleStop(err)
+}
+
+func (p *process) stop(cause error) {
+	if !p.isPaused {
+		p.setTime()
+		p.machine.Stop(cause)
+	}
+	p.interruptDiskOperation()
+	p.node.endProcess()
+}

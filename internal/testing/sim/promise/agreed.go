@@ -1,0 +1,190 @@
+package promise
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// chain holds the agreed versions of one overlap, from both sides.
+type chain struct {
+	// reports lists each version that was the highest so far, with the time of its first report.
+	reports []report
+	// readStarts holds, for each version, the start of the latest read that reported it.
+	readStarts map[uint64]time.Duration
+	// spans holds, for each key, its registers in order of version. Tracking keys one by one lets a
+	// tile read, which shows only some keys of a version, take part.
+	spans map[*keyHistory][]span
+	// overlapValues holds the values in the overlap's coordinates that either side derived.
+	overlapValues map[overlapValueKey][]cell.Sibling
+}
+
+type report struct {
+	version uint64
+	time    time.Duration
+}
+
+// span says that the versions first and last, and hence all between them, hold register.
+type span struct {
+	first, last uint64
+	register    cell.Register
+}
+
+type overlapValueKey struct {
+	history    *keyHistory
+	register   cell.Register
+	definition uint64
+}
+
+func (c *Checker) getChain(overlap string) *chain {
+	if c.chains[overlap] == nil {
+		c.chains[overlap] = &chain{readStarts: map[uint64]time.Duration{}, spans: map[*keyHistory][]span{}, overlapValues: map[overlapValueKey][]cell.Sibling{}}
+	}
+	return c.chains[overlap]
+}
+
+// observation is a report that keys of an overlap hold cells at a version.
+type observation struct {
+	node.OverlapState
+	// start is no later than the beginning of the read.
+	start time.Duration
+	keys  []*keyHistory
+	cells Cells
+}
+
+// checkAgreed checks P3(b) and P3(c).
+func (c *Checker) checkAgreed(seen observation) {
+	c.AgreedCount++
+	overlap, versions := seen.Overlap, c.getChain(seen.Overlap.Name)
+	versions.readStarts[seen.Version] = max(versions.readStarts[seen.Version], seen.start)
+	for _, earlier := range slices.Backward(versions.reports) {
+		if earlier.version <= seen.Version {
+			break
+		}
+		if earlier.time < seen.start {
+			c.cluster.Failf("P3(c): %s reports version %d of %s for a read that began at %v, but %d was reported at %v",
+				overlap.Tile.Name, seen.Version, overlap.Name, seen.start, earlier.version, earlier.time)
+		}
+	}
+	if count := len(versions.reports); count == 0 || versions.reports[count-1].version < seen.Version {
+		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now()})
+	}
+	for _, tile := range []cell.TileID{overlap.Tile.ID, topology.NewTileID(overlap.Neighbour)} {
+		for _, history := range seen.keys {
+			if write := history.findLastAcknowledged(tile, seen.start); write != nil && !write.isIncludedIn(seen.cells[history.Key]) {
+				c.cluster.Failf("P3(b): %s reports version %d of %s with %s, which lacks %v, acknowledged as %s before %v", overlap.Tile.Name,
+					seen.Version, overlap.Name, c.formatRegister(seen.cells[history.Key]), write, c.formatVersion(write.Version), seen.start)
+			}
+		}
+	}
+	c.checkVersionContent(seen)
+}
+
+// checkVersionContent requires that a version has one content, which lies between those of the
+// lower and the higher versions.
+func (c *Checker) checkVersionContent(seen observation) {
+	if seen.Version == 0 {
+		c.cluster.Failf("P3: %s reports %s at version 0", seen.Overlap.Tile.Name, seen.Overlap.Name)
+	}
+	versions := c.getChain(seen.Overlap.Name)
+	for _, history := range seen.keys {
+		register, spans := seen.cells[history.Key], versions.spans[history]
+		fail := func(promise string, version uint64, other cell.Register) {
+			c.cluster.Failf("%s: %s reports %s = %s in version %d of %s, but version %d has %s", promise, seen.Overlap.Tile.Name,
+				history.Key, c.formatRegister(register), seen.Version, seen.Overlap.Name, version, c.formatRegister(other))
+		}
+		index, _ := slices.BinarySearchFunc(spans, seen.Version, func(s span, version uint64) int { return cmp.Compare(s.last, version) })
+		hasLower, hasHigher := index > 0, index < len(spans)
+		switch {
+		case hasHigher && spans[index].first <= seen.Version:
+			if spans[index].register != register {
+				fail("P3(a)", spans[index].last, spans[index].register)
+			}
+		case hasLower && !includes(register, spans[index-1].register):
+			fail("P3(c)", spans[index-1].last, spans[index-1].register)
+		case hasHigher && !includes(spans[index].register, register):
+			fail("P3(c)", spans[index].first, spans[index].register)
+		case hasLower && spans[index-1].register == register:
+			spans[index-1].last = seen.Version
+		default:
+			versions.spans[history] = slices.Insert(spans, index, span{seen.Version, seen.Version, register})
+		}
+	}
+}
+
+// checkMayBeForgotten requires that a version which a tile did not find is over 5 s old, or from before
+// its process started, unless the node has too little memory for the history of a run.
+func (c *Checker) checkMayBeForgotten(owner *sim.Node, query OverlapQuery) {
+	const historyDuration, ampleHistoryBytes = 5 * time.Second, 16 << 20
+	start, isReported := c.getChain(query.Overlap).readStarts[query.AtVersion]
+	if isReported && c.cluster.Now()-start <= historyDuration && owner.RunningSince < start && owner.Config.HistoryBytes >= ampleHistoryBytes {
+		c.cluster.Failf("P3: %s does not find version %d of %s, which a read that began at %v reported", query.Tile, query.AtVersion, query.Overlap, start)
+	}
+}
+
+// checkOverlapValues requires that both sides derive the same overlap values from one register.
+func (c *Checker) checkOverlapValues(overlap *topology.LocalOverlap, cells []node.Cell) {
+	known := c.getChain(overlap.Name).overlapValues
+	for _, listed := range cells {
+		siblings := listed.Strip.AppendSiblings(nil, listed.Field, listed.Register)
+		for index := range siblings {
+			siblings[index].Value = overlap.Restrict(listed.Strip, listed.Field, siblings[index].Value)
+		}
+		key := overlapValueKey{c.keys[makeKey(listed.Key)], listed.Register, overlap.Definition}
+		if other, ok := known[key]; ok && !slices.Equal(other, siblings) {
+			c.cluster.Failf("P3(a): %s derives %v for %s of %s, but %v was reported", overlap.Tile.Name, siblings, makeKey(listed.Key), overlap.Name, other)
+		}
+		known[key] = siblings
+	}
+}
+
+// sideState is what one tile of an overlap held when a read began.
+type sideState struct {
+	tile          string
+	owner         *sim.Node
+	diskLossCount int
+	cells         Cells
+}
+
+func listStripNames(strips []*topology.LocalStrip) []string {
+	names := make([]string, len(strips))
+	for index, strip := range strips {
+		names[index] = strip.Name
+	}
+	return names
+}
+
+func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideState) {
+	for index, tile := range []string{overlap.Tile.Name, overlap.Neighbour} {
+		owner := c.cluster.GetOwner(tile)
+		cells, _ := c.Inspect(tile, listStripNames(overlap.Strips)...)
+		sides[index] = sideState{tile, owner, owner.DiskLossCount, cells}
+	}
+	return sides
+}
+
+// checkHeld checks P3(a) for each tile that kept its disk: it held no more than the version when the
+// read began, and no less now.
+func (c *Checker) checkHeld(seen observation, before [2]sideState) {
+	for index, after := range c.inspectSides(seen.Overlap) {
+		if after.diskLossCount != before[index].diskLossCount {
+			continue
+		}
+		for _, history := range seen.keys {
+			agreed := seen.cells[history.Key]
+			if held := before[index].cells[history.Key]; !includes(agreed, held) {
+				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s held %s before the read began",
+					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), after.tile, c.formatRegister(held))
+			}
+			if held := after.cells[history.Key]; after.cells != nil && !includes(held, agreed) {
+				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s holds only %s",
+					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), after.tile, c.formatRegister(held))
+			}
+		}
+	}
+}

@@ -1,0 +1,288 @@
+// Package promise is a client of a simulated cluster that checks every response, as it arrives,
+// against the product's promises. Each promise has a file:
+//
+//	P1 durable.go           an acknowledged write is on two machines and is never lost
+//	P1 redundancy.go        a report of redundancy is true, and a restart loses no visible cell
+//	P1 fence.go             a fenced replica takes nothing from an earlier start
+//	P2 convergent.go        the tiles converge to a function of the writes, each applied at most once
+//	P3 agreed.go            agreed versions are held by both tiles, complete, and form a chain
+//	P4 read_your_writes.go  a tile lists the writes that it acknowledged
+//	P5 refusal.go           a write fails in time, and a failed write has no effect
+//	P6 budget.go            traffic stays within its budgets
+//
+// A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
+// themselves, and do not rely on the production join.
+package promise
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// Key names a cell independently of any tile or generation.
+type Key struct{ Strip, Field, Name string }
+
+func (k Key) String() string { return k.Strip + "/" + k.Field + "/" + k.Name }
+
+func makeKey(key node.Key) Key { return Key{key.Strip.Name, key.Field.Name, key.Name} }
+
+// resolve returns a nil Strip if the tile's generation does not have it.
+func (k Key) resolve(local *topology.Local, tile *topology.LocalTile) node.Key {
+	return node.Key{Strip: tile.StripsByName[k.Strip], Field: local.FieldsByName[k.Field], Name: k.Name}
+}
+
+// Cells holds registers by key. An absent key is the empty register.
+type Cells map[Key]cell.Register
+
+func (cells Cells) add(list []node.Cell) Cells {
+	for _, listed := range list {
+		cells[makeKey(listed.Key)] = listed.Register
+	}
+	return cells
+}
+
+// keyHistory holds what is known about one key.
+type keyHistory struct {
+	Key
+	// writes is in order of submission, and acknowledged in order of acknowledgement.
+	writes, acknowledged []*Write
+	// verified holds the registers that checkProvenance has accepted.
+	verified map[cell.Register]bool
+}
+
+// Statistics counts outcomes, which shows that a run exercised the checks.
+type Statistics struct {
+	AcknowledgedCount, RefusedCount, AbortedCount, UnknownCount, DuplicateCount int
+	AgreedCount, UnsettledCount, HistoricalCount, SettledCellCount              int
+}
+
+// Checker submits requests to a cluster and checks what comes back.
+type Checker struct {
+	Statistics
+	cluster *sim.Cluster
+	// writes is indexed by the serial number that each value carries.
+	writes      []*Write
+	keys        map[Key]*keyHistory
+	keysByStrip map[string][]*keyHistory
+	chains      map[string]*chain
+	nodes       map[*sim.Node]*nodeRecord
+	// lastStates holds what the tiles of each node held when its last serving process ended.
+	lastStates map[*sim.Node]lastState
+	wipeTimes  map[*sim.Node]time.Duration
+	// unhandledCount is the number of calls that have ended and are not yet recorded.
+	unhandledCount int
+	hasTrustedDisk map[*sim.Node]bool
+	// logTails holds the last few bytes that each replica has written.
+	logTails map[replicaID][]byte
+}
+
+// nodeRecord holds what the checks know about the running process of a node.
+type nodeRecord struct {
+	// openCalls is in order of submission.
+	openCalls []*call
+	// agreedBefore holds the highest version of each overlap that was reported before the recovery.
+	agreedBefore map[string]uint64
+	// soleFor marks the owners whose last epoch that this process synced names the node alone.
+	soleFor map[topology.NodeID]bool
+	fences  map[topology.NodeID]fenceState
+	isolation
+	budgets
+}
+
+// call is a request that the state machine has yet to complete.
+type call struct {
+	description string
+	// abandon runs if the process ends first.
+	abandon func()
+}
+
+// NewChecker installs the checker as the hooks of cluster, whose nodes must not have started.
+func NewChecker(cluster *sim.Cluster) *Checker {
+	c := &Checker{
+		cluster:        cluster,
+		keys:           map[Key]*keyHistory{},
+		keysByStrip:    map[string][]*keyHistory{},
+		chains:         map[string]*chain{},
+		lastStates:     map[*sim.Node]lastState{},
+		wipeTimes:      map[*sim.Node]time.Duration{},
+		hasTrustedDisk: map[*sim.Node]bool{},
+		logTails:       map[replicaID][]byte{},
+		nodes:          map[*sim.Node]*nodeRecord{},
+	}
+	cluster.Hooks = sim.Hooks{
+		OnSend:               c.checkBudget,
+		OnReceive:            c.recordReceipt,
+		OnDurable:            c.recordDurableValues,
+		OnRecovered:          c.checkRestart,
+		OnProcessEnd:         c.handleProcessEnd,
+		OnWipe:               c.forgetDisk,
+		OnReachabilityChange: c.updateIsolation,
+	}
+	return c
+}
+
+func (c *Checker) getRecord(n *sim.Node) *nodeRecord {
+	if c.nodes[n] == nil {
+		c.nodes[n] = &nodeRecord{soleFor: map[topology.NodeID]bool{}, fences: map[topology.NodeID]fenceState{}}
+	}
+	return c.nodes[n]
+}
+
+func (c *Checker) getKey(key Key) *keyHistory {
+	if c.keys[key] == nil {
+		c.keys[key] = &keyHistory{Key: key, verified: map[cell.Register]bool{}}
+		c.keysByStrip[key.Strip] = append(c.keysByStrip[key.Strip], c.keys[key])
+	}
+	return c.keys[key]
+}
+
+// getTile returns a nil tile if no running process owns it.
+func (c *Checker) getTile(name string) (*sim.Node, *topology.LocalTile) {
+	owner := c.cluster.GetOwner(name)
+	if !owner.IsRunning() {
+		return owner, nil
+	}
+	return owner, owner.Local.TilesByName[name]
+}
+
+// openCall returns the function that a request's Done calls with the handling of its result. The
+// handling runs as the next event, because Done may not call the node.
+func (c *Checker) openCall(n *sim.Node, description string, abandon func()) (complete func(handle func())) {
+	record, opened := c.getRecord(n), &call{description, abandon}
+	record.openCalls = append(record.openCalls, opened)
+	return func(handle func()) {
+		index := slices.Index(record.openCalls, opened)
+		if index < 0 {
+			c.cluster.Failf("%s completed %s twice", n, description)
+			return
+		}
+		record.openCalls = slices.Delete(record.openCalls, index, index+1)
+		c.scheduleHandling(handle)
+	}
+}
+
+func (c *Checker) scheduleHandling(handle func()) {
+	c.unhandledCount++
+	c.cluster.Schedule(0, func() {
+		c.unhandledCount--
+		handle()
+	})
+}
+
+func (c *Checker) handleProcessEnd(n *sim.Node) {
+	c.recordLastState(n)
+	for _, open := range c.getRecord(n).openCalls {
+		c.scheduleHandling(open.abandon)
+	}
+	delete(c.nodes, n)
+}
+
+// ListOpenCalls describes the requests whose outcome is not yet recorded.
+func (c *Checker) ListOpenCalls() (descriptions []string) {
+	if c.unhandledCount > 0 {
+		descriptions = append(descriptions, "a response is on its way")
+	}
+	for _, n := range c.cluster.Nodes {
+		for _, open := range c.getRecord(n).openCalls {
+			descriptions = append(descriptions, n.Name+": "+open.description)
+		}
+	}
+	return descriptions
+}
+
+// Inspect returns the cells that a tile holds in strips, or false if it does not serve them.
+func (c *Checker) Inspect(tileName string, strips ...string) (Cells, bool) {
+	owner, tile := c.getTile(tileName)
+	if tile == nil || !owner.IsServing() {
+		return nil, false
+	}
+	cells := Cells{}
+	for _, name := range strips {
+		strip := tile.StripsByName[name]
+		if strip == nil {
+			return nil, false
+		}
+		cells.add(owner.StateMachine().InspectStrip(strip))
+	}
+	return cells, true
+}
+
+func findEntry(register cell.Register, origin cell.TileID) cell.Entry {
+	for entry := range register.Entries() {
+		if entry.Origin == origin {
+			return entry
+		}
+	}
+	return cell.Entry{}
+}
+
+// includes reports whether upper holds or supersedes every write of lower, and revives none.
+func includes(upper, lower cell.Register) bool {
+	if upper == lower {
+		return true
+	}
+	for entry := range lower.Entries() {
+		other := findEntry(upper, entry.Origin)
+		if other.Timestamp < entry.Timestamp || other.Timestamp == entry.Timestamp && other.IsLive() && other != entry {
+			return false
+		}
+	}
+	return true
+}
+
+// findLastAcknowledged returns the tile's write with the highest timestamp among those acknowledged
+// before a time, or nil.
+func (k *keyHistory) findLastAcknowledged(tile cell.TileID, before time.Duration) (last *Write) {
+	for _, write := range k.acknowledged {
+		if write.Version.Origin == tile && write.request.acknowledgedAt < before &&
+			(last == nil || write.Version.Timestamp > last.Version.Timestamp) {
+			last = write
+		}
+	}
+	return last
+}
+
+// isIncludedIn reports whether register lists the write, or has superseded it and lists another.
+func (w *Write) isIncludedIn(register cell.Register) bool {
+	if findEntry(register, w.Version.Origin).Timestamp < w.Version.Timestamp {
+		return false
+	}
+	for entry := range register.Entries() {
+		if entry.IsLive() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Checker) formatVersion(version cell.Version) string {
+	for _, route := range c.cluster.Topology.Routes {
+		if topology.NewTileID(route.Tile) == version.Origin {
+			return fmt.Sprintf("%s@%d", route.Tile, version.Timestamp)
+		}
+	}
+	return fmt.Sprint(version)
+}
+
+func (c *Checker) formatRegister(register cell.Register) string {
+	var entries []string
+	for entry := range register.Entries() {
+		content := "superseded"
+		if write := c.findWriteByValue(entry.Value); write != nil {
+			content = fmt.Sprint("w", write.serial)
+		} else if entry.Value.Kind == cell.KindDeleted {
+			content = "deleted"
+		} else if entry.IsLive() {
+			content = "unknown value"
+		}
+		entries = append(entries, c.formatVersion(entry.Version)+"="+content)
+	}
+	return "{" + strings.Join(entries, ", ") + "}"
+}

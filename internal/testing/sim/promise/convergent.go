@@ -1,0 +1,134 @@
+package promise
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func (w *Write) getOrigin() cell.TileID { return topology.NewTileID(w.request.Tile) }
+
+func isSameSet(a, b []cell.Version) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(version cell.Version) bool { return !slices.Contains(b, version) })
+}
+
+// checkResult requires that a write has one result of its own, which meets its precondition.
+func (c *Checker) checkResult(write *Write, version cell.Version, supersedes []cell.Version) {
+	isKnown := write.Version != cell.Version{}
+	switch {
+	case version.Origin != write.getOrigin():
+		c.cluster.Failf("P2: %v has version %s of another origin", write, c.formatVersion(version))
+	case isKnown && write.Version != version, write.request.IsAcknowledged() && !isSameSet(supersedes, write.Supersedes):
+		c.cluster.Failf("P2: %v was applied twice, as %s and %s", write, c.formatVersion(write.Version), c.formatVersion(version))
+	case write.HasPrecondition && !isSameSet(supersedes, write.Precondition):
+		c.cluster.Failf("P2: %v supersedes %v, expected its precondition %v", write, supersedes, write.Precondition)
+	}
+	for _, other := range write.history.writes {
+		if other != write && other.Version == version {
+			c.cluster.Failf("P1: %v and %v share version %s", write, other, c.formatVersion(version))
+		}
+	}
+}
+
+// checkProvenance requires that every live entry that a tile shows comes from a write that may have
+// taken effect, once.
+func (c *Checker) checkProvenance(tile string, history *keyHistory, register cell.Register) {
+	if register == "" || history.verified[register] {
+		return
+	}
+	history.verified[register] = true
+	for entry := range register.Entries() {
+		if !entry.IsLive() {
+			continue
+		}
+		if entry.Value.Kind == cell.KindDeleted {
+			if !slices.ContainsFunc(history.writes, func(write *Write) bool { return write.mayBeTombstone(entry.Version) }) {
+				c.cluster.Failf("P5: %s shows %s = %s, whose delete was refused or never submitted", tile, history.Key, c.formatRegister(register))
+			}
+			continue
+		}
+		write := c.findWriteByValue(entry.Value)
+		switch {
+		case write == nil || write.history != history || write.getOrigin() != entry.Origin:
+			c.cluster.Failf("P2: %s shows %s = %s, which nobody wrote there", tile, history.Key, c.formatRegister(register))
+		case write.Version != cell.Version{} && write.Version != entry.Version:
+			c.cluster.Failf("P2: %v was applied twice, as %s and %s", write, c.formatVersion(write.Version), c.formatVersion(entry.Version))
+		default:
+			write.Version, write.request.isObserved = entry.Version, true
+			c.checkFailedRequest(write.request)
+		}
+	}
+}
+
+func (w *Write) mayBeTombstone(version cell.Version) bool {
+	if w.request.IsAcknowledged() {
+		return w.IsDelete && w.Version == version
+	}
+	return w.IsDelete && w.getOrigin() == version.Origin && w.request.mayTakeEffect()
+}
+
+// FindDivergence describes two tiles that hold different cells in a strip, or returns "". It reads
+// the nodes' memory, so it causes no message.
+func (c *Checker) FindDivergence() string {
+	for _, name := range slices.Sorted(maps.Keys(c.keysByStrip)) {
+		var first Cells
+		members := c.cluster.Topology.GetStrip(name).Members
+		for _, member := range members {
+			cells, ok := c.Inspect(member.Name, name)
+			if !ok {
+				return fmt.Sprintf("tile %s does not serve strip %s", member.Name, name)
+			}
+			if first == nil {
+				first = cells
+			}
+			for _, history := range c.keysByStrip[name] {
+				if cells[history.Key] != first[history.Key] {
+					return fmt.Sprintf("%s is %s at %s and %s at %s", history.Key,
+						c.formatRegister(first[history.Key]), members[0].Name, c.formatRegister(cells[history.Key]), member.Name)
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// CheckConvergedState requires that the cells are exactly the writes that nothing superseded. Call
+// it when no write is pending and FindDivergence returns "".
+func (c *Checker) CheckConvergedState() {
+	names, converged := slices.Sorted(maps.Keys(c.keysByStrip)), Cells{}
+	for _, name := range names {
+		tile := c.cluster.Topology.GetStrip(name).Members[0].Name
+		cells, _ := c.Inspect(tile, name)
+		c.checkCells(tile, cells)
+		maps.Copy(converged, cells)
+	}
+	for _, name := range names {
+		for _, history := range c.keysByStrip[name] {
+			c.checkNothingLost(history, converged[history.Key])
+			c.checkNothingRevived(history, converged[history.Key])
+		}
+	}
+}
+
+func (c *Checker) checkNothingRevived(history *keyHistory, converged cell.Register) {
+	for _, write := range history.acknowledged {
+		for _, version := range write.Supersedes {
+			if entry := findEntry(converged, version.Origin); entry.Version == version && entry.IsLive() {
+				c.cluster.Failf("P2: %v superseded %s, but the tiles converged to %s", write, c.formatVersion(version), c.formatRegister(converged))
+			}
+		}
+	}
+}
+
+func (c *Checker) checkCells(tile string, cells Cells) {
+	for key, register := range cells {
+		if history := c.keys[key]; history != nil {
+			c.checkProvenance(tile, history, register)
+		} else if register != "" {
+			c.cluster.Failf("P2: %s shows %s, which nobody wrote", tile, key)
+		}
+	}
+}

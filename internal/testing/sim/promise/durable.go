@@ -1,0 +1,108 @@
+package promise
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// replicaID names one node's copy of one log.
+type replicaID struct {
+	holder *sim.Node
+	owner  topology.NodeID
+}
+
+// recordDurableValues notes the values in the log bytes of a block. A value may span two entries.
+func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
+	err := wire.VisitFrames(block, func(frame []byte) error {
+		var entry wire.DiskEntry
+		if err := entry.Decode(frame); err != nil || entry.Type == wire.EntryCells {
+			return err
+		}
+		c.checkFence(n, &entry)
+		if entry.Type == wire.EntryInstall {
+			c.getRecord(n).soleFor[entry.Owner] = slices.Equal(entry.Header.Backups, []topology.NodeID{n.ID})
+		}
+		id := replicaID{n, entry.Owner}
+		data := slices.Concat(c.logTails[id], entry.Data)
+		c.recordValues(n, data)
+		c.logTails[id] = data[max(len(data)-serialSize-len(marker), 0):]
+		return nil
+	})
+	if err != nil {
+		c.cluster.Failf("%s wrote a block that does not decode: %w", n, err)
+	}
+}
+
+func (c *Checker) recordValues(n *sim.Node, block []byte) {
+	for offset := serialSize; offset < len(block); offset += len(marker) {
+		distance := bytes.Index(block[offset:], []byte(marker))
+		if distance < 0 {
+			return
+		}
+		offset += distance
+		if write := c.findWriteBySerial(block[offset-serialSize:]); write != nil && !slices.Contains(write.keptOn, n) {
+			write.syncedOn, write.keptOn = append(write.syncedOn, n), append(write.keptOn, n)
+		}
+	}
+}
+
+// checkSynced requires that the values of an acknowledged request have reached the owner's disk and
+// another machine's. A value that a later write may have replaced in a snapshot is exempt.
+func (c *Checker) checkSynced(request *Request) {
+	owner := request.attempts[0].owner
+	for _, write := range request.Writes {
+		if write.IsDelete || write != write.history.writes[len(write.history.writes)-1] || len(request.attempts) > 1 {
+			continue
+		}
+		isRemote := func(n *sim.Node) bool { return n.Machine != owner.Machine }
+		if !slices.Contains(write.syncedOn, owner) || !slices.ContainsFunc(write.syncedOn, isRemote) {
+			c.cluster.Failf("P1: %v is acknowledged and synced on %v, expected %s and another machine", write, write.syncedOn, owner)
+		}
+		c.checkSoleBackup(owner, write)
+	}
+}
+
+// checkSoleBackup requires that a backup with which a wiped owner would recover alone has the write.
+// That does not hold while redundancy is lost, so it skips a backup that has ever lost its disk and an
+// owner that has ever trusted its own.
+func (c *Checker) checkSoleBackup(owner *sim.Node, write *Write) {
+	for _, peer := range owner.Local.Self.Backups {
+		backup := c.cluster.GetNodeByID(peer.ID)
+		if c.getRecord(backup).soleFor[owner.ID] && backup.DiskLossCount == 0 && !c.hasTrustedDisk[owner] && !slices.Contains(write.syncedOn, backup) {
+			c.cluster.Failf("P1: %v is acknowledged, but %s lacks it and holds an epoch that names it alone", write, backup)
+		}
+	}
+}
+
+// checkNothingLost requires that every write that took effect is live in the converged register, or
+// was superseded by a write that held it.
+func (c *Checker) checkNothingLost(history *keyHistory, converged cell.Register) {
+	for _, write := range history.writes {
+		if !write.request.IsAcknowledged() && !write.request.isObserved {
+			continue
+		}
+		entry := findEntry(converged, write.getOrigin())
+		isLive := entry.Value == write.value && (entry.Version == write.Version || write.Version == cell.Version{})
+		if !isLive && (entry.Timestamp < max(write.Version.Timestamp, 1) || !history.maySupersede(write)) {
+			c.cluster.Failf("P1: %v with version %s is lost: no write superseded it, and the tiles converged to %s",
+				write, c.formatVersion(write.Version), c.formatRegister(converged))
+		}
+	}
+}
+
+// maySupersede reports whether an acknowledged write superseded target, or one whose result no
+// client has seen could have.
+func (k *keyHistory) maySupersede(target *Write) bool {
+	return slices.ContainsFunc(k.writes, func(write *Write) bool {
+		if write.request.IsAcknowledged() && target.Version != (cell.Version{}) {
+			return slices.Contains(write.Supersedes, target.Version)
+		}
+		last := write.request.attempts[len(write.request.attempts)-1]
+		return write != target && write.request.mayTakeEffect() && last.end >= target.request.attempts[0].start
+	})
+}

@@ -1,0 +1,186 @@
+package promise
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// ErrNotRunning is the result of a read whose node was not running or ended first.
+var ErrNotRunning = errors.New("no running process serves the request")
+
+// Read is a read of an overlap or a tile. Its other fields are set when IsDone is.
+type Read struct {
+	IsDone bool
+	Err    error
+	Cells  Cells
+	// OverlapState is set only for an overlap.
+	node.OverlapState
+
+	done func(*Read)
+}
+
+func (r *Read) finish(err error) {
+	r.IsDone, r.Err = true, err
+	if r.done != nil {
+		r.done(r)
+	}
+}
+
+func (r *Read) abandon() { r.finish(ErrNotRunning) }
+
+func (c *Checker) listKeys(strips []*topology.LocalStrip) (keys []*keyHistory) {
+	for _, strip := range strips {
+		keys = append(keys, c.keysByStrip[strip.Name]...)
+	}
+	return keys
+}
+
+// OverlapQuery names one side of an overlap, with the parameters of node.ReadOverlapRequest.
+type OverlapQuery struct {
+	Tile, Overlap string
+	Timeout       time.Duration
+	AtVersion     uint64
+}
+
+// ReadOverlap submits a read. done, unless nil, runs when it has ended and was checked.
+func (c *Checker) ReadOverlap(query OverlapQuery, done func(*Read)) *Read {
+	read := &Read{done: done}
+	owner, tile := c.getTile(query.Tile)
+	if tile == nil || tile.OverlapsByName[query.Overlap] == nil {
+		c.cluster.Schedule(0, read.abandon)
+		return read
+	}
+	c.cluster.Tracef("client", "reads %+v", query)
+	overlap, start := tile.OverlapsByName[query.Overlap], c.cluster.Now()
+	before := c.inspectSides(overlap)
+	complete := c.openCall(owner, "a read of "+query.Overlap, read.abandon)
+	request := &node.ReadOverlapRequest{Overlap: overlap, Timeout: query.Timeout, AtVersion: query.AtVersion}
+	request.Done = func(result node.OverlapResult, err error) {
+		complete(func() {
+			c.cluster.Tracef("client", "read of %s at %s from %v: %s, error %v", query.Overlap, query.Tile, start, stateFormatter(result.OverlapState), err)
+			if err == nil {
+				read.OverlapState, read.Cells = result.OverlapState, Cells{}.add(result.Cells)
+				c.checkOverlapRead(query, observation{result.OverlapState, start, c.listKeys(overlap.Strips), read.Cells}, before)
+				c.checkOverlapValues(overlap, result.Cells)
+			} else if failure, ok := errors.AsType[*node.Error](err); ok && failure.Code == node.CodeNotFound {
+				c.checkMayBeForgotten(owner, query)
+			}
+			read.finish(err)
+		})
+	}
+	owner.Submit(func(machine *node.Node) { machine.ReadOverlap(request) })
+	return read
+}
+
+func (c *Checker) checkOverlapRead(query OverlapQuery, seen observation, before [2]sideState) {
+	c.checkCells(query.Tile, seen.cells)
+	switch {
+	case query.AtVersion != 0:
+		c.HistoricalCount++
+		if seen.Status != node.StatusHistorical || seen.Version != query.AtVersion {
+			c.cluster.Failf("P3: the read %+v returned %s", query, stateFormatter(seen.OverlapState))
+		}
+		c.checkVersionContent(seen)
+	case seen.Status == node.StatusAgreed:
+		c.checkAgreed(seen)
+		c.checkHeld(seen, before)
+	default:
+		c.UnsettledCount++
+		if seen.Status != node.StatusUnsettled || seen.Version != 0 || seen.Reason == 0 {
+			c.cluster.Failf("P3: the read %+v returned %s, expected agreed, or unsettled with a reason", query, stateFormatter(seen.OverlapState))
+		}
+		c.checkReadYourWrites(seen.Overlap.Tile, seen.start, seen.keys, seen.cells)
+	}
+}
+
+// TileQuery names a tile, with the parameters of node.ReadTileRequest.
+type TileQuery struct {
+	Tile    string
+	Strips  []string
+	Keys    []Key
+	Timeout time.Duration
+	IsLocal bool
+}
+
+// ReadTile submits a read of the first page. done, unless nil, runs when it has ended and was checked.
+func (c *Checker) ReadTile(query TileQuery, done func(*Read)) *Read {
+	read := &Read{done: done}
+	owner, request := c.resolveTileQuery(query)
+	if request == nil {
+		c.cluster.Schedule(0, read.abandon)
+		return read
+	}
+	c.cluster.Tracef("client", "reads %+v", query)
+	start := c.cluster.Now()
+	complete := c.openCall(owner, "a read of "+query.Tile, read.abandon)
+	request.Done = func(result node.TileResult, err error) {
+		complete(func() {
+			c.cluster.Tracef("client", "read of tile %s from %v: %d cells, error %v", query.Tile, start, len(result.Cells), err)
+			if err == nil {
+				read.Cells = Cells{}.add(result.Cells)
+				c.checkTileRead(request, start, result, read.Cells)
+			}
+			read.finish(err)
+		})
+	}
+	owner.Submit(func(machine *node.Node) { machine.ReadTile(request) })
+	return read
+}
+
+func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRequest) {
+	owner, tile := c.getTile(query.Tile)
+	if tile == nil {
+		return nil, nil
+	}
+	request := &node.ReadTileRequest{Tile: tile, Timeout: query.Timeout, IsLocal: query.IsLocal}
+	for _, name := range query.Strips {
+		request.Strips = append(request.Strips, tile.StripsByName[name])
+	}
+	for _, key := range query.Keys {
+		request.Keys = append(request.Keys, key.resolve(owner.Local, tile))
+	}
+	if slices.Contains(request.Strips, nil) || slices.ContainsFunc(request.Keys, func(key node.Key) bool { return key.Strip == nil }) {
+		return nil, nil
+	}
+	return owner, request
+}
+
+func (c *Checker) checkTileRead(request *node.ReadTileRequest, start time.Duration, result node.TileResult, cells Cells) {
+	c.checkCells(request.Tile.Name, cells)
+	if result.NextPage == (node.Page{}) {
+		keys := c.listKeys(request.Strips)
+		if len(request.Strips)+len(request.Keys) == 0 {
+			keys = c.listKeys(request.Tile.Strips)
+		}
+		for _, key := range request.Keys {
+			keys = append(keys, c.getKey(makeKey(key)))
+		}
+		c.checkReadYourWrites(request.Tile, start, keys, cells)
+	}
+	settledKeys := map[*topology.LocalOverlap][]*keyHistory{}
+	for _, listed := range result.Cells {
+		if !listed.IsSettled {
+			continue
+		}
+		c.SettledCellCount++
+		for _, overlap := range listed.Strip.Overlaps {
+			isAgreed := func(state node.OverlapState) bool {
+				return state.Overlap == overlap && state.Status == node.StatusAgreed
+			}
+			if !slices.ContainsFunc(result.Overlaps, isAgreed) {
+				c.cluster.Failf("P3: %s marks %s settled, although %s is not agreed", request.Tile.Name, makeKey(listed.Key), overlap.Name)
+			}
+			settledKeys[overlap] = append(settledKeys[overlap], c.getKey(makeKey(listed.Key)))
+		}
+	}
+	for _, state := range result.Overlaps {
+		if state.Status == node.StatusAgreed {
+			c.checkAgreed(observation{state, start, settledKeys[state.Overlap], cells})
+		}
+	}
+}

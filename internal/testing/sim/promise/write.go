@@ -1,0 +1,211 @@
+package promise
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// Write is one write of a Request. The checker chooses its value.
+type Write struct {
+	Key
+	IsDelete bool
+	// TextSize is the length of the value if the field holds text.
+	TextSize        int
+	HasPrecondition bool
+	Precondition    []cell.Version
+
+	// Version is set once a response or a read has shown it. Supersedes is set by the acknowledgement.
+	Version    cell.Version
+	Supersedes []cell.Version
+
+	request *Request
+	history *keyHistory
+	serial  int
+	value   cell.Value
+	// syncedOn lists the nodes that have had the value in a log on disk, and keptOn those of them that
+	// were not wiped afterwards.
+	syncedOn, keptOn []*sim.Node
+}
+
+func (w *Write) String() string {
+	verb := "write"
+	if w.IsDelete {
+		verb = "delete"
+	}
+	return fmt.Sprintf("w%d (%s of %s at %s)", w.serial, verb, w.Key, w.request.Tile)
+}
+
+// Request is an atomic group of writes. One with a Producer may be submitted several times.
+type Request struct {
+	Tile     string
+	Writes   []*Write
+	Producer string
+	Sequence uint64
+
+	attempts []*Attempt
+	// acknowledgedAt is the time of the first acknowledgement, or 0.
+	acknowledgedAt time.Duration
+	// isObserved means that a tile has shown one of the writes.
+	isObserved bool
+	// isRuledOut means that a retry was told that the request did not commit.
+	isRuledOut bool
+}
+
+func (r *Request) String() string {
+	if len(r.Writes) == 1 {
+		return r.Writes[0].String()
+	}
+	return fmt.Sprintf("%v and %d more", r.Writes[0], len(r.Writes)-1)
+}
+
+// IsAcknowledged reports whether any attempt succeeded.
+func (r *Request) IsAcknowledged() bool { return r.acknowledgedAt > 0 }
+
+// Outcome is what a client learned from one attempt.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OutcomePending Outcome = iota
+	OutcomeAcknowledged
+	// OutcomeRefused includes a node that is not running.
+	OutcomeRefused
+	// OutcomeAborted is a failure by commit timeout.
+	OutcomeAborted
+	OutcomeUnknown
+)
+
+func (o Outcome) String() string {
+	return [...]string{"pending", "acknowledged", "refused", "aborted", "unknown"}[o]
+}
+
+// Attempt is one submission of a Request.
+type Attempt struct {
+	Outcome Outcome
+	// Err is the node's error, if it returned one.
+	Err *node.Error
+
+	owner      *sim.Node
+	start, end time.Duration
+	// diskLossCount is the owner's at the start.
+	diskLossCount int
+}
+
+// SubmitWrite makes one attempt of request. done, unless nil, runs when the attempt has an outcome.
+func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
+	if len(request.attempts) == 0 {
+		c.registerWrites(request)
+	}
+	owner, tile := c.getTile(request.Tile)
+	attempt := &Attempt{owner: owner, start: c.cluster.Now(), diskLossCount: owner.DiskLossCount}
+	request.attempts = append(request.attempts, attempt)
+	finish := func(outcome Outcome) {
+		attempt.Outcome, attempt.end = outcome, c.cluster.Now()
+		c.countOutcome(outcome)
+		c.cluster.Tracef("client", "%v is %v: error %v", request, outcome, attempt.Err)
+		c.checkFailedRequest(request)
+		if done != nil {
+			done(attempt)
+		}
+	}
+	submitted := resolveRequest(request, owner.Local, tile)
+	if submitted == nil {
+		c.cluster.Schedule(0, func() { finish(OutcomeRefused) })
+		return attempt
+	}
+	c.cluster.Tracef("client", "submits %v, producer %q, sequence %d", request, request.Producer, request.Sequence)
+	complete := c.openCall(owner, "a write", func() { finish(OutcomeUnknown) })
+	submitted.Done = func(results node.WriteResults, err error) {
+		outcome := c.classifyResult(attempt, err)
+		complete(func() {
+			if err == nil {
+				c.recordAcknowledgement(request, results)
+			} else if attempt.Err != nil && attempt.Err.Code == node.CodeAborted && request.Producer != "" {
+				request.isRuledOut = true
+			}
+			finish(outcome)
+		})
+	}
+	c.watchDeadlines(request, attempt)
+	owner.Submit(func(machine *node.Node) { machine.Write(submitted) })
+	return attempt
+}
+
+func (c *Checker) registerWrites(request *Request) {
+	for _, write := range request.Writes {
+		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
+		write.value = cell.Deleted
+		if !write.IsDelete {
+			write.value = makeValue(c.cluster.Topology.FieldsByName[write.Field].Type, write.serial, write.TextSize)
+		}
+		c.writes, write.history.writes = append(c.writes, write), append(write.history.writes, write)
+	}
+}
+
+// resolveRequest returns nil if the API server would refuse the request without calling the node.
+func resolveRequest(request *Request, local *topology.Local, tile *topology.LocalTile) *node.WriteRequest {
+	if tile == nil {
+		return nil
+	}
+	resolved := &node.WriteRequest{Tile: tile, Producer: request.Producer, Sequence: request.Sequence}
+	for _, write := range request.Writes {
+		key := write.resolve(local, tile)
+		if key.Strip == nil {
+			return nil
+		}
+		resolved.Writes = append(resolved.Writes, node.Write{Key: key, Value: write.value, HasPrecondition: write.HasPrecondition, Precondition: write.Precondition})
+	}
+	return resolved
+}
+
+func (c *Checker) classifyResult(attempt *Attempt, err error) Outcome {
+	switch {
+	case err == nil:
+		return OutcomeAcknowledged
+	case !errors.As(err, &attempt.Err):
+		c.cluster.Failf("%s failed a write with %T, expected *node.Error: %v", attempt.owner, err, err)
+	case attempt.Err.IsRefused:
+		return OutcomeRefused
+	case isCommitTimeout(attempt.Err):
+		return OutcomeAborted
+	}
+	return OutcomeUnknown
+}
+
+func (c *Checker) countOutcome(outcome Outcome) {
+	*[...]*int{&c.AcknowledgedCount, &c.RefusedCount, &c.AbortedCount, &c.UnknownCount}[outcome-OutcomeAcknowledged]++
+}
+
+func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResults) {
+	isDuplicate, count := request.IsAcknowledged(), 0
+	for version, supersedes := range results.All() {
+		if count++; count > len(request.Writes) {
+			break
+		}
+		write := request.Writes[count-1]
+		c.checkResult(write, version, supersedes)
+		write.Version, write.Supersedes = version, slices.Clone(supersedes)
+		if !isDuplicate {
+			write.history.acknowledged = append(write.history.acknowledged, write)
+		}
+		if c.cluster.IsTracing() {
+			c.cluster.Tracef("client", "w%d has version %s and supersedes %d", write.serial, c.formatVersion(version), len(supersedes))
+		}
+	}
+	if count != len(request.Writes) {
+		c.cluster.Failf("%v has %d results, expected %d", request, count, len(request.Writes))
+	}
+	if isDuplicate {
+		c.DuplicateCount++
+		return
+	}
+	request.acknowledgedAt = c.cluster.Now()
+	c.checkSynced(request)
+}

@@ -1,0 +1,157 @@
+// Package randomized derives a whole simulation from one seed: a small topology, the nodes' settings,
+// a workload and a schedule of faults. Package promise checks it throughout. When the faults end,
+// the cluster must recover, converge, agree and restore its redundancy.
+package randomized
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// Result summarizes a run.
+type Result struct {
+	promise.Statistics
+	DiskLossCount, GenerationCount, StartCount int
+	PacketCount                                uint64
+	SimulatedTime                              time.Duration
+}
+
+type run struct {
+	Result
+	workload
+	messageFaults
+	random  *rand.Rand
+	layout  *layout
+	cluster *sim.Cluster
+	checker *promise.Checker
+
+	// duration is the length of the phase with clients and faults, during which isActive is set.
+	duration time.Duration
+	isActive bool
+	// isQuiet is set while the cluster has to converge without reads.
+	isQuiet bool
+
+	faults                                    []func()
+	images                                    map[*sim.Machine][]sim.DiskImage
+	isRedundant, isRollingOut, isTrustingDisk bool
+}
+
+// Run runs the simulation of seed, and returns the first violation or panic. trace may be nil.
+func Run(seed uint64, trace io.Writer) (result Result, err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			err = fmt.Errorf("panic: %v\n%s", recovered, debug.Stack())
+		}
+	}()
+	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true}
+	r.layout = drawLayout(r.random)
+	compiled, err := r.layout.compileGeneration()
+	if err != nil {
+		return result, err
+	}
+	r.cluster = sim.NewCluster(compiled, r.drawOptions(seed, trace))
+	r.checker = promise.NewChecker(r.cluster)
+	r.traceTopology()
+	r.runFaults()
+	r.checkProgress()
+	return r.summarize(), r.cluster.Err()
+}
+
+func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
+	options := sim.NewOptions(seed)
+	options.Trace = trace
+	options.Network.Latency = sim.Latency{Min: 100 * time.Microsecond, Max: pick(r.random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)}
+	options.DiskLatency = sim.Latency{Min: 50 * time.Microsecond, Max: pick(r.random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)}
+	options.CheckpointLatency.Max = pick(r.random, 5*time.Millisecond, 500*time.Millisecond)
+	options.BatchLatency.Max = pick(r.random, 20*time.Microsecond, time.Millisecond)
+
+	snapshotBytes, checkpointBytes := pick(r.random, 1, 300, 3000, 1<<20), pick(r.random, 1, 1000, 10_000, 1<<20)
+	historyBytes := pick(r.random, 500, 64<<20, 64<<20)
+	probeInterval := pick(r.random, time.Second, 10*time.Second)
+	hasSmallBudgets, alwaysBootstraps := r.random.IntN(4) == 0, r.random.IntN(4) == 0
+	sendsToBoth, disablesShortcuts := r.random.IntN(4) == 0, r.random.IntN(8) == 0
+	options.Configure = func(config *node.Config) {
+		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
+		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
+		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
+		config.Bootstrap, config.TrustLocalDisk = config.Bootstrap || alwaysBootstraps, r.isTrustingDisk
+		if hasSmallBudgets {
+			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000
+		}
+	}
+	return options
+}
+
+func (r *run) traceTopology() {
+	if r.cluster.IsTracing() {
+		var text strings.Builder
+		_ = r.cluster.Topology.File.Write(&text)
+		r.cluster.Tracef("operator", "installs %s", text.String())
+	}
+}
+
+func (r *run) scheduleWhileActive(delay time.Duration, action func()) {
+	r.cluster.Schedule(delay, func() {
+		if r.isActive {
+			action()
+		}
+	})
+}
+
+func (r *run) runFaults() {
+	// Only the longest runs keep a backup away for long enough to exclude it.
+	r.duration = pick(r.random, time.Second, 3*time.Second, 3*time.Second, 14*time.Second)
+	r.drawWorkload()
+	r.faults, r.isActive = r.drawFaults(), true
+	r.cluster.StartAll()
+	if r.random.IntN(2) == 0 {
+		r.degradeNetwork()
+	}
+	r.archive, r.replaysAtStart = map[*sim.Node][][]*sim.Packet{}, r.random.IntN(4) == 0
+	r.cluster.Network.Intercept, r.recordings = r.intercept, map[*sim.Node]*startRecording{}
+	if r.duration > 10*time.Second && r.random.IntN(2) == 0 {
+		r.cluster.Schedule(sim.Latency{Max: 2 * time.Second}.Draw(r.random), r.excludeMachine)
+		r.scheduleBursts(20, r.duration, 0.1)
+	} else {
+		r.scheduleBursts(15+r.random.IntN(25), r.duration, pick(r.random, 0.15, 0.3, 0.6))
+	}
+	r.cluster.RunFor(r.duration)
+	r.isActive = false
+}
+
+// scheduleBursts spreads bursts of operations over window. A fault strikes during a burst, when there
+// is work in flight.
+func (r *run) scheduleBursts(count int, window time.Duration, faultProbability float64) {
+	for range count {
+		start := sim.Latency{Max: window}.Draw(r.random)
+		r.scheduleWhileActive(start, r.submitBurst)
+		if r.random.Float64() < faultProbability {
+			r.scheduleWhileActive(start+sim.Latency{Max: 3 * r.getRoundTrip()}.Draw(r.random), r.injectFault)
+		}
+	}
+}
+
+func (r *run) countPackets() (count uint64) {
+	for _, n := range r.cluster.Nodes {
+		for _, traffic := range n.Sent {
+			count += traffic.Packets
+		}
+	}
+	return count
+}
+
+func (r *run) summarize() Result {
+	r.Statistics, r.SimulatedTime, r.PacketCount = r.checker.Statistics, r.cluster.Now(), r.countPackets()
+	for _, n := range r.cluster.Nodes {
+		r.StartCount += n.StartCount
+	}
+	return r.Result
+}

@@ -1,0 +1,113 @@
+package randomized
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 1500, "the number of seeds that TestSeeds runs, on GOMAXPROCS threads")
+	traceSeed = flag.Uint64("seed", 0, "the seed whose whole trace TestReplay prints")
+)
+
+const (
+	// maxFailureCount ends a long run early, since further failures probably repeat these.
+	maxFailureCount = 20
+	// traceTailLineCount is the part of the first failure's trace that TestSeeds prints.
+	traceTailLineCount = 60
+)
+
+func describeFailure(seed uint64, err error) string {
+	return fmt.Sprintf("seed %d: %v\nreplay: go test ./internal/testing/sim/randomized -run TestReplay -seed %d", seed, err, seed)
+}
+
+func recordTrace(seed uint64) (string, Result) {
+	var trace strings.Builder
+	result, _ := Run(seed, &trace)
+	return trace.String(), result
+}
+
+func TestSeeds(t *testing.T) {
+	// The live heap is a few megabytes, so the default would collect several times in each run.
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	var next, failureCount atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	totals := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := next.Add(1) - 1; index < *seedCount && failureCount.Load() < maxFailureCount; index = next.Add(1) - 1 {
+				seed := *firstSeed + index
+				result, err := Run(seed, nil)
+				if err != nil {
+					t.Error(describeFailure(seed, err))
+					if failureCount.Add(1) == 1 {
+						trace, _ := recordTrace(seed)
+						lines := strings.Split(trace, "\n")
+						t.Logf("the trace of seed %d ends:\n%s", seed, strings.Join(lines[max(len(lines)-traceTailLineCount, 0):], "\n"))
+					}
+				}
+				mutex.Lock()
+				addResult(totals, result)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("totals: %v", totals)
+	for name, count := range totals {
+		if count == 0 && *seedCount >= 100 {
+			t.Errorf("%s is 0, so the seeds do not exercise that check", name)
+		}
+	}
+}
+
+func addResult(totals map[string]int, result Result) {
+	for name, count := range map[string]int{
+		"seeds": 1, "simulated_seconds": int(result.SimulatedTime.Round(time.Second).Seconds()), "packets": int(result.PacketCount),
+		"starts": result.StartCount, "disk_losses": result.DiskLossCount, "generations": result.GenerationCount,
+		"acknowledged": result.AcknowledgedCount, "refused": result.RefusedCount, "aborted": result.AbortedCount,
+		"unknown": result.UnknownCount, "duplicates": result.DuplicateCount, "agreed": result.AgreedCount,
+		"unsettled": result.UnsettledCount, "historical": result.HistoricalCount, "settled_cells": result.SettledCellCount,
+	} {
+		totals[name] += count
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *traceSeed == 0 {
+		t.Skip("needs -seed")
+	}
+	output := bufio.NewWriter(os.Stdout)
+	_, err := Run(*traceSeed, output)
+	if flushErr := output.Flush(); flushErr != nil {
+		t.Error(flushErr)
+	}
+	if err != nil {
+		t.Fatal(describeFailure(*traceSeed, err))
+	}
+}
+
+// A seed is only worth printing if it replays, with or without a trace.
+func TestRunsAreDeterministic(t *testing.T) {
+	for seed := uint64(1); seed <= 60; seed++ {
+		expected, _ := Run(seed, nil)
+		firstTrace, actual := recordTrace(seed)
+		if actual != expected {
+			t.Fatalf("seed %d: the traced run gives %+v, expected %+v", seed, actual, expected)
+		}
+		if secondTrace, _ := recordTrace(seed); secondTrace != firstTrace {
+			t.Fatalf("seed %d: two runs give different traces", seed)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package randomized
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// workload holds the parameters and the state of a run's clients.
+type workload struct {
+	// keyNames is short, so that writes collide.
+	keyNames, fieldNames []string
+	// largeProbability is the share of requests with a large value or many writes.
+	largeProbability float64
+	// readShare and watchShare weigh reads and watches against 10 for writes. Runs without them show
+	// what gossip does alone.
+	readShare, watchShare int
+
+	sequences map[string]uint64
+	// retryingCount is the number of producers' requests that have no final outcome yet.
+	retryingCount int
+	watches       []*promise.Watch
+}
+
+func (r *run) drawWorkload() {
+	r.workload = workload{
+		keyNames:         []string{"a", "b", "c"}[:1+r.random.IntN(3)],
+		fieldNames:       []string{pick(r.random, fields...).Name, pick(r.random, fields...).Name},
+		largeProbability: pick(r.random, 0, 0, 0, 0.03),
+		readShare:        pick(r.random, 0, 5, 20),
+		watchShare:       pick(r.random, 0, 0, 1),
+		sequences:        map[string]uint64{},
+	}
+}
+
+// submitBurst starts a few operations within a few round trips of each other, so that they race.
+func (r *run) submitBurst() {
+	spread := sim.Latency{Max: pick[time.Duration](r.random, 0, 4, 20) * r.cluster.Options.Network.Latency.Max}
+	count := 1 + r.random.IntN(6)
+	if r.random.IntN(200) == 0 {
+		// An overlap is then written more often than once per round trip.
+		count = 150
+	}
+	for range count {
+		r.cluster.Schedule(spread.Draw(r.random), r.submitOperation)
+	}
+}
+
+func (r *run) submitOperation() {
+	if !r.isActive {
+		return
+	}
+	tile := &r.layout.tiles[r.random.IntN(len(r.layout.tiles))]
+	switch draw := r.random.IntN(10 + r.readShare + r.watchShare); {
+	case draw < 10:
+		r.submitWrite(tile)
+	case draw >= 10+r.readShare:
+		r.changeWatch(tile)
+	case r.random.IntN(3) == 0:
+		r.readTile(tile)
+	default:
+		r.readOverlap(tile)
+	}
+}
+
+func (r *run) drawKey(tile *tileLayout) promise.Key {
+	return promise.Key{Strip: pick(r.random, r.layout.listStrips(tile)...), Field: pick(r.random, r.fieldNames...), Name: pick(r.random, r.keyNames...)}
+}
+
+func (r *run) drawRequest(tile *tileLayout) *promise.Request {
+	request := &promise.Request{Tile: tile.name}
+	for range pick(r.random, 1, 1, 1, 2, 4) {
+		request.Writes = append(request.Writes, &promise.Write{Key: r.drawKey(tile), IsDelete: r.random.IntN(8) == 0, TextSize: r.random.IntN(200)})
+	}
+	first := request.Writes[0]
+	if r.random.Float64() < r.largeProbability {
+		if r.random.IntN(2) == 0 {
+			first.Field, first.TextSize = textField, pick(r.random, 1100, 3000, 3000, 64<<10)
+		} else {
+			for index := range pick(r.random, 30, 150) {
+				request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: first.Strip, Field: first.Field, Name: fmt.Sprint("bulk", index)}})
+			}
+		}
+	}
+	if r.random.IntN(8) == 0 {
+		cells, _ := r.checker.Inspect(tile.name, first.Strip)
+		first.HasPrecondition = true
+		for entry := range cells[first.Key].Entries() {
+			if entry.IsLive() {
+				first.Precondition = append(first.Precondition, entry.Version)
+			}
+		}
+	}
+	return request
+}
+
+func (r *run) submitWrite(tile *tileLayout) {
+	request := r.drawRequest(tile)
+	if r.random.IntN(4) == 0 {
+		r.checker.SubmitWrite(request, nil)
+		return
+	}
+	request.Producer = tile.name + pick(r.random, "-p", "-q")
+	r.sequences[request.Producer] += pick[uint64](r.random, 1, 1, 5)
+	request.Sequence = r.sequences[request.Producer]
+	r.retryingCount++
+	r.submitWithRetries(request, false)
+	if r.random.IntN(6) == 0 {
+		// A duplicate arrives while the request is pending, or long after it.
+		delay := sim.Latency{Max: pick(r.random, 3*time.Millisecond, 3*time.Second)}.Draw(r.random)
+		r.scheduleWhileActive(delay, func() { r.checker.SubmitWrite(request, nil) })
+	}
+}
+
+// submitWithRetries retries for as long as an attempt may have taken effect unseen.
+func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
+	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
+		isInDoubt = isInDoubt || attempt.Outcome != promise.OutcomeRefused
+		isFinal := attempt.Err != nil && attempt.Err.Code != node.CodeUnavailable && attempt.Err.Code != node.CodeResourceExhausted
+		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt {
+			r.retryingCount--
+			return
+		}
+		backoff := sim.Latency{Min: time.Millisecond, Max: time.Second}
+		r.cluster.Schedule(backoff.Draw(r.random), func() { r.submitWithRetries(request, isInDoubt) })
+	})
+}
+
+func (r *run) drawReadTimeout() time.Duration {
+	return pick(r.random, 2*time.Millisecond, 100*time.Millisecond, 100*time.Millisecond, 3*time.Second)
+}
+
+func (r *run) readOverlap(tile *tileLayout) {
+	overlap := r.layout.overlaps[pick(r.random, tile.overlapIndexes...)]
+	r.checker.ReadOverlap(promise.OverlapQuery{Tile: tile.name, Overlap: overlap.name, Timeout: r.drawReadTimeout()}, func(read *promise.Read) {
+		if read.Status != node.StatusAgreed || r.random.IntN(3) != 0 {
+			return
+		}
+		side := r.layout.tiles[pick(r.random, overlap.tiles[:]...)].name
+		r.scheduleWhileActive(sim.Latency{Max: pick(r.random, 0, time.Second, 5*time.Second)}.Draw(r.random), func() {
+			r.checker.ReadOverlap(promise.OverlapQuery{Tile: side, Overlap: overlap.name, Timeout: r.drawReadTimeout(), AtVersion: read.Version}, nil)
+		})
+	})
+}
+
+func (r *run) readTile(tile *tileLayout) {
+	query := promise.TileQuery{Tile: tile.name, Timeout: r.drawReadTimeout(), IsLocal: r.random.IntN(4) == 0}
+	switch key := r.drawKey(tile); r.random.IntN(3) {
+	case 0:
+		query.Strips = []string{key.Strip}
+	case 1:
+		query.Keys = []promise.Key{key}
+	}
+	r.checker.ReadTile(query, nil)
+}
+
+func (r *run) changeWatch(tile *tileLayout) {
+	// maxWatchCount bounds the cost of the heartbeats.
+	const maxWatchCount = 3
+	if len(r.watches) > 0 && r.random.IntN(3) == 0 {
+		pick(r.random, r.watches...).Stall(r.drawFaultDuration())
+	} else if watch := r.checker.StartWatch(tile.name); watch != nil {
+		if r.watches = append(r.watches, watch); len(r.watches) > maxWatchCount {
+			r.watches[0].Stop()
+			r.watches = r.watches[1:]
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+var lineKey = promise.Key{Strip: "line", Field: "note", Name: "k"}
+
+// line is the tiles c, f and third, which share a strip through the overlaps c-f and f-third.
+// c coordinates c-f. Two further nodes are their backups.
+type line struct {
+	*scenario
+	c, f, third *sim.Node
+}
+
+func makeLineFile(machineOfF string) *topology.File {
+	strips := []topology.StripSpec{{Name: "line"}}
+	return makeFile([]topology.NodeSpec{
+		makeNode("c", "m-c", "b1", "b2"), makeNode("f", machineOfF, "b1", "b2"), makeNode("third", "m-third", "b1", "b2"),
+		makeNode("b1", "m-b1", "b2", "third"), makeNode("b2", "m-b2", "b1", "third"),
+	}, topology.OverlapSpec{Name: "c-f", Tiles: []string{"c", "f"}, Strips: append(strips, topology.StripSpec{Name: "border"})},
+		topology.OverlapSpec{Name: "f-third", Tiles: []string{"f", "third"}, Strips: strips})
+}
+
+// startLine disables the broadcast, so that a write of the third tile reaches c only through f.
+func startLine(t *testing.T, machineOfF string, minSnapshotBytes int) line {
+	t.Helper()
+	return startLineFile(t, makeLineFile(machineOfF), minSnapshotBytes)
+}
+
+func startLineFile(t *testing.T, file *topology.File, minSnapshotBytes int) line {
+	t.Helper()
+	s := newScenario(t, file, 1, func(config *node.Config) {
+		config.DisableShortcuts, config.MinSnapshotBytes = true, minSnapshotBytes
+	})
+	s.startAll()
+	return line{s, s.GetNode("c"), s.GetNode("f"), s.GetNode("third")}
+}
+
+const noSnapshots = 1 << 30
+
+func (s line) beginRead(n *sim.Node, timeout time.Duration) *promise.Read {
+	return s.checker.ReadOverlap(promise.OverlapQuery{Tile: n.Name, Overlap: "c-f", Timeout: timeout}, nil)
+}
+
+// requireAgreed requires that read is agreed, and lists exactly write.
+func (s line) requireAgreed(read *promise.Read, write *promise.Write) {
+	s.t.Helper()
+	s.require(s.awaitRead(read).Status == node.StatusAgreed, "the read to be agreed")
+	live := listLiveVersions(read.Cells[write.Key])
+	s.require(len(live) == 1 && live[0] == write.Version, "the agreed version to hold "+write.String())
+}
+
+func (s line) awaitWrite(n *sim.Node, write *promise.Write) {
+	s.t.Helper()
+	s.waitUntil(n.Name+" to learn "+write.String(), func() bool {
+		cells, _ := s.checker.Inspect(n.Name, write.Strip)
+		return slices.Contains(listLiveVersions(cells[write.Key]), write.Version)
+	})
+}
+
+// agreeOnLearnedWrite agrees c-f on a write of the third tile, which then stops gossiping.
+func (s line) agreeOnLearnedWrite() *promise.Write {
+	s.t.Helper()
+	learned := s.commit(s.third, lineKey)
+	s.awaitWrite(s.c, learned)
+	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
+	hold[wire.Exchange](s.scenario, s.third, nil)
+	return learned
+}
+
+func hasCells(m *wire.Exchange) bool { return len(m.Cells) > 0 }
+
+func TestSameMachineOverlapKeepsLearnedCellsThroughWipe(t *testing.T) {
+	s := startLine(t, "m-c", noSnapshots)
+	learned := s.agreeOnLearnedWrite()
+	s.c.Machine.Wipe()
+	s.f.Start()
+	s.start(s.c)
+	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
+	s.requireConvergence()
+}
+
+func TestRedundancyNeedsEachOverlapAgreed(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	learned := s.agreeOnLearnedWrite()
+	s.c.Machine.Wipe()
+	cells := hold(s.scenario, s.f, s.c, hasCells)
+	s.start(s.c)
+	s.RunFor(settleTime)
+	s.require(cells.hasMatched() && !s.isRedundant(s.c), "no redundancy while only f holds the learned cell")
+
+	s.remove(cells)
+	s.require(s.PollUntil(stepTimeout, time.Millisecond, func() bool { return s.isRedundant(s.c) }), "redundancy")
+	s.f.Machine.Wipe()
+	s.start(s.f)
+	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
+	s.requireConvergence()
+}
+
+// The reply is durable at the reader only after the neighbour has restarted on an empty disk.
+func TestRoundIsDiscardedIfNeighbourRestartsDuringFsync(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	replies := hold[wire.Exchange](s.scenario, s.f, s.c)
+	s.awaitWrite(s.f, s.commit(s.third, lineKey))
+	hold[wire.Exchange](s.scenario, s.third, nil)
+	read := s.beginRead(s.c, 2*time.Second)
+	s.RunFor(50 * time.Millisecond)
+	s.remove(replies)
+	reply := observe(s.scenario, s.f, s.c, hasCells)
+	s.c.StallDisk(500 * time.Millisecond)
+	s.waitUntil("f to reply with the learned cell", reply.hasMatched)
+	s.RunFor(5 * time.Millisecond)
+
+	s.f.Machine.Wipe()
+	hold[wire.Exchange](s.scenario, s.f, s.c)
+	s.start(s.f)
+	s.require(s.readCell(s.c, lineKey) == "" && !read.IsDone, "c to be still syncing the reply")
+	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the round with the old incarnation of f not to count")
+	s.require(read.Cells[lineKey] != "", "c to have joined the reply's cell")
+	s.requireConvergence()
+}
+
+// An echo of the old incarnation's message would acknowledge whichever new message has the same ID.
+func TestMessageIsNotEchoedIfNeighbourRestartsDuringFsync(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.c.StallDisk(500 * time.Millisecond)
+	push := observe(s.scenario, s.f, s.c, hasCells)
+	s.commit(s.f, lineKey)
+	s.waitUntil("f to push its write", push.hasMatched)
+	s.RunFor(5 * time.Millisecond)
+
+	s.f.Crash()
+	hold[wire.Exchange](s.scenario, s.f, s.c)
+	s.start(s.f)
+	s.RunFor(50 * time.Millisecond)
+	s.require(s.readCell(s.c, lineKey) == "", "c to be still syncing the push")
+	probes, echoes := observe[wire.Exchange](s.scenario, s.c, s.f), observe(s.scenario, s.c, s.f, func(m *wire.Exchange) bool { return m.Echo != 0 })
+	s.RunFor(settleTime)
+	s.require(s.readCell(s.c, lineKey) != "" && probes.hasMatched(), "c to have joined the push and to probe f")
+	s.require(!echoes.hasMatched(), "no echo before the new incarnation of f has been heard")
+	s.requireConvergence()
+}
+
+// The delayed reply matches the ID of a new round, but was composed for the reader's previous incarnation.
+func TestReplyForEarlierIncarnationIsIgnored(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.f.Crash()
+	oldReplies := observe[wire.Exchange](s.scenario, s.c, s.f)
+	s.start(s.f)
+	for range 5 {
+		s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "agreement on the empty overlap")
+	}
+	s.remove(oldReplies)
+	hold[wire.Exchange](s.scenario, s.c, s.f)
+	s.commit(s.c, lineKey)
+	s.f.Machine.Wipe()
+	s.start(s.f)
+
+	read, round := s.beginRead(s.f, time.Second), observe(s.scenario, s.f, s.c, func(m *wire.Exchange) bool { return m.IsRound })
+	s.waitUntil("a round", round.hasMatched)
+	s.deliver(oldReplies)
+	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the old replies not to complete the round")
+	s.requireConvergence()
+}
+
+func TestReadDoesNotShareEarlierRound(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.RunFor(time.Second)
+	reply := hold[wire.Exchange](s.scenario, s.c, s.f)
+	first := s.beginRead(s.f, time.Second)
+	s.waitUntil("the reply to the first round", reply.hasMatched)
+	s.remove(reply)
+	later := hold[wire.Exchange](s.scenario, nil, nil)
+	written := s.commit(s.c, lineKey)
+	second := s.beginRead(s.f, time.Second)
+
+	s.deliver(reply)
+	s.require(s.awaitRead(first).Status == node.StatusAgreed && first.Cells[lineKey] == "", "the first read to agree without the write")
+	s.require(!second.IsDone, "the second read to wait for a round of its own")
+	s.remove(later)
+	s.requireAgreed(second, written)
+}
+
+// After a restart neither side knows what the other lacks, so only the digests show the difference.
+func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	gossip := hold[wire.Exchange](s.scenario, s.f, s.c)
+	written := s.commit(s.f, lineKey)
+	s.f.Crash()
+	s.remove(gossip)
+	search := observe(s.scenario, nil, nil, func(m *wire.Exchange) bool { return m.Ranges != nil })
+	s.start(s.f)
+	s.requireAgreed(s.beginRead(s.c, time.Second), written)
+	s.require(search.hasMatched(), "a search for the differing cell")
+}
+
+func TestReadWaitsForItsOwnFsync(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.f.StallDisk(500 * time.Millisecond)
+	reply := observe(s.scenario, s.c, s.f, hasCells)
+	written := s.commit(s.c, lineKey)
+	read := s.beginRead(s.f, 2*time.Second)
+	s.RunFor(400 * time.Millisecond)
+	s.require(reply.hasMatched() && !read.IsDone, "f to have the cell in memory and not to report it")
+	s.requireAgreed(read, written)
+}

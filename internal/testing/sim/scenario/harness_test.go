@@ -1,0 +1,238 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+const (
+	// stepTimeout is the simulated time that any one step may take.
+	stepTimeout = 20 * time.Second
+	// settleTime lets everything happen that can, but is too short to exclude a backup.
+	settleTime = 3 * time.Second
+)
+
+// scenario is a cluster whose messages a test can observe, hold and release one by one.
+type scenario struct {
+	*sim.Cluster
+	t       *testing.T
+	checker *promise.Checker
+	rules   []*rule
+}
+
+func makeNode(name, machine string, backups ...string) topology.NodeSpec {
+	return topology.NodeSpec{Name: name, Machine: machine, Backups: backups}
+}
+
+// makeFile gives each node one tile of the same name, with a private strip of that name.
+func makeFile(nodes []topology.NodeSpec, overlaps ...topology.OverlapSpec) *topology.File {
+	file := &topology.File{
+		FormatVersion: topology.FormatVersion, ClusterID: "scenario", Generation: 1, Nodes: nodes, Overlaps: overlaps,
+		Fields: []topology.FieldSpec{{Name: "note", Type: "text"}, {Name: "peak", Type: "integer", Merge: "max"}},
+	}
+	for index := range nodes {
+		spec := &nodes[index]
+		spec.PeerAddress, spec.ClientAddress = fmt.Sprint("127.0.0.1:", 7000+index), fmt.Sprint("127.0.0.1:", 8000+index)
+		file.Tiles = append(file.Tiles, topology.TileSpec{Name: spec.Name, Node: spec.Name, PrivateStrips: []string{spec.Name}})
+	}
+	return file
+}
+
+// newScenario returns a cluster whose nodes have not started. configure may be nil.
+func newScenario(t *testing.T, file *topology.File, seed uint64, configure func(*node.Config)) *scenario {
+	t.Helper()
+	var trace strings.Builder
+	options := sim.NewOptions(seed)
+	options.Trace, options.Configure = &trace, configure
+	s := &scenario{t: t}
+	s.Cluster = sim.NewCluster(s.compile(file), options)
+	s.checker = promise.NewChecker(s.Cluster)
+	s.Network.Intercept = s.applyRules
+	t.Cleanup(func() {
+		if s.Err() != nil {
+			t.Error(s.Err())
+		}
+		if t.Failed() {
+			t.Log("trace:\n" + trace.String())
+		}
+	})
+	return s
+}
+
+func (s *scenario) compile(file *topology.File) *topology.Topology {
+	s.t.Helper()
+	compiled, err := topology.Compile(file)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return compiled
+}
+
+func (s *scenario) require(condition bool, expectation string) {
+	s.t.Helper()
+	if !condition {
+		s.t.Fatalf("at %v: expected %s", s.Now(), expectation)
+	}
+}
+
+func (s *scenario) waitUntil(expectation string, isDone func() bool) {
+	s.t.Helper()
+	s.require(s.RunUntil(stepTimeout, isDone), expectation)
+}
+
+// startAll starts the nodes that are down, and waits until all are ready and report redundancy.
+func (s *scenario) startAll() {
+	s.t.Helper()
+	s.StartAll()
+	for _, n := range s.Nodes {
+		s.require(s.PollUntil(stepTimeout, 50*time.Millisecond, func() bool { return s.isRedundant(n) }), n.Name+" to report redundancy")
+	}
+}
+
+func (s *scenario) start(n *sim.Node) {
+	s.t.Helper()
+	n.Start()
+	s.waitUntil(n.Name+" to be ready", n.IsReady)
+}
+
+// requireStaysRecovering starts n and requires that it does not serve.
+func (s *scenario) requireStaysRecovering(n *sim.Node) {
+	s.t.Helper()
+	n.Start()
+	s.require(!s.RunUntil(settleTime, n.IsServing), n.Name+" to keep recovering")
+}
+
+func (s *scenario) isRedundant(n *sim.Node) bool {
+	s.t.Helper()
+	var isDone, isRedundant bool
+	s.checker.CheckRedundancy(n, 200*time.Millisecond, func(verdict bool) { isDone, isRedundant = true, verdict })
+	s.waitUntil("the survey to end", func() bool { return isDone })
+	return isRedundant
+}
+
+// rule matches single messages as they are sent.
+type rule struct {
+	matches func(*sim.Packet) bool
+	// isHolding keeps the matching messages out of the network.
+	isHolding bool
+	packets   []*sim.Packet
+}
+
+// observe records the messages of type M from one node to another that satisfy the conditions. A
+// nil node matches every node.
+func observe[M any](s *scenario, from, to *sim.Node, conditions ...func(*M) bool) *rule {
+	r := &rule{matches: func(packet *sim.Packet) bool {
+		message, ok := packet.DecodeMessage().(*M)
+		return ok && (from == nil || packet.From == from) && (to == nil || packet.To == to) &&
+			!slices.ContainsFunc(conditions, func(holds func(*M) bool) bool { return !holds(message) })
+	}}
+	s.rules = append(s.rules, r)
+	return r
+}
+
+// hold is observe, but the messages arrive only if the test calls deliver.
+func hold[M any](s *scenario, from, to *sim.Node, conditions ...func(*M) bool) *rule {
+	r := observe(s, from, to, conditions...)
+	r.isHolding = true
+	return r
+}
+
+func (r *rule) hasMatched() bool { return len(r.packets) > 0 }
+
+func (s *scenario) applyRules(packet *sim.Packet) bool {
+	for _, part := range packet.Split() {
+		isHeld := false
+		for _, r := range s.rules {
+			if r.matches(part) {
+				r.packets, isHeld = append(r.packets, part), isHeld || r.isHolding
+			}
+		}
+		if !isHeld {
+			s.Schedule(time.Millisecond, func() { s.Network.Deliver(part) })
+		} else {
+			s.Tracef("network", "holds from %s to %s: %s", part.From, part.To, part)
+		}
+	}
+	return true
+}
+
+// remove ends rules. They keep the messages that they have matched.
+func (s *scenario) remove(rules ...*rule) {
+	s.rules = slices.DeleteFunc(s.rules, func(r *rule) bool { return slices.Contains(rules, r) })
+}
+
+// deliver passes the matched messages to their destinations now.
+func (s *scenario) deliver(r *rule) {
+	s.t.Helper()
+	s.require(r.hasMatched(), "a message to deliver")
+	for _, packet := range r.packets {
+		s.Network.Deliver(packet)
+	}
+}
+
+func makeRequest(n *sim.Node, key promise.Key) *promise.Request {
+	return &promise.Request{Tile: n.Name, Writes: []*promise.Write{{Key: key}}}
+}
+
+func (s *scenario) requireOutcome(attempt *promise.Attempt, expected ...promise.Outcome) {
+	s.t.Helper()
+	s.waitUntil("the write to end", func() bool { return attempt.Outcome != promise.OutcomePending })
+	s.require(slices.Contains(expected, attempt.Outcome), fmt.Sprintf("the write to be %v, but it is %v", expected, attempt.Outcome))
+}
+
+// commit writes key at the tile of n, and requires an acknowledgement.
+func (s *scenario) commit(n *sim.Node, key promise.Key) *promise.Write {
+	s.t.Helper()
+	request := makeRequest(n, key)
+	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+	return request.Writes[0]
+}
+
+func listLiveVersions(register cell.Register) (versions []cell.Version) {
+	for entry := range register.Entries() {
+		if entry.IsLive() {
+			versions = append(versions, entry.Version)
+		}
+	}
+	return versions
+}
+
+func (s *scenario) awaitRead(read *promise.Read) *promise.Read {
+	s.t.Helper()
+	s.waitUntil("the read to end", func() bool { return read.IsDone })
+	return read
+}
+
+func (s *scenario) readCell(n *sim.Node, key promise.Key) cell.Register {
+	s.t.Helper()
+	read := s.awaitRead(s.checker.ReadTile(promise.TileQuery{Tile: n.Name, Keys: []promise.Key{key}, IsLocal: true}, nil))
+	s.require(read.Err == nil, fmt.Sprint("the read to succeed, but it returned ", read.Err))
+	return read.Cells[key]
+}
+
+// requireLive requires that the tile of n lists exactly writes for key.
+func (s *scenario) requireLive(n *sim.Node, key promise.Key, writes ...*promise.Write) {
+	s.t.Helper()
+	actual := listLiveVersions(s.readCell(n, key))
+	isMissing := func(write *promise.Write) bool { return !slices.Contains(actual, write.Version) }
+	s.require(len(actual) == len(writes) && !slices.ContainsFunc(writes, isMissing), fmt.Sprintf("%s to list %v, but it lists %v", n, writes, actual))
+}
+
+// requireConvergence ends every rule and partition, and checks the final state against all writes.
+func (s *scenario) requireConvergence() {
+	s.t.Helper()
+	s.rules = nil
+	s.Network.Heal()
+	s.startAll()
+	s.require(s.PollUntil(stepTimeout, 50*time.Millisecond, func() bool { return s.checker.FindDivergence() == "" }), "convergence")
+	s.checker.CheckConvergedState()
+}

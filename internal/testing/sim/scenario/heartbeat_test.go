@@ -1,0 +1,47 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// heartbeatCounts is a watch's sink that counts the agreed events of each instant, which share a response.
+type heartbeatCounts struct {
+	clock  *sim.Clock
+	byTime map[time.Duration]int
+}
+
+func (h *heartbeatCounts) IsFull() bool { return false }
+
+func (h *heartbeatCounts) Deliver(event node.WatchEvent) {
+	if event.Status == node.StatusAgreed && !event.IsSnapshot {
+		h.byTime[h.clock.Now()]++
+	}
+}
+
+func TestHeartbeatsWaitForEachOtherButNotForASilentNeighbour(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: time.Millisecond, Max: 2 * time.Millisecond}
+	counts := &heartbeatCounts{clock: &s.Clock, byTime: map[time.Duration]int{}}
+	s.f.Submit(func(machine *node.Node) {
+		_, err := machine.StartWatch(&node.WatchRequest{
+			Overlaps: s.f.Local.Tiles[0].Overlaps, Timeout: 100 * time.Millisecond, HeartbeatInterval: 250 * time.Millisecond, Sink: counts,
+		})
+		s.require(err == nil, "the watch to start")
+	})
+	requireHeartbeats := func(expectedPerResponse int) {
+		s.RunFor(time.Second)
+		clear(counts.byTime)
+		s.RunFor(2 * time.Second)
+		s.require(len(counts.byTime) == 8, "one response for each heartbeat interval")
+		for _, actual := range counts.byTime {
+			s.require(actual == expectedPerResponse, "each response to hold the heartbeat of every overlap whose neighbour answers")
+		}
+	}
+	requireHeartbeats(2)
+	s.Network.Isolate(s.third)
+	requireHeartbeats(1)
+}

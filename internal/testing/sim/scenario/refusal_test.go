@@ -1,0 +1,111 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// Slow answers lengthen the retransmission timeout, which must not delay the refusal.
+func TestOwnerRefusesOneSecondAfterSlowBackupsVanish(t *testing.T) {
+	s, owner, b1, b2 := startReplicaSet(t)
+	for range 20 {
+		b1.StallDisk(300 * time.Millisecond)
+		b2.StallDisk(300 * time.Millisecond)
+		s.commit(owner, ownerKey)
+	}
+	s.RunFor(10 * time.Millisecond)
+	b1.Crash()
+	b2.Crash()
+	s.RunFor(time.Second)
+	s.requireOutcome(s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil), promise.OutcomeRefused)
+	s.requireConvergence()
+}
+
+func TestPausedOwnerAcceptsWritesThatQueuedUp(t *testing.T) {
+	s, owner, _, _ := startReplicaSet(t)
+	owner.Pause()
+	s.RunFor(settleTime)
+	queued := s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil)
+	owner.Resume()
+	s.RunFor(100 * time.Microsecond)
+	s.commit(owner, ownerKey)
+	s.requireOutcome(queued, promise.OutcomeAcknowledged)
+}
+
+// A write that was told of its commit timeout must stay aborted, so that error needs a durable abort.
+func TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout(t *testing.T) {
+	s, owner, _, _ := startReplicaSet(t)
+	acks := hold[wire.AppendAck](s, nil, owner)
+	attempt := s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil)
+	s.RunFor(100 * time.Millisecond)
+	owner.StallDisk(settleTime)
+	s.requireOutcome(attempt, promise.OutcomeUnknown)
+
+	owner.Machine.LosePower()
+	s.remove(acks)
+	s.start(owner)
+	s.requireConvergence()
+}
+
+func TestRetryWindowSurvivesWipe(t *testing.T) {
+	const windowSize = 128
+	s, owner, _, _ := startReplicaSet(t)
+	var requests []*promise.Request
+	for sequence := range uint64(windowSize + 1) {
+		request := makeRequest(owner, ownerKey)
+		request.Producer, request.Sequence = "gateway", 2*(sequence+1)
+		requests = append(requests, request)
+		s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+	}
+	owner.Machine.Wipe()
+	s.start(owner)
+
+	s.requireOutcome(s.checker.SubmitWrite(requests[1], nil), promise.OutcomeAcknowledged)
+	skipped := makeRequest(owner, ownerKey)
+	skipped.Producer, skipped.Sequence = "gateway", 5
+	for code, request := range map[node.Code]*promise.Request{node.CodeOutOfRange: requests[0], node.CodeAborted: skipped} {
+		attempt := s.checker.SubmitWrite(request, nil)
+		s.requireOutcome(attempt, promise.OutcomeRefused)
+		s.require(attempt.Err.Code == code, fmt.Sprintf("code %d, but the error is: %v", code, attempt.Err))
+	}
+	s.requireLive(owner, ownerKey, requests[windowSize].Writes[0])
+}
+
+// makeLargeRequest returns a request near the limit of 4 MiB.
+func makeLargeRequest(owner *sim.Node) *promise.Request {
+	request := &promise.Request{Tile: owner.Name}
+	for index := range 63 {
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: owner.Name, Field: "note", Name: fmt.Sprint(index)}, TextSize: 64 << 10})
+	}
+	return request
+}
+
+func TestFullQueueRefusesAndDrains(t *testing.T) {
+	s, owner, _, _ := startReplicaSet(t)
+	var attempts []*promise.Attempt
+	for range 8 {
+		attempts = append(attempts, s.checker.SubmitWrite(makeLargeRequest(owner), nil))
+	}
+	s.requireOutcome(attempts[7], promise.OutcomeRefused)
+	s.require(attempts[7].Err.Code == node.CodeResourceExhausted, "the last request to be refused as overload")
+	s.requireOutcome(attempts[0], promise.OutcomeAcknowledged)
+	s.requireConvergence()
+	s.commit(owner, ownerKey)
+}
+
+func TestPartOfRecordOnBackupCountsNotAtAll(t *testing.T) {
+	s, owner, _, _ := startReplicaSet(t)
+	request := makeLargeRequest(owner)
+	firstPart := observe(s, nil, owner, func(m *wire.AppendAck) bool { return m.Next > 0 })
+	s.checker.SubmitWrite(request, nil)
+	s.waitUntil("a backup to sync the first part of the record", firstPart.hasMatched)
+	owner.Machine.Wipe()
+	s.requireConvergence()
+	s.requireLive(owner, request.Writes[0].Key)
+}

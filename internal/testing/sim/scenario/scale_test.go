@@ -1,0 +1,162 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// startUncheckedLine returns a line with no checker, trace or rules, which cost too much for bulk data.
+func startUncheckedLine(t *testing.T, minSnapshotBytes int) line {
+	t.Helper()
+	options := sim.NewOptions(1)
+	options.Configure = func(config *node.Config) { config.MinSnapshotBytes = minSnapshotBytes }
+	s := &scenario{t: t}
+	s.Cluster = sim.NewCluster(s.compile(makeLineFile("m-f")), options)
+	s.StartAll()
+	for _, n := range s.Nodes {
+		s.waitUntil(n.Name+" to be ready", n.IsReady)
+	}
+	return line{s, s.GetNode("c"), s.GetNode("f"), s.GetNode("third")}
+}
+
+// writeBulk writes keyCount keys of a strip of c in one request, and returns the node's answer.
+func (s line) writeBulk(strip string, keyCount int, producer string, sequence uint64) (results node.WriteResults, err error) {
+	s.t.Helper()
+	tile, isDone := s.c.Local.Tiles[0], false
+	request := &node.WriteRequest{Tile: tile, Producer: producer, Sequence: sequence, Done: func(r node.WriteResults, e error) {
+		results, err, isDone = r, e, true
+	}}
+	for index := range keyCount {
+		key := node.Key{Strip: tile.StripsByName[strip], Field: s.c.Local.FieldsByName["peak"], Name: fmt.Sprint(index)}
+		request.Writes = append(request.Writes, node.Write{Key: key, Value: cell.NewInteger(s.Random.Int64N(1 << 50))})
+	}
+	s.c.Submit(func(n *node.Node) { n.Write(request) })
+	s.waitUntil("the write to end", func() bool { return isDone })
+	return results, err
+}
+
+// The results of a producer's last 128 requests take longer than the commit timeout to send. As one
+// record they would be aborted with the writes around them, in every snapshot.
+func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
+	const requestCount, keyCount = 140, 1000
+	s := startUncheckedLine(t, 8<<20)
+	// A long round trip makes 3 MB of results take as long as the possible 32 MB do at 20 ms.
+	s.Network.Latency = sim.Latency{Min: 100 * time.Millisecond, Max: 100 * time.Millisecond}
+	s.RunFor(settleTime)
+	var results []node.WriteResults
+	for sequence := range uint64(requestCount) {
+		result, err := s.writeBulk("c", keyCount, "loader", sequence+1)
+		s.require(err == nil, fmt.Sprintf("request %d to commit, but it returned %v", sequence+1, err))
+		results = append(results, result)
+	}
+	s.require(s.PollUntil(time.Minute, time.Second, func() bool { return s.c.StateMachine().Summarize().LogBytes < 8<<20 }), "a snapshot to trim the log")
+	s.require(s.c.StateMachine().Summarize().AbortCount == 0, "no abort")
+
+	s.c.Crash()
+	s.start(s.c)
+	for sequence := requestCount - 127; sequence <= requestCount; sequence++ {
+		result, err := s.writeBulk("c", 1, "loader", uint64(sequence))
+		s.require(err == nil && result == results[sequence-1], fmt.Sprintf("the retry of request %d to return its first result; the error is %v", sequence, err))
+	}
+}
+
+// If each abort restarted the snapshot, one that takes longer than the time between two outages would
+// never end, and every attempt would lengthen the log.
+func TestSnapshotResumesAfterAbort(t *testing.T) {
+	const minSnapshotBytes = 1 << 20
+	s := startUncheckedLine(t, minSnapshotBytes)
+	for s.c.StateMachine().Summarize().LogBytes <= minSnapshotBytes {
+		_, err := s.writeBulk("c", 10_000, "", 0)
+		s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
+	}
+	isTrimmed := func() bool { return s.c.StateMachine().Summarize().LogBytes < minSnapshotBytes }
+	for outageCount := 0; !s.PollUntil(60*time.Millisecond, time.Millisecond, isTrimmed); outageCount++ {
+		s.require(outageCount < 20, "the snapshot to end between the outages")
+		s.Network.Isolate(s.c)
+		s.RunFor(1500 * time.Millisecond)
+		s.Network.Heal()
+		s.waitUntil("c to be ready", s.c.IsReady)
+	}
+	s.require(s.c.StateMachine().Summarize().AbortCount > 1, "aborts during the snapshot")
+
+	expected := s.c.StateMachine().InspectStrip(s.c.Local.Tiles[0].StripsByName["c"])
+	s.RunFor(settleTime)
+	s.c.Machine.Wipe()
+	s.start(s.c)
+	actual := s.c.StateMachine().InspectStrip(s.c.Local.Tiles[0].StripsByName["c"])
+	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
+}
+
+// A list for each read would make the event loop's time and memory the product of reads and cells.
+func TestConcurrentReadsShareOneCellList(t *testing.T) {
+	const readCount, keyCount = 100, 1000
+	s := startUncheckedLine(t, noSnapshots)
+	_, err := s.writeBulk("line", keyCount, "", 0)
+	s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
+	s.RunFor(time.Second)
+	overlaps := s.f.Local.Tiles[0].Overlaps
+	for _, expected := range []node.Status{node.StatusAgreed, node.StatusUnsettled} {
+		if expected == node.StatusUnsettled {
+			s.c.Crash()
+			s.third.Crash()
+		}
+		lists, doneCount := map[*node.Cell]bool{}, 0
+		s.f.Submit(func(n *node.Node) {
+			for index := range readCount {
+				n.ReadOverlap(&node.ReadOverlapRequest{Overlap: overlaps[index%len(overlaps)], Timeout: time.Second, Done: func(result node.OverlapResult, err error) {
+					s.require(err == nil && result.Status == expected && len(result.Cells) == keyCount, "every cell with the expected status")
+					lists[&result.Cells[0]] = true
+					doneCount++
+				}})
+			}
+		})
+		s.waitUntil("the reads to end", func() bool { return doneCount == readCount })
+		s.require(len(lists) == len(overlaps), fmt.Sprint("one cell list for each overlap, but there are ", len(lists)))
+	}
+}
+
+// The pages of reads that one round ends would together delay every commit.
+func TestLargeTileReadsEndInSeparateFlushes(t *testing.T) {
+	const readCount, keyCount = 20, 10_000
+	s := startUncheckedLine(t, noSnapshots)
+	_, err := s.writeBulk("c", keyCount, "", 0)
+	s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
+	endTimes, doneCount := map[time.Duration]bool{}, 0
+	submitReads := func(n *node.Node) {
+		for range readCount {
+			n.ReadTile(&node.ReadTileRequest{Tile: s.c.Local.Tiles[0], Timeout: time.Second, Done: func(result node.TileResult, err error) {
+				s.require(err == nil && len(result.Cells) == keyCount, "every cell")
+				endTimes[s.Now()] = true
+				doneCount++
+			}})
+		}
+	}
+	s.c.Submit(submitReads)
+	s.waitUntil("the reads to end", func() bool { return doneCount == readCount })
+	s.require(len(endTimes) >= readCount/2, fmt.Sprintf("at most two pages in a flush, but %d took %d flushes", readCount, len(endTimes)))
+
+	s.c.Submit(submitReads)
+	s.waitUntil("the first of the reads to end", func() bool { return doneCount > readCount })
+	s.c.Stop()
+	s.require(doneCount == 2*readCount, "a stop to end the reads that wait for their page")
+}
+
+// A version holds the incarnation in 22 bits. One more would wrap, and report a lower version.
+func TestNodeStopsWhenIncarnationsAreExhausted(t *testing.T) {
+	s := startUncheckedLine(t, noSnapshots)
+	s.Options.Configure = func(config *node.Config) { config.MinIncarnation = wire.MaxIncarnation }
+	s.c.Crash()
+	s.start(s.c)
+
+	var stopCause error
+	s.OnFatalError = func(_ *sim.Node, err error) { stopCause = err }
+	s.c.Crash()
+	s.requireStaysRecovering(s.c)
+	s.require(stopCause != nil, "c to stop")
+}

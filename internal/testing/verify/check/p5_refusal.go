@@ -1,0 +1,72 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+)
+
+// The deadlines of P5.
+const (
+	failureDeadline = 2 * time.Second
+	refusalDeadline = 100 * time.Millisecond
+	refusalAfter    = time.Second
+)
+
+// checkRefusalTiming judges the deadlines of P5 where the node and the checker provably ran throughout.
+func (c *checker) checkRefusalTiming(record *history.Record) {
+	// A unary call may have a connection of its own, on which a real network can delay it and not the probes.
+	if record.Failure == nil || c.environment.externalFaults && record.Stream == 0 {
+		return
+	}
+	wasRunning := func(from, deadline time.Duration) bool {
+		return c.environment.wasResponsive(record.Node, from, min(record.End, record.Start+deadline+timingTolerance))
+	}
+	latency := record.End - record.Start
+	if wasRunning(record.Start, failureDeadline) {
+		c.countCase(RuleFailureDeadline)
+		if latency > failureDeadline+timingTolerance {
+			c.addViolation(RuleFailureDeadline, record, "the write failed after %v", latency)
+		}
+	}
+	// A response on a stream waits for those before it. A retry may wait for its pending duplicate, but that
+	// is older than the commit timeout by now.
+	isolatedFrom := record.Start - refusalAfter - timingTolerance
+	if record.Stream != 0 || !wasRunning(isolatedFrom, refusalDeadline) ||
+		!c.environment.lackedBackup(record.Node, isolatedFrom, min(record.End, record.Start+refusalDeadline+timingTolerance)) {
+		return
+	}
+	c.countCase(RuleRefusalDeadline)
+	if record.Failure.FromNode && !record.Failure.Refused || latency > refusalDeadline+timingTolerance {
+		c.addViolation(RuleRefusalDeadline, record, "node %q had no backup in reach for over %v; the write failed after %v with refused=%t",
+			record.Node, refusalAfter, latency, record.Failure.Refused)
+	}
+}
+
+// mayTakeEffect reports whether a request that was never acknowledged may be visible at instant.
+func (c *checker) mayTakeEffect(request *request, instant time.Duration) bool {
+	if request.start == forever || request.start > instant || request.abortedBy != nil {
+		return false
+	}
+	if request.hasLostResponse {
+		return true
+	}
+	// Every attempt failed by commit timeout or was refused.
+	_, intact := c.environment.findDiskEpoch(request.tile.Node, request.start, instant)
+	return !intact
+}
+
+// describeFailure says why a request must have no effect.
+func (r *request) describeFailure() string {
+	switch {
+	case r.abortedBy != nil:
+		return fmt.Sprintf("was reported as aborted at %v", r.abortedBy.End)
+	case r.start == forever:
+		return "was refused"
+	case r.hasLostResponse:
+		return fmt.Sprintf("was not sent until %v", r.start)
+	default:
+		return fmt.Sprintf("was sent at %v and failed by commit timeout, with no disk fault since", r.start)
+	}
+}

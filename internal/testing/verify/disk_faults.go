@@ -1,0 +1,123 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
+)
+
+// spendRedundancy waits until one more machine may lose its disk, and notes that it is about to.
+func (i *injector) spendRedundancy(ctx context.Context, current *injection) error {
+	if i.redundancyUnknown {
+		waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+		defer cancel()
+		if err := i.workload.WaitUntilRedundant(waitContext, false); err != nil {
+			return fmt.Errorf("redundancy was not restored within %v: %w", i.options.HealTimeout, err)
+		}
+	}
+	i.redundancyUnknown, current.start = true, i.history.Now()
+	return nil
+}
+
+func (i *injector) damageDisks(ctx context.Context, current *injection, nodes localcluster.Group, damage func() error) error {
+	if err := i.spendRedundancy(ctx, current); err != nil {
+		return err
+	}
+	return i.crashNodes(ctx, current, nodes, maxRestartDelay, damage)
+}
+
+func (i *injector) wipeMachine(ctx context.Context, current *injection) error {
+	machine := i.cluster.Machine(workload.Choose(current.random, i.cluster.MachineNames()))
+	return i.damageDisks(ctx, current, machine, machine.Wipe)
+}
+
+// replaceMachineAfterOutage keeps a machine down until owners have stopped counting it as a backup, crashes
+// other nodes meanwhile, and brings it back, half of the time with an empty disk.
+func (i *injector) replaceMachineAfterOutage(ctx context.Context, current *injection) error {
+	if err := i.spendRedundancy(ctx, current); err != nil {
+		return err
+	}
+	names := shuffle(current.random, i.cluster.MachineNames())
+	machine, other := i.cluster.Machine(names[0]), i.cluster.Machine(names[1])
+	current.Down = machine.Names()
+	machine.Kill()
+	i.holdFault(ctx, current, minOutageDuration, longCutDuration)
+	err := i.injectFault(ctx, current.random, faultType{"kill", func(i *injector, ctx context.Context, crash *injection) error {
+		crash.Down = other.Names()
+		other.Kill()
+		// These nodes may need the first machine to recover.
+		return i.startNodes(ctx, other, false)
+	}})
+	if err != nil {
+		return err
+	}
+	workload.Sleep(ctx, chooseDuration(current.random, 0, maxDownDuration))
+	if current.random.IntN(2) == 0 {
+		current.DiskLost = current.Down
+		if err := machine.Wipe(); err != nil {
+			return err
+		}
+	}
+	return i.startNodes(ctx, machine, true)
+}
+
+// rollBackMachine restores a copy from a moment ago or, if the machine was saved before, often that older one.
+func (i *injector) rollBackMachine(ctx context.Context, current *injection) error {
+	name := workload.Choose(current.random, i.cluster.MachineNames())
+	machine := i.cluster.Machine(name)
+	if !slices.Contains(i.savedMachines, name) || current.random.IntN(3) == 0 {
+		if err := machine.Save(); err != nil {
+			return err
+		}
+		i.savedMachines = append(i.savedMachines, name)
+		workload.Sleep(ctx, chooseDuration(current.random, 0, time.Second))
+	}
+	return i.damageDisks(ctx, current, machine, machine.RollBack)
+}
+
+func (i *injector) corruptFile(ctx context.Context, current *injection) error {
+	node := workload.Choose(current.random, i.cluster.Nodes())
+	return i.damageDisks(ctx, current, localcluster.Group{node}, func() error { return damageFile(current.random, node.DataDirectory()) })
+}
+
+// damageFile flips one bit of, or truncates, a random file under directory. It ignores trailing zeros, which
+// may be preallocated space.
+func damageFile(random *rand.Rand, directory string) error {
+	var paths []string
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, path := range shuffle(random, paths) {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		usedSize := len(bytes.TrimRight(content, "\x00"))
+		if usedSize == 0 {
+			continue
+		}
+		offset := random.IntN(usedSize)
+		if random.IntN(3) == 0 {
+			return os.Truncate(path, int64(offset))
+		}
+		content[offset] ^= 1 << random.IntN(8)
+		return os.WriteFile(path, content, 0o600)
+	}
+	// The node has not written anything since an earlier fault emptied its directory.
+	return nil
+}

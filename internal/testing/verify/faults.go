@@ -1,0 +1,206 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
+)
+
+// faultType is one kind of fault. inject returns when the fault has ended.
+type faultType struct {
+	name   string
+	inject func(injector *injector, ctx context.Context, injection *injection) error
+}
+
+// Process faults and network faults follow two independent schedules, so that they also strike together.
+var (
+	processFaults = []faultType{
+		{"kill", (*injector).killNodes},
+		{"pause", (*injector).pauseNodes},
+		{"kill-all", (*injector).killAllNodes},
+		{"wipe", (*injector).wipeMachine},
+		{"rollback", (*injector).rollBackMachine},
+		{"corrupt", (*injector).corruptFile},
+		{"rolling-restart", (*injector).restartInTurn},
+		{"topology-change", (*injector).changeTopology},
+		{faultOutage, (*injector).replaceMachineAfterOutage},
+	}
+	networkFaults = []faultType{
+		{"partition", (*injector).partitionNetwork},
+		{"one-way", (*injector).cutOneWay},
+		{"isolate", (*injector).isolateNode},
+		{"loss", (*injector).degradeNetwork},
+	}
+	// impossibleFaults need control of a machine. Inject them from outside, into an attached cluster.
+	impossibleFaults = []history.SkippedFault{
+		{Name: "power-loss", Reason: "killing a process keeps its unsynced writes in the page cache"},
+		{Name: "clock-skew", Reason: "all local nodes share one clock"},
+		{Name: "full-disk", Reason: "the data directories share the file system of this host"},
+	}
+)
+
+// Values of Options.Faults that are not a faultType.
+const (
+	// FaultsAll selects every fault except degraded conditions.
+	FaultsAll  = "all"
+	faultsNone = "none"
+	// faultDegraded lasts for the whole run.
+	faultDegraded = "degraded"
+)
+
+// faultOutage takes a quarter of a default run, so it comes last in each pass over the faults.
+const faultOutage = "outage"
+
+// The pause between two faults of one schedule. That of the network is long enough for a node to recover.
+const (
+	maxProcessFaultGap = time.Second
+	minNetworkFaultGap = 1500 * time.Millisecond
+	maxNetworkFaultGap = 4 * time.Second
+)
+
+// ListFaultNames returns the valid values of Options.Faults.
+func ListFaultNames() []string {
+	names := []string{FaultsAll, faultsNone, faultDegraded}
+	for _, fault := range slices.Concat(processFaults, networkFaults) {
+		names = append(names, fault.name)
+	}
+	return names
+}
+
+func validateFaultNames(names []string) error {
+	for _, name := range names {
+		if !slices.Contains(ListFaultNames(), name) {
+			return fmt.Errorf("--faults has %q, expected some of %s", name, strings.Join(ListFaultNames(), ", "))
+		}
+	}
+	return nil
+}
+
+// injector faults a local cluster and records what it did.
+type injector struct {
+	options  *Options
+	cluster  *localcluster.Cluster
+	history  *history.Writer
+	workload *workload.Workload
+	// directory receives the topology file of each generation.
+	directory string
+	// baseConditions apply while no network fault does.
+	baseConditions localcluster.Conditions
+
+	// processMutex is held for writing during a process fault, and for reading during a degraded pause. It
+	// guards the three fields after it.
+	processMutex sync.RWMutex
+	topology     *model.File
+	// redundancyUnknown is set from a disk fault or topology change until redundancy is reported as restored.
+	redundancyUnknown bool
+	savedMachines     []string
+
+	// networkMutex is held during a network fault.
+	networkMutex  sync.Mutex
+	injectedNames sync.Map
+}
+
+// injection is one fault in progress.
+type injection struct {
+	history.Fault
+	random *rand.Rand
+	// start is when the fault began to act, which may be after a wait.
+	start time.Duration
+}
+
+func (i *injector) isSelected(name string) bool {
+	return slices.Contains(i.options.Faults, name) || name != faultDegraded && slices.Contains(i.options.Faults, FaultsAll)
+}
+
+// run injects faults until ctx ends, and leaves every node started and the network healed.
+func (i *injector) run(ctx context.Context) {
+	var group sync.WaitGroup
+	if i.isSelected(faultDegraded) {
+		i.baseConditions = localcluster.Conditions{LossProbability: degradedLossProbability}
+		i.cluster.Network().SetConditions(i.baseConditions)
+		defer i.cluster.Network().SetConditions(localcluster.Conditions{})
+		for index, node := range i.cluster.Nodes() {
+			group.Go(func() { i.pausePeriodically(ctx, newRandom(i.options.Seed, streamDegraded+uint64(index)), node) })
+		}
+	}
+	group.Go(func() {
+		i.runSchedule(ctx, newRandom(i.options.Seed, streamProcessFaults), processFaults, &i.processMutex, 0, maxProcessFaultGap)
+	})
+	i.runSchedule(ctx, newRandom(i.options.Seed, streamNetworkFaults), networkFaults, &i.networkMutex, minNetworkFaultGap, maxNetworkFaultGap)
+	group.Wait()
+	<-ctx.Done()
+}
+
+// runSchedule injects each selected fault once, in random order, and then starts again.
+func (i *injector) runSchedule(ctx context.Context, random *rand.Rand, faults []faultType, lock sync.Locker, minGap, maxGap time.Duration) {
+	faults = slices.DeleteFunc(slices.Clone(faults), func(fault faultType) bool { return !i.isSelected(fault.name) })
+	for len(faults) > 0 {
+		order := shuffle(random, faults)
+		if index := slices.IndexFunc(order, func(fault faultType) bool { return fault.name == faultOutage }); index >= 0 {
+			order[index], order[len(order)-1] = order[len(order)-1], order[index]
+		}
+		for _, fault := range order {
+			if !workload.Sleep(ctx, chooseDuration(random, minGap, maxGap)) {
+				return
+			}
+			lock.Lock()
+			err := i.injectFault(ctx, random, fault)
+			lock.Unlock()
+			if err != nil {
+				i.history.AppendEvent(history.Event{Stuck: fmt.Sprintf("fault %s: %v", fault.name, err)})
+				return
+			}
+		}
+	}
+}
+
+func (i *injector) injectFault(ctx context.Context, random *rand.Rand, fault faultType) error {
+	current := &injection{Fault: history.Fault{Name: fault.name}, random: random, start: i.history.Now()}
+	err := fault.inject(i, ctx, current)
+	i.history.Append(&history.Record{Kind: history.KindEvent, Start: current.start, Event: &history.Event{Fault: &current.Fault}})
+	i.injectedNames.Store(fault.name, true)
+	if fault.name != faultDegraded {
+		i.options.Logger.Info("injected a fault", "fault", fault.name, "start", current.start.Round(time.Millisecond),
+			"end", i.history.Now().Round(time.Millisecond), "down", current.Down, "cuts", current.Cuts)
+	}
+	return err
+}
+
+// holdFault keeps a fault that has just taken effect for a random time, and notes that span as certain.
+func (i *injector) holdFault(ctx context.Context, current *injection, minDuration, maxDuration time.Duration) {
+	current.From = i.history.Now()
+	workload.Sleep(ctx, chooseDuration(current.random, minDuration, maxDuration))
+	current.Until = i.history.Now()
+}
+
+// recordSkippedFaults names every fault that the run did not inject.
+func (i *injector) recordSkippedFaults() {
+	var unselected []string
+	skipped := slices.Clone(impossibleFaults)
+	for _, fault := range slices.Concat(processFaults, networkFaults) {
+		if _, injected := i.injectedNames.Load(fault.name); !i.isSelected(fault.name) {
+			unselected = append(unselected, fault.name)
+		} else if !injected {
+			skipped = append(skipped, history.SkippedFault{Name: fault.name, Reason: "the run ended first; raise --duration"})
+		}
+	}
+	if len(unselected) > 0 {
+		skipped = append(skipped, history.SkippedFault{Name: strings.Join(unselected, ", "), Reason: "not selected by --faults"})
+	}
+	for _, fault := range skipped {
+		i.history.AppendEvent(history.Event{Skipped: &fault})
+	}
+}
+
+func chooseDuration(random *rand.Rand, minDuration, maxDuration time.Duration) time.Duration {
+	return minDuration + time.Duration(random.Int64N(int64(maxDuration-minDuration)+1))
+}

@@ -1,0 +1,178 @@
+// Package history defines the record of a verification run and its file format.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
+)
+
+// Kind says what a record describes, and thereby the types of its Request and Response.
+type Kind uint8
+
+// The kinds of record. Their numbers are part of the file format.
+const (
+	KindWrite Kind = iota + 1
+	KindReadOverlap
+	KindReadTile
+	// KindWatchOpen carries the request of a watch stream.
+	KindWatchOpen
+	// KindWatchEvents carries one response. Its Start is the last time at which the client waited for one.
+	KindWatchEvents
+	KindWatchClose
+	KindNodeStatus
+	KindClusterStatus
+	KindEvent
+)
+
+var kindNames = map[Kind]string{
+	KindWrite: "Write", KindReadOverlap: "ReadOverlap", KindReadTile: "ReadTile", KindWatchOpen: "WatchOpen",
+	KindWatchEvents: "WatchEvents", KindWatchClose: "WatchClose", KindNodeStatus: "GetNodeStatus",
+	KindClusterStatus: "GetClusterStatus", KindEvent: "Event",
+}
+
+// Header describes a run.
+type Header struct {
+	Seed     uint64      `json:"seed"`
+	Topology *model.File `json:"topology"`
+	// KeyPrefix begins every key that the run wrote. Nobody else writes such a key.
+	KeyPrefix string `json:"key_prefix"`
+	// Strips lists the strips that the run wrote.
+	Strips []string `json:"strips"`
+	// BusiestOverlap, unless empty, names the overlap that got further writes and reads from both sides.
+	BusiestOverlap string `json:"busiest_overlap,omitempty"`
+	// ExternalFaults means that the cluster may have suffered faults that the history does not list.
+	ExternalFaults bool `json:"external_faults"`
+}
+
+// Record is one attempt of a call, one watch response, or one Event. Times are offsets from the start of the
+// run on one monotonic clock: Start is before the request was sent and End is after the response arrived.
+// A history is ordered by End.
+type Record struct {
+	Kind       Kind
+	Start, End time.Duration
+	// WrittenAfter is a time after which the node provably wrote this watch response to its connection.
+	WrittenAfter time.Duration
+	// Node is the node that was called.
+	Node string
+	// Stream identifies the watch or write stream, and is 0 for a unary call.
+	Stream   uint64
+	Request  proto.Message
+	Response proto.Message
+	// Failure is set if the attempt failed.
+	Failure *Failure
+	Event   *Event
+}
+
+// Failure is the error of an attempt.
+type Failure struct {
+	Code    connect.Code `json:"code"`
+	Message string       `json:"message"`
+	// FromNode distinguishes an error that the node sent from one of the transport or the client.
+	FromNode bool `json:"from_node,omitempty"`
+	// Refused means that the attempt certainly had no effect: the node said so, or no connection was made.
+	Refused bool `json:"refused,omitempty"`
+}
+
+// Phase is a step at the end of a run.
+type Phase string
+
+// The phases, in order.
+const (
+	// PhaseResolving begins when the load and the faults have ended. It retries writes with an unknown outcome.
+	PhaseResolving Phase = "resolving"
+	// PhaseConverging begins after the last write. It contains only local reads.
+	PhaseConverging Phase = "converging"
+	// PhaseFinal begins when the tiles were seen to be equal, or after the heal timeout.
+	PhaseFinal Phase = "final"
+	// PhaseComplete ends the history.
+	PhaseComplete Phase = "complete"
+)
+
+// Event is something that the runner did or saw outside the client API. One field is set.
+type Event struct {
+	Phase   Phase         `json:"phase,omitempty"`
+	Fault   *Fault        `json:"fault,omitempty"`
+	Skipped *SkippedFault `json:"skipped,omitempty"`
+	// Stuck describes a cluster that did not recover from a fault, or a node that exited by itself.
+	Stuck string `json:"stuck,omitempty"`
+}
+
+// Fault is an injected fault. It had no effect outside its record's Start and End, and was certainly in
+// effect from From to Until.
+type Fault struct {
+	Name  string        `json:"name"`
+	From  time.Duration `json:"from"`
+	Until time.Duration `json:"until"`
+	// Down lists the nodes that were stopped or paused.
+	Down []string `json:"down,omitempty"`
+	// DiskLost lists the nodes whose data directory was wiped, rolled back or damaged.
+	DiskLost []string `json:"disk_lost,omitempty"`
+	Cuts     []Cut    `json:"cuts,omitempty"`
+	// NewBackups lists, by owner, the backups that a topology change added.
+	NewBackups map[string][]string `json:"new_backups,omitempty"`
+}
+
+// Cut drops every peer message from Senders to Receivers.
+type Cut struct {
+	Senders   []string `json:"senders"`
+	Receivers []string `json:"receivers"`
+}
+
+// SkippedFault names a fault that the run did not inject.
+type SkippedFault struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+}
+
+// newMessages returns an empty request and response of the types that kind carries.
+func newMessages(kind Kind) (request, response proto.Message) {
+	switch kind {
+	case KindWrite:
+		return &sheafv1.WriteRequest{}, &sheafv1.WriteResponse{}
+	case KindReadOverlap:
+		return &sheafv1.ReadOverlapRequest{}, &sheafv1.ReadOverlapResponse{}
+	case KindReadTile:
+		return &sheafv1.ReadTileRequest{}, &sheafv1.ReadTileResponse{}
+	case KindWatchOpen, KindWatchEvents, KindWatchClose:
+		return &sheafv1.WatchRequest{}, &sheafv1.WatchResponse{}
+	case KindClusterStatus:
+		return &sheafv1.GetClusterStatusRequest{}, &sheafv1.GetClusterStatusResponse{}
+	default:
+		return &sheafv1.GetNodeStatusRequest{}, &sheafv1.GetNodeStatusResponse{}
+	}
+}
+
+// MarshalJSON returns the record in readable form, with times in seconds.
+func (r *Record) MarshalJSON() ([]byte, error) {
+	var messages [2]json.RawMessage
+	for index, message := range []proto.Message{r.Request, r.Response} {
+		if message == nil {
+			continue
+		}
+		encoded, err := protojson.Marshal(message)
+		if err != nil {
+			return nil, fmt.Errorf("encode a %s record: %w", kindNames[r.Kind], err)
+		}
+		messages[index] = encoded
+	}
+	return json.Marshal(struct {
+		Kind         string          `json:"kind"`
+		Start        float64         `json:"start"`
+		End          float64         `json:"end"`
+		WrittenAfter float64         `json:"written_after,omitempty"`
+		Node         string          `json:"node,omitempty"`
+		Stream       uint64          `json:"stream,omitempty"`
+		Failure      *Failure        `json:"failure,omitempty"`
+		Event        *Event          `json:"event,omitempty"`
+		Request      json.RawMessage `json:"request,omitempty"`
+		Response     json.RawMessage `json:"response,omitempty"`
+	}{kindNames[r.Kind], r.Start.Seconds(), r.End.Seconds(), r.WrittenAfter.Seconds(), r.Node, r.Stream, r.Failure, r.Event, messages[0], messages[1]})
+}

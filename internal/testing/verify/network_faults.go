@@ -1,0 +1,72 @@
+package verify
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+)
+
+// Cuts last from below the commit timeout to above the 5 s after which an owner excludes a backup. An
+// isolation always outlasts the second after which P5 requires fast refusals.
+const (
+	minCutDuration       = 300 * time.Millisecond
+	maxCutDuration       = 3 * time.Second
+	longCutDuration      = 6500 * time.Millisecond
+	longCutShare         = 0.15
+	minIsolationDuration = 2 * time.Second
+)
+
+// severeConditions are several times worse than degraded conditions.
+var severeConditions = localcluster.Conditions{
+	LossProbability: 0.15, DuplicateProbability: 0.1, Delay: time.Millisecond, Jitter: 20 * time.Millisecond,
+}
+
+// splitNodes returns two random, non-empty sides. The first has firstCount nodes, or a random number if 0.
+func (i *injector) splitNodes(current *injection, firstCount int) history.Cut {
+	names := shuffle(current.random, slices.Sorted(slices.Values(i.cluster.Nodes().Names())))
+	if firstCount == 0 {
+		firstCount = 1 + current.random.IntN(len(names)-1)
+	}
+	return history.Cut{Senders: names[:firstCount], Receivers: names[firstCount:]}
+}
+
+func addReverseCut(cut history.Cut) []history.Cut {
+	return []history.Cut{cut, {Senders: cut.Receivers, Receivers: cut.Senders}}
+}
+
+func (i *injector) partitionNetwork(ctx context.Context, current *injection) error {
+	i.holdCuts(ctx, current, addReverseCut(i.splitNodes(current, 0)), minCutDuration)
+	return nil
+}
+
+func (i *injector) cutOneWay(ctx context.Context, current *injection) error {
+	i.holdCuts(ctx, current, []history.Cut{i.splitNodes(current, 0)}, minCutDuration)
+	return nil
+}
+
+func (i *injector) isolateNode(ctx context.Context, current *injection) error {
+	i.holdCuts(ctx, current, addReverseCut(i.splitNodes(current, 1)), minIsolationDuration)
+	return nil
+}
+
+func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
+	current.Cuts = cuts
+	for _, cut := range cuts {
+		i.cluster.Network().CutOneWay(cut.Senders, cut.Receivers)
+	}
+	defer i.cluster.Network().Heal()
+	if current.random.Float64() < longCutShare {
+		minDuration = longCutDuration
+	}
+	i.holdFault(ctx, current, minDuration, max(minDuration, maxCutDuration))
+}
+
+func (i *injector) degradeNetwork(ctx context.Context, current *injection) error {
+	i.cluster.Network().SetConditions(severeConditions)
+	defer i.cluster.Network().SetConditions(i.baseConditions)
+	i.holdFault(ctx, current, time.Second, maxCutDuration)
+	return nil
+}

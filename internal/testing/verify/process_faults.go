@@ -1,0 +1,156 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
+)
+
+const (
+	// maxDownDuration exceeds the commit timeout and the watch's silence deadline.
+	maxDownDuration = 2 * time.Second
+	// maxRestartDelay is for faults whose effect does not depend on how long the nodes stay down.
+	maxRestartDelay = 300 * time.Millisecond
+	// minOutageDuration is just below the 5 s after which an owner excludes a backup.
+	minOutageDuration = 4500 * time.Millisecond
+	// interruptedRecoveryShare of the restarts are not waited for, so that the next fault strikes a recovery.
+	interruptedRecoveryShare = 0.3
+
+	degradedLossProbability = 0.02
+	degradedPauseDuration   = 500 * time.Millisecond
+	degradedPausePeriod     = 20 * time.Second
+)
+
+// chooseNodes returns one node, two nodes or one machine.
+func (i *injector) chooseNodes(random *rand.Rand) localcluster.Group {
+	if count := random.IntN(3); count > 0 {
+		return shuffle(random, i.cluster.Nodes())[:count]
+	}
+	return i.cluster.Machine(workload.Choose(random, i.cluster.MachineNames()))
+}
+
+func (i *injector) killNodes(ctx context.Context, current *injection) error {
+	return i.crashNodes(ctx, current, i.chooseNodes(current.random), maxDownDuration, nil)
+}
+
+func (i *injector) killAllNodes(ctx context.Context, current *injection) error {
+	return i.crashNodes(ctx, current, i.cluster.Nodes(), maxRestartDelay, nil)
+}
+
+func (i *injector) pauseNodes(ctx context.Context, current *injection) error {
+	i.holdPause(ctx, current, i.chooseNodes(current.random), 0, maxDownDuration)
+	return nil
+}
+
+func (i *injector) holdPause(ctx context.Context, current *injection, nodes localcluster.Group, minDuration, maxDuration time.Duration) {
+	current.Down = nodes.Names()
+	nodes.Pause()
+	defer nodes.Resume()
+	i.holdFault(ctx, current, minDuration, maxDuration)
+}
+
+func (i *injector) pausePeriodically(ctx context.Context, random *rand.Rand, node *localcluster.Node) {
+	pause := faultType{faultDegraded, func(i *injector, ctx context.Context, current *injection) error {
+		i.holdPause(ctx, current, localcluster.Group{node}, degradedPauseDuration, degradedPauseDuration)
+		return nil
+	}}
+	for delay := chooseDuration(random, 0, degradedPausePeriod); workload.Sleep(ctx, delay); {
+		if i.processMutex.TryRLock() {
+			// A pause cannot fail.
+			_ = i.injectFault(ctx, random, pause)
+			i.processMutex.RUnlock()
+		}
+		delay = chooseDuration(random, degradedPausePeriod/2, degradedPausePeriod*3/2) - degradedPauseDuration
+	}
+}
+
+// crashNodes kills nodes, applies damage to their disks unless it is nil, and starts them again.
+func (i *injector) crashNodes(ctx context.Context, current *injection, nodes localcluster.Group, maxDuration time.Duration, damage func() error) error {
+	if err := i.cluster.Nodes().CheckRunning(); err != nil {
+		return fmt.Errorf("a node exited by itself: %w", err)
+	}
+	current.Down = nodes.Names()
+	nodes.Kill()
+	if damage != nil {
+		current.DiskLost = current.Down
+		if err := damage(); err != nil {
+			return err
+		}
+	}
+	i.holdFault(ctx, current, 0, maxDuration)
+	var flags []string
+	if current.random.IntN(2) == 0 {
+		// The flag must change nothing once a node has started, even if it has since lost its disk.
+		flags = []string{"--bootstrap"}
+	}
+	return i.startNodes(ctx, nodes, current.random.Float64() >= interruptedRecoveryShare, flags...)
+}
+
+// startNodes starts nodes even if ctx has ended. The end of ctx only ends the wait for their recovery.
+func (i *injector) startNodes(ctx context.Context, nodes localcluster.Group, waitUntilReady bool, flags ...string) error {
+	startContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	defer cancel()
+	if err := nodes.Start(startContext, flags...); err != nil || !waitUntilReady {
+		return err
+	}
+	defer context.AfterFunc(ctx, cancel)()
+	if err := nodes.WaitUntilReady(startContext); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// restartInTurn stops each node gracefully and waits for it to recover before it stops the next.
+func (i *injector) restartInTurn(ctx context.Context, current *injection) error {
+	if _, repeated := i.injectedNames.Load(current.Name); !repeated {
+		// Each cut would delay the next node's recovery, and leave a short run no time for other faults.
+		i.networkMutex.Lock()
+		defer i.networkMutex.Unlock()
+	}
+	current.Down = i.cluster.Nodes().Names()
+	for _, node := range shuffle(current.random, i.cluster.Nodes()) {
+		if err := node.CheckRunning(); err != nil {
+			return fmt.Errorf("a node exited by itself: %w", err)
+		}
+		if err := (localcluster.Group{node}).Stop(); err != nil {
+			return err
+		}
+		// The next node waits for this one even after ctx has ended, as an operator would.
+		if err := i.startNodes(context.WithoutCancel(ctx), localcluster.Group{node}, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *injector) changeTopology(ctx context.Context, current *injection) error {
+	if err := i.spendRedundancy(ctx, current); err != nil {
+		return err
+	}
+	i.topology, current.NewBackups = createNextGeneration(current.random, i.topology)
+	path, err := writeTopology(i.directory, i.topology)
+	if err != nil {
+		return err
+	}
+	if err := i.cluster.SetTopology(path); err != nil {
+		return err
+	}
+	return i.restartInTurn(ctx, current)
+}
+
+func writeTopology(directory string, file *model.File) (path string, err error) {
+	encoded, err := json.MarshalIndent(file, "", " ")
+	if err != nil {
+		return "", fmt.Errorf("encode the topology: %w", err)
+	}
+	path = filepath.Join(directory, fmt.Sprintf("topology-%d.json", file.Generation))
+	return path, os.WriteFile(path, encoded, 0o600)
+}

@@ -1,0 +1,140 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/check"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
+)
+
+func newTestOptions(t *testing.T) Options {
+	options := NewOptions()
+	options.Seed, options.Duration = 1, 2*time.Second
+	options.TileCount, options.NodeCount, options.MachineCount = 5, 4, 3
+	options.Load.WritesPerSecond, options.Load.ReadsPerSecond = 200, 200
+	options.HistoryPath = filepath.Join(t.TempDir(), "history")
+	return options
+}
+
+func runWithoutViolation(t *testing.T, options Options) *check.Report {
+	t.Helper()
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.CountViolations() > 0 {
+		var text strings.Builder
+		t.Fatalf("expected no violation (report error: %v):\n%s", report.WriteText(&text), &text)
+	}
+	return report
+}
+
+func TestLocalClusterKeepsPromisesUnderFaults(t *testing.T) {
+	options := newTestOptions(t)
+	options.BinaryPath, options.Duration = clustertest.BuildBinary(t), 6*time.Second
+	options.Faults = []string{"kill", "wipe", "rollback", "partition"}
+	report := runWithoutViolation(t, options)
+	if len(report.Faults) < 2 {
+		t.Errorf("injected %v, expected a partition and a process fault", report.Faults)
+	}
+	rechecked, err := CheckHistory(options.HistoryPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rechecked.Reads != report.Reads || rechecked.CountViolations() != 0 {
+		t.Errorf("the saved history has %d reads and %d violations, expected %d and 0", rechecked.Reads, rechecked.CountViolations(), report.Reads)
+	}
+}
+
+// startAttachedCluster starts a cluster and returns the options of a run that attaches to it.
+func startAttachedCluster(t *testing.T) (*localcluster.Cluster, Options) {
+	options := newTestOptions(t)
+	var ports localcluster.PortAllocator
+	defer ports.Release()
+	file, err := generateTopology(newRandom(options.Seed, streamTopology), &options, &ports)
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoded, err := json.Marshal(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := clustertest.Start(t, encoded, localcluster.Options{})
+	options.TopologyPath = cluster.TopologyPath()
+	return cluster, options
+}
+
+func TestAttachedClusterMayHoldEarlierData(t *testing.T) {
+	_, options := startAttachedCluster(t)
+	// The second run, with the same seed, finds the first one's keys in every strip.
+	for range 2 {
+		runWithoutViolation(t, options)
+	}
+}
+
+// waitForWrites returns when node has committed enough writes to have overwritten its hot keys, or ctx has ended.
+func waitForWrites(ctx context.Context, node *localcluster.Node) {
+	const writeCount = 100
+	client := sheafv1connect.NewSheafServiceClient(http.DefaultClient, node.URL())
+	for workload.Sleep(ctx, 20*time.Millisecond) {
+		if status, err := client.GetNodeStatus(ctx, &sheafv1.GetNodeStatusRequest{}); err == nil && status.GetCommittedWriteCount() >= writeCount {
+			return
+		}
+	}
+}
+
+// Wiping every machine at once is outside the fault model, so real nodes lose real writes.
+func TestLostWritesAreDetected(t *testing.T) {
+	cluster, options := startAttachedCluster(t)
+	options.Duration = time.Minute
+	ctx, cancel := context.WithCancel(t.Context())
+	_, stop := startTask(ctx, func(ctx context.Context) {
+		defer cancel()
+		nodes := cluster.Nodes()
+		waitForWrites(ctx, nodes[0])
+		if err := errors.Join(nodes.Wipe(), nodes.Start(ctx, "--bootstrap")); err != nil {
+			t.Error(err)
+			return
+		}
+		waitForWrites(ctx, nodes[0])
+	})
+	defer stop()
+	// A run with a violation keeps its directory.
+	t.Setenv("TMPDIR", t.TempDir())
+	report, err := Run(ctx, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, rule := range []check.Rule{check.RuleNeverLost, check.RuleReadYourWrites, check.RuleFresh} {
+		if report.Rules[rule].Violations == 0 {
+			t.Errorf("rule %q has no violation in %d cases, expected some", rule, report.Rules[rule].Judged)
+		}
+	}
+}
+
+func TestInvalidOptionsAreRefusedByName(t *testing.T) {
+	for flag, change := range map[string]func(*Options){
+		"--faults":    func(o *Options) { o.Faults = []string{"flood"} },
+		"--machines":  func(o *Options) { o.MachineCount = 1 },
+		"--duration":  func(o *Options) { o.Duration = 0 },
+		"--read-rate": func(o *Options) { o.Load.ReadsPerSecond = 0 },
+		"--keys":      func(o *Options) { o.Load.KeysPerStrip = maxKeysPerStrip + 1 },
+	} {
+		options := NewOptions()
+		change(&options)
+		if _, err := Run(t.Context(), options); err == nil || !strings.Contains(err.Error(), flag) {
+			t.Errorf("the error is %v, expected one that names %s", err, flag)
+		}
+	}
+}

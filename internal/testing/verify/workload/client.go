@@ -1,0 +1,139 @@
+package workload
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
+)
+
+const (
+	// callTimeout is well above the 2 s in which a write must fail, so that a late failure is seen as one.
+	callTimeout = 4 * time.Second
+	// pingTimeout detects the connection of a machine that lost power, which is never closed.
+	pingTimeout = 3 * time.Second
+	// maxIdleConnections keeps every concurrent JSON caller of a node on a connection of its own.
+	maxIdleConnections = 64
+	// jsonShare is the share of unary calls that use JSON over HTTP/1.1 instead of gRPC.
+	jsonShare = 0.1
+)
+
+// nodeClient calls one node through the generated API, with no retry and no routing, so that each record is
+// one attempt.
+type nodeClient struct {
+	name       string
+	grpc, json sheafv1connect.SheafServiceClient
+	transports []*http.Transport
+	history    *history.Writer
+}
+
+// authorizingTransport adds a bearer token to each request.
+type authorizingTransport struct {
+	next  http.RoundTripper
+	token string
+}
+
+func (t authorizingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", "Bearer "+t.token)
+	return t.next.RoundTrip(request)
+}
+
+func newNodeClient(node *model.Node, secrets *credentials.Client, output *history.Writer) *nodeClient {
+	c := &nodeClient{name: node.Name, history: output}
+	newService := func(useHTTP2 bool, options ...connect.ClientOption) sheafv1connect.SheafServiceClient {
+		var tlsConfig *tls.Config
+		scheme := "http://"
+		if secrets != nil {
+			tlsConfig, scheme = secrets.NewTLSConfig(node.Name), "https://"
+		}
+		protocols := &http.Protocols{}
+		protocols.SetHTTP1(!useHTTP2)
+		protocols.SetHTTP2(useHTTP2)
+		protocols.SetUnencryptedHTTP2(useHTTP2)
+		transport := &http.Transport{
+			Protocols: protocols, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
+			DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext, DisableCompression: true,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		}
+		c.transports = append(c.transports, transport)
+		httpClient := &http.Client{Transport: transport}
+		if useHTTP2 {
+			httpClient.Transport = &orderingTransport{next: transport, now: output.Now}
+		}
+		if secrets != nil {
+			httpClient.Transport = authorizingTransport{httpClient.Transport, secrets.Token}
+		}
+		// Compression would cost the nodes more than the calls do.
+		options = append(options, connect.WithAcceptCompression("gzip", nil, nil))
+		return sheafv1connect.NewSheafServiceClient(httpClient, scheme+node.ClientAddress, options...)
+	}
+	c.grpc, c.json = newService(true, connect.WithGRPC()), newService(false, connect.WithProtoJSON())
+	return c
+}
+
+func (c *nodeClient) chooseProtocol(random *rand.Rand) sheafv1connect.SheafServiceClient {
+	if random.Float64() < jsonShare {
+		return c.json
+	}
+	return c.grpc
+}
+
+// recordCall makes one unary call and appends it to the history. The call outlives the cancellation of ctx,
+// which would otherwise leave a write with an unknown outcome at the end of every run.
+func recordCall[Request, Response proto.Message](ctx context.Context, c *nodeClient, kind history.Kind,
+	method func(context.Context, Request) (Response, error), request Request,
+) (Response, *history.Failure) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	record := &history.Record{Kind: kind, Node: c.name, Request: request, Start: c.history.Now()}
+	response, err := method(ctx, request)
+	if record.Failure = describeError(err); err == nil {
+		record.Response = response
+	}
+	c.history.Append(record)
+	return response, record.Failure
+}
+
+func (c *nodeClient) readOverlap(ctx context.Context, random *rand.Rand, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, *history.Failure) {
+	return recordCall(ctx, c, history.KindReadOverlap, c.chooseProtocol(random).ReadOverlap, request)
+}
+
+// readTile reads every page, and returns their cells.
+func (c *nodeClient) readTile(ctx context.Context, random *rand.Rand, request *sheafv1.ReadTileRequest) ([]*sheafv1.Cell, *history.Failure) {
+	var cells []*sheafv1.Cell
+	for {
+		response, failure := recordCall(ctx, c, history.KindReadTile, c.chooseProtocol(random).ReadTile, request)
+		cells = append(cells, response.GetCells()...)
+		if request.PageToken = response.GetNextPageToken(); request.PageToken == "" {
+			return cells, failure
+		}
+	}
+}
+
+func describeError(err error) *history.Failure {
+	if err == nil {
+		return nil
+	}
+	failure := &history.Failure{Code: connect.CodeOf(err), Message: err.Error(), FromNode: connect.IsWireError(err)}
+	if connectErr, ok := errors.AsType[*connect.Error](err); ok {
+		failure.Refused = connectErr.Meta().Get("Sheaf-Outcome") == "refused"
+	}
+	// net/http repeats a POST on a new connection only if the server cannot have processed it.
+	if networkErr, ok := errors.AsType[*net.OpError](err); ok && networkErr.Op == "dial" {
+		failure.Refused = true
+	}
+	return failure
+}

@@ -1,0 +1,174 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+)
+
+const (
+	// Writers rest for quietDuration in every quietPeriod, so that the cluster can be reported as settled.
+	quietPeriod   = 5 * time.Second
+	quietDuration = 700 * time.Millisecond
+	// maxPipelined is the most requests that a stream has in flight.
+	maxPipelined = 12
+	// maxRemembered exceeds the 128 results that a tile keeps, so that some late retries are out of range.
+	maxRemembered = 200
+	// maxUnresolved stops new requests while this many have an unknown outcome, so that each retry stays
+	// among the 128 results that a tile keeps.
+	maxUnresolved = 48
+
+	lateRetryShare    = 0.03
+	conditionalShare  = 0.1
+	invalidShare      = 0.02
+	readAfterAckShare = 0.2
+)
+
+type writeStyle int
+
+const (
+	// styleAnonymous sends each request once, with no producer, so some outcomes stay unknown.
+	styleAnonymous writeStyle = iota
+	styleUnary
+	styleStream
+)
+
+// producer is one writer of one tile.
+type producer struct {
+	workload *Workload
+	target   *target
+	style    writeStyle
+	random   *rand.Rand
+	id       string
+	sequence uint64
+	// remembered holds recent requests for late retries; unresolved holds those with an unknown outcome.
+	remembered, unresolved []*sheafv1.WriteRequest
+	stream                 *writeStream
+}
+
+func (p *producer) run(ctx, readContext context.Context) {
+	defer p.closeStream()
+	repeatAtRate(ctx, p.random, p.workload.options.WritesPerSecond/float64(len(p.workload.producers)), func() int {
+		if remaining := quietPeriod - p.workload.history.Now()%quietPeriod; remaining < quietDuration {
+			Sleep(ctx, remaining)
+		}
+		requests := []*sheafv1.WriteRequest{p.chooseRequest(ctx)}
+		var failures []*history.Failure
+		if p.style == styleStream {
+			for range p.random.IntN(maxPipelined) {
+				requests = append(requests, p.chooseRequest(ctx))
+			}
+			failures = p.sendPipelined(ctx, requests)
+		} else {
+			failures = append(failures, p.send(ctx, requests[0]))
+		}
+		for index, request := range requests {
+			p.noteOutcome(request, failures[index])
+		}
+		last := len(requests) - 1
+		if failures[last] == nil && readContext.Err() == nil && p.random.Float64() < readAfterAckShare {
+			p.workload.readAfterWrite(ctx, p.random, p.target, requests[last].GetWrites()[0])
+		}
+		if failures[last] != nil && failures[last].Code == connect.CodeUnavailable {
+			return 0
+		}
+		return len(requests)
+	})
+}
+
+// chooseRequest returns a retry or a new request. New requests overtake some unresolved ones on purpose.
+func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
+	if len(p.unresolved) >= maxUnresolved || len(p.unresolved) > 0 && p.random.IntN(2) == 0 {
+		return Choose(p.random, p.unresolved)
+	}
+	if len(p.remembered) > 0 && p.random.Float64() < lateRetryShare {
+		return Choose(p.random, p.remembered)
+	}
+	request := &sheafv1.WriteRequest{Tile: p.target.Name, Writes: p.workload.createWrites(p.random, p.target)}
+	if p.random.Float64() < invalidShare {
+		p.invalidate(request)
+		return request
+	}
+	if p.random.Float64() < conditionalShare {
+		p.addPrecondition(ctx, Choose(p.random, request.GetWrites()))
+	}
+	if p.style != styleAnonymous {
+		p.sequence += 1 + p.random.Uint64N(2)
+		request.ProducerId, request.Sequence = p.id, new(p.sequence)
+		p.remembered = append(p.remembered[max(0, len(p.remembered)+1-maxRemembered):], request)
+	}
+	return request
+}
+
+// invalidate gives request one defect. Its valid writes must then have no effect either.
+func (p *producer) invalidate(request *sheafv1.WriteRequest) {
+	other := p.workload.targets[Choose(p.random, p.workload.tiles)]
+	if other.Node != p.target.Node && p.random.IntN(5) == 0 {
+		request.Tile, request.Writes = other.Name, p.workload.createWrites(p.random, other)
+		return
+	}
+	request.Writes = append(request.Writes, p.workload.createInvalidWrite(p.random, p.target))
+}
+
+// addPrecondition makes write conditional on the siblings that a local read lists, or sometimes on too few.
+func (p *producer) addPrecondition(ctx context.Context, write *sheafv1.Write) {
+	cells, _ := p.target.client.readTile(ctx, p.random, &sheafv1.ReadTileRequest{Tile: p.target.Name, Local: true, Keys: selectKey(write)})
+	versions := listVersions(cells)
+	if len(versions) > 0 && p.random.IntN(8) == 0 {
+		versions = versions[1:]
+	}
+	write.Precondition = &sheafv1.Precondition{Versions: versions}
+}
+
+func (p *producer) send(ctx context.Context, request *sheafv1.WriteRequest) *history.Failure {
+	client := p.target.client
+	_, failure := recordCall(ctx, client, history.KindWrite, client.chooseProtocol(p.random).Write, request)
+	return failure
+}
+
+func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.Failure) {
+	index := slices.Index(p.unresolved, request)
+	isUnknown := failure != nil && !failure.Refused
+	// A refusal for lack of durability or capacity says nothing about the earlier attempts.
+	isInconclusive := failure != nil && (isUnknown || failure.Code == connect.CodeUnavailable || failure.Code == connect.CodeResourceExhausted)
+	if index < 0 && isUnknown && request.GetProducerId() != "" {
+		p.unresolved = append(p.unresolved, request)
+	} else if index >= 0 && !isInconclusive {
+		p.unresolved = slices.Delete(p.unresolved, index, index+1)
+	}
+}
+
+// ResolveWrites retries every request with a producer and an unknown outcome, until ctx ends.
+func (w *Workload) ResolveWrites(ctx context.Context) {
+	for _, p := range w.producers {
+		for len(p.unresolved) > 0 && ctx.Err() == nil {
+			request := p.unresolved[0]
+			if p.noteOutcome(request, p.send(ctx, request)); slices.Contains(p.unresolved, request) {
+				Sleep(ctx, failureDelay)
+			}
+		}
+	}
+}
+
+func selectKey(write *sheafv1.Write) []*sheafv1.CellKey {
+	return []*sheafv1.CellKey{{Strip: write.GetStrip(), Field: write.GetField(), Key: write.GetKey()}}
+}
+
+func listVersions(cells []*sheafv1.Cell) []*sheafv1.Version {
+	var versions []*sheafv1.Version
+	for _, cell := range cells {
+		if cell.GetVersion() != nil {
+			versions = append(versions, cell.GetVersion())
+		}
+		for _, conflict := range cell.GetConflicts() {
+			versions = append(versions, conflict.GetVersion())
+		}
+	}
+	return versions
+}

@@ -1,0 +1,255 @@
+package dev
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+)
+
+const exampleTopologyPath = "../../../examples/topology.json"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// devRun is a call of Run that has printed its guide.
+type devRun struct {
+	dashboardURL, apiAddress string
+	commands                 []string
+	stop                     func()
+}
+
+func newExampleOptions(t *testing.T) Options {
+	t.Helper()
+	content, err := os.ReadFile(exampleTopologyPath)
+	requireNoError(t, err)
+	ports := &localcluster.PortAllocator{}
+	t.Cleanup(ports.Release)
+	return Options{TopologyPath: clustertest.WriteTopology(t, ports, content), DataDirectory: t.TempDir()}
+}
+
+func startDev(t *testing.T, options Options) devRun {
+	t.Helper()
+	options.BinaryPath, options.DashboardAddress = clustertest.BuildBinary(t), "127.0.0.1:0"
+	options.CommandName = options.BinaryPath
+	ctx, cancel := context.WithCancel(t.Context())
+	reader, writer := io.Pipe()
+	result := make(chan error, 1)
+	go func() {
+		result <- Run(ctx, options, writer)
+		writer.Close()
+	}()
+	run := devRun{stop: sync.OnceFunc(func() {
+		cancel()
+		requireNoError(t, <-result)
+	})}
+	t.Cleanup(run.stop)
+	defer func() { go func() { _, _ = io.Copy(io.Discard, reader) }() }()
+	for lines := bufio.NewScanner(reader); lines.Scan(); {
+		switch first, rest, _ := strings.Cut(strings.TrimSpace(lines.Text()), " "); {
+		case first == "Dashboard":
+			run.dashboardURL = strings.TrimSpace(rest)
+		case first == "API":
+			run.apiAddress = strings.TrimSpace(rest)
+		case strings.Contains(lines.Text(), options.CommandName):
+			run.commands = append(run.commands, lines.Text())
+		case first == "Press":
+			return run
+		}
+	}
+	t.Fatal("Run ended before the cluster was ready")
+	return run
+}
+
+func runShellCommand(t *testing.T, command string) string {
+	t.Helper()
+	output, err := exec.Command("sh", "-c", command).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+	return string(output)
+}
+
+func TestPrintedCommandsWorkAndDataIsReused(t *testing.T) {
+	t.Parallel()
+	options := newExampleOptions(t)
+	run := startDev(t, options)
+	putCommand, getCommand := run.commands[0], run.commands[1]
+	runShellCommand(t, putCommand)
+	clustertest.WaitUntil(t, "the other tile shows my-train", func() bool { return strings.Contains(runShellCommand(t, getCommand), "my-train") })
+	store, err := client.Connect(t.Context(), client.Config{Seeds: []string{run.apiAddress}})
+	requireNoError(t, err)
+	defer store.Close()
+	clustertest.WaitUntil(t, "a train reaches central", func() bool {
+		response, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "central"})
+		return err == nil && strings.Contains(response.String(), "train-1")
+	})
+
+	if err := Run(t.Context(), options, io.Discard); err == nil || !strings.Contains(err.Error(), run.apiAddress+" of node n0 is already in use") {
+		t.Errorf("error of a second run is %v", err)
+	}
+	run.stop()
+	// The second run finds its ports free only if the first left no process.
+	startDev(t, options)
+	if output := runShellCommand(t, getCommand); !strings.Contains(output, "my-train") {
+		t.Errorf("after a restart, the tile holds:\n%s", output)
+	}
+}
+
+func TestDefaultCityReportsATakenPort(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer listener.Close()
+	port := listener.Addr().(*net.TCPAddr).Port
+	err = Run(t.Context(), Options{BasePort: port}, io.Discard)
+	if err == nil || !strings.Contains(err.Error(), strconv.Itoa(port)) || !strings.Contains(err.Error(), "--base-port") {
+		t.Errorf("error is %v, expected the port and --base-port", err)
+	}
+}
+
+func TestFaultEndpointChecksItsRequests(t *testing.T) {
+	t.Parallel()
+	run := startDev(t, newExampleOptions(t))
+	for _, testCase := range []struct {
+		name, baseURL, host, origin, body string
+		expectedStatus                    int
+	}{
+		{name: "other origin", origin: "http://localhost:1", body: `{"action":"heal"}`, expectedStatus: http.StatusForbidden},
+		{name: "other host", host: "example.test", body: `{"action":"heal"}`, expectedStatus: http.StatusForbidden},
+		{name: "node", baseURL: "http://" + run.apiAddress + "/", body: `{"action":"heal"}`, expectedStatus: http.StatusMethodNotAllowed},
+		{name: "malformed body", body: `{`, expectedStatus: http.StatusBadRequest},
+		{name: "unknown action", body: `{"action":"reboot"}`, expectedStatus: http.StatusUnprocessableEntity},
+		{name: "unknown tile", body: `{"action":"pause","tile":"north"}`, expectedStatus: http.StatusUnprocessableEntity},
+		{name: "pause", body: `{"action":"pause","tile":"west"}`, expectedStatus: http.StatusOK},
+		{name: "wipe without redundancy", body: `{"action":"wipe","tile":"east"}`, expectedStatus: http.StatusUnprocessableEntity},
+		{name: "heal", body: `{"action":"heal"}`, expectedStatus: http.StatusOK},
+	} {
+		request, err := http.NewRequest(http.MethodPost, cmp.Or(testCase.baseURL, run.dashboardURL)+"dev/faults", strings.NewReader(testCase.body))
+		requireNoError(t, err)
+		request.Host = testCase.host
+		if testCase.origin != "" {
+			request.Header.Set("Origin", testCase.origin)
+		}
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if response.StatusCode != testCase.expectedStatus {
+			t.Errorf("%s: status is %d, expected %d: %s", testCase.name, response.StatusCode, testCase.expectedStatus, body)
+		}
+	}
+}
+
+func TestForwardingNeedsATokenAndAKnownNode(t *testing.T) {
+	t.Parallel()
+	options := newExampleOptions(t)
+	token := addCredentials(t, &options)
+	run := startDev(t, options)
+	for _, testCase := range []struct {
+		path, token    string
+		expectedStatus int
+	}{
+		{"n1/sheaf.v1.SheafService/ReadOverlap", token, http.StatusOK},
+		{"n1/sheaf.v1.SheafService/ReadOverlap", "", http.StatusUnauthorized},
+		{"n9/sheaf.v1.SheafService/ReadOverlap", token, http.StatusNotFound},
+		{"n1/sheaf.v1.SheafService/Write", token, http.StatusMethodNotAllowed},
+	} {
+		request, err := http.NewRequest(http.MethodPost, run.dashboardURL+"forward/"+testCase.path, strings.NewReader(`{"tile":"central","overlap":"west-central"}`))
+		requireNoError(t, err)
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + testCase.token}}
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		response.Body.Close()
+		if response.StatusCode != testCase.expectedStatus {
+			t.Errorf("%s: status is %d, expected %d", testCase.path, response.StatusCode, testCase.expectedStatus)
+		}
+	}
+}
+
+// addCredentials secures the cluster of options and returns its write token.
+func addCredentials(t *testing.T, options *Options) string {
+	t.Helper()
+	options.CredentialsDirectory = filepath.Join(t.TempDir(), "credentials")
+	command := exec.Command(clustertest.BuildBinary(t), "credentials", "create", "--topology", options.TopologyPath, "--output-dir", options.CredentialsDirectory)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	loaded, err := credentials.LoadClient(options.CredentialsDirectory)
+	requireNoError(t, err)
+	return loaded.Token
+}
+
+// recordingWriter records the position writes of a train, by tile.
+type recordingWriter map[string][]int64
+
+func (r recordingWriter) Write(_ context.Context, tile string, writes ...*sheafv1.Write) ([]*sheafv1.WriteResult, error) {
+	r[tile] = append(r[tile], writes[0].Value.GetInteger())
+	return nil, nil
+}
+
+func TestTrainIsHandedOverInEachTilesCoordinates(t *testing.T) {
+	compiled, err := topology.LoadTopology(exampleTopologyPath)
+	requireNoError(t, err)
+	network, positions := newRailNetwork(compiled), recordingWriter{}
+	train := newTrain(network, positions, 1)
+	for step := range stepsPerCrossing {
+		train.reportStep(t.Context(), network.crossings["west"][0], step)
+	}
+	// In west-tunnel, a position p of west is 52000-p at central.
+	expected := recordingWriter{
+		"west":    {0, 125, 250, 375, 500, 625, 750, 875, 1000},
+		"central": {51125, 51000, 50875, 50750, 50625, 50500, 50375, 50250, 50125},
+	}
+	if !maps.EqualFunc(positions, expected, slices.Equal) {
+		t.Errorf("positions are %v, expected %v", positions, expected)
+	}
+}
+
+// TestDashboardInBrowser runs web/test/browser.ts against a secured cluster without trains.
+func TestDashboardInBrowser(t *testing.T) {
+	t.Parallel()
+	const webDirectory = "../../../web"
+	_, nodeErr := exec.LookPath("npm")
+	_, moduleErr := os.Stat(filepath.Join(webDirectory, "node_modules"))
+	chromiumPath, chromiumErr := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM_PATH"), "chromium"))
+	if err := errors.Join(nodeErr, moduleErr, chromiumErr); err != nil {
+		if os.Getenv("SHEAF_REQUIRE_BROWSER") != "" {
+			t.Fatal(err)
+		}
+		t.Skipf("needs Node.js, 'npm --prefix web ci', and Chromium on PATH or in CHROMIUM_PATH: %v", err)
+	}
+	options := newExampleOptions(t)
+	options.TrainCount = new(0)
+	token := addCredentials(t, &options)
+	run := startDev(t, options)
+	command := exec.CommandContext(t.Context(), "npm", "--prefix", webDirectory, "--silent", "test")
+	command.Env = append(os.Environ(), "CHROMIUM_PATH="+chromiumPath, "DASHBOARD_URL="+run.dashboardURL, "API_ADDRESS="+run.apiAddress,
+		"SHEAF_PATH="+clustertest.BuildBinary(t), "SHEAF_CREDENTIALS="+options.CredentialsDirectory, "SHEAF_TOKEN="+token)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}

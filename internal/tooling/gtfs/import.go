@@ -1,0 +1,204 @@
+// Package gtfs builds a topology from a GTFS feed: a tile for each station and more along the tracks
+// between them, an overlap for each pair of neighbouring tiles, and a strip for each border, junction
+// and route. Positions are in centimetres from a tile's own location.
+package gtfs
+
+import (
+	"archive/zip"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+const (
+	// defaultMaxTileCount is the size of city that Sheafstore is designed for.
+	defaultMaxTileCount = 2000
+	// minJunctionDegree is the number of neighbours from which a tile is a junction.
+	minJunctionDegree   = 3
+	centimetresPerMetre = 100
+)
+
+// Options describes an import. Zero values select the defaults.
+type Options struct {
+	// TileCount defaults to one tile for each station, and at most 2,000. More subdivide the tracks, and
+	// fewer merge neighbouring stations.
+	TileCount int
+	// RouteTypes lists the values of route_type to import. The default is every rail type, or every
+	// route if the feed has no rail.
+	RouteTypes []int
+	// ClusterID defaults to "gtfs".
+	ClusterID string
+	generate.Deployment
+}
+
+// ImportPath imports the feed in the directory or zip archive at path.
+func ImportPath(path string, options Options) (file *topology.File, notes []string, err error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	files := os.DirFS(path)
+	if !info.IsDir() {
+		archive, err := zip.OpenReader(path)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: expected a directory or a zip archive: %w", path, err)
+		}
+		defer archive.Close()
+		files = archive
+	}
+	if file, notes, err = Import(files, options); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return file, notes, err
+}
+
+// Import returns a valid topology for the feed in files, and notes on what it left out or estimated.
+func Import(files fs.FS, options Options) (file *topology.File, notes []string, err error) {
+	if options.TileCount < 0 || options.TileCount > generate.MaxTileCount {
+		return nil, nil, fmt.Errorf("tile count is %d, expected 1 to %d", options.TileCount, generate.MaxTileCount)
+	}
+	source, err := readFeed(files, options.RouteTypes)
+	if err != nil {
+		return nil, nil, err
+	}
+	tracks := source.listTracks()
+	if len(tracks) == 0 {
+		return nil, nil, errors.New(strings.Join(append([]string{"no imported trip visits two different stations"}, source.notes...), "; "))
+	}
+	plan := newTiling(foldExpressTracks(tracks))
+	if tileCount := cmp.Or(options.TileCount, min(len(plan.tiles), defaultMaxTileCount)); tileCount > len(plan.tiles) {
+		plan.subdivide(tileCount)
+	} else if err := plan.coarsen(tileCount); err != nil {
+		return nil, nil, err
+	}
+
+	file = generate.NewFile(cmp.Or(options.ClusterID, "gtfs"))
+	plan.addTiles(file)
+	plan.addOverlaps(file)
+	plan.addJunctionStrips(file)
+	plan.addRouteStrips(file)
+	if err := options.Deploy(file); err != nil {
+		return nil, nil, err
+	}
+	return file, source.notes, nil
+}
+
+// addTiles lists the tiles by location, so that each node gets a compact region.
+func (t *tiling) addTiles(file *topology.File) {
+	locations := make([][2]float64, len(t.tiles))
+	for index, current := range t.tiles {
+		locations[index] = current.location
+	}
+	for _, index := range topology.OrderByLocation(locations) {
+		file.Tiles = append(file.Tiles, topology.TileSpec{
+			Name:          t.tiles[index].name,
+			Location:      generate.NewLocation(locations[index][0], locations[index][1]),
+			PrivateStrips: []string{"depot-" + t.tiles[index].name},
+		})
+	}
+}
+
+func (l *link) getCentimetres() int64 { return int64(math.Round(l.length * centimetresPerMetre)) }
+
+// addPositionStrip lists a strip on overlap, given each tile's map to the strip's common chainage.
+func addPositionStrip(overlap *topology.OverlapSpec, name string, first, second sheaf.Map) {
+	overlap.Strips = append(overlap.Strips, topology.StripSpec{
+		Name: name,
+		Maps: map[string][]topology.MapSpec{generate.FieldPosition: generate.NewMapPair(first, second, 0)},
+	})
+}
+
+// addOverlaps makes file.Overlaps parallel to the links. On a border each tile measures towards the other.
+func (t *tiling) addOverlaps(file *topology.File) {
+	for _, current := range t.links {
+		tiles := []string{t.tiles[current.Tail].name, t.tiles[current.Head].name}
+		overlap := topology.OverlapSpec{Name: strings.Join(tiles, "--"), Tiles: tiles}
+		addPositionStrip(&overlap, "border-"+overlap.Name, sheaf.Map{}, sheaf.Map{Reversed: true, Offset: current.getCentimetres()})
+		file.Overlaps = append(file.Overlaps, overlap)
+	}
+}
+
+// buildGraph returns the graph of all tiles and the given links.
+func (t *tiling) buildGraph(links []int) *sheaf.Graph {
+	edges := make([]sheaf.Edge, len(links))
+	for position, index := range links {
+		edges[position] = t.links[index].Edge
+	}
+	return sheaf.NewGraph(len(t.tiles), edges)
+}
+
+// addJunctionStrips shares a strip between each junction and its neighbours, measured outwards.
+func (t *tiling) addJunctionStrips(file *topology.File) {
+	linksByTile := make([][]int, len(t.tiles))
+	for index, current := range t.links {
+		linksByTile[current.Tail] = append(linksByTile[current.Tail], index)
+		linksByTile[current.Head] = append(linksByTile[current.Head], index)
+	}
+	for junction, links := range linksByTile {
+		if len(links) < minJunctionDegree {
+			continue
+		}
+		for _, index := range links {
+			first, second := sheaf.Map{}, sheaf.Map{Offset: t.links[index].getCentimetres()}
+			if t.links[index].Head == junction {
+				first, second = second, first
+			}
+			addPositionStrip(&file.Overlaps[index], "junction-"+t.tiles[junction].name, first, second)
+		}
+	}
+}
+
+// addRouteStrips adds a strip for each connected part of each route. Each overlap's offset is the
+// difference of two chainages, so loops close.
+func (t *tiling) addRouteStrips(file *topology.File) {
+	linksByRoute := map[*route][]int{}
+	for index, current := range t.links {
+		for served := range current.routes {
+			linksByRoute[served] = append(linksByRoute[served], index)
+		}
+	}
+	names := nameSet{}
+	for _, served := range slices.SortedFunc(maps.Keys(linksByRoute), func(a, b *route) int { return strings.Compare(a.id, b.id) }) {
+		links := linksByRoute[served]
+		graph := t.buildGraph(links)
+		chainages := t.computeChainages(graph, links)
+		roots, stripNames := graph.BuildForest(0).ListRoots(), map[int]string{}
+		for position, edge := range graph.Edges {
+			root := roots[edge.Tail]
+			if stripNames[root] == "" {
+				stripNames[root] = "line-" + names.reserve(served.name, served.id, "route")
+			}
+			addPositionStrip(&file.Overlaps[links[position]], stripNames[root], chainages[edge.Tail], chainages[edge.Head])
+		}
+	}
+}
+
+// computeChainages returns each tile's distance from a terminus, along a depth-first walk of graph.
+// The walk goes round a ring in one direction, so the last overlap carries the jump back to the start,
+// as a chainage equation does on a real line.
+func (t *tiling) computeChainages(graph *sheaf.Graph, links []int) []sheaf.Map {
+	chainages := make([]sheaf.Map, graph.VertexCount)
+	// ranks holds each visited vertex's position in the walk, from 1.
+	ranks := make([]int, graph.VertexCount)
+	for position, vertex := range graph.OrderByLocality() {
+		ranks[vertex] = position + 1
+		parentRank := 0
+		for _, edge := range graph.GetIncidentEdges(vertex) {
+			if neighbour := graph.Edges[edge].GetOpposite(vertex); ranks[neighbour] > parentRank {
+				parentRank = ranks[neighbour]
+				chainages[vertex].Offset = chainages[neighbour].Offset + t.links[links[edge]].getCentimetres()
+			}
+		}
+	}
+	return chainages
+}

@@ -1,0 +1,124 @@
+package gtfs
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+)
+
+// tiling is a graph of tiles along the tracks.
+type tiling struct {
+	tiles []tile
+	links []link
+}
+
+type tile struct {
+	name     string
+	location point
+}
+
+// link joins two tiles. It becomes an overlap.
+type link struct {
+	sheaf.Edge
+	path   polyline
+	length float64
+	routes map[*route]bool
+}
+
+// newTiling returns one tile for each station and one link for each track.
+func newTiling(tracks []*track) *tiling {
+	var stations []*stop
+	for _, current := range tracks {
+		stations = append(stations, current.ends[:]...)
+	}
+	slices.SortFunc(stations, func(a, b *stop) int { return strings.Compare(a.id, b.id) })
+	result, indexes, names := &tiling{}, map[*stop]int{}, nameSet{}
+	for index, station := range slices.Compact(stations) {
+		indexes[station] = index
+		result.tiles = append(result.tiles, tile{names.reserve(station.name, station.id, "station"), *station.location})
+	}
+	for _, current := range tracks {
+		edge := sheaf.Edge{Tail: indexes[current.ends[0]], Head: indexes[current.ends[1]]}
+		result.links = append(result.links, link{edge, current.path, current.length, current.routes})
+	}
+	return result
+}
+
+// subdivide adds tiles along the links until there are tileCount, keeping the longest piece shortest.
+func (t *tiling) subdivide(tileCount int) {
+	pieceCounts := slices.Repeat([]int{1}, len(t.links))
+	for range tileCount - len(t.tiles) {
+		longest := 0
+		for index := range t.links {
+			if t.links[index].length*float64(pieceCounts[longest]) > t.links[longest].length*float64(pieceCounts[index]) {
+				longest = index
+			}
+		}
+		pieceCounts[longest]++
+	}
+	var pieces []link
+	for index, whole := range t.links {
+		piece := link{Edge: whole.Edge, length: whole.length / float64(pieceCounts[index]), routes: whole.routes}
+		for number := 1; number < pieceCounts[index]; number++ {
+			piece.Head = len(t.tiles)
+			t.tiles = append(t.tiles, tile{
+				name:     fmt.Sprintf("%s.%s.%d", t.tiles[whole.Tail].name, t.tiles[whole.Head].name, number),
+				location: whole.path.findPoint(float64(number) * piece.length),
+			})
+			pieces = append(pieces, piece)
+			piece.Tail = piece.Head
+		}
+		piece.Head = whole.Head
+		pieces = append(pieces, piece)
+	}
+	t.links = pieces
+}
+
+// coarsen merges neighbouring tiles until there are tileCount. In each round a tile merges at most once,
+// over the shortest links first, which keeps the tiles similar in size.
+func (t *tiling) coarsen(tileCount int) error {
+	for len(t.tiles) > tileCount {
+		if len(t.links) == 0 {
+			return fmt.Errorf("tile count is %d, expected at least %d: the network has that many separate parts", tileCount, len(t.tiles))
+		}
+		slices.SortStableFunc(t.links, func(a, b link) int { return cmp.Compare(a.length, b.length) })
+		absorbers, isMerged := map[int]int{}, map[int]bool{}
+		for _, current := range t.links {
+			if len(t.tiles)-len(absorbers) > tileCount && !isMerged[current.Tail] && !isMerged[current.Head] {
+				absorbers[current.Head], isMerged[current.Tail], isMerged[current.Head] = current.Tail, true, true
+			}
+		}
+		t.mergeTiles(absorbers)
+	}
+	return nil
+}
+
+// mergeTiles removes each tile that is a key of absorbers, and attaches its links to the key's value.
+func (t *tiling) mergeTiles(absorbers map[int]int) {
+	var merged tiling
+	indexes := make([]int, len(t.tiles))
+	for index, current := range t.tiles {
+		if _, isAbsorbed := absorbers[index]; !isAbsorbed {
+			indexes[index], merged.tiles = len(merged.tiles), append(merged.tiles, current)
+		}
+	}
+	for absorbed, absorber := range absorbers {
+		indexes[absorbed] = indexes[absorber]
+	}
+	routesByEdge := map[sheaf.Edge]map[*route]bool{}
+	for _, current := range t.links {
+		edge := sheaf.Edge{Tail: indexes[current.Tail], Head: indexes[current.Head]}.SortEnds()
+		if routes := routesByEdge[edge]; routes != nil {
+			maps.Copy(routes, current.routes)
+		} else if edge.Tail != edge.Head {
+			routesByEdge[edge] = current.routes
+			length := max(current.length, merged.tiles[edge.Tail].location.computeDistance(merged.tiles[edge.Head].location))
+			merged.links = append(merged.links, link{Edge: edge, length: length, routes: current.routes})
+		}
+	}
+	*t = merged
+}

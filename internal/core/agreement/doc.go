@@ -2,16 +2,24 @@
 // they agree. Gossip and agreement use the same message, so a push of new cells is also the first
 // half of a round, and its acknowledgement is the second.
 //
-// Every message describes a durable snapshot of its sender: a digest, the cells that the receiver
+// Every message describes a snapshot of its sender: a digest, the cells that the receiver
 // may lack, and the ID of the receiver's last message that the snapshot includes (the echo).
 //
-// A round. A tile sends snapshot S after a read began. The neighbour joins its cells durably and
-// answers with its own snapshot M. The tile joins those cells durably and checks that
-// digest(S ⊔ cells) = digest(M). Both then hold M, and M includes all that either held when the read
-// began. No clock and no lease takes part. Comparing current states instead would never succeed on
-// an overlap that is written more often than once per round trip.
+// A round. A tile sends snapshot S after a read began. The neighbour joins its cells and answers with its
+// own snapshot M. The tile joins those cells and checks that digest(S ⊔ cells) = digest(M). Both then hold
+// M, and M includes all that either held when the read began. Comparing current states instead would never
+// succeed on an overlap that is written more often than once per round trip.
 //
-// Versions. The coordinator numbers its snapshots (incarnation, count) in steps of two. The follower
+// Ownership. Either side may be a deposed owner, which lacks its successor's writes. A read therefore
+// counts only if each side has confirmed its ownership since the read began. That uses no clock. A watch
+// relies on each side's lease instead. For a read at A, with A' and B' a backup of each tile:
+//
+//	A -> B    Exchange(ID 7, ConfirmID 7)        A -> A'  Probe
+//	B -> B'   Probe                              A' -> A  ProbeReply
+//	B' -> B   ProbeReply
+//	B -> A    Exchange(Echo 7, ConfirmedID 7)    the read is agreed
+//
+// Versions. The coordinator numbers its snapshots (tenure, count) in steps of two. The follower
 // gives the first changed snapshot that it takes after receiving version n the number n+1. The
 // coordinator accepts n+1 only if it has issued no later number, and every later number includes it.
 // Agreed versions therefore form a chain, and a read takes one round trip on either side. The
@@ -21,6 +29,10 @@
 // One exchange at a time. A side has at most one unanswered message. If two cross, the follower
 // answers and the coordinator waits for that answer, which merges the two exchanges.
 //
-// Restarts. A message counts only between the incarnations for which it was composed, and a higher
-// incarnation of the neighbour discards every snapshot, also during an fsync.
+// Changes of owner. A message counts only between the two tenures that it names, and a later tenure of the
+// neighbour discards every snapshot. A side sends nothing until it has been confirmed after learning of the
+// other's tenure, and no cells until it has heard from it. Two pairs of owners therefore never cross, with
+// an old A talking to a new B while a new A talks to an old B. The pairs form a sequence, and each holds all
+// that an earlier one could agree: a cell of a two-tile strip is in the log of the tile that wrote it, and
+// any other cell is in the log of the tile that holds it.
 package agreement

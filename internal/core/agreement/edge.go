@@ -24,6 +24,8 @@ type snapshot struct {
 	sentAt      time.Duration
 	// isInconclusive is set if the message was partial or part of a search, so that digests may still differ.
 	isInconclusive, requestsReply, isEchoed bool
+	// mayWait is set if the reply may wait for a confirmation or a commit.
+	mayWait bool
 }
 
 // Edge is one side of one overlap.
@@ -33,7 +35,7 @@ type Edge struct {
 	MessageCount uint64
 
 	engine    *Engine
-	tile      *section.Tile
+	tile      *Tile
 	neighbour *neighbour
 	// opposite is the other side of the overlap if this node owns it too, or nil.
 	opposite *Edge
@@ -54,15 +56,18 @@ type Edge struct {
 	search   *wire.Ranges
 	searchID uint64
 
-	// received is the last message applied from the neighbour's present incarnation, without its cells.
+	// received is the last message applied from the neighbour's present owner, without its cells.
 	received   wire.Exchange
 	receivedAt time.Duration
-	// holdCount is the number of calls of Hold without a Release.
-	holdCount int
-	// resetCount invalidates the messages that wait for an fsync when the neighbour restarts.
+	// resetCount invalidates the messages that wait for a commit or a confirmation when the neighbour's owner changes.
 	resetCount uint32
 
-	isReplyOwed, isProbeDue, isMismatched bool
+	confirmation
+	// isFailing is set from an unanswered message, sent at failingSince, until the neighbour's next one.
+	isFailing, isMismatched, isNeighbourRecovering bool
+	failingSince                                   time.Duration
+	isReplyOwed, isProbeDue                        bool
+	lazyTimer                                      timer.Timer
 	// isVerified reports that the last conclusive comparison of digests found no unknown difference.
 	isVerified, wasEverVerified bool
 	isTouched, isInRounds       bool
@@ -73,16 +78,43 @@ type Edge struct {
 	subscriptions []*Subscription
 	// waitingCount is the number of subscriptions that wait for a round.
 	waitingCount int
+	// lastAgreed is the latest agreement that the neighbour has made valid for watches, and lastAgreedID the
+	// message that began its round. isOffering is set while it waits for this tile's lease.
 	lastAgreed   Outcome
+	lastAgreedID uint64
+	isOffering   bool
 }
 
 func (e *Edge) reset() {
 	e.stopWaiting()
+	e.transfer.Cancel()
 	e.setReceived(wire.Exchange{})
-	e.snapshots, e.missCount, e.search = [snapshotCount]snapshot{}, 0, nil
-	e.isReplyOwed, e.isProbeDue, e.isMismatched, e.isVerified = false, true, false, false
+	e.snapshots, e.missCount, e.search, e.confirmation = [snapshotCount]snapshot{}, 0, nil, confirmation{isPairing: e.isPairing}
+	e.isReplyOwed, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = false, true, false, false, false
 	e.resetCount++
 	e.versions.forgetNeighbour()
+	e.resume()
+}
+
+func (e *Edge) getEnvelope() wire.Envelope {
+	return wire.Envelope{Receiver: e.side.Opposite(), SenderTenure: e.tile.tenure, ReceiverTenure: e.neighbour.entry.Epoch}
+}
+
+// noteFailure records that the neighbour has not been of use since a time, and looks for another owner.
+func (e *Edge) noteFailure(since time.Duration) {
+	if !e.isFailing {
+		e.isFailing, e.failingSince = true, since
+	}
+	e.neighbour.beginLocating()
+}
+
+// HasFailedFor reports that the neighbour has left messages unanswered for at least duration.
+func (e *Edge) HasFailedFor(duration time.Duration) bool {
+	return e.isFailing && e.engine.Clock.Now-e.failingSince >= duration
+}
+
+func (e *Edge) probe() {
+	e.isProbeDue = true
 	e.touch()
 }
 
@@ -104,10 +136,8 @@ func (e *Edge) TakeView() section.View { return e.engine.Store.TakeView(e.backlo
 // CountBacklogCells returns the number of cells that the neighbour has not acknowledged.
 func (e *Edge) CountBacklogCells() int { return e.backlog.CountCells() }
 
-// IsRestored reports that the tile has, since it started, received all that the neighbour held at
-// some moment. A topology mismatch is no exception: the neighbour may hold the only copy of what they
-// agreed before it.
-func (e *Edge) IsRestored() bool { return e.wasEverVerified }
+// IsSynchronized reports that the tile has, in this tenure, received all that the neighbour held at some moment.
+func (e *Edge) IsSynchronized() bool { return e.wasEverVerified }
 
 // GetEnergy returns the estimated squared residual: what the neighbour has not acknowledged, and
 // what it reports that this side lacks.
@@ -124,7 +154,7 @@ type Estimate struct {
 // with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
 func (e *Edge) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
-	isCurrent := e.isVerified && e.neighbour.peer.IsReady() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
+	isCurrent := e.isVerified && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
 	if e.isMismatched || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
@@ -136,18 +166,21 @@ func (e *Edge) isBacklogged() bool {
 	return e.search != nil || e.backlog.CountBytes() > e.engine.getRoundBytes()
 }
 
-// explain returns the reason why a read that began at beganAt has not been agreed.
-func (e *Edge) explain(beganAt time.Duration) Reason {
+// findReason returns the reason why a read that began at beganAt has not been agreed.
+func (e *Edge) findReason(beganAt time.Duration) Reason {
 	peer := e.neighbour.peer
+	isHeard := peer.LastHeardAt != 0 && e.engine.Clock.Now-peer.LastHeardAt < time.Second
 	switch {
 	case e.isMismatched:
 		return ReasonTopologyMismatch
-	case peer.IsRecovering && e.engine.Clock.Now-peer.LastHeardAt < time.Second:
+	case isHeard && !peer.IsSilent() && (e.isNeighbourRecovering || e.neighbour.entry.Epoch == 0):
 		return ReasonNeighbourRecovering
-	case !peer.IsReady():
+	case !e.neighbour.isReachable():
 		return ReasonNeighbourUnreachable
 	case e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
 		return ReasonBacklog
+	case e.isOffering || e.isPairing:
+		return ReasonOwnerUnconfirmed
 	case peer.LastHeardAt < beganAt && !peer.IsSelf():
 		return ReasonNeighbourUnreachable
 	}

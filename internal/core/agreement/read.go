@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Outcome is the result of a read. View is readable during the call that delivers it.
@@ -27,7 +28,7 @@ type read struct {
 }
 
 // Read calls done with the outcome of a round that begins after this call, or after timeout.
-// Concurrent reads share rounds.
+// Concurrent reads share rounds. The caller must also confirm the ownership of its own tile.
 func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 	beganAt := e.engine.Clock.Now
 	if e.isMismatched {
@@ -49,7 +50,7 @@ func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 func (e *Edge) HasReaders() bool { return len(e.reads)+len(e.subscriptions) > 0 }
 
 func (e *Edge) describeUnsettled(beganAt time.Duration) *Outcome {
-	outcome := &Outcome{Reason: e.explain(beganAt), View: e.TakeView()}
+	outcome := &Outcome{Reason: e.findReason(beganAt), View: e.TakeView()}
 	// The failed round is newer evidence than the comparison behind a residual of zero.
 	if estimate := e.EstimateResidual(); estimate.Residual > 0 {
 		outcome.Estimate = estimate
@@ -68,37 +69,43 @@ func (e *Edge) finishReads(count int, outcome *Outcome) {
 
 func (e *Edge) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.engine.Clock.Now)) }
 
-// Stop ends every open read as unsettled.
-func (g *Engine) Stop() {
-	for _, edges := range g.Edges {
-		for _, e := range edges {
-			e.failReads()
-		}
-	}
-}
-
-// reportAgreed gives an agreed version to the reads and watches that began before message sentID.
-func (e *Edge) reportAgreed(outcome Outcome, sentID uint64) {
-	outcome.Estimate.IsKnown = true
-	e.lastAgreed = outcome
+// reportAgreed gives an agreed version to the reads and watches that began before message sentID. The neighbour
+// has confirmed its ownership after message confirmedID, and with isLeased it held its lease.
+func (e *Edge) reportAgreed(outcome Outcome, sentID, confirmedID uint64, isLeased bool) {
 	if !e.HasReaders() {
 		return
 	}
+	outcome.Estimate.IsKnown = true
 	e.history.record(outcome.Version, outcome.View, e.engine.Clock.Now)
 	count := 0
-	for count < len(e.reads) && e.reads[count].minID <= sentID {
+	for count < len(e.reads) && e.reads[count].minID <= min(sentID, confirmedID) {
 		count++
 	}
-	e.finishReads(count, &e.lastAgreed)
-	for _, s := range e.subscriptions {
-		s.offer(&e.lastAgreed, sentID)
+	if count > 0 {
+		e.finishReads(count, new(outcome))
+	}
+	if isLeased || confirmedID >= sentID {
+		e.lastAgreed, e.lastAgreedID = outcome, sentID
+		e.offerAgreed()
 	}
 }
 
-// GetRecentVersion returns the version of a round that began within maxAge, or 0.
-func (e *Edge) GetRecentVersion(maxAge time.Duration) uint64 {
-	if e.engine.Clock.Now-e.lastAgreed.BeganAt > maxAge || !e.neighbour.peer.IsReady() {
-		return 0
+// offerAgreed gives the last agreement to the watches, once this tile's lease covers its round.
+func (e *Edge) offerAgreed() {
+	switch {
+	case len(e.subscriptions) == 0 || !e.lastAgreed.View.IsReadable():
+	case e.tile.owner.IsLeasedAt(e.lastAgreed.BeganAt):
+		for _, s := range e.subscriptions {
+			s.offer(&e.lastAgreed, e.lastAgreedID)
+		}
+	case !e.isOffering && e.waitingCount > 0:
+		e.isOffering, e.tile.offering = true, append(e.tile.offering, e)
+		e.tile.renewLease()
 	}
-	return e.lastAgreed.Version
 }
+
+// IsInUse reports that a read or a watch is open on either side.
+func (e *Edge) IsInUse() bool { return e.HasReaders() || e.received.HasReaders }
+
+// LeadsTo reports that node is believed to own the neighbour.
+func (e *Edge) LeadsTo(node topology.NodeID) bool { return e.neighbour.peer.ID == node }

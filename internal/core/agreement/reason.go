@@ -12,4 +12,6 @@ const (
 	ReasonTimeout
 	ReasonTopologyMismatch
 	ReasonLocalRead
+	_ // only a client library reports that its node is unreachable
+	ReasonOwnerUnconfirmed
 )

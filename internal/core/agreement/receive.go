@@ -6,24 +6,20 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// HandleExchange makes the cells of a neighbour's message durable and then applies the message.
+// HandleExchange applies a neighbour's message, once the tile may join its cells.
 func (g *Engine) HandleExchange(received link.Message) error {
 	var message wire.Exchange
 	if err := message.Decode(received.Body); err != nil {
 		return err
 	}
-	e := g.bySide[message.Receiver]
-	if e == nil || e.neighbour.peer != received.Peer {
-		g.Link.Send(received.Peer, wire.ClassCommit, (&wire.Mismatch{Receiver: message.Receiver.Opposite()}).Append(nil))
-		return nil
-	}
-	if message.ID <= e.received.ID {
+	e := g.findEdge(received.Peer, message.Envelope)
+	if e == nil || message.ID <= e.received.ID {
 		return nil
 	}
 	if len(message.Cells) > 0 {
 		return e.learnCells(message)
 	}
-	// Most messages are heartbeats and acknowledgements, which need no disk and no allocation.
+	// Most messages are heartbeats and acknowledgements, which need no allocation.
 	message.Cells = nil
 	e.MessageCount++
 	e.touch()
@@ -31,23 +27,23 @@ func (g *Engine) HandleExchange(received link.Message) error {
 	return nil
 }
 
-// learnCells applies a message once its cells are durable.
+// learnCells applies a message after it has joined its cells.
 func (e *Edge) learnCells(message wire.Exchange) error {
-	g := e.engine
-	updates, err := wire.DecodeCells(nil, g.Store.Local, e.tile, message.Cells)
+	updates, err := section.DecodeCells(nil, e.tile.section, message.Cells)
 	if err != nil {
 		return err
 	}
 	message.Cells = nil
 	e.MessageCount++
-	resetCount := e.resetCount
-	g.Intake.Learn(e.tile, updates, func() {
+	resetCount, receivedAt := e.resetCount, e.engine.Clock.Now
+	e.tile.owner.Learn(updates, func() {
+		e.isReplyDelayed = e.isReplyDelayed || e.engine.Clock.Now > receivedAt
 		source := e
 		if resetCount != e.resetCount {
 			source = nil
 		}
 		for update := range section.PrefetchUpdates(updates) {
-			g.join(update, source, false)
+			e.tile.join(update, source, false)
 		}
 		e.touch()
 		if source != nil && message.ID > e.received.ID {
@@ -71,6 +67,8 @@ func (e *Edge) setReceived(message wire.Exchange) {
 func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	e.setReceived(*message)
 	e.isReplyOwed = e.isReplyOwed || message.RequestsReply
+	e.isFailing, e.isNeighbourRecovering = false, false
+	e.confirmFor(message, len(updates) > 0)
 	e.versions.observe(message.Version, message.Digest)
 
 	sent := &e.snapshots[message.Echo%snapshotCount]
@@ -81,16 +79,22 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	if isFirstEcho {
 		e.acknowledge(sent)
 		// In a repair, a reply with cells may have waited for the neighbour's congestion window.
-		if sent.requestsReply && (!e.repair.isActive || len(updates) == 0) {
-			e.neighbour.recordReply(sent.sentAt, e.engine.Clock.Now)
+		if sent.requestsReply && !message.IsDelayed && (!e.repair.isActive || len(updates) == 0) {
+			e.neighbour.peer.RecordReply(sent.sentAt)
 		}
 	}
 	switch view, isVerified := e.verify(message, sent, updates); {
 	case isVerified:
-		e.isVerified, e.wasEverVerified, e.isProbeDue, e.search = true, true, false, nil
-		e.repair.isActive = false
-		if sent != nil && e.holdCount == 0 && e.versions.accept(sent.version, message.Version, message.Digest) {
-			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id)
+		e.isVerified, e.isProbeDue, e.search, e.repair.isActive = true, false, nil, false
+		if e.backlog.CountCells() == 0 {
+			e.lazyTimer.Stop()
+		}
+		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) {
+			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message.ConfirmedID, message.IsLeased)
+		}
+		if !e.wasEverVerified {
+			e.wasEverVerified = true
+			e.tile.owner.HandleSynchronized(e.Overlap)
 		}
 	case message.Ranges != nil:
 		e.search, e.searchID, e.isVerified = e.backlog.ContinueSearch(message.Ranges, e.engine.Clock.Now), 0, false
@@ -103,7 +107,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	}
 }
 
-// acknowledge records that the neighbour durably holds the cells of a message.
+// acknowledge records that the neighbour holds the cells of a message.
 func (e *Edge) acknowledge(sent *snapshot) {
 	sent.isEchoed, e.missCount = true, 0
 	for index := range sent.cells {

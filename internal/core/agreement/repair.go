@@ -8,11 +8,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// An edge is in repair from its neighbour's return until the digests agree again. Its backlog then waits
+// An edge is in repair from its neighbour's return after an outage until the digests agree again. Its backlog then waits
 // for the node's congestion window, whether gossip, a round or a reply would carry it. No other message
 // waits for the window, so it adds nothing to the latency or the packets of the steady state.
 
 const (
+	// minOutageDuration is the silence that counts as an outage. A failover or a pause of 500 ms does not.
+	minOutageDuration = time.Second
 	// minDeferredBytes exempts a backlog that is smaller than the rest of its message.
 	minDeferredBytes = 100
 	// minDeferredReplyTimeout applies while the reply may wait for the neighbour's window. The repeats are
@@ -29,9 +31,9 @@ type repair struct {
 	unsentBytes int
 }
 
-// resume runs when the neighbour has become ready.
+// resume runs when the neighbour has a new owner, or its node answers again.
 func (e *Edge) resume() {
-	if r := &e.repair; e.neighbour.peer.HasReturned && e.engine.Link.IsBudgeted() {
+	if r := &e.repair; e.HasFailedFor(minOutageDuration) && e.engine.Link.IsBudgeted() {
 		r.isActive, r.beganAt, r.unsentBytes, r.flow.HandleGrant = true, e.engine.Clock.Now, 0, e.touch
 	}
 	e.touch()
@@ -68,9 +70,13 @@ func (e *Edge) consumeGrant(class wire.Class, cellBytes int) int {
 	return cellBytes
 }
 
-// getReplyTimeout allows for a reply that waits for the neighbour's window.
+// getReplyTimeout allows for a reply that waits for the neighbour's backups or its window.
 func (e *Edge) getReplyTimeout() time.Duration {
-	timeout := e.neighbour.peer.RoundTrip.GetTimeout(e.missCount)
+	roundTrip := &e.neighbour.peer.RoundTrip
+	timeout := roundTrip.GetTimeout(e.missCount)
+	if e.snapshots[e.awaitedID%snapshotCount].mayWait {
+		timeout += roundTrip.GetTimeout(0)
+	}
 	if e.repair.isActive && (e.received.IsPartial || e.receivedAt < e.repair.beganAt) {
 		return max(timeout, minDeferredReplyTimeout<<min(e.missCount, 1))
 	}

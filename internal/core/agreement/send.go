@@ -11,22 +11,26 @@ import (
 // maxRetainedCells is the largest cell list that a snapshot keeps for reuse.
 const maxRetainedCells = 256
 
-func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 }
+func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering }
 
 // GetExpectedEnergy returns the energy that sending the backlog is expected to remove.
 func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
 
 // shouldSend reports whether the edge has something to say and may say it now.
-func (e *Edge) shouldSend() bool { return e.holdCount == 0 && e.hasMessage() }
+func (e *Edge) shouldSend() bool { return e.hasMessage() && e.isReachable() && e.pair() }
+
+func (e *Edge) isReachable() bool {
+	return e.neighbour.isReachable() && (e.opposite != nil || !e.neighbour.peer.IsSelf())
+}
 
 func (e *Edge) hasMessage() bool {
 	switch {
-	case !e.neighbour.peer.IsReady() || e.isMismatched || e.transfer.IsActive():
+	case e.tile.isRemoved || e.isMismatched || e.transfer.IsActive():
 		return false
 	case e.awaitedID != 0:
-		return e.isReplyOwed && !e.Overlap.IsCoordinator
+		return e.isReplyDue() && !e.Overlap.IsCoordinator
 	}
-	return e.isReplyOwed || e.isProbeDue || e.search != nil || e.hasDemand() || e.backlog.HasEagerCells()
+	return e.isReplyDue() || e.isProbeDue || e.search != nil || e.hasDemand() || e.backlog.HasEagerCells()
 }
 
 func (e *Edge) isRound() bool {
@@ -40,8 +44,8 @@ func (e *Edge) plan() {
 	}
 	e.isTouched = false
 	switch {
-	case e.isWaitingForRelease():
-		e.engine.Intake.AppendDeferredRecords()
+	case !e.isReachable() && e.hasMessage():
+		e.noteFailure(e.engine.Clock.Now)
 	case !e.shouldSend():
 		if e.transfer.IsActive() && !e.retryTimer.IsArmed() {
 			e.setRetryTimer()
@@ -90,19 +94,29 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	if cap(s.cells) <= maxRetainedCells {
 		cells = s.cells[:0]
 	}
-	cells = e.backlog.Select(cells, quota, g.Clock.Now)
+	if e.received.ID != 0 {
+		cells = e.backlog.Select(cells, quota, g.Clock.Now)
+	}
+	isLeased := e.tile.isLeased()
+	if !isLeased && e.waitingCount > 0 {
+		e.tile.renewLease()
+	}
 	g.cells = g.cells[:0]
 	for index := range cells {
 		c := section.GetPrefetched(cells, index)
-		g.cells = wire.AppendCell(g.cells, c, c.Current().Register)
+		g.cells = section.AppendCell(g.cells, c, c.Current().Register)
 	}
 	view := e.TakeView()
 	message := wire.Exchange{
-		Receiver: e.side.Opposite(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
+		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
 		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells(),
+		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
 		Credit: e.computeCredit(), Ranges: e.search, Cells: g.cells,
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
+	if message.Version == 0 && e.Overlap.IsCoordinator {
+		e.tile.owner.HandleExhaustion()
+	}
 	if message.IsPartial {
 		message.Energy = e.backlog.GetEnergyWithout(cells)
 	}
@@ -113,6 +127,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	*s = snapshot{
 		id: message.ID, version: message.Version, view: view, cells: cells, sentAt: g.Clock.Now,
 		isInconclusive: message.IsPartial || e.search != nil, requestsReply: message.RequestsReply,
+		mayWait: message.IsRound || e.received.ID == 0 || len(cells) > 0 && len(cells[0].Strip.Members) > 2,
 	}
 	if e.search != nil && e.searchID == 0 {
 		e.searchID = message.ID
@@ -121,7 +136,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
 	e.nextID++
 	e.MessageCount++
-	e.isReplyOwed = false
+	e.isReplyOwed, e.isReplyDelayed = false, false
 	if message.RequestsReply {
 		e.awaitedID = message.ID
 		e.setRetryTimer()
@@ -143,7 +158,9 @@ func (e *Edge) handleTimeout() {
 		}
 		e.setRetryTimer()
 	} else if e.awaitedID != 0 {
-		e.neighbour.peer.RecordTimeout(e.snapshots[e.awaitedID%snapshotCount].sentAt)
+		sentAt := e.snapshots[e.awaitedID%snapshotCount].sentAt
+		e.neighbour.peer.RecordTimeout(sentAt)
+		e.noteFailure(sentAt)
 		e.awaitedID = 0
 		e.missCount++
 	}

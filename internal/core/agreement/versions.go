@@ -4,14 +4,14 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 const (
-	// countBits is the width of a version's count. The incarnation takes the other bits. At 10,000
-	// versions a second an overlap's count lasts 7 years without a restart. Its changes then stay
-	// unsettled until the coordinator restarts, since higher numbers belong to later incarnations.
-	countBits = 64 - wire.IncarnationBits
+	// countBits is the width of a version's count. The coordinator's tenure takes the other bits. At 10,000
+	// versions a second an overlap's count lasts 10 days, and the tile then gets a new tenure.
+	countBits = 64 - stored.EpochBits
 	// maxCount leaves room for the follower's proposal after the coordinator's last number.
 	maxCount = 1<<countBits - 2
 	// historyDuration is how long an agreed version stays readable. It exceeds the promised 5 s by the
@@ -21,7 +21,7 @@ const (
 
 type numberedState struct {
 	version uint64
-	digest  section.Digest
+	digest  cell.Digest
 }
 
 // versions numbers the snapshots of one side, as the package comment describes.
@@ -33,27 +33,32 @@ type versions struct {
 	proposal numberedState
 }
 
-func newVersions(isCoordinator bool, incarnation uint64) versions {
+func newVersions(isCoordinator bool, tenure uint64) versions {
 	if !isCoordinator {
 		return versions{}
 	}
 	// The first version is that of the empty overlap, whose digest is zero.
-	return versions{isCoordinator: true, latest: numberedState{version: incarnation << countBits}}
+	return versions{isCoordinator: true, latest: numberedState{version: tenure << countBits}}
 }
 
+// forgetNeighbour skips a number, so that no two owners of the follower's tile can propose the same one.
 func (v *versions) forgetNeighbour() {
 	if !v.isCoordinator {
 		*v = versions{}
+	} else if !v.isExhausted() {
+		v.latest.version += 2
 	}
 }
 
+func (v *versions) isExhausted() bool { return v.latest.version%(1<<countBits)+2 > maxCount }
+
 // number returns the version under which a snapshot of this side may be agreed, or 0.
-func (v *versions) number(digest section.Digest) uint64 {
+func (v *versions) number(digest cell.Digest) uint64 {
 	switch {
+	case v.isExhausted():
+		return 0
 	case digest == v.latest.digest:
 		return v.latest.version
-	case v.latest.version%(1<<countBits)+2 > maxCount:
-		return 0
 	case v.isCoordinator:
 		v.latest = numberedState{v.latest.version + 2, digest}
 		return v.latest.version
@@ -69,7 +74,7 @@ func (v *versions) number(digest section.Digest) uint64 {
 }
 
 // observe records the version of the neighbour's latest snapshot.
-func (v *versions) observe(version uint64, digest section.Digest) {
+func (v *versions) observe(version uint64, digest cell.Digest) {
 	if !v.isCoordinator {
 		v.latest = numberedState{version, digest}
 	}
@@ -77,7 +82,7 @@ func (v *versions) observe(version uint64, digest section.Digest) {
 
 // accept reports whether the neighbour's snapshot, which this side holds and which includes this
 // side's snapshot numbered sentVersion, may be reported under its version.
-func (v *versions) accept(sentVersion, version uint64, digest section.Digest) bool {
+func (v *versions) accept(sentVersion, version uint64, digest cell.Digest) bool {
 	switch {
 	case version == 0:
 		return false

@@ -3,7 +3,7 @@ package agreement
 import (
 	"testing"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 func TestVersionsNeverReachTheNextIncarnation(t *testing.T) {
@@ -14,13 +14,13 @@ func TestVersionsNeverReachTheNextIncarnation(t *testing.T) {
 		coordinator.latest.version = nextFirstVersion - remainingCount
 		var numberedCount int
 		for state := uint64(1); state < 40; state += 2 {
-			version := coordinator.number(section.Digest{Low: state})
-			follower.observe(version, section.Digest{Low: state})
-			proposal := follower.number(section.Digest{Low: state + 1})
+			version := coordinator.number(cell.Digest{Low: state})
+			follower.observe(version, cell.Digest{Low: state})
+			proposal := follower.number(cell.Digest{Low: state + 1})
 			if highest := max(version, proposal); highest >= nextFirstVersion {
 				t.Fatalf("version is %d, expected less than the next incarnation's first, %d", highest, nextFirstVersion)
 			}
-			if coordinator.accept(version, proposal, section.Digest{Low: state + 1}) {
+			if coordinator.accept(version, proposal, cell.Digest{Low: state + 1}) {
 				numberedCount++
 			}
 		}

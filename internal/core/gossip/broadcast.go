@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -25,17 +28,21 @@ const (
 	maxContextBytes = 16 * 17
 	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
 	maxSharedBytes = wire.MaxMessageSize / 3
-	// A delivery whose acknowledgement waits for the receiver's fsync or commit gets a second timeout, of
-	// at least minAckDelayAllowance. Most samples of the round trip are heartbeats, which wait for neither.
+	// A delivery whose acknowledgement waits for the receiver's commit gets a second timeout, of
+	// at least minAckDelayAllowance. Most samples of the round trip are heartbeats, which do not.
 	minAckDelayAllowance = 10 * time.Millisecond
 	// maxDeliveries bounds the unacknowledged sends, and the identifiers remembered against duplicates.
 	maxDeliveries = 4096
+	// locateInterval limits the searches for the new owner of a bypassed tile.
+	locateInterval = time.Second
 )
 
 // Relay is the node as the broadcaster sees it.
 type Relay interface {
-	// LearnBroadcast joins updates once they are durable and then calls done. It reports whether it accepted them.
-	LearnBroadcast(tile *section.Tile, updates []section.Update, done func()) bool
+	// GetStrip returns the cells of a strip, or nil unless the node owns its tile.
+	GetStrip(*topology.LocalStrip) *section.Strip
+	// LearnBroadcast joins updates once they have committed and then calls done. It reports whether it accepted them.
+	LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool
 	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
 	// node's side, and whether on either side. A change of the strip then starts a round on it.
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
@@ -50,12 +57,12 @@ type Broadcaster struct {
 	// MaxHopCount is the most hops that a received broadcast had travelled.
 	MaxHopCount uint8
 
-	store  *section.Store
-	link   *link.Link
-	clock  *timer.Clock
-	relay  Relay
-	strips map[stripAddress]*section.Strip
-	serial uint64
+	directory *directory.Directory
+	link      *link.Link
+	clock     *timer.Clock
+	relay     Relay
+	strips    map[stripAddress]*topology.LocalStrip
+	serial    uint64
 
 	// unsent collects this step's writes for each strip, in the order of unsentStrips.
 	unsent       map[*section.Strip][]section.Update
@@ -84,14 +91,14 @@ type delivery struct {
 }
 
 // NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
-func NewBroadcaster(store *section.Store, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
+func NewBroadcaster(local *topology.Local, owners *directory.Directory, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
 	b := &Broadcaster{
-		store: store, link: l, clock: clock, relay: relay, serial: firstSerial,
-		strips: map[stripAddress]*section.Strip{}, unsent: map[*section.Strip][]section.Update{},
+		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial,
+		strips: map[stripAddress]*topology.LocalStrip{}, unsent: map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
 		bypassedAt: map[topology.NodeID]time.Duration{},
 	}
-	for _, tile := range store.Tiles {
+	for _, tile := range local.Tiles {
 		for _, strip := range tile.Strips {
 			if len(strip.Members) >= MinWideStripSize {
 				b.strips[stripAddress{strip.Definition, uint32(strip.MemberIndex)}] = strip
@@ -121,7 +128,7 @@ func (b *Broadcaster) Flush() {
 			if whole := update.Cell.Current().Register; len(whole) <= len(register)+maxContextBytes {
 				register = whole
 			}
-			message.Cells = wire.AppendCell(message.Cells, update.Cell, register)
+			message.Cells = section.AppendCell(message.Cells, update.Cell, register)
 		}
 		if len(message.Cells) > maxBroadcastBytes {
 			b.relay.FallBack(updates)
@@ -148,13 +155,15 @@ func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, upda
 
 // send makes the next attempt of a delivery, or bypasses its receiver.
 func (b *Broadcaster) send(d *delivery) {
-	peer := b.link.GetPeer(d.strip.Members[d.message.Member].Node)
+	entry := b.directory.Get(d.strip.Members[d.message.Member].Tile)
+	peer := b.link.GetPeer(entry.Node.ID)
 	switch {
 	case len(b.deliveries) >= maxDeliveries || !b.link.Budgets[wire.ClassGossip].IsAvailable():
 		// The scheduler decides how a scarce budget is spent.
 		b.relay.FallBack(d.updates)
 	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):
 		b.bypassedAt[peer.ID] = b.clock.Now
+		b.directory.Locate(entry, locateInterval)
 		b.relay.FallBack(d.updates)
 		bypassed := d.message
 		bypassed.HopCount--
@@ -202,29 +211,33 @@ func (b *Broadcaster) retry(d *delivery) {
 	b.send(d)
 }
 
-// HandleBroadcast forwards a broadcast before its own fsync, since the writes are already committed.
-// It acknowledges at once too, unless that fsync will end with a round's message to the sender.
+// HandleBroadcast forwards a broadcast before its own commit, since the writes are already committed.
+// It acknowledges at once too, unless that commit will end with a round's message to the sender.
 func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	var message wire.Broadcast
 	if err := message.Decode(received.Body); err != nil {
 		return err
 	}
-	strip := b.strips[stripAddress{message.Strip, message.Member}]
+	hosted := b.strips[stripAddress{message.Strip, message.Member}]
+	if hosted == nil {
+		return nil
+	}
+	strip := b.relay.GetStrip(hosted)
 	if strip == nil {
+		b.directory.Correct(received.Peer, hosted.Tile.ID, 0)
 		return nil
 	}
 	if int(message.Root) >= len(strip.Members) {
-		return wire.ErrMalformed
+		return codec.ErrMalformed
 	}
 	id, sender := message.BroadcastID, received.Peer
 	if b.seen[id] || b.seenBefore[id] {
 		b.acknowledge(sender, id, false)
 		return nil
 	}
-	tile := b.store.Tiles[strip.Tile.Index]
-	updates, err := wire.DecodeCells(nil, b.store.Local, tile, message.Cells)
+	updates, err := section.DecodeCells(nil, strip.Section, message.Cells)
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
-	if err != nil || !b.relay.LearnBroadcast(tile, updates, func() {
+	if err != nil || !b.relay.LearnBroadcast(strip, updates, func() {
 		if delaysAck {
 			b.acknowledge(sender, id, true)
 		}
@@ -255,4 +268,17 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 		delete(b.deliveries, ack.BroadcastID)
 	}
 	return nil
+}
+
+// ListShortcuts returns the tiles that can be a parent or a child of a strip's tile in a broadcast.
+func ListShortcuts(strip *topology.LocalStrip) (tiles []cell.TileID) {
+	memberCount := len(strip.Members)
+	if memberCount < MinWideStripSize {
+		return nil
+	}
+	for _, span := range sheaf.AppendBroadcastChildren(nil, memberCount, 0, 0) {
+		child, parent := (strip.MemberIndex+span)%memberCount, (strip.MemberIndex-span+memberCount)%memberCount
+		tiles = append(tiles, strip.Members[child].Tile, strip.Members[parent].Tile)
+	}
+	return tiles
 }

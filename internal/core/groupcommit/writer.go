@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
 const (
@@ -39,7 +39,7 @@ type Writer struct {
 func NewWriter(clock *timer.Clock) *Writer { return &Writer{clock: clock} }
 
 // Append adds an entry to the next block.
-func (w *Writer) Append(entry *wire.DiskEntry) { w.open.block = entry.AppendFrame(w.open.block) }
+func (w *Writer) Append(entry *stored.Entry) { w.open.block = entry.AppendFrame(w.open.block) }
 
 // AfterDurable calls action once every entry appended so far is durable, which may be at once.
 // Actions run in the order of these calls.

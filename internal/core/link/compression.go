@@ -3,6 +3,7 @@ package link
 import (
 	"github.com/klauspost/compress/s2"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -44,12 +45,12 @@ func (l *Link) compress(peer *Peer, message []byte) []byte {
 
 func (l *Link) receiveCompressed(message Message) error {
 	if size, err := s2.DecodedLen(message.Body); err != nil || size == 0 || size > maxTransferSize {
-		return wire.ErrMalformed
+		return codec.ErrMalformed
 	}
 	frame, err := s2.Decode(l.decompressed, message.Body)
 	if err != nil || wire.MessageType(frame[0]) == wire.TypeCompressed || wire.MessageType(frame[0]) == wire.TypeFragment {
-		return wire.ErrMalformed
+		return codec.ErrMalformed
 	}
 	l.decompressed = retainBuffer(frame)
-	return l.dispatch(message.Peer, frame, message.IsBound)
+	return l.dispatch(message.Peer, frame, message.Nonce)
 }

@@ -1,5 +1,5 @@
 // Package link packs a node's messages into datagrams. It fragments large messages, charges the
-// budgets, limits repair to a congestion window, and tracks each peer's incarnation and liveness.
+// budgets, limits repair to a congestion window, and tracks each peer's liveness.
 // Delivery is not reliable: every protocol above it retries on its own timeout.
 package link
 
@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -19,32 +20,29 @@ type Message struct {
 	Peer *Peer
 	Type wire.MessageType
 	Body []byte
-	// IsBound reports that the sender composed the message for the present incarnations of both nodes.
-	IsBound bool
+	// Nonce identifies the process that sent the message.
+	Nonce uint64
 }
 
 // Handler receives the link's events.
 type Handler interface {
 	HandleMessage(Message) error
-	// HandleRestart reports a higher incarnation of peer, before any message from it.
+	// HandleRestart reports a datagram of peer with another nonce than the previous one.
 	HandleRestart(peer *Peer)
-	// HandleReady reports that peer.IsReady became true.
-	HandleReady(peer *Peer)
+	// HandleReturn reports that peer.IsSilent became false.
+	HandleReturn(peer *Peer)
 }
 
 // Link is a node's side of the network.
 type Link struct {
 	Budgets [wire.ClassCount]Budget
 	Window  Window
-	// SeenIncarnation is the highest incarnation of this node that a peer has named.
-	SeenIncarnation uint64
 
-	self        topology.NodeID
-	incarnation uint64
-	start       uint32
-	clock       *timer.Clock
-	handler     Handler
-	peers       map[topology.NodeID]*Peer
+	self    topology.NodeID
+	nonce   uint64
+	clock   *timer.Clock
+	handler Handler
+	peers   map[topology.NodeID]*Peer
 
 	outbox    [wire.ClassCount][]wire.Datagram
 	openPeers []*Peer
@@ -61,9 +59,9 @@ type Link struct {
 	scratch, compressed, decompressed []byte
 }
 
-// New returns a link with unlimited budgets. start must be random.
-func New(self topology.NodeID, clock *timer.Clock, handler Handler, start uint32) *Link {
-	l := &Link{self: self, clock: clock, handler: handler, peers: map[topology.NodeID]*Peer{}, start: start, nextTransferID: start}
+// New returns a link with unlimited budgets. nonce must be random.
+func New(self topology.NodeID, clock *timer.Clock, handler Handler, nonce uint64) *Link {
+	l := &Link{self: self, clock: clock, handler: handler, peers: map[topology.NodeID]*Peer{}, nonce: nonce, nextTransferID: uint32(nonce)}
 	for class := range l.Budgets {
 		l.Budgets[class].clock = clock
 	}
@@ -84,19 +82,12 @@ func (l *Link) GetPeer(id topology.NodeID) *Peer {
 	return peer
 }
 
-// SetIncarnation ends recovery: later datagrams carry the incarnation.
-func (l *Link) SetIncarnation(incarnation uint64) {
-	l.incarnation = incarnation
-	l.GetPeer(l.self).Incarnation = incarnation
-	l.closeDatagrams()
-}
-
 // Send queues a message and charges it to class. Unless the class is unlimited, the caller first
 // checks Budget.IsAvailable. A message that needs fragments leaves as the budget allows, and Send
 // returns its transfer; otherwise it returns nil. Send does not retain message.
 func (l *Link) Send(peer *Peer, class wire.Class, message []byte) *Transfer {
 	if peer.IsSelf() {
-		l.loopback = wire.AppendBytes(l.loopback, message)
+		l.loopback = codec.AppendBytes(l.loopback, message)
 		return nil
 	}
 	if message = l.compress(peer, message); len(message) <= wire.MaxMessageSize {
@@ -122,14 +113,14 @@ func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
 		if datagram.Payload == nil {
 			datagram.Payload = make([]byte, 0, wire.MaxPayloadSize)
 		}
-		header := wire.Header{Sender: l.incarnation, Receiver: peer.Incarnation, Start: l.start}
+		header := wire.Header{Nonce: l.nonce}
 		*datagram = wire.Datagram{Peer: peer.ID, Class: class, Payload: header.Append(datagram.Payload[:0])}
 		l.Budgets[class].charge(wire.PacketOverhead+len(datagram.Payload), 1)
 		l.outbox[class], peer.open[class], l.openPeers = outbox, position, append(l.openPeers, peer)
 	}
 	datagram := &outbox[position-1]
 	previousSize := len(datagram.Payload)
-	datagram.Payload = wire.AppendBytes(datagram.Payload, message)
+	datagram.Payload = codec.AppendBytes(datagram.Payload, message)
 	l.Budgets[class].charge(len(datagram.Payload)-previousSize, 0)
 }
 
@@ -162,10 +153,8 @@ func (l *Link) Receive(from topology.NodeID, payload []byte) error {
 		return err
 	}
 	peer := l.GetPeer(from)
-	l.SeenIncarnation = max(l.SeenIncarnation, header.Receiver)
 	peer.observeHeader(header)
-	isBound := l.incarnation != 0 && header.Receiver == l.incarnation && header.Sender != 0 && header.Sender == peer.Incarnation
-	return wire.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, isBound) })
+	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, header.Nonce) })
 }
 
 // HasLoopback reports whether messages wait for DeliverLoopback.
@@ -176,17 +165,17 @@ func (l *Link) DeliverLoopback() error {
 	self, frames := l.GetPeer(l.self), l.loopback
 	self.LastHeardAt = l.clock.Now
 	l.loopback, l.spareLoopback = l.spareLoopback[:0], frames
-	return wire.VisitFrames(frames, func(frame []byte) error { return l.dispatch(self, frame, true) })
+	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(self, frame, l.nonce) })
 }
 
-// SendPong shows the peer this node's incarnation, and which of the peer's it knows.
+// SendPong sends the smallest datagram, which needs no reply.
 func (l *Link) SendPong(peer *Peer) { l.Send(peer, wire.ClassCommit, []byte{byte(wire.TypePong)}) }
 
-func (l *Link) dispatch(peer *Peer, frame []byte, isBound bool) (err error) {
+func (l *Link) dispatch(peer *Peer, frame []byte, nonce uint64) (err error) {
 	if len(frame) == 0 {
-		return wire.ErrMalformed
+		return codec.ErrMalformed
 	}
-	message := Message{Peer: peer, Type: wire.MessageType(frame[0]), Body: frame[1:], IsBound: isBound}
+	message := Message{Peer: peer, Type: wire.MessageType(frame[0]), Body: frame[1:], Nonce: nonce}
 	switch message.Type {
 	case wire.TypePing:
 		l.SendPong(peer)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -189,7 +190,7 @@ func FuzzReceive(f *testing.F) {
 		sender.Send(sender.GetPeer(1), wire.ClassCommit, message)
 		f.Add(bytes.Clone(sender.TakeDatagrams()[0].Payload))
 	}
-	f.Add(wire.AppendBytes(wire.Header{Sender: 1, Receiver: 1}.Append(nil), (&wire.Fragment{TotalSize: 1, RequestsAck: true, Data: []byte{byte(wire.TypePing)}}).Append(nil)))
+	f.Add(codec.AppendBytes(wire.Header{Sender: 1, Receiver: 1}.Append(nil), (&wire.Fragment{TotalSize: 1, RequestsAck: true, Data: []byte{byte(wire.TypePing)}}).Append(nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		p := newPair(t)
 		_ = p.links[1].Receive(0, payload) // An error is a valid answer; the link must keep working.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -37,7 +38,7 @@ func (l *Link) receiveFragment(message Message) error {
 	}
 	count, offset := countFragments(fragment.TotalSize), int(fragment.Index)*wire.FragmentSize
 	if fragment.TotalSize > maxTransferSize || fragment.Index >= count || len(fragment.Data) != min(wire.FragmentSize, int(fragment.TotalSize)-offset) {
-		return wire.ErrMalformed
+		return codec.ErrMalformed
 	}
 	r := l.getReassembly(message.Peer, &fragment)
 	if r == nil {
@@ -59,9 +60,9 @@ func (l *Link) receiveFragment(message Message) error {
 	r.buffer = nil
 	r.expiryTimer.SetAfter(completedTimeout)
 	if wire.MessageType(frame[0]) == wire.TypeFragment {
-		return wire.ErrMalformed
+		return codec.ErrMalformed
 	}
-	return l.dispatch(message.Peer, frame, message.IsBound)
+	return l.dispatch(message.Peer, frame, message.Nonce)
 }
 
 func (l *Link) getReassembly(peer *Peer, fragment *wire.Fragment) *reassembly {

@@ -54,14 +54,6 @@ func (l *Link) startTransfer(peer *Peer, class wire.Class, message []byte) *Tran
 
 func countFragments(size uint32) uint32 { return (size + wire.FragmentSize - 1) / wire.FragmentSize }
 
-func (l *Link) cancelTransfers(peer *Peer) {
-	for _, t := range l.transfers {
-		if t.peer == peer {
-			t.Cancel()
-		}
-	}
-}
-
 // SendFragments continues the transfers, oldest first, as far as the budgets allow. It then sends the
 // probes of the congestion window, so it must be the last call before TakeDatagrams.
 func (l *Link) SendFragments() {

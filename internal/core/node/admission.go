@@ -17,24 +17,24 @@ const (
 	minOverloadBytes = 2 << 20
 )
 
-// writeQueue links the pending writes in log order, which is also the order in which they finish.
+// writeQueue links the pending writes of all tiles in the order in which they were appended.
 type writeQueue struct {
 	oldest, newest *queueEntry
-	// appendedBytes and finishedBytes count the records of all writes so far.
-	appendedBytes, finishedBytes uint64
+	// pendingBytes counts the records in the queue, and finishedBytes all that have left it.
+	pendingBytes, finishedBytes uint64
 }
 
 // queueEntry is the part of a pendingWrite that belongs to the writeQueue.
 type queueEntry struct {
-	next       *queueEntry
-	appendedAt time.Duration
-	// finishedBytes is the queue's before this write was appended, and appendedBytes the queue's after.
-	finishedBytes, appendedBytes uint64
+	previous, next *queueEntry
+	appendedAt     time.Duration
+	// finishedBytes is the queue's when this write was appended.
+	recordBytes, finishedBytes uint64
 }
 
 func (q *writeQueue) push(entry *queueEntry, recordBytes int, now time.Duration) {
-	q.appendedBytes += uint64(recordBytes)
-	*entry = queueEntry{appendedAt: now, finishedBytes: q.finishedBytes, appendedBytes: q.appendedBytes}
+	q.pendingBytes += uint64(recordBytes)
+	*entry = queueEntry{previous: q.newest, appendedAt: now, recordBytes: uint64(recordBytes), finishedBytes: q.finishedBytes}
 	if q.oldest == nil {
 		q.oldest = entry
 	} else {
@@ -43,17 +43,25 @@ func (q *writeQueue) push(entry *queueEntry, recordBytes int, now time.Duration)
 	q.newest = entry
 }
 
-func (q *writeQueue) pop() {
-	q.finishedBytes = q.oldest.appendedBytes
-	if q.oldest = q.oldest.next; q.oldest == nil {
-		q.newest = nil
+func (q *writeQueue) remove(entry *queueEntry) {
+	q.pendingBytes, q.finishedBytes = q.pendingBytes-entry.recordBytes, q.finishedBytes+entry.recordBytes
+	if entry.previous == nil {
+		q.oldest = entry.next
+	} else {
+		entry.previous.next = entry.next
 	}
+	if entry.next == nil {
+		q.newest = entry.previous
+	} else {
+		entry.next.previous = entry.previous
+	}
+	entry.previous, entry.next = nil, nil
 }
 
 func (q *writeQueue) isOverloaded(now time.Duration) bool {
-	if q.oldest == nil || q.appendedBytes-q.oldest.appendedBytes <= minOverloadBytes {
+	if q.oldest == nil || q.pendingBytes-q.oldest.recordBytes <= minOverloadBytes {
 		return false
 	}
 	age, drainedBytes := now-q.oldest.appendedAt, q.finishedBytes-q.oldest.finishedBytes
-	return age > minSampleTime && float64(q.appendedBytes-q.finishedBytes)*age.Seconds() > float64(drainedBytes)*maxDrainTime.Seconds()
+	return age > minSampleTime && float64(q.pendingBytes)*age.Seconds() > float64(drainedBytes)*maxDrainTime.Seconds()
 }

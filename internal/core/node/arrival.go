@@ -6,9 +6,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-// arrival is one record of learned cells on its way to the disk or to the backups.
+// arrival is one record of learned cells on its way to the backups.
 type arrival struct {
-	intake  *intake
+	tile    *ownedTile
 	updates []section.Update
 	// actions run in order once the updates may be joined.
 	actions []func()
@@ -23,8 +23,8 @@ type pendingCell struct {
 }
 
 // beginArrival registers the changes that updates make to wide strips, which alone have several paths to a tile.
-func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
-	a := &arrival{intake: i, updates: updates}
+func (t *ownedTile) beginArrival(updates []section.Update, done func()) *arrival {
+	a := &arrival{tile: t, updates: updates}
 	a.actions = append(a.firstAction[:0], done)
 	for _, update := range updates {
 		if len(update.Cell.Strip.Members) < gossip.MinWideStripSize {
@@ -32,10 +32,10 @@ func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
 		}
 		current := update.Cell.Current().Register
 		if joined := cell.Join(current, update.Register); joined != current {
-			if i.pendingCells == nil {
-				i.pendingCells = map[*section.Cell]pendingCell{}
+			if t.pendingCells == nil {
+				t.pendingCells = map[*section.Cell]pendingCell{}
 			}
-			i.pendingCells[update.Cell] = pendingCell{joined, a}
+			t.pendingCells[update.Cell] = pendingCell{joined, a}
 		}
 	}
 	return a
@@ -43,10 +43,10 @@ func (i *intake) beginArrival(updates []section.Update, done func()) *arrival {
 
 // Finish implements replication.Pending. An aborted record runs no action, so its senders repeat it.
 func (a *arrival) Finish(err error) {
-	if len(a.intake.pendingCells) > 0 {
+	if len(a.tile.pendingCells) > 0 {
 		for _, update := range a.updates {
-			if a.intake.pendingCells[update.Cell].arrival == a {
-				delete(a.intake.pendingCells, update.Cell)
+			if a.tile.pendingCells[update.Cell].arrival == a {
+				delete(a.tile.pendingCells, update.Cell)
 			}
 		}
 	}
@@ -58,8 +58,8 @@ func (a *arrival) Finish(err error) {
 }
 
 // findArrival returns the arrival that already carries all of update, or nil.
-func (i *intake) findArrival(update section.Update) *arrival {
-	if pending, isPending := i.pendingCells[update.Cell]; isPending && cell.Join(pending.register, update.Register) == pending.register {
+func (t *ownedTile) findArrival(update section.Update) *arrival {
+	if pending, isPending := t.pendingCells[update.Cell]; isPending && cell.Join(pending.register, update.Register) == pending.register {
 		return pending.arrival
 	}
 	return nil

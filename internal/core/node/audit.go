@@ -26,13 +26,13 @@ func (a *auditor) start() {
 }
 
 func (a *auditor) auditStrips() {
-	tiles, cellCount := a.node.store.Tiles, 0
+	tiles, cellCount := a.node.tiles, 0
 	for a.tile < len(tiles) && cellCount < auditCellCount {
-		if a.strip == len(tiles[a.tile].Strips) {
+		if tiles[a.tile] == nil || a.strip == len(tiles[a.tile].section.Strips) {
 			a.tile, a.strip = a.tile+1, 0
 			continue
 		}
-		count, err := tiles[a.tile].Strips[a.strip].ContinueAudit(auditCellCount - cellCount)
+		count, err := tiles[a.tile].section.Strips[a.strip].ContinueAudit(auditCellCount - cellCount)
 		if err != nil {
 			a.node.Stop(err)
 			return

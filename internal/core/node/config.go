@@ -12,15 +12,30 @@ import (
 type Config struct {
 	Topology *topology.Local
 	Logger   *slog.Logger
-	// Seed is the source of recovery nonces and timer offsets. It must differ on every start.
+	// Seed is the source of the start nonce and timer offsets. It must differ on every start.
 	Seed [32]byte
-	// Bootstrap permits a start when neither the node nor its backups have a record of its log.
+	// Bootstrap permits a node with an empty disk to create the logs of which no replica has a record.
 	Bootstrap bool
-	// TrustLocalDisk declares that the local log is current, so recovery needs only one backup.
+	// TrustLocalDisk declares that the local logs are current, so their first elections may lack one voter.
 	// Acknowledged writes are lost if the declaration is false.
 	TrustLocalDisk bool
-	// MinIncarnation is a lower bound for the next incarnation; see SupersededError.
-	MinIncarnation uint64
+	// OnOwnerChange, unless nil, runs when the node learns of a later owner of any tile, gains a tile or loses
+	// one. It must not block or call the node.
+	OnOwnerChange func(*topology.Route, Ownership)
+
+	// FailureTimeout is how long a suspected owner may leave probes unanswered before its tiles fail over. A
+	// shorter time shortens outages, makes a slow node lose its tiles sooner, and renews leases more often.
+	FailureTimeout time.Duration
+	// HeartbeatInterval is the longest time between two requests from an owner to each backup's node. It bounds
+	// the time to notice the failure of a tile that nobody uses. Above 500 ms an idle owner refuses writes late.
+	HeartbeatInterval time.Duration
+	// IgnoresComplaints leaves failure detection to the heartbeats. It is the baseline of
+	// journal/failure-detection.md, needs a HeartbeatInterval below FailureTimeout, and gains nothing.
+	IgnoresComplaints bool
+	// HasColdBackups logs the cells that a tile learns only when their strip is sealed. It saves log bytes and
+	// makes a new owner fetch those cells from its neighbours, which is why it is off (journal/learned-cells.md).
+	// Turn it on if links to the backups are scarcer than the time of a failover.
+	HasColdBackups bool
 
 	// GossipBytesPerSecond and GossipPacketsPerSecond limit gossip and catch-up. A higher limit
 	// shortens the repair after a partition and takes more of the link from other traffic.
@@ -44,7 +59,7 @@ type Config struct {
 
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
-	// MinSnapshotBytes is the log length below which the owner writes no snapshot. A larger value
+	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
 	// saves snapshot traffic and costs memory on the owner and both backups.
 	MinSnapshotBytes int
 	// MinCheckpointBytes is the amount written to disk below which the node writes no checkpoint.
@@ -52,18 +67,20 @@ type Config struct {
 	MinCheckpointBytes int
 }
 
-// NewConfig returns the default settings. The budgets grow with the number of owned tiles.
+// NewConfig returns the default settings. The budgets grow with the number of tiles that prefer the node.
 func NewConfig(local *topology.Local) Config {
-	scale := int64(min(1+len(local.Tiles)/4, 16))
+	scale := int64(min(1+local.PreferredTileCount/4, 16))
 	return Config{
 		Topology:                local,
 		Logger:                  slog.New(slog.DiscardHandler),
 		GossipBytesPerSecond:    scale * 10_000_000,
 		GossipPacketsPerSecond:  scale * 10_000,
 		AgreementBytesPerSecond: scale * 10_000_000,
+		FailureTimeout:          150 * time.Millisecond,
+		HeartbeatInterval:       400 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,
 		HistoryBytes:            68 << 20,
-		MinSnapshotBytes:        1 << 20,
+		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -29,7 +30,8 @@ type Output struct {
 // State is the phase of a node. The numbers equal those of sheaf.v1.NodeState.
 type State uint8
 
-// The states.
+// The states. They depend on the tiles that the node owns or that prefer it. It is recovering until each has
+// had an owner, and read-only while one has no owner that can commit.
 const (
 	StateRecovering State = iota + 1
 	StateReady
@@ -40,7 +42,8 @@ const (
 type Summary struct {
 	State State
 	// Detail says, unless State is StateReady, what the node waits for and what the operator can do.
-	Detail      string
+	Detail string
+	// Incarnation is the highest epoch of any tile that the node holds a replica of.
 	Incarnation uint64
 	Traffic     [wire.ClassCount]Traffic
 
@@ -52,8 +55,10 @@ type Summary struct {
 	// UnknownResidualCount is the number of those overlaps whose residual is unknown.
 	UnknownResidualCount uint64
 
-	CommittedWriteCount, RefusedRequestCount, AbortCount, DiskWriteCount uint64
-	AgreedReadCount, UnsettledReadCount                                  uint64
+	replication.Counters
+	OwnedTileCount                                           uint64
+	CommittedWriteCount, RefusedRequestCount, DiskWriteCount uint64
+	AgreedReadCount, UnsettledReadCount                      uint64
 	// MaxBroadcastHopCount is the most hops that a received broadcast had travelled.
 	MaxBroadcastHopCount uint64
 }

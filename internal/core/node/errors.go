@@ -1,6 +1,10 @@
 package node
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
 
 // Code classifies a failed request. The numbers equal those of gRPC.
 type Code uint32
@@ -9,6 +13,7 @@ type Code uint32
 const (
 	CodeInvalidArgument    Code = 3
 	CodeNotFound           Code = 5
+	CodeAlreadyExists      Code = 6
 	CodeResourceExhausted  Code = 8
 	CodeFailedPrecondition Code = 9
 	CodeAborted            Code = 10
@@ -22,8 +27,8 @@ type Error struct {
 	// IsRefused is true if the attempt certainly had no effect. Otherwise its outcome is unknown.
 	IsRefused bool
 	Message   string
-	// OwnerAddress is the client address of the tile's owner, if that is another node.
-	OwnerAddress string
+	// IsNotOwner marks a refusal by a node that does not own the tile now.
+	IsNotOwner bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -32,10 +37,14 @@ func newRefusal(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, IsRefused: true, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// SupersededError stops a node that has learned of a higher incarnation of itself. The driver must
-// build a new Node from the disk, with Config.MinIncarnation above Incarnation.
-type SupersededError struct{ Incarnation uint64 }
-
-func (e *SupersededError) Error() string {
-	return fmt.Sprintf("a peer has seen incarnation %d of this node, which must recover again", e.Incarnation)
+// newNotOwnerError refuses a request for a tile that the node does not serve.
+func (n *Node) newNotOwnerError(tile *topology.LocalTile) *Error {
+	name := n.config.Topology.Self.Name
+	err := newRefusal(CodeUnavailable, "node %q does not own tile %q", name, tile.Name)
+	if err.IsNotOwner = true; n.err != nil {
+		err.Message = fmt.Sprintf("node %q has stopped: %v", name, n.err)
+	} else if detail := n.host.GetLog(tile.ID).DescribeWait(); detail != "" {
+		err.Message += ": " + detail
+	}
+	return err
 }

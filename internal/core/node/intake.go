@@ -4,64 +4,30 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
-	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// intake makes cells from other tiles durable before they are joined. Their origin's log already has
-// them on two machines, so one local fsync is enough, except on the strips of isReplicated.
-type intake struct {
-	node *Node
-	// unsynced lists, oldest first, the updates that are in a block which is not yet durable.
-	unsynced [][]section.Update
-	// pendingCells holds the cells of wide strips that wait for an fsync or a commit.
-	pendingCells map[*section.Cell]pendingCell
-	deferred     deferredLog
-}
+// Learn implements agreement.Owner.
+func (t *ownedTile) Learn(updates []section.Update, done func()) { t.learn(updates, false, done) }
 
-// isReplicated reports whether the tile coordinates an overlap of the strip whose two sides could
-// lose their disks together. Cells of third tiles then go through the replicated log; otherwise a
-// later agreed version could lack a write of an earlier one.
-func (n *Node) isReplicated(strip *topology.LocalStrip) bool {
-	return len(strip.Members) >= gossip.MinWideStripSize && slices.ContainsFunc(strip.Overlaps, n.isCoordinatedWithinMachine)
-}
-
-func (n *Node) isCoordinatedWithinMachine(overlap *topology.LocalOverlap) bool {
-	return overlap.IsCoordinator && overlap.NeighbourNode.Machine == n.config.Topology.Self.Machine
-}
-
-// onCommit adapts a function to replication.Pending. It is not called for an aborted record.
-type onCommit func()
-
-func (action onCommit) Finish(err error) {
-	if err == nil {
-		action()
-	}
-}
-
-// Learn implements agreement.Intake.
-func (i *intake) Learn(tile *section.Tile, updates []section.Update, done func()) bool {
-	return i.learn(tile, updates, false, done)
-}
-
-// learn waits for a cell that is already on its way instead of storing it again. On a watched wide
-// strip the broadcast and the round of each overlap deliver the same cell within one fsync.
-func (i *intake) learn(tile *section.Tile, updates []section.Update, isBroadcast bool, done func()) bool {
+// learn reports whether it has accepted the updates. It waits for a cell that is already on its way instead
+// of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
+func (t *ownedTile) learn(updates []section.Update, isBroadcast bool, done func()) bool {
 	var awaited *arrival
-	for index := 0; index < len(updates) && awaited == nil && len(i.pendingCells) > 0; index++ {
-		awaited = i.findArrival(updates[index])
+	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
+		awaited = t.findArrival(updates[index])
 	}
 	switch {
-	case awaited == nil || i.node.disk.IsFull():
-		return i.store(tile, updates, isBroadcast, done)
-	case isBroadcast && !slices.ContainsFunc(updates, func(update section.Update) bool { return i.findArrival(update) != awaited }):
+	case awaited == nil || t.CheckWritable() != nil:
+		return t.admitUpdates(updates, done)
+	case isBroadcast && !slices.ContainsFunc(updates, func(update section.Update) bool { return t.findArrival(update) != awaited }):
 		// The broadcast joins first, because a round's join would push the cells over every other overlap.
 		awaited.actions = slices.Insert(awaited.actions, 0, done)
 	default:
-		awaited.actions = append(awaited.actions, func() { i.store(tile, updates, isBroadcast, done) })
+		awaited.actions = append(awaited.actions, func() { t.admitUpdates(updates, done) })
 	}
 	return true
 }
@@ -71,75 +37,90 @@ func changesCell(update section.Update) bool {
 	return cell.Join(current, update.Register) != current
 }
 
-// store writes the updates that change a cell, and calls done once they are durable.
-func (i *intake) store(tile *section.Tile, updates []section.Update, isBroadcast bool, done func()) bool {
-	n := i.node
-	n.record = (&wire.Record{Tile: tile.ID}).Append(n.record[:0])
-	hasChanges, needsBackup := false, false
+func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
+
+// admitUpdates calls done at once if every change is to an open strip, and otherwise after their commit. A
+// third tile's cell is in neither side's log, so a failover of both could otherwise undo an agreed version.
+func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
+	n, needsCommit := t.node, false
+	changed := n.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
-		if changesCell(update) {
-			n.record = wire.AppendCell(n.record, update.Cell, update.Register)
-			hasChanges, needsBackup = true, needsBackup || n.isReplicated(update.Cell.Strip.LocalStrip)
+		if strip := update.Cell.Strip; changesCell(update) {
+			changed, t.strips[strip.Index].learnedAt = append(changed, update), n.clock.Now
+			needsCommit = needsCommit || t.strips[strip.Index].state != stripOpen || isWide(strip)
 		}
 	}
-	needsCommit := needsBackup && !i.canDefer(len(n.record), updates, isBroadcast)
-	switch {
-	case !hasChanges:
+	if n.changedUpdates = changed; !needsCommit {
+		for _, update := range changed {
+			t.markUnlogged(update.Cell)
+		}
+		clear(changed)
 		done()
-	case n.disk.IsFull() || needsCommit && n.owner.CheckWritable() != nil:
-		return false
-	case needsCommit:
-		i.appendToLog(n.record, updates, i.beginArrival(updates, done))
-	default:
-		if needsBackup {
-			i.deferUpdates(tile, updates)
-		}
-		n.disk.Append(&wire.DiskEntry{Type: wire.EntryCells, Data: n.record})
-		i.unsynced = append(i.unsynced, updates)
-		a := i.beginArrival(updates, done)
-		n.disk.AfterDurable(func() {
-			i.unsynced[0], i.unsynced = nil, i.unsynced[1:]
-			a.Finish(nil)
-		})
+		return true
 	}
+	defer clear(changed)
+	if t.CheckWritable() != nil {
+		return false
+	}
+	n.record = append(n.record[:0], byte(stored.RecordCells))
+	for _, update := range changed {
+		if n.record = section.AppendCell(n.record, update.Cell, update.Register); !isWide(update.Cell.Strip) {
+			t.openStrip(update.Cell.Strip)
+		}
+	}
+	t.Append(n.record, t.beginArrival(updates, done))
 	return true
 }
 
-func (i *intake) appendToLog(record []byte, updates []section.Update, pending replication.Pending) {
-	for _, update := range updates {
-		update.Cell.IsLogged = true
+// relay implements gossip.Relay.
+type relay Node
+
+// getTile returns the tenure to which strip belongs, or nil if that has ended.
+func (n *relay) getTile(strip *section.Strip) *ownedTile {
+	if t := n.tiles[strip.Tile.Index]; t != nil && t.section == strip.Section {
+		return t
 	}
-	i.node.owner.Append(record, pending)
+	return nil
 }
 
-func (i *intake) LearnBroadcast(tile *section.Tile, updates []section.Update, done func()) bool {
-	return i.learn(tile, updates, true, func() {
+func (n *relay) GetStrip(strip *topology.LocalStrip) *section.Strip {
+	if t := n.tiles[strip.Tile.Index]; t != nil {
+		return t.section.Strips[strip.Index]
+	}
+	return nil
+}
+
+func (n *relay) LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool {
+	t := n.getTile(strip)
+	return t.learn(updates, true, func() {
 		for _, update := range updates {
-			i.node.engine.Join(update, true)
+			t.edges.Join(update, true)
 		}
 		done()
 	})
 }
 
-func (i *intake) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {
-	for _, overlap := range strip.Overlaps {
-		if overlap.NeighbourNode.ID == peer {
-			edge := i.node.engine.GetEdge(overlap)
+func (n *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {
+	t := n.getTile(strip)
+	for index := 0; t != nil && index < len(strip.Overlaps); index++ {
+		if edge := t.edges.Edges[strip.Overlaps[index].Index]; edge.LeadsTo(peer) {
 			onThisSide, onEitherSide = onThisSide || edge.HasReaders(), onEitherSide || edge.IsInUse()
 		}
 	}
 	return onThisSide, onEitherSide
 }
 
-// FallBack waits for the disk and the backups, because a relay forwards cells before they are in its backlogs.
-func (i *intake) FallBack(updates []section.Update) {
-	i.node.disk.AfterDurable(func() {
-		for _, update := range updates {
-			if a := i.findArrival(update); a != nil {
-				a.actions = append(a.actions, func() { i.node.engine.Promote(update.Cell) })
-			} else {
-				i.node.engine.Promote(update.Cell)
-			}
+// FallBack waits for the commit, because a relay forwards cells before they are in its backlogs.
+func (n *relay) FallBack(updates []section.Update) {
+	for _, update := range updates {
+		t := n.getTile(update.Cell.Strip)
+		if t == nil {
+			return
 		}
-	})
+		if a := t.findArrival(update); a != nil {
+			a.actions = append(a.actions, func() { t.edges.Promote(update.Cell) })
+		} else {
+			t.edges.Promote(update.Cell)
+		}
+	}
 }

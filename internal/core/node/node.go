@@ -5,6 +5,9 @@
 // any number of inputs (Receive, CompleteDiskWrite, Write and the other requests), and Flush.
 // After a pause it should deliver queued datagrams before Flush, which runs the timers.
 // A Node is not safe for concurrent use.
+//
+// The node stores only the logs of its replicas. It builds a tile's cells from the log when it becomes the
+// tile's owner, and drops them when it stops being that.
 package node
 
 import (
@@ -13,12 +16,15 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -35,58 +41,63 @@ type Node struct {
 	// err is set once the node has stopped.
 	err error
 
-	store    *section.Store
-	link     *link.Link
-	disk     *groupcommit.Writer
-	replicas *replication.Replicas
-	owner    *replication.Owner
-	backup   *replication.Backup
-	// engine and broadcaster are nil, and incarnation is 0, until recovery ends.
+	store       *section.Store
+	link        *link.Link
+	disk        *groupcommit.Writer
+	host        *replication.Host
+	directory   *directory.Directory
 	engine      *agreement.Engine
 	broadcaster *gossip.Broadcaster
-	incarnation uint64
 
-	// logUpdates holds the cells of the adopted log until it has committed, so that it is decoded only once.
-	logUpdates []section.Update
+	// tiles is parallel to the topology's tiles, and is nil for those that the node does not serve.
+	tiles []*ownedTile
+	// replicaViews holds the cells of tiles that were recently read from their replicas.
+	replicaViews []*replicaView
 
-	// producers is parallel to the store's tiles.
-	producers     []producerTable
 	pendingWrites writeQueue
 	prefetcher    section.Prefetcher
-	intake        intake
-	snapshotter   snapshotter
 	checkpointer  checkpointer
 	auditor       auditor
 	surveys       []*survey
 	pages         pageQueue
 	// sharedCells holds the long results of listCells since the previous Flush.
 	sharedCells map[overlapContent][]Cell
+	isLeaving   bool
 
 	// counters holds the fields of Summary that count events.
-	counters         Summary
-	nextWarningAt    time.Duration
+	counters      Summary
+	nextWarningAt time.Duration
+	// The rest are scratch buffers.
 	record, key, out []byte
+	changedUpdates   []section.Update
 }
 
 // New returns a node with no state.
 func New(config Config) *Node {
-	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed)), sharedCells: map[overlapContent][]Cell{}}
-	n.store = section.NewStore(config.Topology, &n.clock)
-	n.link = link.New(config.Topology.Self.ID, &n.clock, (*peerHandler)(n), n.random.Uint32())
+	local := config.Topology
+	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed)), sharedCells: map[overlapContent][]Cell{}, tiles: make([]*ownedTile, len(local.Tiles))}
+	n.store = section.NewStore(local, &n.clock)
+	n.store.HistoryLimit = config.HistoryBytes
+	nonce := n.random.Uint64() | 1
+	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
 	if config.GossipPolicy != gossip.PolicyUnbudgeted {
 		n.link.Budgets[wire.ClassGossip].Bytes.Rate = config.GossipBytesPerSecond
 		n.link.Budgets[wire.ClassGossip].Packets.Rate = config.GossipPacketsPerSecond
 		n.link.Budgets[wire.ClassAgreement].Bytes.Rate = config.AgreementBytesPerSecond
 	}
 	n.disk = groupcommit.NewWriter(&n.clock)
-	n.replicas = replication.NewReplicas(n.disk)
-	n.backup = replication.NewBackup(n.replicas, n.link)
-	n.owner = replication.NewOwner(replication.Options{
-		Topology: config.Topology, Logger: config.Logger, Nonce: n.random.Uint64(), MinIncarnation: config.MinIncarnation,
+	n.host = replication.NewHost(replication.Options{
+		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
+		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		Bootstrap: config.Bootstrap, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
-	}, (*logApplication)(n), &n.clock, n.link, n.replicas)
-	n.producers = make([]producerTable, len(n.store.Tiles))
-	n.intake.node, n.snapshotter.node, n.checkpointer.node, n.auditor.node = n, n, n, n
+	})
+	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
+	n.engine = agreement.NewEngine(agreement.Options{
+		Store: n.store, Link: n.link, Clock: &n.clock, Directory: n.directory, Random: n.random, ProbeInterval: config.ProbeInterval,
+		Scheduler: gossip.NewScheduler(config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
+	})
+	n.broadcaster = gossip.NewBroadcaster(local, n.directory, n.link, &n.clock, (*relay)(n), n.random.Uint64())
+	n.checkpointer.node, n.auditor.node = n, n
 	return n
 }
 
@@ -95,30 +106,25 @@ func (n *Node) SetTime(now time.Duration, wallClock time.Time) {
 	n.clock.Now, n.wallClock = now, uint64(max(wallClock.UnixMicro(), 0))
 }
 
-// Start begins recovery. It fails if the topology would drop stored data or redundancy.
-func (n *Node) Start() error {
-	if n.err != nil {
-		return n.err
-	}
-	n.checkpointer.start()
-	return n.owner.Start()
+// Replay loads one stored block: those of the checkpoint, then those written after it, in order.
+// It does not retain block.
+func (n *Node) Replay(block []byte) error {
+	n.checkpointer.writtenBytes += int64(len(block))
+	return codec.VisitFrames(block, func(frame []byte) error {
+		var entry stored.Entry
+		if err := entry.Decode(frame); err != nil {
+			return err
+		}
+		return n.host.Replay(&entry)
+	})
 }
 
-// activate starts to serve the tiles.
-func (n *Node) activate(incarnation uint64) {
-	n.incarnation, n.store.HistoryLimit = incarnation, n.config.HistoryBytes
-	n.link.SetIncarnation(incarnation)
-	n.engine = agreement.NewEngine(agreement.Options{
-		Store: n.store, Link: n.link, Clock: &n.clock, Intake: &n.intake, Random: n.random, ProbeInterval: n.config.ProbeInterval,
-		Scheduler: gossip.NewScheduler(n.config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
-	}, incarnation)
-	n.broadcaster = gossip.NewBroadcaster(n.store, n.link, &n.clock, &n.intake, n.random.Uint64())
-	if !n.config.DisableShortcuts {
-		n.broadcaster.ConnectShortcuts()
-	}
-	n.snapshotter.start()
+// Start looks for the owners of the node's tiles. It fails if the topology would drop stored data.
+func (n *Node) Start() error {
+	n.checkpointer.start()
 	n.auditor.start()
-	n.config.Logger.Info("recovered", "incarnation", incarnation, "cell_count", n.store.CellCount)
+	n.connectPeers()
+	return n.host.Start()
 }
 
 // CompleteDiskWrite reports that the last Output.DiskWrite is durable.
@@ -132,6 +138,8 @@ func (n *Node) CompleteDiskWrite() {
 func (n *Node) Flush() Output {
 	if n.err == nil {
 		n.clock.RunDueTimers()
+	}
+	if n.err == nil {
 		n.advance()
 	}
 	clear(n.sharedCells)
@@ -142,7 +150,7 @@ func (n *Node) Flush() Output {
 	if output.DiskWrite != nil {
 		output.Checkpoint = n.checkpointer.beginIfDue(len(output.DiskWrite))
 	}
-	if n.link.HasLoopback() || len(n.pages.reads) > 0 {
+	if n.link.HasLoopback() || len(n.pages.reads) > 0 || n.engine.HasWork() || n.host.IsLoading() {
 		output.Deadline = n.clock.Now
 	}
 	return output
@@ -151,21 +159,18 @@ func (n *Node) Flush() Output {
 // advance lets each state machine send. Transfers in progress come before new messages.
 func (n *Node) advance() {
 	n.link.SendFragments()
-	if n.engine != nil && n.err == nil {
-		n.store.TrimHistory()
-		n.broadcaster.Flush()
-		n.engine.Flush()
-		for pass := 0; pass < maxLoopbackPasses && n.link.HasLoopback(); pass++ {
-			if err := n.link.DeliverLoopback(); err != nil {
-				panic(err)
-			}
-			n.engine.Flush()
+	n.store.TrimHistory()
+	n.broadcaster.Flush()
+	n.engine.Flush()
+	for pass := 0; pass < maxLoopbackPasses && n.link.HasLoopback(); pass++ {
+		if err := n.link.DeliverLoopback(); err != nil {
+			panic(err)
 		}
-		n.snapshotter.advance()
+		n.engine.Flush()
 	}
 	n.pages.advance(maxFlushPageCells)
 	n.advanceSurveys()
-	n.owner.Flush()
+	n.host.Flush()
 	n.link.SendFragments()
 }
 
@@ -175,23 +180,12 @@ func (n *Node) Stop(cause error) {
 		return
 	}
 	n.err = cause
-	n.owner.Stop(cause)
-	if n.engine != nil {
-		n.engine.Stop()
+	n.host.Stop(cause)
+	for _, view := range n.replicaViews {
+		view.finishReads(n.newNotOwnerError(view.section.LocalTile))
 	}
 	n.pages.advance(math.MaxInt)
 	n.advanceSurveys()
-}
-
-// checkServing returns a refusal unless the node serves its tiles.
-func (n *Node) checkServing() error {
-	switch {
-	case n.err != nil:
-		return newRefusal(CodeUnavailable, "node %q has stopped: %v", n.config.Topology.Self.Name, n.err)
-	case n.engine == nil:
-		return newRefusal(CodeUnavailable, "node %q is recovering: %s", n.config.Topology.Self.Name, n.owner.DescribeWait())
-	}
-	return nil
 }
 
 // Receive handles an authenticated datagram. It does not retain payload.
@@ -202,8 +196,5 @@ func (n *Node) Receive(peer topology.NodeID, payload []byte) {
 	if err := n.link.Receive(peer, payload); err != nil && n.clock.Now >= n.nextWarningAt {
 		n.nextWarningAt = n.clock.Now + time.Second
 		n.config.Logger.Warn("dropping a datagram", "peer_id", uint64(peer), "error", err)
-	}
-	if n.engine != nil && n.link.SeenIncarnation > n.incarnation {
-		n.Stop(&SupersededError{n.link.SeenIncarnation})
 	}
 }

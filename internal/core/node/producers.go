@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/zeebo/xxh3"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
 // receiptCount is the number of committed requests of a producer whose results a retry can get.
@@ -16,8 +19,10 @@ const receiptCount = 128
 type producer struct {
 	name string
 	// receipts and pending are in order of sequence, and every pending sequence is above every receipt.
-	receipts []wire.Receipt
+	receipts []stored.Receipt
 	pending  []*pendingWrite
+	// time is the wall clock of its latest request.
+	time uint64
 }
 
 type producerTable struct {
@@ -42,31 +47,37 @@ func (p *producer) findReceipt(sequence uint64) (int, bool) {
 	if count := len(p.receipts); count == 0 || p.receipts[count-1].Sequence < sequence {
 		return count, false
 	}
-	return slices.BinarySearchFunc(p.receipts, sequence, func(receipt wire.Receipt, sequence uint64) int {
+	return slices.BinarySearchFunc(p.receipts, sequence, func(receipt stored.Receipt, sequence uint64) int {
 		return cmp.Compare(receipt.Sequence, sequence)
 	})
 }
 
 // addReceipt accepts receipts in any order and more than once, as a log with a snapshot holds them.
-func (p *producer) addReceipt(receipt wire.Receipt) {
+func (p *producer) addReceipt(receipt stored.Receipt) {
 	if index, isPresent := p.findReceipt(receipt.Sequence); !isPresent {
 		p.receipts = slices.Insert(p.receipts, index, receipt)
 	}
 	if len(p.receipts) > receiptCount {
-		p.receipts[0], p.receipts = wire.Receipt{}, p.receipts[1:]
+		p.receipts[0], p.receipts = stored.Receipt{}, p.receipts[1:]
 	}
 }
 
 // answerRetry handles a request whose sequence is not above all that the producer has used, and
 // reports whether it did.
-func (p *producer) answerRetry(request *WriteRequest) bool {
+// Its answers need no confirmation, because they follow from the committed log alone.
+func (p *producer) answerRetry(request *WriteRequest, position uint64) bool {
 	switch index, isCommitted := p.findReceipt(request.Sequence); {
+	case isCommitted && !matchesReceipt(request, p.receipts[index]):
+		request.Done("", newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
+			p.name, request.Sequence, p.getHighestSequence()))
+		return true
 	case isCommitted:
+		request.Position = position
 		request.Done(WriteResults(p.receipts[index].Results), nil)
 		return true
 	case index == 0 && len(p.receipts) == receiptCount:
-		request.Done("", newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the last %d committed, which begin at %d; its outcome is no longer known",
-			p.name, request.Sequence, receiptCount, p.receipts[0].Sequence))
+		request.Done("", newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the last %d committed, which begin at %d; its outcome is no longer known; continue above its highest sequence %d",
+			p.name, request.Sequence, receiptCount, p.receipts[0].Sequence, p.getHighestSequence()))
 		return true
 	case index < len(p.receipts):
 		request.Done("", p.newAbortedError(request))
@@ -83,5 +94,45 @@ func (p *producer) answerRetry(request *WriteRequest) bool {
 
 func (p *producer) newAbortedError(request *WriteRequest) error {
 	return newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
-		p.name, request.Sequence, p.receipts[len(p.receipts)-1].Sequence)
+		p.name, request.Sequence, p.getHighestSequence())
+}
+
+func (p *producer) getHighestSequence() uint64 { return p.receipts[len(p.receipts)-1].Sequence }
+
+// hasAccepted reports that sequence is pending or committed, or too old to tell.
+func (p *producer) hasAccepted(sequence uint64) bool {
+	if p == nil {
+		return false
+	}
+	index, isCommitted := p.findReceipt(sequence)
+	return isCommitted || index == 0 && len(p.receipts) == receiptCount ||
+		slices.ContainsFunc(p.pending, func(w *pendingWrite) bool { return w.request.Sequence == sequence })
+}
+
+// matchesReceipt compares only the number of writes with a receipt that stored format 1 left without a digest.
+func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
+	if receipt.Digest != 0 {
+		return receipt.Digest == computeRequestDigest(request)
+	}
+	count := 0
+	for range WriteResults(receipt.Results).All() {
+		count++
+	}
+	return count == len(request.Writes)
+}
+
+// computeRequestDigest hashes the keys, values and preconditions. It is never 0, and is part of the stored format.
+func computeRequestDigest(request *WriteRequest) (digest uint64) {
+	buffer := make([]byte, 0, 128)
+	for index := range request.Writes {
+		write := &request.Writes[index]
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer[:0], write.Strip.ID), uint64(write.Field.ID), uint64(write.Value.Kind), uint64(write.Value.Integer()))
+		buffer = codec.AppendFlags(codec.AppendBytes(buffer, write.Name), write.HasPrecondition)
+		var versionSum uint64
+		for _, version := range write.Precondition {
+			versionSum += uint64(version.Origin) * (2*version.Timestamp + 1)
+		}
+		digest = xxh3.HashStringSeed(write.Value.Text(), xxh3.HashSeed(codec.AppendFixed(buffer, versionSum), digest))
+	}
+	return max(digest, 1)
 }

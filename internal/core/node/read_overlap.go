@@ -7,20 +7,50 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
+// overlapRead is a ReadOverlapRequest that waits for its round and for the tile's confirmation.
+type overlapRead struct {
+	pendingRead
+	request *ReadOverlapRequest
+	outcome agreement.Outcome
+}
+
 // ReadOverlap submits a read of one overlap.
 func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
-	if err := n.checkServing(); err != nil {
-		request.Done(OverlapResult{}, err)
-		return
-	}
-	edge := n.engine.GetEdge(request.Overlap)
-	if request.AtVersion == 0 {
-		edge.Read(request.Timeout, func(outcome *agreement.Outcome) {
-			n.countRead(outcome)
-			request.Done(OverlapResult{describeOutcome(edge, outcome), n.listCells(edge, &outcome.View)}, nil)
+	overlap := request.Overlap
+	switch t := n.tiles[overlap.Tile.Index]; {
+	case t == nil && request.AtVersion != 0:
+		request.Done(OverlapResult{}, n.newNotOwnerError(overlap.Tile))
+	case t == nil:
+		n.readReplica(overlap.Tile, request.Consistency, 0, func(content *tileContent, err error) {
+			if err != nil {
+				request.Done(OverlapResult{}, err)
+				return
+			}
+			view := n.store.TakeView(content.section.ListStrips(overlap))
+			request.Done(OverlapResult{describeUnconfirmed(overlap), n.listCells(overlap, &view)}, nil)
 		})
+	case request.AtVersion != 0:
+		n.readVersion(t.edges.Edges[overlap.Index], request)
+	default:
+		r := &overlapRead{request: request}
+		r.begin(t, request.Consistency, request.Timeout, r.finish)
+		r.readEdge(t.edges.Edges[overlap.Index], request.Timeout, &r.outcome)
+		r.completeOne()
+	}
+}
+
+func (r *overlapRead) finish() {
+	if err := r.checkAnswerable(); err != nil {
+		r.request.Done(OverlapResult{}, err)
 		return
 	}
+	edge := r.tile.edges.Edges[r.request.Overlap.Index]
+	state := r.describeRound(edge, &r.outcome)
+	r.tile.node.countRead(&state)
+	r.request.Done(OverlapResult{state, r.tile.node.listCells(edge.Overlap, &r.outcome.View)}, nil)
+}
+
+func (n *Node) readVersion(edge *agreement.Edge, request *ReadOverlapRequest) {
 	view, isFound := edge.FindVersion(request.AtVersion)
 	if !isFound {
 		request.Done(OverlapResult{}, newRefusal(CodeNotFound, "overlap %q: version %d was not agreed in the last 5 s, or is no longer in memory",
@@ -28,15 +58,7 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 		return
 	}
 	state := OverlapState{Overlap: request.Overlap, Status: StatusHistorical, Version: request.AtVersion}
-	request.Done(OverlapResult{state, n.listCells(edge, &view)}, nil)
-}
-
-func (n *Node) countRead(outcome *agreement.Outcome) {
-	if outcome.Version != 0 {
-		n.counters.AgreedReadCount++
-	} else {
-		n.counters.UnsettledReadCount++
-	}
+	request.Done(OverlapResult{state, n.listCells(request.Overlap, &view)}, nil)
 }
 
 func describeOutcome(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {
@@ -50,9 +72,9 @@ func describeOutcome(edge *agreement.Edge, outcome *agreement.Outcome) OverlapSt
 	return state
 }
 
-// describeLocally returns the outcome of a read that asks no neighbour.
-func describeLocally(edge *agreement.Edge) *agreement.Outcome {
-	return &agreement.Outcome{Reason: agreement.ReasonLocalRead, Estimate: edge.EstimateResidual()}
+// describeUnconfirmed returns the state of an overlap at a node that does not own its tile.
+func describeUnconfirmed(overlap *topology.LocalOverlap) OverlapState {
+	return OverlapState{Overlap: overlap, Status: StatusUnsettled, Reason: agreement.ReasonOwnerUnconfirmed}
 }
 
 func describeCell(c *section.Cell, register cell.Register) Cell {
@@ -64,14 +86,14 @@ const minSharedCellCount = 256
 
 // overlapContent identifies the cells of one state of one overlap.
 type overlapContent struct {
-	edge   *agreement.Edge
-	digest section.Digest
+	overlap *topology.LocalOverlap
+	digest  cell.Digest
 }
 
-// listCells returns every cell of a view of edge. The reads that end together share one list, so that
+// listCells returns every cell of a view of overlap. The reads that end together share one list, so that
 // the event loop's time and memory are not the product of the reads and the cells.
-func (n *Node) listCells(edge *agreement.Edge, view *section.View) []Cell {
-	content := overlapContent{edge, view.Digest}
+func (n *Node) listCells(overlap *topology.LocalOverlap, view *section.View) []Cell {
+	content := overlapContent{overlap, view.Digest}
 	cells, isShared := n.sharedCells[content]
 	if !isShared {
 		if cells = appendChanges(make([]Cell, 0, view.CountCells()), view, &section.View{}); len(cells) >= minSharedCellCount {
@@ -85,10 +107,4 @@ func (n *Node) listCells(edge *agreement.Edge, view *section.View) []Cell {
 func appendChanges(cells []Cell, view, previous *section.View) []Cell {
 	view.VisitChanges(previous, func(c *section.Cell, register cell.Register) { cells = append(cells, describeCell(c, register)) })
 	return cells
-}
-
-// InspectStrip returns the cells that a tile holds now, for the simulator's measurements.
-func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {
-	view := n.store.TakeView([]*section.Strip{n.store.GetStrip(strip)})
-	return appendChanges(nil, &view, &section.View{})
 }

@@ -16,37 +16,61 @@ const (
 
 // tileRead is a ReadTileRequest that waits for the rounds of its overlaps.
 type tileRead struct {
+	pendingRead
 	node    *Node
+	content *tileContent
 	request *ReadTileRequest
 	// isListed marks, by strip index, the strips that are read whole.
 	isListed []bool
 	// outcomes is indexed by overlap, and is nil for those that carry no requested strip.
-	outcomes     []*agreement.Outcome
-	pendingCount int
+	outcomes []*agreement.Outcome
 	// source, unless nil, is the agreed view from which every cell is taken.
 	source *section.View
 }
 
 // ReadTile submits a read of one tile.
 func (n *Node) ReadTile(request *ReadTileRequest) {
-	err := n.checkServing()
-	if err == nil && request.Page != (Page{}) && request.Page.Incarnation != n.incarnation {
-		err = newRefusal(CodeAborted, "page_token was issued before node %q restarted; read again from the first page", n.config.Topology.Self.Name)
-	}
-	if err != nil {
-		request.Done(TileResult{}, err)
+	tile, t := request.Tile, n.tiles[request.Tile.Index]
+	r := &tileRead{node: n, request: request, isListed: make([]bool, len(tile.Strips)), outcomes: make([]*agreement.Outcome, len(tile.Overlaps))}
+	if t == nil {
+		n.readReplica(tile, request.Consistency, request.Page.Incarnation, func(content *tileContent, err error) {
+			if err != nil {
+				request.Done(TileResult{}, err)
+			} else if r.selectStrips(content) {
+				n.pages.addRead(r)
+			}
+		})
 		return
 	}
-	tile := request.Tile
-	r := &tileRead{node: n, request: request, isListed: make([]bool, len(tile.Strips)), outcomes: make([]*agreement.Outcome, len(tile.Overlaps)), pendingCount: 1}
-	for _, strip := range r.listWholeStrips() {
-		r.isListed[strip.Index] = true
-		r.readOverlaps(strip)
+	if !r.selectStrips(&t.tileContent) {
+		return
 	}
-	for _, key := range request.Keys {
-		r.readOverlaps(key.Strip)
+	r.begin(t, request.Consistency, request.Timeout, func() { n.pages.addRead(r) })
+	for index, outcome := range r.outcomes {
+		if edge := t.edges.Edges[index]; outcome != nil && request.IsLocal {
+			*outcome = agreement.Outcome{Reason: agreement.ReasonLocalRead, Estimate: edge.EstimateResidual()}
+		} else if outcome != nil {
+			r.readEdge(edge, request.Timeout, outcome)
+		}
 	}
 	r.completeOne()
+}
+
+// selectStrips marks the strips and overlaps of the request. It fails the read if the page belongs to other content.
+func (r *tileRead) selectStrips(content *tileContent) bool {
+	request := r.request
+	if r.content = content; request.Page != (Page{}) && request.Page.Incarnation != content.id {
+		request.Done(TileResult{}, newRefusal(CodeAborted, "page_token was issued before tile %q changed its owner or restarted; read again from the first page", request.Tile.Name))
+		return false
+	}
+	for _, strip := range r.listWholeStrips() {
+		r.isListed[strip.Index] = true
+		r.selectOverlaps(strip)
+	}
+	for _, key := range request.Keys {
+		r.selectOverlaps(key.Strip)
+	}
+	return true
 }
 
 func (r *tileRead) listWholeStrips() []*topology.LocalStrip {
@@ -56,44 +80,30 @@ func (r *tileRead) listWholeStrips() []*topology.LocalStrip {
 	return r.request.Strips
 }
 
-func (r *tileRead) readOverlaps(strip *topology.LocalStrip) {
+func (r *tileRead) selectOverlaps(strip *topology.LocalStrip) {
 	for _, overlap := range strip.Overlaps {
-		if r.outcomes[overlap.Index] != nil {
-			continue
+		if r.outcomes[overlap.Index] == nil {
+			r.outcomes[overlap.Index] = new(agreement.Outcome)
 		}
-		edge := r.node.engine.GetEdge(overlap)
-		if r.request.IsLocal {
-			r.outcomes[overlap.Index] = describeLocally(edge)
-			continue
-		}
-		result := new(agreement.Outcome)
-		r.outcomes[overlap.Index] = result
-		r.pendingCount++
-		edge.Read(r.request.Timeout, func(outcome *agreement.Outcome) {
-			*result = *outcome
-			r.node.countRead(outcome)
-			r.completeOne()
-		})
-	}
-}
-
-func (r *tileRead) completeOne() {
-	if r.pendingCount--; r.pendingCount == 0 {
-		r.node.pages.addRead(r)
 	}
 }
 
 // finish answers the read, and returns the number of cells in its page.
 func (r *tileRead) finish() (cellCount int) {
 	var result TileResult
+	if r.tile != nil {
+		if err := r.checkAnswerable(); err != nil {
+			r.request.Done(result, err)
+			return 0
+		}
+	}
 	for index, outcome := range r.outcomes {
-		if outcome == nil {
-			continue
+		if outcome != nil && r.tile == nil {
+			result.Overlaps = append(result.Overlaps, describeUnconfirmed(r.request.Tile.Overlaps[index]))
+		} else if outcome != nil {
+			result.Overlaps = append(result.Overlaps, r.describeRound(r.tile.edges.Edges[index], outcome))
+			r.node.countRead(&result.Overlaps[len(result.Overlaps)-1])
 		}
-		if outcome.Version != 0 && !outcome.View.IsReadable() {
-			*outcome = agreement.Outcome{Reason: agreement.ReasonTimeout}
-		}
-		result.Overlaps = append(result.Overlaps, describeOutcome(r.node.engine.GetEdge(r.request.Tile.Overlaps[index]), outcome))
 	}
 	r.chooseSource(result.Overlaps)
 	if r.request.Page == (Page{}) {
@@ -127,7 +137,7 @@ func (r *tileRead) chooseSource(overlaps []OverlapState) {
 
 // describe returns the cell of key, which is c or, if c is nil, absent.
 func (r *tileRead) describe(key Key, c *section.Cell) Cell {
-	described := Cell{Key: key, IsSettled: true}
+	described := Cell{Key: key, IsSettled: r.isConfirmed}
 	if c != nil && r.source != nil {
 		described.Register = r.source.GetRegister(c)
 	} else if c != nil {
@@ -143,7 +153,7 @@ func (r *tileRead) describe(key Key, c *section.Cell) Cell {
 func (r *tileRead) addKeys(result *TileResult) {
 	isAdded := make(map[Key]bool, len(r.request.Keys))
 	for _, key := range r.request.Keys {
-		described := r.describe(key, r.node.findCell(key))
+		described := r.describe(key, r.content.findCell(key))
 		if !isAdded[key] && (described.Register == "" || !r.isListed[key.Strip.Index]) {
 			result.Cells, isAdded[key] = append(result.Cells, described), true
 		}
@@ -151,7 +161,7 @@ func (r *tileRead) addKeys(result *TileResult) {
 }
 
 func (r *tileRead) addPage(result *TileResult) {
-	strips, page, byteCount := r.node.store.Tiles[r.request.Tile.Index].Strips, r.request.Page, 0
+	strips, page, byteCount := r.content.section.Strips, r.request.Page, 0
 	cellCount := 0
 	for index, strip := range strips {
 		if r.isListed[index] {
@@ -162,7 +172,7 @@ func (r *tileRead) addPage(result *TileResult) {
 	for ; int(page.StripIndex) < len(strips); page.StripIndex, page.CellIndex = page.StripIndex+1, 0 {
 		for cells := strips[page.StripIndex].Cells; r.isListed[page.StripIndex] && int(page.CellIndex) < len(cells); page.CellIndex++ {
 			if len(result.Cells) >= maxPageCells+len(r.request.Keys) || byteCount >= maxPageBytes {
-				result.NextPage = Page{r.node.incarnation, page.StripIndex, page.CellIndex}
+				result.NextPage = Page{r.content.id, page.StripIndex, page.CellIndex}
 				return
 			}
 			c := section.GetPrefetched(cells, int(page.CellIndex))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -37,6 +38,10 @@ type WriteRequest struct {
 	// Producer is "" for a request without retry protection.
 	Producer string
 	Sequence uint64
+	// AfterSequences refuses the request unless each of these sequences of Producer is committed or pending.
+	AfterSequences []uint64
+	// Position is set before Done reports a commit. A replica that knows its log to be committed up to there has the request.
+	Position uint64
 	// Done receives an *Error unless the request committed.
 	Done func(WriteResults, error)
 }
@@ -80,8 +85,20 @@ type OverlapResult struct {
 	Cells []Cell
 }
 
+// Consistency says what a read accepts if the node cannot confirm that it owns the tile. Such an answer is
+// unsettled. With the zero value the read fails instead.
+type Consistency struct {
+	// MinPosition, unless 0, accepts a state that includes the write with this WriteRequest.Position.
+	MinPosition uint64
+	// AllowsStale accepts any state.
+	AllowsStale bool
+	// IsReplicaRead lets a node that is not the owner answer from its replica.
+	IsReplicaRead bool
+}
+
 // ReadOverlapRequest reads one overlap.
 type ReadOverlapRequest struct {
+	Consistency
 	Overlap *topology.LocalOverlap
 	Timeout time.Duration
 	// AtVersion, unless 0, selects a recently agreed version.
@@ -91,6 +108,7 @@ type ReadOverlapRequest struct {
 
 // ReadTileRequest reads the cells of Strips and Keys, or of the whole tile if both are empty.
 type ReadTileRequest struct {
+	Consistency
 	Tile    *topology.LocalTile
 	Strips  []*topology.LocalStrip
 	Keys    []Key
@@ -101,7 +119,7 @@ type ReadTileRequest struct {
 	Done func(TileResult, error)
 }
 
-// Page is a position in the cells of a tile. It is valid until the node restarts.
+// Page is a position in the cells of a tile. It is valid until the tile's owner changes.
 type Page struct {
 	Incarnation           uint64
 	StripIndex, CellIndex uint32
@@ -119,6 +137,8 @@ type TileResult struct {
 type WatchEvent struct {
 	OverlapResult
 	IsSnapshot bool
+	// Digest identifies the cells that the watcher has after this event.
+	Digest uint64
 	// Expiry is the node time after which an agreed event must be sent as unsettled with
 	// ReasonTimeout, because its read began more than the watch's timeout ago.
 	Expiry time.Duration
@@ -130,22 +150,27 @@ type WatchSink interface {
 	IsFull() bool
 	// Deliver queues one event.
 	Deliver(WatchEvent)
+	// End reports that the node no longer owns the tile. No event follows.
+	End(error)
 }
 
 // WatchRequest watches overlaps of one tile.
 type WatchRequest struct {
+	Tile              *topology.LocalTile
 	Overlaps          []*topology.LocalOverlap
 	Timeout           time.Duration
 	HeartbeatInterval time.Duration
-	Sink              WatchSink
+	// ResumeDigests is empty or parallel to Overlaps. A first event with that WatchEvent.Digest has no cells.
+	ResumeDigests []uint64
+	Sink          WatchSink
 }
 
 // SurveyRequest checks the node's backups afresh and, if ReadsOverlaps is set, reads every overlap
-// of its tiles without cells. It is the node's part of a cluster wave.
+// of the tiles that it owns, without cells. It is the node's part of a cluster wave.
 type SurveyRequest struct {
 	Timeout       time.Duration
 	ReadsOverlaps bool
-	// MaxAge, unless 0, reuses agreements and backup acknowledgements up to this old.
+	// MaxAge, unless 0, reuses backup acknowledgements up to this old.
 	MaxAge time.Duration
 	Done   func(Survey)
 }
@@ -153,13 +178,27 @@ type SurveyRequest struct {
 // Survey is the result of a SurveyRequest.
 type Survey struct {
 	Summary
+	// Tiles describes each tile of which the topology places a replica on the node.
+	Tiles []TileState
+	// Backups sums the TileState.Replicas of each node.
 	Backups []BackupState
-	// IsRedundant reports that the node has recovered, that every backup is counted and current, and
-	// that each overlap has been agreed since the node started.
+	// IsRedundant reports that every tile is redundant, and that no replica waits for its release.
 	IsRedundant bool
-	// Overlaps holds every side that the node owns. It is empty while the node recovers.
+	// Overlaps holds every side that the node owns.
 	Overlaps []OverlapState
 }
 
-// BackupState describes one backup of the node.
+// TileState describes one tile as one of its replicas sees it; replication.Status documents the fields.
+type TileState struct {
+	Route                            *topology.Route
+	Owner                            Ownership
+	IsOwned, IsWritable, IsRedundant bool
+	Detail                           string
+	Replicas                         []BackupState
+}
+
+// Ownership names the owner of a tile. Node is nil if the tile is known to have none, or has just left this node.
+type Ownership = directory.Ownership
+
+// BackupState describes a backup of tiles that the node owns.
 type BackupState = replication.BackupState

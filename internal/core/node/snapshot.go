@@ -1,11 +1,8 @@
 package node
 
 import (
-	"time"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
-	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
 const (
@@ -17,26 +14,21 @@ const (
 	// commit only in proportion to the load.
 	minSnapshotStep = 6 << 10
 	maxSnapshotStep = 1 << 20
-	// skippedCellCost is the part of a step that a cell uses when it needs no copy.
-	skippedCellCost = 1
 )
 
-// snapshotter rewrites the node's live state into its own log, a step at a time between the writes,
+// snapshotter rewrites a tile's live state into its log, a step at a time between the writes,
 // so that the log before the first step can be trimmed. The state may change meanwhile: cells and
 // receipts are joined, so the order and repetition of records do not matter.
 //
-// It copies the whole cell of every key that the tile has ever written, superseded or deleted too.
-// That is at least the join of the tile's deltas, which keeps timestamps rising and old writes dead.
-// It also copies the learned cells that went through the log, since the disk has no other copy.
+// It copies every cell, superseded or deleted too, which keeps timestamps rising and old writes dead.
 type snapshotter struct {
-	node                     *Node
+	tile                     *ownedTile
 	isRunning, isStepPending bool
 	// startOffset is the commit offset when the snapshot began, and stepOffset that after its last step.
 	startOffset, stepOffset uint64
 	lastSize                uint64
 	snapshotProgress
 	beforeStep snapshotProgress
-	stepTimer  timer.Timer
 }
 
 type snapshotProgress struct {
@@ -45,54 +37,48 @@ type snapshotProgress struct {
 }
 
 type snapshotCursor struct {
-	tile, strip, cell, producer int
+	producer, strip, cell int
 	// sequence is that of the producer's next receipt. An index would move as old receipts are dropped.
 	sequence uint64
 }
 
-func (s *snapshotter) start() {
-	retention, _ := s.node.owner.GetExtent()
-	s.lastSize = retention.SnapshotEnd - retention.Start
-	s.node.clock.Init(&s.stepTimer, func() {})
+func (s *snapshotter) start(t *ownedTile) {
+	retention := t.GetRetention()
+	s.tile, s.lastSize = t, retention.SnapshotEnd-retention.Start
 }
 
+// advance runs whenever the tile has appended records, and after each step.
 func (s *snapshotter) advance() {
-	n := s.node
-	retention, commitEnd := n.owner.GetExtent()
-	if !s.isRunning && commitEnd-retention.Start > max(uint64(n.config.MinSnapshotBytes), snapshotGrowthFactor*s.lastSize) {
+	t := s.tile
+	commitEnd := t.CommitEnd()
+	if !s.isRunning && commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*s.lastSize) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
 	}
-	if !s.isRunning || s.isStepPending || n.owner.CheckWritable() != nil {
+	if !s.isRunning || s.isStepPending || t.CheckWritable() != nil {
 		return
 	}
 	// An abort may have moved the end of the log below stepOffset.
-	end := commitEnd + n.owner.CountPendingBytes()
+	end := commitEnd + t.CountPendingBytes()
 	budget := int(min(max(2*(end-min(s.stepOffset, end)), minSnapshotStep), maxSnapshotStep))
 	s.beforeStep = s.snapshotProgress
-	for budget > 0 && s.cursor.tile < len(n.store.Tiles) {
-		budget -= s.appendRecord(n.store.Tiles[s.cursor.tile], budget)
+	for budget > 0 && !s.isComplete() {
+		if s.cursor.producer < len(t.producers.list) {
+			budget -= s.appendReceipts(t.producers.list[s.cursor.producer], budget)
+		} else {
+			budget -= s.appendCells(budget)
+		}
 	}
-	s.stepOffset = commitEnd + n.owner.CountPendingBytes()
-	if s.size == s.beforeStep.size && s.cursor.tile < len(n.store.Tiles) {
-		s.stepTimer.SetAfter(time.Millisecond)
-		return
-	}
-	s.isStepPending = true
-	n.owner.AfterCommit(s)
+	s.stepOffset, s.isStepPending = commitEnd+t.CountPendingBytes(), true
+	t.AfterCommit(s)
 }
 
-// appendRecord logs the next receipts or cells of tile, and returns the budget that it used.
-func (s *snapshotter) appendRecord(tile *section.Tile, budget int) (cost int) {
-	if producers := s.node.producers[tile.Index].list; s.cursor.producer < len(producers) {
-		return s.appendReceipts(tile, producers[s.cursor.producer], budget)
-	}
-	return s.appendCells(tile, budget)
-}
+// isComplete ignores the producers that have appeared since, whose records follow startOffset.
+func (s *snapshotter) isComplete() bool { return s.cursor.strip == len(s.tile.section.Strips) }
 
 // appendReceipts splits a producer over several steps if need be. The results of 128 large requests
 // can exceed 30 MB, which as one record would miss the commit timeout in every attempt.
-func (s *snapshotter) appendReceipts(tile *section.Tile, p *producer, budget int) (cost int) {
-	n, cursor := s.node, &s.cursor
+func (s *snapshotter) appendReceipts(p *producer, budget int) (cost int) {
+	n, cursor := s.tile.node, &s.cursor
 	start, _ := p.findReceipt(cursor.sequence)
 	end := start
 	for size := 0; end < len(p.receipts) && size < budget; end++ {
@@ -103,43 +89,47 @@ func (s *snapshotter) appendReceipts(tile *section.Tile, p *producer, budget int
 	} else {
 		cursor.producer, cursor.sequence = cursor.producer+1, 0
 	}
-	n.record = (&wire.Record{Tile: tile.ID, Producer: p.name, Receipts: p.receipts[start:end]}).Append(n.record[:0])
+	n.record = (&stored.Record{Type: stored.RecordReceipts, Time: p.time, Producer: p.name, Receipts: p.receipts[start:end]}).Append(n.record[:0])
 	if end > start {
 		s.logRecord()
 	}
 	return len(n.record)
 }
 
-func (s *snapshotter) appendCells(tile *section.Tile, budget int) (cost int) {
-	n, cursor := s.node, &s.cursor
-	n.record = (&wire.Record{Tile: tile.ID}).Append(n.record[:0])
-	headerSize := len(n.record)
-	for cursor.strip < len(tile.Strips) && cost+len(n.record) <= budget+headerSize {
-		strip := tile.Strips[cursor.strip]
-		if cursor.cell == len(strip.Cells) {
-			cursor.strip, cursor.cell = cursor.strip+1, 0
+// appendCells also restates which strips are open.
+func (s *snapshotter) appendCells(budget int) (cost int) {
+	t, n, cursor := s.tile, s.tile.node, &s.cursor
+	n.record = append(n.record[:0], byte(stored.RecordCells))
+	for !s.isComplete() && len(n.record) <= budget {
+		strip := t.section.Strips[cursor.strip]
+		if cursor.cell < len(strip.Cells) {
+			if c := section.GetPrefetched(strip.Cells, cursor.cell); c.Current().Register != "" {
+				n.record = section.AppendCell(n.record, c, c.Current().Register)
+			}
+			cursor.cell++
 			continue
 		}
-		c := section.GetPrefetched(strip.Cells, cursor.cell)
-		cursor.cell++
-		if register := c.Current().Register; register.HasOrigin(tile.ID) || register != "" && c.IsLogged {
-			n.record = wire.AppendCell(n.record, c, register)
-		} else {
-			cost += skippedCellCost
+		if t.strips[cursor.strip].state != stripSealed {
+			marker := (&stored.Record{Type: stored.RecordOpen, Strip: strip.ID}).Append(nil)
+			t.Append(marker, ignoredOutcome{})
+			s.size += uint64(len(marker))
 		}
+		cursor.strip, cursor.cell = cursor.strip+1, 0
 	}
-	if cursor.strip == len(tile.Strips) {
-		*cursor = snapshotCursor{tile: cursor.tile + 1}
-	}
-	if len(n.record) > headerSize {
+	if len(n.record) > 1 {
 		s.logRecord()
 	}
-	return cost + len(n.record)
+	return len(n.record)
 }
 
+// ignoredOutcome is a replication.Pending that does nothing.
+type ignoredOutcome struct{}
+
+func (ignoredOutcome) Finish(error) {}
+
 func (s *snapshotter) logRecord() {
-	s.node.owner.Append(s.node.record, onCommit(func() {}))
-	s.size += uint64(len(s.node.record))
+	s.tile.Append(s.tile.node.record, ignoredOutcome{})
+	s.size += uint64(len(s.tile.node.record))
 }
 
 // Finish ends a step. A step that an abort has removed is repeated.
@@ -148,8 +138,10 @@ func (s *snapshotter) Finish(err error) {
 	switch {
 	case err != nil:
 		s.snapshotProgress = s.beforeStep
-	case s.cursor.tile == len(s.node.store.Tiles):
+	case s.isComplete():
 		s.isRunning, s.lastSize = false, s.size
-		s.node.owner.CompleteSnapshot(s.startOffset)
+		s.tile.CompleteSnapshot(s.startOffset)
+	default:
+		s.advance()
 	}
 }

@@ -1,12 +1,13 @@
 package node
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // survey is a SurveyRequest that waits for its rounds and for the backups.
@@ -20,96 +21,119 @@ type survey struct {
 
 // Survey submits a survey.
 func (n *Node) Survey(request *SurveyRequest) {
-	s := &survey{request: request, check: n.owner.BeginCheck(request.MaxAge)}
+	s := &survey{request: request, check: n.host.BeginCheck(request.MaxAge)}
 	n.clock.Init(&s.deadline, func() {})
 	s.deadline.SetAfter(request.Timeout)
 	n.surveys = append(n.surveys, s)
 	if n.err != nil {
 		n.advanceSurveys()
 	} else if request.ReadsOverlaps {
-		n.visitEdges(s.readOverlap)
-	}
-}
-
-func (n *Node) visitEdges(visit func(*agreement.Edge)) {
-	if n.engine == nil {
-		return
-	}
-	for _, edges := range n.engine.Edges {
-		for _, edge := range edges {
-			visit(edge)
+		for t := range n.listOwnedTiles() {
+			s.readOverlaps(t)
 		}
 	}
 }
 
-func (s *survey) readOverlap(edge *agreement.Edge) {
-	index := len(s.overlaps)
-	s.overlaps = append(s.overlaps, OverlapState{})
-	if s.request.MaxAge > 0 {
-		if version := edge.GetRecentVersion(s.request.MaxAge); version != 0 {
-			s.overlaps[index] = describeOutcome(edge, &agreement.Outcome{Version: version, Estimate: edge.EstimateResidual()})
-			return
-		}
-	}
+func (s *survey) readOverlaps(t *ownedTile) {
+	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(t.edges.Edges))
 	s.pendingCount++
-	edge.Read(s.request.Timeout, func(outcome *agreement.Outcome) {
-		s.overlaps[index] = describeOutcome(edge, outcome)
+	r.begin(t, Consistency{AllowsStale: true}, s.request.Timeout, func() {
+		for index := 0; t.isActive && index < len(outcomes); index++ {
+			s.overlaps = append(s.overlaps, r.describeRound(t.edges.Edges[index], &outcomes[index]))
+		}
 		s.pendingCount--
 	})
+	for index, edge := range t.edges.Edges {
+		r.readEdge(edge, s.request.Timeout, &outcomes[index])
+	}
+	r.completeOne()
 }
 
 func (n *Node) advanceSurveys() {
 	n.surveys = slices.DeleteFunc(n.surveys, func(s *survey) bool {
-		backups, isWaiting := n.owner.DescribeBackups(s.check)
-		if n.err == nil && (s.pendingCount > 0 || isWaiting && s.deadline.IsArmed()) {
+		if n.err == nil && (s.pendingCount > 0 || s.deadline.IsArmed() && n.host.IsChecking(s.check)) {
 			return false
 		}
 		s.deadline.Stop()
-		result := Survey{Summary: n.Summarize(), Backups: backups, Overlaps: s.overlaps}
-		result.IsRedundant = result.State == StateReady &&
-			!slices.ContainsFunc(backups, func(backup BackupState) bool { return !backup.IsCounted || !backup.IsCurrent })
-		n.visitEdges(func(edge *agreement.Edge) { result.IsRedundant = result.IsRedundant && edge.IsRestored() })
+		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil}
+		for _, status := range n.host.ListStatuses(s.check) {
+			result.IsRedundant = result.IsRedundant && status.IsRedundant
+			if tile := n.config.Topology.TilesByID[status.Tile]; tile != nil {
+				result.addTile(tile.Route, n.GetOwner(tile.Route), &status)
+			}
+		}
 		s.request.Done(result)
 		return true
 	})
 }
 
-// State returns the node's phase and Summary.Detail in constant time.
-func (n *Node) State() (State, string) {
-	switch err := n.owner.CheckWritable(); {
-	case n.err != nil:
-		return StateRecovering, n.err.Error()
-	case n.engine == nil:
-		return StateRecovering, n.owner.DescribeWait()
-	case err != nil && !errors.Is(err, replication.ErrOverloaded):
-		return StateReadOnly, n.owner.DescribeWait()
+func (s *Survey) addTile(route *topology.Route, owner Ownership, status *replication.Status) {
+	if !status.HasOwner {
+		owner.Node = nil
 	}
-	return StateReady, ""
+	s.Tiles = append(s.Tiles, TileState{route, owner, status.IsOwned, status.IsWritable, status.IsRedundant, status.Detail, status.Backups})
+	for _, backup := range status.Backups {
+		index := slices.IndexFunc(s.Backups, func(other BackupState) bool { return other.Node == backup.Node })
+		if index < 0 {
+			s.Backups = append(s.Backups, backup)
+			continue
+		}
+		sum := &s.Backups[index]
+		sum.IsReachable, sum.IsCounted, sum.IsCurrent = sum.IsReachable && backup.IsReachable, sum.IsCounted && backup.IsCounted, sum.IsCurrent && backup.IsCurrent
+		sum.LagBytes += backup.LagBytes
+	}
+}
+
+// State returns the node's phase and Summary.Detail.
+func (n *Node) State() (State, string) {
+	if n.err != nil {
+		return StateRecovering, n.err.Error()
+	}
+	local, state, detail := n.config.Topology, StateReady, ""
+	for _, tile := range local.Tiles {
+		if tile.Route.Node != local.Self && n.tiles[tile.Index] == nil {
+			continue
+		}
+		log := n.host.GetLog(tile.ID)
+		if !log.HasHadOwner() {
+			return StateRecovering, fmt.Sprintf("tile %q: %s", tile.Name, log.DescribeWait())
+		}
+		if state == StateReady && log.DescribeWait() != "" {
+			state, detail = StateReadOnly, fmt.Sprintf("tile %q: %s", tile.Name, log.DescribeWait())
+		}
+	}
+	return state, detail
 }
 
 // Summarize returns the node's state and counters.
 func (n *Node) Summarize() Summary {
 	summary := n.counters
 	summary.State, summary.Detail = n.State()
-	summary.Incarnation, summary.CellCount, summary.HistoryBytes = n.incarnation, uint64(n.store.CellCount), uint64(n.store.HistoryBytes)
-	summary.LogBytes, summary.PendingWriteBytes = n.replicas.CountBytes(), n.owner.CountPendingBytes()
-	summary.AbortCount, summary.DiskWriteCount = n.owner.AbortCount, n.disk.WriteCount
+	summary.Incarnation, summary.HistoryBytes = n.host.GetHighestEpoch(), uint64(n.store.HistoryBytes)
+	summary.LogBytes, summary.PendingWriteBytes = n.host.CountBytes(), n.host.CountPendingBytes()
+	summary.Counters, summary.DiskWriteCount = n.host.Counters, n.disk.WriteCount
+	summary.MaxBroadcastHopCount = uint64(n.broadcaster.MaxHopCount)
 	for class, budget := range n.link.Budgets {
 		summary.Traffic[class] = Traffic{budget.SentBytes, budget.SentPackets, uint64(budget.Bytes.Rate), uint64(budget.Packets.Rate)}
 	}
-	if n.broadcaster != nil {
-		summary.MaxBroadcastHopCount = uint64(n.broadcaster.MaxHopCount)
+	for t := range n.listOwnedTiles() {
+		summary.OwnedTileCount++
+		summary.CellCount += uint64(t.section.CellCount)
+		for _, edge := range t.edges.Edges {
+			summary.addEdge(edge)
+		}
 	}
-	n.visitEdges(func(edge *agreement.Edge) {
-		summary.BacklogCellCount += uint64(edge.CountBacklogCells())
-		if !edge.Overlap.IsCoordinator {
-			return
-		}
-		estimate := edge.EstimateResidual()
-		summary.Energy += estimate.Residual * estimate.Residual
-		if !estimate.IsKnown {
-			summary.UnknownResidualCount++
-		}
-	})
 	return summary
+}
+
+func (s *Summary) addEdge(edge *agreement.Edge) {
+	s.BacklogCellCount += uint64(edge.CountBacklogCells())
+	if !edge.Overlap.IsCoordinator {
+		return
+	}
+	estimate := edge.EstimateResidual()
+	s.Energy += estimate.Residual * estimate.Residual
+	if !estimate.IsKnown {
+		s.UnknownResidualCount++
+	}
 }

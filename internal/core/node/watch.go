@@ -19,7 +19,10 @@ const heartbeatHoldDivisor = 4
 // response instead of a TCP segment each (journal/multiplexed-calls.md). Any other event is delivered at
 // once, and those that are held go with it.
 type Watch struct {
-	node          *Node
+	node *Node
+	tile *ownedTile
+	// index is the position in tile.watches.
+	index         int
 	request       *WatchRequest
 	subscriptions []*agreement.Subscription
 	// One check in checksPerHeartbeat reports even without a change.
@@ -42,21 +45,25 @@ type watchedOverlap struct {
 	version uint64
 	// isAwaited is set from a heartbeat's check until the next event. isHeld is set while heldEvents has one.
 	isAwaited, isHeld bool
+	// resumeDigest is from WatchRequest.ResumeDigests.
+	resumeDigest uint64
 }
 
-// StartWatch starts a watch, or returns an *Error. A stopped node delivers no further events.
+// StartWatch starts a watch, or returns an *Error.
 func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
-	if err := n.checkServing(); err != nil {
-		return nil, err
+	t := n.tiles[request.Tile.Index]
+	if t == nil {
+		return nil, n.newNotOwnerError(request.Tile)
 	}
 	heartbeatInterval := max(request.HeartbeatInterval, time.Millisecond)
-	w := &Watch{node: n, request: request, checksPerHeartbeat: int((heartbeatInterval-1)/agreement.MaxCheckInterval) + 1}
+	w := &Watch{node: n, tile: t, request: request, checksPerHeartbeat: int((heartbeatInterval-1)/agreement.MaxCheckInterval) + 1}
 	w.checkInterval = heartbeatInterval / time.Duration(w.checksPerHeartbeat)
-	if len(request.Overlaps) > 0 {
-		w.overlaps = make([]watchedOverlap, len(request.Overlaps[0].Tile.Overlaps))
+	w.overlaps, w.index, t.watches = make([]watchedOverlap, len(request.Tile.Overlaps)), len(t.watches), append(t.watches, w)
+	for index, digest := range request.ResumeDigests {
+		w.overlaps[request.Overlaps[index].Index].resumeDigest = digest
 	}
 	for _, overlap := range request.Overlaps {
-		subscription := n.engine.GetEdge(overlap).Subscribe((*watchSubscriber)(w), request.Timeout)
+		subscription := t.edges.Edges[overlap.Index].Subscribe((*watchSubscriber)(w), request.Timeout)
 		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
 	}
 	n.clock.Init(&w.checkTimer, w.check)
@@ -108,7 +115,7 @@ func (w *Watch) deliverEvent(event *WatchEvent) {
 func (w *Watch) deliverHeldEvents() {
 	for _, event := range w.heldEvents {
 		watched := &w.overlaps[event.Overlap.Index]
-		if watched.isHeld = false; w.node.clock.Now <= event.Expiry && event.MessageCount == w.node.engine.GetEdge(event.Overlap).MessageCount {
+		if watched.isHeld = false; w.node.clock.Now <= event.Expiry && event.MessageCount == w.tile.edges.Edges[event.Overlap.Index].MessageCount {
 			w.request.Sink.Deliver(event)
 		} else {
 			watched.subscription.Check(true)
@@ -147,7 +154,10 @@ func (n *Node) StopWatch(watch *Watch) {
 	for _, subscription := range watch.subscriptions {
 		subscription.Cancel()
 	}
-	watch.subscriptions = nil
+	watches := watch.tile.watches
+	last := watches[len(watches)-1]
+	watches[watch.index], last.index = last, watch.index
+	watches[len(watches)-1], watch.tile.watches, watch.subscriptions = nil, watches[:len(watches)-1], nil
 	watch.checkTimer.Stop()
 	watch.holdTimer.Stop()
 	n.counters.WatchCount--
@@ -159,12 +169,13 @@ type watchSubscriber Watch
 func (w *watchSubscriber) IsFull() bool { return w.request.Sink.IsFull() }
 
 func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcome, previous *section.View) {
-	event := WatchEvent{IsSnapshot: previous == nil, Expiry: outcome.BeganAt + w.request.Timeout}
+	// The same cells have other values under other restriction maps.
+	event := WatchEvent{Digest: outcome.View.Digest.Low ^ edge.Overlap.Definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = describeOutcome(edge, outcome)
-	if event.IsSnapshot {
-		event.Cells = w.node.listCells(edge, &outcome.View)
-	} else {
+	if previous != nil {
 		event.Cells = appendChanges(nil, &outcome.View, previous)
+	} else if event.Digest != w.overlaps[edge.Overlap.Index].resumeDigest {
+		event.Cells, event.IsSnapshot = w.node.listCells(edge.Overlap, &outcome.View), true
 	}
 	(*Watch)(w).deliverEvent(&event)
 }

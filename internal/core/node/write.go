@@ -8,7 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -17,7 +17,8 @@ const MaxPrefetchCount = 256
 
 // pendingWrite is a request that is in the log and has not committed.
 type pendingWrite struct {
-	node     *Node
+	tile     *ownedTile
+	digest   uint64
 	request  *WriteRequest
 	producer *producer
 	updates  []section.Update
@@ -33,10 +34,11 @@ type pendingWrite struct {
 // Write that follow faster. It has no other effect.
 func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 	for _, request := range requests {
-		for index := range request.Writes[:min(len(request.Writes), MaxPrefetchCount)] {
+		t := n.tiles[request.Tile.Index]
+		for index := 0; t != nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
 			write := &request.Writes[index]
 			n.key = section.AppendKey(n.key[:0], write.Field, write.Name)
-			n.prefetcher.AddKey(n.store.GetStrip(write.Strip), n.key)
+			n.prefetcher.AddKey(t.section.Strips[write.Strip.Index], n.key)
 		}
 	}
 	n.prefetcher.LoadCells()
@@ -44,46 +46,70 @@ func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 
 // Write submits a write request.
 func (n *Node) Write(request *WriteRequest) {
-	err := n.checkServing()
-	if err == nil {
-		if p := n.producers[request.Tile.Index].byName[request.Producer]; p != nil && p.answerRetry(request) {
-			return
-		}
-		err = n.checkAcceptable(request)
+	switch t := n.tiles[request.Tile.Index]; {
+	case t == nil:
+		request.Done("", n.newNotOwnerError(request.Tile))
+	case t.mustHold(request):
+		t.heldWrites = append(t.heldWrites, request)
+	default:
+		t.write(request)
 	}
-	if err != nil {
-		n.counters.RefusedRequestCount++
+}
+
+func (t *ownedTile) write(request *WriteRequest) {
+	p := t.producers.byName[request.Producer]
+	if p != nil && p.answerRetry(request, t.CommitEnd()) {
+		return
+	}
+	err := t.checkAcceptable(request, p)
+	if err == nil {
+		t.appendWrite(request)
+		return
+	}
+	if t.node.counters.RefusedRequestCount++; err.Code != CodeFailedPrecondition {
 		request.Done("", err)
 		return
 	}
-	n.appendWrite(request)
+	// A deposed owner could fail a precondition that holds at its successor.
+	t.Confirm(func(isConfirmed bool) {
+		if !isConfirmed {
+			err = t.newUnconfirmedError()
+		}
+		request.Done("", err)
+	})
 }
 
-func (n *Node) checkAcceptable(request *WriteRequest) error {
-	if err := n.owner.CheckWritable(); errors.Is(err, replication.ErrOverloaded) {
-		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %v", n.config.Topology.Self.Name, err)
-	} else if err != nil {
-		return newRefusal(CodeUnavailable, "node %q refuses writes: %v", n.config.Topology.Self.Name, err)
-	}
-	if n.pendingWrites.isOverloaded(n.clock.Now) {
+func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
+	n, name := t.node, t.node.config.Topology.Self.Name
+	switch err := t.CheckWritable(); {
+	case errors.Is(err, replication.ErrNotOwner):
+		return n.newNotOwnerError(request.Tile)
+	case errors.Is(err, replication.ErrOverloaded):
+		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %v", name, err)
+	case err != nil:
+		return newRefusal(CodeUnavailable, "node %q refuses writes: %v", name, err)
+	case n.pendingWrites.isOverloaded(n.clock.Now):
 		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %d bytes of writes wait, which would take more than %v to commit; retry later",
-			n.config.Topology.Self.Name, n.owner.CountPendingBytes(), maxDrainTime)
+			name, n.host.CountPendingBytes(), maxDrainTime)
+	}
+	if strip := t.findStaleStrip(request); strip != nil {
+		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since an earlier owner may have shown values that node %q lacks",
+			request.Tile.Name, strip.Name, name)
+	}
+	for _, sequence := range request.AfterSequences {
+		if !p.hasAccepted(sequence) {
+			return newRefusal(CodeUnavailable, "producer %q: sequence %d must follow sequence %d, which is neither committed nor pending", request.Producer, request.Sequence, sequence)
+		}
 	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.HasPrecondition {
-			if register := getAcceptedRegister(n.findCell(write.Key)); !hasSiblings(register, write.Precondition) {
+			if register := getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(register, write.Precondition) {
 				return newRefusal(CodeFailedPrecondition, "writes[%d]: key %q has the versions %v, which the precondition does not name exactly",
 					index, write.Name, describeSiblings(write.Key, register))
 			}
 		}
 	}
 	return nil
-}
-
-// findCell returns the cell of key or nil, and leaves its encoding in n.key.
-func (n *Node) findCell(key Key) *section.Cell {
-	n.key = section.AppendKey(n.key[:0], key.Field, key.Name)
-	return n.store.GetStrip(key.Strip).FindCell(n.key)
 }
 
 // getAcceptedRegister returns what a new write to c supersedes: its committed and pending writes.
@@ -113,15 +139,15 @@ func describeSiblings(key Key, register cell.Register) (descriptions []string) {
 	return descriptions
 }
 
-func (n *Node) appendWrite(request *WriteRequest) {
-	w := &pendingWrite{node: n, request: request}
+func (t *ownedTile) appendWrite(request *WriteRequest) {
+	n, w := t.node, &pendingWrite{tile: t, request: request}
 	w.updates = slices.Grow(w.firstUpdate[:0], len(request.Writes))
 	n.out = beginResults(n.out[:0], request.Tile.ID)
 	for index := range request.Writes {
 		write := &request.Writes[index]
-		c := n.findCell(write.Key)
+		c := t.findCell(write.Key)
 		if c == nil {
-			c = n.store.GetStrip(write.Strip).CreateCell(write.Field, n.key)
+			c = t.section.Strips[write.Strip.Index].CreateCell(write.Field, n.key)
 		}
 		previous := getAcceptedRegister(c)
 		delta, version := previous.Write(request.Tile.ID, n.wallClock, write.Value)
@@ -131,28 +157,29 @@ func (n *Node) appendWrite(request *WriteRequest) {
 	}
 	w.results = WriteResults(n.out)
 
-	record := wire.Record{Tile: request.Tile.ID, Producer: request.Producer}
+	record := stored.Record{Type: stored.RecordWrite, Time: n.wallClock, Producer: request.Producer}
 	if request.Producer != "" {
-		record.Receipts = []wire.Receipt{w.getReceipt()}
-		w.producer = n.producers[request.Tile.Index].getOrCreate(request.Producer)
-		w.producer.pending = append(w.producer.pending, w)
+		w.digest = computeRequestDigest(request)
+		record.Receipts = []stored.Receipt{w.getReceipt()}
+		w.producer = t.producers.getOrCreate(request.Producer)
+		w.producer.pending, w.producer.time = append(w.producer.pending, w), n.wallClock
 	}
 	n.record = record.Append(n.record[:0])
 	for _, update := range w.updates {
-		n.record = wire.AppendCell(n.record, update.Cell, update.Register)
+		n.record = section.AppendCell(n.record, update.Cell, update.Register)
 	}
 	n.pendingWrites.push(&w.queueEntry, len(n.record), n.clock.Now)
-	n.owner.Append(n.record, w)
+	t.Append(n.record, w)
 }
 
-func (w *pendingWrite) getReceipt() wire.Receipt {
-	return wire.Receipt{Sequence: w.request.Sequence, Results: string(w.results)}
+func (w *pendingWrite) getReceipt() stored.Receipt {
+	return stored.Receipt{Sequence: w.request.Sequence, Digest: w.digest, Results: string(w.results)}
 }
 
 // Finish makes a committed request visible, and answers it and its retries.
 func (w *pendingWrite) Finish(err error) {
-	n := w.node
-	n.pendingWrites.pop()
+	t, n := w.tile, w.tile.node
+	n.pendingWrites.remove(&w.queueEntry)
 	for _, update := range w.updates {
 		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {
 			update.Cell.Pending = ""
@@ -170,7 +197,7 @@ func (w *pendingWrite) Finish(err error) {
 	}
 	for update := range section.PrefetchUpdates(w.updates) {
 		isBroadcast := len(update.Cell.Strip.Members) >= gossip.MinWideStripSize && !n.config.DisableShortcuts
-		n.engine.Join(update, isBroadcast)
+		t.edges.Join(update, isBroadcast)
 		if isBroadcast {
 			n.broadcaster.Add(update)
 		}
@@ -179,8 +206,9 @@ func (w *pendingWrite) Finish(err error) {
 	if w.producer != nil {
 		w.producer.addReceipt(w.getReceipt())
 	}
+	w.request.Position = t.CommitEnd()
 	w.request.Done(w.results, nil)
 	for _, retry := range w.retries {
-		w.producer.answerRetry(retry)
+		w.producer.answerRetry(retry, t.CommitEnd())
 	}
 }

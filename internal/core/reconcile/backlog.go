@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -84,7 +83,7 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 	}
 	e := &b.entries[*position-1]
 	b.account(e, -1)
-	e.size, e.energy, e.isLazy, e.isSent = int32(wire.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
+	e.size, e.energy, e.isLazy, e.isSent = int32(section.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
 	b.account(e, 1)
 	b.invalidate(int(*position - 1))
 }

@@ -85,7 +85,7 @@ func TestLargestDifferenceGoesFirstAndNoCellStarves(t *testing.T) {
 		west.change("large-1", (round+1)<<40)
 		west.change("large-2", (round+1)<<39)
 		view := west.TakeView()
-		for _, c := range west.backlog.Select(nil, Quota{Bytes: 2 * wire.EstimateCellSize(west.GetCell("large-1"))}, west.Clock.Now) {
+		for _, c := range west.backlog.Select(nil, Quota{Bytes: 2 * section.EstimateCellSize(west.GetCell("large-1"))}, west.Clock.Now) {
 			west.backlog.Acknowledge(c, &view)
 			sent = append(sent, c.Name())
 		}
@@ -118,7 +118,7 @@ func TestRepairCostsInProportionToTheDifference(t *testing.T) {
 		cost += west.sendBacklog(central) + central.sendBacklog(west)
 		overlapSize := 0
 		for _, c := range west.Strip.Cells {
-			overlapSize += wire.EstimateCellSize(c)
+			overlapSize += section.EstimateCellSize(c)
 		}
 		share := float64(cost) / float64(overlapSize)
 		t.Logf("%d differing keys: %d bytes, %.2f%% of the overlap", test.differenceCount, cost, 100*share)

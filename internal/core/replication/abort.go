@@ -2,6 +2,16 @@ package replication
 
 import (
 	"fmt"
+	"time"
+)
+
+const (
+	// commitTimeout is how long a record may wait before the owner aborts it.
+	commitTimeout = time.Second
+	// abortWriteTimeout is how long an abort may wait for the disk, so that a write fails within 2 s.
+	abortWriteTimeout = 200 * time.Millisecond
+	// pauseGrace is the lateness that reveals a pause, and the time then left for reading queued acknowledgements.
+	pauseGrace = 50 * time.Millisecond
 )
 
 // ErrCommitTimeout fails the records that an abort removed.
@@ -10,28 +20,34 @@ var ErrCommitTimeout = fmt.Errorf("the write was not durable on two machines wit
 func (o *Owner) checkCommitTimeout() {
 	switch {
 	case len(o.pending) == 0:
-	case o.pending[0].appendedAt+commitTimeout > o.clock.Now:
+	case o.pending[0].appendedAt+commitTimeout > o.host.Clock.Now:
 		o.commitTimer.Set(o.pending[0].appendedAt + commitTimeout)
 	case o.commitTimer.Lateness() > pauseGrace && !o.hasUsedGrace:
 		o.hasUsedGrace = true
 		o.commitTimer.SetAfter(pauseGrace)
+	case o.host.Disk.IsStalled() && o.chooseSuccessor() != nil:
+		o.resign(o.chooseSuccessor())
 	default:
 		o.abort()
 	}
 }
 
-// abort removes the uncommitted records. They fail only when the disk has the new epoch, so that a
-// restart cannot revive a write whose client was told that it failed.
+// abort removes the uncommitted records, and keeps the epoch's number, voters and nonces. The records fail
+// only when the disk has the new epoch, so that this node cannot revive a write that it reported as failed.
 func (o *Owner) abort() {
-	o.options.Logger.Warn("aborting uncommitted records", "record_count", len(o.pending), "commit_timeout", commitTimeout)
+	h, header := o.host, o.log.header
+	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", len(o.pending), "commit_timeout", commitTimeout)
 	o.queueTail()
-	o.AbortCount++
+	h.AbortCount++
+	h.pendingBytes -= o.CountPendingBytes()
 	o.truncationCount++
-	o.aborted, o.pending, o.hasUsedGrace = o.pending, nil, false
+	o.aborted, o.pending, o.hasUsedGrace = append(o.aborted, o.pending...), nil, false
 	o.durableEnd = o.commitEnd
-	o.startEpoch(o.replica.header.Backups, o.commitEnd)
+	header.BaseLength, header.Ancestors = o.commitEnd, listAncestors(&header, o.commitEnd)
+	header.Epoch.AbortCount++
+	o.startEpoch(header)
 	o.abortTimer.SetAfter(abortWriteTimeout)
-	o.replicas.disk.AfterDurable(func() { o.failAborted(ErrCommitTimeout) })
+	h.Disk.AfterDurable(func() { o.failAborted(ErrCommitTimeout) })
 }
 
 func (o *Owner) failAborted(err error) {
@@ -45,10 +61,4 @@ func finishAll(list *[]pendingRecord, err error) {
 	for _, record := range records {
 		record.Finish(err)
 	}
-}
-
-// Stop fails every uncommitted record with err. Each may still be adopted by the next recovery.
-func (o *Owner) Stop(err error) {
-	finishAll(&o.aborted, err)
-	finishAll(&o.pending, err)
 }

@@ -4,92 +4,102 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// HandleAppendAck records what a backup holds, and commits what that allows.
-func (o *Owner) HandleAppendAck(message link.Message) error {
+// handleAppendAck records what a replica holds, and commits and confirms what that allows.
+func (h *Host) handleAppendAck(from sender, body []byte) error {
 	var ack wire.AppendAck
-	if err := ack.Decode(message.Body); err != nil || o.recovery != nil || ack.Epoch.Fence != o.replica.fence {
+	if err := ack.Decode(body); err != nil {
 		return err
 	}
-	isSender := func(f *follower) bool { return f.peer == message.Peer }
-	if index := slices.IndexFunc(o.former, isSender); index >= 0 {
-		o.former[index].retryTimer.Stop()
-	}
-	index := slices.IndexFunc(o.followers, isSender)
-	// Only the newest acknowledgement counts, also if it is lower: the backup may have lost its disk.
-	if index < 0 || ack.Epoch != o.replica.header.Epoch || ack.Stamp <= o.followers[index].lastAckStamp {
+	l := h.GetLog(ack.Tile)
+	if l.owner == nil || ack.Epoch != l.header.Epoch {
 		return nil
 	}
-	if ack.Next > o.replica.log.end || ack.Stamp > o.lastStamp || ack.IsInstalled && ack.Next < o.replica.header.BaseLength {
-		return wire.ErrMalformed
+	// Only the newest acknowledgement counts, also if it is lower: the replica may have lost its disk.
+	o, f := l.owner, l.owner.findFollower(from.node.ID)
+	if f == nil || ack.Stamp <= f.lastAckStamp {
+		return nil
 	}
-	f := o.followers[index]
-	f.updatePosition(&ack)
-	if f.isInstalled && !isSoleBackup(&o.replica.header, f.peer.ID) {
-		f.mayClaimToBeSole = false
+	if ack.Next > l.log.end || ack.Stamp > h.Clock.LastStamp || ack.IsInstalled && ack.Next < l.header.BaseLength {
+		return codec.ErrMalformed
 	}
-	isAhead := f.received > o.primary.received && f.received > o.commitEnd
-	if f.canCommit() && (isAhead || !o.primary.canCommit() || o.primary.missCount > 0) {
+	l.noteSender(from)
+	// The appends of one batch would all give the same sample.
+	if f.progress == followerReplicating && f.lastAckAt != h.Clock.Now {
+		f.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.Stamp))
+	}
+	f.lastAckAt = h.Clock.Now
+	from.observeGrant(ack.Grant)
+	from.endBatches(ack.Stamp)
+
+	before := f.summarize()
+	f.updatePosition(&ack, from.nonce)
+	f.restartTimers()
+	if f.member.IsAwaited && f.isInstalled && f.member.Nonce == f.nonce {
+		o.recordChangeHeld(f)
+	}
+	if f.summarize() != before {
+		o.isReviewDue = true
+	}
+	if f.isReliable() && f.received > o.primary.received && f.received > o.commitEnd {
 		o.primary = f
 	}
-	if f.canCommit() {
-		o.reachTimer.SetAfter(reachTimeout)
-	}
-	f.restartTimers(ack.Stamp)
+	o.choosePrimary()
+	l.markDirty()
 	o.advanceCommit()
-	o.reviewMembership(f)
+	o.updateConfirmations()
+	from.updateConfirmations()
 	return nil
 }
 
-func (f *follower) updatePosition(ack *wire.AppendAck) {
-	o := f.owner
-	if f.isSilent {
-		o.options.Logger.Info("backup answers again", "backup", f.node.Name)
-	}
-	if hasLostLog := ack.NeedsHeader || ack.Next < f.received; hasLostLog {
-		f.pacing = pacing{}
-	} else if f.isSilent && f.hasPosition {
-		f.startPacing(ack.Next)
-	}
-	isReturning := f.isSilent || !f.hasPosition || ack.Next < f.received
-	if f.received >= f.catchUpEnd {
-		f.roundTrip.AddSample(o.clock.Now - time.Duration(ack.Stamp))
-	}
-	f.lastAckStamp, f.missCount, f.isSilent, f.isInstalled = ack.Stamp, 0, false, ack.IsInstalled
+// followerSummary holds the state of a follower on which Owner.review depends.
+type followerSummary struct {
+	progress            followerState
+	nonce               uint64
+	isInstalled, canOwn bool
+}
+
+func (f *follower) summarize() followerSummary {
+	return followerSummary{f.progress, f.nonce, f.isInstalled, f.canOwn}
+}
+
+func (f *follower) updatePosition(ack *wire.AppendAck, nonce uint64) {
+	end, previous := f.owner.log.log.end, f.progress
+	hasLostLog := ack.Next < f.received || nonce != f.nonce
+	f.nonce, f.ack, f.canOwn, f.isInstalled, f.lastAckStamp, f.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.Stamp, 0
 	if ack.NeedsHeader {
-		f.hasPosition, f.isDue, f.received = false, true, 0
+		f.isDue, f.inFlight = true, f.inFlight[:0]
+		if previous != followerSilent {
+			f.progress = followerProbing
+		}
 		return
 	}
-	if !f.hasPosition || ack.HasGap && ack.Stamp > f.rewindStamp {
-		f.next, f.rewindStamp, f.isDue = ack.Next, o.lastStamp, ack.Next < o.replica.log.end
+	isReturning := previous == followerProbing || previous == followerSilent
+	if isReturning || ack.HasGap && ack.Stamp > f.rewindStamp {
+		f.next, f.rewindStamp, f.isDue = ack.Next, f.host.Clock.LastStamp, f.isDue || ack.Next < end
 	}
-	f.hasPosition, f.received, f.next = true, ack.Next, max(f.next, ack.Next)
-	if isReturning && o.replica.log.end-f.received > minCatchUpBytes {
-		f.catchUpEnd = o.replica.log.end
+	f.received, f.next = ack.Next, max(f.next, ack.Next)
+	switch {
+	case previous == followerSilent && !ack.IsEmpty && f.startPacing():
+	case (isReturning || hasLostLog) && end-f.received > minCatchUpBytes:
+		f.progress, f.catchUpEnd, f.pacing.endAt = followerCatchingUp, end, 0
+	case isReturning || f.received >= f.catchUpEnd:
+		f.progress = followerReplicating
 	}
 }
 
-func (f *follower) restartTimers(ackStamp uint64) {
-	o := f.owner
-	f.inFlight = slices.DeleteFunc(f.inFlight, func(stamp uint64) bool { return stamp <= ackStamp })
-	if f == o.primary {
-		o.hedgeTimer.Stop()
-	}
+func (f *follower) restartTimers() {
+	f.inFlight = slices.DeleteFunc(f.inFlight, func(stamp uint64) bool { return stamp <= f.lastAckStamp })
 	if len(f.inFlight) > 0 {
-		f.unansweredSince = o.clock.Now
-		f.setRetryTimer(o.clock.Now)
+		f.unansweredSince = f.host.Clock.Now
+		f.setRetryTimer()
 		return
 	}
 	f.retryTimer.Stop()
 	f.transfer.Cancel()
 	// With nothing in flight, bytes that were sent and are not acknowledged were lost.
 	f.next = f.received
-	interval := secondaryHeartbeat
-	if f == o.primary {
-		interval = primaryHeartbeat
-	}
-	f.idleTimer.Set(time.Duration(ackStamp) + interval)
 }

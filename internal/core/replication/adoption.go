@@ -3,90 +3,114 @@ package replication
 import (
 	"fmt"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-func (r *recovery) beginFetch() {
-	r.phase, r.missCount = phaseFetch, 0
-	r.plan = r.owner.replica.planSplice(&r.adopted.Header, r.adopted.Retention)
-	r.continueFetch()
+// adoption is the state of a won election, until the new epoch is on its way to the disk.
+type adoption struct {
+	members []stored.Member
+	// source has the greatest log, and parent is that log's header.
+	source vote
+	parent stored.Header
+	// plan collects what the own replica lacks.
+	plan    splice
+	machine StateMachine
+	// unloaded holds the adopted records that machine has not applied yet.
+	unloaded []byte
 }
 
-func (r *recovery) getFetchOffset() uint64 { return r.plan.offset + uint64(len(r.data)) }
-
-func (r *recovery) continueFetch() {
-	if r.getFetchOffset() < r.adopted.End {
-		r.sendRequests()
+func (e *election) beginAdoption(members []stored.Member) {
+	l := e.log
+	source, parent := e.findGreatest()
+	e.adoption = adoption{members: members, source: *source, parent: parent}
+	if o := l.owner; o != nil {
+		assert(source.Process == l.host.self, "an owner that has seen no later epoch has the greatest log")
+		l.endElection()
+		o.startEpoch(e.makeHeader(o.tenure, l.log.end))
 		return
 	}
-	r.retryTimer.Stop()
-	if err := r.adopt(); err != nil {
-		r.owner.application.Fail(err)
+	e.phase, e.attemptCount, e.plan = phaseFetch, 0, l.planSplice(&parent, source.Log.Retention)
+	if parent.Epoch.Number == 0 {
+		e.plan.data = e.seed.Records
+	}
+	e.continueFetch()
+}
+
+func (e *election) makeHeader(tenure, length uint64) stored.Header {
+	l := e.log
+	return stored.Header{
+		Epoch: stored.Epoch{Number: e.number}, Tenure: tenure, BaseLength: length, Members: e.members,
+		Generation: max(e.parent.Generation, l.host.Topology.Generation), Definition: l.definition.Definition,
+		Ancestors: listAncestors(&e.parent, min(length, e.source.Log.End)),
 	}
 }
 
-// HandleFetchReply adds a part of the adopted log.
-func (o *Owner) HandleFetchReply(message link.Message) error {
+func (e *election) continueFetch() {
+	l := e.log
+	if e.plan.getEnd() >= e.source.Log.End {
+		e.beginLoad()
+		return
+	}
+	source := l.host.getContact(e.source.Node)
+	source.send((&wire.Fetch{Tile: l.tile, Round: e.round, Number: e.number, Offset: e.plan.getEnd()}).Append(nil, wire.TypeFetch))
+	e.retryTimer.SetAfter(source.roundTrip.GetTimeout(e.attemptCount + 1))
+}
+
+func (h *Host) handleFetchReply(from sender, body []byte) error {
 	var reply wire.Fetch
-	r := o.recovery
-	if err := reply.Decode(message.Body); err != nil || r == nil || r.phase != phaseFetch || r.source == nil ||
-		message.Peer.ID != r.source.node.ID || reply.Request != r.request || reply.Offset != r.getFetchOffset() {
+	if err := reply.Decode(body); err != nil {
 		return err
 	}
-	if len(reply.Data) == 0 {
-		o.application.Supersede(r.request.Incarnation)
-		return nil
+	switch e := h.GetLog(reply.Tile).election; {
+	case e == nil || e.phase != phaseFetch || reply.Round != e.round || from.getProcess() != e.source.Process || reply.Offset != e.plan.getEnd():
+	case len(reply.Data) == 0:
+		e.restart()
+	default:
+		e.plan.data = append(e.plan.data, reply.Data[:min(uint64(len(reply.Data)), e.source.Log.End-reply.Offset)]...)
+		e.attemptCount = 0
+		e.continueFetch()
 	}
-	r.data, r.missCount = append(r.data, reply.Data[:min(uint64(len(reply.Data)), r.adopted.End-reply.Offset)]...), 0
-	r.continueFetch()
 	return nil
 }
 
-// adopt starts the first epoch of the new incarnation from the greatest log.
-func (r *recovery) adopt() error {
-	o := r.owner
+// beginLoad applies the log before the epoch starts, so that a topology that cannot hold it changes no replica.
+func (e *election) beginLoad() {
+	l, h, plan := e.log, e.log.host, &e.plan
 	var records []byte
-	if r.plan.offset > r.plan.Start {
-		records = o.replica.log.read(nil, r.plan.Start, r.plan.offset)
+	if plan.offset > plan.Start {
+		records = l.log.read(nil, plan.Start, plan.offset)
 	}
-	records = trimPartialRecord(append(records, r.data...))
-	missing, err := o.application.PrepareLog(records)
-	if err != nil {
-		return fmt.Errorf("the topology would drop stored data: %w", err)
-	}
-	length := r.plan.Start + uint64(len(records))
-	r.plan.offset = min(r.plan.offset, length)
-
-	var backups []topology.NodeID
-	for _, f := range o.followers {
-		w := r.findWitness(f.peer.ID)
-		f.mayClaimToBeSole = w == r.sole || w.reply != nil && isSoleBackup(&w.reply.Log.Header, f.peer.ID)
-		if r.sole == nil || w == r.sole {
-			backups = append(backups, f.peer.ID)
-		}
-	}
-	for _, w := range r.witnesses[len(o.followers):] {
-		o.former = append(o.former, o.newFollower(w.node))
-	}
-	header := o.deriveHeader(&r.adopted.Header, wire.Epoch{Fence: r.request}, backups, length)
-	header.BaseLength += uint64(len(missing))
-	o.recovery, o.commitEnd, o.durableEnd = nil, header.BaseLength, header.BaseLength
-	o.installEpoch(header, r.plan, append(records[r.plan.offset-r.plan.Start:], missing...))
-	o.options.Logger.Info("adopted log", "incarnation", r.request.Incarnation, "log_bytes", len(records), "fetched_bytes", len(r.data), "backup_count", len(backups))
-	return nil
+	records = trimPartialRecord(append(records, plan.data...))
+	plan.offset = min(plan.offset, plan.Start+uint64(len(records)))
+	plan.data = records[plan.offset-plan.Start:]
+	e.phase, e.unloaded, e.machine = phaseLoad, records, h.Application.NewStateMachine(l.definition)
+	e.retryTimer.Stop()
+	h.loading = append(h.loading, e)
 }
 
-// trimPartialRecord drops a last record of which a backup holds only the beginning. It cannot have committed.
-func trimPartialRecord(records []byte) []byte {
-	rest := records
-	for len(rest) > 0 {
-		_, next, err := wire.SplitFrame(rest)
-		if err != nil {
-			break
-		}
-		rest = next
+// continueLoad applies about maxBytes, starts the epoch after the last record, and returns the bytes applied.
+func (e *election) continueLoad(maxBytes int) int {
+	if e.phase != phaseLoad {
+		return 0
 	}
-	return records[:len(records)-len(rest)]
+	l, h := e.log, e.log.host
+	rest, err := e.machine.Load(e.unloaded, maxBytes)
+	if err != nil {
+		l.endElection()
+		h.Application.Fail(fmt.Errorf("the topology would drop stored data: %w", err))
+		return 0
+	}
+	byteCount := len(e.unloaded) - len(rest)
+	if e.unloaded = rest; len(rest) > 0 {
+		return byteCount
+	}
+	l.endElection()
+	for _, v := range e.votes {
+		if v.LeaseWait > 0 {
+			l.leaseEnd = max(l.leaseEnd, v.receivedAt+v.LeaseWait)
+		}
+	}
+	l.becomeOwner(e)
+	return byteCount
 }

@@ -2,120 +2,61 @@ package replication
 
 import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
-
-// Backup holds replicas of other nodes' logs. It runs from the node's start, during its own recovery too.
-type Backup struct {
-	replicas *Replicas
-	link     *link.Link
-	staged   map[topology.NodeID]*stagedLog
-	fetches  map[topology.NodeID]*fetchReply
-	scratch  []byte
-}
 
 // stagedLog collects a log that will replace a replica once it is complete (invariant 1).
 type stagedLog struct {
-	header wire.LogHeader
+	header stored.Header
 	splice
-	data []byte
 }
 
-func (s *stagedLog) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
-
-type fetchReply struct {
-	request  wire.Fence
-	offset   uint64
-	transfer *link.Transfer
-}
-
-// NewBackup returns the backup role of a node.
-func NewBackup(replicas *Replicas, l *link.Link) *Backup {
-	return &Backup{replicas: replicas, link: l, staged: map[topology.NodeID]*stagedLog{}, fetches: map[topology.NodeID]*fetchReply{}}
-}
-
-// raiseFence reports whether the start named by fence may change r, and if so fences out all earlier ones.
-func (b *Backup) raiseFence(r *replica, fence wire.Fence) bool {
-	if fence.Incarnation > r.fence.Incarnation {
-		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryFence, Fence: fence})
-		delete(b.staged, r.owner)
-	}
-	return fence == r.fence
-}
-
-// HandleQuery answers a query or a fence, even for an owner of which the node has no record.
-func (b *Backup) HandleQuery(message link.Message) error {
-	var query wire.Query
-	if err := query.Decode(message.Body); err != nil || b.replicas.disk.IsFull() {
-		return err
-	}
-	r := b.replicas.get(message.Peer.ID)
-	b.raiseFence(r, query.Fence)
-	b.sendState(message.Peer, r, query.Fence)
-	return nil
-}
-
-func (b *Backup) sendState(owner *link.Peer, r *replica, request wire.Fence) {
-	reply := wire.QueryReply{Request: request, Fence: r.fence, Log: r.getState()}
-	b.replicas.disk.AfterDurable(func() { b.link.Send(owner, wire.ClassCommit, reply.Append(nil)) })
-}
-
-// HandleFetch returns a part of a replica to its recovering owner.
-func (b *Backup) HandleFetch(message link.Message) error {
-	var fetch wire.Fetch
-	if err := fetch.Decode(message.Body); err != nil {
-		return err
-	}
-	if previous := b.fetches[message.Peer.ID]; previous != nil && previous.transfer.IsActive() {
-		if previous.request == fetch.Request && previous.offset >= fetch.Offset {
-			return nil
-		}
-		previous.transfer.Cancel()
-	}
-	r := b.replicas.get(message.Peer.ID)
-	fetch.Data = nil
-	if r.fence == fetch.Request && r.header.Epoch == fetch.Epoch && r.log.start <= fetch.Offset && fetch.Offset < r.log.end {
-		fetch.Data = r.log.read(nil, fetch.Offset, min(fetch.Offset+uint64(b.link.GetCatchUpSize()), r.log.end))
-	}
-	transfer := b.link.SendCatchUp(message.Peer, fetch.Append(nil, wire.TypeFetchReply))
-	b.fetches[message.Peer.ID] = &fetchReply{fetch.Request, fetch.Offset, transfer}
-	return nil
-}
-
-// HandleAppend extends or replaces a replica, and acknowledges once that is durable.
-func (b *Backup) HandleAppend(message link.Message) error {
+// handleAppend extends or replaces a replica, and acknowledges once that is durable.
+func (h *Host) handleAppend(from sender, body []byte) error {
 	var request wire.Append
-	if err := request.Decode(message.Body); err != nil || b.replicas.disk.IsFull() {
+	if err := request.Decode(body); err != nil || h.Disk.IsFull() {
 		return err
 	}
-	owner, epoch := message.Peer, request.Header.Epoch
-	if epoch.Incarnation == 0 {
-		return wire.ErrMalformed
-	}
-	r := b.replicas.get(owner.ID)
-	if !b.raiseFence(r, epoch.Fence) {
-		b.sendState(owner, r, epoch.Fence)
+	l, epoch := h.GetLog(request.Tile), request.Header.Epoch
+	switch l.noteSender(from); {
+	case epoch.Number == 0:
+		return codec.ErrMalformed
+	case epoch.Number < max(l.fence.Number, l.floor):
+		from.send(l.describe(&wire.Query{}).Append(nil))
+		return nil
+	case epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
 		return nil
 	}
-	staged := b.staged[owner.ID]
-	if epoch.Compare(r.header.Epoch) < 0 || staged != nil && epoch.Compare(staged.header.Epoch) < 0 {
-		return nil
+	// A number has one winner, so a fence for another candidate with this number binds nothing any longer.
+	if fence := (stored.Fence{Number: epoch.Number, Candidate: from.getProcess()}); fence != l.fence {
+		l.becomeBackup(ErrNotOwner)
+		l.raiseFence(fence)
 	}
-	ack := wire.AppendAck{Epoch: epoch, Stamp: request.Stamp}
-	switch {
-	case request.IsRelease:
-		// A staged log may rely on the prefix that this drops.
-		delete(b.staged, r.owner)
-		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryInstall})
-	case epoch == r.header.Epoch && request.Start <= r.log.end && staged == nil:
-		b.extend(r, &request, &ack)
-	default:
-		b.stage(r, &request, &ack)
+	if l.resignation.Number != epoch.Number {
+		l.follow(from)
 	}
-	b.replicas.disk.AfterDurable(func() {
-		b.scratch = ack.Append(b.scratch[:0])
-		b.link.Send(owner, wire.ClassCommit, b.scratch)
+	l.mayHaveGranted, l.mayLeave = true, request.MayLeave
+
+	ack := wire.AppendAck{Tile: l.tile, Epoch: epoch, IsEmpty: l.isEmpty(), Grant: from.makeGrant(request.Stamp)}
+	if epoch == l.header.Epoch && request.Start <= l.log.end && l.staged == nil {
+		l.extend(&request, &ack)
+	} else {
+		l.stage(&request, &ack)
+	}
+	header := &l.header
+	if l.staged != nil {
+		header = &l.staged.header
+	}
+	if request.IsCommitted && header.Epoch == epoch && l.committedEpoch != epoch {
+		l.noteCommitted(epoch)
+		h.Application.ObserveOwner(l.tile, from.node.ID, header.Tenure)
+	}
+	ack.CanOwn = l.canOwn(header)
+	h.Disk.AfterDurable(func() {
+		h.message = ack.Append(h.message[:0])
+		from.send(h.message)
 	})
 	return nil
 }
@@ -128,33 +69,154 @@ func selectNewData(request *wire.Append, end uint64) (data []byte, hasGap bool) 
 	return request.Data[min(end-request.Offset, uint64(len(request.Data))):], false
 }
 
-func (b *Backup) extend(r *replica, request *wire.Append, ack *wire.AppendAck) {
-	data, hasGap := selectNewData(request, r.log.end)
+func (l *Log) extend(request *wire.Append, ack *wire.AppendAck) {
+	data, hasGap := selectNewData(request, l.log.end)
 	if len(data) > 0 {
-		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryAppend, Offset: r.log.end, Data: data})
+		l.write(stored.Entry{Type: stored.EntryAppend, Offset: l.log.end, CommitEnd: request.CommitEnd, Data: data})
 	}
-	if request.Start > r.log.start && request.SnapshotEnd <= r.log.end {
-		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryTrim, Retention: request.Retention})
+	if request.Start > l.log.start && request.SnapshotEnd <= l.log.end {
+		l.write(stored.Entry{Type: stored.EntryTrim, Retention: request.Retention})
 	}
-	ack.IsInstalled, ack.HasGap, ack.Next = true, hasGap, r.log.end
+	l.raiseCommitEnd(request.CommitEnd)
+	ack.IsInstalled, ack.HasGap, ack.Next = true, hasGap, l.log.end
 }
 
-func (b *Backup) stage(r *replica, request *wire.Append, ack *wire.AppendAck) {
-	staged := b.staged[r.owner]
-	if staged == nil || staged.header.Epoch != request.Header.Epoch || staged.getEnd() < request.Start {
+func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
+	if l.staged == nil || l.staged.header.Epoch != request.Header.Epoch || l.staged.getEnd() < request.Start {
 		if !request.HasHeader {
 			ack.NeedsHeader = true
 			return
 		}
-		staged = &stagedLog{header: request.Header, splice: r.planSplice(&request.Header, request.Retention)}
-		b.staged[r.owner] = staged
+		l.restage(request)
 	}
+	staged := l.staged
 	data, hasGap := selectNewData(request, staged.getEnd())
 	staged.data = append(staged.data, data...)
 	ack.HasGap, ack.Next = hasGap, staged.getEnd()
-	if ack.Next >= max(staged.header.BaseLength, staged.SnapshotEnd) {
-		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryInstall, Header: staged.header, Retention: staged.Retention, Offset: staged.offset, Data: staged.data})
-		delete(b.staged, r.owner)
-		ack.IsInstalled = true
+	if ack.Next < max(staged.header.BaseLength, staged.SnapshotEnd) {
+		return
 	}
+	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {
+		staged.header.RemoveAwaited(self.Node)
+	}
+	l.install(staged.header, staged.splice)
+	l.raiseCommitEnd(request.CommitEnd)
+	ack.IsInstalled = true
+}
+
+// restage begins to collect the log of request. It keeps what it has collected of an ancestor, so that a
+// series of aborts or elections cannot keep a replica from catching up.
+func (l *Log) restage(request *wire.Append) {
+	plan := l.planSplice(&request.Header, request.Retention)
+	if old := l.staged; old != nil {
+		common := getCommonLength(&request.Header, old.header.Epoch, old.getEnd())
+		if common > plan.offset && common >= max(old.offset, request.Start) {
+			plan = splice{old.Retention, old.offset, old.data[:common-old.offset]}
+		}
+	}
+	l.staged = &stagedLog{request.Header, plan}
+}
+
+// handleQuery answers a query or a request for a fence, even for a tile of which the node has no record.
+func (h *Host) handleQuery(from sender, body []byte) error {
+	var query wire.Query
+	if err := query.Decode(body); err != nil || query.Number != 0 && h.Disk.IsFull() {
+		return err
+	}
+	l := h.GetLog(query.Tile)
+	if l.noteSender(from); query.Resignation.Number > l.resignation.Number {
+		l.resignation = query.Resignation
+	}
+	if query.Number != 0 {
+		l.grantFence(from, &query)
+		answer := l.describe(&query).Append(nil)
+		h.Disk.AfterDurable(func() { from.send(answer) })
+		return nil
+	}
+	hasResigned := l.resignation.Number != 0 && l.resignation.Number == l.fence.Number
+	switch {
+	case l.owner != nil:
+		l.owner.handleQuery(from)
+	case query.IsOwner:
+	case l.leader.contact != nil && (l.leader.contact == from.contact || hasResigned):
+		l.loseLeader()
+	case l.election != nil:
+		l.election.handleQuery(from)
+	default:
+		l.Suspect()
+	}
+	from.send(l.describe(&query).Append(nil))
+	return nil
+}
+
+// grantFence accepts only a greater number. The candidate then has one failure timeout for its first append.
+func (l *Log) grantFence(from sender, query *wire.Query) {
+	if query.Number > max(l.fence.Number, l.floor) {
+		l.follow(from)
+		l.raiseFence(stored.Fence{Number: query.Number, Candidate: from.getProcess()})
+		l.electionTimer.SetAfter(l.host.FailureTimeout)
+	}
+}
+
+func (l *Log) describe(query *wire.Query) *wire.Answer {
+	h := l.host
+	answer := &wire.Answer{
+		Tile: l.tile, Round: query.Round, Fence: l.fence, Floor: l.floor, Log: l.getState(), Lost: l.lost,
+		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase != phaseQuery,
+		CanOwn: l.canOwn(&l.header), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
+		Generation: h.Topology.Generation, Placement: l.listPlacement(),
+	}
+	if suspect := h.getContact(query.Suspect); suspect != nil {
+		suspect.suspect()
+		answer.FindsSuspectSilent = suspect.isSilent()
+	}
+	return answer
+}
+
+type fetchReply struct {
+	round, offset uint64
+	transfer      *link.Transfer
+}
+
+// handleFetch returns a part of a replica to the candidate that has fenced it.
+func (h *Host) handleFetch(from sender, body []byte) error {
+	var fetch wire.Fetch
+	if err := fetch.Decode(body); err != nil {
+		return err
+	}
+	l := h.GetLog(fetch.Tile)
+	if previous := l.fetchReply; previous.transfer.IsActive() && previous.round == fetch.Round && previous.offset >= fetch.Offset {
+		return nil
+	}
+	l.fetchReply.transfer.Cancel()
+	fetch.Data = nil
+	if l.fence == (stored.Fence{Number: fetch.Number, Candidate: from.getProcess()}) && l.log.start <= fetch.Offset && fetch.Offset < l.log.end {
+		fetch.Data = l.log.read(nil, fetch.Offset, min(fetch.Offset+uint64(h.Link.GetCatchUpSize()), l.log.end))
+	}
+	l.fetchReply = fetchReply{fetch.Round, fetch.Offset, h.Link.SendCatchUp(from.peer, fetch.Append(nil, wire.TypeFetchReply))}
+	return nil
+}
+
+// handleRelease stores a floor, and then drops a replica that no later epoch has fenced.
+func (h *Host) handleRelease(body []byte) error {
+	var release wire.Release
+	if err := release.Decode(body); err != nil {
+		return err
+	}
+	l := h.GetLog(release.Tile)
+	if release.Floor > l.floor {
+		l.write(stored.Entry{Type: stored.EntryFloor, Floor: release.Floor})
+	}
+	if l.fence.Number > release.Floor || l.isEmpty() && l.staged == nil {
+		return nil
+	}
+	h.Logger.Info("dropping a released replica", "tile", l.getName(), "floor", release.Floor)
+	if previous := h.getContact(l.fence.Candidate.Node); previous != nil {
+		previous.ownChangeCount++
+	}
+	l.becomeBackup(ErrNotOwner)
+	l.staged = nil
+	l.write(stored.Entry{Type: stored.EntryInstall})
+	l.loseLeader()
+	return nil
 }

@@ -1,32 +1,49 @@
-// Package replication keeps a node's log durable on two machines.
+// Package replication keeps each tile's log durable on two machines, and elects the tile's owner.
 //
-// A log is a byte stream of length-prefixed records, addressed by offset. Its Owner holds one
-// replica, and the Backup role of two other nodes holds one each. Backups never parse records.
+// A log is a byte stream of length-prefixed records, addressed by offset. It has three replicas, of which
+// two or three are voters. Only the owner parses records. A Host holds the Log of each tile on its node, and
+// one contact for each other node, so liveness and confirmations cost the same for one tile as for many.
 //
-// Commit. A record commits when it is durable on the owner and on either counted backup. The owner
-// sends to one backup while its own fsync runs, and hedges to the other if that one is late.
+// A process cannot tell that its disk is old, or that it has forgotten a promise. Each start therefore
+// draws a nonce, an epoch's header lists the nonces of the voters that answered its election, and a voter
+// is verified only while it runs with the listed nonce.
 //
-// Abort. If a record misses commitTimeout, the owner durably starts an epoch that ends the log at
-// the commit offset, and only then fails the pending records.
+// Commit. A record commits when it is durable on the owner and on one other verified voter. If it misses
+// commitTimeout, the owner aborts: it starts an epoch that ends the log at the commit offset.
 //
-// Recovery. A node cannot tell that its disk is old, so every start is a recovery: query the
-// backups, persist a higher incarnation, have them fence lower ones, adopt the greatest log by
-// (epoch, length), and make a new epoch of it durable on the owner and a backup.
+// Election. A new owner, a restarted voter and a change of voters each need a new epoch. When owner A fails,
+// and B and C have both probed it in vain:
 //
-// Exclusion. A backup that stays silent is left out of the next epoch's header, so that a later
-// recovery can use the other alone.
+//	B -> C  Query                 collects nonces, and asks whether C still follows an owner
+//	C -> B  Answer                B and C are a verified majority; B durably fences itself for number n
+//	B -> C  Query(n)              C durably fences itself, and so stops acknowledging A
+//	C -> B  Answer(fence n, log)  B adopts the greater log by (epoch, length), and fetches what it lacks
+//	                              B durably installs the header of epoch n
+//	B -> C  Append(header)        C installs it
+//	C -> B  AppendAck             the epoch commits; B serves once the lease that B and C gave A has ended
+//
+// quorum.go has the rules that decide whether the answers suffice, and which voters the epoch gets.
 //
 // Invariants:
 //
 //  1. A replica takes an epoch only atomically with the whole log that the epoch began with.
 //     Otherwise an almost empty replica would win the comparison of logs.
 //  2. The fence is stored apart from the epoch, so a fenced empty replica does not win it either.
-//  3. While a backup may hold a header that names it alone, the other backup does not count.
-//     Otherwise a recovery with the first alone would miss committed records.
-//  4. A backup's reply describes only what is already durable.
+//  3. A replica's fence and epoch never fall, and its epoch's number never exceeds its fence's.
+//  4. An acknowledgement or a fenced answer describes only what is already durable.
+//  5. An owner sends a header only after its own disk has it.
+//  6. While a change of voters is incomplete, nothing commits.
+//  7. An owner confirms nothing until its present epoch, an abort's included, has committed.
 //
-// Snapshots are ordinary records: the node rewrites its live state into the log and then trims what
-// came before. A lagging backup therefore needs no second transfer protocol; it receives the log
-// from its start. The rejected alternative, folding the log on each replica, parses every write
-// three times and needs background work on one-core machines (journal/log-snapshots.md).
+// Snapshots are ordinary records: the owner rewrites its live state into the log and then trims what came
+// before. A lagging replica therefore needs no second transfer protocol (journal/log-snapshots.md).
 package replication
+
+import "fmt"
+
+// assert stops the node if an invariant is broken.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic(fmt.Errorf("replication: broken invariant: %s", invariant))
+	}
+}

@@ -6,229 +6,349 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
-	// primaryHeartbeat plus silenceTimeout is below the 1 s after which an idle owner without backups
-	// must refuse writes. silenceTimeout outlasts a 500 ms pause of both backups.
-	primaryHeartbeat = 300 * time.Millisecond
-	silenceTimeout   = 620 * time.Millisecond
-	// silenceMissCount keeps an owner that was itself paused from declaring a backup silent.
+	// A replica that leaves silenceMissCount appends unanswered for silenceTimeout is silent, even if its node
+	// answers probes: its disk is stalled. The count keeps an owner that was itself paused from deciding so.
+	silenceTimeout   = 850 * time.Millisecond
 	silenceMissCount = 3
-	// The other backup gets its records when maxLazyBytes have gathered, and at least every
-	// secondaryHeartbeat. maxLazyBytes is what a hedge must send first, so it is a few datagrams.
-	secondaryHeartbeat = time.Second
-	maxLazyBytes       = 8 << 10
-	// A busy log fills maxLazyBytes in a millisecond, which would keep the other backup's disk as busy as
-	// the first's. Its batches are therefore minLazyInterval apart, unless they reach maxBusyLazyBytes.
+	// The secondary gets its records at once when maxLazyBytes have gathered. That is what a hedge must
+	// send first, so it is a few datagrams.
+	maxLazyBytes = 8 << 10
+	// A busy log fills maxLazyBytes in a millisecond, which would keep the secondary's disk as busy as the
+	// primary's. Its batches are therefore minLazyInterval apart, unless they reach maxBusyLazyBytes.
 	minLazyInterval  = 8 * time.Millisecond
 	maxBusyLazyBytes = 64 << 10
 	// maxHedgeDelay bounds what a paused or lossy primary adds to a typical commit.
 	maxHedgeDelay = 6 * time.Millisecond
-	// maxAppendsInFlight lets one append travel while the backup syncs another. Records that arrive
-	// beyond that share a message, so packets and fsyncs per write fall as the load rises.
+	// maxAppendsInFlight and maxAppendSize bound the bytes that one loss makes the owner send again.
 	maxAppendsInFlight = 2
-	// maxAppendSize bounds the bytes that one loss makes the owner send again.
-	maxAppendSize = 256 << 10
-	// minCatchUpBytes is the lag from which a returning backup is fed within the gossip budget.
+	maxAppendSize      = 256 << 10
+	// minCatchUpBytes is the lag from which a returning replica is fed within the gossip budget.
 	minCatchUpBytes = 2 * maxLazyBytes
 )
 
-// follower is the owner's state of one backup.
+type followerState uint8
+
+const (
+	// followerProbing has not said which offset it needs. It gets one empty append at a time.
+	followerProbing followerState = iota
+	// followerCatchingUp gets the log up to catchUpEnd within the gossip budget, and cannot commit meanwhile.
+	followerCatchingUp
+	followerReplicating
+	// followerSilent does not answer. It gets one empty append at a time, while its node answers probes.
+	followerSilent
+)
+
+// follower is the owner's state of one other replica.
 type follower struct {
+	*contact
 	owner *Owner
-	node  *topology.Peer
-	peer  *link.Peer
-	// mayClaimToBeSole reports that the backup may hold a header that names it alone (invariant 3).
-	mayClaimToBeSole bool
+	// member is its entry in the present header. isPlaced reports that the topology places it.
+	member   stored.Member
+	isPlaced bool
+	progress followerState
 
-	// hasPosition reports that the backup has said which offset it needs. isInstalled reports that it
-	// durably holds the present epoch up to received; otherwise it has only staged that much.
-	hasPosition, isInstalled bool
-	received, next           uint64
-	// catchUpEnd is the end of the bytes that count as bulk catch-up.
-	catchUpEnd uint64
-	pacing     pacing
-	flow       link.Flow
-	// isDue makes the next Flush send an append even if it is empty or the backup is the secondary.
-	isDue bool
+	// nonce, ack and canOwn are from its latest acknowledgement. ack is zero until it has answered in this epoch.
+	nonce  uint64
+	ack    wire.Grant
+	canOwn bool
+	// isInstalled reports that it durably holds the present epoch up to received; otherwise it has only staged that much.
+	isInstalled    bool
+	received, next uint64
+	catchUpEnd     uint64
+	pacing         pacing
 
+	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
+	// isBlocked and isLazy mark its membership in the lists of its contact.
+	isDue, isBlocked, isLazy bool
+	// mayLeave is the value of wire.Append.MayLeave.
+	mayLeave      bool
+	sentCommitEnd uint64
+	sentAt        time.Duration
 	// inFlight holds the stamps of unanswered appends, oldest first.
 	inFlight                  []uint64
 	lastAckStamp, rewindStamp uint64
 	transfer                  *link.Transfer
-	roundTrip                 link.RoundTrip
-	missCount                 int
+	timeoutCount              int
 	unansweredSince           time.Duration
-	isSilent                  bool
-	retryTimer, idleTimer     timer.Timer
+	retryTimer                timer.Timer
 }
 
-func (o *Owner) newFollower(node *topology.Peer) *follower {
-	f := &follower{owner: o, node: node, peer: o.link.GetPeer(node.ID), roundTrip: o.link.NewRoundTrip()}
-	o.clock.Init(&f.retryTimer, f.handleTimeout)
-	o.clock.Init(&f.idleTimer, f.sendHeartbeats)
+// updateFollowers gives the owner a follower for each node that the topology places or the header lists.
+func (o *Owner) updateFollowers() {
+	l := o.log
+	contacts, previous := l.listReplicas(), o.followers
+	o.followers = nil
+	for _, f := range previous {
+		if !slices.Contains(contacts, f.contact) {
+			f.remove()
+		}
+	}
+	for _, c := range contacts {
+		index := slices.IndexFunc(previous, func(f *follower) bool { return f.contact == c })
+		if index < 0 {
+			index, previous = len(previous), append(previous, o.newFollower(c))
+		}
+		previous[index].member = l.header.GetMember(c.node.ID)
+		o.followers = append(o.followers, previous[index])
+	}
+	if !slices.Contains(o.followers, o.primary) {
+		o.primary = o.followers[0]
+	}
+}
+
+func (o *Owner) newFollower(c *contact) *follower {
+	f := &follower{contact: c, owner: o, isPlaced: slices.Contains(o.log.route.Replicas, c.node), unansweredSince: o.host.Clock.Now}
+	f.nonce, f.pacing.flow.HandleGrant = o.log.header.GetMember(c.node.ID).Nonce, o.log.markDirty
+	if c.state == contactLost {
+		f.progress = followerSilent
+	}
+	o.host.Clock.Init(&f.retryTimer, f.handleTimeout)
+	o.host.Clock.Init(&f.pacing.timer, o.log.markDirty)
+	c.followers = append(c.followers, f)
+	c.armIdleTimer()
 	return f
 }
 
-// isCounted reports whether the backup's acknowledgement can commit a record.
-func (f *follower) isCounted() bool {
-	for _, other := range f.owner.followers {
-		if other != f && other.mayClaimToBeSole {
-			return false
-		}
-	}
-	return slices.Contains(f.owner.replica.header.Backups, f.peer.ID)
-}
-
-func (f *follower) isCaughtUp() bool {
-	return f.hasPosition && !f.isSilent && f.received >= f.catchUpEnd
-}
-
-func (f *follower) canCommit() bool { return f.isCaughtUp() && f.isCounted() }
-
-func (f *follower) resetForEpoch(length uint64) {
-	f.received, f.next, f.catchUpEnd = min(f.received, length), min(f.next, length), min(f.catchUpEnd, length)
-	f.isInstalled, f.isDue, f.inFlight = false, true, f.inFlight[:0]
+func (f *follower) remove() {
+	f.followers = slices.DeleteFunc(f.followers, func(other *follower) bool { return other == f })
+	f.retryTimer.Stop()
+	f.pacing.timer.Stop()
 	f.transfer.Cancel()
 }
 
-// sendHeartbeats also serves the other backup if its turn is near, which saves an idle node a wake-up.
-func (f *follower) sendHeartbeats() {
-	f.isDue = true
-	for _, other := range f.owner.followers {
-		other.isDue = other.isDue || other.idleTimer.IsArmed() && other.idleTimer.Lateness() > -primaryHeartbeat/2
+func (o *Owner) findFollower(node topology.NodeID) *follower {
+	for _, f := range o.followers {
+		if f.node.ID == node {
+			return f
+		}
 	}
+	return nil
 }
 
-// isEager reports whether the backup gets each record at once.
+// isVerified reports whether the replica's acknowledgements count. A roll-out that moves nodes can put two
+// voters on one machine for a while.
+func (f *follower) isVerified() bool {
+	return f.member.IsVoter && f.member.Nonce == f.nonce && f.node.Machine != f.host.Topology.Self.Machine
+}
+
+// canCommit reports whether a new record may count on the replica.
+func (f *follower) canCommit() bool {
+	return f.isVerified() && f.state != contactLost && (f.progress == followerReplicating || f.progress == followerProbing)
+}
+
+// isResponsive reports that the replica has answered an append, and has not fallen silent since.
+func (f *follower) isResponsive() bool {
+	return f.lastAckStamp != 0 && f.progress != followerSilent && !f.isSilent()
+}
+
+// isCurrent reports that the replica holds the present epoch, and lacks only what is on its way.
+func (f *follower) isCurrent() bool {
+	return f.isInstalled && f.progress == followerReplicating && !f.isSilent()
+}
+
+func (f *follower) assumePosition(nonce, end uint64) {
+	if log := &f.owner.log.log; end >= log.start && log.end-end <= maxAppendSize {
+		f.progress, f.next = followerReplicating, end
+		// Until it is installed, received only tells where to send from again.
+		f.received = end
+	}
+	f.nonce = nonce
+}
+
+func (f *follower) resetForEpoch() {
+	length := f.owner.log.header.BaseLength
+	f.received, f.next, f.catchUpEnd = min(f.received, length), min(f.next, length), min(f.catchUpEnd, length)
+	f.isInstalled, f.ack, f.inFlight = false, wire.Grant{}, f.inFlight[:0]
+	if f.member.Nonce != 0 && f.lastAckStamp == 0 {
+		f.nonce = f.member.Nonce
+	}
+	f.retryTimer.Stop()
+	f.transfer.Cancel()
+	f.markDue()
+}
+
+func (f *follower) markDue() {
+	f.isDue = true
+	f.owner.log.markDirty()
+}
+
+// askAgain sends an append now, because the node has returned, restarted or stopped following some tile.
+func (f *follower) askAgain() {
+	if f.timeoutCount > 0 && !f.transfer.IsActive() {
+		f.inFlight, f.next = f.inFlight[:0], f.received
+	}
+	f.markDue()
+	f.owner.reviewSoon()
+}
+
+// isEager reports whether the replica gets each record at once.
 func (f *follower) isEager() bool {
 	o := f.owner
-	return f == o.primary || o.options.SendToBothBackups || !f.isInstalled || o.primary.missCount > 0 || !o.primary.canCommit()
+	return f == o.primary || f == o.successor || f.host.SendToBothBackups || !f.isInstalled || !o.primary.isReliable()
+}
+
+func (f *follower) isReliable() bool {
+	return f.canCommit() && f.timeoutCount == 0 && f.missCount == 0
+}
+
+// choosePrimary replaces a primary that is late or cannot commit.
+func (o *Owner) choosePrimary() {
+	for _, f := range o.followers {
+		if f.isReliable() && !o.primary.isReliable() || f.canCommit() && !o.primary.canCommit() {
+			o.primary = f
+		}
+	}
 }
 
 // getLazyBytes returns the size from which the secondary gets a batch now.
 func (f *follower) getLazyBytes() uint64 {
-	if f.owner.clock.Now-time.Duration(f.lastAckStamp) < minLazyInterval || len(f.inFlight) > 0 {
+	if f.host.Clock.Now-f.sentAt < minLazyInterval || len(f.inFlight) > 0 {
 		return maxBusyLazyBytes
 	}
 	return maxLazyBytes
 }
 
 func (f *follower) sendRecords() {
-	o := f.owner
-	log := &o.replica.log
+	if f.isSilent() {
+		return
+	}
+	log := &f.owner.log.log
 	f.next = max(f.next, log.start)
 	withheldBytes := f.advancePacing()
 	for len(f.inFlight) < maxAppendsInFlight && !f.transfer.IsActive() {
 		size := log.end - f.next - min(withheldBytes, log.end-f.next)
-		if f.pacing.isActive() && len(f.inFlight) > 0 {
-			// An empty append has a higher class, so it could overtake the one in flight and report a gap.
+		isProbing := f.progress == followerProbing || f.progress == followerSilent || f.timeoutCount >= silenceMissCount
+		// An empty append has a higher class than a paced one, so it could overtake that and report a gap.
+		if len(f.inFlight) > 0 && (isProbing || f.pacing.isActive) {
 			return
 		}
-		// A backup that does not answer gets only empty appends, one at a time.
-		if isProbing := !f.hasPosition || f.missCount >= silenceMissCount; isProbing {
-			if len(f.inFlight) > 0 {
-				return
-			}
+		if isProbing {
 			size = 0
 		}
-		isCatchUp := f.next < f.catchUpEnd
-		if !f.isDue && (size == 0 || f.pacing.isActive() && size < pacedAppendBytes || size < f.getLazyBytes() && !isCatchUp && !f.isEager()) {
+		isCatchUp := f.progress == followerCatchingUp && f.next < f.catchUpEnd && size > 0
+		if !f.isDue && !f.isWorthSending(size, isCatchUp) {
+			if f.progress == followerReplicating && (size > 0 || f.sentCommitEnd < f.owner.log.commitEnd) {
+				f.addLazy(f)
+			}
 			return
 		}
 		if isCatchUp {
-			size = min(size, uint64(o.link.GetCatchUpSize()))
+			size = min(size, uint64(f.host.Link.GetCatchUpSize()))
+		} else if !f.beginBatch(f) {
+			return
 		}
-		f.sendAppend(min(size, maxAppendSize), isCatchUp && size > 0)
+		f.sendAppend(min(size, maxAppendSize), isCatchUp)
 	}
+}
+
+func (f *follower) isWorthSending(size uint64, isCatchUp bool) bool {
+	if f.pacing.isActive {
+		return size >= pacedAppendBytes
+	}
+	return size > 0 && (isCatchUp || f.isEager() || size >= f.getLazyBytes())
 }
 
 func (f *follower) sendAppend(size uint64, isCatchUp bool) {
-	o := f.owner
-	o.data = o.replica.log.read(o.data[:0], f.next, f.next+size)
+	o, l, h := f.owner, f.owner.log, f.host
+	h.data = l.log.read(h.data[:0], f.next, f.next+size)
 	request := wire.Append{
-		HasHeader: !f.isInstalled, Header: o.replica.header, Stamp: o.takeStamp(),
-		Retention: o.replica.getRetention(), Offset: f.next, Data: o.data,
+		Tile: l.tile, HasHeader: !f.isInstalled, Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
+		Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: f.next, Data: h.data,
 	}
-	o.message = request.Append(o.message[:0])
+	h.message = request.Append(h.message[:0])
 	if isCatchUp {
-		f.transfer = o.link.SendCatchUp(f.peer, o.message)
+		f.transfer = h.Link.SendCatchUp(f.peer, h.message)
 	} else {
-		f.transfer = o.link.Send(f.peer, wire.ClassCommit, o.message)
+		f.transfer, f.requestStamp = f.send(h.message), request.Stamp
 	}
-	f.next, f.isDue = f.next+size, false
-	f.inFlight = append(f.inFlight, request.Stamp)
-	if len(f.inFlight) == 1 {
-		if f.missCount == 0 {
-			f.unansweredSince = o.clock.Now
+	f.next, f.isDue, f.sentCommitEnd, f.sentAt = f.next+size, false, l.commitEnd, h.Clock.Now
+	if f.inFlight = append(f.inFlight, request.Stamp); len(f.inFlight) == 1 {
+		if f.timeoutCount == 0 && f.progress != followerSilent {
+			f.unansweredSince = h.Clock.Now
 		}
-		f.setRetryTimer(o.clock.Now)
+		f.setRetryTimer()
 	}
-	f.idleTimer.Stop()
 }
 
-func (o *Owner) takeStamp() uint64 {
-	o.lastStamp = max(o.lastStamp+1, uint64(o.clock.Now))
-	return o.lastStamp
-}
-
-func (f *follower) setRetryTimer(sentAt time.Duration) {
-	o, timeout := f.owner, f.roundTrip.GetTimeout(f.missCount)
-	if f.pacing.isActive() {
+func (f *follower) setRetryTimer() {
+	now, timeout := f.host.Clock.Now, f.roundTrip.GetTimeout(f.timeoutCount)
+	if f.pacing.isActive {
 		timeout = max(timeout, minPacedTimeout)
 	}
-	deadline := sentAt + timeout
-	if silentAt := f.unansweredSince + silenceTimeout; silentAt > o.clock.Now {
+	deadline := now + timeout
+	if silentAt := f.unansweredSince + silenceTimeout; silentAt > now {
 		deadline = min(deadline, silentAt)
 	}
 	f.retryTimer.Set(deadline)
-	if f == o.primary && len(o.pending) > 0 {
-		o.hedgeTimer.Set(sentAt + min(timeout, f.roundTrip.GetExpected()+maxHedgeDelay))
-	}
 }
 
-// hedge gives the uncommitted records to the secondary, because the primary is late.
+func (o *Owner) getHedgeDelay() time.Duration {
+	roundTrip := &o.primary.roundTrip
+	return min(roundTrip.GetTimeout(0), roundTrip.GetExpected()+maxHedgeDelay)
+}
+
+// hedge gives the uncommitted records to the secondary, unless the primary's node is making progress.
 func (o *Owner) hedge() {
+	if dueAt := o.primary.lastAckAt + o.getHedgeDelay(); dueAt > o.host.Clock.Now {
+		o.hedgeTimer.Set(dueAt)
+		return
+	}
 	for _, f := range o.followers {
-		f.isDue = f.isDue || f != o.primary && f.next < o.replica.log.end
+		if f != o.primary && f.next < o.log.log.end && f.progress == followerReplicating {
+			f.markDue()
+		}
 	}
 }
 
 func (f *follower) handleTimeout() {
-	o := f.owner
-	if f.transfer.IsActive() && f.next <= f.catchUpEnd+uint64(o.link.GetCatchUpSize()) && f.received < f.catchUpEnd {
-		// The message still waits for the gossip budget. Its transfer ends by itself if the backup is gone.
-		f.unansweredSince = o.clock.Now
+	o, now := f.owner, f.host.Clock.Now
+	if f.transfer.IsActive() && f.progress == followerCatchingUp && !f.isSilent() {
+		// The message still waits for the gossip budget. Its transfer ends by itself if the node is gone.
+		f.unansweredSince = now
 		f.retryTimer.SetAfter(f.roundTrip.GetTimeout(1))
 		return
 	}
-	f.missCount++
-	if f.missCount >= silenceMissCount && o.clock.Now-f.unansweredSince >= silenceTimeout && !f.isSilent {
-		f.isSilent = true
-		o.options.Logger.Warn("backup is silent", "backup", f.node.Name, "machine", f.node.Machine)
+	if f.timeoutCount++; f.timeoutCount > 1 {
+		f.suspect()
+	}
+	if f.timeoutCount >= silenceMissCount && now-f.unansweredSince >= silenceTimeout {
+		f.becomeSilent()
 	}
 	for _, other := range o.followers {
-		other.isDue = other.isDue || other == f || f == o.primary && len(other.inFlight) == 0
+		if other == f || f == o.primary && len(other.inFlight) == 0 && len(o.pending) > 0 {
+			other.markDue()
+		}
 	}
 	if f.transfer.IsActive() {
-		f.retryTimer.SetAfter(f.roundTrip.GetTimeout(min(f.missCount, silenceMissCount)))
+		f.retryTimer.SetAfter(f.roundTrip.GetTimeout(min(f.timeoutCount, silenceMissCount)))
 		return
 	}
 	// The next append repeats the bytes. If it is empty, it reveals a gap instead.
-	if f.missCount < silenceMissCount {
+	if f.timeoutCount < silenceMissCount {
 		f.next = f.received
 	}
-	f.inFlight, f.rewindStamp = f.inFlight[:0], o.lastStamp
+	f.inFlight, f.rewindStamp = f.inFlight[:0], f.host.Clock.LastStamp
 }
 
-// sendRelease tells a former backup, until it answers, to drop its replica.
-func (f *follower) sendRelease() {
+// becomeSilent aborts at once if no other replica is in reach, so that no write waits in front of the refusals.
+func (f *follower) becomeSilent() {
 	o := f.owner
-	request := wire.Append{IsRelease: true, Header: o.replica.header, Stamp: o.takeStamp()}
-	o.link.Send(f.peer, wire.ClassCommit, request.Append(nil))
-	o.clock.Init(&f.retryTimer, f.sendRelease)
-	f.retryTimer.SetAfter(secondaryHeartbeat)
+	if f.progress == followerSilent {
+		return
+	}
+	f.progress, f.pacing.silentEnd = followerSilent, f.received
+	if len(f.inFlight) == 0 && f.timeoutCount == 0 {
+		f.unansweredSince = f.getAnsweredAt()
+	}
+	o.choosePrimary()
+	o.reviewSoon()
+	if len(o.pending) > 0 && !slices.ContainsFunc(o.followers, func(other *follower) bool { return other.progress != followerSilent }) {
+		o.abort()
+	}
 }

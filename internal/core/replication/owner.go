@@ -3,33 +3,18 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
-const (
-	// commitTimeout is how long a record may wait before the owner aborts it.
-	commitTimeout = time.Second
-	// abortWriteTimeout is how long an abort may wait for the disk, so that a write fails within 2 s.
-	abortWriteTimeout = 800 * time.Millisecond
-	// pauseGrace is the lateness that reveals a pause, and the time then left for reading queued acknowledgements.
-	pauseGrace = 50 * time.Millisecond
-	// reachTimeout is how long the owner accepts records after the last answer of a backup that could
-	// commit them. It keeps the promised 1 s where slow retransmissions delay the verdict of silence.
-	reachTimeout = 950 * time.Millisecond
-	// maxPendingBytes bounds the uncommitted records. It holds a few of the largest requests.
-	maxPendingBytes = 24 << 20
-)
+// maxPendingBytes bounds the uncommitted records of a node. It holds a few of the largest requests.
+const maxPendingBytes = 24 << 20
 
-// The reasons for which an owner refuses a record before it logs or sends anything.
+// The reasons for which an owner refuses a record before it logs or sends anything, besides ErrNotOwner.
 var (
-	ErrRecovering  = errors.New("the node is recovering")
 	ErrNoBackup    = errors.New("no backup is reachable and caught up, so a write cannot be made durable on two machines")
 	ErrDiskStalled = errors.New("the disk is stalled or full")
 	ErrOverloaded  = fmt.Errorf("more than %d bytes of writes wait for their commit", maxPendingBytes)
@@ -41,117 +26,163 @@ type Pending interface {
 	Finish(err error)
 }
 
-// Application is the state machine that a log feeds.
-type Application interface {
-	// PrepareLog checks the adopted records before recovery changes any replica, and returns further
-	// framed records that must commit before Activate.
-	PrepareLog(records []byte) (missing []byte, err error)
-	// Activate ends recovery. Every one of the records is committed.
-	Activate(incarnation uint64, records []byte)
-	// AppendDeferredRecords may call Append. It runs when a message to a backup is due anyway.
-	AppendDeferredRecords()
-	// Supersede reports that recovery must start again, above incarnation.
-	Supersede(incarnation uint64)
-	// Fail reports that the node cannot run with its topology.
-	Fail(err error)
-}
-
-// Options holds the settings of an Owner; node.Config documents them.
-type Options struct {
-	Topology                                     *topology.Local
-	Logger                                       *slog.Logger
-	Nonce, MinIncarnation                        uint64
-	Bootstrap, TrustLocalDisk, SendToBothBackups bool
-}
-
 type pendingRecord struct {
 	Pending
 	end        uint64
 	appendedAt time.Duration
 }
 
-// Owner writes the node's own log.
+type ownerPhase uint8
+
+const (
+	// ownerStarting waits for its first epoch to commit, and for the previous owner's lease to end.
+	ownerStarting ownerPhase = iota
+	ownerServing
+	// ownerHandingOver admits nothing, and waits until its successor has the whole log.
+	ownerHandingOver
+	ownerStopped
+)
+
+type epochState uint8
+
+const (
+	// epochWriting waits for the owner's own disk (invariant 5).
+	epochWriting epochState = iota
+	epochReplicating
+	epochCommitted
+)
+
+// Owner writes the log of one tile for one tenure.
 type Owner struct {
-	// AbortCount is the number of aborts since the node started.
-	AbortCount uint64
+	log     *Log
+	host    *Host
+	machine StateMachine
+	tenure  uint64
+	phase   ownerPhase
+	epoch   epochState
+	// takeoverCount, unless nil, is the counter of Counters that this tenure raises once it serves.
+	takeoverCount *uint64
+	servingSince  time.Duration
+	// isOutranked reports that a replica has a higher fence, so that only a new epoch can use it again.
+	isOutranked bool
 
-	options     Options
-	application Application
-	clock       *timer.Clock
-	link        *link.Link
-	replicas    *Replicas
-	replica     *replica
-
-	// recovery is nil once a log is adopted, and isActive is set once its epoch is committed.
-	recovery *recovery
-	isActive bool
-	// isEpochDurable holds back the backups until the owner's own disk has the present header.
-	isEpochDurable bool
-	// followers holds the configured backups, and former those that must still drop their replica.
-	followers, former []*follower
+	followers []*follower
 	// primary is the follower that gets each record at once.
-	primary   *follower
-	lastStamp uint64
+	primary *follower
 
-	// The log's offsets obey commitEnd <= durableEnd <= queuedEnd <= replica.log.end.
+	// The log's offsets obey commitEnd <= durableEnd <= queuedEnd <= log.end.
 	commitEnd, durableEnd, queuedEnd uint64
 	// truncationCount invalidates the disk completions of records that an abort removed.
 	truncationCount  uint64
 	pending, aborted []pendingRecord
 	hasUsedGrace     bool
 	// nextRetention is a completed snapshot that waits for the backups before it trims the log.
-	nextRetention *wire.Retention
+	nextRetention *stored.Retention
 
-	commitTimer, abortTimer, hedgeTimer timer.Timer
-	// reachTimer is armed while a backup is in reach.
-	reachTimer    timer.Timer
-	data, message []byte
+	confirmations
+	successor   *follower
+	isReviewDue bool
+
+	commitTimer, abortTimer, hedgeTimer, reviewTimer timer.Timer
 }
 
-// NewOwner returns an owner that waits for Start.
-func NewOwner(options Options, application Application, clock *timer.Clock, l *link.Link, replicas *Replicas) *Owner {
-	o := &Owner{options: options, application: application, clock: clock, link: l, replicas: replicas, replica: replicas.get(options.Topology.Self.ID)}
-	clock.Init(&o.commitTimer, o.checkCommitTimeout)
+func (l *Log) becomeOwner(e *election) {
+	h := l.host
+	o := &Owner{log: l, host: h, machine: e.machine, tenure: e.number}
+	h.Clock.Init(&o.commitTimer, o.checkCommitTimeout)
 	// Until the abort is durable a restart revives the records, so they have no commit timeout yet.
-	clock.Init(&o.abortTimer, func() { o.failAborted(ErrDiskStalled) })
-	clock.Init(&o.hedgeTimer, o.hedge)
-	clock.Init(&o.reachTimer, func() {
-		// A paused owner asked nothing, so the lack of an answer means nothing.
-		if o.reachTimer.Lateness() > pauseGrace {
-			o.reachTimer.SetAfter(silenceTimeout)
+	h.Clock.Init(&o.abortTimer, func() { o.failAborted(ErrDiskStalled) })
+	h.Clock.Init(&o.hedgeTimer, o.hedge)
+	h.Clock.Init(&o.reviewTimer, o.review)
+	h.Clock.Init(&o.confirmTimer, o.handleConfirmTimeout)
+	switch {
+	case l.resignation.Number != 0 && l.resignation.Number == e.parent.Epoch.Number:
+		o.takeoverCount = &h.HandoverCount
+	case e.parent.Epoch.Number != 0 && l.route.Node != h.Topology.Self || l.hasHadOwner:
+		o.takeoverCount = &h.FailoverCount
+	}
+	header := e.makeHeader(o.tenure, e.plan.getEnd())
+	l.owner, o.commitEnd, o.durableEnd = o, header.BaseLength, header.BaseLength
+	o.installEpoch(header, e.plan)
+	for _, f := range o.followers {
+		// The first append then carries what the replica lacks, which saves a round trip.
+		if v := e.findVote(f.node.ID); v != nil {
+			f.assumePosition(v.Nonce, getCommonLength(&header, v.Log.Header.Epoch, v.Log.End))
+		}
+	}
+	o.choosePrimary()
+}
+
+// startEpoch continues the first header.BaseLength bytes of the log in a new epoch.
+func (o *Owner) startEpoch(header stored.Header) {
+	o.queueTail()
+	o.isOutranked = o.isOutranked && header.Epoch.Number == o.log.header.Epoch.Number
+	o.installEpoch(header, splice{Retention: o.log.getRetention(), offset: header.BaseLength})
+}
+
+func (o *Owner) installEpoch(header stored.Header, plan splice) {
+	l := o.log
+	l.install(header, plan)
+	o.queuedEnd, o.epoch = header.BaseLength, epochWriting
+	o.updateFollowers()
+	for _, f := range o.followers {
+		f.resetForEpoch()
+	}
+	o.host.Disk.AfterDurable(func() {
+		if o.phase != ownerStopped && l.header.Epoch == header.Epoch {
+			o.epoch = epochReplicating
+			o.reviewSoon()
 		}
 	})
-	return o
 }
+
+// Tenure returns the number of the epoch with which this node took the tile. It rises with each new owner.
+func (o *Owner) Tenure() uint64 { return o.tenure }
+
+// CommitEnd returns the end of the committed records.
+func (o *Owner) CommitEnd() uint64 { return o.commitEnd }
+
+// Resign ends the tenure, so that the tile gets a new one.
+func (o *Owner) Resign() { o.log.Outrank(o.tenure) }
 
 // CheckWritable returns nil if Append may be called, or the reason for a refusal.
 func (o *Owner) CheckWritable() error {
 	switch {
-	case !o.isActive:
-		return ErrRecovering
-	case o.replicas.disk.IsStalled():
+	case o.phase != ownerServing:
+		return ErrNotOwner
+	case o.host.Disk.IsStalled():
 		return ErrDiskStalled
-	case len(o.aborted) > 0 || !o.reachTimer.IsArmed() || !slices.ContainsFunc(o.followers, (*follower).canCommit):
+	case len(o.aborted) > 0 || !o.canCommit():
 		return ErrNoBackup
-	case o.CountPendingBytes() > maxPendingBytes || o.replicas.disk.IsFull():
+	case o.host.pendingBytes > maxPendingBytes || o.host.Disk.IsFull():
 		return ErrOverloaded
 	}
 	return nil
 }
 
-// CountPendingBytes returns the length of the uncommitted records.
-func (o *Owner) CountPendingBytes() uint64 {
-	if !o.isActive {
-		return 0
+func (o *Owner) canCommit() bool {
+	canCommit := false
+	for _, f := range o.followers {
+		if f.member.IsAwaited && !f.canCommit() {
+			return false
+		}
+		canCommit = canCommit || f.canCommit()
 	}
-	return o.replica.log.end - o.commitEnd
+	return canCommit
 }
+
+// CountPendingBytes returns the length of the uncommitted records.
+func (o *Owner) CountPendingBytes() uint64 { return o.log.log.end - o.commitEnd }
 
 // Append adds a record to the log. The next Flush writes and sends it.
 func (o *Owner) Append(record []byte, pending Pending) {
-	o.data = wire.AppendBytes(o.data[:0], record)
-	o.replica.log.append(o.data)
+	assert(o.phase == ownerServing, "only a serving owner appends")
+	h := o.host
+	h.data = codec.AppendBytes(h.data[:0], record)
+	o.log.log.append(h.data)
+	h.pendingBytes += uint64(len(h.data))
 	o.addPending(pending)
+	o.log.markDirty()
 }
 
 // AfterCommit finishes pending together with the last record appended, or at once if that has committed.
@@ -164,22 +195,28 @@ func (o *Owner) AfterCommit(pending Pending) {
 }
 
 func (o *Owner) addPending(pending Pending) {
+	now := o.host.Clock.Now
 	if len(o.pending) == 0 {
-		o.commitTimer.SetNoLaterThan(o.clock.Now + commitTimeout)
+		o.commitTimer.SetNoLaterThan(now + commitTimeout)
+		o.hedgeTimer.Set(now + o.getHedgeDelay())
 	}
-	o.pending = append(o.pending, pendingRecord{pending, o.replica.log.end, o.clock.Now})
+	o.pending = append(o.pending, pendingRecord{pending, o.log.log.end, now})
 }
 
-// Flush queues the appended records for the disk and sends the backups what they should get now.
-func (o *Owner) Flush() {
-	if o.recovery != nil {
-		return
+// isFenced reports that the owner has fenced itself for its next epoch, so the present one gets no further.
+func (o *Owner) isFenced() bool { return o.log.fence.Number > o.log.header.Epoch.Number }
+
+func (o *Owner) flush() {
+	if o.phase == ownerServing && o.queuedEnd < o.log.log.end {
+		o.machine.PrepareSend()
 	}
-	if o.isActive && (o.primary.isDue || o.queuedEnd < o.replica.log.end) {
-		o.application.AppendDeferredRecords()
+	if o.isReviewDue || o.phase == ownerHandingOver {
+		if o.review(); o.phase == ownerStopped {
+			return
+		}
 	}
 	o.queueTail()
-	if o.isEpochDurable {
+	if o.epoch != epochWriting && !o.isFenced() {
 		o.trimLog()
 		for _, f := range o.followers {
 			f.sendRecords()
@@ -188,14 +225,14 @@ func (o *Owner) Flush() {
 }
 
 func (o *Owner) queueTail() {
-	end, truncationCount := o.replica.log.end, o.truncationCount
+	l, h, end, truncationCount := o.log, o.host, o.log.log.end, o.truncationCount
 	if o.queuedEnd == end {
 		return
 	}
-	o.data = o.replica.log.read(o.data[:0], o.queuedEnd, end)
-	o.replicas.disk.Append(&wire.DiskEntry{Type: wire.EntryAppend, Owner: o.replica.owner, Offset: o.queuedEnd, Data: o.data})
+	h.data = l.log.read(h.data[:0], o.queuedEnd, end)
+	h.Disk.Append(&stored.Entry{Type: stored.EntryAppend, Tile: l.tile, Offset: o.queuedEnd, CommitEnd: l.commitEnd, Data: h.data})
 	o.queuedEnd = end
-	o.replicas.disk.AfterDurable(func() {
+	h.Disk.AfterDurable(func() {
 		if o.truncationCount == truncationCount {
 			o.durableEnd = end
 			o.advanceCommit()
@@ -207,29 +244,74 @@ func (o *Owner) advanceCommit() {
 	var backedEnd uint64
 	isBacked := false
 	for _, f := range o.followers {
-		if f.isInstalled && f.isCounted() {
+		if f.member.IsAwaited {
+			return
+		}
+		if f.isInstalled && f.isVerified() {
 			backedEnd, isBacked = max(backedEnd, f.received), true
 		}
 	}
-	if !isBacked || !o.isEpochDurable {
+	if !isBacked || o.epoch == epochWriting || o.phase == ownerStopped {
 		return
 	}
-	if !o.isActive {
-		o.activate()
+	if o.epoch != epochCommitted {
+		o.commitEpoch()
 	}
 	for len(o.pending) > 0 && o.pending[0].end <= min(backedEnd, o.durableEnd) {
 		record := o.pending[0]
 		o.pending[0], o.pending = pendingRecord{}, o.pending[1:]
-		o.commitEnd, o.hasUsedGrace = record.end, false
+		o.host.pendingBytes -= record.end - o.commitEnd
+		o.commitEnd, o.log.commitEnd, o.hasUsedGrace = record.end, record.end, false
 		record.Finish(nil)
 	}
+	if len(o.pending) == 0 {
+		o.hedgeTimer.Stop()
+	}
+	o.log.markDirty()
 }
 
-func (o *Owner) activate() {
-	o.isActive = true
-	log := &o.replica.log
-	o.application.Activate(o.replica.fence.Incarnation, log.read(nil, log.start, log.end))
-	for _, f := range o.former {
-		f.sendRelease()
+func (o *Owner) commitEpoch() {
+	assert(!o.log.header.IsChanging(), "nothing commits during a change of voters")
+	o.epoch, o.log.commitEnd = epochCommitted, o.commitEnd
+	for _, f := range o.followers {
+		f.markDue()
 	}
+	o.review()
+}
+
+// beginServing runs once the first epoch has committed and no earlier owner can still have a lease.
+func (o *Owner) beginServing() {
+	l := o.log
+	o.phase, o.servingSince = ownerServing, o.host.Clock.Now
+	l.noteCommitted(l.header.Epoch)
+	if o.takeoverCount != nil {
+		*o.takeoverCount++
+	}
+	o.host.Logger.Info("owns a tile", "tile", l.getName(), "epoch", o.tenure, "is_failover", o.takeoverCount == &o.host.FailoverCount)
+	for _, f := range o.followers {
+		f.markDue()
+	}
+	o.updateConfirmations()
+	o.machine.Activate(o)
+}
+
+// stop fails every uncommitted record with cause. Each may still be adopted by the next owner.
+func (o *Owner) stop(cause error) {
+	wasActive := o.phase != ownerStarting
+	o.queueTail()
+	o.phase = ownerStopped
+	o.host.pendingBytes -= o.CountPendingBytes()
+	for _, t := range []*timer.Timer{&o.commitTimer, &o.abortTimer, &o.hedgeTimer, &o.reviewTimer, &o.confirmTimer} {
+		t.Stop()
+	}
+	for _, f := range o.followers {
+		f.remove()
+	}
+	if wasActive {
+		o.host.Logger.Info("no longer owns a tile", "tile", o.log.getName(), "epoch", o.tenure)
+		o.machine.Deactivate()
+	}
+	finishAll(&o.aborted, cause)
+	finishAll(&o.pending, cause)
+	o.finishConfirmations(len(o.waiters), false)
 }

@@ -1,8 +1,11 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -11,8 +14,6 @@ import (
 // partition heals. The owner therefore reduces the lag at the rate at which it grew. That doubles one
 // backup's stream, whatever the load and the link, and takes at most as long as the outage. The
 // appends also wait for the congestion window, as do those to a wiped backup, which have no schedule.
-// A wipe shows only as a position below the acknowledged one, so a wiped backup is paced too if it had
-// acknowledged nothing, or if the log has been trimmed beyond that position.
 //
 // A fixed lower budget is the rejected alternative: any value is too high for a quiet node's link or
 // too low for a busy node's log, and it also delays a wiped node (journal/gossip-storms.md).
@@ -28,56 +29,71 @@ const (
 	minPacedTimeout = 250 * time.Millisecond
 )
 
-// pacing is the schedule on which a backup's lag falls to 0. The zero value is no pacing.
+// pacing is the schedule on which a backup's lag falls to 0.
 type pacing struct {
+	// endAt is 0 without a schedule.
 	endAt          time.Duration
 	bytesPerSecond float64
-	// usesWindow is also set without a schedule, for any catch-up that no commit waits for.
-	usesWindow bool
+	// isActive is also set without a schedule, for any catch-up that no commit waits for.
+	isActive bool
+	// silentEnd is the backup's position when it fell silent.
+	silentEnd uint64
+	flow      link.Flow
+	timer     timer.Timer
 }
 
-func (p pacing) isActive() bool { return p.usesWindow }
-
-// startPacing runs when a silent backup answers that it needs the log from offset next.
-func (f *follower) startPacing(next uint64) {
-	o := f.owner
-	lag := float64(o.replica.log.end - max(next, o.replica.log.start))
-	if lag <= pacedAppendBytes || !o.link.IsBudgeted() {
-		return
+// startPacing runs when a silent backup has answered, and reports whether its lag needs a schedule.
+func (f *follower) startPacing() bool {
+	log, now, p := &f.owner.log.log, f.host.Clock.Now, &f.pacing
+	lag := float64(log.end - max(f.received, log.start))
+	if lag <= pacedAppendBytes || !f.host.Link.IsBudgeted() {
+		return false
 	}
 	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
-	growthPerSecond := float64(o.replica.log.end-f.received) / (o.clock.Now - f.unansweredSince).Seconds()
-	bytesPerSecond := max(growthPerSecond, lag/maxPacingDuration.Seconds(), pacedAppendBytes)
-	endAt := o.clock.Now + time.Duration(lag/bytesPerSecond*float64(time.Second))
-	f.pacing, f.catchUpEnd = pacing{endAt, bytesPerSecond, true}, o.replica.log.end
+	growthPerSecond := float64(log.end-min(max(p.silentEnd, f.received), log.end)) / max(now-f.unansweredSince, reachTimeout).Seconds()
+	p.bytesPerSecond = max(growthPerSecond, lag/maxPacingDuration.Seconds(), pacedAppendBytes)
+	p.endAt, f.progress, f.catchUpEnd = now+time.Duration(lag/p.bytesPerSecond*float64(time.Second)), followerCatchingUp, log.end
+	return true
+}
+
+// isNeeded reports that commits, a handover or another replica's exit wait for this one.
+func (f *follower) isNeeded() bool {
+	return f.host.isLeaving || !slices.ContainsFunc(f.owner.followers, func(other *follower) bool {
+		return other != f && other.canCommit() && !other.isSilent() && !other.isLeaving()
+	})
 }
 
 // advancePacing returns the number of bytes at the end of the log that the backup must not get yet. It
-// ends the pacing when the backup is needed for commits. It arms no timer, because the heartbeats to the
-// other backup cause a Flush several times a second.
+// ends the pacing when the backup is needed.
 func (f *follower) advancePacing() (withheldBytes uint64) {
-	o, p := f.owner, &f.pacing
-	if p.endAt != 0 {
-		f.catchUpEnd = o.replica.log.end
-	}
-	if o.clock.Now >= p.endAt || !o.primary.canCommit() {
-		*p = pacing{}
-	}
-	p.usesWindow = p.endAt != 0 || f.catchUpEnd > f.received+pacedAppendBytes && o.primary.canCommit() && o.link.IsBudgeted()
-	if !p.usesWindow {
+	log, now, p := &f.owner.log.log, f.host.Clock.Now, &f.pacing
+	if f.progress != followerCatchingUp {
+		p.isActive, p.endAt = false, 0
 		return 0
 	}
-	unsentBytes := o.replica.log.end - f.next
-	dueBytes := unsentBytes - min(uint64((p.endAt-o.clock.Now).Seconds()*p.bytesPerSecond), unsentBytes)
+	if p.endAt != 0 {
+		f.catchUpEnd = log.end
+	}
+	isNeeded := f.isNeeded()
+	if now >= p.endAt || isNeeded {
+		p.endAt = 0
+	}
+	if p.isActive = p.endAt != 0 || f.catchUpEnd > f.received+pacedAppendBytes && !isNeeded && f.host.Link.IsBudgeted(); !p.isActive {
+		f.isDue = f.isDue || f.next >= f.catchUpEnd && len(f.inFlight) == 0
+		return 0
+	}
+	p.timer.SetNoLaterThan(now + minPacedTimeout)
+	unsentBytes := log.end - f.next
+	dueBytes := unsentBytes - min(uint64(max(p.endAt-now, 0).Seconds()*p.bytesPerSecond), unsentBytes)
 	return unsentBytes - f.acquireWindow(dueBytes)
 }
 
 // acquireWindow returns the part of dueBytes that the congestion window permits in an append now.
 func (f *follower) acquireWindow(dueBytes uint64) uint64 {
-	window, byteCount := &f.owner.link.Window, int(min(dueBytes, uint64(f.owner.link.GetCatchUpSize())))
-	canSend := f.hasPosition && f.missCount < silenceMissCount && len(f.inFlight) == 0 && !f.transfer.IsActive()
-	if !canSend || dueBytes < pacedAppendBytes || !window.Request(&f.flow, byteCount) {
+	window, flow, byteCount := &f.host.Link.Window, &f.pacing.flow, int(min(dueBytes, uint64(f.host.Link.GetCatchUpSize())))
+	canSend := f.timeoutCount < silenceMissCount && len(f.inFlight) == 0 && !f.transfer.IsActive()
+	if !canSend || dueBytes < pacedAppendBytes || !window.Request(flow, byteCount) {
 		return 0
 	}
-	return max(uint64(window.Consume(&f.flow, byteCount, f.peer, wire.ClassGossip, &f.roundTrip)), pacedAppendBytes)
+	return max(uint64(window.Consume(flow, byteCount, f.peer, wire.ClassGossip, &f.roundTrip)), pacedAppendBytes)
 }

@@ -3,7 +3,7 @@ package replication
 import "slices"
 
 // pageSize trades the memory of a nearly empty log against the number of allocations of a busy one.
-const pageSize = 32 << 10
+const pageSize = 8 << 10
 
 // pagedLog holds the bytes [start, end) of a log. Bytes once written are never overwritten, so a
 // clone stays valid on another goroutine while the original grows, shrinks or is trimmed.

@@ -2,153 +2,146 @@ package replication
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-// checkpointChunkSize is the number of log bytes in one entry of a checkpoint.
-const checkpointChunkSize = 256 << 10
+const (
+	// maxAncestors bounds a header. A replica that missed more epochs receives the whole log again.
+	maxAncestors = 12
+	// checkpointChunkSize is the number of log bytes in one entry of a checkpoint.
+	checkpointChunkSize = 256 << 10
+)
 
-// replica is one copy of one owner's log, as it will be on disk after the pending group commits.
+// replica is one copy of one tile's log, as it will be on disk after the pending group commits.
 type replica struct {
-	owner       topology.NodeID
-	fence       wire.Fence
-	header      wire.LogHeader
+	fence stored.Fence
+	// floor is the number of a committed epoch that does not need this replica. Lower epochs are refused.
+	floor       uint64
+	header      stored.Header
 	snapshotEnd uint64
-	log         pagedLog
+	// commitEnd is an offset up to which the log is known to be committed. It is stored only lazily.
+	commitEnd uint64
+	log       pagedLog
 }
 
-func (r *replica) getRetention() wire.Retention {
-	return wire.Retention{Start: r.log.start, SnapshotEnd: r.snapshotEnd}
+func (r *replica) isEmpty() bool { return r.header.Epoch.Number == 0 }
+
+func (r *replica) getRetention() stored.Retention {
+	return stored.Retention{Start: r.log.start, SnapshotEnd: r.snapshotEnd}
 }
 
 func (r *replica) getState() wire.LogState {
 	return wire.LogState{Header: r.header, Retention: r.getRetention(), End: r.log.end}
 }
 
+func (r *replica) raiseCommitEnd(end uint64) { r.commitEnd = max(r.commitEnd, min(end, r.log.end)) }
+
 // apply performs an entry. It is the only way in which a backup's replica changes, at run time and in replay.
-func (r *replica) apply(entry *wire.DiskEntry) error {
+func (r *replica) apply(entry *stored.Entry) error {
 	isValid := true
 	switch entry.Type {
-	case wire.EntryFence:
-		r.fence = entry.Fence
-	case wire.EntryInstall:
+	case stored.EntryFence:
+		isValid, r.fence = entry.Fence.Number >= r.fence.Number, entry.Fence
+	case stored.EntryFloor:
+		r.floor = entry.Floor
+	case stored.EntryInstall:
 		if entry.Offset == entry.Start {
 			r.log = newPagedLog(entry.Start)
 		}
-		if isValid = r.log.start == entry.Start && entry.Start <= entry.Offset && entry.Offset <= r.log.end; isValid {
+		isValid = r.log.start == entry.Start && entry.Start <= entry.Offset && entry.Offset <= r.log.end && entry.Header.Epoch.Number <= r.fence.Number
+		if isValid {
 			r.log.truncate(entry.Offset)
 			r.log.append(entry.Data)
-			r.header, r.snapshotEnd = entry.Header, entry.SnapshotEnd
+			r.header, r.snapshotEnd, r.commitEnd = entry.Header, entry.SnapshotEnd, min(r.commitEnd, entry.Offset)
 		}
-	case wire.EntryAppend:
+	case stored.EntryAppend:
 		if isValid = entry.Offset == r.log.end; isValid {
 			r.log.append(entry.Data)
+			r.raiseCommitEnd(entry.CommitEnd)
 		}
-	case wire.EntryTrim:
+	case stored.EntryTrim:
 		if isValid = r.log.start <= entry.Start && entry.SnapshotEnd <= r.log.end; isValid {
 			r.log.trim(entry.Start)
 			r.snapshotEnd = entry.SnapshotEnd
 		}
 	}
 	if !isValid {
-		return fmt.Errorf("entry type %d with start %d and offset %d does not fit the log [%d, %d) of node %x: %w",
-			entry.Type, entry.Start, entry.Offset, r.log.start, r.log.end, r.owner, wire.ErrMalformed)
+		return fmt.Errorf("entry type %d with start %d and offset %d does not fit the log [%d, %d) of tile %x with fence %d: %w",
+			entry.Type, entry.Start, entry.Offset, r.log.start, r.log.end, entry.Tile, r.fence.Number, codec.ErrMalformed)
 	}
 	return nil
 }
 
-// splice is the plan for turning a replica into a copy of another: keep [Start, offset) and receive the rest.
-type splice struct {
-	wire.Retention
-	offset uint64
+// visitEntries yields entries that recreate r, and reports whether yield accepted them all.
+func (r *replica) visitEntries(tile cell.TileID, yield func(*stored.Entry) bool) bool {
+	if !yield(&stored.Entry{Type: stored.EntryFence, Tile: tile, Fence: r.fence}) ||
+		!yield(&stored.Entry{Type: stored.EntryFloor, Tile: tile, Floor: r.floor}) ||
+		!yield(&stored.Entry{Type: stored.EntryInstall, Tile: tile, Header: r.header, Retention: r.getRetention(), Offset: r.log.start}) {
+		return false
+	}
+	var data []byte
+	for offset := r.log.start; offset < r.log.end; offset += checkpointChunkSize {
+		data = r.log.read(data[:0], offset, min(offset+checkpointChunkSize, r.log.end))
+		if !yield(&stored.Entry{Type: stored.EntryAppend, Tile: tile, Offset: offset, CommitEnd: r.commitEnd, Data: data}) {
+			return false
+		}
+	}
+	return true
 }
 
-// planSplice finds the longest prefix of r that the log described by header and retention shares.
-func (r *replica) planSplice(header *wire.LogHeader, retention wire.Retention) splice {
-	var common uint64
-	if header.Epoch == r.header.Epoch {
-		common = r.log.end
+// getCommonLength returns the length of the prefix that the log of header shares with the first end bytes of epoch.
+func getCommonLength(header *stored.Header, epoch stored.Epoch, end uint64) uint64 {
+	if header.Epoch == epoch {
+		return end
 	}
 	for _, ancestor := range header.Ancestors {
-		if ancestor.Epoch == r.header.Epoch {
-			common = min(ancestor.Length, r.log.end)
+		if ancestor.Epoch == epoch {
+			return min(ancestor.Length, end)
 		}
 	}
+	return 0
+}
+
+// listAncestors returns the ancestors of an epoch that begins with the first length bytes of parent's log.
+func listAncestors(parent *stored.Header, length uint64) []stored.Ancestor {
+	ancestors := append([]stored.Ancestor{{Epoch: parent.Epoch, Length: length}}, parent.Ancestors[:min(len(parent.Ancestors), maxAncestors-1)]...)
+	for index := range ancestors {
+		ancestors[index].Length = min(ancestors[index].Length, length)
+	}
+	return ancestors
+}
+
+// splice turns a replica into a copy of another: it keeps the bytes [Start, offset) and adds data.
+type splice struct {
+	stored.Retention
+	offset uint64
+	data   []byte
+}
+
+func (s *splice) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
+
+// planSplice finds the longest prefix of r that the log described by header and retention shares.
+func (r *replica) planSplice(header *stored.Header, retention stored.Retention) splice {
 	// The prefix is useful only if it includes its own snapshot and the other log continues it.
-	if common >= max(r.snapshotEnd, retention.Start) {
-		return splice{r.getRetention(), common}
+	if common := getCommonLength(header, r.header.Epoch, r.log.end); common >= max(r.snapshotEnd, retention.Start) {
+		return splice{Retention: r.getRetention(), offset: common}
 	}
-	return splice{retention, retention.Start}
+	return splice{Retention: retention, offset: retention.Start}
 }
 
-// Replicas holds every log on a node's disk: its own and those that it backs up.
-type Replicas struct {
-	disk    *groupcommit.Writer
-	byOwner map[topology.NodeID]*replica
-}
-
-// NewReplicas returns an empty set whose changes go to disk.
-func NewReplicas(disk *groupcommit.Writer) *Replicas {
-	return &Replicas{disk: disk, byOwner: map[topology.NodeID]*replica{}}
-}
-
-func (s *Replicas) get(owner topology.NodeID) *replica {
-	r := s.byOwner[owner]
-	if r == nil {
-		r = &replica{owner: owner}
-		s.byOwner[owner] = r
-	}
-	return r
-}
-
-// Replay performs a stored entry.
-func (s *Replicas) Replay(entry *wire.DiskEntry) error { return s.get(entry.Owner).apply(entry) }
-
-// write performs an entry on r and queues it for the disk.
-func (s *Replicas) write(r *replica, entry wire.DiskEntry) {
-	entry.Owner = r.owner
-	if err := r.apply(&entry); err != nil {
-		panic(err)
-	}
-	s.disk.Append(&entry)
-}
-
-// CountBytes returns the memory that the logs hold.
-func (s *Replicas) CountBytes() (total uint64) {
-	for _, r := range s.byOwner {
-		total += r.log.end - r.log.start
-	}
-	return total
-}
-
-// Capture returns a function that yields entries which recreate the present replicas. Any goroutine
-// may call it later. Owner.Flush must have run since the last Owner.Append.
-func (s *Replicas) Capture() func(yield func(*wire.DiskEntry) bool) bool {
-	var clones []replica
-	for _, owner := range slices.Sorted(maps.Keys(s.byOwner)) {
-		clone := *s.byOwner[owner]
-		clone.log = clone.log.clone()
-		clones = append(clones, clone)
-	}
-	return func(yield func(*wire.DiskEntry) bool) bool {
-		var data []byte
-		for _, r := range clones {
-			if !yield(&wire.DiskEntry{Type: wire.EntryFence, Owner: r.owner, Fence: r.fence}) ||
-				!yield(&wire.DiskEntry{Type: wire.EntryInstall, Owner: r.owner, Header: r.header, Retention: r.getRetention(), Offset: r.log.start}) {
-				return false
-			}
-			for offset := r.log.start; offset < r.log.end; offset += checkpointChunkSize {
-				data = r.log.read(data[:0], offset, min(offset+checkpointChunkSize, r.log.end))
-				if !yield(&wire.DiskEntry{Type: wire.EntryAppend, Owner: r.owner, Offset: offset, Data: data}) {
-					return false
-				}
-			}
+// trimPartialRecord drops a last record of which a replica holds only the beginning. It cannot have committed.
+func trimPartialRecord(records []byte) []byte {
+	rest := records
+	for len(rest) > 0 {
+		_, next, err := codec.SplitFrame(rest)
+		if err != nil {
+			break
 		}
-		return true
+		rest = next
 	}
+	return records[:len(records)-len(rest)]
 }

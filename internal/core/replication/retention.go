@@ -1,33 +1,38 @@
 package replication
 
 import (
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
-// GetExtent returns the part of the log that is retained, and the end of its committed records.
-func (o *Owner) GetExtent() (retention wire.Retention, commitEnd uint64) {
+// maxTrimDelayBytes is how far a log may grow beyond a completed snapshot while a replica still needs what
+// precedes it. The replica then starts its copy again, so one that lags for ever cannot keep the log.
+const maxTrimDelayBytes = 16 << 20
+
+// GetRetention returns the part of the log that is retained.
+func (o *Owner) GetRetention() stored.Retention {
 	if o.nextRetention != nil {
-		return *o.nextRetention, o.commitEnd
+		return *o.nextRetention
 	}
-	return o.replica.getRetention(), o.commitEnd
+	return o.log.getRetention()
 }
 
 // CompleteSnapshot declares that the records committed since start restate everything before it.
 func (o *Owner) CompleteSnapshot(start uint64) {
-	o.nextRetention = &wire.Retention{Start: start, SnapshotEnd: o.commitEnd}
+	o.nextRetention = &stored.Retention{Start: start, SnapshotEnd: o.commitEnd}
 }
 
-// trimLog waits for reachable backups, which would otherwise have to start their copy again.
+// trimLog waits for reachable replicas, which would otherwise have to start their copy again.
 func (o *Owner) trimLog() {
-	if o.nextRetention == nil {
+	next, log := o.nextRetention, &o.log.log
+	if next == nil {
 		return
 	}
+	isOverdue := next.Start-log.start > maxTrimDelayBytes+8*(next.SnapshotEnd-next.Start)
 	for _, f := range o.followers {
-		if !f.isSilent && f.received < o.nextRetention.Start {
-			f.isDue = f.isDue || !f.pacing.isActive()
+		if f.isResponsive() && f.received < next.Start && !isOverdue {
 			return
 		}
 	}
-	o.replicas.write(o.replica, wire.DiskEntry{Type: wire.EntryTrim, Retention: *o.nextRetention})
+	o.log.write(stored.Entry{Type: stored.EntryTrim, Retention: *next})
 	o.nextRetention = nil
 }

@@ -1,102 +1,174 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// BackupState describes one backup of the node.
+// BackupState describes another replica of a tile that the node owns.
 type BackupState struct {
 	Node *topology.Peer
-	// IsCurrent reports that the backup holds the owner's epoch and the whole log as it stood when
-	// the check began, uncommitted records included.
+	// IsCounted reports that it is a verified voter. IsCurrent reports that it holds the owner's epoch and
+	// the whole log as it stood when the check began, uncommitted records included.
 	IsReachable, IsCounted, IsCurrent bool
 	LagBytes                          uint64
 }
 
+// Status describes one replica of the node.
+type Status struct {
+	Tile cell.TileID
+	// HasOwner reports that this node serves the tile, or follows a node that does.
+	IsOwned, HasOwner, IsWritable bool
+	// IsRedundant reports that this replica is verified and holds all that had committed when its process
+	// started and, at the owner, that every placed replica is counted and current.
+	IsRedundant bool
+	// Backups is set only at the owner.
+	Backups []BackupState
+	// Detail says, unless the tile has an owner that can commit, what it waits for and what the operator can do.
+	Detail string
+}
+
 // Check is a redundancy check in progress.
 type Check struct {
-	// Only an acknowledgement of an append stamped at or after stamp is evidence.
+	// Only an answer to a request stamped after stamp is evidence.
 	stamp uint64
-	epoch wire.Epoch
-	end   uint64
+	// ends holds the end of each owned log, unless the check accepts replicas that are fed lazily.
+	ends map[*Owner]uint64
 }
 
-// BeginCheck asks each backup afresh what it holds. With a maxAge it asks nothing, and accepts a
-// recent acknowledgement from a backup that is merely fed lazily.
-func (o *Owner) BeginCheck(maxAge time.Duration) Check {
+// BeginCheck asks each backup afresh what it holds. With a maxAge it asks nothing, and accepts recent answers.
+func (h *Host) BeginCheck(maxAge time.Duration) Check {
 	if maxAge > 0 {
-		return Check{stamp: uint64(max(o.clock.Now-maxAge-secondaryHeartbeat, 1))}
+		return Check{stamp: uint64(max(h.Clock.Now-maxAge-h.HeartbeatInterval, 0))}
 	}
-	for _, f := range o.followers {
-		f.isDue = f.isDue || !f.isSilent
-	}
-	return Check{o.takeStamp(), o.replica.header.Epoch, o.replica.log.end}
-}
-
-// DescribeBackups returns the evidence so far, and whether more of it is expected soon.
-func (o *Owner) DescribeBackups(check Check) (states []BackupState, isWaiting bool) {
-	for _, f := range o.followers {
-		state := BackupState{Node: f.node}
-		if o.recovery == nil {
-			// A later epoch began with all that the checked one still had to keep.
-			hasLog := f.received >= check.end || o.replica.header.Epoch != check.epoch
-			state.IsReachable, state.IsCounted = f.hasPosition && !f.isSilent, f.isCounted()
-			state.IsCurrent = f.isInstalled && f.isCaughtUp() && f.lastAckStamp >= check.stamp && hasLog
-			state.LagBytes = o.replica.log.end - max(f.received, o.replica.log.start)
-			if !state.IsCurrent && f.isCaughtUp() && check.epoch != (wire.Epoch{}) {
-				f.isDue, isWaiting = f.isDue || len(f.inFlight) == 0, true
+	check := Check{h.Clock.TakeStamp(), map[*Owner]uint64{}}
+	for _, l := range h.logs {
+		if o := l.owner; o != nil {
+			check.ends[o] = l.log.end
+			for _, f := range o.followers {
+				f.markDue()
 			}
-		} else {
-			state.IsReachable = o.recovery.findWitness(f.peer.ID).reply != nil
 		}
-		states = append(states, state)
 	}
-	return states, isWaiting
+	return check
 }
 
-func describeNodes(nodes []*topology.Peer) string {
+// IsChecking reports that more evidence for check is expected soon.
+func (h *Host) IsChecking(check Check) (isChecking bool) {
+	for _, l := range h.logs {
+		for index := 0; l.owner != nil && check.ends != nil && index < len(l.owner.followers); index++ {
+			if f := l.owner.followers[index]; f.progress == followerReplicating && !f.isSilent() && !f.isShownCurrent(check) {
+				if isChecking = true; len(f.inFlight) == 0 && !f.isDue {
+					f.markDue()
+				}
+			}
+		}
+	}
+	return isChecking
+}
+
+func (f *follower) isShownCurrent(check Check) bool {
+	stamp := f.ack.Stamp
+	if check.ends == nil && f.grantNonce == f.nonce {
+		stamp = f.grant.Stamp
+	}
+	// An abort may have shortened the log since.
+	return f.isCurrent() && stamp > check.stamp && f.received >= min(check.ends[f.owner], f.owner.log.log.end)
+}
+
+// ListStatuses describes the tiles that the topology places on the node, and the replicas that wait for their release.
+func (h *Host) ListStatuses(check Check) (statuses []Status) {
+	for _, l := range h.logs {
+		if l.definition != nil || !l.isEmpty() {
+			statuses = append(statuses, l.getStatus(check))
+		}
+	}
+	return statuses
+}
+
+func (l *Log) getStatus(check Check) Status {
+	o, header := l.owner, &l.header
+	status := Status{Tile: l.tile, IsOwned: o != nil && o.phase != ownerStarting, HasOwner: l.HasOwner(), Detail: l.DescribeWait()}
+	status.IsWritable = status.Detail == ""
+	placement := l.listPlacement()
+	status.IsRedundant = status.IsWritable && l.definition != nil && l.committedEpoch == header.Epoch && l.staged == nil &&
+		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placement) &&
+		!slices.ContainsFunc(placement, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
+	for index := 0; o != nil && index < len(o.followers); index++ {
+		f := o.followers[index]
+		backup := BackupState{Node: f.node, IsReachable: f.isResponsive(), IsCounted: f.isVerified(), IsCurrent: f.isShownCurrent(check)}
+		backup.LagBytes = l.log.end - min(max(f.received, l.log.start), l.log.end)
+		status.Backups, status.IsRedundant = append(status.Backups, backup), status.IsRedundant && backup.IsCounted && backup.IsCurrent
+	}
+	return status
+}
+
+// HasOwner reports that this node serves the tile, or follows a node that has served it to this replica.
+func (l *Log) HasOwner() bool {
+	if l.owner != nil {
+		return l.owner.phase != ownerStarting
+	}
+	return l.leader.contact != nil && l.hasHadOwner
+}
+
+// HasHadOwner reports that this process has known an owner of the tile.
+func (l *Log) HasHadOwner() bool { return l.hasHadOwner }
+
+func (h *Host) describeNodes(nodes []topology.NodeID) string {
 	var descriptions []string
-	for _, node := range nodes {
-		descriptions = append(descriptions, fmt.Sprintf("backup %q on machine %q", node.Name, node.Machine))
+	for _, id := range nodes {
+		if node := h.Topology.NodesByID[id]; node != nil {
+			descriptions = append(descriptions, fmt.Sprintf("replica %q on machine %q", node.Name, node.Machine))
+		} else {
+			descriptions = append(descriptions, fmt.Sprintf("a replica (ID %x) that this topology lacks", id))
+		}
 	}
 	return strings.Join(descriptions, " and ")
 }
 
-// DescribeWait says what an owner that is not writable waits for, and what the operator can do.
-func (o *Owner) DescribeWait() string {
+// DescribeWait returns Status.Detail.
+func (l *Log) DescribeWait() string {
+	const advice = "start it, on an empty disk if its own is lost, or run 'sheaf cluster declare-lost MACHINE' if that disk will never return"
+	h, e, o := l.host, l.election, l.owner
 	switch {
-	case o.replicas.disk.IsStalled():
+	case o == nil && l.HasOwner() || o != nil && o.phase != ownerStarting && o.canCommit() && !h.Disk.IsStalled():
+		return ""
+	case h.Disk.IsStalled():
 		return "waiting for the local disk, which is stalled or full; free space in the data directory or replace the disk"
-	case o.recovery != nil:
-		return o.recovery.describeWait()
-	}
-	var counted []*topology.Peer
-	for _, f := range o.followers {
-		if f.isCounted() || f.mayClaimToBeSole {
-			counted = append(counted, f.node)
+	case o != nil && !o.canCommit():
+		var nodes []topology.NodeID
+		for _, f := range o.followers {
+			if f.member.IsVoter && !f.canCommit() {
+				nodes = append(nodes, f.node.ID)
+			}
 		}
+		return fmt.Sprintf("waiting for %s to answer and catch up; start a replica named here or restore the network to it", h.describeNodes(nodes))
+	case e == nil || o != nil:
+		return "waiting for a new epoch to commit"
+	case e.phase == phaseFetch:
+		return fmt.Sprintf("fetching the log from %s: %d of %d bytes", h.describeNodes([]topology.NodeID{e.source.Node}), e.plan.getEnd()-e.plan.Start, e.source.Log.End-e.plan.Start)
 	}
-	return fmt.Sprintf("waiting for %s to answer and catch up; start a backup named here or restore the network to it", describeNodes(counted))
+	_, header := e.findGreatest()
+	missing := e.listMissing(&header)
+	if header.Epoch.Number == 0 {
+		missing = slices.DeleteFunc(l.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
+	}
+	if len(missing) > 0 {
+		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
+	}
+	return cmp.Or(e.obstacle, "an election is in progress")
 }
 
-func (r *recovery) describeWait() string {
-	if r.isUnbootstrapped {
-		return "neither this node nor its backups have a record of its log; if the node is new, start it with --bootstrap, and otherwise check --data-dir here and on its backups"
+// GetHighestEpoch returns the highest epoch number of any replica.
+func (h *Host) GetHighestEpoch() (number uint64) {
+	for _, l := range h.logs {
+		number = max(number, l.header.Epoch.Number)
 	}
-	if r.phase == phaseFetch && r.source != nil {
-		return fmt.Sprintf("fetching the log from backup %q: %d of %d bytes", r.source.node.Name, len(r.data), r.adopted.End-r.plan.offset)
-	}
-	var missing []*topology.Peer
-	for _, w := range r.witnesses {
-		if w.reply == nil {
-			missing = append(missing, w.node)
-		}
-	}
-	return fmt.Sprintf("waiting for %s; start it, on an empty disk if its own is lost, or restart this node with --trust-local-disk if this node's disk is certainly current",
-		describeNodes(missing))
+	return number
 }

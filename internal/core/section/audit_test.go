@@ -16,7 +16,7 @@ import (
 
 func newTestStrip() *Strip {
 	store := &Store{clock: new(timer.Clock), HistoryLimit: math.MaxInt}
-	return &Strip{LocalStrip: &topology.LocalStrip{Strip: new(topology.Strip), Tile: new(topology.LocalTile)}, store: store}
+	return &Strip{LocalStrip: &topology.LocalStrip{Strip: new(topology.Strip), Tile: new(topology.LocalTile)}, Section: &Tile{store: store}}
 }
 
 func writeText(strip *Strip, name, text string) {
@@ -27,7 +27,7 @@ func writeText(strip *Strip, name, text string) {
 		c = strip.CreateCell(field, key)
 	}
 	delta, _ := c.Current().Register.Write(1, 1, cell.NewText(text))
-	strip.store.Join(Update{c, delta})
+	strip.Section.store.Join(Update{c, delta})
 }
 
 func TestAuditInStepsFailsOnlyForAWrongDigest(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package section holds the cells of a node's tiles, their digests and their recent history.
-// Everything in a section is durable: a cell is joined only after its commit or fsync.
+// Everything in a section is durable: a cell is joined only after its commit, at this tile or at its origin.
 package section
 
 import (
@@ -33,14 +33,14 @@ type Tile struct {
 	// Strips is parallel to LocalTile.Strips.
 	Strips     []*Strip
 	StripsByID map[topology.StripID]*Strip
+	CellCount  int
+
+	store *Store
 }
 
-// Store holds the sections of all tiles of a node.
+// Store holds the history that the tiles of a node share.
 type Store struct {
-	// Tiles is parallel to Local.Tiles.
-	Tiles     []*Tile
-	Local     *topology.Local
-	CellCount int
+	Local *topology.Local
 	// HistoryBytes is the memory that replaced states use. HistoryLimit bounds it; 0 keeps none.
 	HistoryBytes, HistoryLimit int
 
@@ -51,45 +51,64 @@ type Store struct {
 	history changeQueue
 }
 
-// NewStore returns empty sections for the tiles of local.
+// NewStore returns a store without tiles.
 func NewStore(local *topology.Local, clock *timer.Clock) *Store {
-	store := &Store{Local: local, clock: clock}
-	for _, definition := range local.Tiles {
-		tile := &Tile{LocalTile: definition, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips))}
-		for _, stripDefinition := range definition.Strips {
-			strip := &Strip{LocalStrip: stripDefinition, store: store}
-			tile.Strips = append(tile.Strips, strip)
-			tile.StripsByID[strip.ID] = strip
-		}
-		store.Tiles = append(store.Tiles, tile)
-	}
-	return store
+	return &Store{Local: local, clock: clock}
 }
 
-// GetStrip returns the cells of a strip.
-func (s *Store) GetStrip(strip *topology.LocalStrip) *Strip {
-	return s.Tiles[strip.Tile.Index].Strips[strip.Index]
+// NewTile returns an empty section. The store refers to it only from the history.
+func (s *Store) NewTile(definition *topology.LocalTile) *Tile {
+	tile := &Tile{LocalTile: definition, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips)), store: s}
+	for _, stripDefinition := range definition.Strips {
+		strip := &Strip{LocalStrip: stripDefinition, Section: tile}
+		tile.Strips = append(tile.Strips, strip)
+		tile.StripsByID[strip.ID] = strip
+	}
+	return tile
+}
+
+// ListStrips returns the strips of an overlap of the tile.
+func (t *Tile) ListStrips(overlap *topology.LocalOverlap) (strips []*Strip) {
+	for _, strip := range overlap.Strips {
+		strips = append(strips, t.Strips[strip.Index])
+	}
+	return strips
+}
+
+// Load joins an update into a tile of which no view has been taken, and keeps no history.
+func (s *Store) Load(update Update) {
+	if state, old := s.replaceState(update); state != nil && old != emptyState {
+		update.Cell.Strip.horizon = s.sequence
+	}
+}
+
+// replaceState returns the cell's new state, or nil if update does not change it, and its old one.
+func (s *Store) replaceState(update Update) (state, old *State) {
+	c, old := update.Cell, update.Cell.Current()
+	joined := cell.Join(old.Register, update.Register)
+	if joined == old.Register {
+		return nil, old
+	}
+	s.sequence++
+	c.state = newState(joined)
+	c.state.Digest, c.state.sequence = c.computeDigest(joined), s.sequence
+	c.Strip.replaceDigest(c, old, c.state)
+	c.Strip.moveToNewest(c)
+	return c.state, old
 }
 
 // Join joins an update into its cell. It returns the previous register, and whether that changed.
 func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
-	c, old := update.Cell, update.Cell.Current()
-	joined := cell.Join(old.Register, update.Register)
-	if joined == old.Register {
-		return joined, false
+	state, old := s.replaceState(update)
+	if state == nil {
+		return old.Register, false
 	}
-	s.sequence++
-	state := newState(joined)
-	state.Digest, state.sequence = c.computeDigest(joined), s.sequence
 	if old != emptyState {
 		state.previous = old
 		size := len(old.Register) + historyOverhead
-		s.history.pushChange(change{strip: c.Strip, state: state, sequence: s.sequence, time: s.clock.Now, size: size})
+		s.history.pushChange(change{strip: update.Cell.Strip, state: state, sequence: s.sequence, time: s.clock.Now, size: size})
 		s.HistoryBytes += size
 	}
-	c.state.Store(state)
-	c.Strip.replaceDigest(c, old, state)
-	c.Strip.moveToNewest(c)
 	if s.HistoryBytes > s.HistoryLimit+s.HistoryLimit/trimSlackDivisor {
 		s.TrimHistory()
 	}

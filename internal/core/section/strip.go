@@ -2,7 +2,6 @@ package section
 
 import (
 	"encoding/binary"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,7 +20,7 @@ func AppendKey(buffer []byte, field *topology.Field, name string) []byte {
 // State is one immutable content of a cell.
 type State struct {
 	Register cell.Register
-	Digest   Digest
+	Digest   cell.Digest
 	// sequence is the number of the change that produced this state.
 	sequence uint64
 	// previous is the state that this one replaced, until the store's history drops it.
@@ -42,13 +41,12 @@ type Cell struct {
 	// Pending is the join of the PendingCount writes that the tile has accepted and not committed.
 	PendingCount int32
 	Pending      cell.Register
-	// IsLogged means that the replicated log may hold the only copy of the cell on the node's disk.
-	IsLogged bool
+	// IsUnlogged means that the cell holds a learned write which waits to enter the tile's log.
+	IsUnlogged bool
 	// BacklogPosition belongs to the backlog of the strip's overlap, if the strip has only one.
 	BacklogPosition int32
 
-	// state is atomic because a checkpoint reads it from another goroutine.
-	state atomic.Pointer[State]
+	state *State
 	// older and newer link the strip's cells in the order of their last change.
 	older, newer *Cell
 }
@@ -56,8 +54,8 @@ type Cell struct {
 // Name returns the key without its field.
 func (c *Cell) Name() string { return c.Key[FieldIDSize:] }
 
-// Current returns the committed state. Any goroutine may call it.
-func (c *Cell) Current() *State { return c.state.Load() }
+// Current returns the committed state.
+func (c *Cell) Current() *State { return c.state }
 
 // HasChangedSince reports whether a change numbered above sequence altered the cell.
 func (c *Cell) HasChangedSince(sequence uint64) bool { return c.Current().sequence > sequence }
@@ -75,18 +73,18 @@ func (c *Cell) GetStateAt(sequence uint64) *State {
 // Strip holds the cells of one strip of one tile.
 type Strip struct {
 	*topology.LocalStrip
+	Section *Tile
 	// Cells is in order of creation. It may hold cells whose register is still empty.
 	Cells []*Cell
 
-	store  *Store
 	index  cellIndex
-	digest Digest
+	digest cell.Digest
 	newest *Cell
 	// horizon is the lowest sequence at which every cell's state is still known.
 	horizon uint64
 	// auditedDigest is the digest of the first auditedCount cells, which the running audit has covered.
 	auditedCount  int
-	auditedDigest Digest
+	auditedDigest cell.Digest
 }
 
 // FindCell returns the cell with a key made by AppendKey, or nil.
@@ -96,10 +94,10 @@ func (s *Strip) FindCell(key []byte) *Cell { return s.index.findCell(key) }
 func (s *Strip) CreateCell(field *topology.Field, key []byte) *Cell {
 	c := newCell(key)
 	c.Strip, c.Field, c.KeyHash, c.Index = s, field, xxh3.HashSeed(key, uint64(s.ID)), int32(len(s.Cells))
-	c.state.Store(emptyState)
+	c.state = emptyState
 	s.Cells = append(s.Cells, c)
 	s.index.addCell(c, len(s.Cells))
-	s.store.CellCount++
+	s.Section.CellCount++
 	return c
 }
 

@@ -5,7 +5,7 @@ import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
 // View is an immutable state of some strips: their state at one moment, optionally joined with
 // updates that the section has joined since. Taking a view copies nothing.
 type View struct {
-	Digest Digest
+	Digest cell.Digest
 	// Sequence is the number of the last change that the view includes in full.
 	Sequence uint64
 	strips   []*Strip

@@ -14,6 +14,14 @@ type Clock struct {
 	// Now is the monotonic time since an arbitrary origin.
 	Now   time.Duration
 	armed timerHeap
+	// LastStamp is the latest result of TakeStamp.
+	LastStamp uint64
+}
+
+// TakeStamp returns the node time, raised above every earlier stamp. Stamps order events even if the clock stands still.
+func (c *Clock) TakeStamp() uint64 {
+	c.LastStamp = max(c.LastStamp+1, uint64(c.Now))
+	return c.LastStamp
 }
 
 // Timer calls a function at a deadline. Embed it by value and call Clock.Init once.

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
+
 // BroadcastID identifies one broadcast as one member of its strip receives it.
 //
 //	| Strip: 8 | Serial: 8 | Root: v | Member: v |
@@ -26,14 +28,14 @@ type Broadcast struct {
 
 // Append appends the encoding of m as a TypeBroadcast or a TypeBroadcastAck.
 func (m *Broadcast) Append(buffer []byte, messageType MessageType) []byte {
-	buffer = appendFixed(appendFixed(append(buffer, byte(messageType)), m.Strip), m.Serial)
-	return append(append(appendVarints(buffer, uint64(m.Root), uint64(m.Member)), m.HopCount), m.Cells...)
+	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(messageType)), m.Strip), m.Serial)
+	return append(append(codec.AppendVarints(buffer, uint64(m.Root), uint64(m.Member)), m.HopCount), m.Cells...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Broadcast) Decode(body []byte) error {
-	d := decoder{input: body}
-	m.BroadcastID = BroadcastID{d.readFixed(), d.readFixed(), uint32(d.readVarint()), uint32(d.readVarint())}
-	m.HopCount, m.Cells = d.readByte(), d.readRest()
-	return d.err
+	d := codec.Decoder{Input: body}
+	m.BroadcastID = BroadcastID{d.ReadFixed(), d.ReadFixed(), uint32(d.ReadVarint()), uint32(d.ReadVarint())}
+	m.HopCount, m.Cells = d.ReadUint8(), d.ReadRest()
+	return d.Err
 }

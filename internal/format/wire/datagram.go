@@ -1,4 +1,4 @@
-// Package wire defines the encodings of peer messages and log records.
+// Package wire defines the encodings of peer messages.
 package wire
 
 import "github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -8,7 +8,7 @@ type Class uint8
 
 // The traffic classes.
 const (
-	ClassCommit    Class = iota // log replication, recovery handshakes and liveness probes
+	ClassCommit    Class = iota // log replication, elections and liveness probes
 	ClassAgreement              // rounds that a read or a watch waits for
 	ClassGossip                 // gossip, broadcast and bulk catch-up
 	ClassCount

@@ -3,7 +3,9 @@ package wire
 import (
 	"math"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 // Side addresses one side of an overlap.
@@ -19,23 +21,38 @@ type Side struct {
 // Opposite returns the overlap's other side.
 func (s Side) Opposite() Side { return Side{s.Overlap, !s.IsCoordinator} }
 
-func (s Side) append(buffer []byte) []byte {
-	return appendFlags(appendFixed(buffer, s.Overlap), s.IsCoordinator)
+// Envelope binds a message to the two owners for which it was composed.
+//
+//	| Receiver | SenderTenure: v | ReceiverTenure: v |
+type Envelope struct {
+	Receiver                     Side
+	SenderTenure, ReceiverTenure uint64
 }
 
-func (d *decoder) readSide() (side Side) {
-	side.Overlap = d.readFixed()
-	d.readFlags(&side.IsCoordinator)
-	return side
+// Reverse returns the envelope of a reply.
+func (e Envelope) Reverse() Envelope {
+	return Envelope{e.Receiver.Opposite(), e.ReceiverTenure, e.SenderTenure}
+}
+
+func (e Envelope) append(buffer []byte) []byte {
+	buffer = codec.AppendFlags(codec.AppendFixed(buffer, e.Receiver.Overlap), e.Receiver.IsCoordinator)
+	return codec.AppendVarints(buffer, e.SenderTenure, e.ReceiverTenure)
+}
+
+func readEnvelope(d *codec.Decoder) (envelope Envelope) {
+	envelope.Receiver.Overlap = d.ReadFixed()
+	d.ReadFlags(&envelope.Receiver.IsCoordinator)
+	envelope.SenderTenure, envelope.ReceiverTenure = d.ReadVarint(), d.ReadVarint()
+	return envelope
 }
 
 // Exchange is the one message of gossip and agreement. It describes a durable snapshot of the
 // sender's side of an overlap.
 //
-//	| type: 1 | Receiver | flags: 1 | ID: v | Echo: v | Version: v | Digest: 16 | Credit: v |
-//	| Energy: v | Ranges, if flagged | Cells ...
+//	| type: 1 | Envelope | flags: 1 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
+//	| ConfirmedID: v | Credit: v | Energy: v | Ranges, if flagged | Cells ...
 type Exchange struct {
-	Receiver Side
+	Envelope
 	// RequestsReply asks for a message that echoes this one.
 	RequestsReply bool
 	// IsRound means that a read waits for that reply.
@@ -44,13 +61,21 @@ type Exchange struct {
 	HasReaders bool
 	// IsPartial means that Cells omits some cells that the receiver may lack.
 	IsPartial bool
+	// IsLeased means that the sender held its tile's lease when it took the snapshot.
+	IsLeased bool
+	// IsDelayed means that the message waited for the sender's replicas, so it does not time the link.
+	IsDelayed bool
 	// ID counts the sender's messages on this overlap, from 1.
 	ID uint64
 	// Echo is the ID of the receiver's last message that the snapshot includes, or 0.
 	Echo uint64
 	// Version is the number under which the snapshot may be reported as agreed, or 0.
 	Version uint64
-	Digest  section.Digest
+	Digest  cell.Digest
+	// ConfirmID, unless 0, asks the receiver to confirm its ownership after a message with at least this ID.
+	ConfirmID uint64
+	// ConfirmedID is the last message of the receiver after which the sender has confirmed its ownership.
+	ConfirmedID uint64
 	// Credit is the bytes of Cells per second that the sender accepts in gossip on this overlap.
 	Credit uint64
 	// Energy is the squared residual of the cells that a partial message omits.
@@ -62,10 +87,10 @@ type Exchange struct {
 
 // Append appends the encoding of m.
 func (m *Exchange) Append(buffer []byte) []byte {
-	buffer = m.Receiver.append(append(buffer, byte(TypeExchange)))
-	buffer = appendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.Ranges != nil)
-	buffer = appendFixed(appendFixed(appendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
-	buffer = appendVarints(buffer, m.Credit, math.Float64bits(m.Energy))
+	buffer = m.append(append(buffer, byte(TypeExchange)))
+	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil)
+	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
+	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
 	if m.Ranges != nil {
 		buffer = m.Ranges.append(buffer)
 	}
@@ -74,37 +99,43 @@ func (m *Exchange) Append(buffer []byte) []byte {
 
 // Decode reads a message without its type byte.
 func (m *Exchange) Decode(body []byte) error {
-	d, hasRanges := decoder{input: body}, false
-	*m = Exchange{Receiver: d.readSide()}
-	d.readFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &hasRanges)
-	m.ID, m.Echo, m.Version = d.readVarint(), d.readVarint(), d.readVarint()
-	m.Digest = section.Digest{High: d.readFixed(), Low: d.readFixed()}
-	m.Credit, m.Energy = d.readVarint(), math.Float64frombits(d.readVarint())
+	d, hasRanges := codec.Decoder{Input: body}, false
+	*m = Exchange{Envelope: readEnvelope(&d)}
+	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges)
+	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
+	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
+	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()
+	m.Credit, m.Energy = d.ReadVarint(), math.Float64frombits(d.ReadVarint())
 	if m.Energy < 0 || math.IsNaN(m.Energy) {
-		d.fail()
+		d.Fail()
 	}
 	if hasRanges {
-		m.Ranges = d.readRanges()
+		m.Ranges = readRanges(&d)
 	}
-	m.Cells = d.readRest()
-	return d.err
+	m.Cells = d.ReadRest()
+	return d.Err
 }
 
-// Mismatch answers an Exchange whose Receiver the node does not have.
+// Mismatch answers an Exchange whose Receiver the node does not serve.
 //
-//	| type: 1 | Receiver |
-type Mismatch struct{ Receiver Side }
+//	| type: 1 | Envelope | IsNotOwner: 1 |
+type Mismatch struct {
+	Envelope
+	// IsNotOwner means that the node defines the overlap alike, but does not own its tile.
+	IsNotOwner bool
+}
 
 // Append appends the encoding of m.
 func (m *Mismatch) Append(buffer []byte) []byte {
-	return m.Receiver.append(append(buffer, byte(TypeMismatch)))
+	return codec.AppendFlags(m.append(append(buffer, byte(TypeMismatch))), m.IsNotOwner)
 }
 
 // Decode reads a message without its type byte.
 func (m *Mismatch) Decode(body []byte) error {
-	d := decoder{input: body}
-	m.Receiver = d.readSide()
-	return d.err
+	d := codec.Decoder{Input: body}
+	m.Envelope = readEnvelope(&d)
+	d.ReadFlags(&m.IsNotOwner)
+	return d.Err
 }
 
 const (
@@ -134,31 +165,31 @@ type RangeSummary struct {
 }
 
 func (r *Ranges) append(buffer []byte) []byte {
-	buffer = appendVarints(appendVarints(append(buffer, r.Depth), uint64(len(r.Requests))), r.Requests...)
-	buffer = appendVarints(buffer, uint64(len(r.Summaries)))
+	buffer = codec.AppendVarints(codec.AppendVarints(append(buffer, r.Depth), uint64(len(r.Requests))), r.Requests...)
+	buffer = codec.AppendVarints(buffer, uint64(len(r.Summaries)))
 	for index := range r.Summaries {
-		buffer = appendVarints(buffer, r.Summaries[index].Prefix)
+		buffer = codec.AppendVarints(buffer, r.Summaries[index].Prefix)
 		for _, child := range r.Summaries[index].Children {
-			buffer = appendVarints(appendFixed(buffer, child.Digest), child.Count)
+			buffer = codec.AppendVarints(codec.AppendFixed(buffer, child.Digest), child.Count)
 		}
 	}
 	return buffer
 }
 
-func (d *decoder) readRanges() *Ranges {
-	ranges := &Ranges{Depth: d.readByte()}
-	for range d.readCount(1) {
-		ranges.Requests = append(ranges.Requests, d.readVarint())
+func readRanges(d *codec.Decoder) *Ranges {
+	ranges := &Ranges{Depth: d.ReadUint8()}
+	for range d.ReadCount(1) {
+		ranges.Requests = append(ranges.Requests, d.ReadVarint())
 	}
-	for range d.readCount(1 + 9*RangeFanOut) {
-		summary := RangeSummary{Prefix: d.readVarint()}
+	for range d.ReadCount(1 + 9*RangeFanOut) {
+		summary := RangeSummary{Prefix: d.ReadVarint()}
 		for index := range summary.Children {
-			summary.Children[index].Digest, summary.Children[index].Count = d.readFixed(), d.readVarint()
+			summary.Children[index].Digest, summary.Children[index].Count = d.ReadFixed(), d.ReadVarint()
 		}
 		ranges.Summaries = append(ranges.Summaries, summary)
 	}
 	if ranges.Depth > MaxRangeDepth || ranges.Depth == MaxRangeDepth && len(ranges.Summaries) > 0 {
-		d.fail()
+		d.Fail()
 	}
 	return ranges
 }

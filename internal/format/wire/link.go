@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 )
 
 // MessageType is the first byte of a message.
@@ -15,7 +17,7 @@ const (
 	TypeFragment
 	TypeFragmentAck
 	TypeQuery
-	TypeQueryReply
+	TypeAnswer
 	TypeFetch
 	TypeFetchReply
 	TypeAppend
@@ -26,35 +28,34 @@ const (
 	TypeBroadcastAck
 	// TypeCompressed is followed by a Snappy block that holds another message.
 	TypeCompressed
+	TypeProbe
+	TypeProbeReply
+	TypeRelease
+	TypeLocate
+	TypeOwner
 )
 
 // Header begins every datagram. One frame for each message follows it.
 //
-//	| Sender: v | Receiver: v | Start: 4 | message: bytes | message: bytes | ...
+//	| Nonce: 8 | message: bytes | message: bytes | ...
 type Header struct {
-	// Sender is the sender's incarnation, or 0 while it recovers.
-	Sender uint64
-	// Receiver is the highest incarnation of the receiver that the sender has seen.
-	Receiver uint64
-	// Start is random for each start of the sender. It exposes a reused incarnation.
-	Start uint32
+	// Nonce is random for each start of the sender.
+	Nonce uint64
 }
 
 // Append appends the encoding of h.
-func (h Header) Append(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint32(appendVarints(buffer, h.Sender, h.Receiver), h.Start)
-}
+func (h Header) Append(buffer []byte) []byte { return codec.AppendFixed(buffer, h.Nonce) }
 
 // DecodeHeader returns the header of a datagram and its frames.
 func DecodeHeader(payload []byte) (Header, []byte, error) {
-	d := decoder{input: payload}
-	header := Header{d.readVarint(), d.readVarint(), d.readFixed32()}
-	return header, d.input, d.err
+	d := codec.Decoder{Input: payload}
+	header := Header{d.ReadFixed()}
+	return header, d.Input, d.Err
 }
 
 const (
 	// MaxMessageSize is the largest message that fits in a datagram after the header and its length.
-	MaxMessageSize = MaxPayloadSize - 14
+	MaxMessageSize = MaxPayloadSize - 10
 	// FragmentSize is the length of each Fragment.Data but the last.
 	FragmentSize = MaxMessageSize - 14
 )
@@ -75,16 +76,16 @@ func (m *Fragment) Append(buffer []byte) []byte {
 	for _, field := range [...]uint32{m.Transfer, m.TotalSize, m.Index} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
-	return append(appendFlags(buffer, m.RequestsAck), m.Data...)
+	return append(codec.AppendFlags(buffer, m.RequestsAck), m.Data...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Fragment) Decode(body []byte) error {
-	d := decoder{input: body}
-	m.Transfer, m.TotalSize, m.Index = d.readFixed32(), d.readFixed32(), d.readFixed32()
-	d.readFlags(&m.RequestsAck)
-	m.Data = d.readRest()
-	return d.err
+	d := codec.Decoder{Input: body}
+	m.Transfer, m.TotalSize, m.Index = d.ReadFixed32(), d.ReadFixed32(), d.ReadFixed32()
+	d.ReadFlags(&m.RequestsAck)
+	m.Data = d.ReadRest()
+	return d.Err
 }
 
 // WindowSize is the number of fragments between two acknowledgements. It holds the largest append, so
@@ -134,19 +135,19 @@ type FragmentAck struct {
 
 // Append appends the encoding of m.
 func (m *FragmentAck) Append(buffer []byte) []byte {
-	buffer = appendVarints(append(buffer, byte(TypeFragmentAck)), uint64(m.Transfer), uint64(m.Base))
+	buffer = codec.AppendVarints(append(buffer, byte(TypeFragmentAck)), uint64(m.Transfer), uint64(m.Base))
 	for _, word := range m.Bits {
-		buffer = appendFixed(buffer, word)
+		buffer = codec.AppendFixed(buffer, word)
 	}
 	return buffer
 }
 
 // Decode reads a message without its type byte.
 func (m *FragmentAck) Decode(body []byte) error {
-	d := decoder{input: body}
-	m.Transfer, m.Base = uint32(d.readVarint()), uint32(d.readVarint())
+	d := codec.Decoder{Input: body}
+	m.Transfer, m.Base = uint32(d.ReadVarint()), uint32(d.ReadVarint())
 	for index := range m.Bits {
-		m.Bits[index] = d.readFixed()
+		m.Bits[index] = d.ReadFixed()
 	}
-	return d.err
+	return d.Err
 }

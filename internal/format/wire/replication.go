@@ -1,136 +1,193 @@
 package wire
 
-// Query asks a backup for its replica's state. With an incarnation, it first asks for a fence.
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+func appendTile(buffer []byte, messageType MessageType, tile cell.TileID) []byte {
+	return codec.AppendFixed(append(buffer, byte(messageType)), tile)
+}
+
+func readTile(d *codec.Decoder) cell.TileID { return cell.TileID(d.ReadFixed()) }
+
+func appendDuration(buffer []byte, duration time.Duration) []byte {
+	return codec.AppendVarints(buffer, uint64(duration.Microseconds()))
+}
+
+func readDuration(d *codec.Decoder) time.Duration {
+	return time.Duration(uint32(d.ReadVarint())) * time.Microsecond
+}
+
+// Probe asks a node for a Grant. It is the heartbeat of a pair of nodes, the test of a suspected node, and
+// the confirmation of every tile that the sender owns and the receiver follows.
 //
-//	| type: 1 | Incarnation: v | Nonce: 8 |
-type Query struct{ Fence }
+//	| type: 1 | flags: 1 | Stamp: v |
+type Probe struct {
+	// IsRepeated means that the sender's earlier probes got no reply. IsLeaving means that it is shutting down.
+	IsRepeated, IsLeaving bool
+	// Stamp is the sender's node time, made unique. It orders replies and times them.
+	Stamp uint64
+}
 
 // Append appends the encoding of m.
-func (m *Query) Append(buffer []byte) []byte { return m.append(append(buffer, byte(TypeQuery))) }
-
-// Decode reads a message without its type byte.
-func (m *Query) Decode(body []byte) error {
-	d := decoder{input: body}
-	m.Fence = d.readFence()
-	return d.err
+func (m *Probe) Append(buffer []byte) []byte {
+	return codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.Stamp)
 }
 
-// QueryReply describes the durable state of a replica. It also rejects an Append below the fence.
+// Decode reads a message without its type byte.
+func (m *Probe) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	d.ReadFlags(&m.IsRepeated, &m.IsLeaving)
+	m.Stamp = d.ReadVarint()
+	return d.Err
+}
+
+// Grant is the part of a reply that concerns the pair of nodes.
 //
-//	| type: 1 | Request | Fence | LogHeader | Retention | End: v |
-type QueryReply struct {
-	// Request echoes the incarnation and nonce that the owner sent.
-	Request Fence
-	Fence   Fence
-	Log     LogState
+//	| IsLeaving: 1 | Stamp: v | ChangeCount: v | Lease in microseconds: v |
+type Grant struct {
+	IsLeaving bool
+	// Stamp echoes the request.
+	Stamp uint64
+	// ChangeCount counts how often a replica of the sender has stopped following the receiver. While it
+	// stays the same, the sender follows every tile for which it has acknowledged an Append with that count.
+	ChangeCount uint64
+	// Lease is the time from Stamp for which the receiver's watches may rely on this reply.
+	Lease time.Duration
+}
+
+func (g *Grant) append(buffer []byte) []byte {
+	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving), g.Stamp, g.ChangeCount), g.Lease)
+}
+
+func (g *Grant) read(d *codec.Decoder) {
+	d.ReadFlags(&g.IsLeaving)
+	g.Stamp, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
+}
+
+// ProbeReply answers a Probe without waiting for the disk.
+//
+//	| type: 1 | Nonce: 8 | Grant |
+type ProbeReply struct {
+	// Nonce is that of the process which sent the probe.
+	Nonce uint64
+	Grant
 }
 
 // Append appends the encoding of m.
-func (m *QueryReply) Append(buffer []byte) []byte {
-	buffer = m.Fence.append(m.Request.append(append(buffer, byte(TypeQueryReply))))
-	return appendVarints(m.Log.append(m.Log.Header.append(buffer)), m.Log.End)
+func (m *ProbeReply) Append(buffer []byte) []byte {
+	return m.append(codec.AppendFixed(append(buffer, byte(TypeProbeReply)), m.Nonce))
 }
 
 // Decode reads a message without its type byte.
-func (m *QueryReply) Decode(body []byte) error {
-	d := decoder{input: body}
-	*m = QueryReply{d.readFence(), d.readFence(), LogState{d.readLogHeader(), d.readRetention(), d.readVarint()}}
-	if m.Log.SnapshotEnd > m.Log.End {
-		d.fail()
-	}
-	return d.err
+func (m *ProbeReply) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	m.Nonce = d.ReadFixed()
+	m.read(&d)
+	return d.Err
 }
 
-// Fetch asks for a fenced replica's bytes from Offset, or returns them. A reply without Data means
-// that the replica no longer has them in Epoch.
+// Append carries log bytes from a tile's owner to another replica. Without Data it asks for the position.
 //
-//	| type: 1 | Request | Epoch | Offset: v | Data ...
-type Fetch struct {
-	Request Fence
-	Epoch   Epoch
-	Offset  uint64
-	Data    []byte
-}
-
-// Append appends the encoding of m as a TypeFetch or a TypeFetchReply.
-func (m *Fetch) Append(buffer []byte, messageType MessageType) []byte {
-	buffer = m.Epoch.append(m.Request.append(append(buffer, byte(messageType))))
-	return append(appendVarints(buffer, m.Offset), m.Data...)
-}
-
-// Decode reads a message without its type byte.
-func (m *Fetch) Decode(body []byte) error {
-	d := decoder{input: body}
-	*m = Fetch{d.readFence(), d.readEpoch(), d.readVarint(), d.readRest()}
-	return d.err
-}
-
-// Append carries log bytes to a backup. Without Data it is a heartbeat.
-//
-//	| type: 1 | flags: 1 | LogHeader or only its Epoch | Stamp: 8 | Retention | Offset: v | Data ...
+//	| type: 1 | Tile: 8 | flags: 1 | Header or only its Epoch | Stamp: v | Retention | CommitEnd: v | Offset: v | Data ...
 type Append struct {
+	Tile cell.TileID
 	// Header holds only the epoch unless HasHeader is set.
 	HasHeader bool
-	// IsRelease tells a former backup to drop its replica.
-	IsRelease bool
-	Header    LogHeader
-	// Stamp is the owner's node time, made unique. It orders acknowledgements and times them.
+	// IsCommitted means that the epoch has committed and that the owner serves the tile.
+	IsCommitted bool
+	// MayLeave tells a receiver that is shutting down that waiting longer would not help the tile.
+	MayLeave bool
+	Header   stored.Header
+	// Stamp is as in Probe.
 	Stamp uint64
-	Retention
-	Offset uint64
-	Data   []byte
+	stored.Retention
+	CommitEnd, Offset uint64
+	Data              []byte
 }
 
 // Append appends the encoding of m.
 func (m *Append) Append(buffer []byte) []byte {
-	buffer = appendFlags(append(buffer, byte(TypeAppend)), m.HasHeader, m.IsRelease)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAppend, m.Tile), m.HasHeader, m.IsCommitted, m.MayLeave)
 	if m.HasHeader {
-		buffer = m.Header.append(buffer)
+		buffer = stored.AppendHeader(buffer, &m.Header)
 	} else {
-		buffer = m.Header.Epoch.append(buffer)
+		buffer = stored.AppendEpoch(buffer, m.Header.Epoch)
 	}
-	return append(appendVarints(m.append(appendFixed(buffer, m.Stamp)), m.Offset), m.Data...)
+	buffer = stored.AppendRetention(codec.AppendVarints(buffer, m.Stamp), m.Retention)
+	return append(codec.AppendVarints(buffer, m.CommitEnd, m.Offset), m.Data...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Append) Decode(body []byte) error {
-	d := decoder{input: body}
-	d.readFlags(&m.HasHeader, &m.IsRelease)
+	d := codec.Decoder{Input: body}
+	m.Tile = readTile(&d)
+	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave)
 	if m.HasHeader {
-		m.Header = d.readLogHeader()
+		m.Header = stored.ReadHeader(&d)
 	} else {
-		m.Header = LogHeader{Epoch: d.readEpoch()}
+		m.Header = stored.Header{Epoch: stored.ReadEpoch(&d)}
 	}
-	m.Stamp, m.Retention, m.Offset, m.Data = d.readFixed(), d.readRetention(), d.readVarint(), d.readRest()
-	return d.err
+	m.Stamp, m.Retention, m.CommitEnd, m.Offset, m.Data = d.ReadVarint(), stored.ReadRetention(&d), d.ReadVarint(), d.ReadVarint(), d.ReadRest()
+	return d.Err
 }
 
-// AppendAck answers an Append once the backup's disk has caught up with it.
+// AppendAck answers an Append once the replica's disk has caught up with it.
 //
-//	| type: 1 | flags: 1 | Epoch | Stamp: 8 | Next: v |
+//	| type: 1 | Tile: 8 | flags: 1 | Epoch | Next: v | Grant |
 type AppendAck struct {
-	// NeedsHeader means that the backup does not know the epoch; Next is then meaningless.
+	Tile cell.TileID
+	// NeedsHeader means that the replica does not know the epoch; Next is then meaningless.
 	NeedsHeader bool
-	// IsInstalled means that the backup durably holds Epoch and the log up to Next. Otherwise it
+	// IsInstalled means that the replica durably holds Epoch and the log up to Next. Otherwise it
 	// holds those bytes in memory only, until it has all that the epoch began with.
 	IsInstalled bool
 	// HasGap means that the Append began after Next and was dropped.
 	HasGap bool
-	Epoch  Epoch
-	Stamp  uint64
-	Next   uint64
+	// IsEmpty means that the replica holds no epoch at all. CanOwn means that it could take the tile over.
+	IsEmpty, CanOwn bool
+	Epoch           stored.Epoch
+	Next            uint64
+	Grant
 }
 
 // Append appends the encoding of m.
 func (m *AppendAck) Append(buffer []byte) []byte {
-	buffer = appendFlags(append(buffer, byte(TypeAppendAck)), m.NeedsHeader, m.IsInstalled, m.HasGap)
-	return appendVarints(appendFixed(m.Epoch.append(buffer), m.Stamp), m.Next)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn)
+	return m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next))
 }
 
 // Decode reads a message without its type byte.
 func (m *AppendAck) Decode(body []byte) error {
-	d := decoder{input: body}
-	d.readFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap)
-	m.Epoch, m.Stamp, m.Next = d.readEpoch(), d.readFixed(), d.readVarint()
-	return d.err
+	d := codec.Decoder{Input: body}
+	m.Tile = readTile(&d)
+	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn)
+	m.Epoch, m.Next = stored.ReadEpoch(&d), d.ReadVarint()
+	m.read(&d)
+	return d.Err
+}
+
+// Release tells a node that is neither a voter nor placed to store a floor and drop its replica.
+//
+//	| type: 1 | Tile: 8 | Floor: v |
+type Release struct {
+	Tile cell.TileID
+	// Floor is the number of a committed epoch without the receiver.
+	Floor uint64
+}
+
+// Append appends the encoding of m.
+func (m *Release) Append(buffer []byte) []byte {
+	return codec.AppendVarints(appendTile(buffer, TypeRelease, m.Tile), m.Floor)
+}
+
+// Decode reads a message without its type byte.
+func (m *Release) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	*m = Release{readTile(&d), d.ReadVarint()}
+	return d.Err
 }

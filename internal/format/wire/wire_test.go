@@ -8,7 +8,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -52,7 +51,7 @@ func listCodecs() []codec {
 		newCodec(Fetch{epoch.Fence, epoch, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
 		newCodec(Append{true, false, header, 99, retention, 400, data}, encodeBody),
 		newCodec(AppendAck{false, true, true, epoch, 99, 404}, encodeBody),
-		newCodec(Exchange{Side{8, true}, true, false, true, true, 4, 3, 1 << 42, section.Digest{High: 1, Low: 2}, 900, 2.5, ranges, data}, encodeBody),
+		newCodec(Exchange{Side{8, true}, true, false, true, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 900, 2.5, ranges, data}, encodeBody),
 		newCodec(Mismatch{Side{8, true}}, encodeBody),
 		newCodec(Broadcast{BroadcastID{1, 2, 3, 4}, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
 		newCodec(Record{7, "gateway", []Receipt{{1, "results"}}, data}, func(r *Record) []byte { return r.Append(nil) }),

@@ -20,6 +20,7 @@ type Topology struct {
 	NodesByName  map[string]*Peer
 	Routes       []Route
 	RoutesByTile map[string]*Route
+	RoutesByID   map[cell.TileID]*Route
 	Fields       []*Field
 	FieldsByID   map[FieldID]*Field
 	FieldsByName map[string]*Field
@@ -119,11 +120,13 @@ func (t *Topology) buildNodes() {
 func (t *Topology) buildRoutes() {
 	t.Routes = make([]Route, len(t.File.Tiles))
 	for index, tile := range t.File.Tiles {
-		t.Routes[index] = Route{Tile: tile.Name, Node: t.NodesByName[tile.Node], Location: tile.Location}
+		node := t.NodesByName[tile.Node]
+		t.Routes[index] = Route{ID: NewTileID(tile.Name), Tile: tile.Name, Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location}
 	}
 	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
-	t.RoutesByTile = make(map[string]*Route, len(t.Routes))
+	t.RoutesByTile, t.RoutesByID = make(map[string]*Route, len(t.Routes)), make(map[cell.TileID]*Route, len(t.Routes))
 	for index := range t.Routes {
-		t.RoutesByTile[t.Routes[index].Tile] = &t.Routes[index]
+		route := &t.Routes[index]
+		t.RoutesByTile[route.Tile], t.RoutesByID[route.ID] = route, route
 	}
 }

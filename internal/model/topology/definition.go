@@ -61,3 +61,17 @@ func hashOverlap(tiles []string, strips []sharedStrip, fields []*Field) uint64 {
 	}
 	return xxh3.Hash(encoded)
 }
+
+func hashTile(tile *LocalTile) uint64 {
+	var encoded definition
+	for _, node := range tile.Route.Replicas {
+		encoded.addNumber(uint64(node.ID))
+	}
+	for _, strip := range tile.Strips {
+		encoded.addNumber(strip.Definition)
+	}
+	for _, overlap := range tile.Overlaps {
+		encoded.addNumber(overlap.Definition)
+	}
+	return xxh3.Hash(encoded)
+}

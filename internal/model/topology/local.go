@@ -31,6 +31,7 @@ type Local struct {
 	// Routes lists every tile of the cluster.
 	Routes       []Route
 	RoutesByTile map[string]*Route
+	RoutesByID   map[cell.TileID]*Route
 	// OverlapCount is the number of overlaps in the whole cluster.
 	OverlapCount int
 
@@ -38,10 +39,11 @@ type Local struct {
 	FieldsByID   map[FieldID]*Field
 	FieldsByName map[string]*Field
 
-	// Tiles lists the tiles that Self owns.
-	Tiles       []*LocalTile
-	TilesByID   map[cell.TileID]*LocalTile
-	TilesByName map[string]*LocalTile
+	// Tiles lists the tiles of which Self holds a replica. Self is the preferred owner of PreferredTileCount of them.
+	PreferredTileCount int
+	Tiles              []*LocalTile
+	TilesByID          map[cell.TileID]*LocalTile
+	TilesByName        map[string]*LocalTile
 }
 
 // Peer is one node of the cluster.
@@ -55,10 +57,13 @@ type Peer struct {
 	Backups []*Peer
 }
 
-// Route names the owner of a tile.
+// Route is the placement of a tile.
 type Route struct {
+	ID   cell.TileID
 	Tile string
-	Node *Peer
+	// Node is the preferred owner. Replicas lists it and then its backups.
+	Node     *Peer
+	Replicas []*Peer
 	// Location is longitude and latitude, or nil.
 	Location []float64
 }
@@ -86,10 +91,13 @@ func (maps FieldMaps) Get(field *Field) sheaf.Map {
 	return maps[field.Index]
 }
 
-// LocalTile is a tile that the node owns.
+// LocalTile is a tile of which the node holds a replica.
 type LocalTile struct {
-	ID   cell.TileID
-	Name string
+	ID    cell.TileID
+	Name  string
+	Route *Route
+	// Definition is a hash of the tile's replicas, strips and overlaps.
+	Definition uint64
 	// Index is the tile's position in Local.Tiles.
 	Index          int
 	Strips         []*LocalStrip
@@ -116,13 +124,12 @@ type Strip struct {
 type Member struct {
 	Tile cell.TileID
 	Name string
-	Node NodeID
 	// ToRoot maps this tile's coordinates to those of Members[0]. The maps close around every loop,
 	// so it does not depend on the path.
 	ToRoot FieldMaps
 }
 
-// LocalStrip is a strip as one owned tile holds it.
+// LocalStrip is a strip as one local tile holds it.
 type LocalStrip struct {
 	*Strip
 	Tile *LocalTile
@@ -134,7 +141,7 @@ type LocalStrip struct {
 	Overlaps []*LocalOverlap
 }
 
-// LocalOverlap is one side of an overlap. A node that owns both tiles has both sides.
+// LocalOverlap is one side of an overlap. A node that holds both tiles has both sides.
 type LocalOverlap struct {
 	ID   OverlapID
 	Name string
@@ -142,9 +149,9 @@ type LocalOverlap struct {
 	// Index is the overlap's position in Tile.Overlaps.
 	Index int
 	// IsCoordinator is true for the side that the file lists first.
-	IsCoordinator bool
-	Neighbour     string
-	NeighbourNode *Peer
+	IsCoordinator  bool
+	Neighbour      string
+	NeighbourRoute *Route
 	// Definition is a hash of the overlap's two tile names in order, and of each strip's Definition
 	// and restriction maps. Both sides compute the same number from equivalent files.
 	Definition uint64

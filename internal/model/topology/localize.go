@@ -37,6 +37,7 @@ func (t *Topology) Localize(node string) (*Local, error) {
 		NodesByName:  t.NodesByName,
 		Routes:       t.Routes,
 		RoutesByTile: t.RoutesByTile,
+		RoutesByID:   t.RoutesByID,
 		OverlapCount: len(t.File.Overlaps),
 		Fields:       t.Fields,
 		FieldsByID:   t.FieldsByID,
@@ -44,13 +45,18 @@ func (t *Topology) Localize(node string) (*Local, error) {
 		TilesByID:    map[cell.TileID]*LocalTile{},
 		TilesByName:  map[string]*LocalTile{},
 	}
-	owned := make([]*LocalTile, len(t.File.Tiles))
-	for _, route := range t.Routes {
-		if route.Node != self {
+	hosted := make([]*LocalTile, len(t.File.Tiles))
+	for index := range t.Routes {
+		route := &t.Routes[index]
+		if !slices.Contains(route.Replicas, self) {
 			continue
 		}
+		if route.Node == self {
+			local.PreferredTileCount++
+		}
 		tile := &LocalTile{
-			ID:             NewTileID(route.Tile),
+			ID:             route.ID,
+			Route:          route,
 			Name:           route.Tile,
 			Index:          len(local.Tiles),
 			StripsByName:   map[string]*LocalStrip{},
@@ -61,17 +67,18 @@ func (t *Topology) Localize(node string) (*Local, error) {
 			tile.addStrip(t.GetStrip(name))
 		}
 		local.Tiles = append(local.Tiles, tile)
-		owned[tileIndex], local.TilesByID[tile.ID], local.TilesByName[tile.Name] = tile, tile, tile
+		hosted[tileIndex], local.TilesByID[tile.ID], local.TilesByName[tile.Name] = tile, tile, tile
 	}
 	for index, tileIndexes := range t.overlapTiles {
 		for side, tileIndex := range tileIndexes {
-			if tile := owned[tileIndex]; tile != nil {
+			if tile := hosted[tileIndex]; tile != nil {
 				t.addOverlap(tile, &t.File.Overlaps[index], side)
 			}
 		}
 	}
 	for _, tile := range local.Tiles {
 		tile.buildLists()
+		tile.Definition = hashTile(tile)
 	}
 	return local, nil
 }
@@ -88,13 +95,13 @@ func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) {
 	strips := t.listSharedStrips(spec)
 	neighbour := t.RoutesByTile[spec.Tiles[1-side]]
 	overlap := &LocalOverlap{
-		ID:            NewOverlapID(spec.Name),
-		Name:          spec.Name,
-		Tile:          tile,
-		IsCoordinator: side == 0,
-		Neighbour:     neighbour.Tile,
-		NeighbourNode: neighbour.Node,
-		Definition:    hashOverlap(spec.Tiles, strips, t.Fields),
+		ID:             NewOverlapID(spec.Name),
+		Name:           spec.Name,
+		Tile:           tile,
+		IsCoordinator:  side == 0,
+		Neighbour:      neighbour.Tile,
+		NeighbourRoute: neighbour,
+		Definition:     hashOverlap(spec.Tiles, strips, t.Fields),
 	}
 	for _, strip := range strips {
 		overlap.Strips = append(overlap.Strips, tile.addStrip(strip.Strip))

@@ -120,7 +120,7 @@ func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 	}
 	for index, tileIndex := range graph.Tiles {
 		tile := &t.File.Tiles[tileIndex]
-		strip.Members[index] = Member{Tile: NewTileID(tile.Name), Name: tile.Name, Node: NewNodeID(tile.Node)}
+		strip.Members[index] = Member{Tile: NewTileID(tile.Name), Name: tile.Name}
 		strip.MemberIndexes[strip.Members[index].Tile] = index
 	}
 	forest := graph.BuildForest(0)

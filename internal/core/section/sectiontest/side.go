@@ -47,7 +47,7 @@ func NewSide(t interface{ Fatal(...any) }, name string) *Side {
 	}
 	s := &Side{Field: local.Fields[0]}
 	s.Store = section.NewStore(local, &s.Clock)
-	s.Store.HistoryLimit, s.Tile = math.MaxInt, s.Store.Tiles[0]
+	s.Store.HistoryLimit, s.Tile = math.MaxInt, s.Store.NewTile(local.TilesByName[name])
 	s.Strip = s.Tile.Strips[0]
 	return s
 }

@@ -1,24 +1,23 @@
-package agreement
+package link
 
 import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 )
 
 func TestLateRepliesInFlightTogetherCountOnce(t *testing.T) {
 	clock := &timer.Clock{}
-	n := &neighbour{peer: link.New(0, clock, nil, 0).GetPeer(1)}
+	peer := New(0, clock, nil, 0).GetPeer(1)
 	runExchanges := func(exchangeCount, inFlightCount int, roundTrip time.Duration) (timeout time.Duration) {
 		for range exchangeCount {
 			clock.Now += roundTrip
 			for range inFlightCount {
-				n.recordReply(clock.Now-roundTrip, clock.Now)
+				peer.RecordReply(clock.Now - roundTrip)
 			}
 		}
-		return n.peer.RoundTrip.GetTimeout(0)
+		return peer.RoundTrip.GetTimeout(0)
 	}
 	runExchanges(50, 1, 3*time.Millisecond)
 	if timeout := runExchanges(1, 12, 500*time.Millisecond); timeout > 15*time.Millisecond {

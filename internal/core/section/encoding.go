@@ -1,4 +1,4 @@
-package wire
+package section
 
 import (
 	"encoding/binary"
@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -14,11 +15,8 @@ import (
 // ErrUndefined reports a well-formed cell whose strip, field, type or origin the topology lacks.
 var ErrUndefined = errors.New("the topology does not define it ('sheaf topology diff OLD NEW' names what was removed)")
 
-// DecodeCells prefetches prefetchCount cells at a time, unless fewer than minPrefetchBytes remain.
-const (
-	prefetchCount    = 64
-	minPrefetchBytes = 1 << 10
-)
+// minPrefetchBytes is the input below which DecodeCells does not prefetch.
+const minPrefetchBytes = 1 << 10
 
 // typicalCellBytes is the encoding of a cell with a short key and one integer.
 const typicalCellBytes = 64
@@ -26,28 +24,28 @@ const typicalCellBytes = 64
 // AppendCell appends one cell, in the encoding that messages and records share.
 //
 //	| strip ID: 8 | key (field ID: 4, name): bytes | register: bytes |
-func AppendCell(buffer []byte, c *section.Cell, register cell.Register) []byte {
-	return AppendBytes(AppendBytes(appendFixed(buffer, c.Strip.ID), c.Key), register)
+func AppendCell(buffer []byte, c *Cell, register cell.Register) []byte {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendFixed(buffer, c.Strip.ID), c.Key), register)
 }
 
 // EstimateCellSize returns the length of AppendCell's encoding of c, to within four bytes.
-func EstimateCellSize(c *section.Cell) int { return 10 + len(c.Key) + len(c.Current().Register) }
+func EstimateCellSize(c *Cell) int { return 10 + len(c.Key) + len(c.Current().Register) }
 
 // DecodeCells appends the cells in input to updates, and creates those that the tile lacks as empty
 // cells. It checks each against the topology. The updates do not alias input.
-func DecodeCells(updates []section.Update, local *topology.Local, tile *section.Tile, input []byte) ([]section.Update, error) {
-	var strip *section.Strip
-	var prefetcher section.Prefetcher
+func DecodeCells(updates []Update, tile *Tile, input []byte) ([]Update, error) {
+	var strip *Strip
+	var prefetcher Prefetcher
 	updates = slices.Grow(updates, len(input)/typicalCellBytes)
-	for d, index := (decoder{input: input}), 0; d.hasMore(); index++ {
-		if index%prefetchCount == 0 && len(d.input) >= minPrefetchBytes {
+	for d, index := (codec.Decoder{Input: input}), 0; d.HasMore(); index++ {
+		if index%prefetchCount == 0 && len(d.Input) >= minPrefetchBytes {
 			prefetchCells(&prefetcher, tile, d)
 		}
-		stripID, key, register := topology.StripID(d.readFixed()), d.readBytes(), cell.Register(d.readBytes())
-		if d.err != nil || len(key) < section.FieldIDSize || register.Validate() != nil {
-			return updates, ErrMalformed
+		stripID, key, register := topology.StripID(d.ReadFixed()), d.ReadBytes(), cell.Register(d.ReadBytes())
+		if d.Err != nil || len(key) < FieldIDSize || register.Validate() != nil {
+			return updates, codec.ErrMalformed
 		}
-		name := key[section.FieldIDSize:]
+		name := key[FieldIDSize:]
 		if strip == nil || strip.ID != stripID {
 			if strip = tile.StripsByID[stripID]; strip == nil {
 				return updates, fmt.Errorf("tile %q: the strip (ID %x) of key %q: %w", tile.Name, stripID, name, ErrUndefined)
@@ -55,7 +53,7 @@ func DecodeCells(updates []section.Update, local *topology.Local, tile *section.
 		}
 		c := strip.FindCell(key)
 		if c == nil {
-			field := local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
+			field := tile.store.Local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
 			if field == nil {
 				return updates, fmt.Errorf("tile %q strip %q: the field of key %q: %w", tile.Name, strip.Name, name, ErrUndefined)
 			}
@@ -65,15 +63,15 @@ func DecodeCells(updates []section.Update, local *topology.Local, tile *section.
 			return updates, fmt.Errorf("tile %q strip %q field %q: the type or origin tile of a value of key %q: %w",
 				tile.Name, strip.Name, c.Field.Name, name, ErrUndefined)
 		}
-		updates = append(updates, section.Update{Cell: c, Register: register})
+		updates = append(updates, Update{Cell: c, Register: register})
 	}
 	return updates, nil
 }
 
 // prefetchCells loads the next cells of d, which is a copy, into the processor's cache.
-func prefetchCells(prefetcher *section.Prefetcher, tile *section.Tile, d decoder) {
-	for count := 0; count < prefetchCount && d.hasMore(); count++ {
-		strip, key, _ := tile.StripsByID[topology.StripID(d.readFixed())], d.readBytes(), d.readBytes()
+func prefetchCells(prefetcher *Prefetcher, tile *Tile, d codec.Decoder) {
+	for count := 0; count < prefetchCount && d.HasMore(); count++ {
+		strip, key, _ := tile.StripsByID[topology.StripID(d.ReadFixed())], d.ReadBytes(), d.ReadBytes()
 		if strip != nil {
 			prefetcher.AddKey(strip, key)
 		}
@@ -81,7 +79,7 @@ func prefetchCells(prefetcher *section.Prefetcher, tile *section.Tile, d decoder
 	prefetcher.LoadCells()
 }
 
-func fitsTopology(c *section.Cell, register cell.Register) bool {
+func fitsTopology(c *Cell, register cell.Register) bool {
 	for entry := range register.Entries() {
 		if entry.Value.Kind > cell.KindDeleted && entry.Value.Kind != c.Field.Type {
 			return false

@@ -1,0 +1,66 @@
+package agreement
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// confirmation is an edge's part in proving that both of its tiles still have the owners that exchange messages.
+type confirmation struct {
+	// isPaired reports that this owner has been confirmed since it learned of the neighbour's tenure.
+	isPaired, isPairing bool
+	// confirmedID is the neighbour's last message after which this owner has been confirmed, and
+	// requestedID the last for which a confirmation has begun.
+	confirmedID, requestedID uint64
+	// mayHoldReply reports that the neighbour's last message waits for nothing but the confirmation.
+	mayHoldReply bool
+	// isReplyDelayed reports that the next message has waited for a confirmation or a commit.
+	isReplyDelayed bool
+}
+
+// pair reports whether the edge may send to the neighbour's present owner. If not, it touches the edge once it may.
+func (e *Edge) pair() bool {
+	owner := e.tile.owner
+	if e.isPaired = e.isPaired || owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp); !e.isPaired && !e.isPairing {
+		e.isPairing, e.isReplyDelayed = true, true
+		owner.Confirm(func(bool) {
+			e.isPairing = false
+			e.touch()
+		})
+	}
+	return e.isPaired
+}
+
+// confirmFor starts the confirmation that a read or a watch of the neighbour needs.
+func (e *Edge) confirmFor(message *wire.Exchange, hasCells bool) {
+	e.mayHoldReply = message.IsRound && !hasCells && message.Ranges == nil
+	if message.ConfirmID <= e.requestedID && (!message.IsRound || e.tile.isLeased()) {
+		return
+	}
+	id, resetCount := message.ID, e.resetCount
+	e.requestedID = id
+	e.tile.owner.Confirm(func(isConfirmed bool) {
+		switch {
+		case resetCount != e.resetCount:
+			return
+		case isConfirmed:
+			e.confirmedID = max(e.confirmedID, id)
+		case e.requestedID == id:
+			e.requestedID = e.confirmedID
+		}
+		e.isReplyDelayed = e.isReplyDelayed || e.isReplyOwed
+		e.touch()
+	})
+}
+
+// isReplyDue reports that the neighbour waits for a message that would be of use to it now.
+func (e *Edge) isReplyDue() bool {
+	return e.isReplyOwed && (!e.mayHoldReply || e.confirmedID >= e.requestedID)
+}
+
+// getConfirmID returns the message after which the neighbour must confirm its ownership for the open reads.
+func (e *Edge) getConfirmID() uint64 {
+	if len(e.reads) == 0 {
+		return 0
+	}
+	return e.reads[len(e.reads)-1].minID
+}

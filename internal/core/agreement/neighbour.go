@@ -1,0 +1,112 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// minLocateInterval and maxLocateInterval bound the backoff of the complaints about a neighbour's owner.
+	minLocateInterval = 10 * time.Millisecond
+	maxLocateInterval = 500 * time.Millisecond
+)
+
+// neighbour groups the edges that lead to one tile.
+type neighbour struct {
+	engine *Engine
+	entry  *directory.Entry
+	// peer is the node of entry.
+	peer  *link.Peer
+	edges []*Edge
+
+	locateCount             int
+	locateTimer, probeTimer timer.Timer
+}
+
+func (g *Engine) getNeighbour(route *topology.Route) *neighbour {
+	n := g.neighboursByTile[route.ID]
+	if n == nil {
+		n = &neighbour{engine: g, entry: g.Directory.Get(route.ID)}
+		n.peer = g.Link.GetPeer(n.entry.Node.ID)
+		g.neighbours, g.neighboursByTile[route.ID] = append(g.neighbours, n), n
+		g.Clock.Init(&n.probeTimer, n.probeEdges)
+		g.Clock.Init(&n.locateTimer, n.locate)
+	}
+	return n
+}
+
+func (n *neighbour) addEdge(e *Edge) {
+	if n.edges = append(n.edges, e); len(n.edges) == 1 {
+		n.setProbeTimer()
+	}
+}
+
+func (n *neighbour) removeEdge(e *Edge) {
+	if n.edges = slices.DeleteFunc(n.edges, func(other *Edge) bool { return other == e }); len(n.edges) == 0 {
+		n.probeTimer.Stop()
+		n.locateTimer.Stop()
+	}
+}
+
+// setProbeTimer gives all tiles of one node the same phase, so that their probes share datagrams.
+func (n *neighbour) setProbeTimer() {
+	g := n.engine
+	phase := time.Duration((uint64(n.peer.ID) ^ g.probeOffset) % uint64(g.ProbeInterval))
+	n.probeTimer.SetAfter(g.ProbeInterval - (g.Clock.Now+phase)%g.ProbeInterval)
+}
+
+func (n *neighbour) probeEdges() {
+	for _, e := range n.edges {
+		// The coordinator's probe serves both sides, so the follower probes only if that is overdue.
+		if e.Overlap.IsCoordinator || e.backlog.CountCells() > 0 && n.engine.Clock.Now-e.receivedAt > n.engine.ProbeInterval {
+			e.probe()
+		}
+	}
+	n.setProbeTimer()
+}
+
+// isReachable reports that the tile's owner is known and believed to answer.
+func (n *neighbour) isReachable() bool { return n.entry.Epoch != 0 && !n.peer.IsSilent() }
+
+// beginLocating complains if an edge still fails after one more round trip, so that one lost packet does not.
+func (n *neighbour) beginLocating() {
+	if !n.locateTimer.IsArmed() {
+		n.locateCount = 0
+		n.locateTimer.SetAfter(min(n.peer.RoundTrip.GetTimeout(0), maxLocateInterval))
+	}
+}
+
+func (n *neighbour) locate() {
+	if slices.ContainsFunc(n.edges, func(e *Edge) bool { return e.isFailing }) {
+		n.engine.Directory.Locate(n.entry, minLocateInterval)
+		n.locateCount++
+		n.locateTimer.SetAfter(min(minLocateInterval<<min(n.locateCount, 8), maxLocateInterval))
+	}
+}
+
+// HandleOwnerChange forgets what was known about the previous owner of a tile.
+func (g *Engine) HandleOwnerChange(entry *directory.Entry) {
+	n := g.neighboursByTile[entry.Route.ID]
+	if n == nil {
+		return
+	}
+	n.peer = g.Link.GetPeer(entry.Node.ID)
+	n.locateTimer.Stop()
+	for _, e := range n.edges {
+		e.reset()
+	}
+}
+
+// HandleReturn resumes the edges that lead to a node which was silent.
+func (g *Engine) HandleReturn(peer *link.Peer) {
+	for _, n := range g.neighbours {
+		for index := 0; n.peer == peer && index < len(n.edges); index++ {
+			n.edges[index].resume()
+		}
+	}
+}

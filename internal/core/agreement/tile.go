@@ -1,0 +1,138 @@
+package agreement
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// lazyTimeout is how long a cell may wait for its broadcast before the overlap compares digests. It bounds
+// the time for which a tile that missed the broadcast differs. The follower waits half as long again, so
+// that one exchange serves both sides.
+const lazyTimeout = 400 * time.Millisecond
+
+// Owner is one tenure of a tile, as its edges see it. replication.Owner documents the first four methods.
+type Owner interface {
+	Tenure() uint64
+	Confirm(done func(isConfirmed bool))
+	IsConfirmedSince(stamp uint64) bool
+	IsLeasedAt(moment time.Duration) bool
+	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
+	Learn(updates []section.Update, done func())
+	// HandleSynchronized reports that the tile holds all that an overlap's neighbour held at some time in this tenure.
+	HandleSynchronized(*topology.LocalOverlap)
+	// HandleExhaustion reports that an overlap has used all versions of this tenure.
+	HandleExhaustion()
+}
+
+// Tile holds the edges of one tenure of a tile.
+type Tile struct {
+	// Edges is parallel to the tile's overlaps.
+	Edges []*Edge
+
+	engine  *Engine
+	section *section.Tile
+	owner   Owner
+	tenure  uint64
+	// isRenewing is set while a confirmation runs for the lease. offering lists the edges that wait for it.
+	isRenewing, isRemoved bool
+	offering              []*Edge
+}
+
+// AddTile starts the exchanges of a tile that the node now serves.
+func (g *Engine) AddTile(content *section.Tile, owner Owner) *Tile {
+	t := &Tile{engine: g, section: content, owner: owner, tenure: owner.Tenure()}
+	for _, overlap := range content.Overlaps {
+		t.Edges = append(t.Edges, t.newEdge(overlap))
+	}
+	return t
+}
+
+func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
+	g := t.engine
+	e := &Edge{
+		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourRoute), side: getSide(overlap),
+		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure),
+	}
+	e.ticket.Flow = e
+	g.Clock.Init(&e.retryTimer, e.handleTimeout)
+	g.Clock.Init(&e.lazyTimer, e.probe)
+	g.bySide[e.side] = e
+	if e.opposite = g.bySide[e.side.Opposite()]; e.opposite != nil {
+		e.opposite.opposite = e
+	}
+	e.neighbour.addEdge(e)
+	e.reset()
+	return e
+}
+
+// Remove ends the tile's exchanges, and its open reads as unsettled. Its subscriptions must be cancelled.
+func (t *Tile) Remove() {
+	t.isRemoved = true
+	for _, e := range t.Edges {
+		e.failReads()
+		e.reset()
+		e.lazyTimer.Stop()
+		e.neighbour.removeEdge(e)
+		if delete(t.engine.bySide, e.side); e.opposite != nil {
+			e.opposite.opposite = nil
+		}
+	}
+}
+
+// Join joins a durable update into its cell, and adds a change to the backlog of each overlap that
+// carries the cell. isLazy says that a broadcast is delivering it, so that it waits for the overlap's
+// next message or lazyTimeout. An earlier comparison would double the cost of a write (journal/mixing.md).
+func (t *Tile) Join(update section.Update, isLazy bool) { t.join(update, nil, isLazy) }
+
+func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
+	c, now := update.Cell, t.engine.Clock.Now
+	previous, isChanged := t.engine.Store.Join(update)
+	for _, overlap := range c.Strip.Overlaps {
+		switch e := t.Edges[overlap.Index]; {
+		case e == source && c.Current().Register == update.Register:
+			e.backlog.Remove(c)
+		case e == source:
+			e.backlog.Add(c, update.Register, false, now)
+		case isChanged:
+			e.backlog.Add(c, previous, isLazy, now)
+			e.touch()
+			if isLazy && overlap.IsCoordinator {
+				e.lazyTimer.SetNoLaterThan(now + lazyTimeout)
+			} else if isLazy {
+				e.lazyTimer.SetNoLaterThan(now + lazyTimeout*3/2)
+			}
+		}
+	}
+}
+
+// Promote makes the overlaps deliver a cell that a broadcast could not.
+func (t *Tile) Promote(c *section.Cell) {
+	for _, overlap := range c.Strip.Overlaps {
+		e := t.Edges[overlap.Index]
+		e.backlog.Promote(c)
+		e.touch()
+	}
+}
+
+func (t *Tile) isLeased() bool { return t.owner.IsLeasedAt(t.engine.Clock.Now) }
+
+// renewLease starts one confirmation for all watches of the tile.
+func (t *Tile) renewLease() {
+	if t.isRenewing {
+		return
+	}
+	t.isRenewing = true
+	t.owner.Confirm(func(isConfirmed bool) {
+		edges := t.offering
+		t.isRenewing, t.offering = false, nil
+		for _, e := range edges {
+			e.isOffering = false
+			if e.touch(); isConfirmed && !t.isRemoved {
+				e.offerAgreed()
+			}
+		}
+	})
+}

@@ -1,0 +1,135 @@
+// Package directory tracks which node owns each tile that this node deals with.
+//
+// An entry is only a hint: every message that depends on it names the tenure for which it was composed.
+// A new owner announces itself to all replicas of its neighbours, so that their backups know it too. A node
+// that gets no answer asks the tile's replicas, which also makes them check the owner.
+package directory
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Ownership is one tenure of one tile.
+type Ownership struct {
+	Node *topology.Peer
+	// Epoch is the number of the epoch with which Node took the tile, or 0 if Node is only the preferred owner.
+	Epoch uint64
+}
+
+// Entry is the latest known owner of a tile.
+type Entry struct {
+	Route *topology.Route
+	Ownership
+	// LearnedStamp is a stamp of the node's clock from after the tenure had committed.
+	LearnedStamp uint64
+	locatedAt    time.Duration
+}
+
+// Handler receives the directory's events.
+type Handler interface {
+	// HandleOwnerChange reports a higher Epoch of an entry.
+	HandleOwnerChange(*Entry)
+	// HandleComplaint reports that some node gets no answer from the owner of a tile.
+	HandleComplaint(cell.TileID)
+}
+
+// Directory holds the entries of one node.
+type Directory struct {
+	local   *topology.Local
+	link    *link.Link
+	clock   *timer.Clock
+	handler Handler
+	entries map[cell.TileID]*Entry
+	message []byte
+}
+
+// New returns a directory that assumes the preferred owners.
+func New(local *topology.Local, l *link.Link, clock *timer.Clock, handler Handler) *Directory {
+	return &Directory{local: local, link: l, clock: clock, handler: handler, entries: map[cell.TileID]*Entry{}}
+}
+
+// Get returns the entry of a tile, or nil if the topology lacks the tile.
+func (d *Directory) Get(tile cell.TileID) *Entry {
+	entry := d.entries[tile]
+	if entry != nil {
+		return entry
+	}
+	if route := d.local.RoutesByID[tile]; route != nil {
+		entry = &Entry{Route: route, Ownership: Ownership{Node: route.Node}}
+		d.entries[tile] = entry
+	}
+	return entry
+}
+
+// Observe records that node has served tile with the given tenure.
+func (d *Directory) Observe(tile cell.TileID, node topology.NodeID, tenure uint64) {
+	if entry := d.Get(tile); entry != nil && tenure > entry.Epoch && d.local.NodesByID[node] != nil {
+		entry.Ownership, entry.LearnedStamp = Ownership{d.local.NodesByID[node], tenure}, d.clock.TakeStamp()
+		d.handler.HandleOwnerChange(entry)
+	}
+}
+
+func (d *Directory) send(peer *link.Peer, entry *Entry, messageType wire.MessageType) {
+	d.message = (&wire.Owner{Tile: entry.Route.ID, Node: entry.Node.ID, Tenure: entry.Epoch}).Append(d.message[:0], messageType)
+	d.link.Send(peer, wire.ClassCommit, d.message)
+}
+
+// Correct tells peer the owner of a tile, and reports true, if that is later than the tenure which peer assumes.
+func (d *Directory) Correct(peer *link.Peer, tile cell.TileID, assumedTenure uint64) bool {
+	entry := d.Get(tile)
+	if entry == nil || entry.Epoch <= assumedTenure {
+		return false
+	}
+	d.send(peer, entry, wire.TypeOwner)
+	return true
+}
+
+// Announce records that this node now serves tile, and tells every replica of its neighbours.
+func (d *Directory) Announce(tile *topology.LocalTile, tenure uint64) {
+	d.Observe(tile.ID, d.local.Self.ID, tenure)
+	isTold := map[*topology.Peer]bool{d.local.Self: true}
+	for _, overlap := range tile.Overlaps {
+		for _, node := range overlap.NeighbourRoute.Replicas {
+			if !isTold[node] {
+				isTold[node] = true
+				d.send(d.link.GetPeer(node.ID), d.Get(tile.ID), wire.TypeOwner)
+			}
+		}
+	}
+}
+
+// Locate asks a tile's replicas for a later owner, unless it has done so within minInterval.
+func (d *Directory) Locate(entry *Entry, minInterval time.Duration) {
+	if entry.locatedAt != 0 && d.clock.Now-entry.locatedAt < minInterval {
+		return
+	}
+	entry.locatedAt = d.clock.Now
+	for _, node := range entry.Route.Replicas {
+		if node == d.local.Self {
+			d.handler.HandleComplaint(entry.Route.ID)
+		} else {
+			d.send(d.link.GetPeer(node.ID), entry, wire.TypeLocate)
+		}
+	}
+}
+
+// HandleMessage handles a wire.TypeOwner or a wire.TypeLocate.
+func (d *Directory) HandleMessage(message link.Message) error {
+	var owner wire.Owner
+	if err := owner.Decode(message.Body); err != nil {
+		return err
+	}
+	d.Observe(owner.Tile, owner.Node, owner.Tenure)
+	// A correction that crosses the receiver's own news is not corrected again, so none circulates.
+	isAnnouncement := message.Type == wire.TypeOwner && owner.Node == message.Peer.ID
+	if (message.Type == wire.TypeLocate || isAnnouncement) && !d.Correct(message.Peer, owner.Tile, owner.Tenure) && !isAnnouncement {
+		d.handler.HandleComplaint(owner.Tile)
+	}
+	return nil
+}

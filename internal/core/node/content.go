@@ -1,0 +1,86 @@
+package node
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// tileContent is what a tile's log describes.
+type tileContent struct {
+	node *Node
+	// id differs for any two contents of a tile, since each may hold its cells in another order.
+	id        uint64
+	section   *section.Tile
+	producers producerTable
+	// strips is parallel to the section's strips.
+	strips []stripLogging
+}
+
+func (n *Node) newContent(tile *topology.LocalTile) tileContent {
+	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips))}
+}
+
+// Load implements replication.StateMachine.
+func (c *tileContent) Load(records []byte, maxBytes int) (rest []byte, err error) {
+	var record stored.Record
+	var updates []section.Update
+	for rest = records; len(rest) > 0 && len(records)-len(rest) < maxBytes; {
+		var frame []byte
+		if frame, rest, err = codec.SplitFrame(rest); err == nil {
+			err = record.Decode(frame)
+		}
+		if err == nil {
+			updates, err = section.DecodeCells(updates[:0], c.section, record.Cells)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, update := range updates {
+			c.node.store.Load(update)
+		}
+		c.loadRecord(&record)
+	}
+	return rest, nil
+}
+
+func (c *tileContent) loadRecord(record *stored.Record) {
+	for _, receipt := range record.Receipts {
+		p := c.producers.getOrCreate(record.Producer)
+		p.time = max(p.time, record.Time)
+		p.addReceipt(receipt)
+	}
+	// A strip without cells may have been removed from the topology.
+	if strip := c.section.StripsByID[record.Strip]; strip != nil && record.Type == stored.RecordOpen {
+		c.strips[strip.Index].state = stripOpen
+	} else if strip != nil {
+		c.strips[strip.Index].state = stripSealed
+	}
+}
+
+// findCell returns the cell of key or nil, and leaves its encoding in node.key.
+func (c *tileContent) findCell(key Key) *section.Cell {
+	n := c.node
+	n.key = section.AppendKey(n.key[:0], key.Field, key.Name)
+	return c.section.Strips[key.Strip.Index].FindCell(n.key)
+}
+
+// InspectCell returns the register that an owned tile holds for key now, for the simulator's measurements.
+func (n *Node) InspectCell(key Key) cell.Register {
+	if t := n.tiles[key.Strip.Tile.Index]; t != nil && t.findCell(key) != nil {
+		return t.findCell(key).Current().Register
+	}
+	return ""
+}
+
+// InspectStrip returns the cells that an owned tile holds now, for the simulator's measurements.
+func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {
+	t := n.tiles[strip.Tile.Index]
+	if t == nil {
+		return nil
+	}
+	view := n.store.TakeView(t.section.Strips[strip.Index : strip.Index+1])
+	return appendChanges(nil, &view, &section.View{})
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A cell of a two-tile strip is durable in the log of the tile that wrote it, so the other tile shows it at
+// once and logs it later, in appends that leave anyway. The log marks such a strip as open. When the strip
+// is idle, its neighbour is silent or the tile is handed over, the owner logs the remaining cells and seals
+// the strip. The next owner then needs no neighbour before it accepts writes; see stale_strips.go.
+//
+// The rejected alternative commits each learned cell before showing it. That adds a round trip and two
+// fsyncs to every write (journal/learned-cells.md). Sealed strips and wide strips work that way.
+
+const (
+	// minLogInterval lets a busy key enter the log once for many writes.
+	minLogInterval = 100 * time.Millisecond
+	// maxAddedBytes bounds what learned cells add to a client's commit, and maxLogStepBytes a record of their own.
+	maxAddedBytes   = 4 << 10
+	maxLogStepBytes = 16 << 10
+	// maxSealBytes bounds what a handover waits for. With more, the strips stay open.
+	maxSealBytes = 256 << 10
+	// logInterval is how long learned cells wait at a tile that nobody writes, and how often strips are sealed.
+	logInterval = time.Second
+	// A strip is sealed after sealIdleDuration without a learned cell, or sealFailureDuration without an answer.
+	sealIdleDuration    = 10 * time.Second
+	sealFailureDuration = time.Second
+)
+
+type stripState uint8
+
+const (
+	// stripSealed has all of its cells in the log, or in records before a pending RecordSeal.
+	stripSealed stripState = iota
+	// stripOpening waits for the commit of a RecordOpen.
+	stripOpening
+	stripOpen
+	// stripUncertain has lost a marker to an abort. Another owner may still adopt that marker.
+	stripUncertain
+)
+
+// stripLogging says how the learned cells of a strip enter the log.
+type stripLogging struct {
+	state       stripState
+	isStale     bool
+	markerCount uint32
+	learnedAt   time.Duration
+}
+
+type learnedLog struct {
+	// unlogged lists the cells with IsUnlogged.
+	unlogged      []*section.Cell
+	loggedAt      time.Duration
+	isHandingOver bool
+	logTimer      timer.Timer
+}
+
+func (t *ownedTile) startLearnedLog() {
+	for index := range t.strips {
+		t.strips[index].learnedAt = t.node.clock.Now
+	}
+	t.node.clock.Init(&t.logTimer, t.sealStrips)
+	t.logTimer.SetAfter(logInterval)
+}
+
+func (t *ownedTile) isClosing() bool { return t.isHandingOver || t.node.isLeaving }
+
+func (t *ownedTile) markUnlogged(c *section.Cell) {
+	if !c.IsUnlogged {
+		c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)
+	}
+}
+
+// addLearnedCells runs when other records are about to leave.
+func (t *ownedTile) addLearnedCells() {
+	if len(t.unlogged) > 0 && !t.node.config.HasColdBackups && t.node.clock.Now-t.loggedAt >= minLogInterval {
+		t.logLearnedCells(maxAddedBytes, false)
+	}
+}
+
+// learnedRecord is a pending record of cells that the tile already shows.
+type learnedRecord struct {
+	tile  *ownedTile
+	cells []*section.Cell
+	// hasNextStep is set if more cells wait only for this commit. All at once could miss the commit timeout.
+	hasNextStep bool
+}
+
+func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
+	if len(t.unlogged) == 0 || t.CheckWritable() != nil {
+		return
+	}
+	n, count := t.node, 0
+	for n.record = append(n.record[:0], byte(stored.RecordCells)); count < len(t.unlogged) && len(n.record) < maxBytes; count++ {
+		c := section.GetPrefetched(t.unlogged, count)
+		c.IsUnlogged, n.record = false, section.AppendCell(n.record, c, c.Current().Register)
+	}
+	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count], continues && count < len(t.unlogged)})
+	t.unlogged, t.loggedAt = t.unlogged[count:], n.clock.Now
+}
+
+// Finish implements replication.Pending.
+func (r *learnedRecord) Finish(err error) {
+	for index := 0; err != nil && index < len(r.cells); index++ {
+		r.tile.markUnlogged(r.cells[index])
+	}
+	if err == nil && r.hasNextStep {
+		r.tile.logLearnedCells(maxLogStepBytes, true)
+	}
+}
+
+func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
+	logging := &t.strips[strip.Index]
+	if logging.state == stripSealed || logging.isStale {
+		return false
+	}
+	return t.isClosing() || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
+		slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
+			return t.edges.Edges[overlap.Index].HasFailedFor(sealFailureDuration)
+		})
+}
+
+// sealStrips logs the learned cells, and seals the strips that should not stay open.
+func (t *ownedTile) sealStrips() {
+	if t.isClosing() {
+		t.logLearnedCells(maxSealBytes, true)
+	} else if !t.node.config.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
+		t.logLearnedCells(maxLogStepBytes, true)
+	}
+	for _, strip := range t.section.Strips {
+		if len(t.unlogged) == 0 && t.shouldSeal(strip) && t.CheckWritable() == nil {
+			t.appendMarker(strip, stored.RecordSeal, stripSealed)
+		}
+		if t.strips[strip.Index].state != stripSealed {
+			t.logTimer.SetAfter(logInterval)
+		}
+	}
+}
+
+// openStrip lets the following cells of a two-tile strip be shown at once.
+func (t *ownedTile) openStrip(strip *section.Strip) {
+	if state := t.strips[strip.Index].state; (state == stripSealed || state == stripUncertain) && !t.isClosing() {
+		t.appendMarker(strip, stored.RecordOpen, stripOpening)
+	}
+}
+
+// stripMarker is a pending RecordOpen or RecordSeal.
+type stripMarker struct {
+	tile    *ownedTile
+	logging *stripLogging
+	// count is the strip's markerCount after this marker.
+	count uint32
+}
+
+func (t *ownedTile) appendMarker(strip *section.Strip, recordType stored.RecordType, state stripState) {
+	logging := &t.strips[strip.Index]
+	logging.state, logging.markerCount = state, logging.markerCount+1
+	t.Append((&stored.Record{Type: recordType, Strip: strip.ID}).Append(nil), &stripMarker{t, logging, logging.markerCount})
+}
+
+// Finish implements replication.Pending.
+func (m *stripMarker) Finish(err error) {
+	switch {
+	case err != nil:
+		m.logging.state = stripUncertain
+	case m.logging.state == stripOpening && m.logging.markerCount == m.count:
+		m.logging.state = stripOpen
+	}
+	if t := m.tile; t.isActive && m.logging.state != stripSealed {
+		t.logTimer.SetNoLaterThan(t.node.clock.Now + logInterval)
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+)
+
+// pendingRead waits for the rounds of a read, and for the confirmation that the node still owns the tile.
+// The two run side by side: the tile's state only grows, so it suffices that each follows the read's start.
+type pendingRead struct {
+	tile        *ownedTile
+	consistency Consistency
+	// pendingCount counts the rounds, the confirmation and the caller, who ends with completeOne.
+	pendingCount           int
+	isDecided, isConfirmed bool
+	timer                  timer.Timer
+	done                   func()
+}
+
+func (c Consistency) accepts(position uint64) bool {
+	return c.AllowsStale || c.MinPosition != 0 && c.MinPosition <= position
+}
+
+// begin waits beyond timeout for the confirmation, unless the read may do without it.
+func (r *pendingRead) begin(t *ownedTile, consistency Consistency, timeout time.Duration, done func()) {
+	r.tile, r.consistency, r.pendingCount, r.done = t, consistency, 2, done
+	t.Confirm(r.decide)
+	if consistency.accepts(t.CommitEnd()) {
+		t.node.clock.Init(&r.timer, func() { r.decide(false) })
+		r.timer.SetAfter(timeout)
+	}
+}
+
+func (r *pendingRead) decide(isConfirmed bool) {
+	if !r.isDecided {
+		r.isDecided, r.isConfirmed = true, isConfirmed
+		r.timer.Stop()
+		r.completeOne()
+	}
+}
+
+func (r *pendingRead) readEdge(edge *agreement.Edge, timeout time.Duration, result *agreement.Outcome) {
+	r.pendingCount++
+	edge.Read(timeout, func(outcome *agreement.Outcome) {
+		*result = *outcome
+		r.completeOne()
+	})
+}
+
+func (r *pendingRead) completeOne() {
+	if r.pendingCount--; r.pendingCount == 0 {
+		r.done()
+	}
+}
+
+// checkAnswerable refuses a read that the tile's new owner can answer better, or that could miss the caller's write.
+func (r *pendingRead) checkAnswerable() error {
+	if t := r.tile; !t.isActive || !r.isConfirmed && !r.consistency.accepts(t.CommitEnd()) {
+		return t.newUnconfirmedError()
+	}
+	return nil
+}
+
+// describeRound withdraws an agreement that cannot be reported, and gives an unsettled outcome the present cells.
+func (r *pendingRead) describeRound(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {
+	switch {
+	case !r.isConfirmed && (outcome.Version != 0 || outcome.Reason == agreement.ReasonTimeout):
+		*outcome = agreement.Outcome{Reason: agreement.ReasonOwnerUnconfirmed}
+	case outcome.Version != 0 && !outcome.View.IsReadable():
+		*outcome = agreement.Outcome{Reason: agreement.ReasonTimeout}
+	}
+	if outcome.Version == 0 {
+		outcome.View = edge.TakeView()
+	}
+	return describeOutcome(edge, outcome)
+}
+
+func (n *Node) countRead(state *OverlapState) {
+	if state.Status == StatusAgreed {
+		n.counters.AgreedReadCount++
+	} else if state.Reason != agreement.ReasonLocalRead {
+		n.counters.UnsettledReadCount++
+	}
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// replicaViewLifetime is how long the cells of a replica are kept after a read, for further reads and pages.
+	replicaViewLifetime = 5 * time.Second
+	// replicaLoadBytes is about a millisecond of loading.
+	replicaLoadBytes = 64 << 10
+)
+
+// replicaView holds the committed cells of a tile that the node does not own.
+type replicaView struct {
+	tileContent
+	// commitEnd is the replica's when the view began, and position the end of the last whole record before it.
+	commitEnd, position uint64
+	unloaded            []byte
+	reads               []func(*tileContent, error)
+	timer               timer.Timer
+}
+
+// readReplica passes done the cells of the node's replica, if consistency accepts them. contentID, unless 0,
+// asks for the cells from which an earlier page came.
+func (n *Node) readReplica(tile *topology.LocalTile, consistency Consistency, contentID uint64, done func(*tileContent, error)) {
+	log := n.host.GetLog(tile.ID)
+	commitEnd, exists := log.GetCommitEnd()
+	if !consistency.IsReplicaRead || !exists || n.err != nil || !consistency.accepts(commitEnd) {
+		done(nil, n.newNotOwnerError(tile))
+		return
+	}
+	index := slices.IndexFunc(n.replicaViews, func(v *replicaView) bool {
+		return v.section.LocalTile == tile && (v.id == contentID || v.commitEnd == commitEnd || len(v.unloaded) > 0)
+	})
+	if index < 0 {
+		n.dropReplicaViews(func(v *replicaView) bool { return v.section.LocalTile == tile })
+		v := &replicaView{tileContent: n.newContent(tile), commitEnd: commitEnd}
+		v.unloaded, v.position = log.ReadCommitted()
+		n.clock.Init(&v.timer, v.advance)
+		index, n.replicaViews = len(n.replicaViews), append(n.replicaViews, v)
+	}
+	v := n.replicaViews[index]
+	if !consistency.accepts(v.position) {
+		done(nil, n.newNotOwnerError(tile))
+		return
+	}
+	v.reads = append(v.reads, done)
+	v.timer.SetAfter(0)
+}
+
+func (n *Node) dropReplicaViews(isDropped func(*replicaView) bool) {
+	n.replicaViews = slices.DeleteFunc(n.replicaViews, isDropped)
+}
+
+// advance loads the log in steps and then answers the reads. Without reads, it drops the view.
+func (v *replicaView) advance() {
+	var err error
+	switch v.unloaded, err = v.Load(v.unloaded, replicaLoadBytes); {
+	case err != nil || len(v.reads) == 0:
+		v.finishReads(newRefusal(CodeUnavailable, "the replica of tile %q cannot be read with this node's topology: %v", v.section.Name, err))
+		v.node.dropReplicaViews(func(other *replicaView) bool { return other == v })
+	case len(v.unloaded) > 0:
+		v.timer.SetAfter(time.Microsecond)
+	default:
+		v.finishReads(nil)
+		v.timer.SetAfter(replicaViewLifetime)
+	}
+}
+
+func (v *replicaView) finishReads(err error) {
+	for _, done := range v.reads {
+		done(&v.tileContent, err)
+	}
+	v.reads = nil
+}

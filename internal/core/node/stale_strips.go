@@ -1,0 +1,69 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A write must supersede everything that its tile has shown for the key. On a strip that the log marks as
+// open, an earlier owner may have shown cells that only the neighbour's log has. Such a strip is stale until
+// the new owner has synchronized with that neighbour, which takes a few round trips.
+
+// maxHoldDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
+// It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
+const maxHoldDuration = 700 * time.Millisecond
+
+type staleStrips struct {
+	staleCount int
+	// heldWrites keeps the order of all requests since the first that met a stale strip. holdTimer is armed
+	// while requests may be held. The server bounds their memory.
+	heldWrites []*WriteRequest
+	holdTimer  timer.Timer
+}
+
+func (t *ownedTile) markStaleStrips() {
+	for index, strip := range t.section.Strips {
+		if t.strips[index].state == stripOpen && len(strip.Overlaps) > 0 {
+			t.strips[index].isStale = true
+			t.staleCount++
+		}
+	}
+	t.node.clock.Init(&t.holdTimer, t.releaseWrites)
+	t.holdTimer.SetAfter(maxHoldDuration)
+}
+
+// HandleSynchronized implements agreement.Owner.
+func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
+	isBehind := func(other *topology.LocalOverlap) bool { return !t.edges.Edges[other.Index].IsSynchronized() }
+	for _, strip := range overlap.Strips {
+		if logging := &t.strips[strip.Index]; logging.isStale && !slices.ContainsFunc(strip.Overlaps, isBehind) {
+			logging.isStale = false
+			t.staleCount--
+		}
+	}
+	t.releaseWrites()
+}
+
+func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
+	for index := 0; t.staleCount > 0 && index < len(request.Writes); index++ {
+		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale {
+			return strip
+		}
+	}
+	return nil
+}
+
+func (t *ownedTile) mustHold(request *WriteRequest) bool {
+	return len(t.heldWrites) > 0 || t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
+}
+
+func (t *ownedTile) releaseWrites() {
+	for len(t.heldWrites) > 0 && (!t.holdTimer.IsArmed() || t.findStaleStrip(t.heldWrites[0]) == nil) {
+		request := t.heldWrites[0]
+		t.heldWrites[0], t.heldWrites = nil, t.heldWrites[1:]
+		t.write(request)
+	}
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+)
+
+// ownedTile is one tenure of a tile at this node. It implements replication.StateMachine and agreement.Owner.
+type ownedTile struct {
+	tileContent
+	// Owner and edges are nil until Activate.
+	*replication.Owner
+	edges    *agreement.Tile
+	isActive bool
+
+	learnedLog
+	staleStrips
+	// pendingCells holds the cells of wide strips that wait for their commit.
+	pendingCells map[*section.Cell]pendingCell
+	snapshotter  snapshotter
+	watches      []*Watch
+	resignTimer  timer.Timer
+}
+
+// Activate implements replication.StateMachine.
+func (t *ownedTile) Activate(owner *replication.Owner) {
+	n, tile := t.node, t.section.LocalTile
+	t.Owner, t.isActive, n.tiles[tile.Index] = owner, true, t
+	n.clock.Init(&t.resignTimer, t.Resign)
+	t.edges = n.engine.AddTile(t.section, t)
+	t.snapshotter.start(t)
+	t.startLearnedLog()
+	t.markStaleStrips()
+	if known := n.directory.Get(tile.ID).Epoch; known >= owner.Tenure() {
+		n.host.GetLog(tile.ID).Outrank(known)
+		return
+	}
+	n.directory.Announce(tile, owner.Tenure())
+	n.markInitializedIfReady()
+}
+
+// PrepareSend implements replication.StateMachine.
+func (t *ownedTile) PrepareSend() {
+	t.addLearnedCells()
+	t.snapshotter.advance()
+}
+
+// PrepareHandover implements replication.StateMachine.
+func (t *ownedTile) PrepareHandover() {
+	t.isHandingOver = true
+	t.sealStrips()
+}
+
+// Deactivate implements replication.StateMachine.
+func (t *ownedTile) Deactivate() {
+	n, tile := t.node, t.section.LocalTile
+	t.isActive, n.tiles[tile.Index] = false, nil
+	n.reportOwner(tile.Route)
+	err := n.newNotOwnerError(tile)
+	for len(t.watches) > 0 {
+		watch := t.watches[len(t.watches)-1]
+		n.StopWatch(watch)
+		watch.request.Sink.End(err)
+	}
+	for _, request := range t.heldWrites {
+		request.Done("", err)
+	}
+	t.heldWrites = nil
+	t.edges.Remove()
+	t.resignTimer.Stop()
+	t.logTimer.Stop()
+	t.holdTimer.Stop()
+}
+
+// HandleExhaustion implements agreement.Owner.
+func (t *ownedTile) HandleExhaustion() { t.resignTimer.SetAfter(0) }
+
+// newUnconfirmedError refuses an answer that only the tile's present owner may give.
+func (t *ownedTile) newUnconfirmedError() *Error {
+	if !t.isActive {
+		return t.node.newNotOwnerError(t.section.LocalTile)
+	}
+	return newRefusal(CodeUnavailable, "node %q cannot confirm that it still owns tile %q, because no backup answers; a read with session or allowStale is answered unsettled",
+		t.node.config.Topology.Self.Name, t.section.Name)
+}

@@ -1,0 +1,147 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// A deposed owner commits nothing, but it can still answer. It is confirmed as of a stamp if a verified voter
+// has answered a request with that stamp and still followed its epoch: no later owner had committed by then.
+// That needs no clock and no fsync, rides on appends, and one reply confirms all tiles of a pair of nodes.
+
+// confirmTimeout is how long a confirmation may take.
+const confirmTimeout = reachTimeout
+
+type confirmations struct {
+	confirmedStamp uint64
+	leaseEnd       time.Duration
+	// waiters is in order of stamp.
+	waiters          []confirmWaiter
+	confirmMissCount int
+	confirmTimer     timer.Timer
+}
+
+type confirmWaiter struct {
+	stamp uint64
+	done  func(isConfirmed bool)
+}
+
+// Confirm calls done, later, with true if this node still owned the tile at some time after this call.
+func (o *Owner) Confirm(done func(isConfirmed bool)) {
+	assert(o.phase != ownerStopped, "a stopped owner is not asked to confirm")
+	o.waiters = append(o.waiters, confirmWaiter{o.host.Clock.TakeStamp(), done})
+	o.primary.requestConfirmation(o)
+	if len(o.waiters) == 1 {
+		o.confirmTimer.SetAfter(o.getHedgeDelay())
+	}
+}
+
+// IsConfirmedSince reports that this node still owned the tile at some time after stamp was taken.
+func (o *Owner) IsConfirmedSince(stamp uint64) bool {
+	o.collectGrants()
+	return o.confirmedStamp > stamp
+}
+
+// IsLeasedAt reports that no other node served the tile before moment, if clocks run at nearly the same rate.
+func (o *Owner) IsLeasedAt(moment time.Duration) bool {
+	if moment >= o.leaseEnd {
+		o.collectGrants()
+	}
+	return moment < o.leaseEnd
+}
+
+func (o *Owner) collectGrants() {
+	if o.epoch != epochCommitted || o.phase == ownerStopped {
+		return
+	}
+	for _, f := range o.followers {
+		if f.ack.Stamp == 0 || !f.isVerified() {
+			continue
+		}
+		o.addGrant(&f.ack)
+		if f.grantNonce == f.nonce && f.grant.ChangeCount == f.ack.ChangeCount {
+			o.addGrant(&f.grant)
+		}
+	}
+}
+
+func (o *Owner) addGrant(grant *wire.Grant) {
+	o.confirmedStamp, o.leaseEnd = max(o.confirmedStamp, grant.Stamp), max(o.leaseEnd, time.Duration(grant.Stamp)+grant.Lease)
+}
+
+func (f *follower) requestConfirmation(o *Owner) {
+	c := f.contact
+	if c.neededStamp = c.host.Clock.LastStamp; !slices.Contains(c.confirming, o) {
+		c.confirming = append(c.confirming, o)
+	}
+	c.markDirty()
+}
+
+// updateConfirmations runs after an answer of the node.
+func (c *contact) updateConfirmations() {
+	if c.grant.Stamp == c.confirmingStamp {
+		return
+	}
+	// A callback may ask for another confirmation.
+	owners := c.confirming
+	c.confirming, c.confirmingStamp = nil, c.grant.Stamp
+	for _, o := range owners {
+		if o.updateConfirmations(); len(o.waiters) > 0 && !slices.Contains(c.confirming, o) {
+			c.confirming = append(c.confirming, o)
+		}
+	}
+}
+
+func (o *Owner) updateConfirmations() {
+	if len(o.waiters) == 0 {
+		return
+	}
+	o.collectGrants()
+	count := 0
+	for count < len(o.waiters) && o.waiters[count].stamp < o.confirmedStamp {
+		count++
+	}
+	if count > 0 {
+		o.confirmMissCount = 0
+		o.confirmTimer.SetAfter(o.getHedgeDelay())
+		o.finishConfirmations(count, true)
+	}
+}
+
+func (o *Owner) finishConfirmations(count int, isConfirmed bool) {
+	finished := o.waiters[:count]
+	if o.waiters = o.waiters[count:]; len(o.waiters) == 0 {
+		o.confirmTimer.Stop()
+	}
+	for index := range finished {
+		finished[index].done(isConfirmed)
+		finished[index].done = nil
+	}
+}
+
+// handleConfirmTimeout asks every voter, and gives up the confirmations that are too old.
+func (o *Owner) handleConfirmTimeout() {
+	now := o.host.Clock.Now
+	o.confirmMissCount++
+	for _, f := range o.followers {
+		if f.member.IsVoter && !f.isSilent() {
+			f.requestConfirmation(o)
+			f.beginProbing()
+			if time.Duration(f.probeStamp)+o.getHedgeDelay()/2 < now && f.missCount == 0 {
+				f.sendProbe()
+			}
+		}
+	}
+	o.choosePrimary()
+	o.confirmTimer.SetAfter(o.primary.roundTrip.GetTimeout(min(o.confirmMissCount-1, 4)))
+	count := 0
+	for count < len(o.waiters) && now-time.Duration(o.waiters[count].stamp) >= confirmTimeout {
+		count++
+	}
+	if o.confirmMissCount > 1 {
+		o.finishConfirmations(count, false)
+	}
+}

@@ -1,0 +1,320 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// roundAttemptCount is the number of timeouts after which a round starts again, since its answers are old.
+	roundAttemptCount = 4
+	// maxFetchAttemptCount is the number of unanswered fetches after which the election starts again.
+	maxFetchAttemptCount = 8
+	// trustDelay is how long Options.TrustLocalDisk still waits for the missing voter.
+	trustDelay = time.Second
+)
+
+type electionPhase uint8
+
+const (
+	// phaseQuery collects nonces and raises no fence, so one bad link cannot depose a working owner.
+	phaseQuery electionPhase = iota
+	phasePersistFence
+	phaseFence
+	phaseFetch
+	phaseLoad
+	phaseEnded
+)
+
+// election is one node's attempt to start an epoch: as a new owner, or as the owner for a change of voters.
+type election struct {
+	log   *Log
+	phase electionPhase
+	ballot
+	// round identifies the queries of this attempt. number is 0 in phaseQuery.
+	round, number uint64
+	targets       []*contact
+	// queried holds the answers of phaseQuery. A fenced answer counts only from one of those processes.
+	queried ballot
+	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
+	attemptCount, missCount int
+	retryTimer              timer.Timer
+	// quorumSeenAt is when the candidate began to wait for a better one, or 0.
+	quorumSeenAt time.Duration
+	change       voterChange
+	seed         Seed
+	// obstacle says what the election waits for, unless it is an answer.
+	obstacle string
+
+	adoption
+}
+
+func (l *Log) beginElection() {
+	e := &election{log: l}
+	if l.election = e; l.owner != nil {
+		e.change, _ = l.owner.chooseChange()
+	}
+	l.host.Clock.Init(&e.retryTimer, e.handleTimeout)
+	e.beginRound()
+}
+
+func (e *election) end() {
+	e.phase = phaseEnded
+	e.retryTimer.Stop()
+}
+
+func (e *election) beginRound() {
+	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.Random.Uint64()|2, 0, 0
+	e.ballot, e.targets, e.adoption = ballot{}, e.log.listReplicas(), adoption{}
+	e.addOwnVote()
+	e.sendQueries()
+}
+
+// addOwnVote describes the replica as it is now, since an owner appends and aborts during its election.
+func (e *election) addOwnVote() {
+	l, h := e.log, e.log.host
+	e.setVote(vote{h.self, l.describe(&wire.Query{}), h.Clock.Now})
+	e.trustsCandidate = h.TrustLocalDisk && !l.hasHadOwner && !l.isEmpty() && h.Clock.Now-h.startedAt >= trustDelay
+}
+
+func (e *election) sendQuery(c *contact) {
+	l := e.log
+	query := wire.Query{Tile: l.tile, IsOwner: l.owner != nil, Round: e.round, Number: e.number, Suspect: e.change.removed, Resignation: l.resignation}
+	c.send(query.Append(nil))
+}
+
+// sendQueries asks the nodes that have not answered, or that still follow a leader.
+func (e *election) sendQueries() {
+	var timeout time.Duration
+	for _, c := range e.targets {
+		if v := e.findVote(c.node.ID); v == nil || e.phase == phaseQuery && v.HasLeader {
+			e.sendQuery(c)
+		}
+		if !c.isSilent() || timeout == 0 {
+			timeout = max(timeout, c.roundTrip.GetTimeout(e.missCount/2+1))
+		}
+	}
+	e.retryTimer.SetAfter(max(timeout, e.log.host.FailureTimeout/silenceProbeCount))
+}
+
+func (e *election) handleTimeout() {
+	e.attemptCount++
+	e.missCount++
+	switch {
+	case e.phase == phaseFetch && e.attemptCount < maxFetchAttemptCount:
+		e.continueFetch()
+	case e.phase != phaseFetch && e.attemptCount < roundAttemptCount:
+		e.sendQueries()
+		e.advance()
+	case e.log.owner != nil:
+		e.log.endElection()
+		e.log.owner.reviewTimer.SetAfter(reviewInterval)
+	default:
+		e.beginRound()
+	}
+}
+
+// restart begins a new round after a random delay, which separates two candidates that have refused each other.
+func (e *election) restart() {
+	h := e.log.host
+	e.phase, e.round, e.attemptCount = phaseQuery, 0, roundAttemptCount
+	e.retryTimer.SetAfter(time.Duration(h.Random.Int64N(int64(h.FailureTimeout/silenceProbeCount) << min(e.missCount, 4))))
+}
+
+// handleQuery asks a node again that has just shown that it runs and has no leader.
+func (e *election) handleQuery(from sender) {
+	if e.phase != phaseQuery || e.round == 0 {
+		return
+	}
+	if v := e.findVote(from.node.ID); v == nil || v.HasLeader || v.Nonce != from.nonce || v.Lost != e.log.lost {
+		// Two nodes that both lack an answer would otherwise query each other at the speed of the network.
+		if now := e.log.host.Clock.Now; now >= from.nextPromptAt || from.promptedAt == now {
+			from.promptedAt, from.nextPromptAt = now, now+time.Millisecond
+			e.sendQuery(from.contact)
+		}
+	}
+}
+
+func (h *Host) handleAnswer(from sender, body []byte) error {
+	answer := new(wire.Answer)
+	if err := answer.Decode(body); err != nil {
+		return err
+	}
+	l := h.GetLog(answer.Tile)
+	l.noteSender(from)
+	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.Floor) > l.header.Epoch.Number {
+		l.stepDown()
+	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {
+		e.handleAnswer(from, answer)
+	} else if l.owner != nil && answer.Fence.Number > l.header.Epoch.Number {
+		l.owner.isOutranked = true
+		l.owner.review()
+	}
+	return nil
+}
+
+func (e *election) handleAnswer(from sender, answer *wire.Answer) {
+	l, v := e.log, vote{from.getProcess(), answer, e.log.host.Clock.Now}
+	switch queried := e.queried.findVote(v.Node); {
+	case e.phase == phaseQuery && answer.IsOwner && l.owner == nil:
+		l.follow(from)
+		return
+	case e.phase == phaseQuery:
+		e.addTargets(answer)
+	case e.phase != phaseFence || queried == nil || queried.Nonce != v.Nonce:
+		return
+	case answer.Fence != l.fence:
+		if max(answer.Fence.Number, answer.Floor) >= e.number {
+			e.restart()
+		}
+		return
+	}
+	e.setVote(v)
+	e.advance()
+}
+
+// addTargets also queries the nodes that an answer names, which may hold a later log.
+func (e *election) addTargets(answer *wire.Answer) {
+	nodes := slices.Clone(answer.Placement)
+	for _, member := range answer.Log.Header.Members {
+		nodes = append(nodes, member.Node)
+	}
+	for _, node := range nodes {
+		if c := e.log.host.getContact(node); c != nil && !slices.Contains(e.targets, c) {
+			e.targets = append(e.targets, c)
+			e.sendQuery(c)
+		}
+	}
+}
+
+// planEpoch returns the members of the new epoch, or nil if the answers so far do not permit one.
+func (e *election) planEpoch() []stored.Member {
+	l := e.log
+	e.addOwnVote()
+	_, header := e.findGreatest()
+	e.obstacle = ""
+	switch {
+	case e.isBelowFloor(&header):
+		e.obstacle = "its replicas have moved to nodes that this one cannot reach or does not know; start the node with the current topology"
+	case header.Epoch.Number == 0:
+		return e.planCreation()
+	case len(e.listMissing(&header)) > 0:
+	case l.owner != nil:
+		return e.planMembers(&header, e.approveChange(), l.listPlacement())
+	case !header.GetMember(l.host.self.Node).IsVoter:
+		e.obstacle = "this node is not a voter"
+	case !l.canOwn(&header):
+		e.obstacle = fmt.Sprintf("this node is stopping, has a stalled disk, or has an older topology than the log's generation %d", header.Generation)
+	default:
+		return e.planMembers(&header, voterChange{}, l.listPlacement())
+	}
+	return nil
+}
+
+func (e *election) planCreation() []stored.Member {
+	l, h := e.log, e.log.host
+	members := e.planFirstMembers(l.listPlacement())
+	if members == nil || l.route.Node != h.Topology.Self {
+		e.obstacle = "no replica has its log, and the preferred node creates it only once all replicas answer with the same placement"
+		return nil
+	}
+	var isReady bool
+	if e.seed, isReady = h.Application.GetSeed(l.definition); !isReady {
+		e.obstacle = "its data of stored format 1 is being migrated"
+		return nil
+	}
+	if !h.Bootstrap && !h.wasInitialized && !e.seed.IsMigrated {
+		e.obstacle = "neither this node nor its backups have a record of its log; if the node is new, start it with --bootstrap, and otherwise check --data-dir here and on its backups"
+		return nil
+	}
+	return members
+}
+
+// approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too.
+func (e *election) approveChange() voterChange {
+	removed := e.log.owner.findFollower(e.change.removed)
+	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced ||
+		slices.ContainsFunc(e.votes, func(v vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
+		return e.change
+	}
+	return voterChange{}
+}
+
+// advance ends the query or fence phase if enough replicas have answered.
+func (e *election) advance() {
+	if e.phase != phaseQuery && e.phase != phaseFence || e.round == 0 {
+		return
+	}
+	switch members := e.planEpoch(); {
+	case members == nil:
+	case e.phase == phaseFence:
+		// A process that is left out now stays unverified, and costs another epoch.
+		if e.attemptCount > 0 || slices.Equal(members, e.queried.planSameMembers(e)) {
+			e.beginAdoption(members)
+		}
+	case e.log.owner != nil:
+		if e.log.owner.isOutranked || e.log.fence.Number > e.log.header.Epoch.Number || !slices.Equal(members, e.log.header.Members) {
+			e.change = e.approveChange()
+			e.persistFence()
+		}
+	case !slices.ContainsFunc(e.votes[1:], func(v vote) bool { return v.HasLeader }) && !e.defersToOthers():
+		e.persistFence()
+	}
+}
+
+// planSameMembers returns the members that the epoch of e would get if all of b's processes were fenced.
+func (b *ballot) planSameMembers(e *election) []stored.Member {
+	_, header := e.findGreatest()
+	if header.Epoch.Number == 0 {
+		return b.planFirstMembers(e.log.listPlacement())
+	}
+	return b.planMembers(&header, e.change, e.log.listPlacement())
+}
+
+// defersToOthers gives each better candidate one failure timeout.
+func (e *election) defersToOthers() bool {
+	l, now := e.log, e.log.host.Clock.Now
+	if e.quorumSeenAt == 0 {
+		e.quorumSeenAt = now + 1
+	}
+	var successor topology.NodeID
+	if _, header := e.findGreatest(); l.resignation.Number == header.Epoch.Number {
+		successor = l.resignation.Successor
+	}
+	rank := e.rankCandidate(l.tile, successor, l.route.Node.ID)
+	if successor != 0 && e.findVote(successor) == nil {
+		rank++
+	}
+	deadline := e.quorumSeenAt + time.Duration(rank)*l.host.FailureTimeout
+	if rank == 0 || now >= deadline {
+		return false
+	}
+	e.retryTimer.SetNoLaterThan(deadline)
+	return true
+}
+
+func (e *election) persistFence() {
+	l, h := e.log, e.log.host
+	e.number = max(e.getNextNumber(), l.minNumber, e.seed.MinNumber)
+	if e.number > stored.MaxEpochNumber {
+		h.Application.Fail(fmt.Errorf("tile %q has used all of its %d epochs; one more would lower the versions of its overlaps", l.getName(), stored.MaxEpochNumber))
+		return
+	}
+	e.phase, e.queried, e.ballot, e.attemptCount, e.quorumSeenAt = phasePersistFence, e.ballot, ballot{}, 0, 0
+	e.targets = slices.DeleteFunc(e.targets, func(c *contact) bool { return e.queried.findVote(c.node.ID) == nil })
+	e.retryTimer.Stop()
+	l.raiseFence(stored.Fence{Number: e.number, Candidate: h.self})
+	e.addOwnVote()
+	h.Disk.AfterDurable(func() {
+		if e.phase == phasePersistFence {
+			e.phase = phaseFence
+			e.sendQueries()
+		}
+	})
+}

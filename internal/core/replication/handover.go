@@ -1,0 +1,154 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// A handover is a planned failover. The owner stops admitting records, waits until all have committed and
+// its successor has them, and resigns. Its queries then name the successor and give up its lease, so the
+// election needs neither a failure timeout nor a wait.
+
+const (
+	// returnDelay is how long the preferred node must answer before it gets its tiles back. Each failure soon
+	// after the previous one doubles it, at most maxReturnBackoff times.
+	returnDelay      = 2 * time.Second
+	maxReturnBackoff = 5
+	// stableDurationFactor is the time without a failure, in return delays, that resets the backoff.
+	stableDurationFactor = 4
+	// handoverTimeout bounds the wait for the successor, during which the tile admits nothing.
+	handoverTimeout = 100 * time.Millisecond
+	// maxHandoverCount is the number of tiles of a node that may be between two owners at once. More would
+	// queue behind each other's loading and fsyncs, and so lengthen each one's outage.
+	maxHandoverCount = 4
+	// handoverSlotDuration is how long a handover counts against maxHandoverCount if no new owner appears.
+	handoverSlotDuration = 2 * handoverTimeout
+)
+
+func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
+
+func (f *follower) canSucceed() bool {
+	return f.isVerified() && f.isCurrent() && f.canOwn && !f.isLeaving()
+}
+
+// chooseSuccessor prefers the preferred node, and otherwise spreads the node's tiles over its followers.
+func (o *Owner) chooseSuccessor() (successor *follower) {
+	l := o.log
+	for _, f := range o.followers {
+		if f.canSucceed() && f.node == l.route.Node {
+			return f
+		}
+		if f.canSucceed() && (successor == nil || uint64(f.node.ID)^uint64(l.tile) > uint64(successor.node.ID)^uint64(l.tile)) {
+			successor = f
+		}
+	}
+	return successor
+}
+
+func (o *Owner) beginHandoverIfDue() bool {
+	h, now, successor := o.host, o.host.Clock.Now, o.chooseSuccessor()
+	if o.phase != ownerServing || successor == nil {
+		return false
+	}
+	if h.Disk.IsStalled() {
+		o.resign(successor)
+		return true
+	}
+	isReturn := successor.node == o.log.route.Node && now-max(successor.changedAt, o.servingSince) >= successor.getReturnDelay()
+	if !isReturn && !h.isLeaving || o.epoch != epochCommitted || !h.acquireHandoverSlot(o.log) {
+		return false
+	}
+	o.machine.PrepareHandover()
+	o.phase, o.successor = ownerHandingOver, successor
+	successor.markDue()
+	o.continueHandover()
+	return true
+}
+
+// acquireHandoverSlot reports whether l may begin a handover. If not, its owner is reviewed when a slot is free.
+func (h *Host) acquireHandoverSlot(l *Log) bool {
+	now := h.Clock.Now
+	h.handovers = slices.DeleteFunc(h.handovers, func(other *Log) bool { return now-other.handoverBeganAt > handoverSlotDuration })
+	if len(h.handovers) >= maxHandoverCount {
+		return false
+	}
+	h.handovers, l.handoverBeganAt = append(h.handovers, l), now
+	return true
+}
+
+func (h *Host) releaseHandoverSlot(l *Log) {
+	index := slices.Index(h.handovers, l)
+	if index < 0 || l.owner != nil {
+		return
+	}
+	h.handovers = slices.Delete(h.handovers, index, index+1)
+	for _, other := range h.logs {
+		if o := other.owner; o != nil && !o.isAsPreferred() {
+			o.reviewSoon()
+		}
+	}
+}
+
+func (o *Owner) continueHandover() {
+	deadline := o.log.handoverBeganAt + handoverTimeout
+	if len(o.pending) == 0 && o.successor.received == o.log.log.end || o.host.Clock.Now >= deadline {
+		o.resign(o.successor)
+	} else {
+		o.reviewTimer.Set(deadline)
+	}
+}
+
+func (o *Owner) resign(successor *follower) {
+	o.log.resignation = wire.Resignation{Number: o.log.header.Epoch.Number, Successor: successor.node.ID}
+	o.log.stepDown()
+}
+
+// BeginLeave hands the node's tiles over, and asks the owners of its other replicas to exclude it.
+func (h *Host) BeginLeave() {
+	h.isLeaving = true
+	for _, c := range h.contacts {
+		c.sendProbe()
+		c.beginProbing()
+	}
+	for _, l := range h.logs {
+		if l.mayLeave = false; l.owner != nil {
+			l.owner.reviewSoon()
+		}
+	}
+}
+
+// HasLeft reports that waiting longer would not help any tile.
+func (h *Host) HasLeft() bool {
+	return h.isLeaving && !slices.ContainsFunc(h.logs, func(l *Log) bool {
+		switch {
+		case l.owner != nil:
+			return l.owner.hasAlternative(nil) && slices.ContainsFunc(l.owner.followers, func(f *follower) bool { return f.canOwn && f.isAvailable() })
+		case l.leader.contact == nil:
+			return h.Clock.Now-l.handoverBeganAt < handoverSlotDuration && l.handoverBeganAt != 0
+		}
+		return !l.mayLeave && l.definition != nil && l.leader.leavingNonce != l.leader.nonce
+	})
+}
+
+func (f *follower) isAvailable() bool { return f.isResponsive() && !f.isLeaving() }
+
+// hasAlternative reports that a follower other than leaving could still take over its part.
+func (o *Owner) hasAlternative(leaving *follower) bool {
+	return slices.ContainsFunc(o.followers, func(f *follower) bool { return f != leaving && f.isAvailable() })
+}
+
+// updateMayLeave tells a follower that is shutting down when it has been excluded, or cannot be.
+func (o *Owner) updateMayLeave() {
+	for _, f := range o.followers {
+		isExcluded := f.member.Node == 0 && o.epoch == epochCommitted
+		isUnknown := slices.ContainsFunc(o.followers, func(other *follower) bool {
+			return other.lastAckStamp == 0 && other.progress != followerSilent && !other.isSilent()
+		})
+		if mayLeave := f.isLeaving() && (isExcluded || !isUnknown && !o.hasAlternative(f)); mayLeave != f.mayLeave {
+			f.mayLeave = mayLeave
+			f.markDue()
+		}
+	}
+}

@@ -1,0 +1,267 @@
+package replication
+
+import (
+	"fmt"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// maxFlushLoadBytes is about 2 ms of loading adopted logs. A longer stall of the event loop would delay the
+// tiles that the node already owns, and could pass for its failure.
+const maxFlushLoadBytes = 128 << 10
+
+// StateMachine is the state of a tile that this node is about to own, or owns.
+type StateMachine interface {
+	// Load applies about maxBytes of the adopted records, and returns the rest. An error stops the node.
+	Load(records []byte, maxBytes int) (rest []byte, err error)
+	// Activate reports that the loaded records have committed, and that the tile may be served.
+	Activate(*Owner)
+	// PrepareSend may call Append. It runs when records are about to leave anyway.
+	PrepareSend()
+	// PrepareHandover may call Append for the last time.
+	PrepareHandover()
+	// Deactivate follows Activate. Every pending record and confirmation then fails.
+	Deactivate()
+}
+
+// Seed is the beginning of a log that does not exist yet.
+type Seed struct {
+	Records []byte
+	// MinNumber is a lower bound for the number of the first epoch.
+	MinNumber uint64
+	// IsMigrated means that the tile existed before, so that it needs no permission to bootstrap.
+	IsMigrated bool
+}
+
+// Application is the node as replication sees it.
+type Application interface {
+	NewStateMachine(*topology.LocalTile) StateMachine
+	// GetSeed runs at a tile's preferred node while no replica has a log. It is repeated until isReady.
+	GetSeed(*topology.LocalTile) (seed Seed, isReady bool)
+	// ObserveOwner reports another node that serves a tile.
+	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
+	// Fail reports that the node cannot run with its topology.
+	Fail(err error)
+}
+
+// Options holds what a Host works with; node.Config documents the settings.
+type Options struct {
+	Topology    *topology.Local
+	Logger      *slog.Logger
+	Application Application
+	Clock       *timer.Clock
+	Link        *link.Link
+	Disk        *groupcommit.Writer
+	Random      *rand.Rand
+	Nonce       uint64
+
+	FailureTimeout, HeartbeatInterval            time.Duration
+	Bootstrap, TrustLocalDisk, SendToBothBackups bool
+}
+
+// Counters counts events since the node started.
+type Counters struct {
+	// FailoverCount counts the tiles taken from another node without a handover, and HandoverCount those with one.
+	AbortCount, FailoverCount, HandoverCount uint64
+}
+
+// Host holds the replicas of one node.
+type Host struct {
+	Options
+	Counters
+
+	self stored.Process
+	// logs and contacts are in order of creation, which keeps the node deterministic.
+	logs           []*Log
+	logsByTile     map[cell.TileID]*Log
+	contacts       []*contact
+	contactsByNode map[topology.NodeID]*contact
+
+	// dirtyLogs and dirtyContacts have something to do in the next Flush.
+	dirtyLogs     []*Log
+	dirtyContacts []*contact
+	loading       []*election
+	// handovers lists the tiles that are between this owner and the next.
+	handovers  []*Log
+	flushCount uint64
+	startedAt  time.Duration
+	// pendingBytes is the length of the uncommitted records of all owned tiles.
+	pendingBytes uint64
+	// wasInitialized is isInitialized as the start found it; see stored.EntryInitialized.
+	isInitialized, wasInitialized bool
+	isLeaving                     bool
+
+	// data and message are scratch buffers.
+	data, message []byte
+}
+
+// NewHost returns a host without replicas, which waits for Replay and Start.
+func NewHost(options Options) *Host {
+	return &Host{
+		Options: options, self: stored.Process{Node: options.Topology.Self.ID, Nonce: options.Nonce},
+		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{},
+	}
+}
+
+// GetLog returns the node's replica of a tile, and creates an empty one on first use.
+func (h *Host) GetLog(tile cell.TileID) *Log {
+	l := h.logsByTile[tile]
+	if l == nil {
+		l = newLog(h, tile)
+		h.logs, h.logsByTile[tile] = append(h.logs, l), l
+	}
+	return l
+}
+
+// Replay performs a stored entry.
+func (h *Host) Replay(entry *stored.Entry) error {
+	if entry.Type == stored.EntryInitialized {
+		h.isInitialized, h.wasInitialized = true, true
+		return nil
+	}
+	return h.GetLog(entry.Tile).apply(entry)
+}
+
+// Start looks for the owner of each tile. It fails if the topology would drop stored data.
+func (h *Host) Start() error {
+	h.startedAt = h.Clock.Now
+	for _, tile := range h.Topology.Tiles {
+		h.GetLog(tile.ID)
+	}
+	for _, l := range h.logs {
+		if err := l.checkTopology(); err != nil {
+			return fmt.Errorf("the topology would drop stored data: %w", err)
+		}
+	}
+	if h.Bootstrap {
+		h.MarkInitialized()
+	}
+	for _, l := range h.logs {
+		// The previous process may have granted a lease just before it ended.
+		l.mayHaveGranted = true
+		l.campaign()
+	}
+	return nil
+}
+
+// IsInitialized reports that MarkInitialized has run on this disk.
+func (h *Host) IsInitialized() bool { return h.isInitialized }
+
+// MarkInitialized records that the node has been part of a working cluster.
+func (h *Host) MarkInitialized() {
+	if !h.isInitialized {
+		h.isInitialized = true
+		h.Disk.Append(&stored.Entry{Type: stored.EntryInitialized})
+	}
+}
+
+// HandleMessage handles a message of this package.
+func (h *Host) HandleMessage(message link.Message) error {
+	from := h.getContact(message.Peer.ID)
+	if from == nil {
+		return nil
+	}
+	switch sender := (sender{from, message.Nonce}); message.Type {
+	case wire.TypeProbe:
+		return sender.handleProbe(message.Body)
+	case wire.TypeProbeReply:
+		return sender.handleProbeReply(message.Body)
+	case wire.TypeAppend:
+		return h.handleAppend(sender, message.Body)
+	case wire.TypeAppendAck:
+		return h.handleAppendAck(sender, message.Body)
+	case wire.TypeQuery:
+		return h.handleQuery(sender, message.Body)
+	case wire.TypeAnswer:
+		return h.handleAnswer(sender, message.Body)
+	case wire.TypeFetch:
+		return h.handleFetch(sender, message.Body)
+	case wire.TypeFetchReply:
+		return h.handleFetchReply(sender, message.Body)
+	case wire.TypeRelease:
+		return h.handleRelease(message.Body)
+	default:
+		return codec.ErrMalformed
+	}
+}
+
+// HandleRestart checks a node whose datagrams carry a new nonce.
+func (h *Host) HandleRestart(node topology.NodeID) {
+	if c := h.contactsByNode[node]; c != nil {
+		c.beginProbing()
+	}
+}
+
+// Flush queues new records for the disk, and sends what the other replicas should get now.
+func (h *Host) Flush() {
+	h.flushCount++
+	for budget := maxFlushLoadBytes; budget > 0 && len(h.loading) > 0; {
+		budget -= h.loading[0].continueLoad(budget)
+		h.loading = slices.DeleteFunc(h.loading, func(e *election) bool { return e.phase != phaseLoad })
+	}
+	// Flushing a log may mark another.
+	for index := 0; index < len(h.dirtyLogs); index++ {
+		l := h.dirtyLogs[index]
+		if l.owner != nil {
+			l.owner.flush()
+		}
+		l.isDirty = false
+	}
+	for _, c := range h.dirtyContacts {
+		c.flush()
+	}
+	h.dirtyLogs, h.dirtyContacts = h.dirtyLogs[:0], h.dirtyContacts[:0]
+}
+
+// IsLoading reports that Flush must run again at once.
+func (h *Host) IsLoading() bool { return len(h.loading) > 0 }
+
+// Stop ends every ownership, and fails the uncommitted records with cause.
+func (h *Host) Stop(cause error) {
+	for _, l := range h.logs {
+		l.becomeBackup(cause)
+	}
+}
+
+// CountBytes returns the memory that the logs hold.
+func (h *Host) CountBytes() (total uint64) {
+	for _, l := range h.logs {
+		total += l.log.end - l.log.start
+	}
+	return total
+}
+
+// CountPendingBytes returns the length of the uncommitted records of all owned tiles.
+func (h *Host) CountPendingBytes() uint64 { return h.pendingBytes }
+
+// Capture returns entries that recreate the present replicas. Any goroutine may iterate over them later.
+// Flush must have run since the last Owner.Append.
+func (h *Host) Capture() iter.Seq[*stored.Entry] {
+	tiles, clones, isInitialized := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs)), h.isInitialized
+	for index, l := range h.logs {
+		tiles[index], clones[index] = l.tile, l.replica
+		clones[index].log = l.log.clone()
+	}
+	return func(yield func(*stored.Entry) bool) {
+		if isInitialized && !yield(&stored.Entry{Type: stored.EntryInitialized}) {
+			return
+		}
+		for index := range clones {
+			if !clones[index].visitEntries(tiles[index], yield) {
+				return
+			}
+		}
+	}
+}

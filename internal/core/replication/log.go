@@ -1,0 +1,283 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// releaseCheckInterval is how often a replica that the topology no longer places asks to be released.
+const releaseCheckInterval = time.Second
+
+// ErrNotOwner refuses a record at a node that does not own the tile, or is handing it over.
+var ErrNotOwner = errors.New("the node does not own the tile")
+
+// Log is a node's replica of one tile, with its role:
+//
+//	backup     leader is the node that it follows, or nil while electionTimer runs
+//	candidate  election is set
+//	owner      owner is set; so is election while the owner needs a new epoch for its voters
+type Log struct {
+	replica
+	host *Host
+	tile cell.TileID
+	// definition is nil unless the topology places the tile on this node, and route unless it has the tile.
+	definition *topology.LocalTile
+	route      *topology.Route
+
+	leader   sender
+	election *election
+	owner    *Owner
+	// electionTimer makes a backup look for an owner.
+	electionTimer timer.Timer
+	isDirty       bool
+
+	// staged is a log that will replace the replica once it is complete (invariant 1).
+	staged *stagedLog
+	// fetchReply is the latest reply to a candidate's fetch.
+	fetchReply fetchReply
+	// committedEpoch is the latest epoch that its owner has reported as committed.
+	committedEpoch stored.Epoch
+	// mayLeave repeats wire.Append.MayLeave.
+	mayLeave bool
+
+	// mayHaveGranted reports that the fence's candidate may rely on a lease for this tile.
+	mayHaveGranted bool
+	// leaseEnd is the time until which an owner before the fence's candidate may serve its watches.
+	leaseEnd        time.Duration
+	resignation     wire.Resignation
+	handoverBeganAt time.Duration
+	// minNumber is a lower bound for the next epoch; see Outrank.
+	minNumber uint64
+	// lost is the node that an operator declared lost when the fence had the number lostAt, or 0.
+	lost   topology.NodeID
+	lostAt uint64
+	// hasHadOwner reports that this process has known an owner of the tile.
+	hasHadOwner bool
+}
+
+func newLog(h *Host, tile cell.TileID) *Log {
+	l := &Log{host: h, tile: tile, definition: h.Topology.TilesByID[tile], route: h.Topology.RoutesByID[tile]}
+	h.Clock.Init(&l.electionTimer, l.campaign)
+	return l
+}
+
+func (l *Log) getName() string {
+	if l.route == nil {
+		return fmt.Sprintf("%016x", l.tile)
+	}
+	return l.route.Tile
+}
+
+func (l *Log) listPlacement() (nodes []topology.NodeID) {
+	if l.route != nil {
+		for _, node := range l.route.Replicas {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// write performs an entry and queues it for the disk.
+func (l *Log) write(entry stored.Entry) {
+	entry.Tile = l.tile
+	if err := l.apply(&entry); err != nil {
+		panic(err)
+	}
+	l.host.Disk.Append(&entry)
+}
+
+func (l *Log) install(header stored.Header, plan splice) {
+	assert(header.Epoch.Compare(l.header.Epoch) >= 0, "a replica's epoch never falls")
+	l.write(stored.Entry{Type: stored.EntryInstall, Header: header, Retention: plan.Retention, Offset: plan.offset, Data: plan.data})
+	l.staged = nil
+}
+
+func (l *Log) markDirty() {
+	if !l.isDirty {
+		l.isDirty, l.host.dirtyLogs = true, append(l.host.dirtyLogs, l)
+	}
+}
+
+// checkTopology refuses a topology that is newer than the log and has no definition for some of its cells.
+func (l *Log) checkTopology() error {
+	switch h := l.host; {
+	case l.log.end == 0 || l.header.Generation > h.Topology.Generation:
+	case l.route == nil:
+		return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
+	case l.definition != nil && l.definition.Definition != l.header.Definition:
+		_, err := h.Application.NewStateMachine(l.definition).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end)), math.MaxInt)
+		return err
+	}
+	return nil
+}
+
+// canOwn reports whether the node could serve the log of header. A node with an older topology can, unless
+// the tile's definition has changed since.
+func (l *Log) canOwn(header *stored.Header) bool {
+	h := l.host
+	return l.definition != nil && !h.isLeaving && !h.Disk.IsStalled() &&
+		(header.Generation <= h.Topology.Generation || header.Definition == l.definition.Definition)
+}
+
+// raiseFence durably promises to follow fence, and records for how long the previous owner may keep its lease.
+func (l *Log) raiseFence(fence stored.Fence) {
+	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil && previous.node.ID != fence.Candidate.Node {
+		previous.ownChangeCount++
+		if l.mayHaveGranted && l.resignation.Number != l.fence.Number {
+			l.leaseEnd = max(l.leaseEnd, previous.grantedAt+l.host.FailureTimeout)
+		}
+	}
+	l.mayHaveGranted = l.mayHaveGranted && l.fence.Candidate.Node == fence.Candidate.Node
+	l.write(stored.Entry{Type: stored.EntryFence, Fence: fence})
+}
+
+// becomeBackup ends an election and an ownership. The caller then follows a leader or campaigns.
+func (l *Log) becomeBackup(cause error) {
+	l.endElection()
+	l.electionTimer.Stop()
+	if o := l.owner; o != nil {
+		l.owner = nil
+		o.stop(cause)
+	}
+}
+
+func (l *Log) endElection() {
+	if l.election != nil {
+		l.election.end()
+		l.election = nil
+	}
+}
+
+func (l *Log) setLeader(leader sender) {
+	if l.leader.contact != nil {
+		l.leader.followedCount--
+	}
+	if l.leader = leader; leader.contact != nil {
+		leader.followedCount++
+		leader.armIdleTimer()
+	}
+}
+
+// follow makes the replica a backup of leader.
+func (l *Log) follow(leader sender) {
+	if l.leader != leader || l.election != nil {
+		l.becomeBackup(ErrNotOwner)
+		l.setLeader(leader)
+	}
+	if l.definition != nil {
+		l.electionTimer.Stop()
+	} else {
+		l.electionTimer.SetNoLaterThan(l.host.Clock.Now + releaseCheckInterval)
+	}
+}
+
+// campaign looks for the tile's owner, and takes the tile over if it has none. A replica that the topology
+// does not place keeps its leader meanwhile, and only gives that the occasion to release it.
+func (l *Log) campaign() {
+	if l.owner != nil || l.election != nil || l.definition == nil && l.isEmpty() {
+		return
+	}
+	if l.definition == nil && l.leader.contact != nil && l.leader.state == contactAlive {
+		l.leader.send((&wire.Query{Tile: l.tile, Round: 1}).Append(nil))
+		l.electionTimer.SetAfter(releaseCheckInterval)
+		return
+	}
+	l.electionTimer.Stop()
+	l.setLeader(sender{})
+	l.beginElection()
+}
+
+func (l *Log) loseLeader() {
+	l.setLeader(sender{})
+	l.campaign()
+}
+
+// stepDown ends an ownership for which another epoch may have overtaken it.
+func (l *Log) stepDown() {
+	l.becomeBackup(ErrNotOwner)
+	l.campaign()
+}
+
+// Suspect makes a backup probe the tile's owner.
+func (l *Log) Suspect() {
+	if l.leader.contact != nil {
+		l.leader.suspect()
+	}
+}
+
+// Outrank ends the ownership, and keeps later epochs above number. A neighbour knows of that tenure, so
+// either this node is deposed, or the log was created again after the loss of all its replicas.
+func (l *Log) Outrank(number uint64) {
+	if l.minNumber = max(l.minNumber, number+1); l.owner != nil && l.owner.tenure <= number {
+		l.stepDown()
+	}
+}
+
+// GetCommitEnd returns the offset up to which the replica knows its log to be committed, and whether it has a log.
+func (l *Log) GetCommitEnd() (end uint64, exists bool) {
+	return max(l.commitEnd, l.snapshotEnd), !l.isEmpty()
+}
+
+// ReadCommitted returns the whole records before GetCommitEnd, and their end.
+func (l *Log) ReadCommitted() (records []byte, end uint64) {
+	end, _ = l.GetCommitEnd()
+	records = trimPartialRecord(l.log.read(nil, l.log.start, end))
+	return records, l.log.start + uint64(len(records))
+}
+
+// DeclareLost lets this process's answers waive the voters on machine, and returns the number of tiles concerned.
+func (h *Host) DeclareLost(machine string) (tileCount int) {
+	for _, l := range h.logs {
+		for _, node := range l.listReplicas() {
+			if node.node.Machine != machine {
+				continue
+			}
+			l.lost, l.lostAt = node.node.ID, l.fence.Number
+			if tileCount++; l.owner != nil {
+				l.owner.review()
+			} else if l.election != nil && l.election.phase == phaseQuery {
+				l.election.beginRound()
+			}
+		}
+	}
+	return tileCount
+}
+
+// listReplicas returns the other nodes that the topology places or the header lists.
+func (l *Log) listReplicas() (contacts []*contact) {
+	nodes := l.listPlacement()
+	for _, member := range l.header.Members {
+		nodes = append(nodes, member.Node)
+	}
+	for _, node := range nodes {
+		if c := l.host.getContact(node); c != nil && !slices.Contains(contacts, c) {
+			contacts = append(contacts, c)
+		}
+	}
+	return contacts
+}
+
+// noteSender withdraws a declaration that the sender's message refutes.
+func (l *Log) noteSender(from sender) {
+	if l.lost == from.node.ID {
+		l.lost = 0
+	}
+}
+
+// noteCommitted records that epoch has committed. That completes what a declaration was needed for.
+func (l *Log) noteCommitted(epoch stored.Epoch) {
+	l.committedEpoch, l.hasHadOwner = epoch, true
+	l.host.releaseHandoverSlot(l)
+	if epoch.Number > l.lostAt {
+		l.lost = 0
+	}
+}

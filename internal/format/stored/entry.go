@@ -1,0 +1,87 @@
+package stored
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// EntryType tells what an Entry does.
+type EntryType byte
+
+// The entry types. Lower numbers belong to stored format 1.
+const (
+	// EntryFence sets the replica's Fence.
+	EntryFence EntryType = iota + 16
+	// EntryInstall sets the replica's Header and Retention, keeps its bytes in [Start, Offset), and
+	// appends Data.
+	EntryInstall
+	// EntryAppend appends Data at Offset, which is the end of the replica. The log was then known to be
+	// committed up to CommitEnd.
+	EntryAppend
+	// EntryTrim sets the replica's Retention.
+	EntryTrim
+	// EntryFloor sets the replica's Floor.
+	EntryFloor
+	// EntryInitialized belongs to no tile. It states that the disk has been part of a working cluster, so a
+	// tile of which no replica has a log is new.
+	EntryInitialized
+)
+
+// Entry is one frame of a disk block.
+//
+//	| EntryFence: 1       | Tile: 8 | Fence |
+//	| EntryInstall: 1     | Tile: 8 | Header | Retention | Offset: v | Data ...
+//	| EntryAppend: 1      | Tile: 8 | Offset: v | CommitEnd: v | Data ...
+//	| EntryTrim: 1        | Tile: 8 | Retention |
+//	| EntryFloor: 1       | Tile: 8 | Floor: v |
+//	| EntryInitialized: 1 | 0: 8 |
+type Entry struct {
+	Type   EntryType
+	Tile   cell.TileID
+	Fence  Fence
+	Header Header
+	Retention
+	Offset, CommitEnd, Floor uint64
+	Data                     []byte
+}
+
+// AppendFrame appends e as a frame.
+func (e *Entry) AppendFrame(block []byte) []byte {
+	prefix := codec.AppendFixed(append(make([]byte, 0, 64), byte(e.Type)), e.Tile)
+	switch e.Type {
+	case EntryFence:
+		prefix = AppendFence(prefix, e.Fence)
+	case EntryInstall:
+		prefix = codec.AppendVarints(AppendRetention(AppendHeader(prefix, &e.Header), e.Retention), e.Offset)
+	case EntryAppend:
+		prefix = codec.AppendVarints(prefix, e.Offset, e.CommitEnd)
+	case EntryTrim:
+		prefix = AppendRetention(prefix, e.Retention)
+	case EntryFloor:
+		prefix = codec.AppendVarints(prefix, e.Floor)
+	}
+	return append(append(codec.AppendVarints(block, uint64(len(prefix)+len(e.Data))), prefix...), e.Data...)
+}
+
+// Decode reads an entry from a frame.
+func (e *Entry) Decode(frame []byte) error {
+	d := codec.Decoder{Input: frame}
+	*e = Entry{Type: EntryType(d.ReadUint8()), Tile: cell.TileID(d.ReadFixed())}
+	switch e.Type {
+	case EntryFence:
+		e.Fence = ReadFence(&d)
+	case EntryInstall:
+		e.Header, e.Retention, e.Offset = ReadHeader(&d), ReadRetention(&d), d.ReadVarint()
+	case EntryAppend:
+		e.Offset, e.CommitEnd = d.ReadVarint(), d.ReadVarint()
+	case EntryTrim:
+		e.Retention = ReadRetention(&d)
+	case EntryFloor:
+		e.Floor = d.ReadVarint()
+	case EntryInitialized:
+	default:
+		d.Fail()
+	}
+	e.Data = d.ReadRest()
+	return d.Err
+}

@@ -1,0 +1,196 @@
+// Package stored defines stored format 2: the entries of a disk block, and the records of a tile's log.
+package stored
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// EpochBits is the width of an epoch number in an overlap's version, and MaxEpochNumber is the highest
+// that fits. It allows a new epoch every second for 34 years.
+const (
+	EpochBits      = 30
+	MaxEpochNumber = 1<<EpochBits - 1
+)
+
+// Process is one start of a node.
+//
+//	| Node: 8 | Nonce: 8 |
+type Process struct {
+	Node topology.NodeID
+	// Nonce is random for each start.
+	Nonce uint64
+}
+
+// Fence is a replica's promise to follow no epoch below Number, and no other candidate for Number.
+//
+//	| Number: v | Candidate |
+type Fence struct {
+	Number    uint64
+	Candidate Process
+}
+
+// Epoch names one append-only history of a log. The zero value means that there is no log.
+//
+//	| Number: v | AbortCount: v |
+type Epoch struct{ Number, AbortCount uint64 }
+
+// Compare orders epochs by (Number, AbortCount).
+func (e Epoch) Compare(other Epoch) int {
+	return cmp.Or(cmp.Compare(e.Number, other.Number), cmp.Compare(e.AbortCount, other.AbortCount))
+}
+
+// Ancestor states that a log's first Length bytes are those of an earlier epoch.
+//
+//	| Epoch | Length: v |
+type Ancestor struct {
+	Epoch  Epoch
+	Length uint64
+}
+
+// Member is a voter of an epoch, or a voter of the set that an incomplete change replaces. It is verified
+// while its node runs with Nonce.
+//
+//	| Process | flags: 1 |
+type Member struct {
+	Process
+	IsVoter bool
+	// WasVoter marks the previous voters while a change is incomplete. IsAwaited marks those voters of both
+	// sets that this copy of the header does not prove to hold the change.
+	WasVoter, IsAwaited bool
+}
+
+// Header describes the epoch of a log.
+//
+//	| Epoch | Tenure: v | Generation: v | Definition: 8 | BaseLength: v | count: v | Members | count: v | Ancestors |
+type Header struct {
+	Epoch Epoch
+	// Tenure is the number of the epoch with which the owner took the tile. A change of voters keeps it.
+	Tenure uint64
+	// Generation is the highest topology generation of any owner so far, and Definition is the present
+	// owner's topology.LocalTile.Definition.
+	Generation, Definition uint64
+	// BaseLength is the length with which the epoch began.
+	BaseLength uint64
+	Members    []Member
+	// Ancestors lists recent epochs, so that a replica of one of them can keep its prefix.
+	Ancestors []Ancestor
+}
+
+// GetMember returns the entry of node, or the zero Member.
+func (h *Header) GetMember(node topology.NodeID) Member {
+	for _, member := range h.Members {
+		if member.Node == node {
+			return member
+		}
+	}
+	return Member{}
+}
+
+// CountVoters returns 2 or 3, or 0 if there is no log.
+func (h *Header) CountVoters() (count int) {
+	for _, member := range h.Members {
+		if member.IsVoter {
+			count++
+		}
+	}
+	return count
+}
+
+// IsChanging reports that the header describes an incomplete change of voters.
+func (h *Header) IsChanging() bool {
+	return slices.ContainsFunc(h.Members, func(member Member) bool { return member.IsAwaited })
+}
+
+// RemoveAwaited records that node holds the change, and completes it if no other is awaited. It replaces
+// Members, so copies of the header are unaffected.
+func (h *Header) RemoveAwaited(node topology.NodeID) {
+	h.Members = slices.Clone(h.Members)
+	for index := range h.Members {
+		h.Members[index].IsAwaited = h.Members[index].IsAwaited && h.Members[index].Node != node
+	}
+	if h.IsChanging() {
+		return
+	}
+	h.Members = slices.DeleteFunc(h.Members, func(member Member) bool { return !member.IsVoter })
+	for index := range h.Members {
+		h.Members[index].WasVoter = false
+	}
+}
+
+// Retention is the part of a log that is still needed. Offsets count bytes since the log was created.
+//
+//	| Start: v | SnapshotEnd: v |
+type Retention struct {
+	// The records in [Start, SnapshotEnd) include a snapshot of everything before Start.
+	Start, SnapshotEnd uint64
+}
+
+func (p Process) append(buffer []byte) []byte {
+	return codec.AppendFixed(codec.AppendFixed(buffer, p.Node), p.Nonce)
+}
+
+func readProcess(d *codec.Decoder) Process {
+	return Process{topology.NodeID(d.ReadFixed()), d.ReadFixed()}
+}
+
+// AppendFence appends the encoding of fence.
+func AppendFence(buffer []byte, fence Fence) []byte {
+	return fence.Candidate.append(codec.AppendVarints(buffer, fence.Number))
+}
+
+// ReadFence reads what AppendFence wrote.
+func ReadFence(d *codec.Decoder) Fence { return Fence{d.ReadVarint(), readProcess(d)} }
+
+// AppendEpoch appends the encoding of epoch.
+func AppendEpoch(buffer []byte, epoch Epoch) []byte {
+	return codec.AppendVarints(buffer, epoch.Number, epoch.AbortCount)
+}
+
+// ReadEpoch reads what AppendEpoch wrote.
+func ReadEpoch(d *codec.Decoder) Epoch { return Epoch{d.ReadVarint(), d.ReadVarint()} }
+
+// AppendRetention appends the encoding of retention.
+func AppendRetention(buffer []byte, retention Retention) []byte {
+	return codec.AppendVarints(buffer, retention.Start, retention.SnapshotEnd)
+}
+
+// ReadRetention reads what AppendRetention wrote.
+func ReadRetention(d *codec.Decoder) Retention {
+	retention := Retention{d.ReadVarint(), d.ReadVarint()}
+	if retention.Start > retention.SnapshotEnd {
+		d.Fail()
+	}
+	return retention
+}
+
+// AppendHeader appends the encoding of h.
+func AppendHeader(buffer []byte, h *Header) []byte {
+	buffer = codec.AppendFixed(codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.Tenure, h.Generation), h.Definition)
+	buffer = codec.AppendVarints(buffer, h.BaseLength, uint64(len(h.Members)))
+	for _, member := range h.Members {
+		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, member.IsAwaited)
+	}
+	buffer = codec.AppendVarints(buffer, uint64(len(h.Ancestors)))
+	for _, ancestor := range h.Ancestors {
+		buffer = codec.AppendVarints(AppendEpoch(buffer, ancestor.Epoch), ancestor.Length)
+	}
+	return buffer
+}
+
+// ReadHeader reads what AppendHeader wrote.
+func ReadHeader(d *codec.Decoder) Header {
+	header := Header{Epoch: ReadEpoch(d), Tenure: d.ReadVarint(), Generation: d.ReadVarint(), Definition: d.ReadFixed(), BaseLength: d.ReadVarint()}
+	for range d.ReadCount(17) {
+		member := Member{Process: readProcess(d)}
+		d.ReadFlags(&member.IsVoter, &member.WasVoter, &member.IsAwaited)
+		header.Members = append(header.Members, member)
+	}
+	for range d.ReadCount(3) {
+		header.Ancestors = append(header.Ancestors, Ancestor{ReadEpoch(d), d.ReadVarint()})
+	}
+	return header
+}

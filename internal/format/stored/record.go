@@ -1,0 +1,89 @@
+package stored
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// RecordType tells what a Record does.
+type RecordType byte
+
+// The record types.
+const (
+	// RecordWrite is one request of a client: its cells and, with a producer, its receipt.
+	RecordWrite RecordType = iota + 1
+	// RecordCells holds cells that the tile has learned, or that a snapshot restates.
+	RecordCells
+	// RecordReceipts holds receipts that a snapshot restates.
+	RecordReceipts
+	// RecordOpen states that the owner may show cells of Strip that are not in the log.
+	RecordOpen
+	// RecordSeal ends that: the log holds every cell of Strip that an owner has shown.
+	RecordSeal
+)
+
+// Receipt is the outcome of one committed request of a producer.
+//
+//	| Sequence: v | Digest: 8 | Results: bytes |
+type Receipt struct {
+	Sequence uint64
+	// Digest is a hash of the request's writes, or 0 for a request that format 1 stored.
+	Digest  uint64
+	Results string
+}
+
+// Record is one frame of a tile's log.
+//
+//	| RecordWrite: 1    | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts | Cells ...
+//	| RecordCells: 1    | Cells ...
+//	| RecordReceipts: 1 | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts |
+//	| RecordOpen: 1     | Strip: 8 |
+//	| RecordSeal: 1     | Strip: 8 |
+type Record struct {
+	Type RecordType
+	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
+	Time uint64
+	// Writer names the credential of the request. It is empty while tokens have no names.
+	Writer   string
+	Producer string
+	Receipts []Receipt
+	Strip    topology.StripID
+	// Cells is a sequence of section.AppendCell encodings.
+	Cells []byte
+}
+
+// Append appends the encoding of r. More cells may be appended to the result.
+func (r *Record) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(r.Type))
+	switch r.Type {
+	case RecordWrite, RecordReceipts:
+		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendVarints(buffer, r.Time), r.Writer), r.Producer)
+		buffer = codec.AppendVarints(buffer, uint64(len(r.Receipts)))
+		for _, receipt := range r.Receipts {
+			buffer = codec.AppendBytes(codec.AppendFixed(codec.AppendVarints(buffer, receipt.Sequence), receipt.Digest), receipt.Results)
+		}
+	case RecordOpen, RecordSeal:
+		buffer = codec.AppendFixed(buffer, r.Strip)
+	}
+	return append(buffer, r.Cells...)
+}
+
+// Decode reads a record, and reuses r.Receipts.
+func (r *Record) Decode(frame []byte) error {
+	d := codec.Decoder{Input: frame}
+	*r = Record{Type: RecordType(d.ReadUint8()), Receipts: r.Receipts[:0]}
+	switch r.Type {
+	case RecordWrite, RecordReceipts:
+		r.Time, r.Writer, r.Producer = d.ReadVarint(), string(d.ReadBytes()), string(d.ReadBytes())
+		for range d.ReadCount(10) {
+			r.Receipts = append(r.Receipts, Receipt{d.ReadVarint(), d.ReadFixed(), string(d.ReadBytes())})
+		}
+	case RecordOpen, RecordSeal:
+		r.Strip = topology.StripID(d.ReadFixed())
+	case RecordCells:
+	default:
+		d.Fail()
+	}
+	r.Cells = d.ReadRest()
+	return d.Err
+}

@@ -1,0 +1,162 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Query asks a replica for its state. With a Number, it first asks for a fence for the sender.
+//
+//	| type: 1 | Tile: 8 | IsOwner: 1 | Round: 8 | Number: v | Suspect: 8 | Resignation |
+type Query struct {
+	Tile cell.TileID
+	// IsOwner means that the sender owns the tile and needs a new epoch for its voters.
+	IsOwner bool
+	// Round is random. It ties the answers to one round of one election.
+	Round, Number uint64
+	// Suspect, unless 0, is a voter that the owner proposes to exclude.
+	Suspect     topology.NodeID
+	Resignation Resignation
+}
+
+// Resignation states that the owner of an epoch has stopped serving and has given up its lease.
+//
+//	| Number: v | Successor: 8 |
+type Resignation struct {
+	// Number is the epoch's, or 0 if no owner has resigned.
+	Number    uint64
+	Successor topology.NodeID
+}
+
+// Append appends the encoding of m.
+func (m *Query) Append(buffer []byte) []byte {
+	buffer = codec.AppendFixed(codec.AppendFlags(appendTile(buffer, TypeQuery, m.Tile), m.IsOwner), m.Round)
+	buffer = codec.AppendFixed(codec.AppendVarints(buffer, m.Number), m.Suspect)
+	return codec.AppendFixed(codec.AppendVarints(buffer, m.Resignation.Number), m.Resignation.Successor)
+}
+
+// Decode reads a message without its type byte.
+func (m *Query) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	m.Tile = readTile(&d)
+	d.ReadFlags(&m.IsOwner)
+	m.Round, m.Number, m.Suspect = d.ReadFixed(), d.ReadVarint(), readNode(&d)
+	m.Resignation = Resignation{d.ReadVarint(), readNode(&d)}
+	return d.Err
+}
+
+func readNode(d *codec.Decoder) topology.NodeID { return topology.NodeID(d.ReadFixed()) }
+
+// LogState describes one replica of a log, without its bytes.
+//
+//	| Header | Retention | End: v |
+type LogState struct {
+	Header stored.Header
+	stored.Retention
+	End uint64
+}
+
+// Answer describes a replica. If it answers a request for a fence, all that it describes is durable. With
+// Round 0 it rejects an Append.
+//
+//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | Floor: v | LogState | LeaseWait in microseconds: v |
+//	| Lost: 8 | Generation: v | count: v | Placement: 8 ... |
+type Answer struct {
+	Tile cell.TileID
+	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
+	// answers, or is itself a candidate that has begun to fence.
+	IsOwner, HasLeader bool
+	// CanOwn means that the sender could take the tile over.
+	CanOwn bool
+	// FindsSuspectSilent concerns Query.Suspect.
+	FindsSuspectSilent bool
+	Round              uint64
+	Fence              stored.Fence
+	Floor              uint64
+	Log                LogState
+	// LeaseWait is the time for which an earlier owner may still hold a lease that the sender knows of.
+	LeaseWait time.Duration
+	// Lost, unless 0, is the node that an operator has declared lost to this process.
+	Lost topology.NodeID
+	// Placement lists the tile's replicas in the sender's topology, which has Generation.
+	Generation uint64
+	Placement  []topology.NodeID
+}
+
+// Append appends the encoding of m.
+func (m *Answer) Append(buffer []byte) []byte {
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent)
+	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.Floor)
+	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
+	buffer = codec.AppendVarints(codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.Lost), m.Generation, uint64(len(m.Placement)))
+	for _, node := range m.Placement {
+		buffer = codec.AppendFixed(buffer, node)
+	}
+	return buffer
+}
+
+// Decode reads a message without its type byte.
+func (m *Answer) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	*m = Answer{Tile: readTile(&d)}
+	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent)
+	m.Round, m.Fence, m.Floor = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
+	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
+	m.LeaseWait, m.Lost, m.Generation = readDuration(&d), readNode(&d), d.ReadVarint()
+	for range d.ReadCount(8) {
+		m.Placement = append(m.Placement, readNode(&d))
+	}
+	if m.Log.SnapshotEnd > m.Log.End {
+		d.Fail()
+	}
+	return d.Err
+}
+
+// Fetch asks a replica that is fenced for Number for its bytes from Offset, or returns them. A reply without
+// Data means that the replica no longer has that fence or those bytes.
+//
+//	| type: 1 | Tile: 8 | Round: 8 | Number: v | Offset: v | Data ...
+type Fetch struct {
+	Tile                  cell.TileID
+	Round, Number, Offset uint64
+	Data                  []byte
+}
+
+// Append appends the encoding of m as a TypeFetch or a TypeFetchReply.
+func (m *Fetch) Append(buffer []byte, messageType MessageType) []byte {
+	buffer = codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Round)
+	return append(codec.AppendVarints(buffer, m.Number, m.Offset), m.Data...)
+}
+
+// Decode reads a message without its type byte.
+func (m *Fetch) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	*m = Fetch{readTile(&d), d.ReadFixed(), d.ReadVarint(), d.ReadVarint(), d.ReadRest()}
+	return d.Err
+}
+
+// Owner names the owner of a tile as the sender knows it. As a TypeLocate it also asks a replica to check
+// that owner, and to reply with a TypeOwner if it knows a later one.
+//
+//	| type: 1 | Tile: 8 | Node: 8 | Tenure: v |
+type Owner struct {
+	Tile   cell.TileID
+	Node   topology.NodeID
+	Tenure uint64
+}
+
+// Append appends the encoding of m as a TypeOwner or a TypeLocate.
+func (m *Owner) Append(buffer []byte, messageType MessageType) []byte {
+	return codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Node), m.Tenure)
+}
+
+// Decode reads a message without its type byte.
+func (m *Owner) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	*m = Owner{readTile(&d), readNode(&d), d.ReadVarint()}
+	return d.Err
+}

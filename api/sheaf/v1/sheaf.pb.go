@@ -138,8 +138,10 @@ const (
 	UnsettledReason_UNSETTLED_REASON_TOPOLOGY_MISMATCH     UnsettledReason = 5
 	// The request set local, so no neighbour was asked.
 	UnsettledReason_UNSETTLED_REASON_LOCAL_READ UnsettledReason = 6
-	// Set by a client library whose watch lost its node.
+	// Set by a client library or a forwarding node whose watch lost the tile's owner.
 	UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE UnsettledReason = 7
+	// The node that answered could not confirm that it owns the tile.
+	UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED UnsettledReason = 8
 )
 
 // Enum value maps for UnsettledReason.
@@ -153,6 +155,7 @@ var (
 		5: "UNSETTLED_REASON_TOPOLOGY_MISMATCH",
 		6: "UNSETTLED_REASON_LOCAL_READ",
 		7: "UNSETTLED_REASON_NODE_UNREACHABLE",
+		8: "UNSETTLED_REASON_OWNER_UNCONFIRMED",
 	}
 	UnsettledReason_value = map[string]int32{
 		"UNSETTLED_REASON_UNSPECIFIED":           0,
@@ -163,6 +166,7 @@ var (
 		"UNSETTLED_REASON_TOPOLOGY_MISMATCH":     5,
 		"UNSETTLED_REASON_LOCAL_READ":            6,
 		"UNSETTLED_REASON_NODE_UNREACHABLE":      7,
+		"UNSETTLED_REASON_OWNER_UNCONFIRMED":     8,
 	}
 )
 
@@ -659,8 +663,13 @@ type WriteError struct {
 	// The Connect name of the code, such as "unavailable".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// If another node owns the tile, its client address. Other calls return it as the metadata Sheaf-Owner.
-	OwnerAddress  string `protobuf:"bytes,3,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
+	// With not_owner, the client address and epoch of the owner, if the called node knows of another.
+	// Other calls return them as the metadata Sheaf-Owner and Sheaf-Epoch.
+	OwnerAddress string `protobuf:"bytes,3,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
+	OwnerEpoch   uint64 `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
+	// The called node does not own the tile now, and the request had no effect. Other calls return it as
+	// the metadata "Sheaf-Not-Owner: true".
+	NotOwner      bool `protobuf:"varint,5,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,12 +725,29 @@ func (x *WriteError) GetOwnerAddress() string {
 	return ""
 }
 
+func (x *WriteError) GetOwnerEpoch() uint64 {
+	if x != nil {
+		return x.OwnerEpoch
+	}
+	return 0
+}
+
+func (x *WriteError) GetNotOwner() bool {
+	if x != nil {
+		return x.NotOwner
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each write, in order.
-	Results       []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	Outcome       WriteOutcome   `protobuf:"varint,2,opt,name=outcome,proto3,enum=sheaf.v1.WriteOutcome" json:"outcome,omitempty"`
-	Error         *WriteError    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Results []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Outcome WriteOutcome   `protobuf:"varint,2,opt,name=outcome,proto3,enum=sheaf.v1.WriteOutcome" json:"outcome,omitempty"`
+	Error   *WriteError    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if committed. A read of the same tile that presents it sees this write and all earlier ones, or
+	// fails. It is opaque, except that of two sessions of one tile the greater string covers the other.
+	Session       string `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +801,13 @@ func (x *WriteResponse) GetError() *WriteError {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
 }
 
 // Conflict is a concurrent write that the field's merge rule did not choose.
@@ -964,7 +997,11 @@ type ReadOverlapRequest struct {
 	// Default 100.
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Returns this recently agreed version as HISTORICAL and runs no round.
-	AtVersion     uint64 `protobuf:"varint,4,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
+	AtVersion uint64 `protobuf:"varint,4,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
+	// From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
+	Session string `protobuf:"bytes,5,opt,name=session,proto3" json:"session,omitempty"`
+	// If no confirmed owner answers, takes what any reachable replica has, unsettled.
+	AllowStale    bool `protobuf:"varint,6,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1062,20 @@ func (x *ReadOverlapRequest) GetAtVersion() uint64 {
 		return x.AtVersion
 	}
 	return 0
+}
+
+func (x *ReadOverlapRequest) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *ReadOverlapRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 type ReadOverlapResponse struct {
@@ -1191,8 +1242,12 @@ type ReadTileRequest struct {
 	// Default 100.
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Asks no neighbour and marks no shared cell settled.
-	Local         bool   `protobuf:"varint,5,opt,name=local,proto3" json:"local,omitempty"`
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Local     bool   `protobuf:"varint,5,opt,name=local,proto3" json:"local,omitempty"`
+	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
+	Session string `protobuf:"bytes,7,opt,name=session,proto3" json:"session,omitempty"`
+	// If no confirmed owner answers, takes what any reachable replica has, unsettled.
+	AllowStale    bool `protobuf:"varint,8,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1322,20 @@ func (x *ReadTileRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ReadTileRequest) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *ReadTileRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 // OverlapState is the status of one overlap, without its cells.
@@ -1450,8 +1519,11 @@ type WatchRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Default 250.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,4,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// By overlap, the digest of the last event that an earlier watch received. If the overlap's first event
+	// has the same digest, it is not a snapshot and has no cells.
+	ResumeDigests map[string]uint64 `protobuf:"bytes,5,rep,name=resume_digests,json=resumeDigests,proto3" json:"resume_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -1512,6 +1584,13 @@ func (x *WatchRequest) GetHeartbeatIntervalMs() uint32 {
 	return 0
 }
 
+func (x *WatchRequest) GetResumeDigests() map[string]uint64 {
+	if x != nil {
+		return x.ResumeDigests
+	}
+	return nil
+}
+
 type WatchEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Overlap string                 `protobuf:"bytes,1,opt,name=overlap,proto3" json:"overlap,omitempty"`
@@ -1524,7 +1603,9 @@ type WatchEvent struct {
 	Residual      *float64 `protobuf:"fixed64,7,opt,name=residual,proto3,oneof" json:"residual,omitempty"`
 	ResidualAgeMs uint32   `protobuf:"varint,8,opt,name=residual_age_ms,json=residualAgeMs,proto3" json:"residual_age_ms,omitempty"`
 	// The cells continue in the next event. An event of more than 3 MiB is sent in such parts, all unsettled.
-	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Identifies the overlap's cells after this event, for resume_digests. 0 if the watch cannot resume from it.
+	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1701,13 @@ func (x *WatchEvent) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *WatchEvent) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 type WatchResponse struct {
@@ -1782,9 +1870,16 @@ func (x *NodeRoute) GetBackups() []string {
 type TileRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The preferred node, which owns the tile while it is healthy.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Longitude and latitude, or empty.
-	Location      []float64 `protobuf:"fixed64,3,rep,packed,name=location,proto3" json:"location,omitempty"`
+	Location []float64 `protobuf:"fixed64,3,rep,packed,name=location,proto3" json:"location,omitempty"`
+	// The nodes that hold the tile's log, the preferred one first.
+	Replicas []string `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The owner and its epoch as far as the called node knows, as in TileOwner.
+	Owner         string            `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch         uint64            `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1840,6 +1935,381 @@ func (x *TileRoute) GetLocation() []float64 {
 	return nil
 }
 
+func (x *TileRoute) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *TileRoute) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *TileRoute) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TileRoute) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+// TileOwner names the owner of a tile.
+type TileOwner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tile  string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	// Empty if the called node knows that the owner of epoch has lost the tile, and knows no successor.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	ClientAddress string `protobuf:"bytes,3,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	// Rises with each change of the tile's owner. 0 means that node is only a guess.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TileOwner) Reset() {
+	*x = TileOwner{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TileOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TileOwner) ProtoMessage() {}
+
+func (x *TileOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TileOwner.ProtoReflect.Descriptor instead.
+func (*TileOwner) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TileOwner) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *TileOwner) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TileOwner) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *TileOwner) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type WatchOwnersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchOwnersRequest) Reset() {
+	*x = WatchOwnersRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchOwnersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchOwnersRequest) ProtoMessage() {}
+
+func (x *WatchOwnersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchOwnersRequest.ProtoReflect.Descriptor instead.
+func (*WatchOwnersRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{23}
+}
+
+type WatchOwnersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first response is sent even if this is empty. Nothing is sent while nothing changes.
+	Owners        []*TileOwner `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchOwnersResponse) Reset() {
+	*x = WatchOwnersResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchOwnersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchOwnersResponse) ProtoMessage() {}
+
+func (x *WatchOwnersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchOwnersResponse.ProtoReflect.Descriptor instead.
+func (*WatchOwnersResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *WatchOwnersResponse) GetOwners() []*TileOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type LocateTileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tile  string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	// The call returns as soon as the node knows an owner with a greater epoch.
+	SuspectedEpoch uint64 `protobuf:"varint,2,opt,name=suspected_epoch,json=suspectedEpoch,proto3" json:"suspected_epoch,omitempty"`
+	// Default 100. At the timeout, the call returns what the node knows.
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateTileRequest) Reset() {
+	*x = LocateTileRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateTileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateTileRequest) ProtoMessage() {}
+
+func (x *LocateTileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateTileRequest.ProtoReflect.Descriptor instead.
+func (*LocateTileRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *LocateTileRequest) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *LocateTileRequest) GetSuspectedEpoch() uint64 {
+	if x != nil {
+		return x.SuspectedEpoch
+	}
+	return 0
+}
+
+func (x *LocateTileRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type LocateTileResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         *TileOwner             `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateTileResponse) Reset() {
+	*x = LocateTileResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateTileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateTileResponse) ProtoMessage() {}
+
+func (x *LocateTileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateTileResponse.ProtoReflect.Descriptor instead.
+func (*LocateTileResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *LocateTileResponse) GetOwner() *TileOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+type DeclareLostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DeclareLostRequest) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+type DeclareLostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tiles that the called node hosts and that have a replica on the machine.
+	TileCount     uint32 `protobuf:"varint,1,opt,name=tile_count,json=tileCount,proto3" json:"tile_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostResponse) Reset() {
+	*x = DeclareLostResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostResponse) ProtoMessage() {}
+
+func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
+func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DeclareLostResponse) GetTileCount() uint32 {
+	if x != nil {
+		return x.TileCount
+	}
+	return 0
+}
+
 type FieldDefinition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1855,7 +2325,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2337,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[22]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2350,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{22}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -1929,7 +2399,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2411,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[23]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2424,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{23}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -1985,7 +2455,7 @@ type GetTopologyResponse struct {
 	Nodes      []*NodeRoute           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Tiles      []*TileRoute           `protobuf:"bytes,4,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	Fields     []*FieldDefinition     `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
-	// The called node, and the overlaps of its tiles.
+	// The called node, and the overlaps of the tiles that it hosts.
 	Node          string          `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	Overlaps      []*OverlapRoute `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1994,7 +2464,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2476,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[24]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2489,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{24}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -2079,7 +2549,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2561,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[25]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2574,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{25}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
 }
 
 type BackupStatus struct {
@@ -2123,7 +2593,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2605,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[26]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2618,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{26}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -2193,6 +2663,112 @@ func (x *BackupStatus) GetLagBytes() uint64 {
 	return 0
 }
 
+// TileStatus is the state of one tile on a node that hosts a replica of it.
+type TileStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tile  string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	// The owner and its epoch as far as the node knows, as in TileOwner.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The reporting node owns the tile.
+	Owned    bool `protobuf:"varint,4,opt,name=owned,proto3" json:"owned,omitempty"`
+	Writable bool `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`
+	// The tile would survive the loss of one more disk.
+	Redundant bool `protobuf:"varint,6,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// What the tile waits for, and what the operator can do.
+	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The other replicas. Only the owner reports them.
+	Replicas      []*BackupStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TileStatus) Reset() {
+	*x = TileStatus{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TileStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TileStatus) ProtoMessage() {}
+
+func (x *TileStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
+func (*TileStatus) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *TileStatus) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *TileStatus) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *TileStatus) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TileStatus) GetOwned() bool {
+	if x != nil {
+		return x.Owned
+	}
+	return false
+}
+
+func (x *TileStatus) GetWritable() bool {
+	if x != nil {
+		return x.Writable
+	}
+	return false
+}
+
+func (x *TileStatus) GetRedundant() bool {
+	if x != nil {
+		return x.Redundant
+	}
+	return false
+}
+
+func (x *TileStatus) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *TileStatus) GetReplicas() []*BackupStatus {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 // TrafficStatus counts what one traffic class has sent since the node started, IP headers included.
 type TrafficStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2209,7 +2785,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2797,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2810,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{27}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -2284,7 +2860,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2872,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2885,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{28}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -2345,13 +2921,20 @@ type GetNodeStatusResponse struct {
 	ResidentBytes       uint64           `protobuf:"varint,13,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	SoftwareVersion     string           `protobuf:"bytes,14,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	FsyncCount          uint64           `protobuf:"varint,15,opt,name=fsync_count,json=fsyncCount,proto3" json:"fsync_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Every tile that the node hosts. In GetClusterStatus, only those that have a detail or are owned
+	// without being writable and redundant.
+	Tiles          []*TileStatus `protobuf:"bytes,16,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	OwnedTileCount uint32        `protobuf:"varint,17,opt,name=owned_tile_count,json=ownedTileCount,proto3" json:"owned_tile_count,omitempty"`
+	// The tiles that the node has taken over since it started, without and with a handover.
+	FailoverCount uint64 `protobuf:"varint,18,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	HandoverCount uint64 `protobuf:"varint,19,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2946,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2959,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -2484,6 +3067,34 @@ func (x *GetNodeStatusResponse) GetFsyncCount() uint64 {
 	return 0
 }
 
+func (x *GetNodeStatusResponse) GetTiles() []*TileStatus {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetOwnedTileCount() uint32 {
+	if x != nil {
+		return x.OwnedTileCount
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetFailoverCount() uint64 {
+	if x != nil {
+		return x.FailoverCount
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetHandoverCount() uint64 {
+	if x != nil {
+		return x.HandoverCount
+	}
+	return 0
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time that each overlap's round may take. Default 200.
@@ -2501,7 +3112,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +3124,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +3137,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -2580,13 +3191,21 @@ type GetClusterStatusResponse struct {
 	ReadLatency         *LatencyHistogram        `protobuf:"bytes,14,opt,name=read_latency,json=readLatency,proto3" json:"read_latency,omitempty"`
 	CommittedWriteCount uint64                   `protobuf:"varint,15,opt,name=committed_write_count,json=committedWriteCount,proto3" json:"committed_write_count,omitempty"`
 	CpuSeconds          float64                  `protobuf:"fixed64,16,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	TileCount           uint32                   `protobuf:"varint,17,opt,name=tile_count,json=tileCount,proto3" json:"tile_count,omitempty"`
+	// The tiles that no node that answered owns.
+	OwnerlessTiles []string `protobuf:"bytes,18,rep,name=ownerless_tiles,json=ownerlessTiles,proto3" json:"ownerless_tiles,omitempty"`
+	// The tiles whose owner is not their preferred node.
+	MovedTiles []*TileOwner `protobuf:"bytes,19,rep,name=moved_tiles,json=movedTiles,proto3" json:"moved_tiles,omitempty"`
+	// The sums over the nodes that answered.
+	FailoverCount uint64 `protobuf:"varint,20,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	HandoverCount uint64 `protobuf:"varint,21,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +3217,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +3230,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -2726,6 +3345,41 @@ func (x *GetClusterStatusResponse) GetCpuSeconds() float64 {
 	return 0
 }
 
+func (x *GetClusterStatusResponse) GetTileCount() uint32 {
+	if x != nil {
+		return x.TileCount
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetOwnerlessTiles() []string {
+	if x != nil {
+		return x.OwnerlessTiles
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetMovedTiles() []*TileOwner {
+	if x != nil {
+		return x.MovedTiles
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetFailoverCount() uint64 {
+	if x != nil {
+		return x.FailoverCount
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetHandoverCount() uint64 {
+	if x != nil {
+		return x.HandoverCount
+	}
+	return 0
+}
+
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_sheaf_proto_rawDesc = "" +
@@ -2759,16 +3413,20 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x121\n" +
 	"\n" +
 	"supersedes\x18\x02 \x03(\v2\x11.sheaf.v1.VersionR\n" +
-	"supersedes\"_\n" +
+	"supersedes\"\x9d\x01\n" +
 	"\n" +
 	"WriteError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
-	"\rowner_address\x18\x03 \x01(\tR\fownerAddress\"\x9e\x01\n" +
+	"\rowner_address\x18\x03 \x01(\tR\fownerAddress\x12\x1f\n" +
+	"\vowner_epoch\x18\x04 \x01(\x04R\n" +
+	"ownerEpoch\x12\x1b\n" +
+	"\tnot_owner\x18\x05 \x01(\bR\bnotOwner\"\xb8\x01\n" +
 	"\rWriteResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.sheaf.v1.WriteResultR\aresults\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.sheaf.v1.WriteOutcomeR\aoutcome\x12*\n" +
-	"\x05error\x18\x03 \x01(\v2\x14.sheaf.v1.WriteErrorR\x05error\"\xae\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x14.sheaf.v1.WriteErrorR\x05error\x12\x18\n" +
+	"\asession\x18\x04 \x01(\tR\asession\"\xae\x01\n" +
 	"\bConflict\x12%\n" +
 	"\x05value\x18\x01 \x01(\v2\x0f.sheaf.v1.ValueR\x05value\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x12\x18\n" +
@@ -2783,14 +3441,17 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x120\n" +
 	"\tconflicts\x18\a \x03(\v2\x12.sheaf.v1.ConflictR\tconflicts\x124\n" +
 	"\roverlap_value\x18\b \x01(\v2\x0f.sheaf.v1.ValueR\foverlapValue\x12\x18\n" +
-	"\asettled\x18\t \x01(\bR\asettled\"\x80\x01\n" +
+	"\asettled\x18\t \x01(\bR\asettled\"\xbb\x01\n" +
 	"\x12ReadOverlapRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x18\n" +
 	"\aoverlap\x18\x02 \x01(\tR\aoverlap\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1d\n" +
 	"\n" +
-	"at_version\x18\x04 \x01(\x04R\tatVersion\"\xb6\x02\n" +
+	"at_version\x18\x04 \x01(\x04R\tatVersion\x12\x18\n" +
+	"\asession\x18\x05 \x01(\tR\asession\x12\x1f\n" +
+	"\vallow_stale\x18\x06 \x01(\bR\n" +
+	"allowStale\"\xb6\x02\n" +
 	"\x13ReadOverlapResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.sheaf.v1.OverlapStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -2803,7 +3464,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\aCellKey\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xb8\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xf3\x01\n" +
 	"\x0fReadTileRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x16\n" +
 	"\x06strips\x18\x02 \x03(\tR\x06strips\x12%\n" +
@@ -2812,7 +3473,10 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x14\n" +
 	"\x05local\x18\x05 \x01(\bR\x05local\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\xde\x02\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
+	"\asession\x18\a \x01(\tR\asession\x12\x1f\n" +
+	"\vallow_stale\x18\b \x01(\bR\n" +
+	"allowStale\"\xde\x02\n" +
 	"\fOverlapState\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.sheaf.v1.OverlapStatusR\x06status\x12\x18\n" +
@@ -2827,13 +3491,17 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x10ReadTileResponse\x12$\n" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
-	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\"\x91\x01\n" +
+	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\"\xa5\x02\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x1a\n" +
 	"\boverlaps\x18\x02 \x03(\tR\boverlaps\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x122\n" +
-	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\"\xd6\x02\n" +
+	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12P\n" +
+	"\x0eresume_digests\x18\x05 \x03(\v2).sheaf.v1.WatchRequest.ResumeDigestsEntryR\rresumeDigests\x1a@\n" +
+	"\x12ResumeDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xee\x02\n" +
 	"\n" +
 	"WatchEvent\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
@@ -2844,7 +3512,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\bsnapshot\x18\x06 \x01(\bR\bsnapshot\x12\x1f\n" +
 	"\bresidual\x18\a \x01(\x01H\x00R\bresidual\x88\x01\x01\x12&\n" +
 	"\x0fresidual_age_ms\x18\b \x01(\rR\rresidualAgeMs\x12\x18\n" +
-	"\apartial\x18\t \x01(\bR\apartialB\v\n" +
+	"\apartial\x18\t \x01(\bR\apartial\x12\x16\n" +
+	"\x06digest\x18\n" +
+	" \x01(\x06R\x06digestB\v\n" +
 	"\t_residual\"\\\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.sheaf.v1.WatchEventR\x06events\x12\x1d\n" +
@@ -2855,11 +3525,38 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x18\n" +
-	"\abackups\x18\x04 \x03(\tR\abackups\"O\n" +
+	"\abackups\x18\x04 \x03(\tR\abackups\"\x8b\x02\n" +
 	"\tTileRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
-	"\blocation\x18\x03 \x03(\x01R\blocation\"\x8e\x01\n" +
+	"\blocation\x18\x03 \x03(\x01R\blocation\x12\x1a\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x127\n" +
+	"\x06labels\x18\a \x03(\v2\x1f.sheaf.v1.TileRoute.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\tTileOwner\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12%\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x14\n" +
+	"\x12WatchOwnersRequest\"B\n" +
+	"\x13WatchOwnersResponse\x12+\n" +
+	"\x06owners\x18\x01 \x03(\v2\x13.sheaf.v1.TileOwnerR\x06owners\"o\n" +
+	"\x11LocateTileRequest\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12'\n" +
+	"\x0fsuspected_epoch\x18\x02 \x01(\x04R\x0esuspectedEpoch\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"?\n" +
+	"\x12LocateTileResponse\x12)\n" +
+	"\x05owner\x18\x01 \x01(\v2\x13.sheaf.v1.TileOwnerR\x05owner\".\n" +
+	"\x12DeclareLostRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\"4\n" +
+	"\x13DeclareLostResponse\x12\x1d\n" +
+	"\n" +
+	"tile_count\x18\x01 \x01(\rR\ttileCount\"\x8e\x01\n" +
 	"\x0fFieldDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -2888,7 +3585,17 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x18\n" +
 	"\acounted\x18\x04 \x01(\bR\acounted\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x1b\n" +
-	"\tlag_bytes\x18\x06 \x01(\x04R\blagBytes\"\xd9\x01\n" +
+	"\tlag_bytes\x18\x06 \x01(\x04R\blagBytes\"\xe8\x01\n" +
+	"\n" +
+	"TileStatus\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05owned\x18\x04 \x01(\bR\x05owned\x12\x1a\n" +
+	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x1c\n" +
+	"\tredundant\x18\x06 \x01(\bR\tredundant\x12\x16\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x122\n" +
+	"\breplicas\x18\b \x03(\v2\x16.sheaf.v1.BackupStatusR\breplicas\"\xd9\x01\n" +
 	"\rTrafficStatus\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
 	"\n" +
@@ -2898,7 +3605,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xc7\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xeb\x05\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -2920,13 +3627,17 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0eresident_bytes\x18\r \x01(\x04R\rresidentBytes\x12)\n" +
 	"\x10software_version\x18\x0e \x01(\tR\x0fsoftwareVersion\x12\x1f\n" +
 	"\vfsync_count\x18\x0f \x01(\x04R\n" +
-	"fsyncCount\"\xa2\x01\n" +
+	"fsyncCount\x12*\n" +
+	"\x05tiles\x18\x10 \x03(\v2\x14.sheaf.v1.TileStatusR\x05tiles\x12(\n" +
+	"\x10owned_tile_count\x18\x11 \x01(\rR\x0eownedTileCount\x12%\n" +
+	"\x0efailover_count\x18\x12 \x01(\x04R\rfailoverCount\x12%\n" +
+	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\"\xa2\x01\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x10include_overlaps\x18\x02 \x01(\bR\x0fincludeOverlaps\x12#\n" +
 	"\rinclude_nodes\x18\x03 \x01(\bR\fincludeNodes\x12\x18\n" +
-	"\apassive\x18\x04 \x01(\bR\apassive\"\x8e\x06\n" +
+	"\apassive\x18\x04 \x01(\bR\apassive\"\xda\a\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12\x16\n" +
 	"\x06energy\x18\x02 \x01(\x01R\x06energy\x12#\n" +
@@ -2946,7 +3657,14 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\fread_latency\x18\x0e \x01(\v2\x1a.sheaf.v1.LatencyHistogramR\vreadLatency\x122\n" +
 	"\x15committed_write_count\x18\x0f \x01(\x04R\x13committedWriteCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\x10 \x01(\x01R\n" +
-	"cpuSeconds*\x80\x01\n" +
+	"cpuSeconds\x12\x1d\n" +
+	"\n" +
+	"tile_count\x18\x11 \x01(\rR\ttileCount\x12'\n" +
+	"\x0fownerless_tiles\x18\x12 \x03(\tR\x0eownerlessTiles\x124\n" +
+	"\vmoved_tiles\x18\x13 \x03(\v2\x13.sheaf.v1.TileOwnerR\n" +
+	"movedTiles\x12%\n" +
+	"\x0efailover_count\x18\x14 \x01(\x04R\rfailoverCount\x12%\n" +
+	"\x0ehandover_count\x18\x15 \x01(\x04R\rhandoverCount*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +
@@ -2956,7 +3674,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x1aOVERLAP_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OVERLAP_STATUS_AGREED\x10\x01\x12\x1c\n" +
 	"\x18OVERLAP_STATUS_UNSETTLED\x10\x02\x12\x1d\n" +
-	"\x19OVERLAP_STATUS_HISTORICAL\x10\x03*\xb6\x02\n" +
+	"\x19OVERLAP_STATUS_HISTORICAL\x10\x03*\xde\x02\n" +
 	"\x0fUnsettledReason\x12 \n" +
 	"\x1cUNSETTLED_REASON_UNSPECIFIED\x10\x00\x12*\n" +
 	"&UNSETTLED_REASON_NEIGHBOUR_UNREACHABLE\x10\x01\x12)\n" +
@@ -2965,12 +3683,13 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x18UNSETTLED_REASON_TIMEOUT\x10\x04\x12&\n" +
 	"\"UNSETTLED_REASON_TOPOLOGY_MISMATCH\x10\x05\x12\x1f\n" +
 	"\x1bUNSETTLED_REASON_LOCAL_READ\x10\x06\x12%\n" +
-	"!UNSETTLED_REASON_NODE_UNREACHABLE\x10\a*r\n" +
+	"!UNSETTLED_REASON_NODE_UNREACHABLE\x10\a\x12&\n" +
+	"\"UNSETTLED_REASON_OWNER_UNCONFIRMED\x10\b*r\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x14\n" +
 	"\x10NODE_STATE_READY\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_READ_ONLY\x10\x032\xd0\x04\n" +
+	"\x14NODE_STATE_READ_ONLY\x10\x032\xb3\x06\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -2979,7 +3698,11 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05Watch\x12\x16.sheaf.v1.WatchRequest\x1a\x17.sheaf.v1.WatchResponse0\x01\x12J\n" +
 	"\vGetTopology\x12\x1c.sheaf.v1.GetTopologyRequest\x1a\x1d.sheaf.v1.GetTopologyResponse\x12P\n" +
 	"\rGetNodeStatus\x12\x1e.sheaf.v1.GetNodeStatusRequest\x1a\x1f.sheaf.v1.GetNodeStatusResponse\x12Y\n" +
-	"\x10GetClusterStatus\x12!.sheaf.v1.GetClusterStatusRequest\x1a\".sheaf.v1.GetClusterStatusResponseB=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
+	"\x10GetClusterStatus\x12!.sheaf.v1.GetClusterStatusRequest\x1a\".sheaf.v1.GetClusterStatusResponse\x12L\n" +
+	"\vWatchOwners\x12\x1c.sheaf.v1.WatchOwnersRequest\x1a\x1d.sheaf.v1.WatchOwnersResponse0\x01\x12G\n" +
+	"\n" +
+	"LocateTile\x12\x1b.sheaf.v1.LocateTileRequest\x1a\x1c.sheaf.v1.LocateTileResponse\x12J\n" +
+	"\vDeclareLost\x12\x1c.sheaf.v1.DeclareLostRequest\x1a\x1d.sheaf.v1.DeclareLostResponseB=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
 var (
 	file_sheaf_v1_sheaf_proto_rawDescOnce sync.Once
@@ -2994,7 +3717,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -3022,16 +3745,26 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*GetTopologyRequest)(nil),       // 23: sheaf.v1.GetTopologyRequest
 	(*NodeRoute)(nil),                // 24: sheaf.v1.NodeRoute
 	(*TileRoute)(nil),                // 25: sheaf.v1.TileRoute
-	(*FieldDefinition)(nil),          // 26: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),             // 27: sheaf.v1.OverlapRoute
-	(*GetTopologyResponse)(nil),      // 28: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),     // 29: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),             // 30: sheaf.v1.BackupStatus
-	(*TrafficStatus)(nil),            // 31: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),         // 32: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),    // 33: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 34: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 35: sheaf.v1.GetClusterStatusResponse
+	(*TileOwner)(nil),                // 26: sheaf.v1.TileOwner
+	(*WatchOwnersRequest)(nil),       // 27: sheaf.v1.WatchOwnersRequest
+	(*WatchOwnersResponse)(nil),      // 28: sheaf.v1.WatchOwnersResponse
+	(*LocateTileRequest)(nil),        // 29: sheaf.v1.LocateTileRequest
+	(*LocateTileResponse)(nil),       // 30: sheaf.v1.LocateTileResponse
+	(*DeclareLostRequest)(nil),       // 31: sheaf.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),      // 32: sheaf.v1.DeclareLostResponse
+	(*FieldDefinition)(nil),          // 33: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),             // 34: sheaf.v1.OverlapRoute
+	(*GetTopologyResponse)(nil),      // 35: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),     // 36: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),             // 37: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),               // 38: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),            // 39: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),         // 40: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),    // 41: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),  // 42: sheaf.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 43: sheaf.v1.GetClusterStatusResponse
+	nil,                              // 44: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                              // 45: sheaf.v1.TileRoute.LabelsEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -3058,44 +3791,57 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	1,  // 24: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
-	2,  // 25: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
-	13, // 26: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
-	21, // 27: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	24, // 28: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 29: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	26, // 30: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	27, // 31: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	3,  // 32: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	30, // 33: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	31, // 34: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	18, // 35: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	33, // 36: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 37: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	31, // 38: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	32, // 39: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	32, // 40: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	8,  // 41: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 42: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 43: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 44: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 45: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 46: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	29, // 47: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	34, // 48: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	11, // 49: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 50: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 51: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 52: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 53: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	28, // 54: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	33, // 55: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	35, // 56: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	44, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
+	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
+	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
+	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	45, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
+	26, // 31: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
+	24, // 32: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	25, // 33: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	33, // 34: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	34, // 35: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	37, // 36: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 37: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	37, // 38: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	39, // 39: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	38, // 40: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	18, // 41: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	41, // 42: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 43: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	39, // 44: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	40, // 45: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	40, // 46: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 47: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	8,  // 48: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 49: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 50: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 51: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 52: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 53: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	36, // 54: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	42, // 55: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 56: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 57: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	31, // 58: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	11, // 59: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 60: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 61: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 62: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 63: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	35, // 64: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	41, // 65: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	43, // 66: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 67: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 68: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	32, // 69: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	59, // [59:70] is the sub-list for method output_type
+	48, // [48:59] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -3118,7 +3864,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

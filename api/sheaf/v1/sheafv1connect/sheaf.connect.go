@@ -54,6 +54,14 @@ const (
 	// SheafServiceGetClusterStatusProcedure is the fully-qualified name of the SheafService's
 	// GetClusterStatus RPC.
 	SheafServiceGetClusterStatusProcedure = "/sheaf.v1.SheafService/GetClusterStatus"
+	// SheafServiceWatchOwnersProcedure is the fully-qualified name of the SheafService's WatchOwners
+	// RPC.
+	SheafServiceWatchOwnersProcedure = "/sheaf.v1.SheafService/WatchOwners"
+	// SheafServiceLocateTileProcedure is the fully-qualified name of the SheafService's LocateTile RPC.
+	SheafServiceLocateTileProcedure = "/sheaf.v1.SheafService/LocateTile"
+	// SheafServiceDeclareLostProcedure is the fully-qualified name of the SheafService's DeclareLost
+	// RPC.
+	SheafServiceDeclareLostProcedure = "/sheaf.v1.SheafService/DeclareLost"
 )
 
 // SheafServiceClient is a client for the sheaf.v1.SheafService service.
@@ -74,6 +82,13 @@ type SheafServiceClient interface {
 	GetNodeStatus(context.Context, *v1.GetNodeStatusRequest) (*v1.GetNodeStatusResponse, error)
 	// GetClusterStatus surveys every node.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
+	// WatchOwners streams the tiles that the called node owns, and then each tile that it gains.
+	WatchOwners(context.Context, *v1.WatchOwnersRequest) (*connect.ServerStreamForClient[v1.WatchOwnersResponse], error)
+	// LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
+	LocateTile(context.Context, *v1.LocateTileRequest) (*v1.LocateTileResponse, error)
+	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
+	// must be called on every other node, and holds until the called node restarts.
+	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
 }
 
 // NewSheafServiceClient constructs a client for the sheaf.v1.SheafService service. By default, it
@@ -135,6 +150,24 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("GetClusterStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		watchOwners: connect.NewClient[v1.WatchOwnersRequest, v1.WatchOwnersResponse](
+			httpClient,
+			baseURL+SheafServiceWatchOwnersProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("WatchOwners")),
+			connect.WithClientOptions(opts...),
+		),
+		locateTile: connect.NewClient[v1.LocateTileRequest, v1.LocateTileResponse](
+			httpClient,
+			baseURL+SheafServiceLocateTileProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("LocateTile")),
+			connect.WithClientOptions(opts...),
+		),
+		declareLost: connect.NewClient[v1.DeclareLostRequest, v1.DeclareLostResponse](
+			httpClient,
+			baseURL+SheafServiceDeclareLostProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("DeclareLost")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -148,6 +181,9 @@ type sheafServiceClient struct {
 	getTopology      *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
 	getNodeStatus    *connect.Client[v1.GetNodeStatusRequest, v1.GetNodeStatusResponse]
 	getClusterStatus *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
+	watchOwners      *connect.Client[v1.WatchOwnersRequest, v1.WatchOwnersResponse]
+	locateTile       *connect.Client[v1.LocateTileRequest, v1.LocateTileResponse]
+	declareLost      *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
 }
 
 // Write calls sheaf.v1.SheafService.Write.
@@ -214,6 +250,29 @@ func (c *sheafServiceClient) GetClusterStatus(ctx context.Context, req *v1.GetCl
 	return nil, err
 }
 
+// WatchOwners calls sheaf.v1.SheafService.WatchOwners.
+func (c *sheafServiceClient) WatchOwners(ctx context.Context, req *v1.WatchOwnersRequest) (*connect.ServerStreamForClient[v1.WatchOwnersResponse], error) {
+	return c.watchOwners.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// LocateTile calls sheaf.v1.SheafService.LocateTile.
+func (c *sheafServiceClient) LocateTile(ctx context.Context, req *v1.LocateTileRequest) (*v1.LocateTileResponse, error) {
+	response, err := c.locateTile.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeclareLost calls sheaf.v1.SheafService.DeclareLost.
+func (c *sheafServiceClient) DeclareLost(ctx context.Context, req *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error) {
+	response, err := c.declareLost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SheafServiceHandler is an implementation of the sheaf.v1.SheafService service.
 type SheafServiceHandler interface {
 	// Write applies the request atomically to one tile and returns once it is durable on two machines.
@@ -232,6 +291,13 @@ type SheafServiceHandler interface {
 	GetNodeStatus(context.Context, *v1.GetNodeStatusRequest) (*v1.GetNodeStatusResponse, error)
 	// GetClusterStatus surveys every node.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
+	// WatchOwners streams the tiles that the called node owns, and then each tile that it gains.
+	WatchOwners(context.Context, *v1.WatchOwnersRequest, *connect.ServerStream[v1.WatchOwnersResponse]) error
+	// LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
+	LocateTile(context.Context, *v1.LocateTileRequest) (*v1.LocateTileResponse, error)
+	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
+	// must be called on every other node, and holds until the called node restarts.
+	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
 }
 
 // NewSheafServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -289,6 +355,24 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(sheafServiceMethods.ByName("GetClusterStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sheafServiceWatchOwnersHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceWatchOwnersProcedure,
+		svc.WatchOwners,
+		connect.WithSchema(sheafServiceMethods.ByName("WatchOwners")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceLocateTileHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceLocateTileProcedure,
+		svc.LocateTile,
+		connect.WithSchema(sheafServiceMethods.ByName("LocateTile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceDeclareLostHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceDeclareLostProcedure,
+		svc.DeclareLost,
+		connect.WithSchema(sheafServiceMethods.ByName("DeclareLost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sheaf.v1.SheafService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SheafServiceWriteProcedure:
@@ -307,6 +391,12 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceGetNodeStatusHandler.ServeHTTP(w, r)
 		case SheafServiceGetClusterStatusProcedure:
 			sheafServiceGetClusterStatusHandler.ServeHTTP(w, r)
+		case SheafServiceWatchOwnersProcedure:
+			sheafServiceWatchOwnersHandler.ServeHTTP(w, r)
+		case SheafServiceLocateTileProcedure:
+			sheafServiceLocateTileHandler.ServeHTTP(w, r)
+		case SheafServiceDeclareLostProcedure:
+			sheafServiceDeclareLostHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -346,4 +436,16 @@ func (UnimplementedSheafServiceHandler) GetNodeStatus(context.Context, *v1.GetNo
 
 func (UnimplementedSheafServiceHandler) GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.GetClusterStatus is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) WatchOwners(context.Context, *v1.WatchOwnersRequest, *connect.ServerStream[v1.WatchOwnersResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.WatchOwners is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) LocateTile(context.Context, *v1.LocateTileRequest) (*v1.LocateTileResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.LocateTile is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.DeclareLost is not implemented"))
 }

@@ -1,0 +1,19 @@
+package sheafv1
+
+// The HTTP headers, or gRPC metadata, that SheafService adds to its messages.
+const (
+	// ForwardHeader with the value ForwardNever makes a node refuse a request for a tile that it does not own.
+	ForwardHeader = "Sheaf-Forward"
+	// ForwardNever is the only value of ForwardHeader that has an effect.
+	ForwardNever = "never"
+	// OwnerHeader holds the client address of the tile's owner, as far as the called node knows.
+	OwnerHeader = "Sheaf-Owner"
+	// EpochHeader holds that owner's epoch in decimal.
+	EpochHeader = "Sheaf-Epoch"
+	// NotOwnerHeader is "true" on an error that has WriteError's not_owner.
+	NotOwnerHeader = "Sheaf-Not-Owner"
+	// OutcomeHeader is OutcomeRefused on the error of a request that certainly had no effect.
+	OutcomeHeader = "Sheaf-Outcome"
+	// OutcomeRefused is the only value of OutcomeHeader.
+	OutcomeRefused = "refused"
+)

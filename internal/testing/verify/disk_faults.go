@@ -40,6 +40,31 @@ func (i *injector) wipeMachine(ctx context.Context, current *injection) error {
 	return i.damageDisks(ctx, current, machine, machine.Wipe)
 }
 
+// wipeBehindPartition wipes a node while it and its backups are cut off from the other nodes. Its tiles recover
+// their logs, but not from their neighbours what they had learned and returned.
+func (i *injector) wipeBehindPartition(ctx context.Context, current *injection) error {
+	if err := i.spendRedundancy(ctx, current); err != nil {
+		return err
+	}
+	node := workload.Choose(current.random, i.topology.Nodes)
+	i.networkMutex.Lock()
+	defer i.networkMutex.Unlock()
+	defer i.applyCuts(current, addReverseCut(i.separateNodes(append([]string{node.Name}, node.Backups...))))()
+	current.From = i.history.Now()
+	err := i.injectFault(ctx, current.random, faultType{"wipe", func(i *injector, ctx context.Context, wipe *injection) error {
+		nodes := localcluster.Group{i.cluster.Node(node.Name)}
+		wipe.Down, wipe.DiskLost = nodes.Names(), nodes.Names()
+		if err := nodes.Wipe(); err != nil {
+			return err
+		}
+		// A node that refuses writes until the partition heals is not ready before that.
+		return i.startNodes(ctx, nodes, false)
+	}})
+	workload.Sleep(ctx, chooseDuration(current.random, time.Second, maxCutDuration))
+	current.Until = i.history.Now()
+	return err
+}
+
 // replaceMachineAfterOutage keeps a machine down until owners have stopped counting it as a backup, crashes
 // other nodes meanwhile, and brings it back, half of the time with an empty disk.
 func (i *injector) replaceMachineAfterOutage(ctx context.Context, current *injection) error {

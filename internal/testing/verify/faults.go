@@ -29,6 +29,7 @@ var (
 		{"kill-all", (*injector).killAllNodes},
 		{"wipe", (*injector).wipeMachine},
 		{"rollback", (*injector).rollBackMachine},
+		{"cut-off-wipe", (*injector).wipeBehindPartition},
 		{"corrupt", (*injector).corruptFile},
 		{"rolling-restart", (*injector).restartInTurn},
 		{"topology-change", (*injector).changeTopology},

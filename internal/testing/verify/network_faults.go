@@ -33,6 +33,12 @@ func (i *injector) splitNodes(current *injection, firstCount int) history.Cut {
 	return history.Cut{Senders: names[:firstCount], Receivers: names[firstCount:]}
 }
 
+// separateNodes returns the cut from the named nodes to all others.
+func (i *injector) separateNodes(names []string) history.Cut {
+	others := slices.DeleteFunc(i.cluster.Nodes().Names(), func(name string) bool { return slices.Contains(names, name) })
+	return history.Cut{Senders: names, Receivers: others}
+}
+
 func addReverseCut(cut history.Cut) []history.Cut {
 	return []history.Cut{cut, {Senders: cut.Receivers, Receivers: cut.Senders}}
 }
@@ -52,12 +58,17 @@ func (i *injector) isolateNode(ctx context.Context, current *injection) error {
 	return nil
 }
 
-func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
+// applyCuts adds cuts to the network and to current, and returns the function that heals the network.
+func (i *injector) applyCuts(current *injection, cuts []history.Cut) (heal func()) {
 	current.Cuts = cuts
 	for _, cut := range cuts {
 		i.cluster.Network().CutOneWay(cut.Senders, cut.Receivers)
 	}
-	defer i.cluster.Network().Heal()
+	return i.cluster.Network().Heal
+}
+
+func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
+	defer i.applyCuts(current, cuts)()
 	if current.random.Float64() < longCutShare {
 		minDuration = longCutDuration
 	}

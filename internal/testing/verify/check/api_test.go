@@ -230,6 +230,31 @@ func TestSequences(t *testing.T) {
 	})
 }
 
+func TestReusedSequences(t *testing.T) {
+	violated := []Rule{RuleReusedSequence}
+	refuseReuse := func(integer int64, message string) func(*scenario) {
+		return func(s *scenario) {
+			s.write(west, firstKey, 0).setSequence(1)
+			s.write(west, secondKey, 2).setSequence(17)
+			s.write(west, firstKey, integer).setSequence(1).refuse(connect.CodeAlreadyExists).record.Failure.Message = message
+		}
+	}
+	runCases(t, []ruleCase{
+		{"other writes are refused", nil, refuseReuse(1, "sequence 1 is used; the highest is 17")},
+		{"the error lacks the highest sequence", violated, refuseReuse(1, "sequence 1 is used")},
+		{"a retry is refused", violated, refuseReuse(0, "sequence 1 is used; the highest is 17")},
+		{"other writes get the first result", violated, func(s *scenario) {
+			first := s.write(west, firstKey, 0).setSequence(1)
+			s.write(west, firstKey, 1).setSequence(1).record.Response = first.record.Response
+		}},
+		{"an unused sequence is refused", violated, func(s *scenario) { s.write(west, firstKey, 1).setSequence(1).refuse(connect.CodeAlreadyExists) }},
+		{"the sequence of a refused request is used again", nil, func(s *scenario) {
+			s.write(west, firstKey, 0).setSequence(1).refuse(connect.CodeUnavailable)
+			s.write(west, firstKey, 1).setSequence(1)
+		}},
+	})
+}
+
 func TestPreconditions(t *testing.T) {
 	runCases(t, []ruleCase{
 		{"a write succeeds over other siblings", []Rule{RulePrecondition}, func(s *scenario) {

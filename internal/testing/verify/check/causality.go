@@ -52,6 +52,7 @@ type write struct {
 	originIndex         int
 	clock               []uint64
 	horizon             uint64
+	firstReturns        []firstReturn
 }
 
 // covers reports whether w certainly is, or supersedes, other.
@@ -188,7 +189,7 @@ func (k *key) findWrites(messages []*sheafv1.Version) siblings {
 // buildCausalOrder computes every clock, once all the writes are indexed.
 func (c *checker) buildCausalOrder() {
 	for _, request := range c.requests.all {
-		if !request.isAcknowledged() && request.start != forever && request.abortedBy == nil {
+		if !request.isAcknowledged() && request.start != forever && request.rejectedBy == nil {
 			c.report.UnknownRequests++
 		}
 		for _, proposed := range request.proposals {

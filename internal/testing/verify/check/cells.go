@@ -97,7 +97,9 @@ func (c *checker) decodeCells(record *history.Record, tile *model.Tile, overlap 
 		if len(listed) > 1 {
 			slices.SortFunc(listed[1:], func(a, b *write) int { return a.compare(b.version) })
 			c.checkSiblings(record, key, listed)
+			c.checkShownWrite(record, key, listed)
 		}
+		key.noteReturned(record, tile, listed)
 		decoded[key] = listed
 	}
 	return decoded

@@ -137,6 +137,7 @@ func (c *checker) checkWrite(record *history.Record) {
 		c.report.AcknowledgedWrites += len(request.writes)
 		c.checkSecondMachine(record, request)
 		c.checkSupersedesHeld(record, request)
+		c.checkSupersedesReturned(record, request)
 		for _, write := range request.writes {
 			write.key.findTimelines(request.tile).acknowledged.add(record.End, 0, siblings{write})
 			c.countBusiestWrite(write.key.strip)

@@ -46,7 +46,7 @@ func (c *checker) checkRefusalTiming(record *history.Record) {
 
 // mayTakeEffect reports whether a request that was never acknowledged may be visible at instant.
 func (c *checker) mayTakeEffect(request *request, instant time.Duration) bool {
-	if request.start == forever || request.start > instant || request.abortedBy != nil {
+	if request.start == forever || request.start > instant || request.rejectedBy != nil {
 		return false
 	}
 	if request.hasLostResponse {
@@ -60,8 +60,8 @@ func (c *checker) mayTakeEffect(request *request, instant time.Duration) bool {
 // describeFailure says why a request must have no effect.
 func (r *request) describeFailure() string {
 	switch {
-	case r.abortedBy != nil:
-		return fmt.Sprintf("was reported as aborted at %v", r.abortedBy.End)
+	case r.rejectedBy != nil:
+		return fmt.Sprintf("was refused with %s at %v", r.rejectedBy.Failure.Code, r.rejectedBy.End)
 	case r.start == forever:
 		return "was refused"
 	case r.hasLostResponse:

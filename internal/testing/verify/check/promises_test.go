@@ -36,12 +36,12 @@ func TestDurable(t *testing.T) {
 			opaque := s.write(west, firstKey, 2).loseResponse()
 			s.finishEqual(newCell(s.write(west, firstKey, 3, opaque)))
 		}},
-		{"a write does not supersede what its tile showed", []Rule{RuleSupersedes}, func(s *scenario) {
+		{"a write does not supersede what its tile showed", []Rule{RuleSupersedes, RuleSupersedesReturned}, func(s *scenario) {
 			s.readLocal(west, newCell(s.write(central, firstKey, 1)))
 			s.write(west, firstKey, 2)
 		}},
-		{"a wiped tile no longer holds what it learned", nil, func(s *scenario) {
-			s.readLocal(west, newCell(s.write(central, firstKey, 1)))
+		{"a wiped tile no longer holds what only its neighbour returned", nil, func(s *scenario) {
+			s.readOverlap(central, 1, newCell(s.write(central, firstKey, 1)))
 			s.wipe(west)
 			s.write(west, firstKey, 2)
 		}},
@@ -159,6 +159,30 @@ func TestReadYourWrites(t *testing.T) {
 		{"another tile superseded the write, indirectly", nil, func(s *scenario) {
 			second := s.write(central, lineKey, 2, s.write(west, lineKey, 1))
 			s.readLocal(west, newCell(s.write(east, lineKey, 3, second)))
+		}},
+		{"a write after a wipe does not supersede what its tile returned", []Rule{RuleSupersedesReturned}, func(s *scenario) {
+			s.readLocal(west, newCell(s.write(central, firstKey, 3)))
+			s.wipe(west)
+			s.write(west, firstKey, 1)
+		}},
+		{"a write does not supersede what an unsettled watch event listed", []Rule{RuleSupersedesReturned}, func(s *scenario) {
+			s.openWatch(0, newCell(s.write(central, firstKey, 3)))
+			s.write(west, firstKey, 1)
+		}},
+		{"a write was sent before its tile returned the other", nil, func(s *scenario) {
+			read := s.readLocal(west, newCell(s.write(central, firstKey, 3)))
+			s.write(west, firstKey, 1).record.Start = read.Start
+		}},
+		{"a returned value is shown over a write with a lost response", []Rule{RuleOlderValue}, func(s *scenario) {
+			older := s.write(central, "tunnel/peak/k1", 3)
+			s.readLocal(west, newCell(older))
+			s.wipe(west)
+			s.readLocal(west, newCell(older, s.write(west, "tunnel/peak/k1", 1).loseResponse()))
+		}},
+		{"a value is shown over its indirect successor", []Rule{RuleOlderValue}, func(s *scenario) {
+			const peakKey = "line/peak/k1"
+			first := s.write(west, peakKey, 3)
+			s.readLocal(west, newCell(first, s.write(east, peakKey, 1, s.write(central, peakKey, 2, first))))
 		}},
 		{"a newer timestamp does not supersede", []Rule{RuleReadYourWrites}, func(s *scenario) {
 			s.write(west, firstKey, 1)

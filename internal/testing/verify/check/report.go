@@ -17,32 +17,35 @@ type Rule string
 
 // The rules. docs/verification.md states each one.
 const (
-	RuleSecondMachine     Rule = "P1 second machine"
-	RuleNeverLost         Rule = "P1 never lost"
-	RuleSupersedes        Rule = "P1 supersedes"
-	RuleConvergent        Rule = "P2 convergent"
-	RuleKnownWrite        Rule = "P2 known write"
-	RuleIdentical         Rule = "P3a identical"
-	RuleHeld              Rule = "P3a held"
-	RuleFresh             Rule = "P3b fresh"
-	RuleChain             Rule = "P3c chain"
-	RuleReadYourWrites    Rule = "P4 read your writes"
-	RuleFailureDeadline   Rule = "P5 fails within 2 s"
-	RuleRefusalDeadline   Rule = "P5 refused within 100 ms"
-	RuleNoEffect          Rule = "P5 no effect"
-	RuleCells             Rule = "cells"
-	RuleSettledFlag       Rule = "settled flag"
-	RuleStatus            Rule = "status"
-	RuleAtVersion         Rule = "atVersion"
-	RuleWatch             Rule = "watch"
-	RuleWatchSilence      Rule = "watch silence"
-	RuleSequence          Rule = "sequence"
-	RulePrecondition      Rule = "precondition"
-	RuleAtomicity         Rule = "atomicity"
-	RuleErrors            Rule = "errors"
-	RuleClusterStatus     Rule = "cluster status"
-	RuleRecovery          Rule = "recovery"
-	RuleSufficientHistory Rule = "sufficient history"
+	RuleSecondMachine      Rule = "P1 second machine"
+	RuleNeverLost          Rule = "P1 never lost"
+	RuleSupersedes         Rule = "P1 supersedes"
+	RuleConvergent         Rule = "P2 convergent"
+	RuleKnownWrite         Rule = "P2 known write"
+	RuleIdentical          Rule = "P3a identical"
+	RuleHeld               Rule = "P3a held"
+	RuleFresh              Rule = "P3b fresh"
+	RuleChain              Rule = "P3c chain"
+	RuleReadYourWrites     Rule = "P4 read your writes"
+	RuleSupersedesReturned Rule = "P4 supersedes returned"
+	RuleOlderValue         Rule = "P4 no older value"
+	RuleFailureDeadline    Rule = "P5 fails within 2 s"
+	RuleRefusalDeadline    Rule = "P5 refused within 100 ms"
+	RuleNoEffect           Rule = "P5 no effect"
+	RuleCells              Rule = "cells"
+	RuleSettledFlag        Rule = "settled flag"
+	RuleStatus             Rule = "status"
+	RuleAtVersion          Rule = "atVersion"
+	RuleWatch              Rule = "watch"
+	RuleWatchSilence       Rule = "watch silence"
+	RuleSequence           Rule = "sequence"
+	RuleReusedSequence     Rule = "reused sequence"
+	RulePrecondition       Rule = "precondition"
+	RuleAtomicity          Rule = "atomicity"
+	RuleErrors             Rule = "errors"
+	RuleClusterStatus      Rule = "cluster status"
+	RuleRecovery           Rule = "recovery"
+	RuleSufficientHistory  Rule = "sufficient history"
 )
 
 const (
@@ -106,7 +109,8 @@ func newReport(seed uint64) *Report {
 		RuleSecondMachine, RuleNeverLost, RuleSupersedes, RuleConvergent, RuleKnownWrite, RuleIdentical, RuleHeld,
 		RuleFresh, RuleChain, RuleReadYourWrites, RuleFailureDeadline, RuleRefusalDeadline, RuleNoEffect, RuleCells,
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
-		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory,
+		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
+		RuleOlderValue, RuleReusedSequence,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}

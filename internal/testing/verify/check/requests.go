@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -17,11 +19,13 @@ import (
 // the node's message changes, such a write counts as one with an unknown outcome, and Report.CommitTimeouts is 0.
 const commitTimeoutText = "not durable on two machines within 1s"
 
-// request is all the attempts of one write request: those with the same producer and sequence, or a single
-// attempt without a producer.
+// request is all the attempts of one write request: those with the same producer, sequence and writes, or a
+// single attempt without a producer.
 type request struct {
 	tile     *model.Tile
 	sequence uint64
+	// writesHash tells apart the requests that share a producer and a sequence.
+	writesHash uint64
 	// start is when the first attempt that was not refused began, or forever.
 	start time.Duration
 	// acknowledgedAt is when the first successful attempt ended, or forever.
@@ -32,10 +36,10 @@ type request struct {
 	proposals []*proposal
 	// hasLostResponse means that an attempt ended in neither success, refusal nor commit timeout.
 	hasLostResponse bool
-	// abortedBy is the first attempt that was refused as aborted.
-	abortedBy *history.Record
-	// outOfRange lists the attempts that were refused as out of range.
-	outOfRange []*history.Record
+	// rejectedBy is the first attempt that was refused as aborted or already_exists, which is final.
+	rejectedBy *history.Record
+	// sequenceRefusals lists the attempts that were refused as aborted, already_exists or out_of_range.
+	sequenceRefusals []*history.Record
 }
 
 // proposal is one write of a request that was never acknowledged.
@@ -57,14 +61,15 @@ func identifyAttempt(record *history.Record) attemptID {
 }
 
 type requestIndex struct {
-	all        []*request
-	byProducer map[producerName]map[uint64]*request
+	all []*request
+	// byProducer holds several requests for a sequence that the producer reused.
+	byProducer map[producerName]map[uint64][]*request
 	// byAcknowledgement finds a request by its first successful attempt.
 	byAcknowledgement map[attemptID]*request
 }
 
 func newRequestIndex() requestIndex {
-	return requestIndex{byProducer: map[producerName]map[uint64]*request{}, byAcknowledgement: map[attemptID]*request{}}
+	return requestIndex{byProducer: map[producerName]map[uint64][]*request{}, byAcknowledgement: map[attemptID]*request{}}
 }
 
 func (r *request) isAcknowledged() bool { return r.acknowledgedAt != forever }
@@ -89,10 +94,11 @@ func (c *checker) indexWrite(record *history.Record) {
 		} else {
 			request.hasLostResponse = true
 		}
-	case failure.Code == connect.CodeAborted && request.abortedBy == nil:
-		request.abortedBy = record
+	case failure.Code == connect.CodeAborted || failure.Code == connect.CodeAlreadyExists:
+		request.rejectedBy = cmp.Or(request.rejectedBy, record)
+		fallthrough
 	case failure.Code == connect.CodeOutOfRange:
-		request.outOfRange = append(request.outOfRange, record)
+		request.sequenceRefusals = append(request.sequenceRefusals, record)
 	}
 }
 
@@ -103,10 +109,13 @@ func (c *checker) findRequest(message *sheafv1.WriteRequest) *request {
 		return nil
 	}
 	producer := producerName{tile.Name, message.GetProducerId()}
-	if known := c.requests.byProducer[producer][message.GetSequence()]; known != nil {
-		return known
+	writesHash := hashWrites(message)
+	for _, known := range c.requests.byProducer[producer][message.GetSequence()] {
+		if known.writesHash == writesHash {
+			return known
+		}
 	}
-	created := &request{tile: tile, sequence: message.GetSequence(), start: forever, acknowledgedAt: forever}
+	created := &request{tile: tile, sequence: message.GetSequence(), writesHash: writesHash, start: forever, acknowledgedAt: forever}
 	for _, proposed := range message.GetWrites() {
 		if key := c.findKey(tile, proposed.GetStrip(), proposed.GetField(), proposed.GetKey()); key != nil {
 			created.proposals = append(created.proposals,
@@ -116,17 +125,29 @@ func (c *checker) findRequest(message *sheafv1.WriteRequest) *request {
 	c.requests.all = append(c.requests.all, created)
 	if producer.producer != "" {
 		if c.requests.byProducer[producer] == nil {
-			c.requests.byProducer[producer] = map[uint64]*request{}
+			c.requests.byProducer[producer] = map[uint64][]*request{}
 		}
-		c.requests.byProducer[producer][created.sequence] = created
+		c.requests.byProducer[producer][created.sequence] = append(c.requests.byProducer[producer][created.sequence], created)
 	}
 	return created
+}
+
+func hashWrites(message *sheafv1.WriteRequest) uint64 {
+	// The message was decoded from a history, so it can be encoded.
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(&sheafv1.WriteRequest{Writes: message.GetWrites()})
+	return maphash.Bytes(textSeed, encoded)
 }
 
 func (c *checker) indexAcknowledgement(record *history.Record, request *request) {
 	message, results := record.Request.(*sheafv1.WriteRequest), record.Response.(*sheafv1.WriteResponse).GetResults()
 	if request.isAcknowledged() {
 		c.checkRepeatedResult(record, request, results)
+		return
+	}
+	if first := findAcknowledged(c.requests.byProducer[producerName{request.tile.Name, message.GetProducerId()}][request.sequence]); first != nil {
+		c.countCase(RuleReusedSequence)
+		c.addViolation(RuleReusedSequence, record, "sequence %d is reported as committed, although it was acknowledged at %v with other writes, %v",
+			request.sequence, first.acknowledgedAt, first.writes)
 		return
 	}
 	if len(results) != len(message.GetWrites()) || len(results) != len(request.proposals) {

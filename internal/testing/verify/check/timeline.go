@@ -23,8 +23,8 @@ type timelineEntry struct {
 // tileTimelines is what one tile is known to have of one key.
 type tileTimelines struct {
 	tile *model.Tile
-	// acknowledged survives the loss of the tile's disk; held does not.
-	acknowledged, held timeline
+	// acknowledged and returned survive the loss of the tile's disk; held does not.
+	acknowledged, returned, held timeline
 }
 
 func (k *key) findTimelines(tile *model.Tile) *tileTimelines {

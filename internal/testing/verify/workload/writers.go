@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
@@ -24,10 +25,11 @@ const (
 	// among the 128 results that a tile keeps.
 	maxUnresolved = 48
 
-	lateRetryShare    = 0.03
-	conditionalShare  = 0.1
-	invalidShare      = 0.02
-	readAfterAckShare = 0.2
+	lateRetryShare      = 0.03
+	reusedSequenceShare = 0.02
+	conditionalShare    = 0.1
+	invalidShare        = 0.02
+	readAfterAckShare   = 0.2
 )
 
 type writeStyle int
@@ -47,9 +49,10 @@ type producer struct {
 	random   *rand.Rand
 	id       string
 	sequence uint64
-	// remembered holds recent requests for late retries; unresolved holds those with an unknown outcome.
-	remembered, unresolved []*sheafv1.WriteRequest
-	stream                 *writeStream
+	// remembered holds recent requests for late retries, acknowledged those of them that committed, and
+	// unresolved those with an unknown outcome.
+	remembered, acknowledged, unresolved []*sheafv1.WriteRequest
+	stream                               *writeStream
 }
 
 func (p *producer) run(ctx, readContext context.Context) {
@@ -91,6 +94,10 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 		return Choose(p.random, p.remembered)
 	}
 	request := &sheafv1.WriteRequest{Tile: p.target.Name, Writes: p.workload.createWrites(p.random, p.target)}
+	if len(p.acknowledged) > 0 && p.random.Float64() < reusedSequenceShare {
+		p.reuseSequence(request)
+		return request
+	}
 	if p.random.Float64() < invalidShare {
 		p.invalidate(request)
 		return request
@@ -101,9 +108,36 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 	if p.style != styleAnonymous {
 		p.sequence += 1 + p.random.Uint64N(2)
 		request.ProducerId, request.Sequence = p.id, new(p.sequence)
-		p.remembered = append(p.remembered[max(0, len(p.remembered)+1-maxRemembered):], request)
+		p.remembered = appendRemembered(p.remembered, request)
 	}
 	return request
+}
+
+func appendRemembered(requests []*sheafv1.WriteRequest, request *sheafv1.WriteRequest) []*sheafv1.WriteRequest {
+	return append(requests[max(0, len(requests)+1-maxRemembered):], request)
+}
+
+// reuseSequence gives request the sequence of an earlier one, as a gateway does that has lost its counter. If
+// the earlier one committed, request may differ from it in as little as one value.
+func (p *producer) reuseSequence(request *sheafv1.WriteRequest) {
+	var earlier *sheafv1.WriteRequest
+	switch choice := p.random.IntN(4); choice {
+	case 0:
+		earlier = Choose(p.random, p.remembered)
+	case 1:
+		// This request may still be in flight.
+		earlier = p.remembered[len(p.remembered)-1]
+	default:
+		earlier = Choose(p.random, p.acknowledged)
+		request.Writes = proto.CloneOf(earlier).GetWrites()
+		changed := Choose(p.random, request.GetWrites())
+		if choice == 2 && !changed.GetDelete() {
+			changed.Value, changed.Delete = nil, true
+		} else {
+			changed.Value, changed.Delete = p.workload.createValue(p.random, p.workload.model.Fields[changed.GetField()], false), false
+		}
+	}
+	request.ProducerId, request.Sequence = p.id, new(earlier.GetSequence())
 }
 
 // invalidate gives request one defect. Its valid writes must then have no effect either.
@@ -133,6 +167,9 @@ func (p *producer) send(ctx context.Context, request *sheafv1.WriteRequest) *his
 }
 
 func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.Failure) {
+	if failure == nil && request.GetProducerId() != "" {
+		p.acknowledged = appendRemembered(p.acknowledged, request)
+	}
 	index := slices.Index(p.unresolved, request)
 	isUnknown := failure != nil && !failure.Refused
 	// A refusal for lack of durability or capacity says nothing about the earlier attempts.

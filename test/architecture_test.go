@@ -49,3 +49,12 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 		}
 	}
 }
+
+func TestProductLinksNeitherSimulatorNorExperiments(t *testing.T) {
+	dependencies := runProgram(t, "go", "list", "-deps", "../cmd/sheaf").checkSuccess(modulePrefix)
+	for _, name := range []string{"internal/testing/sim", "internal/testing/experiment"} {
+		if strings.Contains(dependencies, modulePrefix+name) {
+			t.Errorf("cmd/sheaf depends on %s, expected only cmd/sheaf-experiment to do so", name)
+		}
+	}
+}

@@ -70,7 +70,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range benchLocalFlagNames {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
-	command.AddCommand(newBenchMergeCommand(), newBenchStormCommand(), newBenchPauseCommand(), newBenchFloorCommand(), newBenchMixingCommand(), newBenchCalmCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchPauseCommand(), newBenchFloorCommand())
 	return command
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/sarnhold-transit/sheafstore/cmd/internal/cli"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -23,7 +24,7 @@ var singleNodeFlagNames = []string{"topology", "name", "data-dir", "bootstrap", 
 // that were set, as arguments of sheaf node.
 func addNodeFlags(command *cobra.Command) (listArguments func() []string) {
 	var flags []*pflag.Flag
-	newNodeCommand().Flags().VisitAll(func(flag *pflag.Flag) {
+	cli.NewNodeCommand(nil).Flags().VisitAll(func(flag *pflag.Flag) {
 		if !slices.Contains(singleNodeFlagNames, flag.Name) {
 			command.Flags().AddFlag(flag)
 			flags = append(flags, flag)
@@ -69,7 +70,7 @@ func newMachineCommand() *cobra.Command {
 		if options.Machine == "" || options.DataDirectory == "" {
 			return errors.New("--name and --data-dir must not be empty")
 		}
-		logger, err := newLogger(os.Stderr, flags.Lookup("log-format").Value.String(), flags.Lookup("log-level").Value.String())
+		logger, err := cli.NewLogger(os.Stderr, flags.Lookup("log-format").Value.String(), flags.Lookup("log-level").Value.String())
 		if err != nil {
 			return err
 		}

@@ -2,13 +2,9 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
+
+	"github.com/sarnhold-transit/sheafstore/cmd/internal/cli"
 )
 
 // commandConstructors lists the subcommands. Each command's file adds its constructor in init.
@@ -18,27 +14,12 @@ var commandConstructors []func() *cobra.Command
 var credentialsDirectory string
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "sheaf",
-		Short:         "Sheafstore keeps overlapping tiles consistent and proves when they agree",
-		Version:       getSoftwareVersion(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
-	}
-	root.PersistentFlags().StringVar(&credentialsDirectory, "credentials", os.Getenv("SHEAF_CREDENTIALS"),
-		"directory written by 'sheaf credentials create' (default $SHEAF_CREDENTIALS)")
+	root := cli.NewRootCommand("sheaf", "Sheafstore keeps overlapping tiles consistent and proves when they agree", &credentialsDirectory)
+	root.AddCommand(cli.NewNodeCommand(nil))
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
 	return root
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "sheaf:", err)
-		os.Exit(1)
-	}
-}
+func main() { cli.ExecuteCommand(newRootCommand()) }

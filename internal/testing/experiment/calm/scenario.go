@@ -1,4 +1,4 @@
-// Package calm holds the experiments behind `sheaf bench calm`. False calm is an overlap, or a whole
+// Package calm holds the experiments behind `sheaf-experiment calm`. False calm is an overlap, or a whole
 // cluster, that is reported as agreed while its sides differ.
 //
 // Two policies answer the same reads in one run. The default waits for an agreement round. The naive

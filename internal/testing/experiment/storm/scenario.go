@@ -1,4 +1,4 @@
-// Package storm holds the experiments behind `sheaf bench storm`: a partition that heals under the
+// Package storm holds the experiments behind `sheaf-experiment storm`: a partition that heals under the
 // city load, and a comparison of the gossip schedulers by the energy that remains after it.
 //
 // The partition runs in the simulator or on real processes. Both count the traffic outside the nodes

@@ -20,7 +20,7 @@ const (
 	bindingGossipBytesPerSecond = 8000
 )
 
-// stormFlags holds the flags that bench storm and bench storm schedulers share.
+// stormFlags holds the flags that storm and storm schedulers share.
 type stormFlags struct {
 	scenario                storm.Scenario
 	faultNames, policyNames []string
@@ -95,15 +95,15 @@ func runStormScenarios[Outcome any](command *cobra.Command, f *stormFlags, run f
 	return outcomes, group.Wait()
 }
 
-func newBenchStormCommand() *cobra.Command {
+func newStormCommand() *cobra.Command {
 	f := stormFlags{scenario: storm.NewScenario(defaultStormTileCount)}
 	var usesProcesses bool
 	command := &cobra.Command{
 		Use:   "storm",
 		Short: "Cut off 15% of the tiles under the city load, heal, and compare with steady state",
-		Example: "  sheaf bench storm --faults capped --policies unbudgeted,residual --plot storm.svg\n" +
-			"  sheaf bench storm --tiles 2000 --parallel 6\n" +
-			"  sudo sheaf bench storm --processes --tiles 60",
+		Example: "  sheaf-experiment storm --faults capped --policies unbudgeted,residual --plot storm.svg\n" +
+			"  sheaf-experiment storm --tiles 2000 --parallel 6\n" +
+			"  sudo sheaf-experiment storm --processes --tiles 60",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			run := storm.Simulate
@@ -128,11 +128,11 @@ func newBenchStormCommand() *cobra.Command {
 	command.Flags().BoolVar(&usesProcesses, "processes", false,
 		"run node processes in a new network namespace instead of the simulator; needs root, ip, nft and tc")
 	command.MarkFlagsMutuallyExclusive("processes", "parallel")
-	command.AddCommand(newBenchSchedulersCommand())
+	command.AddCommand(newSchedulersCommand())
 	return command
 }
 
-func newBenchSchedulersCommand() *cobra.Command {
+func newSchedulersCommand() *cobra.Command {
 	f := stormFlags{scenario: storm.NewScenario(defaultStormTileCount)}
 	f.scenario.GossipBytesPerSecond = bindingGossipBytesPerSecond
 	command := &cobra.Command{

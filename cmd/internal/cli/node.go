@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"errors"
@@ -14,8 +14,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
 )
 
-func init() { commandConstructors = append(commandConstructors, newNodeCommand) }
-
 // nodeFlags holds the flags of sheaf node.
 type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
@@ -24,7 +22,9 @@ type nodeFlags struct {
 	settings                                          node.Config
 }
 
-func newNodeCommand() *cobra.Command {
+// NewNodeCommand returns the command that runs a node. Unless adjustConfig is nil, it receives the
+// configuration that the flags describe before the node starts.
+func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	var f nodeFlags
 	command := &cobra.Command{
 		Use:   "node --topology FILE --name NODE --data-dir DIR [--bootstrap]",
@@ -39,6 +39,9 @@ func newNodeCommand() *cobra.Command {
 			config, err := f.loadConfig(command, logOutput)
 			if err != nil {
 				return err
+			}
+			if adjustConfig != nil {
+				adjustConfig(&config.Node)
 			}
 			return daemon.Run(command.Context(), config)
 		},
@@ -55,7 +58,6 @@ func newNodeCommand() *cobra.Command {
 	flags.Int64Var(&settings.GossipPacketsPerSecond, "gossip-packets-per-second", defaults.GossipPacketsPerSecond, "packet budget of gossip and catch-up")
 	flags.Int64Var(&settings.AgreementBytesPerSecond, "agreement-bytes-per-second", defaults.AgreementBytesPerSecond, "byte budget of agreement rounds")
 	flags.DurationVar(&settings.ProbeInterval, "probe-interval", defaults.ProbeInterval, "longest time between two digest comparisons of an overlap")
-	flags.Var(&settings.GossipPolicy, "gossip-policy", "how overlaps share the gossip budget: residual, or the baselines uniform and unbudgeted")
 	flags.BoolVar(&settings.DisableShortcuts, "disable-shortcuts", false, "spread wide strips over overlaps only, one hop for each tile")
 	flags.BoolVar(&settings.SendToBothBackups, "send-to-both-backups", false, "send each record to both backups at once instead of hedging to the second")
 	flags.BoolVar(&f.disableIOURing, "disable-io-uring", false, "sync the log with fdatasync, which costs more CPU and is visible to strace")
@@ -69,7 +71,7 @@ func newNodeCommand() *cobra.Command {
 }
 
 func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (daemon.Config, error) {
-	logger, err := newLogger(logOutput, f.logFormat, f.logLevel)
+	logger, err := NewLogger(logOutput, f.logFormat, f.logLevel)
 	if err != nil {
 		return daemon.Config{}, err
 	}
@@ -86,7 +88,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	config := node.NewConfig(local)
 	config.Logger = logger.With("node", f.name)
 	config.Bootstrap, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.TrustLocalDisk
-	config.GossipPolicy, config.ProbeInterval = f.settings.GossipPolicy, f.settings.ProbeInterval
+	config.ProbeInterval = f.settings.ProbeInterval
 	config.DisableShortcuts, config.SendToBothBackups = f.settings.DisableShortcuts, f.settings.SendToBothBackups
 	for _, budget := range []struct {
 		flagName string
@@ -107,14 +109,15 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	return daemon.Config{
 		Node:                 config,
 		DataDirectory:        f.dataDirectory,
-		CredentialsDirectory: credentialsDirectory,
+		CredentialsDirectory: command.Flag(credentialsFlagName).Value.String(),
 		ProfileAddress:       f.profileAddress,
 		DisableIOURing:       f.disableIOURing,
 		SoftwareVersion:      getSoftwareVersion(),
 	}, nil
 }
 
-func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+// NewLogger returns the logger that the values of --log-format and --log-level describe.
+func NewLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(levelName)) != nil {
 		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,16 +31,16 @@ type calmFlags struct {
 	plotPath      string
 }
 
-func newBenchCalmCommand() *cobra.Command {
+func newCalmCommand() *cobra.Command {
 	f := calmFlags{scenario: calm.NewScenario(defaultCalmTileCount)}
 	command := &cobra.Command{
 		Use:   "calm",
 		Short: "Count the false AGREED results of trusting the last residual estimate, and of the default",
 		Long: "Count the false AGREED results of trusting the last residual estimate, and of the default.\n\n" +
 			"Both policies answer the same reads. The exit status is 1 if the default gave a wrong answer.",
-		Example: "  sheaf bench calm --plot calm.svg\n" +
-			"  sheaf bench calm --tiles 2000 --duration 30s\n" +
-			"  sheaf bench calm --processes --networks degraded",
+		Example: "  sheaf-experiment calm --plot calm.svg\n" +
+			"  sheaf-experiment calm --tiles 2000 --duration 30s\n" +
+			"  sheaf-experiment calm --processes --networks degraded",
 		Args: cobra.NoArgs,
 		RunE: f.runScenarios,
 	}
@@ -53,7 +54,7 @@ func newBenchCalmCommand() *cobra.Command {
 	flags.BoolVar(&f.usesProcesses, "processes", false, "run node processes under the checker of 'sheaf verify' instead of the simulator")
 	flags.StringVar(&f.plotPath, "plot", "", "write an SVG plot to this `file`")
 	command.MarkFlagsMutuallyExclusive("processes", "plot")
-	command.AddCommand(newBenchCalmStatusCommand())
+	command.AddCommand(newCalmStatusCommand())
 	return command
 }
 
@@ -115,18 +116,18 @@ func (f *calmFlags) runScenarios(command *cobra.Command, _ []string) error {
 	return err
 }
 
-func newBenchCalmStatusCommand() *cobra.Command {
+func newCalmStatusCommand() *cobra.Command {
 	var options calm.StatusOptions
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Check that a local cluster is reported as settled only when it is, and time 'sheaf status --wait'",
 		Long: "Check that a local cluster is reported as settled only when it is, and time 'sheaf status --wait'.\n\n" +
 			"Each trial pauses one node, writes across its overlaps, surveys the cluster and resumes the node.",
-		Example: "  sheaf bench calm status --tiles 2000 --nodes 200",
+		Example: "  sheaf-experiment calm status --tiles 2000 --nodes 200",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.BinaryPath, err = os.Executable(); err != nil {
-				return err
+			if options.BinaryPath, err = exec.LookPath(options.BinaryPath); err != nil {
+				return fmt.Errorf("--binary: %w", err)
 			}
 			trials, err := calm.RunStatusTrials(command.Context(), options)
 			if err != nil {
@@ -137,6 +138,7 @@ func newBenchCalmStatusCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
+	flags.StringVar(&options.BinaryPath, "binary", "sheaf", "sheaf executable `file` that runs the nodes and 'sheaf status'")
 	flags.IntVar(&options.City.TileCount, "tiles", defaultStatusTileCount, "number of tiles, with 20 overlaps for each")
 	flags.IntVar(&options.City.NodeCount, "nodes", 0, "number of node processes (default one for each tile)")
 	flags.IntVar(&options.TrialCount, "trials", 5, "number of trials")

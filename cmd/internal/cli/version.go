@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"fmt"
@@ -7,8 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 )
-
-func init() { commandConstructors = append(commandConstructors, newVersionCommand) }
 
 // getSoftwareVersion returns the module version that the go command stamps into the binary: the tag
 // of a release, or a pseudo-version that names the commit.
@@ -25,7 +23,7 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version of this binary",
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "sheaf %s %s %s/%s\n", getSoftwareVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(command.OutOrStdout(), "%s %s %s %s/%s\n", command.Root().Name(), getSoftwareVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

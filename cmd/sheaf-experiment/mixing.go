@@ -12,7 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
-// mixingFlags holds the flags that bench mixing and bench mixing rounds share.
+// mixingFlags holds the flags that mixing and mixing rounds share.
 type mixingFlags struct {
 	options  mixing.Options
 	shapes   []string
@@ -37,7 +37,7 @@ func (f *mixingFlags) writePlot(charts []plot.Chart) error {
 	return plot.WriteFile(f.plotPath, charts...)
 }
 
-func newBenchMixingCommand() *cobra.Command {
+func newMixingCommand() *cobra.Command {
 	var f mixingFlags
 	var scenarioNames []string
 	var usesProcesses bool
@@ -46,7 +46,7 @@ func newBenchMixingCommand() *cobra.Command {
 		Short: "Measure how fast a write spreads over a long corridor and a ring",
 		Long: "Measure how fast a write spreads over a strip that a long line of tiles shares, with offsets on every\n" +
 			"overlap. Each scenario gets a new cluster. It exits with status 1 if a tile shows a wrong value.",
-		Example: "  sheaf bench mixing\n  sheaf bench mixing --processes --nodes 48 --scenarios healthy,dead-relays",
+		Example: "  sheaf-experiment mixing\n  sheaf-experiment mixing --processes --nodes 48 --scenarios healthy,dead-relays",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if usesProcesses {
@@ -67,7 +67,7 @@ func newBenchMixingCommand() *cobra.Command {
 	flags.BoolVar(&usesProcesses, "processes", false, "start node processes instead of the simulator")
 	flags.StringVar(&f.options.ParentDirectory, "data-dir", "", "`directory` under which the processes keep their data (default $TMPDIR)")
 	f.register(command)
-	command.AddCommand(newBenchMixingRoundsCommand(), newBenchMixingCostCommand())
+	command.AddCommand(newMixingRoundsCommand(), newMixingCostCommand())
 	return command
 }
 
@@ -101,7 +101,7 @@ func (f *mixingFlags) runScenarios(command *cobra.Command, names []string) error
 	return f.writePlot(mixing.PlotLatencies(results))
 }
 
-func newBenchMixingRoundsCommand() *cobra.Command {
+func newMixingRoundsCommand() *cobra.Command {
 	var f mixingFlags
 	var tileCounts []int
 	command := &cobra.Command{
@@ -130,7 +130,7 @@ func newBenchMixingRoundsCommand() *cobra.Command {
 	return command
 }
 
-func newBenchMixingCostCommand() *cobra.Command {
+func newMixingCostCommand() *cobra.Command {
 	var tileCount int
 	var seed uint64
 	command := &cobra.Command{

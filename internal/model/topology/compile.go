@@ -119,7 +119,7 @@ func (t *Topology) buildNodes() {
 func (t *Topology) buildRoutes() {
 	t.Routes = make([]Route, len(t.File.Tiles))
 	for index, tile := range t.File.Tiles {
-		t.Routes[index] = Route{Tile: tile.Name, Node: t.NodesByName[tile.Node], Location: tile.Location}
+		t.Routes[index] = Route{Tile: tile.Name, Node: t.NodesByName[tile.Node], Location: tile.Location, Labels: tile.Labels}
 	}
 	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
 	t.RoutesByTile = make(map[string]*Route, len(t.Routes))

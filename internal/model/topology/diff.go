@@ -190,6 +190,9 @@ func (d *differ) compareTiles() {
 		if !slices.Equal(previous.Location, next.Location) {
 			d.addChange("tile %q: location changes from %v to %v", name, previous.Location, next.Location)
 		}
+		if !maps.Equal(previous.Labels, next.Labels) {
+			d.addChange("tile %q: labels change from %q to %q", name, previous.Labels, next.Labels)
+		}
 		for _, strip := range listNames(previousStrips[name], nextStrips[name]) {
 			if !previousStrips[name][strip] {
 				d.addChange("tile %q gains strip %q", name, strip)

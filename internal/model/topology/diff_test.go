@@ -32,6 +32,7 @@ func TestDiffClassifiesChanges(t *testing.T) {
 		{safe, `the map of tile "central" changes from -x+52000 to -x+7`, func(f *File) { f.Overlaps[0].Strips[0].Maps["position"][1].Offset = 7 }},
 		{safe, `node "n0" moves from machine "m0" to "m9"`, func(f *File) { f.Nodes[0].Machine = "m9" }},
 		{safe, `backups change from ["n1" "n2"] to ["n1" "n3"]`, func(f *File) { f.Nodes[0].Backups[1] = "n3" }},
+		{safe, `tile "west": labels change from map[] to map["name":"Westkreuz"]`, func(f *File) { f.Tiles[0].Labels = map[string]string{"name": "Westkreuz"} }},
 		{safe, `node "n6" is removed`, func(f *File) { f.Nodes = f.Nodes[:6] }},
 		{safe, `field "speed" is added`, func(f *File) { f.Fields = append(f.Fields, FieldSpec{Name: "speed", Type: "number"}) }},
 		{safe, `field "occupancy": merge changes`, func(f *File) { f.Fields[2].Merge = "min" }},

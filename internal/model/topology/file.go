@@ -43,10 +43,11 @@ type FieldSpec struct {
 
 // TileSpec declares a tile and its owner.
 type TileSpec struct {
-	Name          string    `json:"name"`
-	Node          string    `json:"node" jsonschema:"The node that owns the tile."`
-	Location      []float64 `json:"location,omitempty" jsonschema:"Longitude and latitude."`
-	PrivateStrips []string  `json:"private_strips,omitempty" jsonschema:"Strips that no other tile shares."`
+	Name          string            `json:"name"`
+	Node          string            `json:"node" jsonschema:"The node that owns the tile."`
+	Location      []float64         `json:"location,omitempty" jsonschema:"Longitude and latitude."`
+	Labels        map[string]string `json:"labels,omitempty" jsonschema:"Free text by label name, such as the station's name. It has no effect on the data."`
+	PrivateStrips []string          `json:"private_strips,omitempty" jsonschema:"Strips that no other tile shares."`
 }
 
 // OverlapSpec declares an edge between two tiles.

@@ -61,6 +61,8 @@ type Route struct {
 	Node *Peer
 	// Location is longitude and latitude, or nil.
 	Location []float64
+	// Labels is free text by label name, or nil.
+	Labels map[string]string
 }
 
 // Field is a kind of track state.

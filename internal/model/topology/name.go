@@ -50,6 +50,17 @@ func checkName(name string) error {
 	return nil
 }
 
+// checkLabel allows any UTF-8 value, so a program that prints one must escape it.
+func checkLabel(name, value string) error {
+	if err := checkName(name); err != nil {
+		return fmt.Errorf("label name %w", err)
+	}
+	if !utf8.ValidString(value) {
+		return fmt.Errorf("label %q is not valid UTF-8", name)
+	}
+	return nil
+}
+
 // checkFileName is checkName for the names that become directory names.
 func checkFileName(name string) error {
 	if err := checkName(name); err != nil {

@@ -22,7 +22,10 @@ func BuildSchema() ([]byte, error) {
 	strip := overlap.Properties["strips"].Items
 	mapPair := strip.Properties["maps"].AdditionalProperties
 
+	tile.Properties["labels"].PropertyNames = &jsonschema.Schema{}
+
 	for _, name := range []*jsonschema.Schema{
+		tile.Properties["labels"].PropertyNames,
 		root.Properties["cluster_id"], node.Properties["name"], node.Properties["machine"], field.Properties["name"],
 		tile.Properties["name"], tile.Properties["private_strips"].Items, overlap.Properties["name"], strip.Properties["name"],
 	} {

@@ -142,6 +142,11 @@ func (v *validator) checkTiles() {
 		if tile.Location != nil && !isLocation(tile.Location) {
 			v.problems.add(subject, ".location", "location is %v, expected [longitude, latitude] within ±180 and ±90", tile.Location)
 		}
+		for _, name := range slices.Sorted(maps.Keys(tile.Labels)) {
+			if err := checkLabel(name, tile.Labels[name]); err != nil {
+				v.problems.add(subject, fmt.Sprintf(".labels[%.*q]", MaxNameBytes, name), "%v", err)
+			}
+		}
 		for stripIndex, name := range tile.PrivateStrips {
 			if _, err := v.declareStrip(name, index); err != nil {
 				v.problems.add(subject, fmt.Sprintf(".private_strips[%d]", stripIndex), "%v", err)

@@ -36,6 +36,7 @@ func TestCompileLocatesErrors(t *testing.T) {
 		{`"name": "east",`, `"name": "east\u001b",`, `not printable`},
 		{`"name": "east",`, `"name": "` + strings.Repeat("e", 201) + `",`, `has 201 bytes, expected at most 200`},
 		{`[13.30, 52.50]`, `[52.50, 113.30]`, `tiles[0].location`},
+		{`[13.30, 52.50]`, `[13.30, 52.50], "labels": {"name ": "Westkreuz"}`, `tiles[0].labels["name "]: tile "west": label name "name " begins or ends with a space`},
 		{`["west-depot"]`, `["line-a"]`, `overlaps[0].strips[1].name: overlap "west-central": strip "line-a" is already a private strip of tile "west"`},
 		{`["west", "central"]`, `["west"]`, `tile count is 1, expected 2`},
 		{`["west", "central"]`, `["west", "west"]`, `expected two different tiles`},

@@ -53,6 +53,7 @@ func newBenchCommand() *cobra.Command {
 			"On an existing cluster it writes keys named bench-N to every strip, and does not remove them.",
 		Example: "  sheaf bench --tiles 100 --rate 3000\n" +
 			"  sheaf bench --tiles 2000 --overlaps 40000 --nodes 16 --machines 4 --rate 60000\n" +
+			"  sheaf bench --tiles 48 --fault kill:m0@5s-8s --fault stop:m1@14s-17s\n" +
 			"  sheaf bench --topology city.json --credentials creds --shard 3/50 --start-at 1800000000 --output shard3.json",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
@@ -111,6 +112,11 @@ func (f *benchFlags) registerWorkloadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&w.Pauses, "pauses", false, "pause each node for 500 ms in every 20 s; with --topology, 'sheaf bench pause' must do it")
 	flags.DurationVar(&w.CutAt, "cut-at", 0, "time in the measured interval at which a partition begins")
 	flags.DurationVar(&w.HealAt, "heal-at", 0, "time in the measured interval at which it heals; with --topology, you make the partition")
+	flags.Func("fault", "time the outage of `KIND:MACHINE@START-END`, where KIND is kill, stop, freeze or cut; repeatable; with --topology, you inject it", func(text string) error {
+		fault, err := bench.ParseFault(text)
+		w.Faults = append(w.Faults, fault)
+		return err
+	})
 	flags.BoolVar(&f.isDegraded, "degraded", false, "--pauses, and on a local cluster --loss-percent 2")
 }
 
@@ -175,6 +181,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command, nodeFlags []string) (e
 		return err
 	}
 	f.options.Topology, f.options.CredentialsDirectory, f.options.Pauser = cluster.Topology, cluster.CredentialsDirectory, cluster
+	f.options.FaultInjector = cluster
 	if f.local.Cut.TileCount != 0 {
 		f.options.Partitioner = cluster
 	}
@@ -204,7 +211,7 @@ func (f *benchFlags) startLocalCluster(command *cobra.Command, nodeFlags []strin
 	if f.local.Cut.TileCount != 0 && f.workload.HealAt == 0 {
 		return nil, errors.New("--cut-tiles needs --cut-at and --heal-at")
 	}
-	f.local.NodeFlags, f.local.Generate.Seed = nodeFlags, f.workload.Seed
+	f.local.NodeFlags, f.local.Generate.Seed, f.local.Faults = nodeFlags, f.workload.Seed, f.workload.Faults
 	if f.isDegraded && !command.Flags().Changed("loss-percent") {
 		f.local.LossPercent = bench.DegradedLossPercent
 	}

@@ -38,6 +38,8 @@ type writeRecord struct {
 	// predecessor is the first version that the write superseded. history.predecessors has the others.
 	predecessor version
 	outcome     outcome
+	// probeNumber is 0 for a write of the load, and for an outage probe 1 + the index of its fault.
+	probeNumber int32
 }
 
 // predecessorRecord states that successor superseded predecessor.

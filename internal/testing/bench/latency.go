@@ -71,6 +71,9 @@ func (a *analyzer) countWrite(w *writeRecord, agreedAt time.Duration) {
 			a.result.Timeline[index].AcknowledgedCount++
 		}
 	}
+	if a.countFaultWrite(w, acknowledgedAt, agreedAt); w.probeNumber != 0 {
+		return
+	}
 	index, isMeasured := a.getSecond(w.scheduledAt)
 	if !isMeasured {
 		return

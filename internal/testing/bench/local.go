@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
@@ -29,9 +30,10 @@ type LocalOptions struct {
 	// UsesTLS gives the cluster credentials. Peer datagrams are encrypted in any case.
 	UsesTLS   bool
 	NodeFlags []string
-	// A LossPercent or a Cut routes all peer datagrams through a relay in this process.
+	// A LossPercent, a Cut or a FaultCut among Faults routes all peer datagrams through a relay in this process.
 	LossPercent float64
 	Cut         Cut
+	Faults      []Fault
 }
 
 // LocalCluster is a running cluster of node processes.
@@ -98,7 +100,8 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 	}
 	c.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
-		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags, RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil,
+		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags,
+		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil || slices.ContainsFunc(options.Faults, func(f Fault) bool { return f.Kind == FaultCut }),
 	})
 	if err != nil {
 		return err
@@ -152,6 +155,34 @@ func (c *LocalCluster) Cut() {
 
 // Heal implements Partitioner.
 func (c *LocalCluster) Heal() { c.cluster.Network().Heal() }
+
+// BeginFault implements FaultInjector. A FaultCut must be among LocalOptions.Faults.
+func (c *LocalCluster) BeginFault(f Fault) error {
+	switch nodes := c.cluster.Machine(f.Machine); f.Kind {
+	case FaultKill:
+		nodes.Kill()
+	case FaultStop:
+		return nodes.Stop()
+	case FaultFreeze:
+		nodes.Pause()
+	case FaultCut:
+		c.cluster.Network().Isolate(nodes.Names())
+	}
+	return nil
+}
+
+// EndFault implements FaultInjector. The end of a FaultCut heals every cut.
+func (c *LocalCluster) EndFault(ctx context.Context, f Fault) error {
+	switch nodes := c.cluster.Machine(f.Machine); f.Kind {
+	case FaultKill, FaultStop:
+		return nodes.Start(ctx)
+	case FaultFreeze:
+		nodes.Resume()
+	case FaultCut:
+		c.Heal()
+	}
+	return nil
+}
 
 // CheckRunning returns the exit status and last output of every node that has exited.
 func (c *LocalCluster) CheckRunning() error { return c.cluster.Nodes().CheckRunning() }

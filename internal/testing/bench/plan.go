@@ -65,6 +65,8 @@ type plan struct {
 	routes       []*route
 	routeSampler sampler
 	watchers     []side
+	// outageRoutes holds, for each fault, the routes that the probes of all shards take.
+	outageRoutes [][]*route
 
 	busiestOverlap  *overlap
 	readOverlaps    []*overlap
@@ -123,6 +125,12 @@ func newPlan(m *model, workload Workload, shard Shard) (*plan, error) {
 		if n.firstTile == nil && shard.Index == 0 || n.firstTile != nil && isOwned(n.firstTile) {
 			p.nodes = append(p.nodes, n)
 		}
+	}
+	for _, f := range workload.Faults {
+		if !slices.ContainsFunc(m.nodes, func(n *node) bool { return n.machine == f.Machine }) {
+			return nil, fmt.Errorf("--fault %v names machine %q, which is not in the topology", f, f.Machine)
+		}
+		p.outageRoutes = append(p.outageRoutes, city.selectOutageRoutes(f.Machine))
 	}
 	p.selectLoad(city, isOwned)
 	return p, nil

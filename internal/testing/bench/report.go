@@ -122,6 +122,7 @@ func (r *Result) WriteTable(output io.Writer, options TableOptions) error {
 	if options.IncludesTail {
 		r.writeTail(table)
 	}
+	r.writeFaults(table)
 	r.writeLatencies(table)
 	r.writeSummary(table)
 	if err := table.Flush(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 	"time"
 )
@@ -31,6 +32,7 @@ const (
 	AgreedFloor
 	AgreementLag
 	HealToAgreed
+	FaultEndToIdentical
 	OverlapRead
 	TileRead
 	SendDelay
@@ -51,6 +53,7 @@ var latencyClassNames = [latencyClassCount]struct{ key, title string }{
 	AgreedFloor:                 {"agreed_floor", "  floor (probes)"},
 	AgreementLag:                {"agreement_lag", "acknowledgement-to-agreed"},
 	HealToAgreed:                {"heal_to_agreed", "heal-to-agreed (overlaps)"},
+	FaultEndToIdentical:         {"fault_end_to_identical", "fault-end-to-identical (strips)"},
 	OverlapRead:                 {"overlap_read", "overlap read"},
 	TileRead:                    {"tile_read", "tile read"},
 	SendDelay:                   {"send_delay", "generator's send delay"},
@@ -125,7 +128,7 @@ type Second struct {
 	Usage Usage `json:"usage,omitzero"`
 }
 
-// Result holds the measurements of one or more shards. Everything in it is a sum, so results merge exactly.
+// Result holds the measurements of one or more shards. Everything in it is a sum or a maximum, so results merge exactly.
 type Result struct {
 	FormatVersion int       `json:"format_version"`
 	Cluster       Cluster   `json:"cluster"`
@@ -139,6 +142,8 @@ type Result struct {
 	UnknownCount int64       `json:"unknown_count"`
 	Reads        Reads       `json:"reads"`
 	Floor        FloorCounts `json:"floor,omitzero"`
+	// Faults is parallel to Workload.Faults.
+	Faults []FaultResult `json:"faults,omitempty"`
 	// Errors holds failed calls, and Violations wrong answers.
 	Errors     Findings `json:"errors"`
 	Violations Findings `json:"violations"`
@@ -163,7 +168,10 @@ type Cluster struct {
 }
 
 func newResult(workload Workload) *Result {
-	return &Result{FormatVersion: resultFormatVersion, Workload: workload, Tiles: Tiles{}, Timeline: make([]Second, workload.Duration/time.Second)}
+	return &Result{
+		FormatVersion: resultFormatVersion, Workload: workload, Tiles: Tiles{},
+		Faults: make([]FaultResult, len(workload.Faults)), Timeline: make([]Second, workload.Duration/time.Second),
+	}
 }
 
 // addMeasurements adds other, which has the same workload.
@@ -175,6 +183,9 @@ func (r *Result) addMeasurements(other *Result) {
 	r.UnknownCount += other.UnknownCount
 	r.Reads.merge(other.Reads)
 	r.Floor.merge(other.Floor)
+	for index, fault := range other.Faults {
+		r.Faults[index].merge(fault)
+	}
 	r.Errors.merge(other.Errors)
 	r.Violations.merge(other.Violations)
 	r.CheckedCellCount += other.CheckedCellCount
@@ -219,8 +230,9 @@ func LoadResult(path string) (*Result, error) {
 	if err := result.Workload.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: workload: %w", path, err)
 	}
-	if len(result.Timeline) != int(result.Workload.Duration/time.Second) || result.Violations.Count > 0 && len(result.Violations.Examples) == 0 {
-		return nil, fmt.Errorf("%s: the timeline or the violations are incomplete", path)
+	if len(result.Timeline) != int(result.Workload.Duration/time.Second) || len(result.Faults) != len(result.Workload.Faults) ||
+		result.Violations.Count > 0 && len(result.Violations.Examples) == 0 {
+		return nil, fmt.Errorf("%s: the timeline, the faults or the violations are incomplete", path)
 	}
 	for name, latencies := range result.Tiles {
 		if latencies == nil {
@@ -239,7 +251,7 @@ func MergeResults(results []*Result) (*Result, error) {
 	merged := newResult(first.Workload)
 	merged.Cluster, merged.StartAt, merged.ShardCount = first.Cluster, first.StartAt, first.ShardCount
 	for index, result := range results {
-		if result.Workload != first.Workload || result.Cluster != first.Cluster || result.ShardCount != first.ShardCount || !result.StartAt.Equal(first.StartAt) {
+		if !reflect.DeepEqual(result.Workload, first.Workload) || result.Cluster != first.Cluster || result.ShardCount != first.ShardCount || !result.StartAt.Equal(first.StartAt) {
 			return nil, fmt.Errorf("result %d differs from result 1 in its workload, cluster, shard count or start time", index+1)
 		}
 		for _, shardIndex := range result.ShardIndexes {

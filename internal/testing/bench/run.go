@@ -18,6 +18,7 @@ import (
 
 const (
 	// cooldown separates the load from the final reads, which would delay the last writes' agreement.
+	// After a fault that outlasts the load they start at once, because they time the convergence.
 	cooldown = time.Second
 	// finalEventTimeout bounds the wait for agreed events once all tiles hold the same cells.
 	finalEventTimeout = 10 * time.Second
@@ -47,6 +48,8 @@ type Options struct {
 	Pauser Pauser
 	// Partitioner, if set, lets the run carry out the partition that the workload declares.
 	Partitioner Partitioner
+	// FaultInjector, if set, lets the run carry out Workload.Faults.
+	FaultInjector FaultInjector
 	// OnStart, if set, receives the time at which the warm-up begins. It must not block. Its caller may
 	// carry out the partition itself.
 	OnStart func(time.Time)
@@ -89,7 +92,7 @@ type run struct {
 	abort context.CancelCauseFunc
 
 	errors, violations sharedFindings
-	// mutex guards result and history.predecessors while the load runs.
+	// mutex guards result, history.writes and history.predecessors while the load runs.
 	mutex   sync.Mutex
 	result  *Result
 	history history
@@ -108,6 +111,9 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	}
 	if workload.HealAt != 0 && options.Partitioner == nil && options.OnStart == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--heal-at needs --cut-tiles, or --start-at for a partition that something else makes")
+	}
+	if len(workload.Faults) > 0 && options.FaultInjector == nil && options.StartAt.IsZero() {
+		return nil, errors.New("--fault on an existing cluster needs --start-at, shared with whatever injects the faults")
 	}
 	options.SamplesEverySecond = options.SamplesEverySecond || workload.HealAt != 0
 	if workload.Pauses && options.Pauser == nil && options.StartAt.IsZero() {
@@ -165,7 +171,9 @@ func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec con
 }
 
 func (r *run) recordHistory(ctx context.Context) (err error) {
-	tasks := []func(context.Context){r.sendWrites, r.sendOverlapReads, r.sendTileReads, r.sampleUsage, r.applyPauses, r.applyPartition}
+	tasks := []func(context.Context){
+		r.sendWrites, r.sendOutageProbes, r.sendOverlapReads, r.sendTileReads, r.sampleUsage, r.applyPauses, r.applyPartition, r.applyFaults,
+	}
 	if r.options.FloorRate > 0 {
 		r.reportProgress("contacting the floor responders")
 		var probes *floorProbes
@@ -190,12 +198,13 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 
 	r.reportProgress("reading the final cells of every tile")
 	var divergent []*stripState
-	if r.history.final, divergent, err = r.readState(ctx); err != nil {
+	if r.history.final, divergent, err = r.readState(ctx, func() { r.recordConvergence(r.readClock()) }); err != nil {
 		return err
 	}
 	r.history.divergentStrips = map[*strip]bool{}
 	for _, state := range divergent {
 		r.history.divergentStrips[state.strip] = true
+		r.recordConvergence(never)
 		r.violations.addf("%v after the load: %v", r.options.SettleTimeout, state.checkConverged())
 	}
 	// The second agreed event comes from a read that began after the first, and so after convergence.
@@ -215,15 +224,22 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	return ctx.Err()
 }
 
+// recordConvergence counts a strip that was found identical at all its tiles, if a fault outlasted the load.
+func (r *run) recordConvergence(identicalAt time.Duration) {
+	if end := r.getLastFaultEnd(); end >= r.Duration {
+		r.result.Latencies[FaultEndToIdentical].Record(subtractTime(identicalAt, r.Warmup+end))
+	}
+}
+
 // readState uses a client of its own, so that its connections to all tiles of the wide strips are closed
 // during the load.
-func (r *run) readState(ctx context.Context) ([]observation, []*stripState, error) {
+func (r *run) readState(ctx context.Context, onConverged func()) ([]observation, []*stripState, error) {
 	store, err := r.connect(ctx, 0, nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer store.Close()
-	return r.readConvergedState(ctx, store, r.options.SettleTimeout)
+	return r.readConvergedState(ctx, store, r.options.SettleTimeout, onConverged)
 }
 
 func (r *run) prepareKeys(ctx context.Context) (err error) {
@@ -235,7 +251,7 @@ func (r *run) prepareKeys(ctx context.Context) (err error) {
 	}
 	r.reportProgress("reading the initial cells of every tile")
 	var divergent []*stripState
-	if r.history.initial, divergent, err = r.readState(ctx); err != nil {
+	if r.history.initial, divergent, err = r.readState(ctx, func() {}); err != nil {
 		return err
 	}
 	if len(divergent) > 0 {
@@ -278,6 +294,8 @@ func (r *run) sendLoad(ctx context.Context, tasks []func(context.Context)) error
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
-	_ = sleepUntil(ctx, time.Now().Add(cooldown)) // The cause is returned below.
+	if r.getLastFaultEnd() < r.Duration {
+		_ = sleepUntil(ctx, time.Now().Add(cooldown)) // The cause is returned below.
+	}
 	return context.Cause(ctx)
 }

@@ -85,6 +85,25 @@ func TestRunOnRealNodes(t *testing.T) {
 		}
 	})
 
+	t.Run("a killed machine has an outage for each of its tiles", func(t *testing.T) {
+		workload, options := workload, options
+		workload.Duration, options.FaultInjector = 3*time.Second, cluster
+		workload.Faults = []Fault{{Kind: FaultKill, Machine: "m0", Start: 2 * time.Second, End: 3 * time.Second}}
+		result, err := Run(t.Context(), workload, options)
+		if err != nil || result.Err() != nil {
+			t.Fatalf("error is %v, expected a result with no violation: %+v", err, result)
+		}
+		outages := reloadResult(t, result).Faults[0].Tiles
+		for _, route := range cluster.Topology.Routes {
+			if outage := outages[route.Tile]; (outage.Outage > 0 && outage.Healthy > 0) != (route.Node.Machine == "m0") {
+				t.Errorf("tile %q on machine %q has %+v, expected times exactly for the tiles of m0", route.Tile, route.Node.Machine, outage)
+			}
+		}
+		if identical := result.Latencies[FaultEndToIdentical]; identical.getCount() != int64(result.Cluster.StripCount) || identical.infiniteCount > 0 {
+			t.Errorf("%d of %d timed strips never converged, expected none of %d", identical.infiniteCount, identical.getCount(), result.Cluster.StripCount)
+		}
+	})
+
 	t.Run("a value that the run did not write fails it", func(t *testing.T) {
 		p := createPlan(t, newModel(cluster.Topology), workload, options.Shard)
 		store, err := (&run{plan: p, options: options}).connect(t.Context(), time.Minute, nil)

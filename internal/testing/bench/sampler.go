@@ -16,6 +16,7 @@ const (
 	streamTileReads
 	streamCut
 	streamProbes
+	streamOutageProbes
 )
 
 func newRandom(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }

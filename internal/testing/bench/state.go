@@ -18,7 +18,7 @@ const (
 	// preloadBatchSize keeps a request well within the commit timeout on a slow machine.
 	preloadBatchSize = 1000
 	// convergencePollInterval is the time between two reads of the strips that still differ.
-	convergencePollInterval = 500 * time.Millisecond
+	convergencePollInterval = 50 * time.Millisecond
 )
 
 var digestSeed = maphash.MakeSeed()
@@ -87,8 +87,9 @@ func (s *stripState) checkConverged() error {
 
 // readConvergedState reads each strip at every tile that shares it, until they all hold the same
 // siblings or timeout has passed. It returns the siblings of the strips that converged, and the others.
-// The reads are local, so they do not cause the convergence that they check.
-func (p *plan) readConvergedState(ctx context.Context, store *client.Client, timeout time.Duration) (siblings []observation, divergent []*stripState, err error) {
+// The reads are local, so they do not cause the convergence that they check. It calls onConverged
+// for each strip that it finds converged.
+func (p *plan) readConvergedState(ctx context.Context, store *client.Client, timeout time.Duration, onConverged func()) (siblings []observation, divergent []*stripState, err error) {
 	deadline := time.Now().Add(timeout)
 	for _, s := range p.strips {
 		divergent = append(divergent, &stripState{strip: s, digests: make([]uint64, len(s.members)), failures: make([]error, len(s.members))})
@@ -100,6 +101,7 @@ func (p *plan) readConvergedState(ctx context.Context, store *client.Client, tim
 			isConverged := state.checkConverged() == nil
 			if isConverged {
 				siblings = append(siblings, state.siblings...)
+				onConverged()
 			}
 			return isConverged
 		})

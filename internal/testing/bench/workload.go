@@ -75,6 +75,8 @@ type Workload struct {
 	// CutAt and HealAt, unless 0, declare a partition, as times in the measured interval.
 	CutAt  time.Duration `json:"cut_at_ns"`
 	HealAt time.Duration `json:"heal_at_ns"`
+	// Faults declares the failures of machines, in the order of their starts.
+	Faults []Fault `json:"faults,omitempty"`
 }
 
 // NewWorkload returns the city load, scaled to tileCount tiles.
@@ -132,7 +134,7 @@ func (w Workload) Validate() error {
 	if w.Watch != WatchOne && w.Watch != WatchBoth && w.Watch != WatchNone {
 		failures = append(failures, fmt.Errorf("--watch is %q, expected one, both or none", w.Watch))
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, w.validateFaults())...)
 }
 
 // getSecond returns the index in the timeline of a time since the start of the run, and whether that

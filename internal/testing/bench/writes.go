@@ -100,6 +100,8 @@ type writeSender struct {
 	messages []*sheafv1.Write
 	// onComplete is called after each request has its outcome.
 	onComplete func()
+	// probeNumber is copied to each writeRecord.
+	probeNumber int32
 }
 
 func (r *run) newWriteSender(onComplete func()) *writeSender {
@@ -107,6 +109,8 @@ func (r *run) newWriteSender(onComplete func()) *writeSender {
 	for range r.BatchSize {
 		s.messages = append(s.messages, &sheafv1.Write{})
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.history.writes = append(r.history.writes, s.records)
 	return s
 }
@@ -117,7 +121,7 @@ func (s *writeSender) sendBatch(ctx context.Context, batch []plannedWrite) {
 		field, message := s.getField(planned.key), s.messages[index]
 		message.Strip, message.Field, message.Key, message.Value = planned.route.strip.name, field.Name, s.getKeyName(planned.key), planned.value
 		records[index] = s.records.add(writeRecord{
-			key: planned.key, routeIndex: planned.route.index, scheduledAt: planned.scheduledAt,
+			key: planned.key, routeIndex: planned.route.index, scheduledAt: planned.scheduledAt, probeNumber: s.probeNumber,
 			value: planned.route.member.computeFingerprint(field, decodeValue(planned.value)),
 		})
 	}

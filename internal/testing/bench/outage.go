@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A quiet tile gets too few writes of the load to time an outage, so each tile of a failing machine also
+// gets outage probes: writes at a fixed interval around the fault. The probe that meets the fault waits
+// for the whole outage, which is therefore the longest time from a probe's scheduled send until it is both
+// acknowledged and agreed. That needs only the generator's clock, and it also finds an outage that begins
+// some time after a signal.
+const (
+	// outageProbeInterval is about one healthy write-to-agreed on a real network, so a probe is in flight
+	// at the fault. A shorter one would make the probes the largest load of a one-core machine.
+	outageProbeInterval = 10 * time.Millisecond
+	// minOutageProbeSpacing limits the probes of a machine with many tiles to 10,000 a second.
+	minOutageProbeSpacing = 100 * time.Microsecond
+	// The probes of a fault are scheduled in outageWindow, from outageLead before its declared start. That
+	// covers the clock skew and the delay of an external injector. The window before it is the healthy reference.
+	outageLead   = 200 * time.Millisecond
+	outageWindow = time.Second
+)
+
+// TileOutage holds the longest latency of one tile's probes, before a fault and during it.
+type TileOutage struct {
+	Healthy time.Duration `json:"healthy_ns"`
+	Outage  time.Duration `json:"outage_ns"`
+}
+
+// FaultResult measures one fault of the workload.
+type FaultResult struct {
+	// Tiles holds the tiles that the topology file puts on the fault's machine.
+	Tiles map[string]TileOutage `json:"tiles"`
+	// The rest covers the writes to all tiles, from this fault until the next one. SlowestWrite is the
+	// longest write-to-agreed of the load, with probes and wide strips left out.
+	FailedWriteCount int64         `json:"failed_write_count"`
+	SlowestWrite     time.Duration `json:"slowest_write_ns"`
+}
+
+func (f *FaultResult) addTile(name string, outage TileOutage) {
+	if f.Tiles == nil {
+		f.Tiles = map[string]TileOutage{}
+	}
+	f.Tiles[name] = TileOutage{max(f.Tiles[name].Healthy, outage.Healthy), max(f.Tiles[name].Outage, outage.Outage)}
+}
+
+func (f *FaultResult) merge(other FaultResult) {
+	for name, outage := range other.Tiles {
+		f.addTile(name, outage)
+	}
+	f.FailedWriteCount, f.SlowestWrite = f.FailedWriteCount+other.FailedWriteCount, max(f.SlowestWrite, other.SlowestWrite)
+}
+
+// selectOutageRoutes returns one route for each tile of machine: that of its busiest border, if it has one.
+func (c *cityPlan) selectOutageRoutes(machine string) []*route {
+	isPreferred := func(r, other *route) bool {
+		if isBorder := len(r.strip.members) == 2; isBorder != (len(other.strip.members) == 2) {
+			return isBorder
+		}
+		return r.rate > other.rate
+	}
+	selected := make([]*route, len(c.model.tiles))
+	for _, r := range c.routes {
+		if t := r.member.tile; t.node.machine == machine && (selected[t.index] == nil || isPreferred(r, selected[t.index])) {
+			selected[t.index] = r
+		}
+	}
+	return slices.DeleteFunc(selected, func(r *route) bool { return r == nil })
+}
+
+// getWindowStart returns the time since the start of the run at which the probes of f count as its outage.
+func (w Workload) getWindowStart(f Fault) time.Duration { return w.Warmup + f.Start - outageLead }
+
+// sendOutageProbes returns when every probe of every fault has its outcome.
+func (r *run) sendOutageProbes(ctx context.Context) {
+	var group sync.WaitGroup
+	for index := range r.Faults {
+		sender := r.newWriteSender(group.Done)
+		sender.probeNumber = int32(index + 1)
+		group.Go(func() { sender.probeFault(ctx, index, &group) })
+	}
+	group.Wait()
+}
+
+func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *sync.WaitGroup) {
+	routes, random := s.outageRoutes[faultIndex], s.newRandom(streamOutageProbes, faultIndex)
+	if len(routes) == 0 {
+		return
+	}
+	spacing, windowStart := max(outageProbeInterval/time.Duration(len(routes)), minOutageProbeSpacing), s.getWindowStart(s.Faults[faultIndex])
+	for index, at := 0, windowStart-outageWindow; at < windowStart+outageWindow; index, at = index+1, at+spacing {
+		route := routes[index%len(routes)]
+		firstKey, isOwned := s.firstKeys[route.strip.name]
+		if !isOwned {
+			continue
+		}
+		if sleepUntil(ctx, s.startAt.Add(at)) != nil {
+			return
+		}
+		key := firstKey + uint32(random.IntN(s.KeysPerStrip))
+		requests.Add(1)
+		s.sendBatch(ctx, []plannedWrite{{route, key, drawValue(random, s.getField(key)), at}})
+	}
+}
+
+// countFaultWrite adds a probe or a write of the load to the results of the faults.
+func (a *analyzer) countFaultWrite(w *writeRecord, acknowledgedAt, agreedAt time.Duration) {
+	r, latency := a.routes[w.routeIndex], subtractTime(acknowledgedAt, w.scheduledAt)
+	if r.watcherIndex != noWatcher {
+		latency = max(latency, subtractTime(agreedAt, w.scheduledAt))
+	}
+	if index := int(w.probeNumber) - 1; index >= 0 {
+		outage := TileOutage{Outage: latency}
+		if w.scheduledAt < a.getWindowStart(a.Faults[index]) {
+			outage = TileOutage{Healthy: latency}
+		}
+		a.result.Faults[index].addTile(r.member.tile.name, outage)
+	}
+	for index, f := range slices.Backward(a.Faults) {
+		if w.scheduledAt < a.getWindowStart(f) {
+			continue
+		}
+		result := &a.result.Faults[index]
+		if w.outcome != outcomeCommitted {
+			result.FailedWriteCount++
+		}
+		if w.probeNumber == 0 && len(r.strip.members) <= maxJunctionTiles {
+			result.SlowestWrite = max(result.SlowestWrite, latency)
+		}
+		return
+	}
+}
+
+func convertToMilliseconds(latency time.Duration) Figure {
+	if latency == never {
+		return Figure(math.Inf(1))
+	}
+	return Figure(latency) / Figure(time.Millisecond)
+}
+
+func (r *Result) writeFaults(table io.Writer) {
+	if len(r.Faults) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\toutage: median tile\tworst tile\tbefore: worst tile\tfailed writes\tslowest write")
+	for index, result := range r.Faults {
+		var healthy, outages []float64
+		for _, t := range result.Tiles {
+			healthy, outages = append(healthy, float64(convertToMilliseconds(t.Healthy))), append(outages, float64(convertToMilliseconds(t.Outage)))
+		}
+		median, worst := computeMedianAndMax(outages)
+		_, worstHealthy := computeMedianAndMax(healthy)
+		fmt.Fprintf(table, "%v\t%d\t%v\t%v\t%v\t%d\t%v\n", r.Workload.Faults[index], len(result.Tiles), median, worst, worstHealthy,
+			result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite))
+	}
+}

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"reflect"
+	"testing"
+	"time"
+)
+
+func TestFaultsAreParsedAndValidated(t *testing.T) {
+	validate := func(texts ...string) error {
+		workload := NewWorkload(10)
+		for _, text := range texts {
+			fault, err := ParseFault(text)
+			if err != nil {
+				return err
+			}
+			workload.Faults = append(workload.Faults, fault)
+		}
+		return workload.Validate()
+	}
+	if err := validate("kill:rack-1@2s-5s", "cut:m1@3s-1m", "cut:m2@4s-1m", "stop:rack-1@6s-7s"); err != nil {
+		t.Errorf("error is %v, expected none", err)
+	}
+	for _, texts := range [][]string{
+		{"kill:m0"}, {"kill:m0@2-3"}, {"melt:m0@2s-3s"}, {"kill:m0@1s-3s"}, {"kill:m0@3s-3s"}, {"kill:m0@20s-21s"},
+		{"kill:m0@5s-6s", "kill:m1@2s-3s"}, {"kill:m0@2s-6s", "stop:m0@5s-7s"}, {"cut:m0@2s-6s", "cut:m1@5s-7s"},
+	} {
+		if validate(texts...) == nil {
+			t.Errorf("%q was accepted, expected an error", texts)
+		}
+	}
+}
+
+func TestOutageIsTheSlowestProbeOfTheFaultsWindow(t *testing.T) {
+	const ms = time.Millisecond
+	p := createPairPlan(t)
+	p.Duration, p.Faults = 10*time.Second, []Fault{{FaultKill, "m0", 2000 * ms, 3000 * ms}, {FaultStop, "m1", 6000 * ms, 7000 * ms}}
+	var h history
+	var writes []writeRecord
+	var events []observation
+	var previous version
+	addWrite := func(origin, probeNumber int32, scheduledAt, acknowledgedAt, agreedAt time.Duration) {
+		v := version{previous.timestamp + 1, origin}
+		w := commitWrite(v, previous)
+		w.probeNumber, w.scheduledAt, w.completedAt = probeNumber, scheduledAt*ms, acknowledgedAt*ms
+		writes, events, h.final, previous = append(writes, w), append(events, listSiblings(agreedAt, v)...), listSiblings(0, v), v
+	}
+	addWrite(0, 1, 1500, 1504, 1509)
+	addWrite(0, 1, 1995, 2150, 2195)
+	addWrite(0, 1, 2100, 2330, 2196) // The acknowledgement arrives after the agreed event.
+	addWrite(1, 0, 4000, 4010, 4070)
+	writes = append(writes, writeRecord{routeIndex: 1, probeNumber: 2, scheduledAt: 6000 * ms, outcome: outcomeRefused})
+	h.writes, h.events = wrapSlice(writes), wrapSlice(events)
+
+	result := newResult(p.Workload)
+	analyzeHistory(p, &h, nil, result)
+	expected := []FaultResult{
+		{Tiles: map[string]TileOutage{"a": {Healthy: 9 * ms, Outage: 230 * ms}}, SlowestWrite: 70 * ms},
+		{Tiles: map[string]TileOutage{"b": {Outage: never}}, FailedWriteCount: 1},
+	}
+	if err := result.Err(); err != nil || !reflect.DeepEqual(result.Faults, expected) {
+		t.Errorf("faults are %+v with error %v, expected %+v", result.Faults, err, expected)
+	}
+	if count := result.Latencies[Agreed].getCount(); count != 1 {
+		t.Errorf("write-to-agreed counts %d writes, expected only the one that is not a probe", count)
+	}
+}

@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -16,93 +19,143 @@ const (
 	lookupTimeout = 15 * time.Second
 )
 
-// peerAddress is the address that the topology gives for a peer.
+// The indexes of an addressPair.
+const (
+	familyIPv4 = iota
+	familyIPv6
+)
+
+// addressPair holds at most one address of each family. A zone is always a decimal interface index.
+type addressPair [2]netip.AddrPort
+
+func getFamily(address netip.AddrPort) int {
+	if address.Addr().Is4() {
+		return familyIPv4
+	}
+	return familyIPv6
+}
+
+// add keeps the first address of each family.
+func (a *addressPair) add(address netip.AddrPort) {
+	address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+	if entry := &a[getFamily(address)]; !entry.IsValid() {
+		*entry = address
+	}
+}
+
+func (a *addressPair) isEmpty() bool { return *a == addressPair{} }
+
+// selectAddress returns the address of the preferred family, or else the other one.
+func (a *addressPair) selectAddress(preferredFamily int) netip.AddrPort {
+	return cmp.Or(a[preferredFamily], a[1-preferredFamily])
+}
+
+// peerAddress is the resolved form of a node's peer_address.
 type peerAddress struct {
-	// address is invalid until the first lookup of a host name succeeds.
-	address      netip.AddrPort
-	isHostName   bool
+	// addresses is empty until the first lookup succeeds, if needsLookup is set.
+	addresses addressPair
+	// needsLookup is set for a host name, and for an IPv6 zone, whose interface index can change.
+	needsLookup  bool
 	isLookingUp  bool
 	nextLookupAt time.Time
 }
 
 type lookupResult struct {
-	peer    topology.NodeID
-	address netip.AddrPort
-	err     error
+	peer      topology.NodeID
+	addresses addressPair
+	err       error
 }
 
-func parsePeerAddress(hostPort string) peerAddress {
+func parsePeerAddress(hostPort string) (parsed peerAddress) {
 	address, err := netip.ParseAddrPort(hostPort)
-	return peerAddress{address: unmapAddress(address), isHostName: err != nil}
+	if parsed.needsLookup = err != nil || address.Addr().Zone() != ""; !parsed.needsLookup {
+		parsed.addresses.add(address)
+	}
+	return parsed
 }
 
-func unmapAddress(address netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-}
-
-// checkSilence runs before each send. A peer that stays silent may have moved to another host.
+// checkSilence runs before each send. If the session's address stays silent, the peer's address may
+// have changed, or a firewall may reject this node's source address because its own has.
 func (e *endpoint) checkSilence(p *peer) {
 	if !p.silenceDeadline.IsZero() {
 		if e.now.Before(p.silenceDeadline) {
 			return
 		}
 		e.lookUpAddress(p)
+		e.lookUpAddress(e.self)
 		e.connectIfMoved(p)
 	}
 	p.silenceDeadline = e.now.Add(silenceTimeout)
 }
 
-// connectIfMoved starts a handshake at the peer's address if its session uses another one. The session
+// connectIfMoved starts a handshake at the peer's addresses if its session uses another one. The session
 // stays in use until the handshake succeeds.
 func (e *endpoint) connectIfMoved(p *peer) {
-	if s := p.getSendingSession(); s != nil && p.address.IsValid() && s.address != p.address {
+	if s := p.getSendingSession(); s != nil && !p.addresses.isEmpty() && s.address != p.addresses[getFamily(s.address)] {
 		e.connect(p)
 	}
 }
 
 func (e *endpoint) lookUpAddress(p *peer) {
-	if p.isHostName && !p.isLookingUp && !e.now.Before(p.nextLookupAt) {
+	if p.needsLookup && !p.isLookingUp && !e.now.Before(p.nextLookupAt) {
 		p.isLookingUp = true
 		e.startLookup(p.Peer)
 	}
 }
 
-// completeLookup keeps the previous address if the lookup failed, so that a DNS outage cuts no link.
+// completeLookup keeps the previous addresses if the lookup failed, so that a DNS outage cuts no link.
 func (e *endpoint) completeLookup(result lookupResult) {
-	p := e.peers[result.peer]
+	p := cmp.Or(e.peers[result.peer], e.self)
 	p.isLookingUp, p.nextLookupAt = false, e.now.Add(lookupInterval)
-	if result.err != nil {
+	if result.err == nil {
+		p.addresses = result.addresses
+		e.connectIfMoved(p)
+	} else if p != e.self { // behind address translation, a node need not resolve its own name
 		e.warningLimiter.Do(func() {
 			e.logger.Warn("cannot resolve a peer address", "peer", p.Name, "peer_address", p.PeerAddress, "error", result.err)
 		})
-		return
 	}
-	p.address = result.address
-	e.connectIfMoved(p)
 }
 
-// resolveAddress resolves host:port. It prefers IPv4, as net.Listen does for the same name.
-func resolveAddress(ctx context.Context, hostPort string) (netip.AddrPort, error) {
+// resolveAddress resolves host:port.
+func resolveAddress(ctx context.Context, hostPort string) (addresses addressPair, err error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	host, service, err := net.SplitHostPort(hostPort)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return addresses, err
 	}
 	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return addresses, err
 	}
-	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	chosen := addresses[0]
-	for _, address := range addresses {
-		if address.Unmap().Is4() {
-			chosen = address.Unmap()
-			break
+	records, err := net.DefaultResolver.LookupIPAddr(ctx, host) // LookupNetIP drops the zone
+	for _, record := range records {
+		ip, _ := netip.AddrFromSlice(record.IP)
+		// The kernel ignores the zone of any other address, and reports none for its packets.
+		if record.Zone != "" && ip.IsLinkLocalUnicast() {
+			var zone string
+			if zone, err = resolveZone(record.Zone); err != nil {
+				continue
+			}
+			ip = ip.WithZone(zone)
 		}
+		addresses.add(netip.AddrPortFrom(ip, uint16(port)))
 	}
-	return netip.AddrPortFrom(chosen, uint16(port)), nil
+	if addresses.isEmpty() {
+		return addresses, err
+	}
+	return addresses, nil
+}
+
+// resolveZone returns the decimal index of the interface that zone names.
+func resolveZone(zone string) (string, error) {
+	if index, err := strconv.ParseUint(zone, 10, 32); err == nil {
+		return strconv.FormatUint(index, 10), nil
+	}
+	link, err := net.InterfaceByName(zone)
+	if err != nil {
+		return "", fmt.Errorf("zone %q: %w", zone, err)
+	}
+	return strconv.Itoa(link.Index), nil
 }

@@ -40,6 +40,8 @@ type endpoint struct {
 
 	now    time.Time
 	outbox outbox
+	// self holds this node's own addresses, which are the source of its packets. It has no session.
+	self *peer
 	// peers holds only the nodes that this one has exchanged packets with.
 	peers map[topology.NodeID]*peer
 	// waitingPeers holds the peers whose handshake needs a timer.
@@ -77,6 +79,7 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		identity:         identity,
 		logger:           logger,
 		startLookup:      startLookup,
+		self:             &peer{Peer: local.Self, peerAddress: parsePeerAddress(local.Self.PeerAddress)},
 		peers:            map[topology.NodeID]*peer{},
 		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
 		warningLimiter:   rate.Sometimes{Interval: 10 * time.Second},
@@ -223,8 +226,9 @@ func (e *endpoint) receiveData(p *peer, h header, packet []byte, source netip.Ad
 		s.response = nil
 		e.adoptSession(p, s, source)
 	}
-	// A process that resumes on its old host must not hide the silence of its stopped replacement.
-	if s.address == p.sessions[len(p.sessions)-1].address {
+	// Only a packet from the address that this node sends to shows that the peer still has it. A peer whose
+	// address has changed, or a process that resumes on its old host, sends from another.
+	if source == p.sessions[len(p.sessions)-1].address {
 		p.silenceDeadline = time.Time{}
 	}
 	return payload

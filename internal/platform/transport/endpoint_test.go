@@ -327,7 +327,7 @@ func TestHostNameIsResolvedAgainAfterSilence(t *testing.T) {
 		n.advanceClock(0)
 	}
 	n.send(0, "before")
-	completeLookup(1, lookupResult{peer: 2, address: n.addresses[1]})
+	completeLookup(1, lookupResult{peer: 2, addresses: addressPair{n.addresses[1]}})
 	n.expectReceived(1, "before")
 
 	n.send(0, "unanswered")
@@ -340,7 +340,7 @@ func TestHostNameIsResolvedAgainAfterSilence(t *testing.T) {
 	n.restart(1)
 	n.advanceClock(silenceTimeout)
 	n.send(0, "lost")
-	completeLookup(3, lookupResult{peer: 2, address: n.addresses[1]})
+	completeLookup(3, lookupResult{peer: 2, addresses: addressPair{n.addresses[1]}})
 	n.expectReceived(1)
 	n.expectConnected()
 }

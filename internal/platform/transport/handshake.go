@@ -94,7 +94,7 @@ func (e *endpoint) connect(p *peer) {
 
 // transmitInitiation sends the initiation if it is due, and returns when to call it again.
 func (e *endpoint) transmitInitiation(p *peer) time.Time {
-	if !p.address.IsValid() {
+	if p.addresses.isEmpty() {
 		e.lookUpAddress(p)
 		return e.now.Add(maxRetransmitInterval)
 	}
@@ -103,7 +103,13 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 	}
 	i := p.initiation
 	if !e.now.Before(i.nextTransmitAt) {
-		e.outbox.pushHandshake(p.address, i.packet)
+		// IPv4 is preferred, as net.Listen prefers it for the same name. A retransmission also tries IPv6,
+		// because either host may lack IPv4. The family of the first response selects the address.
+		preferred := p.addresses.selectAddress(familyIPv4)
+		e.outbox.pushHandshake(preferred, i.packet)
+		if other := p.addresses.selectAddress(familyIPv6); other != preferred && i.retransmitInterval > minRetransmitInterval {
+			e.outbox.pushHandshake(other, i.packet)
+		}
 		i.nextTransmitAt = e.now.Add(i.retransmitInterval)
 		i.retransmitInterval = min(2*i.retransmitInterval, maxRetransmitInterval)
 	}
@@ -192,7 +198,8 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		return
 	}
 	s := newSession(i.index, toResponder, fromResponder, e.now)
-	e.adoptSession(p, s, p.address) // source may be another interface of the peer, which no route need reach
+	// source itself may be another interface of the peer, which no route need reach.
+	e.adoptSession(p, s, p.addresses.selectAddress(getFamily(source)))
 	if s.sentCount == 0 {
 		e.pushData(s, wire.ClassCommit, nil)
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"math/bits"
 	"net/netip"
+	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -18,22 +19,33 @@ type messageHeader struct {
 // messageSlot holds what a messageHeader points to.
 type messageSlot struct {
 	vector unix.Iovec
-	// control has room for two control messages with a 32-bit value. It follows vector for alignment.
-	control [48]byte
+	// control has room for two control messages with a 32-bit value and one with a source address. It
+	// follows vector for alignment.
+	control [88]byte
 	// address also has room for the IPv4 form.
 	address unix.RawSockaddrInet6
 	// packetCount is the number of segments in a message to send.
 	packetCount int
+	// sourceControlSize is the size of the last control message if that sets the source address, or 0.
+	sourceControlSize int
 }
 
 // putControlMessage writes one control message and returns its padded size.
-func putControlMessage[Value uint16 | uint32](buffer []byte, level, option int32, value Value) int {
+func putControlMessage[Value uint16 | uint32 | unix.Inet4Pktinfo | unix.Inet6Pktinfo](buffer []byte, level, option int32, value Value) int {
 	valueSize := int(unsafe.Sizeof(value))
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&buffer[0]))
 	header.Level, header.Type = level, option
 	header.SetLen(unix.CmsgLen(valueSize))
 	*(*Value)(unsafe.Pointer(&buffer[unix.CmsgLen(0)])) = value
 	return unix.CmsgSpace(valueSize)
+}
+
+// putSourceAddress writes the control message that sets a packet's source, and returns its padded size.
+func putSourceAddress(buffer []byte, source netip.Addr) int {
+	if source.Is4() { // also on a dual-stack socket
+		return putControlMessage(buffer, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: source.As4()})
+	}
+	return putControlMessage(buffer, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: source.As16()})
 }
 
 func (m *messageSlot) fillHeader(header *messageHeader, message []byte, addressSize uint32, controlSize int) {
@@ -50,6 +62,10 @@ func (m *messageSlot) setAddress(address netip.AddrPort, isIPv6Socket bool) uint
 	port := convertByteOrder(address.Port())
 	if isIPv6Socket || !address.Addr().Is4() {
 		m.address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: port, Addr: address.Addr().As16()}
+		if zone := address.Addr().Zone(); zone != "" {
+			index, _ := strconv.ParseUint(zone, 10, 32) // resolveZone and getAddress write only decimal zones
+			m.address.Scope_id = uint32(index)
+		}
 		return unix.SizeofSockaddrInet6
 	}
 	*m.getIPv4Address() = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: port, Addr: address.Addr().As4()}
@@ -60,6 +76,8 @@ func (m *messageSlot) getAddress() netip.AddrPort {
 	ip := netip.AddrFrom16(m.address.Addr).Unmap()
 	if m.address.Family == unix.AF_INET {
 		ip = netip.AddrFrom4(m.getIPv4Address().Addr)
+	} else if m.address.Scope_id != 0 {
+		ip = ip.WithZone(strconv.FormatUint(uint64(m.address.Scope_id), 10))
 	}
 	return netip.AddrPortFrom(ip, convertByteOrder(m.address.Port))
 }

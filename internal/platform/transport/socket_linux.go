@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,9 @@ const (
 	// maxSegmentCount is the number of packets in one segmented message (UDP_SEGMENT). The message must
 	// fit in a UDP length, and a firewall or queue that drops it drops all of its packets.
 	maxSegmentCount = 16
+	// sourceRetryInterval is how long the kernel chooses the source address after it has refused the
+	// topology's. Behind address translation it always refuses, which costs one failed batch per interval.
+	sourceRetryInterval = time.Second
 )
 
 // ClassCodePoints holds the DSCP of each class: EF, CS4 and AF11.
@@ -40,6 +44,10 @@ type socket struct {
 	descriptor uintptr
 	isIPv6     bool
 	canSegment bool
+	// isWildcard is set if the socket is bound to every address, so that each message must name its source.
+	isWildcard bool
+	// sourceRetryAt holds, by family, when the topology's address is next tried as the source.
+	sourceRetryAt [2]time.Time
 	// receiveBufferBytes is what the kernel granted of socketBufferBytes.
 	receiveBufferBytes int
 	counters           *counters
@@ -65,7 +73,7 @@ func newSocket(connection *net.UDPConn, counters *counters) (*socket, error) {
 	if err = errors.Join(err, controlErr); err != nil {
 		return nil, err
 	}
-	s := &socket{descriptor: uintptr(descriptor), counters: counters}
+	s := &socket{descriptor: uintptr(descriptor), counters: counters, isWildcard: connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified()}
 	if err = s.configure(descriptor); err == nil {
 		// The buffer is mapped outside the Go heap, which would clear it and count it towards its goal.
 		s.receiveBuffer, err = unix.Mmap(-1, 0, receiveBatchSize*maxMessageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
@@ -156,17 +164,29 @@ func (s *socket) parseControl(control []byte) (segmentSize int) {
 	return segmentSize
 }
 
-// send transmits the outbox. It drops a message that the kernel refuses, as a network would.
-func (s *socket) send(o *outbox) {
+// send transmits the outbox from ownAddresses. It drops a message that the kernel refuses, as a network would.
+func (s *socket) send(now time.Time, o *outbox, ownAddresses *addressPair) {
 	for packets := o.packets; len(packets) > 0; {
 		messageCount := 0
 		for ; messageCount < sendBatchSize && len(packets) > 0; messageCount++ {
 			packetCount := s.countSegments(packets)
-			s.prepareMessage(messageCount, o.buffer, packets[:packetCount])
+			s.prepareMessage(messageCount, o.buffer, packets[:packetCount], s.selectSource(now, ownAddresses, packets[0].address))
 			packets = packets[packetCount:]
 		}
-		s.sendMessages(messageCount)
+		s.sendMessages(now, messageCount)
 	}
+}
+
+// selectSource returns the source address for destination, or the zero value to let the kernel choose.
+// The scopes must match: /etc/hosts often maps a machine's own name to a loopback address.
+func (s *socket) selectSource(now time.Time, ownAddresses *addressPair, destination netip.AddrPort) netip.Addr {
+	family := getFamily(destination)
+	source, target := ownAddresses[family].Addr(), destination.Addr()
+	if !s.isWildcard || now.Before(s.sourceRetryAt[family]) ||
+		source.IsLoopback() != target.IsLoopback() || source.IsLinkLocalUnicast() != target.IsLinkLocalUnicast() {
+		return netip.Addr{}
+	}
+	return source
 }
 
 // countSegments returns how many leading packets form one segmented message: they have one address
@@ -184,7 +204,7 @@ func (s *socket) countSegments(packets []outgoingPacket) int {
 	return count
 }
 
-func (s *socket) prepareMessage(index int, buffer []byte, packets []outgoingPacket) {
+func (s *socket) prepareMessage(index int, buffer []byte, packets []outgoingPacket, source netip.Addr) {
 	first, slot := &packets[0], &s.sendSlots[index]
 	level, option := int32(unix.IPPROTO_IPV6), int32(unix.IPV6_TCLASS)
 	if first.address.Addr().Is4() {
@@ -194,12 +214,15 @@ func (s *socket) prepareMessage(index int, buffer []byte, packets []outgoingPack
 	if len(packets) > 1 {
 		controlSize += putControlMessage(slot.control[controlSize:], unix.SOL_UDP, unix.UDP_SEGMENT, uint16(first.end-first.start))
 	}
-	slot.packetCount = len(packets)
+	slot.packetCount, slot.sourceControlSize = len(packets), 0
+	if source.IsValid() {
+		slot.sourceControlSize = putSourceAddress(slot.control[controlSize:], source)
+	}
 	addressSize := slot.setAddress(first.address, s.isIPv6)
-	slot.fillHeader(&s.sendHeaders[index], buffer[first.start:packets[len(packets)-1].end], addressSize, controlSize)
+	slot.fillHeader(&s.sendHeaders[index], buffer[first.start:packets[len(packets)-1].end], addressSize, controlSize+slot.sourceControlSize)
 }
 
-func (s *socket) sendMessages(messageCount int) {
+func (s *socket) sendMessages(now time.Time, messageCount int) {
 	for index := 0; index < messageCount; index++ {
 		sentCount, errno := s.transferMessages(unix.SYS_SENDMMSG, s.sendHeaders[index:messageCount])
 		packetCount := 0
@@ -210,18 +233,37 @@ func (s *socket) sendMessages(messageCount int) {
 		if index == messageCount {
 			return
 		}
-		// sendmmsg stops at the first failure, and reports its cause only if it sent nothing. EIO and
-		// EINVAL mean that the route cannot segment, for example because its MTU is too small.
-		failedCount := s.sendSlots[index].packetCount
-		switch {
-		case failedCount > 1 && errno == 0:
+		// sendmmsg stops at the first failure, and reports its cause only if it sent nothing.
+		slot := &s.sendSlots[index]
+		if errno == 0 {
 			index-- // send it again, as the first message
 			continue
-		case failedCount > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
+		}
+		// These errors can mean that the source is not an address of this host.
+		if slot.sourceControlSize > 0 && (errno == unix.EINVAL || errno == unix.ENETUNREACH) {
+			if errno = s.sendWithoutSource(now, index); errno == 0 {
+				continue
+			}
+		}
+		// These mean that the route cannot segment, for example because its MTU is too small.
+		if slot.packetCount > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
 			s.canSegment = false
 		}
-		s.counters.drop(dropSendError, failedCount)
+		s.counters.drop(dropSendError, slot.packetCount)
 	}
+}
+
+// sendWithoutSource sends a refused message again from the kernel's choice of address. Success proves
+// that the source address was the cause.
+func (s *socket) sendWithoutSource(now time.Time, index int) syscall.Errno {
+	header, slot := &s.sendHeaders[index], &s.sendSlots[index]
+	header.SetControllen(int(header.Controllen) - slot.sourceControlSize)
+	_, errno := s.transferMessages(unix.SYS_SENDMMSG, s.sendHeaders[index:index+1])
+	if errno == 0 {
+		s.sourceRetryAt[getFamily(slot.getAddress())] = now.Add(sourceRetryInterval)
+		s.counters.sentPackets.Add(uint64(slot.packetCount))
+	}
+	return errno
 }
 
 // transferMessages calls recvmmsg or sendmmsg.

@@ -54,8 +54,8 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	t := &Transport{lookupResults: make(chan lookupResult, len(config.Topology.Nodes)), cancelLookups: cancel}
 	t.endpoint = newEndpoint(config.Topology, config.Identity, config.Logger, func(peer *topology.Peer) {
 		t.lookups.Go(func() {
-			address, err := resolveAddress(ctx, peer.PeerAddress)
-			t.lookupResults <- lookupResult{peer: peer.ID, address: address, err: err}
+			addresses, err := resolveAddress(ctx, peer.PeerAddress)
+			t.lookupResults <- lookupResult{peer: peer.ID, addresses: addresses, err: err}
 			t.Interrupt()
 		})
 	})
@@ -72,6 +72,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 		config.Logger.Info("the peer socket's receive buffer is small, so a pause under load will drop packets; raise net.core.rmem_max",
 			"actual_bytes", t.socket.receiveBufferBytes, "requested_bytes", socketBufferBytes)
 	}
+	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil
 }
 
@@ -130,6 +131,6 @@ func (t *Transport) Send(now time.Time, datagrams []wire.Datagram) {
 }
 
 func (t *Transport) flushOutbox() {
-	t.socket.send(&t.endpoint.outbox)
+	t.socket.send(t.endpoint.now, &t.endpoint.outbox, &t.endpoint.self.addresses)
 	t.endpoint.outbox.reset()
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -80,7 +81,9 @@ func (t *transport) authorize(request *http.Request) {
 	}
 }
 
-func (t *transport) formatBaseURL(address string) string { return t.scheme + "://" + address }
+func (t *transport) formatBaseURL(address string) string {
+	return (&url.URL{Scheme: t.scheme, Host: address}).String() // escapes an IPv6 zone
+}
 
 // dial opens a connection outside the pool.
 func (t *transport) dial(ctx context.Context, address string) (*http.ClientConn, error) {

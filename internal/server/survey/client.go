@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,14 +43,14 @@ func newPeerClient(address string, dial dialFunction, tlsConfig *tls.Config) *pe
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 	}
-	scheme := "https://"
+	baseURL := url.URL{Scheme: "https", Host: address} // String escapes an IPv6 zone
 	if tlsConfig == nil {
-		scheme = "http://"
+		baseURL.Scheme = "http"
 	}
 	transport.Protocols.SetHTTP2(tlsConfig != nil)
 	transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
 	client := &peerClient{transport: transport}
-	client.SurveyServiceClient = sheafv1connect.NewSurveyServiceClient(client, scheme+address,
+	client.SurveyServiceClient = sheafv1connect.NewSurveyServiceClient(client, baseURL.String(),
 		connect.WithReadMaxBytes(maxReportBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return client
 }

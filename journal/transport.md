@@ -75,3 +75,13 @@ new topology. Silence makes a peer try the topology's address again. At first an
 ended the silence. When an old process resumed after its replacement had stopped, its own packets kept
 the peers sending to the replacement's address forever. Silence is now judged for each address
 (`TestSupersededNodeReloads`).
+
+## Refusing the previous release
+
+The protocol version travels in the handshake's unused counter and is part of the Noise prologue. Release dc5f4d6 sends 0
+there and assumes 0, so it fails to decrypt a new initiation and logs a rejected handshake. A new packet kind was rejected
+because that release drops unknown kinds with no log record.
+
+A new node checks an old initiation against the cluster key before it logs the peer. But an old node that still has a session
+never sends one. So a node whose initiations go unanswered for a second also sends a data packet of no session, to which
+every release reacts with an initiation.

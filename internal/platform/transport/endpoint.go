@@ -35,6 +35,8 @@ type endpoint struct {
 	topology *topology.Local
 	identity *credentials.PeerIdentity
 	logger   *slog.Logger
+	// protocolVersion is the constant of that name, except in tests.
+	protocolVersion uint32
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
 	startLookup func(*topology.Peer)
 
@@ -65,6 +67,7 @@ type peer struct {
 	initiation          *initiation
 	responseLimiter     *rate.Limiter
 	nextReconnectAt     time.Time
+	nextVersionErrorAt  time.Time
 
 	queue []wire.Datagram
 	// waitDeadline, unless zero, is when the peer leaves endpoint.waitingPeers and loses its queue.
@@ -78,6 +81,7 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		topology:         local,
 		identity:         identity,
 		logger:           logger,
+		protocolVersion:  protocolVersion,
 		startLookup:      startLookup,
 		self:             &peer{Peer: local.Self, peerAddress: parsePeerAddress(local.Self.PeerAddress)},
 		peers:            map[topology.NodeID]*peer{},

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -278,6 +279,27 @@ func TestWrongCredentialsAreRejected(t *testing.T) {
 					t.Error("no packet was counted as unauthenticated")
 				}
 			})
+		}
+	}
+}
+
+func TestOtherProtocolVersionIsRefusedAndLoggedOnce(t *testing.T) {
+	for source := range 2 {
+		n := newTestNetwork(t)
+		var log strings.Builder
+		n.endpoints[0].logger, n.endpoints[1].protocolVersion = slog.New(slog.NewTextHandler(&log, nil)), protocolVersion-1
+		for range 3 * queueTimeout / minRetransmitInterval {
+			n.send(source, "secret")
+			n.expectReceived(1 - source)
+			n.advanceClock(minRetransmitInterval)
+		}
+		for index, e := range n.endpoints {
+			if p := e.peers[topology.NodeID(2-index)]; len(p.sessions)+len(p.unconfirmedSessions) > 0 {
+				t.Errorf("sender %d: endpoint %d has a session", source, index)
+			}
+		}
+		if actual := log.String(); strings.Count(actual, "stop of the whole cluster") != 1 || !strings.Contains(actual, "peer=n1") {
+			t.Errorf("sender %d: log is %q, expected one record that names n1 and the stop of the whole cluster", source, actual)
 		}
 	}
 }

@@ -29,8 +29,17 @@ import (
 //
 // A simultaneous open yields two sessions. Each side sends on the one that it adopted last and
 // receives on both, so no tie-break is needed.
+//
+// The prologue includes the protocol version, so nodes of different versions derive no common key. A
+// node of version 0 logs such an initiation as a rejected handshake, and does not answer it.
 
 const (
+	// protocolVersion covers the transport and every message above it. Increase it when nodes of the
+	// previous release would misread a message; that upgrade then needs a stop of the whole cluster.
+	protocolVersion = 1
+	// versionErrorInterval is the least time between two log records about one peer's protocol version.
+	versionErrorInterval = time.Minute
+
 	// The initiation is retransmitted unchanged, after an interval that doubles between these bounds.
 	// The first is a few round trips of a city network; the second bounds the delay after a heal.
 	minRetransmitInterval = 10 * time.Millisecond
@@ -66,14 +75,13 @@ type initiation struct {
 	retransmitInterval time.Duration
 }
 
-// newHandshakeState binds the handshake to the session index and to both nodes.
-func (e *endpoint) newHandshakeState(index uint32, initiator, responder topology.NodeID) *noise.HandshakeState {
-	prologue := header{kind: kindInitiation, sessionIndex: index, sender: initiator}.append([]byte("sheafstore"))
+// newHandshakeState binds the handshake to the initiation's header and to the responder.
+func (e *endpoint) newHandshakeState(request header, responder topology.NodeID) *noise.HandshakeState {
 	state, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite:   cipherSuite,
 		Pattern:       noise.HandshakeIX,
-		Initiator:     initiator == e.topology.Self.ID,
-		Prologue:      header{kind: kindResponse, sessionIndex: index, sender: responder}.append(prologue),
+		Initiator:     request.sender == e.topology.Self.ID,
+		Prologue:      newResponseHeader(request, responder).append(request.append([]byte("sheafstore"))),
 		PresharedKey:  e.identity.ClusterKey[:],
 		StaticKeypair: noise.DHKey{Private: e.identity.PrivateKey.Bytes(), Public: e.identity.PrivateKey.PublicKey().Bytes()},
 	})
@@ -83,13 +91,31 @@ func (e *endpoint) newHandshakeState(index uint32, initiator, responder topology
 	return state
 }
 
+func newResponseHeader(request header, responder topology.NodeID) header {
+	return header{kind: kindResponse, sessionIndex: request.sessionIndex, counter: request.counter, sender: responder}
+}
+
 // connect starts a handshake unless one is running, and keeps retransmitting for queueTimeout.
 func (e *endpoint) connect(p *peer) {
 	if p.waitDeadline.IsZero() {
 		e.waitingPeers = append(e.waitingPeers, p)
 		p.waitDeadline = e.now.Add(queueTimeout)
+		if p.initiation != nil && p.initiation.retransmitInterval == maxRetransmitInterval {
+			e.requestInitiation(p)
+		}
 	}
 	e.transmitInitiation(p)
+}
+
+// requestInitiation sends a data packet of no session to a peer that answers no initiation. A running
+// peer of any version reacts with an initiation of its own, which shows its protocol version.
+func (e *endpoint) requestInitiation(p *peer) {
+	packet := append(header{kind: kindData, sender: e.topology.Self.ID}.append(nil), make([]byte, tagSize)...)
+	for _, address := range p.addresses {
+		if address.IsValid() {
+			e.outbox.pushHandshake(address, packet)
+		}
+	}
 }
 
 // transmitInitiation sends the initiation if it is due, and returns when to call it again.
@@ -117,13 +143,13 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 }
 
 func (e *endpoint) newInitiation(p *peer) *initiation {
-	self, index := e.topology.Self.ID, rand.Uint32()&sessionIndexMask
-	state := e.newHandshakeState(index, self, p.ID)
-	packet, _, _, err := state.WriteMessage(header{kind: kindInitiation, sessionIndex: index, sender: self}.append(nil), e.identity.Certificate)
+	request := header{kind: kindInitiation, sessionIndex: rand.Uint32() & sessionIndexMask, counter: e.protocolVersion, sender: e.topology.Self.ID}
+	state := e.newHandshakeState(request, p.ID)
+	packet, _, _, err := state.WriteMessage(request.append(nil), e.identity.Certificate)
 	if err != nil {
 		panic(err) // the first message depends on no input from the peer
 	}
-	return &initiation{index: index, state: state, packet: packet, retransmitInterval: minRetransmitInterval}
+	return &initiation{index: request.sessionIndex, state: state, packet: packet, retransmitInterval: minRetransmitInterval}
 }
 
 // reconnect reacts to a data packet that no session decrypts, usually because this node has restarted.
@@ -144,10 +170,14 @@ func (e *endpoint) reconnect(p *peer) {
 }
 
 func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source netip.AddrPort) {
-	state := e.newHandshakeState(h.sessionIndex, p.ID, e.topology.Self.ID)
+	state := e.newHandshakeState(h, e.topology.Self.ID)
 	certificate, _, _, err := state.ReadMessage(nil, packet[headerSize:])
 	if err != nil {
 		e.rejectHandshake(p, source, err)
+		return
+	}
+	if h.counter != e.protocolVersion {
+		e.rejectVersion(p, h.counter, source)
 		return
 	}
 	initiatorKey := string(state.PeerEphemeral())
@@ -167,7 +197,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.rejectHandshake(p, source, errInvalidCertificate)
 		return
 	}
-	response := header{kind: kindResponse, sessionIndex: h.sessionIndex, sender: e.topology.Self.ID}.append(nil)
+	response := newResponseHeader(h, e.topology.Self.ID).append(nil)
 	response, fromInitiator, toInitiator, err := state.WriteMessage(response, e.identity.Certificate)
 	if err != nil {
 		e.rejectHandshake(p, source, err)
@@ -211,4 +241,16 @@ func (e *endpoint) rejectHandshake(p *peer, source netip.AddrPort, err error) {
 		e.logger.Warn("rejected a peer handshake; check that both nodes use the same credentials and peer addresses",
 			"claimed_peer", p.Name, "source", source, "error", err)
 	})
+}
+
+// rejectVersion reports an initiation that the cluster key has authenticated, so an outsider cannot cause the log record.
+func (e *endpoint) rejectVersion(p *peer, peerVersion uint32, source netip.AddrPort) {
+	e.counters.drop(dropProtocolVersion, 1)
+	if e.now.Before(p.nextVersionErrorAt) {
+		return
+	}
+	p.nextVersionErrorAt = e.now.Add(versionErrorInterval)
+	e.logger.Error("refused a peer that runs a release with another peer protocol; this upgrade needs a stop of the whole cluster: "+
+		"stop every node, then start them all with the newer release",
+		"peer", p.Name, "source", source, "peer_protocol_version", peerVersion, "protocol_version", e.protocolVersion)
 }

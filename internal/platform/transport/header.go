@@ -15,7 +15,7 @@ import (
 //	+------+---------------+---------------+-------------------------------+
 //
 // A data packet continues with the AES-256-GCM ciphertext and tag, whose nonce is the counter. The
-// other kinds continue with a Noise handshake message, and their counter is 0.
+// other kinds continue with a Noise handshake message, and their counter is the sender's protocol version.
 type header struct {
 	kind packetKind
 	// sessionIndex is chosen at random by the initiator. It is scoped to one pair of nodes.
@@ -24,7 +24,7 @@ type header struct {
 	sender       topology.NodeID
 }
 
-// packetKind also versions the protocol: a node ignores the kinds that it does not know.
+// packetKind says what follows the header. A node ignores the kinds that it does not know.
 type packetKind uint8
 
 const (

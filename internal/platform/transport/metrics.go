@@ -17,11 +17,13 @@ const (
 	dropNoSession                         // no handshake completed in time, or the queue was full
 	dropSendError                         // the kernel refused the packet
 	dropUnsendable                        // oversized, or addressed to this node or to none
+	dropProtocolVersion                   // an initiation from a release with another protocolVersion
 	dropReasonCount
 )
 
 var dropReasonNames = [dropReasonCount]string{
 	"unauthenticated", "unknown_session", "replayed", "rate_limited", "receive_overflow", "no_session", "send_error", "unsendable",
+	"protocol_version",
 }
 
 // counters are atomic because metrics are collected on other goroutines.

@@ -7,6 +7,8 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -35,7 +37,7 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 		response.Nodes = append(response.Nodes, route)
 	}
 	for _, route := range local.Routes {
-		response.Tiles = append(response.Tiles, &sheafv1.TileRoute{Name: route.Tile, Node: route.Node.Name, Location: route.Location})
+		response.Tiles = append(response.Tiles, &sheafv1.TileRoute{Name: route.Tile, Node: route.Node.Name, Location: route.Location, Labels: route.Labels})
 	}
 	for _, field := range local.Fields {
 		response.Fields = append(response.Fields, &sheafv1.FieldDefinition{
@@ -48,7 +50,7 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 			if !overlap.IsCoordinator && overlap.NeighbourNode == local.Self {
 				continue // The coordinator's side lists it.
 			}
-			route := &sheafv1.OverlapRoute{Name: overlap.Name, Tiles: survey.ListTiles(overlap)}
+			route := &sheafv1.OverlapRoute{Name: overlap.Name, Tiles: survey.ListTiles(overlap), Restrictions: listRestrictions(overlap, local.Fields)}
 			for _, strip := range overlap.Strips {
 				route.Strips = append(route.Strips, strip.Name)
 			}
@@ -57,4 +59,25 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 	}
 	data, err := proto.Marshal(response)
 	return &encodedMessage{(*sheafv1.GetTopologyResponse)(nil), data}, err
+}
+
+// listRestrictions omits each strip and field whose two maps are the identity.
+func listRestrictions(overlap *topology.LocalOverlap, fields []*topology.Field) (restrictions []*sheafv1.FieldRestriction) {
+	for stripIndex, strip := range overlap.Strips {
+		for _, field := range fields {
+			if pair := overlap.GetRestriction(stripIndex, field); pair != (sheaf.Restriction{}) {
+				restrictions = append(restrictions, &sheafv1.FieldRestriction{
+					Strip: strip.Name, Field: field.Name, Maps: []*sheafv1.RestrictionMap{encodeMap(pair[0]), encodeMap(pair[1])},
+				})
+			}
+		}
+	}
+	return restrictions
+}
+
+func encodeMap(restriction sheaf.Map) *sheafv1.RestrictionMap {
+	if restriction.Reversed {
+		return &sheafv1.RestrictionMap{Scale: -1, Offset: restriction.Offset}
+	}
+	return &sheafv1.RestrictionMap{Scale: 1, Offset: restriction.Offset}
 }

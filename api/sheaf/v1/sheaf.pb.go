@@ -2389,10 +2389,12 @@ func (x *FieldDefinition) GetResidualUnit() float64 {
 }
 
 type OverlapRoute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Tiles         []string               `protobuf:"bytes,2,rep,name=tiles,proto3" json:"tiles,omitempty"`
-	Strips        []string               `protobuf:"bytes,3,rep,name=strips,proto3" json:"strips,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tiles  []string               `protobuf:"bytes,2,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	Strips []string               `protobuf:"bytes,3,rep,name=strips,proto3" json:"strips,omitempty"`
+	// A strip and field with no entry has the identity on both sides.
+	Restrictions  []*FieldRestriction `protobuf:"bytes,4,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2448,6 +2450,129 @@ func (x *OverlapRoute) GetStrips() []string {
 	return nil
 }
 
+func (x *OverlapRoute) GetRestrictions() []*FieldRestriction {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+// FieldRestriction holds an overlap's restriction maps for one strip and field.
+type FieldRestriction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Strip string                 `protobuf:"bytes,1,opt,name=strip,proto3" json:"strip,omitempty"`
+	Field string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	// One map for each of OverlapRoute.tiles, in that order.
+	Maps          []*RestrictionMap `protobuf:"bytes,3,rep,name=maps,proto3" json:"maps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FieldRestriction) Reset() {
+	*x = FieldRestriction{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FieldRestriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FieldRestriction) ProtoMessage() {}
+
+func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
+func (*FieldRestriction) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FieldRestriction) GetStrip() string {
+	if x != nil {
+		return x.Strip
+	}
+	return ""
+}
+
+func (x *FieldRestriction) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *FieldRestriction) GetMaps() []*RestrictionMap {
+	if x != nil {
+		return x.Maps
+	}
+	return nil
+}
+
+// RestrictionMap is overlap_value = scale * tile_value + offset, modulo the field's modulus if it has one.
+type RestrictionMap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 or -1.
+	Scale         int32 `protobuf:"zigzag32,1,opt,name=scale,proto3" json:"scale,omitempty"`
+	Offset        int64 `protobuf:"zigzag64,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestrictionMap) Reset() {
+	*x = RestrictionMap{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestrictionMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestrictionMap) ProtoMessage() {}
+
+func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
+func (*RestrictionMap) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RestrictionMap) GetScale() int32 {
+	if x != nil {
+		return x.Scale
+	}
+	return 0
+}
+
+func (x *RestrictionMap) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type GetTopologyResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -2464,7 +2589,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2601,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2614,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -2549,7 +2674,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2686,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2699,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
 }
 
 type BackupStatus struct {
@@ -2593,7 +2718,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2730,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2743,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -2685,7 +2810,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2822,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2835,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -2785,7 +2910,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2922,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2935,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -2860,7 +2985,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2997,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3010,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -2934,7 +3059,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3071,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3084,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -3112,7 +3237,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3249,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3262,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -3205,7 +3330,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3342,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3355,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -3562,11 +3687,19 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
 	"\x05merge\x18\x03 \x01(\tR\x05merge\x12\x18\n" +
 	"\amodulus\x18\x04 \x01(\x03R\amodulus\x12#\n" +
-	"\rresidual_unit\x18\x05 \x01(\x01R\fresidualUnit\"P\n" +
+	"\rresidual_unit\x18\x05 \x01(\x01R\fresidualUnit\"\x90\x01\n" +
 	"\fOverlapRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05tiles\x18\x02 \x03(\tR\x05tiles\x12\x16\n" +
-	"\x06strips\x18\x03 \x03(\tR\x06strips\"\xa5\x02\n" +
+	"\x06strips\x18\x03 \x03(\tR\x06strips\x12>\n" +
+	"\frestrictions\x18\x04 \x03(\v2\x1a.sheaf.v1.FieldRestrictionR\frestrictions\"l\n" +
+	"\x10FieldRestriction\x12\x14\n" +
+	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\x12,\n" +
+	"\x04maps\x18\x03 \x03(\v2\x18.sheaf.v1.RestrictionMapR\x04maps\">\n" +
+	"\x0eRestrictionMap\x12\x14\n" +
+	"\x05scale\x18\x01 \x01(\x11R\x05scale\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xa5\x02\n" +
 	"\x13GetTopologyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -3717,7 +3850,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -3754,17 +3887,19 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*DeclareLostResponse)(nil),      // 32: sheaf.v1.DeclareLostResponse
 	(*FieldDefinition)(nil),          // 33: sheaf.v1.FieldDefinition
 	(*OverlapRoute)(nil),             // 34: sheaf.v1.OverlapRoute
-	(*GetTopologyResponse)(nil),      // 35: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),     // 36: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),             // 37: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),               // 38: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),            // 39: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),         // 40: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),    // 41: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 42: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 43: sheaf.v1.GetClusterStatusResponse
-	nil,                              // 44: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                              // 45: sheaf.v1.TileRoute.LabelsEntry
+	(*FieldRestriction)(nil),         // 35: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),           // 36: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),      // 37: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),     // 38: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),             // 39: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),               // 40: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),            // 41: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),         // 42: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),    // 43: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),  // 44: sheaf.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 45: sheaf.v1.GetClusterStatusResponse
+	nil,                              // 46: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                              // 47: sheaf.v1.TileRoute.LabelsEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -3791,57 +3926,59 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	44, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	46, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	45, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	47, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	26, // 31: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
-	24, // 32: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 33: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	33, // 34: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	34, // 35: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	37, // 36: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 37: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	37, // 38: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	39, // 39: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	38, // 40: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	18, // 41: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	41, // 42: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 43: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	39, // 44: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	40, // 45: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	40, // 46: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 47: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	8,  // 48: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 49: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 50: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 51: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 52: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 53: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	36, // 54: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	42, // 55: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 56: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 57: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	31, // 58: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	11, // 59: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 60: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 61: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 62: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 63: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	35, // 64: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	41, // 65: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	43, // 66: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 67: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 68: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	32, // 69: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	59, // [59:70] is the sub-list for method output_type
-	48, // [48:59] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	35, // 32: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	36, // 33: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	24, // 34: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	25, // 35: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	33, // 36: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	34, // 37: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	39, // 38: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 39: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	39, // 40: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	41, // 41: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	40, // 42: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	18, // 43: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	43, // 44: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 45: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	41, // 46: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	42, // 47: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	42, // 48: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 49: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	8,  // 50: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 51: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 52: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 53: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 54: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 55: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	38, // 56: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	44, // 57: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 58: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 59: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	31, // 60: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	11, // 61: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 62: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 63: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 64: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 65: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	37, // 66: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	43, // 67: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	45, // 68: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 69: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 70: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	32, // 71: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	61, // [61:72] is the sub-list for method output_type
+	50, // [50:61] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -3864,7 +4001,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

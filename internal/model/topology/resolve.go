@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
 
 // GetOriginName returns the name of the member tile with the given ID, or "" if there is none.
@@ -48,4 +49,16 @@ func (o *LocalOverlap) Restrict(strip *LocalStrip, field *Field, value cell.Valu
 	position, _ := slices.BinarySearchFunc(o.Strips, strip, func(a, b *LocalStrip) int { return a.Index - b.Index })
 	restriction := o.ToOverlap[position].Get(field)
 	return cell.NewInteger(restriction.Apply(value.Integer(), field.Modulus))
+}
+
+// GetRestriction returns the maps of both tiles for o.Strips[stripIndex], the coordinator's first. The
+// neighbour's follows from this side's, because the maps close around every loop.
+func (o *LocalOverlap) GetRestriction(stripIndex int, field *Field) sheaf.Restriction {
+	strip, own := o.Strips[stripIndex], o.ToOverlap[stripIndex].Get(field)
+	fromRoot := strip.Members[strip.MemberIndex].ToRoot.Get(field).Invert(field.Modulus)
+	neighbour := strip.Members[strip.MemberIndexes[NewTileID(o.Neighbour)]].ToRoot.Get(field).Then(fromRoot, field.Modulus).Then(own, field.Modulus)
+	if o.IsCoordinator {
+		return sheaf.Restriction{own, neighbour}
+	}
+	return sheaf.Restriction{neighbour, own}
 }

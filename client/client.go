@@ -127,7 +127,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 // for their callbacks.
 func (c *Client) Close() {
 	c.cancel(ErrClosed)
-	c.transport.pool.CloseIdleConnections()
+	c.transport.closeIdleConnections()
 }
 
 // Service returns the generated API of the node at address, over this client's connections and

@@ -36,6 +36,14 @@ func newCodedError(code connect.Code, format string, arguments ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }
 
+// convertConnectionError gives the code unavailable to an error without a code.
+func convertConnectionError(address string, err error) error {
+	if errors.As(err, new(*connect.Error)) {
+		return err
+	}
+	return newCodedError(connect.CodeUnavailable, "node at %s: %w", address, err)
+}
+
 // suggestsStaleRoute reports whether the tile's node may have another address.
 func suggestsStaleRoute(err error) bool {
 	switch connect.CodeOf(err) {

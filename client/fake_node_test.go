@@ -60,7 +60,12 @@ func startFakeNode(t *testing.T) *fakeNode {
 	node := &fakeNode{address: listener.Addr().String(), commits: map[string][]uint64{}, history: map[string][]int64{}}
 	node.setOwner(1, node.address)
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
-	node.server = &http.Server{Handler: handler, Protocols: new(http.Protocols)}
+	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Like a real node, it accepts a write stream over HTTP/1.1.
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+		request.ProtoMajor = 2
+		handler.ServeHTTP(writer, request)
+	})}
 	node.server.Protocols.SetHTTP1(true)
 	node.server.Protocols.SetUnencryptedHTTP2(true)
 	go func() { _ = node.server.Serve(listener) }()

@@ -85,19 +85,31 @@ func decodeWriteError(response *sheafv1.WriteResponse) error {
 	return err
 }
 
-// decodeStreamEnd returns why the node ended the call, and whether it rejected the call as a whole.
-func decodeStreamEnd(response *http.Response) (isRefused bool, err error) {
-	getField := func(name string) string { return cmp.Or(response.Trailer.Get(name), response.Header.Get(name)) }
-	number, _ := strconv.ParseUint(getField("Grpc-Status"), 10, 32)
+// measureFrame returns the size of the first frame of data.
+func measureFrame(data []byte) int { return frameHeaderBytes + int(binary.BigEndian.Uint32(data[1:])) }
+
+func getResponseField(response *http.Response, name string) string {
+	return cmp.Or(response.Trailer.Get(name), response.Header.Get(name))
+}
+
+func describeResponse(response *http.Response) string {
+	message, _ := url.PathUnescape(getResponseField(response, "Grpc-Message"))
+	return cmp.Or(message, "HTTP status "+response.Status)
+}
+
+// decodeRefusal returns an error if a node or a proxy has rejected the call as a whole, and a retry would not help.
+func decodeRefusal(response *http.Response) error {
+	number, _ := strconv.ParseUint(getResponseField(response, "Grpc-Status"), 10, 32)
 	code := connect.Code(number)
-	message, _ := url.PathUnescape(getField("Grpc-Message"))
-	message = cmp.Or(message, "HTTP status "+response.Status)
 	switch {
 	case code == connect.CodeUnauthenticated || response.StatusCode == http.StatusUnauthorized:
-		return true, newCodedError(connect.CodeUnauthenticated, "%s", message)
+		code = connect.CodeUnauthenticated
 	case code == connect.CodePermissionDenied || response.StatusCode == http.StatusForbidden:
-		return true, newCodedError(connect.CodePermissionDenied, "%s", message)
+		code = connect.CodePermissionDenied
+	case response.StatusCode == http.StatusRequestEntityTooLarge:
+		code = connect.CodeInvalidArgument
 	default:
-		return false, fmt.Errorf("write stream ended: %s", message)
+		return nil
 	}
+	return newCodedError(code, "%s", describeResponse(response))
 }

@@ -48,7 +48,7 @@ type multiplexer struct {
 func openMultiplexer(ctx context.Context, transport *transport, address string, responseTimeout time.Duration) *multiplexer {
 	m := &multiplexer{opened: make(chan struct{}), hasUnsent: make(chan struct{}, 1), calls: map[uint64]*multiplexedCall{}, silentSince: time.Now()}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
-	fail := func(err error) { m.cancel(newCodedError(connect.CodeUnavailable, "node at %s: %w", address, err)) }
+	fail := func(err error) { m.cancel(convertConnectionError(address, err)) }
 	go func() {
 		defer context.AfterFunc(ctx, func() { fail(context.Cause(ctx)) })()
 		connection, err := transport.upgrade(m.ctx, address, multiplex.Path, multiplex.Protocol)

@@ -87,7 +87,10 @@ func callTile[R any](ctx context.Context, c *Client, request tileRequest, call f
 		if err != nil {
 			return result, err
 		}
-		return callNode(ctx, c, address, toDuration(request.GetTimeoutMs()), call)
+		if result, err = callNode(ctx, c, address, toDuration(request.GetTimeoutMs()), call); suggestsStaleRoute(err) {
+			c.router.reportFailure(request.GetTile())
+		}
+		return result, err
 	})
 }
 

@@ -219,6 +219,31 @@ func TestWatchTrustsNoDelayedFirstResponse(t *testing.T) {
 	}
 }
 
+func TestWatchIsAgreedAgainAfterItsNodeClockStops(t *testing.T) {
+	t.Parallel()
+	node := startFakeNode(t)
+	var streamCount atomic.Uint64
+	node.update(func() {
+		node.serveWatch = func(_ context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) (err error) {
+			event := &sheafv1.WatchEvent{Overlap: "a", Status: agreed, Version: streamCount.Add(1)}
+			for ; err == nil; time.Sleep(20 * time.Millisecond) {
+				err = stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{event}})
+			}
+			return err
+		}
+	})
+	errComplete := errors.New("received an agreed event of a later stream")
+	err := node.connect(t, client.Config{RetryTimeout: time.Hour}).Watch(t.Context(), &sheafv1.WatchRequest{Tile: tileName}, func(event *sheafv1.WatchEvent) error {
+		if event.Version > 1 {
+			return errComplete
+		}
+		return nil
+	})
+	if !errors.Is(err, errComplete) {
+		t.Fatal(err)
+	}
+}
+
 func TestWatchJoinsPartialEvents(t *testing.T) {
 	node := startFakeNode(t)
 	node.update(func() {

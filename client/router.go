@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,30 +43,58 @@ type topologyReply struct {
 
 // router maps tiles to addresses, following the highest topology generation that it has seen.
 type router struct {
-	ctx       context.Context
-	config    Config
-	transport *transport
+	ctx            context.Context
+	config         Config
+	transport      *transport
+	routeAddresses []string
 
 	table   atomic.Pointer[routeTable]
 	fetches singleflight.Group
 	// nextRefreshTime is when requestRefresh acts again, in nanoseconds since startTime.
 	nextRefreshTime atomic.Int64
 	startTime       time.Time
+	// bypassedTiles holds the tiles that use the topology's address instead of their entry of Config.Routes.
+	bypassedTiles sync.Map
 	// latestReply is the one that ended the latest successful refresh.
 	latestReply atomic.Pointer[topologyReply]
 }
 
 func newRouter(ctx context.Context, config Config, transport *transport) *router {
+	config.Routes = maps.Clone(config.Routes)
 	r := &router{ctx: ctx, config: config, transport: transport, startTime: time.Now()}
-	r.table.Store(&routeTable{
-		addressesByTile: maps.Clone(config.Routes),
-		nodeAddresses:   slices.Compact(slices.Sorted(maps.Values(config.Routes))),
-	})
+	r.routeAddresses = slices.Compact(slices.Sorted(maps.Values(config.Routes)))
+	r.table.Store(&routeTable{addressesByTile: config.Routes, nodeAddresses: r.routeAddresses})
 	return r
 }
 
 // getAddress returns "" for an unknown tile.
-func (r *router) getAddress(tile string) string { return r.table.Load().addressesByTile[tile] }
+func (r *router) getAddress(tile string) string {
+	if address := r.config.Routes[tile]; address != "" {
+		if _, isBypassed := r.bypassedTiles.Load(tile); !isBypassed {
+			return address
+		}
+	}
+	return r.table.Load().addressesByTile[tile]
+}
+
+// reportFailure refreshes the routes. A tile leaves its entry of Config.Routes, which may be a proxy, only
+// for an address that answers, and returns to it after the next failure.
+func (r *router) reportFailure(tile string) {
+	r.requestRefresh()
+	address := r.table.Load().addressesByTile[tile]
+	if _, wasBypassed := r.bypassedTiles.LoadAndDelete(tile); wasBypassed || r.config.Routes[tile] == "" || r.config.Routes[tile] == address {
+		return
+	}
+	r.fetches.DoChan(tile, func() (any, error) {
+		ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
+		defer cancel()
+		_, err := r.transport.getService(address).GetNodeStatus(ctx, &sheafv1.GetNodeStatusRequest{})
+		if err == nil {
+			r.bypassedTiles.Store(tile, true)
+		}
+		return nil, err
+	})
+}
 
 // resolveTile returns the address of the tile's node. It refreshes the routes for an unknown tile,
 // which a new generation may have added.
@@ -112,7 +141,8 @@ func (r *router) listCandidates() []string {
 		candidates = append(candidates, nodes[index])
 	}
 	sample := slices.Clone(candidates)
-	for _, seed := range r.config.Seeds {
+	// The topology's addresses may all be unreachable, so a few of Config.Routes stay candidates.
+	for _, seed := range slices.Concat(r.config.Seeds, r.routeAddresses[:min(len(r.routeAddresses), refreshSampleSize)]) {
 		if !slices.Contains(sample, seed) {
 			candidates = append(candidates, seed)
 		}

@@ -88,7 +88,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, results []*sheafv1.Wri
 		request.lastError = err
 		isFinished = w.client.config.DisableRetries || !isTransient(err)
 		if suggestsStaleRoute(err) {
-			w.client.router.requestRefresh()
+			w.client.router.reportFailure(w.tile)
 		}
 	}
 	if isFinished {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,9 +18,15 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
-// transport opens HTTP/2 connections to nodes and authenticates requests.
+// maxIdleHTTP1ConnectionCount is the number of concurrent calls through a proxy that need no new connection.
+const maxIdleHTTP1ConnectionCount = 64
+
+// transport opens connections to nodes and authenticates requests.
 type transport struct {
 	pool *http.Transport
+	// http1Pool serves the addresses in http1Addresses: proxies without TLS that do not accept HTTP/2.
+	http1Pool      *http.Transport
+	http1Addresses sync.Map
 	// upgrader speaks HTTP/1.1, for connections that then switch to another protocol.
 	upgrader *http.Transport
 	scheme   string
@@ -39,6 +46,7 @@ func newTransport(config Config) (*transport, error) {
 			DialContext:         (&net.Dialer{Timeout: config.ResponseTimeout}).DialContext,
 			TLSHandshakeTimeout: config.ResponseTimeout,
 			DisableCompression:  true,
+			MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount,
 			Protocols:           new(http.Protocols),
 			// Without pings, a connection to a machine that lost power would stay in the pool.
 			HTTP2: &http.HTTP2Config{SendPingTimeout: config.ResponseTimeout, PingTimeout: config.ResponseTimeout},
@@ -53,6 +61,7 @@ func newTransport(config Config) (*transport, error) {
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,
 	}
+	t.http1Pool = &http.Transport{DialContext: t.pool.DialContext, DisableCompression: true, MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount}
 	if config.CredentialsDirectory == "" {
 		t.pool.Protocols.SetUnencryptedHTTP2(true)
 		return t, nil
@@ -65,6 +74,7 @@ func newTransport(config Config) (*transport, error) {
 	// the tiles that it does not own.
 	t.pool.TLSClientConfig, t.upgrader.TLSClientConfig = loaded.NewTLSConfig(""), loaded.NewTLSConfig("")
 	t.pool.Protocols.SetHTTP2(true)
+	t.pool.Protocols.SetHTTP1(true)
 	t.scheme, t.authorization = "https", "Bearer "+loaded.Token
 	return t, nil
 }
@@ -72,7 +82,36 @@ func newTransport(config Config) (*transport, error) {
 // Do implements connect.HTTPClient.
 func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	t.authorize(request)
-	return t.pool.RoundTrip(request)
+	// TLS negotiates the protocol, and a request without GetBody is a bidirectional stream.
+	if t.scheme == "https" || request.GetBody == nil {
+		return t.pool.RoundTrip(request)
+	}
+	if _, isHTTP1 := t.http1Addresses.Load(request.URL.Host); isHTTP1 {
+		return t.http1Pool.RoundTrip(request)
+	}
+	response, err := t.pool.RoundTrip(request)
+	isWrite := strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure)
+	if err == nil || isWrite || isDialError(err) || request.Context().Err() != nil {
+		return response, err
+	}
+	request = request.Clone(request.Context())
+	if request.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	if response, err = t.http1Pool.RoundTrip(request); err == nil {
+		t.http1Addresses.Store(request.URL.Host, true)
+	}
+	return response, err
+}
+
+func isDialError(err error) bool {
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && failure.Op == "dial"
+}
+
+func (t *transport) closeIdleConnections() {
+	t.pool.CloseIdleConnections()
+	t.http1Pool.CloseIdleConnections()
 }
 
 func (t *transport) authorize(request *http.Request) {
@@ -85,12 +124,7 @@ func (t *transport) formatBaseURL(address string) string {
 	return (&url.URL{Scheme: t.scheme, Host: address}).String() // escapes an IPv6 zone
 }
 
-// dial opens a connection outside the pool.
-func (t *transport) dial(ctx context.Context, address string) (*http.ClientConn, error) {
-	return t.pool.NewClientConn(ctx, t.scheme, address)
-}
-
-// errUpgradeDeclined means that the node answered an upgrade request with an ordinary response.
+// errUpgradeDeclined means that the address accepts only ordinary calls, as most proxies do.
 var errUpgradeDeclined = errors.New("the node declined the upgrade")
 
 // upgrade opens a connection and switches it to protocol. ctx applies only until upgrade returns.
@@ -103,13 +137,18 @@ func (t *transport) upgrade(ctx context.Context, address, path, protocol string)
 	request.Header.Set("Upgrade", protocol)
 	t.authorize(request)
 	response, err := t.upgrader.RoundTrip(request)
-	if err != nil {
+	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
+	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
+		return nil, errUpgradeDeclined
+	} else if err != nil {
 		return nil, err
 	}
 	if connection, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
 		return connection, nil
 	}
-	return nil, errors.Join(errUpgradeDeclined, response.Body.Close())
+	defer response.Body.Close()
+	t.http1Addresses.Store(address, true)
+	return nil, cmp.Or(decodeRefusal(response), errUpgradeDeclined)
 }
 
 func (t *transport) getService(address string) sheafv1connect.SheafServiceClient {

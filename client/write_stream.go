@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
-	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
 const (
@@ -34,7 +32,7 @@ const (
 	maxSendBufferBytes = 64 << 10
 )
 
-// writeStream is one WriteStream call on a connection of its own, which is upgraded if the node allows.
+// writeStream carries the write requests for one address, on an upgraded connection of its own if that is possible.
 //
 // The generated stream hands each message through a pipe and flushes it, which costs two goroutine
 // switches and a system call per request. Here callers append frames to a buffer,
@@ -76,15 +74,18 @@ func openWriteStream(ctx context.Context, transport *transport, address string, 
 		s.release()
 	})
 	ctx, s.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isClosed.Store(true)
+		s.hasUnsent.Broadcast()
+	})
 	go func() {
 		isRefused, err := s.run(ctx, transport)
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		if !errors.As(err, new(*connect.Error)) {
-			err = newCodedError(connect.CodeUnavailable, "node at %s: %w", address, err)
-		}
-		s.fail(err, isRefused)
+		s.fail(convertConnectionError(address, err), isRefused)
 	}()
 	return s
 }
@@ -142,55 +143,43 @@ func (s *writeStream) monitorProgress() {
 	})
 }
 
-// requestBody is the stream as the transport sees it.
-type requestBody struct{ *writeStream }
-
-// Read blocks until frames are released or the stream is closed.
-func (b requestBody) Read(buffer []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for b.releasedBytes == 0 && !b.isClosed.Load() {
-		b.hasUnsent.Wait()
+// waitUntilReleased returns when frames are released or the stream is closed. The caller holds the mutex.
+func (s *writeStream) waitUntilReleased() {
+	for s.releasedBytes == 0 && !s.isClosed.Load() {
+		s.hasUnsent.Wait()
 	}
-	if b.releasedBytes == 0 {
-		return 0, io.EOF
-	}
-	size, err := b.unsent.Read(buffer[:min(len(buffer), b.releasedBytes)])
-	b.releasedBytes -= size
-	return size, err
 }
 
-// Close ends a Read.
-func (b requestBody) Close() error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isClosed.Store(true)
-	b.hasUnsent.Broadcast()
-	return nil
+// takeReleased waits for released bytes and moves them to buffer. It returns 0 if the stream is closed.
+func (s *writeStream) takeReleased(buffer []byte) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitUntilReleased()
+	size := copy(buffer, s.unsent.Next(min(len(buffer), s.releasedBytes)))
+	s.releasedBytes -= size
+	return size
 }
 
-// run carries the call until it fails, and reports whether no unanswered request had an effect.
+// run carries the requests until it fails, and reports whether no unanswered request had an effect.
 func (s *writeStream) run(ctx context.Context, transport *transport) (isRefused bool, err error) {
 	connection, err := transport.upgrade(ctx, s.address, multiplex.WriteStreamPath, multiplex.WriteStreamProtocol)
-	if err != nil {
-		// An older node or a proxy needs HTTP/2, which also reports why a node refuses the call.
-		return s.runCall(ctx, transport)
+	if errors.Is(err, errUpgradeDeclined) {
+		return s.sendBatches(ctx, transport)
+	} else if err != nil {
+		return true, err
 	}
 	// The caller ends ctx. A failed write leaves the connection open, since responses may still wait in it.
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	go s.sendRequests(connection)
-	return false, fmt.Errorf("write stream ended: %w", s.receiveResponses(connection))
+	_, err = s.receiveResponses(connection)
+	return false, fmt.Errorf("write stream ended: %w", err)
 }
 
 // sendRequests writes whatever is released, until the stream is closed or a write fails.
 func (s *writeStream) sendRequests(connection io.Writer) {
 	buffer := make([]byte, minSendBufferBytes)
-	for {
-		size, err := requestBody{s}.Read(buffer)
-		if err == nil {
-			_, err = connection.Write(buffer[:size])
-		}
-		if err != nil {
+	for size := s.takeReleased(buffer); size > 0; size = s.takeReleased(buffer) {
+		if _, err := connection.Write(buffer[:size]); err != nil {
 			return
 		}
 		if size == len(buffer) && size < maxSendBufferBytes {
@@ -199,47 +188,17 @@ func (s *writeStream) sendRequests(connection io.Writer) {
 	}
 }
 
-// runCall is run for a node that does not upgrade the connection.
-func (s *writeStream) runCall(ctx context.Context, transport *transport) (isRefused bool, err error) {
-	url := transport.formatBaseURL(s.address) + sheafv1connect.SheafServiceWriteStreamProcedure
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, requestBody{s})
-	if err != nil {
-		return true, err
-	}
-	request.Header.Set("Content-Type", "application/grpc")
-	request.Header.Set("Te", "trailers")
-	transport.authorize(request)
-	connection, err := transport.dial(ctx, s.address)
-	if err != nil {
-		return true, err
-	}
-	defer connection.Close()
-	// The transport does not watch ctx while it is blocked in requestBody.Read.
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	response, err := connection.RoundTrip(request)
-	if err != nil {
-		return false, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		if err := s.receiveResponses(response.Body); !errors.Is(err, io.EOF) {
-			return false, err
-		}
-	}
-	return decodeStreamEnd(response)
-}
-
-func (s *writeStream) receiveResponses(body io.Reader) error {
+func (s *writeStream) receiveResponses(body io.Reader) (responseCount int, _ error) {
 	frames := frameReader{reader: bufio.NewReader(body)}
 	var response sheafv1.WriteResponse
-	for {
+	for ; ; responseCount++ {
 		if err := frames.readMessage(&response); err != nil {
-			return err
+			return responseCount, err
 		}
 		s.mutex.Lock()
 		if s.unanswered.len() == 0 {
 			s.mutex.Unlock()
-			return errors.New("received a response without a request")
+			return responseCount, errors.New("received a response without a request")
 		}
 		request := s.unanswered.pop()
 		if s.answerCount++; s.answerCount == s.sampledCount {
@@ -261,7 +220,6 @@ func (s *writeStream) fail(err error, isRefused bool) {
 	s.closeError = err
 	s.isClosed.Store(true)
 	s.unsent, s.releasedBytes = bytes.Buffer{}, 0
-	s.hasUnsent.Broadcast()
 	requests := s.unanswered.takeAll()
 	s.mutex.Unlock()
 	for _, request := range requests {

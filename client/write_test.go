@@ -168,6 +168,24 @@ func TestWriteFollowsMovedNode(t *testing.T) {
 	}
 }
 
+func TestConfiguredRouteOutlastsFailures(t *testing.T) {
+	node, unreachable := startFakeNode(t), startFakeNode(t)
+	_ = unreachable.server.Close()
+	// The topology names an address that the client cannot reach.
+	node.update(func() {
+		node.topology.Nodes = append(node.topology.Nodes, &sheafv1.NodeRoute{Name: "n1", ClientAddress: unreachable.address})
+		node.topology.Tiles[0].Node = "n1"
+	})
+	store := node.connect(t, client.Config{Routes: map[string]string{tileName: node.address}})
+	if _, err := store.GetTopology(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	node.injectFaults(faultFailBeforeApply, faultDisconnectAfterApply)
+	if _, err := store.Write(t.Context(), tileName, newWrite("k", 1)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestInvalidWritesAreRefusedLocally(t *testing.T) {
 	store := startFakeNode(t).connect(t, client.Config{})
 	_, err := store.Write(t.Context(), "nowhere", newWrite("k", 1))

@@ -48,6 +48,10 @@ func TestCLIParsesValuesAndPreconditions(t *testing.T) {
 	put("note", "k\x1b[2J", "--", "--red\x1b[31m\n\u202e").checkSuccess()
 	put("note", "digits", "007").checkSuccess()
 
+	put("note", "-5", "\u009b31m\x7f\U000e0001").checkSuccess()
+	f.runClientCommand("get", "west", "west-depot", "note", "-5", "--json").checkSuccess(`"\u009b31m\u007f\udb40\udc01"`)
+	f.runClientCommand("delete", "west", "west-depot", "note", "-5").checkSuccess()
+
 	put("position", "k", "1.5").checkFailure(`value is "1.5", expected a decimal integer`)
 	put("occupancy", "k", "NaN").checkFailure("invalid_argument")
 	put("speed", "k", "1").checkFailure(`field is "speed"`, "position")

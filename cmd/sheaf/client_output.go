@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode/utf16"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -31,8 +32,23 @@ func printMessageJSON(output io.Writer, message proto.Message) error {
 	if err := json.Compact(&line, encoded); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(output, line.String())
+	_, err = fmt.Fprintln(output, escapeJSON(line.String()))
 	return err
+}
+
+// escapeJSON escapes the characters that are not printable, which a terminal might interpret.
+func escapeJSON(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if strconv.IsPrint(character) {
+			escaped.WriteRune(character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			fmt.Fprintf(&escaped, `\u%04x`, unit)
+		}
+	}
+	return escaped.String()
 }
 
 // printRows prints aligned columns, and escapes whatever a terminal would interpret.

@@ -24,5 +24,6 @@ func newDeleteCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	acceptNegativeNumbers(command)
 	return command
 }

@@ -72,6 +72,7 @@ func newGetCommand() *cobra.Command {
 	command.Flags().DurationVar(&flags.timeout, "timeout", 100*time.Millisecond, "time to wait for agreement")
 	command.MarkFlagsMutuallyExclusive("overlap", "local")
 	command.MarkFlagsMutuallyExclusive("at-version", "require-agreed")
+	acceptNegativeNumbers(command)
 	return command
 }
 

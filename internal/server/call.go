@@ -68,11 +68,14 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			calls.release(1)
 		}()
 
-		if kind == writeStreamCall {
+		if kind == writeStreamCall && request.ProtoMajor > 1 {
 			current.request.Body = current.body
 		} else if err := current.bufferBody(); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
+		} else if kind == writeStreamCall {
+			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
+			current.request.ProtoMajor = 2
 		}
 		// Connect rejects malformed requests without calling a handler, so a write counts as refused
 		// until its handler says otherwise.

@@ -1,0 +1,86 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+)
+
+// startNginx returns the address of an nginx that has only proxy_pass, and balances over the nodes.
+func (f *fixture) startNginx(listenOptions string, nodes ...string) string {
+	f.t.Helper()
+	path, err := exec.LookPath("nginx")
+	if err != nil {
+		f.t.Skip("nginx is not installed")
+	}
+	_, address, err := f.ports.AllocateNodeAddresses("nginx")
+	checkNoError(f.t, err)
+	directory, upstreams := f.t.TempDir(), ""
+	for _, node := range nodes {
+		upstreams += fmt.Sprintf("server %s;", f.Node(node).ClientAddress())
+	}
+	configPath := filepath.Join(directory, "nginx.conf")
+	checkNoError(f.t, os.WriteFile(configPath, fmt.Appendf(nil, `daemon off; master_process off; pid nginx.pid; events {}
+		http {
+			access_log off; client_body_temp_path body; proxy_temp_path proxy;
+			fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+			upstream localhost { %s }
+			server { listen %s %s; location / { proxy_pass http://localhost; } }
+		}`, upstreams, address, listenOptions), 0o600))
+	command := exec.CommandContext(f.ctx, path, "-p", directory, "-c", configPath, "-e", "error.log")
+	checkNoError(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() }) // The end of f.ctx kills it.
+	waitUntil(f.t, func() error {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
+	return address
+}
+
+func TestClientWorksThroughNginx(t *testing.T) {
+	for name, listenOptions := range map[string]string{"HTTP1": "", "HTTP2": "http2"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, localcluster.Options{})
+			routes := map[string]string{"west": f.startNginx(listenOptions, "n0")}
+			store := must(client.Connect(f.ctx, client.Config{Routes: routes, RetryTimeout: hangTimeout}))(t)
+			defer store.Close()
+			must(store.GetTopology(f.ctx))(t)
+
+			const writeCount = 5000
+			var unfinished sync.WaitGroup
+			for index := range writeCount {
+				unfinished.Add(1)
+				writes := []*sheafv1.Write{newPositionWrite("west-tunnel", fmt.Sprint(index), int64(index))}
+				store.WriteAsync(f.ctx, "west", writes, func(_ []*sheafv1.WriteResult, err error) {
+					defer unfinished.Done()
+					if err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			unfinished.Wait()
+			f.store = store
+			f.checkKeys("west", "west-tunnel", writeCount)
+			checkEqual(t, routes["west"], must(store.GetAddress(f.ctx, "west"))(t))
+			errAgreed := errors.New("received an agreed event")
+			checkEqual(t, errAgreed.Error(), store.Watch(f.ctx, &sheafv1.WatchRequest{Tile: "west"}, func(event *sheafv1.WatchEvent) error {
+				if event.Status == agreed {
+					return errAgreed
+				}
+				return nil
+			}).Error())
+		})
+	}
+}

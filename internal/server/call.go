@@ -19,6 +19,9 @@ type callKind uint8
 
 const (
 	unaryCall callKind = iota
+	// surveyCall is a server stream that ends by itself.
+	surveyCall
+	// serverStreamCall and writeStreamCall last as long as the client likes.
 	serverStreamCall
 	writeStreamCall
 )
@@ -54,6 +57,16 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			markRefused(writer, request)
 			http.Error(writer, err.Error(), http.StatusUnsupportedMediaType)
 			return
+		}
+		if kind >= serverStreamCall {
+			connection := getConnection(request.Context())
+			if err := connection.beginStream(); err != nil {
+				s.refuseRequest(writer, request, err)
+				return
+			}
+			defer connection.endStream()
+			// nginx otherwise holds a response back until it fills a buffer.
+			writer.Header().Set("X-Accel-Buffering", "no")
 		}
 		if err := calls.reserve(1); err != nil {
 			s.refuseRequest(writer, request, err)

@@ -297,7 +297,7 @@ func (n *testNode) readLocalCells(t testing.TB) []*sheafv1.Cell {
 // waitUntilIdle waits until no call holds any part of a limit.
 func (n *testNode) waitUntilIdle(t testing.TB) {
 	t.Helper()
-	for _, limit := range n.server.limits.listQuotas() {
+	for _, limit := range n.server.limits.listCallQuotas() {
 		waitUntil(t, limit.name+" is unused", func() bool { return limit.usage.Load() == 0 })
 	}
 }

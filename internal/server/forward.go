@@ -30,7 +30,7 @@ var forwardedHeaders = []string{"Authorization", "Content-Type", "Connect-Protoc
 // newForwardHandler returns the handler of forwardPattern. It streams the response and follows no redirect.
 func (s *Server) newForwardHandler() http.Handler {
 	// Calls are rare and go to any of up to 2,000 nodes, so no connection is kept.
-	scheme, transport := "http", &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+	scheme, transport := "http", &http.Transport{DialContext: s.dialNode, DisableKeepAlives: true, DisableCompression: true}
 	if s.security != nil {
 		scheme, transport.TLSClientConfig = "https", s.security.ClientTLS.Clone()
 	}

@@ -30,7 +30,8 @@ const (
 	maxUnaryCallCount = 16384
 	// maxStreamCount admits several watches and write streams for each of 2,000 tiles on one node.
 	maxStreamCount = 16384
-	// maxConnectionCount limits open connections; further ones wait in the listen queue.
+	// maxConnectionCount limits the accepted connections, and the dialed ones. A low limit on descriptors
+	// lowers both.
 	maxConnectionCount = 8192
 	maxHeaderBytes     = 16 << 10
 
@@ -47,6 +48,8 @@ const (
 	transferTimeout = 30 * time.Second
 	idleTimeout     = 2 * time.Minute
 	pingInterval    = 30 * time.Second
+	// dialTimeout is short so that the kernel's backoff does not hide a healed network.
+	dialTimeout = 2 * time.Second
 	// lingerDuration lets the last responses leave before a shutdown closes the connections.
 	lingerDuration = 100 * time.Millisecond
 	// streamPollInterval is the delay that waitForStreams may add to a shutdown.
@@ -59,11 +62,18 @@ const (
 type limits struct {
 	pendingWriteBytes, receivingBytes, responseBytes *quota
 	nodeCalls, unaryCalls, streams                   *quota
-	watchResponseBytes                               *semaphore.Weighted
+	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
+	// call of WriteStream.
+	connections, streamConnections, dialedConnections *quota
+	watchResponseBytes                                *semaphore.Weighted
 }
 
-func newLimits() limits {
+func newLimits(descriptorLimit int64) limits {
+	acceptedCount, dialedCount := divideDescriptors(descriptorLimit)
 	return limits{
+		connections:        newQuota("connections", acceptedCount),
+		streamConnections:  newQuota("stream_connections", acceptedCount-acceptedCount/8),
+		dialedConnections:  newQuota("dialed_connections", dialedCount),
 		pendingWriteBytes:  newQuota("pending_write_bytes", maxPendingWriteBytes),
 		receivingBytes:     newQuota("receiving_bytes", maxReceivingBytes),
 		responseBytes:      newQuota("response_bytes", maxResponseBytes),
@@ -74,8 +84,9 @@ func newLimits() limits {
 	}
 }
 
-func (l *limits) listQuotas() []*quota {
-	return []*quota{l.pendingWriteBytes, l.receivingBytes, l.responseBytes, l.nodeCalls, l.unaryCalls, l.streams}
+// listCallQuotas returns the quotas that are unused while no call is open.
+func (l *limits) listCallQuotas() []*quota {
+	return []*quota{l.pendingWriteBytes, l.receivingBytes, l.responseBytes, l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections}
 }
 
 // quota is a limit that refuses instead of waiting. It takes no lock, so the event loop may release.

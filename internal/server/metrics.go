@@ -108,7 +108,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology file.", float64(s.topology.Generation))
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")
 	output <- s.metrics.readLatency.newMetric("sheaf_read_duration_seconds", "Time that the node took for a ReadOverlap or ReadTile.")
-	for _, limit := range s.limits.listQuotas() {
+	for _, limit := range append(s.limits.listCallQuotas(), s.limits.connections, s.limits.dialedConnections) {
 		output.sendGauge("sheaf_api_limit_usage", "Current use of an API limit.", float64(limit.usage.Load()), "limit", limit.name)
 		output.sendGauge("sheaf_api_limit_capacity", "Capacity of an API limit.", float64(limit.capacity), "limit", limit.name)
 		output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", limit.refusalCount.Load(), "limit", limit.name)

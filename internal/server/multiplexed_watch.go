@@ -43,12 +43,12 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 	if m.watches[w.callID] != nil {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("call ID %d is already in use", w.callID))
 	}
-	if err := s.limits.streams.reserve(1); err != nil {
+	if err := m.reserveStream(); err != nil {
 		return err
 	}
 	// This bounds the starts that wait for a stalled event loop, which outlast a cancellation.
 	if err := s.limits.nodeCalls.reserve(1); err != nil {
-		s.limits.streams.release(1)
+		m.releaseStream()
 		return err
 	}
 	m.watches[w.callID] = w
@@ -60,6 +60,23 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 		}
 	})
 	return nil
+}
+
+// reserveStream takes what one watch holds of the limits until releaseStream.
+func (m *multiplexer) reserveStream() error {
+	if err := m.server.limits.streams.reserve(1); err != nil {
+		return err
+	}
+	err := getConnection(m.connection.request.Context()).beginStream()
+	if err != nil {
+		m.server.limits.streams.release(1)
+	}
+	return err
+}
+
+func (m *multiplexer) releaseStream() {
+	getConnection(m.connection.request.Context()).endStream()
+	m.server.limits.streams.release(1)
 }
 
 // endWatch stops a watch unless it has ended, and reports cause to the client unless that is nil.
@@ -75,7 +92,7 @@ func (m *multiplexer) endWatch(callID uint64, cause error) {
 	m.mutex.Unlock()
 	m.server.watches.remove(&w.watchSink)
 	m.server.submitWatchAction(&w.watchSink, (*node.Node).StopWatch)
-	m.server.limits.streams.release(1)
+	m.releaseStream()
 	if cause != nil {
 		m.queueReply(m.newErrorReply(multiplex.KindWatch, callID, cause))
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 
@@ -26,7 +25,7 @@ const maxQueuedReplyCount = 1024
 // starts calls. The event loop queues their results. The sender encodes whatever is queued and writes once.
 type multiplexer struct {
 	server      *Server
-	connection  net.Conn
+	connection  *upgradedConnection
 	hasOutput   signal // wakes the sender
 	hasCapacity signal // wakes the receiver
 
@@ -48,7 +47,7 @@ type reply struct {
 	callCount, responseBytes int
 }
 
-func (s *Server) serveMultiplexedCalls(connection net.Conn, reader *bufio.Reader) {
+func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *bufio.Reader) {
 	m := &multiplexer{
 		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
 	}

@@ -49,7 +49,7 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.SheafServiceGetClusterStatusProcedure
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetClusterStatus, options))
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
-	handle(path, serverStreamCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
+	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	handle(forwardPattern, unaryCall, permissionRead, s.newForwardHandler())
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)

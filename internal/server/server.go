@@ -21,7 +21,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -90,7 +89,7 @@ func New(config Config) *Server {
 		security:        config.Security,
 		softwareVersion: config.SoftwareVersion,
 		errorWriter:     connect.NewErrorWriter(),
-		limits:          newLimits(),
+		limits:          newLimits(getDescriptorLimit()),
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.getTopologyResponse = sync.OnceValues(s.encodeTopology)
@@ -99,6 +98,7 @@ func New(config Config) *Server {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s.httpServer = &http.Server{
 		Handler:           s.newHandler(),
+		ConnContext:       withConnection,
 		ErrorLog:          newErrorLog(logger),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,
@@ -121,13 +121,13 @@ func New(config Config) *Server {
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
-	s.surveyor = survey.NewSurveyor(config.Topology, s.surveyNode, clientTLS)
+	s.surveyor = survey.NewSurveyor(config.Topology, s.surveyNode, s.dialNode, clientTLS)
 	return s
 }
 
 // Serve serves a plain TCP listener, adding TLS itself, and returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = netutil.LimitListener(listener, maxConnectionCount)
+	listener = newLimitedListener(listener, &s.limits)
 	var err error
 	if s.security != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")

@@ -18,6 +18,8 @@ const deadlineRenewalInterval = time.Second
 // One goroutine may call Write at a time.
 type upgradedConnection struct {
 	net.Conn
+	// request is the upgrade request.
+	request       *http.Request
 	deadlineSetAt time.Time
 }
 
@@ -32,7 +34,7 @@ func (c *upgradedConnection) Write(data []byte) (int, error) {
 
 // newUpgradeHandler returns a handler that switches an HTTP/1.1 connection to protocol, and counts it as a
 // stream until serve returns. serve must read through reader, which may hold input already.
-func (s *Server) newUpgradeHandler(protocol string, serve func(connection net.Conn, reader *bufio.Reader)) http.Handler {
+func (s *Server) newUpgradeHandler(protocol string, serve func(connection *upgradedConnection, reader *bufio.Reader)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.limits.streams.reserve(1); err != nil {
 			s.refuseRequest(writer, request, err)
@@ -49,7 +51,7 @@ func (s *Server) newUpgradeHandler(protocol string, serve func(connection net.Co
 	})
 }
 
-func upgradeConnection(writer http.ResponseWriter, request *http.Request, protocol string) (net.Conn, *bufio.Reader, error) {
+func upgradeConnection(writer http.ResponseWriter, request *http.Request, protocol string) (*upgradedConnection, *bufio.Reader, error) {
 	if offered := request.Header.Get("Upgrade"); offered != protocol {
 		return nil, nil, fmt.Errorf("header Upgrade is %.80q, expected %q over HTTP/1.1", offered, protocol)
 	}
@@ -60,5 +62,5 @@ func upgradeConnection(writer http.ResponseWriter, request *http.Request, protoc
 	// After a failure of either call, the caller's first read fails too.
 	_ = connection.SetDeadline(time.Time{})
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
-	return &upgradedConnection{Conn: connection}, buffers.Reader, nil
+	return &upgradedConnection{Conn: connection, request: request}, buffers.Reader, nil
 }

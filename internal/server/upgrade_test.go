@@ -28,11 +28,16 @@ func (w pipeResponseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return w.connection, bufio.NewReadWriter(bufio.NewReader(w.connection), nil), nil
 }
 
-func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
+func loadExampleTopology(t *testing.T) *topology.Local {
 	compiled, err := topology.LoadTopology("../../examples/topology.json")
 	requireNoError(t, err)
 	local, err := compiled.Localize("n0")
 	requireNoError(t, err)
+	return local
+}
+
+func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
+	local := loadExampleTopology(t)
 	for path, input := range map[string]struct {
 		protocol string
 		request  []byte

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -16,6 +20,15 @@ import (
 // the stream stops reading, and flow control slows the client. It admits about 10,000 single
 // writes, which is 500,000 a second at a commit latency of 20 ms.
 const maxStreamPendingBytes = 4 << 20
+
+// Responses keep their order, so a refusal as unavailable would wait for the commit timeout of the requests
+// before it. Those that have waited for maxBlockingDuration are therefore answered with an unknown outcome.
+const (
+	maxBlockingDuration   = 50 * time.Millisecond
+	blockingCheckInterval = 10 * time.Millisecond
+)
+
+var errAbandoned = errors.New("the outcome is unknown: the write has not committed yet, and the node already refuses later writes of this stream")
 
 // maxPooledWriteCount is the largest capacity of a request's list of writes that is kept for reuse.
 const maxPooledWriteCount = 256
@@ -44,6 +57,8 @@ type writeStream struct {
 	pendingBytes atomic.Int64
 	hasProgress  signal // wakes the sender
 	hasCapacity  signal // wakes the receiver
+	// mayBlockRefusal is set while queue may hold a request that the node has refused as unavailable.
+	mayBlockRefusal atomic.Bool
 
 	mutex        sync.Mutex
 	queue        []*streamWrite
@@ -70,7 +85,18 @@ func (w *streamWrite) complete(results node.WriteResults, err error) {
 	stream := w.stream
 	stream.server.completeWrite(&w.pendingWrite, results, err)
 	w.isComplete.Store(true) // From here on the sender may release w.
+	if isRefusedAsUnavailable(err) {
+		stream.mayBlockRefusal.Store(true)
+	}
 	stream.hasProgress.notify()
+}
+
+func isRefusedAsUnavailable(err error) bool {
+	if err == nil {
+		return false
+	}
+	code, isRefused := codec.ClassifyError(err)
+	return isRefused && code == connect.CodeUnavailable
 }
 
 // release returns a complete request to streamWritePool.
@@ -200,11 +226,39 @@ func (w *writeStream) takeCompletePrefix(prefix []*streamWrite) (_ []*streamWrit
 	return prefix, w.isInputEnded && len(w.queue) == 0
 }
 
+// abandonBlockingWrites fails the requests that have kept a later refusal waiting for maxBlockingDuration.
+func (w *writeStream) abandonBlockingWrites() {
+	w.mayBlockRefusal.Store(false)
+	now := w.server.backend.Now()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isBeforeRefusal := false
+	for index, write := range slices.Backward(w.queue) {
+		switch {
+		case write.isComplete.Load():
+			isBeforeRefusal = isBeforeRefusal || isRefusedAsUnavailable(write.err)
+		case isBeforeRefusal && now-write.startTime < maxBlockingDuration:
+			w.mayBlockRefusal.Store(true)
+		case isBeforeRefusal:
+			// The node still holds write, so a substitute takes its position.
+			w.queue[index] = &streamWrite{pendingWrite: pendingWrite{size: write.size, err: errAbandoned}}
+			w.queue[index].isComplete.Store(true)
+		}
+	}
+}
+
 func (w *writeStream) sendResponses(ctx context.Context) error {
 	var writes []*streamWrite
+	var blockingCheck <-chan time.Time
 	for isLast := false; !isLast; {
+		if blockingCheck == nil && w.mayBlockRefusal.Load() {
+			blockingCheck = time.After(blockingCheckInterval)
+		}
 		select {
 		case <-w.hasProgress:
+		case <-blockingCheck:
+			blockingCheck = nil
+			w.abandonBlockingWrites()
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -27,7 +27,7 @@ type upgradedWriteConnection struct {
 	message    []byte
 }
 
-func (s *Server) serveUpgradedWrites(connection net.Conn, reader *bufio.Reader) {
+func (s *Server) serveUpgradedWrites(connection *upgradedConnection, reader *bufio.Reader) {
 	stream := newWriteStream(s)
 	stream.connection = &upgradedWriteConnection{connection: connection, reader: reader, receivingBytes: s.limits.receivingBytes, beforeWait: stream.submitBatch}
 	// The client retries its unanswered requests whatever ended the stream, so no cause is reported.

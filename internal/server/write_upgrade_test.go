@@ -1,17 +1,23 @@
 package server
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -135,4 +141,33 @@ func TestShutdownWaitsForAnUpgradedWriteStream(t *testing.T) {
 	if actual := <-pendingBytes; actual != 0 {
 		t.Errorf("Shutdown returned with %d bytes of writes pending, expected 0", actual)
 	}
+}
+
+func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := newWriteStream(New(Config{Topology: loadExampleTopology(t), Backend: &testNode{startTime: time.Now()}}))
+		clientEnd, serverEnd := net.Pipe()
+		defer clientEnd.Close()
+		stream.connection = &upgradedWriteConnection{connection: serverEnd, reader: bufio.NewReader(serverEnd), beforeWait: stream.submitBatch}
+		go func() { _ = stream.serve(t.Context()) }()
+		client, request := testWriteStream{clientEnd}, encodeRequest(t, newPositionWrite("train", 1))
+		client.sendBytes(t, slices.Concat(request, request, request))
+		synctest.Wait()
+		writes, startTime := slices.Clone(stream.queue), time.Now()
+
+		writes[1].complete("", &node.Error{Code: node.CodeUnavailable, IsRefused: true})
+		client.checkResponse(t, "unavailable", 0)
+		client.checkResponse(t, "unavailable", 0)
+		if delay := time.Since(startTime); delay < maxBlockingDuration || delay > 100*time.Millisecond {
+			t.Errorf("the refusal waited for %v of simulated time, expected %v to 100 ms", delay, maxBlockingDuration)
+		}
+		// The late outcome of the first request is dropped, and the third still gets its own.
+		time.Sleep(time.Second)
+		writes[0].complete("", nil)
+		writes[2].complete("", &node.Error{Code: node.CodeAborted, IsRefused: true})
+		client.checkResponse(t, "aborted", 0)
+		if usage := stream.server.limits.pendingWriteBytes.usage.Load(); usage != 0 {
+			t.Errorf("%d bytes of writes are pending, expected 0", usage)
+		}
+	})
 }

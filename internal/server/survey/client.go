@@ -18,7 +18,7 @@ import (
 const (
 	// idleConnectionTimeout keeps connections while someone polls, and frees them afterwards.
 	idleConnectionTimeout = 30 * time.Second
-	// connectTimeout ends a connection attempt, which outlives the call that started it. It is short
+	// connectTimeout ends a TLS handshake, which outlives the call that started it. It is short
 	// so that the kernel's backoff does not hide a healed network. pingTimeout does the same for an
 	// established connection that has been silent for as long.
 	connectTimeout = 2 * time.Second
@@ -34,7 +34,7 @@ type peerClient struct {
 }
 
 // newPeerClient returns a client of the node at address, which speaks cleartext if tlsConfig is nil.
-func newPeerClient(address string, dial dialFunction, tlsConfig *tls.Config) *peerClient {
+func newPeerClient(address string, dial DialFunction, tlsConfig *tls.Config) *peerClient {
 	transport := &http.Transport{
 		DialContext:         dial.dialHedged,
 		TLSClientConfig:     tlsConfig,

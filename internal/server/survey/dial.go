@@ -14,7 +14,8 @@ const (
 	maxDialAttemptCount = 4
 )
 
-type dialFunction func(ctx context.Context, network, address string) (net.Conn, error)
+// DialFunction opens a connection, as net.Dialer.DialContext does.
+type DialFunction func(ctx context.Context, network, address string) (net.Conn, error)
 
 type dialResult struct {
 	connection net.Conn
@@ -23,7 +24,7 @@ type dialResult struct {
 
 // dialHedged starts another attempt after each dialHedgeInterval, and returns the result of the first that
 // ends. Only that connection gets a TLS handshake.
-func (dial dialFunction) dialHedged(ctx context.Context, network, address string) (net.Conn, error) {
+func (dial DialFunction) dialHedged(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, hasReturned := make(chan dialResult), make(chan struct{})

@@ -9,7 +9,6 @@ package survey
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"sync"
 	"time"
 
@@ -41,7 +40,7 @@ type Surveyor struct {
 	local       *topology.Local
 	surveyNode  NodeFunction
 	tlsConfig   *tls.Config
-	dial        dialFunction
+	dial        DialFunction
 	activeCalls *semaphore.Weighted
 
 	mutex        sync.Mutex
@@ -57,11 +56,10 @@ type passiveWave struct {
 	response *sheafv1.GetClusterStatusResponse
 }
 
-// NewSurveyor returns a surveyor. It dials other nodes with tlsConfig, or in cleartext if that is nil.
-func NewSurveyor(local *topology.Local, surveyNode NodeFunction, tlsConfig *tls.Config) *Surveyor {
+// NewSurveyor returns a surveyor. It dials other nodes with dial, and speaks cleartext if tlsConfig is nil.
+func NewSurveyor(local *topology.Local, surveyNode NodeFunction, dial DialFunction, tlsConfig *tls.Config) *Surveyor {
 	return &Surveyor{
-		local: local, surveyNode: surveyNode, tlsConfig: tlsConfig,
-		dial:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		local: local, surveyNode: surveyNode, dial: dial, tlsConfig: tlsConfig,
 		activeCalls:  semaphore.NewWeighted(maxActiveCallCount),
 		clients:      make(map[*topology.Peer]*peerClient),
 		passiveWaves: make(map[passiveKey]*passiveWave),

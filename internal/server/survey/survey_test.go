@@ -76,8 +76,7 @@ func startCluster(t testing.TB, nodeCount, overlapCount int) *testCluster {
 			t.Fatal(err)
 		}
 		member := &testNode{cluster: cluster, connections: make(chan net.Conn)}
-		member.Surveyor = NewSurveyor(local, member.surveyNode, nil)
-		member.dial = cluster.dial
+		member.Surveyor = NewSurveyor(local, member.surveyNode, cluster.dial, nil)
 		server := &http.Server{Protocols: new(http.Protocols)}
 		server.Protocols.SetUnencryptedHTTP2(true)
 		server.Handler = connect.NewServerStreamHandler(sheafv1connect.SurveyServiceSurveySubtreeProcedure, member.serveSubtree)

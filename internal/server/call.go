@@ -19,6 +19,9 @@ type callKind uint8
 
 const (
 	unaryCall callKind = iota
+	// surveyCall is a server stream that ends by itself.
+	surveyCall
+	// serverStreamCall and writeStreamCall last as long as the client likes.
 	serverStreamCall
 	writeStreamCall
 )
@@ -55,6 +58,16 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			http.Error(writer, err.Error(), http.StatusUnsupportedMediaType)
 			return
 		}
+		if kind >= serverStreamCall {
+			connection := getConnection(request.Context())
+			if err := connection.beginStream(); err != nil {
+				s.refuseRequest(writer, request, err)
+				return
+			}
+			defer connection.endStream()
+			// nginx otherwise holds a response back until it fills a buffer.
+			writer.Header().Set("X-Accel-Buffering", "no")
+		}
 		if err := calls.reserve(1); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
@@ -68,11 +81,14 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			calls.release(1)
 		}()
 
-		if kind == writeStreamCall {
+		if kind == writeStreamCall && request.ProtoMajor > 1 {
 			current.request.Body = current.body
 		} else if err := current.bufferBody(); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
+		} else if kind == writeStreamCall {
+			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
+			current.request.ProtoMajor = 2
 		}
 		// Connect rejects malformed requests without calling a handler, so a write counts as refused
 		// until its handler says otherwise.

@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/sarnhold-transit/sheafstore/cmd/internal/cli"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 )
 
 func init() { commandConstructors = append(commandConstructors, newMachineCommand) }
@@ -41,7 +42,8 @@ func addNodeFlags(command *cobra.Command) (listArguments func() []string) {
 }
 
 func newMachineCommand() *cobra.Command {
-	options := localcluster.Options{Output: os.Stderr}
+	var topologyPath string
+	options := supervisor.Options{Output: os.Stderr}
 	command := &cobra.Command{
 		Use:   "machine --topology FILE --name MACHINE --data-dir DIR [--bootstrap]",
 		Short: "Run and supervise the nodes of one machine",
@@ -54,7 +56,7 @@ func newMachineCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&options.TopologyPath, "topology", "", "topology `file`")
+	flags.StringVar(&topologyPath, "topology", "", "topology `file`")
 	flags.StringVar(&options.Machine, "name", "", "name of this `machine` in the topology")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` that receives nodes/NODE for each node; created if missing")
 	flags.BoolVar(&options.Bootstrap, "bootstrap", false, "pass --bootstrap to each node until it has been ready once")
@@ -70,7 +72,9 @@ func newMachineCommand() *cobra.Command {
 		if options.Machine == "" || options.DataDirectory == "" {
 			return errors.New("--name and --data-dir must not be empty")
 		}
-		logger, err := cli.NewLogger(os.Stderr, flags.Lookup("log-format").Value.String(), flags.Lookup("log-level").Value.String())
+		logOutput := daemon.NewLogWriter(os.Stderr)
+		defer logOutput.Flush()
+		logger, err := cli.NewLogger(logOutput, flags.Lookup("log-format").Value.String(), flags.Lookup("log-level").Value.String())
 		if err != nil {
 			return err
 		}
@@ -78,7 +82,7 @@ func newMachineCommand() *cobra.Command {
 			return err
 		}
 		options.CredentialsDirectory, options.NodeFlags = credentialsDirectory, listNodeArguments()
-		return localcluster.RunMachine(command.Context(), options, reloads, logger.With("machine", options.Machine))
+		return supervisor.RunMachine(command.Context(), topologyPath, options, reloads, logger.With("machine", options.Machine))
 	}
 	return command
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
 )
 
 // nodeFlags holds the flags of sheaf node.
@@ -81,9 +82,13 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if f.settings.ProbeInterval < time.Millisecond {
 		return daemon.Config{}, fmt.Errorf("--probe-interval is %s, expected at least 1ms", f.settings.ProbeInterval)
 	}
-	local, err := topology.LoadLocal(f.topologyPath, f.name)
+	candidate, err := generation.LoadCandidate(f.topologyPath)
 	if err != nil {
 		return daemon.Config{}, err
+	}
+	local, err := candidate.Topology.Localize(f.name)
+	if err != nil {
+		return daemon.Config{}, fmt.Errorf("%s: %w", f.topologyPath, err)
 	}
 	config := node.NewConfig(local)
 	config.Logger = logger.With("node", f.name)
@@ -108,6 +113,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	}
 	return daemon.Config{
 		Node:                 config,
+		Generation:           daemon.CheckGeneration(candidate, f.dataDirectory, config.Logger),
 		DataDirectory:        f.dataDirectory,
 		CredentialsDirectory: command.Flag(credentialsFlagName).Value.String(),
 		ProfileAddress:       f.profileAddress,

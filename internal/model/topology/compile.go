@@ -39,21 +39,30 @@ func Compile(file *File) (*Topology, error) {
 
 // LoadTopology reads, parses and compiles the topology file at path.
 func LoadTopology(path string) (*Topology, error) {
-	file, err := Load(path)
-	if invalid, isInvalid := errors.AsType[*ValidationError](err); isInvalid && invalid.knownProperties != nil {
-		// An unknown property does not hide the file's other errors.
-		v := newValidator(invalid.knownProperties)
-		v.checkStrips(v.reportOpenLoops)
-		return nil, fmt.Errorf("%s: %w", path, slices.Concat(invalid.Problems, v.problems).asError())
-	}
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := Compile(file)
+	compiled, err := ParseTopology(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return compiled, nil
+}
+
+// ParseTopology parses and compiles the content of a topology file.
+func ParseTopology(data []byte) (*Topology, error) {
+	file, err := Parse(data)
+	if invalid, isInvalid := errors.AsType[*ValidationError](err); isInvalid && invalid.knownProperties != nil {
+		// An unknown property does not hide the file's other errors.
+		v := newValidator(invalid.knownProperties)
+		v.checkStrips(v.reportOpenLoops)
+		return nil, slices.Concat(invalid.Problems, v.problems).asError()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Compile(file)
 }
 
 // newValidator runs the checks that look at one entry at a time.

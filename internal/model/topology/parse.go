@@ -20,9 +20,9 @@ const MaxFileBytes = 256 << 20
 
 // Load reads and parses the topology file at path. It does not validate it.
 func Load(path string) (*File, error) {
-	data, err := readFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read topology: %w", err)
+		return nil, err
 	}
 	file, err := Parse(data)
 	if err != nil {
@@ -31,7 +31,16 @@ func Load(path string) (*File, error) {
 	return file, nil
 }
 
-func readFile(path string) ([]byte, error) {
+// ReadFile returns the content of the topology file at path.
+func ReadFile(path string) ([]byte, error) {
+	data, err := readLimitedFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read topology: %w", err)
+	}
+	return data, nil
+}
+
+func readLimitedFile(path string) ([]byte, error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -37,6 +38,7 @@ var errShuttingDown = errors.New("the node is shutting down")
 type Config struct {
 	// Node configures the state machine. Run sets its Seed and MinIncarnation.
 	Node          node.Config
+	Generation    Generation
 	DataDirectory string
 	// CredentialsDirectory may be empty only if every address of the topology is a loopback address.
 	CredentialsDirectory string
@@ -106,6 +108,14 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	go d.loop.run(newRuntimeTuner(len(local.Tiles)))
 	defer d.loop.close()
+	if unstored := config.Generation.unstored; unstored != nil {
+		d.config.Generation.unstored = nil
+		var storing sync.WaitGroup
+		defer storing.Wait()
+		storingCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		storing.Go(func() { d.storeGeneration(storingCtx, unstored) })
+	}
 	serveResult := make(chan error, 1)
 	go func() { serveResult <- d.server.Serve(rawListener{listener.(*net.TCPListener)}) }()
 	err = d.supervise(ctx, serveResult)
@@ -165,6 +175,9 @@ func (d *daemon) loadNode() error {
 		return err
 	}
 	d.disk = disk
+	if err := d.config.Generation.refusal; err != nil {
+		return errors.Join(err, d.closeDisk())
+	}
 	now := time.Now()
 	loaded.SetTime(now.Sub(d.loop.startTime), now)
 	if err := loaded.Start(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -105,6 +106,38 @@ func TestDiskErrorStopsTheProcess(t *testing.T) {
 			clustertest.RequireNoError(t, localcluster.Group{owner}.Start(t.Context()))
 			waitUntil(t, func() error { return readNote(owner, "before") })
 		})
+	}
+}
+
+func TestDescriptorShortageDoesNotStopTheNode(t *testing.T) {
+	owner := startCluster(t, localcluster.Options{}).Node("n0")
+	// This opens the connection that the later writes reuse.
+	waitUntil(t, func() error { return writeNote(owner, "before") })
+	var limit unix.Rlimit
+	clustertest.RequireNoError(t, unix.Prlimit(owner.PID(), unix.RLIMIT_NOFILE, nil, &limit))
+	clustertest.RequireNoError(t, unix.Prlimit(owner.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: limit.Max}, nil))
+	unaccepted, err := net.Dial("tcp", owner.ClientAddress())
+	clustertest.RequireNoError(t, err)
+	defer unaccepted.Close()
+	writeLargeNote := func() {
+		const format = `{"tile": "west", "writes": [{"strip": "west-depot", "field": "note", "key": "large", "value": {"text": %q}}]}`
+		waitUntil(t, func() error {
+			return callMethod(owner, "Write", fmt.Sprintf(format, strings.Repeat("x", 16<<10)), "WRITE_OUTCOME_COMMITTED")
+		})
+	}
+	for checkLog(owner, "a checkpoint was postponed") != nil {
+		writeLargeNote()
+	}
+
+	clustertest.RequireNoError(t, unix.Prlimit(owner.PID(), unix.RLIMIT_NOFILE, &limit, nil))
+	for checkpoints := []string(nil); len(checkpoints) == 0; {
+		writeLargeNote()
+		checkpoints, _ = filepath.Glob(filepath.Join(owner.DataDirectory(), "checkpoint-*"))
+	}
+	clustertest.RequireNoError(t, localcluster.Group{owner}.Restart(t.Context()))
+	waitUntil(t, func() error { return readNote(owner, "before") })
+	if checkLog(owner, "disk failure") == nil || checkLog(owner, "damaged") == nil {
+		t.Error("the log reports a disk failure or damage")
 	}
 }
 

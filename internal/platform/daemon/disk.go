@@ -118,8 +118,8 @@ func (w *diskWriter) appendBlock(block []byte) error {
 
 func (w *diskWriter) writeCheckpoint(position storage.Position, blocks iter.Seq[[]byte]) {
 	size, err := w.store.WriteCheckpoint(position, blocks)
-	if errors.Is(err, storage.ErrDiskFull) {
-		w.logger.Warn("the disk has no space for a checkpoint, so the log keeps growing", "error", err)
+	if storage.IsRetryable(err) {
+		w.logger.Warn("a checkpoint was postponed, so the log keeps growing", "error", err)
 		size = 0
 	} else if err != nil {
 		w.stopNode(err)

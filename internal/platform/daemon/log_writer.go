@@ -3,6 +3,8 @@ package daemon
 import (
 	"bytes"
 	"io"
+	"os/signal"
+	"syscall"
 	"time"
 )
 
@@ -20,8 +22,10 @@ type LogWriter struct {
 	tasks  chan func()
 }
 
-// NewLogWriter returns a LogWriter whose goroutine lasts as long as the process.
+// NewLogWriter returns a LogWriter whose goroutine lasts as long as the process. From then on the
+// process survives the exit of its log's reader, which by default ends a Go program with SIGPIPE.
 func NewLogWriter(output io.Writer) *LogWriter {
+	signal.Ignore(syscall.SIGPIPE)
 	w := &LogWriter{output: output, tasks: make(chan func(), maxQueuedLogRecords)}
 	go func() {
 		for task := range w.tasks {

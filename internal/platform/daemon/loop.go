@@ -3,6 +3,7 @@ package daemon
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -39,6 +40,9 @@ type eventLoop struct {
 	// stopCauses receives the cause when a node stops, once for each node.
 	stopCauses chan error
 	exited     chan struct{}
+	// becameReady is closed, and hasBeenReady is set, when a node is first ready.
+	becameReady  chan struct{}
+	hasBeenReady atomic.Bool
 
 	mutex sync.Mutex
 	// The queues are bounded by their producers: the server limits the requests in flight, and the
@@ -57,7 +61,8 @@ type eventLoop struct {
 }
 
 func newEventLoop() *eventLoop {
-	return &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
+	return &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{}),
+		becameReady: make(chan struct{})}
 }
 
 // Now returns the node time.
@@ -169,6 +174,12 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	if output.Err != nil {
 		l.stopNode(output.Err)
 		return l.now
+	}
+	if !l.hasBeenReady.Load() {
+		if state, _ := l.node.State(); state == node.StateReady {
+			l.hasBeenReady.Store(true)
+			close(l.becameReady)
+		}
 	}
 	if len(output.DiskWrite) > 0 {
 		l.disk.startWrite(output.DiskWrite, output.Checkpoint)

@@ -35,8 +35,14 @@ type File interface {
 	Sync() error
 }
 
-// osDirectory is the path of a directory of the operating system.
-type osDirectory string
+// osDirectory is an open directory of the operating system. Its Sync needs no new file descriptor,
+// because a store cannot continue after a failed Sync.
+type osDirectory struct{ *os.File }
+
+func openOSDirectory(path string) (osDirectory, error) {
+	file, err := os.Open(path)
+	return osDirectory{file}, err
+}
 
 // makeDirectory creates path and its missing parents, and makes their entries durable.
 func makeDirectory(path string) error {
@@ -50,29 +56,30 @@ func makeDirectory(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	return osDirectory(parent).Sync()
+	directory, err := openOSDirectory(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (d osDirectory) join(name string) string { return filepath.Join(string(d), name) }
+func (d osDirectory) join(name string) string { return filepath.Join(d.Name(), name) }
 
-// Lock locks the directory itself, since a lock file could be deleted while it is held.
+// Lock locks the directory itself, since a lock file could be deleted while it is held. Closing
+// the lock closes the directory, and so does a failure.
 func (d osDirectory) Lock() (io.Closer, error) {
-	file, err := os.Open(string(d))
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		_ = file.Close()
+	if err := syscall.Flock(int(d.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = d.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			return nil, ErrLocked
 		}
 		return nil, fmt.Errorf("flock: %w", err)
 	}
-	return file, nil
+	return d, nil
 }
 
 func (d osDirectory) List() ([]string, error) {
-	entries, err := os.ReadDir(string(d))
+	entries, err := os.ReadDir(d.Name())
 	names := make([]string, len(entries))
 	for index, entry := range entries {
 		names[index] = entry.Name()
@@ -131,14 +138,6 @@ func (d osDirectory) Remove(name string) error {
 		time.Sleep(min(time.Since(startTime), maxFreePause))
 	}
 	return nil
-}
-
-func (d osDirectory) Sync() error {
-	file, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // osFile is synced with fdatasync where the operating system has it, and with fsync elsewhere.

@@ -7,9 +7,12 @@ import (
 )
 
 var (
-	// ErrDiskFull means that the call changed nothing and may be retried. After any other error of
-	// Append or WriteCheckpoint the store is unusable, and the node must stop.
+	// ErrDiskFull means that the call changed nothing and may be retried. After any error of Append
+	// or WriteCheckpoint but this and ErrNoDescriptor, the store is unusable and the node must stop.
 	ErrDiskFull = errors.New("the disk is full")
+	// ErrNoDescriptor means that WriteCheckpoint could not open a file, changed nothing and may be
+	// retried. Append opens no file: without a spare segment it extends the current one.
+	ErrNoDescriptor = errors.New("no file descriptor is available")
 	// ErrLocked means that another process has the directory open.
 	ErrLocked = errors.New("the data directory is in use by another process")
 	// ErrWrongIdentity means that the directory belongs to another node or cluster.
@@ -26,10 +29,18 @@ func newDamage(name, format string, arguments ...any) error {
 	return fmt.Errorf("%w: file %s: %s", ErrDamaged, name, fmt.Sprintf(format, arguments...))
 }
 
-// classifyError adds ErrDiskFull to an error that a full disk or quota caused.
+// IsRetryable reports whether err has left the store unchanged and usable.
+func IsRetryable(err error) bool {
+	return errors.Is(err, ErrDiskFull) || errors.Is(err, ErrNoDescriptor)
+}
+
+// classifyError adds ErrDiskFull or ErrNoDescriptor to an error that such a shortage caused.
 func classifyError(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return fmt.Errorf("%w: %w", ErrNoDescriptor, err)
 	}
 	return err
 }

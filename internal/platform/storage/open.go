@@ -36,7 +36,11 @@ func Open(path string, identity Identity, replay func(block []byte) error) (*Sto
 	if err := makeDirectory(filepath.Clean(path)); err != nil {
 		return nil, Recovery{}, classifyError(fmt.Errorf("create data directory: %w", err))
 	}
-	store, recovery, err := OpenDirectory(osDirectory(path), identity, Options{}, replay)
+	directory, err := openOSDirectory(path)
+	if err != nil {
+		return nil, Recovery{}, err
+	}
+	store, recovery, err := OpenDirectory(directory, identity, Options{}, replay)
 	if err != nil {
 		err = fmt.Errorf("open %s: %w", path, err)
 	}

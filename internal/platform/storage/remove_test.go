@@ -9,8 +9,12 @@ import (
 
 func TestRemoveKeepsTheContentOfAnotherLink(t *testing.T) {
 	const size = 3 * freeStepBytes
-	directory := osDirectory(t.TempDir())
-	err := errors.Join(os.WriteFile(directory.join("file"), make([]byte, size), 0o600),
+	directory, err := openOSDirectory(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.Close()
+	err = errors.Join(os.WriteFile(directory.join("file"), make([]byte, size), 0o600),
 		os.Link(directory.join("file"), directory.join("link")), directory.Remove("file"))
 	content, readErr := directory.ReadFile("link")
 	if err = errors.Join(err, readErr); err != nil || len(content) != size {

@@ -54,8 +54,8 @@ func (s *Store) switchSegment() {
 	}
 }
 
-// requestSpare allocates the next segment unless one is ready or under way. On a full disk the next
-// append tries again; any other failure surfaces in that append.
+// requestSpare allocates the next segment unless one is ready or under way. After a retryable error the
+// next append tries again; any other failure surfaces in that append.
 func (s *Store) requestSpare() {
 	if s.isAllocating.Load() || len(s.spares) > 0 {
 		return
@@ -95,16 +95,19 @@ func (s *Store) allocateSegment(isSparse bool) error {
 		}
 		return writeZeros(file, s.headerSize, spare.size)
 	})
-	if err == nil {
-		err = s.installFile(name, next)
-	}
 	if err != nil {
 		return err
 	}
-	s.segmentSizes = append(s.segmentSizes, spare.size)
+	// The file is opened before the manifest names it, so that a failure to open it changes nothing.
 	if spare.file, err = s.directory.Open(name); err != nil {
+		_ = s.directory.Remove(name) // Otherwise the next attempt replaces it.
+		return classifyError(err)
+	}
+	if err := s.installFile(name, next); err != nil {
+		_ = spare.file.Close() // Nothing was written through it.
 		return err
 	}
+	s.segmentSizes = append(s.segmentSizes, spare.size)
 	s.spares <- spare
 	return nil
 }
@@ -137,13 +140,13 @@ func (s *Store) installFile(name string, next manifest) error {
 	if err == nil {
 		err = s.replaceManifest(next)
 	}
-	if errors.Is(err, ErrDiskFull) {
+	if IsRetryable(err) {
 		_ = s.directory.Remove(name) // Otherwise the next Open removes it.
 	}
 	return err
 }
 
-// replaceManifest is atomic. ErrDiskFull means that the old manifest remains; after any other error
+// replaceManifest is atomic. A retryable error means that the old manifest remains; after any other error
 // either may.
 func (s *Store) replaceManifest(next manifest) error {
 	if err := s.getFailure(); err != nil {

@@ -178,9 +178,9 @@ func (s *Store) getFailure() error {
 	return nil
 }
 
-// recordFailure returns err, and makes the store unusable unless err is nil or ErrDiskFull.
+// recordFailure returns err, and makes the store unusable unless err is nil or retryable.
 func (s *Store) recordFailure(err error) error {
-	if err != nil && !errors.Is(err, ErrDiskFull) {
+	if err != nil && !IsRetryable(err) {
 		s.failure.CompareAndSwap(nil, &err)
 	}
 	return err

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/prometheus/procfs"
-
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
@@ -26,25 +24,6 @@ func connectTo(t *testing.T, address string) *client.Client {
 	return store
 }
 
-// readProcessState returns the state letter of proc(5), or "" if the process has exited.
-func readProcessState(pid int) string {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return ""
-	}
-	stat, err := process.Stat()
-	if err != nil || stat.State == "Z" {
-		return ""
-	}
-	return stat.State
-}
-
-func readCommandLine(pid int) string {
-	process, _ := procfs.NewProc(pid)
-	arguments, _ := process.CmdLine()
-	return strings.Join(arguments, " ")
-}
-
 func TestProcessAndDiskFaults(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{})
@@ -53,7 +32,7 @@ func TestProcessAndDiskFaults(t *testing.T) {
 		t.Errorf("usage of a running node is %+v", usage)
 	}
 	machine.Pause()
-	if state := readProcessState(node.PID()); state != "T" {
+	if state := clustertest.ReadProcessState(node.PID()); state != "T" {
 		t.Errorf("state after Pause is %q, expected T", state)
 	}
 	clustertest.RequireNoError(t, machine.Stop())
@@ -63,7 +42,7 @@ func TestProcessAndDiskFaults(t *testing.T) {
 	}
 
 	clustertest.RequireNoError(t, machine.Restart(t.Context()))
-	if commandLine := readCommandLine(node.PID()); !strings.Contains(commandLine, "--name n0") || strings.Contains(commandLine, "--bootstrap") {
+	if commandLine := clustertest.ReadCommandLine(node.PID()); !strings.Contains(commandLine, "--name n0") || strings.Contains(commandLine, "--bootstrap") {
 		t.Errorf("command line of the second run is %q, expected no --bootstrap", commandLine)
 	}
 	if actual := node.ReadUsage().CPUTime; cpuTime == 0 || actual < cpuTime {
@@ -86,7 +65,7 @@ func TestProcessAndDiskFaults(t *testing.T) {
 	pid := node.PID()
 	machine.Pause()
 	cluster.Close()
-	if state := readProcessState(pid); state != "" {
+	if state := clustertest.ReadProcessState(pid); state != "" {
 		t.Errorf("state after Close is %q", state)
 	}
 	if err := machine.Start(t.Context()); err == nil {

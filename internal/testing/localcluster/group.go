@@ -2,10 +2,8 @@ package localcluster
 
 import (
 	"context"
-	"errors"
-	"runtime"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 )
 
 // Group is a set of nodes that an operation applies to concurrently: a cluster, a machine or any
@@ -13,77 +11,44 @@ import (
 // in the state it asks for.
 type Group []*Node
 
-// Names returns the names of the nodes.
-func (g Group) Names() []string {
-	names := make([]string, len(g))
+// Processes returns the group as package supervisor takes it. The methods of supervisor.Group
+// document those of the same name here.
+func (g Group) Processes() supervisor.Group {
+	processes := make(supervisor.Group, len(g))
 	for index, node := range g {
-		names[index] = node.name
+		processes[index] = node.Node
 	}
-	return names
+	return processes
 }
 
-// Start starts the nodes that are not running, with extraFlags after Options.NodeFlags, and returns
-// once each accepts connections. They may still be recovering; see WaitUntilReady.
+// Names returns the names of the nodes.
+func (g Group) Names() []string { return g.Processes().Names() }
+
+// Start starts the nodes that are not running, and returns once each accepts connections.
 func (g Group) Start(ctx context.Context, extraFlags ...string) error {
-	// A starting node holds the whole topology in memory, so only one per core starts at a time.
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(runtime.GOMAXPROCS(0))
-	for _, node := range g {
-		tasks.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			node.operationMutex.Lock()
-			err := node.start(ctx, extraFlags)
-			node.operationMutex.Unlock()
-			if err != nil {
-				return err
-			}
-			return node.waitUntilListening(ctx)
-		})
-	}
-	return tasks.Wait()
+	return g.Processes().Start(ctx, extraFlags...)
 }
 
-// WaitUntilReady waits until /readyz of each node has answered 200. It fails at once if one exits.
-func (g Group) WaitUntilReady(ctx context.Context) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxConcurrentProbes)
-	for _, node := range g {
-		tasks.Go(func() error { return node.waitUntilReady(ctx) })
-	}
-	return tasks.Wait()
-}
+// WaitUntilReady waits until each node is ready.
+func (g Group) WaitUntilReady(ctx context.Context) error { return g.Processes().WaitUntilReady(ctx) }
 
-// Restart stops the nodes that are running, starts all with the cluster's current topology file, and
-// waits until they are ready.
-func (g Group) Restart(ctx context.Context) error {
-	if err := g.Stop(); err != nil {
-		return err
-	}
-	if err := g.Start(ctx); err != nil {
-		return err
-	}
-	return g.WaitUntilReady(ctx)
-}
+// Restart stops the nodes, starts them with the current topology file, and waits until they are ready.
+func (g Group) Restart(ctx context.Context) error { return g.Processes().Restart(ctx) }
 
-// Stop shuts the nodes down with SIGTERM, paused ones too, and waits for them. A node that takes
-// longer than 10 s is killed. The error lists the nodes whose shutdown was not clean.
-func (g Group) Stop() error { return g.apply((*Node).stop) }
+// Stop shuts the nodes down with SIGTERM, paused ones too, and waits for them.
+func (g Group) Stop() error { return g.Processes().Stop() }
 
 // Kill sends SIGKILL and waits until the processes are gone.
-func (g Group) Kill() {
-	_ = g.apply(func(node *Node) error { node.kill(); return nil })
-}
+func (g Group) Kill() { g.Processes().Kill() }
 
 // Pause sends SIGSTOP and waits until the processes have stopped.
 func (g Group) Pause() {
-	_ = g.apply(func(node *Node) error { node.setPaused(true); return nil })
+	_ = g.apply(func(node *Node) error { node.pause(); return nil })
 }
 
 // Resume continues the paused nodes.
 func (g Group) Resume() {
-	_ = g.apply(func(node *Node) error { node.setPaused(false); return nil })
+	_ = g.apply(func(node *Node) error { node.resume(); return nil })
 }
 
 // Wipe kills the nodes and deletes their data directories. It does not start them again.
@@ -98,7 +63,7 @@ func (g Group) Save() error { return g.apply((*Node).save) }
 func (g Group) RollBack() error { return g.apply((*Node).rollBack) }
 
 // CheckRunning returns the exit status and last output of every node that is not running.
-func (g Group) CheckRunning() error { return g.apply((*Node).CheckRunning) }
+func (g Group) CheckRunning() error { return g.Processes().CheckRunning() }
 
 // ReadUsage returns the sum of the nodes' CPU time and resident memory.
 func (g Group) ReadUsage() Usage {
@@ -112,15 +77,9 @@ func (g Group) ReadUsage() Usage {
 }
 
 func (g Group) apply(operation func(*Node) error) error {
-	errs := make([]error, len(g))
-	var tasks errgroup.Group
-	for index, node := range g {
-		tasks.Go(func() error {
-			node.operationMutex.Lock()
-			defer node.operationMutex.Unlock()
-			errs[index] = operation(node)
-			return nil
-		})
+	nodes := make(map[*supervisor.Node]*Node, len(g))
+	for _, node := range g {
+		nodes[node.Node] = node
 	}
-	return errors.Join(tasks.Wait(), errors.Join(errs...))
+	return g.Processes().Apply(func(process *supervisor.Node) error { return operation(nodes[process]) })
 }

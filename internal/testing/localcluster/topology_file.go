@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -16,7 +15,7 @@ type topologyFile struct {
 }
 
 // loadTopologyFile keeps only the nodes unless needsContent is set: the rest of a city takes
-// megabytes, in a supervisor that runs for months.
+// megabytes.
 func loadTopologyFile(path string, needsContent bool) (*topologyFile, error) {
 	compiled, err := topology.LoadTopology(path)
 	if err != nil {
@@ -51,21 +50,4 @@ func replaceFile(path string, content []byte) error {
 		return err
 	}
 	return os.Rename(path+".tmp", path)
-}
-
-func (f *topologyFile) findNode(name string) (topology.NodeSpec, bool) {
-	index := slices.IndexFunc(f.Nodes, func(entry topology.NodeSpec) bool { return entry.Name == name })
-	if index < 0 {
-		return topology.NodeSpec{}, false
-	}
-	return f.Nodes[index], true
-}
-
-func (f *topologyFile) listMachines() []string {
-	var machines []string
-	for _, entry := range f.Nodes {
-		machines = append(machines, entry.Machine)
-	}
-	slices.Sort(machines)
-	return slices.Compact(machines)
 }

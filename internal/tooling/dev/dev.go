@@ -18,6 +18,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -148,9 +149,9 @@ func serveCluster(ctx context.Context, options Options, compiled *topology.Topol
 		return err
 	}
 
-	supervisor := localcluster.NewSupervisor(slog.New(slog.NewTextHandler(output, nil)))
-	supervisor.Supervise(ctx, cluster.Nodes())
-	defer supervisor.Release(cluster.Nodes())
+	nodeSupervisor := supervisor.New(slog.New(slog.NewTextHandler(output, nil)))
+	nodeSupervisor.Supervise(ctx, cluster.Nodes().Processes())
+	defer nodeSupervisor.Release(cluster.Nodes().Processes())
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -148,4 +150,24 @@ func ReadExampleTopology(t testing.TB) []byte {
 	content, err := os.ReadFile(filepath.Join(moduleDirectory, "examples", "topology.json"))
 	RequireNoError(t, err)
 	return content
+}
+
+// ReadProcessState returns the state letter of proc(5), or "" if the process has exited.
+func ReadProcessState(pid int) string {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	stat, err := process.Stat()
+	if err != nil || stat.State == "Z" {
+		return ""
+	}
+	return stat.State
+}
+
+// ReadCommandLine returns the arguments of a process, separated by spaces.
+func ReadCommandLine(pid int) string {
+	process, _ := procfs.NewProc(pid)
+	arguments, _ := process.CmdLine()
+	return strings.Join(arguments, " ")
 }

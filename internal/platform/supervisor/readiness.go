@@ -1,4 +1,4 @@
-package localcluster
+package supervisor
 
 import (
 	"context"
@@ -24,16 +24,16 @@ const (
 	maxProbeBodyBytes = 1024
 )
 
-func (c *Cluster) configureHTTPClient() error {
-	c.urlScheme = "http"
+func (s *NodeSet) configureHTTPClient() error {
+	s.urlScheme = "http"
 	transport := &http.Transport{DisableKeepAlives: true}
-	c.httpClient = &http.Client{Transport: transport, Timeout: probeTimeout}
-	if c.options.CredentialsDirectory == "" {
+	s.httpClient = &http.Client{Transport: transport, Timeout: probeTimeout}
+	if s.options.CredentialsDirectory == "" {
 		return nil
 	}
 	var err error
-	c.urlScheme = "https"
-	transport.TLSClientConfig, err = credentials.LoadProbeTLSConfig(c.options.CredentialsDirectory)
+	s.urlScheme = "https"
+	transport.TLSClientConfig, err = credentials.LoadProbeTLSConfig(s.options.CredentialsDirectory)
 	return err
 }
 
@@ -65,7 +65,7 @@ func (n *Node) probeReadiness(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := n.cluster.httpClient.Do(request)
+	response, err := n.set.httpClient.Do(request)
 	if err != nil {
 		return err
 	}

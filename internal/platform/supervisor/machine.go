@@ -1,4 +1,4 @@
-package localcluster
+package supervisor
 
 import (
 	"context"
@@ -11,53 +11,44 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
 )
 
 // machine supervises the nodes of one machine and applies new topology generations to them.
 type machine struct {
-	cluster      *Cluster
+	nodes        *NodeSet
 	supervisor   *Supervisor
 	logger       *slog.Logger
 	sourcePath   string
-	topologyCopy *topologyCopy
+	topologyCopy topologyCopy
 }
 
 // RunMachine runs and supervises the nodes of options.Machine until ctx ends, and then stops them.
-// Each value from reloads reads options.TopologyPath again and restarts the nodes one at a time.
-// RunMachine fails if the topology is invalid, or if no node can start.
-func RunMachine(ctx context.Context, options Options, reloads <-chan os.Signal, logger *slog.Logger) error {
-	m := &machine{
-		supervisor:   NewSupervisor(logger),
-		logger:       logger,
-		sourcePath:   options.TopologyPath,
-		topologyCopy: &topologyCopy{directory: filepath.Join(options.DataDirectory, "topologies")},
-	}
-	compiled, err := topology.LoadTopology(m.sourcePath)
+// Each value from reloads reads topologyPath again and restarts the nodes one at a time. RunMachine
+// fails if the topology is invalid or may not follow the one that the nodes ran, or if no node can start.
+func RunMachine(ctx context.Context, topologyPath string, options Options, reloads <-chan os.Signal, logger *slog.Logger) error {
+	m := &machine{supervisor: New(logger), logger: logger, sourcePath: topologyPath}
+	candidate, err := generation.LoadCandidate(topologyPath)
 	if err != nil {
 		return err
 	}
-	lock, err := lockDirectory(m.topologyCopy.directory)
+	lock, err := lockDirectory(options.DataDirectory)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("another 'sheaf machine' uses the data directory %s", options.DataDirectory)
 	} else if err != nil {
 		return err
 	}
 	defer lock.Close()
-	// The machine may have missed generations, so an unsafe step is left for its nodes to refuse. They
-	// store only hashes of names, and cannot say what was removed.
-	if err := m.topologyCopy.checkStepFromStoredCopy(compiled); err != nil {
-		logger.Warn("the topology is not a safe successor of the one that this machine ran before", "error", err)
-	}
-	if options.TopologyPath, err = m.topologyCopy.replace(compiled.File); err != nil {
+	if err := candidate.CheckAgainstLatest(filepath.Join(options.DataDirectory, nodesDirectoryName)); err != nil {
 		return err
 	}
-	options.prepareStart = m.topologyCopy.restore
-	if m.cluster, err = New(options); err != nil {
+	m.topologyCopy.content.Store(new(candidate.Content))
+	options.OpenTopology = m.topologyCopy.openFile
+	if m.nodes, err = NewNodeSet(options, candidate.Topology.File.Nodes); err != nil {
 		return err
 	}
-	defer m.cluster.Close()
-	logger.Info("starting nodes", "generation", compiled.File.Generation, "nodes", m.cluster.Nodes().Names())
+	defer m.nodes.Close()
+	logger.Info("starting nodes", "generation", candidate.Topology.File.Generation, "nodes", m.nodes.Nodes().Names())
 	if err := m.startNodes(ctx); err != nil {
 		return err
 	}
@@ -74,8 +65,8 @@ func RunMachine(ctx context.Context, options Options, reloads <-chan os.Signal, 
 		rollout.Wait()
 		if ctx.Err() != nil {
 			logger.Info("stopping nodes")
-			m.supervisor.Release(m.cluster.Nodes())
-			return m.cluster.Nodes().Stop()
+			m.supervisor.Release(m.nodes.Nodes())
+			return m.nodes.Nodes().Stop()
 		}
 		rolloutCtx, cancel := context.WithCancel(ctx)
 		cancelRollout = cancel
@@ -90,7 +81,7 @@ func RunMachine(ctx context.Context, options Options, reloads <-chan os.Signal, 
 // startNodes starts and supervises every node. One node that cannot start must not stop the others.
 // If none can, the cause is shared, such as missing credentials, and the command should fail.
 func (m *machine) startNodes(ctx context.Context) error {
-	nodes := m.cluster.Nodes()
+	nodes := m.nodes.Nodes()
 	var errs []error
 	for _, node := range nodes {
 		if err := (Group{node}).Start(ctx); err != nil && ctx.Err() == nil {
@@ -107,13 +98,13 @@ func (m *machine) startNodes(ctx context.Context) error {
 // applyTopology restarts the nodes with the operator's file. Supervision lasts as long as ctx;
 // rolloutCtx ends only the waiting.
 func (m *machine) applyTopology(ctx, rolloutCtx context.Context) error {
-	previousNodes := m.cluster.Nodes()
-	generation, err := m.adoptTopology()
+	previousNodes := m.nodes.Nodes()
+	generationNumber, err := m.adoptTopology()
 	if err != nil {
 		return fmt.Errorf("the nodes keep their topology: %w", err)
 	}
-	nodes := m.cluster.Nodes()
-	m.logger.Info("restarting nodes one at a time", "generation", generation)
+	nodes := m.nodes.Nodes()
+	m.logger.Info("restarting nodes one at a time", "generation", generationNumber)
 	removed := slices.DeleteFunc(slices.Clone(previousNodes), func(node *Node) bool { return slices.Contains(nodes, node) })
 	m.stopNodes(removed)
 	m.supervisor.Supervise(ctx, nodes) // Starts the added nodes, which the others may need as backups.
@@ -127,9 +118,9 @@ func (m *machine) applyTopology(ctx, rolloutCtx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the remaining nodes were not restarted: %w", err)
 		}
-		m.logger.Info("node is ready", "node", node.name, "generation", generation)
+		m.logger.Info("node is ready", "node", node.name, "generation", generationNumber)
 	}
-	m.logger.Info("reload complete", "generation", generation)
+	m.logger.Info("reload complete", "generation", generationNumber)
 	return nil
 }
 
@@ -142,17 +133,15 @@ func (m *machine) stopNodes(nodes Group) {
 
 // adoptTopology makes the operator's file the topology of later starts, unless the step to it is
 // unsafe. An unchanged file is accepted, so that a reload can also roll out a new binary.
-func (m *machine) adoptTopology() (generation uint64, err error) {
-	next, err := topology.LoadTopology(m.sourcePath)
+func (m *machine) adoptTopology() (generationNumber uint64, err error) {
+	next, err := generation.LoadCandidate(m.sourcePath)
 	if err != nil {
 		return 0, err
 	}
-	if err := m.topologyCopy.checkStep(next); err != nil {
-		return 0, fmt.Errorf("%s is not a safe next generation: %w", m.sourcePath, err)
-	}
-	path, err := m.topologyCopy.replace(next.File)
-	if err != nil {
+	if err := next.CheckStepFrom(*m.topologyCopy.content.Load()); err != nil {
 		return 0, err
 	}
-	return next.File.Generation, m.cluster.SetTopology(path)
+	m.topologyCopy.content.Store(new(next.Content))
+	m.nodes.SetEntries(next.Topology.File.Nodes)
+	return next.Topology.File.Generation, nil
 }

@@ -1,4 +1,4 @@
-package localcluster
+package supervisor
 
 import (
 	"context"
@@ -25,8 +25,8 @@ type Supervisor struct {
 	releases map[*Node]func()
 }
 
-// NewSupervisor returns a supervisor of no nodes.
-func NewSupervisor(logger *slog.Logger) *Supervisor {
+// New returns a supervisor of no nodes.
+func New(logger *slog.Logger) *Supervisor {
 	return &Supervisor{logger: logger, releases: make(map[*Node]func())}
 }
 

@@ -1,6 +1,9 @@
-package localcluster_test
+package supervisor_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,12 +11,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -45,14 +50,29 @@ func (m machineProcess) listNodePIDs(t *testing.T) (pids []int) {
 	return pids
 }
 
-// startMachine keeps the machine's data and log beside the topology file.
+// stop ends the test unless SIGTERM leads to a clean exit.
+func (m machineProcess) stop(t *testing.T) {
+	t.Helper()
+	clustertest.RequireNoError(t, m.Process.Signal(syscall.SIGTERM))
+	clustertest.RequireNoError(t, m.Wait())
+}
+
+// newMachineCommand keeps the machine's data beside the topology file.
+func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
+	return exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
+		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234")
+}
+
 func startMachine(t *testing.T, path, name string) machineProcess {
 	t.Helper()
-	directory := filepath.Dir(path)
-	log, err := os.Create(filepath.Join(directory, name+".log"))
+	log, err := os.Create(filepath.Join(filepath.Dir(path), name+".log"))
 	clustertest.RequireNoError(t, err)
-	command := exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
-		"--data-dir", filepath.Join(directory, name), "--bootstrap", "--gossip-packets-per-second", "1234")
+	return runMachineCommand(t, newMachineCommand(t, path, name), log)
+}
+
+// runMachineCommand starts command with its output in log, which it closes.
+func runMachineCommand(t *testing.T, command *exec.Cmd, log *os.File) machineProcess {
+	t.Helper()
 	command.Stderr = log
 	clustertest.RequireNoError(t, command.Start())
 	clustertest.RequireNoError(t, log.Close())
@@ -60,7 +80,7 @@ func startMachine(t *testing.T, path, name string) machineProcess {
 		_ = command.Process.Signal(syscall.SIGTERM) // The test may have ended it already.
 		_ = command.Wait()
 		if content, _ := os.ReadFile(log.Name()); t.Failed() {
-			t.Logf("log of %s:\n%s", name, content)
+			t.Logf("%s:\n%s", log.Name(), content)
 		}
 	})
 	return machineProcess{command, log.Name()}
@@ -115,7 +135,7 @@ func TestMachineRestartsANodeAndLeavesNoProcess(t *testing.T) {
 	machines[0].waitUntilLogged(t, "restarting node")
 	waitUntilRedundant(t, file)
 	for _, pid := range machines[0].listNodePIDs(t) {
-		if commandLine := readCommandLine(pid); slices.Contains(killedPIDs, pid) || !strings.Contains(commandLine, "--gossip-packets-per-second=1234") {
+		if commandLine := clustertest.ReadCommandLine(pid); slices.Contains(killedPIDs, pid) || !strings.Contains(commandLine, "--gossip-packets-per-second=1234") {
 			t.Errorf("process %d has the command line %q", pid, commandLine)
 		}
 	}
@@ -131,7 +151,7 @@ func TestMachineRestartsANodeAndLeavesNoProcess(t *testing.T) {
 			clustertest.RequireNoError(t, err)
 		}
 		clustertest.WaitUntil(t, "the nodes exit after "+signal.String(), func() bool {
-			return !slices.ContainsFunc(pids, func(pid int) bool { return readProcessState(pid) != "" })
+			return !slices.ContainsFunc(pids, func(pid int) bool { return clustertest.ReadProcessState(pid) != "" })
 		})
 	}
 }
@@ -164,13 +184,91 @@ func TestMachineAppliesOnlyASafeGeneration(t *testing.T) {
 	}
 }
 
-func TestMachineNamesWhatAnUnsafeGenerationRemoves(t *testing.T) {
+func TestRestartRefusesWhatAReloadRefuses(t *testing.T) {
 	t.Parallel()
 	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
-	clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGTERM))
-	clustertest.RequireNoError(t, machines[0].Wait())
-	removedStrip := file.Tiles[0].PrivateStrips[0]
-	file.Generation, file.Tiles[0].PrivateStrips = 2, nil
-	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
-	startMachine(t, path, "m0").waitUntilLogged(t, removedStrip)
+	directory, original := filepath.Dir(path), *file
+	waitUntilStored(t, filepath.Join(directory, "m0"), file)
+	for expected, change := range map[string]func(*topology.File){
+		"generation is 1, expected more than 1": func(file *topology.File) { file.Generation, file.Tiles[5].Location = 1, []float64{1, 2} },
+		"moves from node": func(file *topology.File) {
+			file.Tiles[2].Node, file.Tiles[3].Node = file.Nodes[0].Name, file.Nodes[0].Name
+		},
+		file.Tiles[0].PrivateStrips[0]: func(file *topology.File) { file.Tiles[0].PrivateStrips = nil },
+	} {
+		unsafe := original
+		unsafe.Generation, unsafe.Tiles = 2, slices.Clone(original.Tiles)
+		change(&unsafe)
+		clustertest.RequireNoError(t, localcluster.WriteTopology(path, &unsafe))
+		clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
+		machines[0].waitUntilLogged(t, expected)
+		machines[0].stop(t)
+
+		nodeName := file.Nodes[0].Name
+		for _, arguments := range [][]string{
+			{"machine", "--name", "m0", "--data-dir", filepath.Join(directory, "m0")},
+			{"node", "--name", nodeName, "--data-dir", filepath.Join(directory, "m0", "nodes", nodeName)},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), append(arguments, "--topology", path)...).CombinedOutput()
+			cancel()
+			if err == nil || !strings.Contains(string(output), expected) || strings.Contains(string(output), "node started") {
+				t.Fatalf("sheaf %s gave %v and %q, expected a refusal that contains %q", arguments[0], err, output, expected)
+			}
+		}
+
+		// The previous file is accepted in any formatting.
+		content, err := json.MarshalIndent(json.RawMessage(encodeTopology(t, &original)), "", " ")
+		clustertest.RequireNoError(t, err)
+		clustertest.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		machines[0] = startMachine(t, path, "m0")
+		waitUntilRedundant(t, file)
+	}
+}
+
+func encodeTopology(t *testing.T, file *topology.File) []byte {
+	t.Helper()
+	var content bytes.Buffer
+	clustertest.RequireNoError(t, file.Write(&content))
+	return content.Bytes()
+}
+
+// waitUntilStored waits until the first node has stored its topology in the machine's data directory.
+func waitUntilStored(t *testing.T, machineDirectory string, file *topology.File) {
+	t.Helper()
+	clustertest.WaitUntil(t, "the topology is stored", func() bool {
+		_, err := os.Stat(filepath.Join(machineDirectory, "nodes", file.Nodes[0].Name, generation.AcceptedFileName))
+		return err == nil
+	})
+}
+
+func TestMachineAndNodesSurviveTheExitOfTheLogReader(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	machines[0].stop(t)
+	reader, writer, err := os.Pipe()
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, reader.Close())
+	machine := runMachineCommand(t, newMachineCommand(t, path, "m0"), writer)
+	waitUntilRedundant(t, file)
+	machine.stop(t)
+}
+
+func TestMachineStartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a file system in a private namespace: %v: %s", err, output)
+	}
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	machines[0].stop(t)
+	directory := filepath.Join(filepath.Dir(path), "m0")
+	clustertest.RequireNoError(t, os.Rename(directory, directory+"-source"))
+	const script = `mkdir "$0" && mount -t tmpfs -o size=4m tmpfs "$0" && cp -a "$0-source/." "$0" && ! cat /dev/zero > "$0/filler" && exec "$@"`
+	log, err := os.Create(machines[0].logPath)
+	clustertest.RequireNoError(t, err)
+	arguments := append([]string{"-rm", "sh", "-c", script, directory}, newMachineCommand(t, path, "m0").Args...)
+	machine := runMachineCommand(t, exec.Command("unshare", arguments...), log)
+	machine.waitUntilLogged(t, "node started")
+	waitUntilRedundant(t, file)
+	machine.stop(t)
 }

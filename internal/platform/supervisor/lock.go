@@ -1,4 +1,4 @@
-package localcluster
+package supervisor
 
 import (
 	"errors"

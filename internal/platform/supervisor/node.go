@@ -1,0 +1,209 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// logTailBytes is how much of a node's log an error message quotes.
+const logTailBytes = 2048
+
+// inheritedTopologyPath is where a node finds the first of exec.Cmd.ExtraFiles.
+const inheritedTopologyPath = "/proc/self/fd/3"
+
+// Node is one node across all of its runs. Group has the operations that start and stop nodes;
+// use Group{node} for a single one.
+type Node struct {
+	set  *NodeSet
+	name string
+
+	// operationMutex serialises operations, which may block. mutex guards the fields.
+	operationMutex sync.Mutex
+	mutex          sync.Mutex
+	entry          topology.NodeSpec
+	process        *Process
+	needsBootstrap bool
+	earlierCPUTime time.Duration
+}
+
+// Name returns the node's name in the topology.
+func (n *Node) Name() string { return n.name }
+
+// Machine returns the node's machine as of its latest start.
+func (n *Node) Machine() string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.entry.Machine
+}
+
+// ClientAddress returns the host and port of the client API as of the node's latest start.
+func (n *Node) ClientAddress() string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.entry.ClientAddress
+}
+
+// URL returns the base URL of the client API.
+func (n *Node) URL() string { return n.set.urlScheme + "://" + n.ClientAddress() }
+
+// DataDirectory returns the value of the node's --data-dir.
+func (n *Node) DataDirectory() string {
+	return filepath.Join(n.set.options.DataDirectory, nodesDirectoryName, n.name)
+}
+
+// LogPath returns the file to which every run of the node appends its output.
+func (n *Node) LogPath() string {
+	return filepath.Join(n.set.options.DataDirectory, "logs", n.name+".log")
+}
+
+// PID returns the process ID, or 0 if the node is not running.
+func (n *Node) PID() int {
+	if current := n.Process(); current.IsRunning() {
+		return current.PID()
+	}
+	return 0
+}
+
+// IsRunning reports whether the node has a process, paused or not.
+func (n *Node) IsRunning() bool { return n.Process().IsRunning() }
+
+// Exited returns a channel that is closed when the node's latest process has exited.
+func (n *Node) Exited() <-chan struct{} {
+	if current := n.Process(); current != nil {
+		return current.exited
+	}
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}
+
+// CheckRunning returns nil if the node is running, and otherwise its exit status and last output.
+func (n *Node) CheckRunning() error {
+	current := n.Process()
+	if current == nil {
+		return fmt.Errorf("node %s has not been started", n.name)
+	}
+	if current.IsRunning() {
+		return nil
+	}
+	return fmt.Errorf("node %s exited (%s)%s", n.name, current.ExitState(), n.quoteLogTail())
+}
+
+// ExitedCPUTime returns the user and system time of the node's runs that have ended.
+func (n *Node) ExitedCPUTime() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.sumExitedCPUTime()
+}
+
+func (n *Node) sumExitedCPUTime() time.Duration {
+	if n.process == nil || n.process.IsRunning() {
+		return n.earlierCPUTime
+	}
+	return n.earlierCPUTime + n.process.ExitState().UserTime() + n.process.ExitState().SystemTime()
+}
+
+// Process returns the node's latest run, or nil before the first.
+func (n *Node) Process() *Process {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.process
+}
+
+// quoteLogTail returns the last lines of the node's log as the suffix of an error message.
+func (n *Node) quoteLogTail() string {
+	file, err := os.Open(n.LogPath())
+	if err != nil || n.set.options.Output != nil {
+		return ""
+	}
+	defer file.Close()
+	_, seekErr := file.Seek(-logTailBytes, io.SeekEnd) // Fails if the log is shorter.
+	content, _ := io.ReadAll(file)
+	tail := strings.TrimSpace(string(content))
+	if _, wholeLines, hasNewline := strings.Cut(tail, "\n"); seekErr == nil && hasNewline {
+		tail = wholeLines
+	}
+	return fmt.Sprintf("; %s ends with:\n%s", n.LogPath(), tail)
+}
+
+// The methods below require operationMutex.
+
+func (n *Node) start(ctx context.Context, extraFlags []string) error {
+	if n.IsRunning() {
+		return nil
+	}
+	entry, err := n.set.findEntry(n.name)
+	if err != nil {
+		return err
+	}
+	// Otherwise the other program would answer this node's readiness probes.
+	if probeListener(ctx, entry.ClientAddress) == nil {
+		return fmt.Errorf("node %s: client_address %s is already in use", n.name, entry.ClientAddress)
+	}
+	options := &n.set.options
+	topologyFile, err := options.OpenTopology(n)
+	if err != nil {
+		return fmt.Errorf("start node %s: %w", n.name, err)
+	}
+	defer topologyFile.Close()
+	output := options.Output
+	if output == nil {
+		if output, err = openLog(n.LogPath()); err != nil {
+			return err
+		}
+		defer output.Close()
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	command := exec.Command(options.BinaryPath, "node", "--topology", inheritedTopologyPath, "--name", n.name, "--data-dir", n.DataDirectory())
+	if n.needsBootstrap {
+		command.Args = append(command.Args, "--bootstrap")
+	}
+	if options.CredentialsDirectory != "" {
+		command.Args = append(command.Args, "--credentials", options.CredentialsDirectory)
+	}
+	command.Args = append(append(command.Args, options.NodeFlags...), extraFlags...)
+	// The node must use Options.CredentialsDirectory only, as the readiness check does.
+	command.Env = append(append(os.Environ(), "SHEAF_CREDENTIALS="), options.Environment...)
+	command.Stdout, command.Stderr, command.ExtraFiles = output, output, []*os.File{topologyFile}
+	started, err := StartProcess(command)
+	if err != nil {
+		return fmt.Errorf("start node %s: %w", n.name, err)
+	}
+	n.earlierCPUTime = n.sumExitedCPUTime()
+	n.process, n.entry = started, entry
+	return nil
+}
+
+func openLog(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+func (n *Node) stop() error {
+	if current := n.Process(); current.IsRunning() {
+		if err := current.Terminate(); err != nil {
+			return fmt.Errorf("node %s: %w%s", n.name, err, n.quoteLogTail())
+		}
+	}
+	return nil
+}
+
+// KillLocked is Group.Kill for an operation of Group.Apply.
+func (n *Node) KillLocked() {
+	if current := n.Process(); current.IsRunning() {
+		current.kill()
+	}
+}

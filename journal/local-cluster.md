@@ -1,7 +1,7 @@
 # Running many nodes on one host
 
 The benchmark, the checker, the end-to-end tests, `sheaf dev` and `sheaf machine` all start node
-processes, so they share `internal/localcluster`. The rejected options below were ruled out by
+processes, so they share `internal/platform/supervisor`; `internal/testing/localcluster` adds the faults. The rejected options below were ruled out by
 reasoning, not built.
 
 **No leftover process.** Cleanup in the parent cannot run after SIGKILL, and a paused child cannot

@@ -37,7 +37,8 @@ var errShuttingDown = errors.New("the node is shutting down")
 // Config holds the settings of a node process.
 type Config struct {
 	// Node configures the state machine. Run sets its Seed and MinIncarnation.
-	Node          node.Config
+	Node node.Config
+	// Generation comes from CheckGeneration.
 	Generation    Generation
 	DataDirectory string
 	// CredentialsDirectory may be empty only if every address of the topology is a loopback address.

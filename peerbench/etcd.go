@@ -31,11 +31,11 @@ func (p *etcdPeer) startCluster(servers *serverGroup) error {
 	}
 	for index := range 3 {
 		clientURL, peerURL := formatEtcdClientURL(index), formatEtcdPeerURL(index)
-		if err := servers.startServer("", fmt.Sprintf("--name=member%d", index), "--data-dir=data",
+		if err := servers.startServer("", append(p.opts.listServerFlags(index), fmt.Sprintf("--name=member%d", index), "--data-dir=data",
 			"--listen-client-urls="+clientURL, "--advertise-client-urls="+clientURL,
 			"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL,
 			"--initial-cluster="+strings.Join(members, ","), "--quota-backend-bytes=8589934592",
-			"--logger=zap", "--log-level=error"); err != nil {
+			"--logger=zap", "--log-level=error")...); err != nil {
 			return err
 		}
 	}
@@ -58,11 +58,11 @@ func (p *etcdPeer) findLeader() (int, error) {
 	return 0, fmt.Errorf("no etcd member reports itself as leader")
 }
 
-func (p *etcdPeer) connectWriters(ctx context.Context, leaderIndex int) (writeFunc, error) {
+func (p *etcdPeer) connectWriters(ctx context.Context, replicaIndex int) (writeFunc, error) {
 	clients := make([]*clientv3.Client, p.opts.connectionCount)
 	for index := range clients {
 		var err error
-		if clients[index], err = dialEtcd(ctx, leaderIndex); err != nil {
+		if clients[index], err = dialEtcd(ctx, replicaIndex); err != nil {
 			return nil, err
 		}
 	}

@@ -5,11 +5,13 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
 	"runtime/pprof"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,8 +30,8 @@ type peer interface {
 	startCluster(servers *serverGroup) error
 	// findLeader returns the index in serverGroup of the replica that orders writes.
 	findLeader() (int, error)
-	// connectWriters opens the write connections; ctx cancellation closes them.
-	connectWriters(ctx context.Context, leaderIndex int) (writeFunc, error)
+	// connectWriters opens the write connections to replicaIndex; ctx cancellation closes them.
+	connectWriters(ctx context.Context, replicaIndex int) (writeFunc, error)
 	// startWatcher reports writes seen on replicaIndex to run until ctx is cancelled.
 	startWatcher(ctx context.Context, replicaIndex int, run *runState) error
 	// listReplicationMatches returns nftables expressions that select only inter-replica packets.
@@ -44,7 +46,7 @@ func main() {
 	flag.StringVar(&opts.peerName, "peer", "", "sheafstore, etcd, nats, valkey, fdatasync or udp")
 	flag.StringVar(&opts.serverBinary, "server", "", "path of the server executable")
 	flag.StringVar(&opts.dataDirectory, "data", "", "parent of the temporary data directories")
-	flag.StringVar(&opts.scenarios, "scenarios", "5000,60000,saturation", "comma-separated list of (RATE|saturation)[:pause-leader|:pause-follower|:loss][@WORKERS]")
+	flag.StringVar(&opts.scenarios, "scenarios", "5000,60000,saturation", "comma-separated list of (RATE|saturation)[:pause-leader|:pause-follower|:kill-leader|:freeze-leader|:loss][@WORKERS]")
 	flag.StringVar(&opts.networkNamespace, "netns", "", "named network namespace that peerbench runs in; required by :loss")
 	flag.IntVar(&opts.workerCount, "workers", 1024, "maximum number of batches in flight")
 	flag.IntVar(&opts.connectionCount, "connections", 4, "write connections for sheafstore, etcd and nats; valkey uses one per worker")
@@ -55,7 +57,7 @@ func main() {
 	flag.DurationVar(&opts.preloadTimeout, "preload", time.Minute, "timeout for writing each key once before the scenarios; 0 disables it")
 	flag.DurationVar(&opts.getackInterval, "getack-interval", 0, "valkey: interval of an extra SET and WAIT that trigger REPLCONF GETACK; 0 disables it")
 	flag.StringVar(&opts.serverEnvironment, "server-env", "", "space-separated NAME=VALUE pairs added to the environment of each server")
-	flag.StringVar(&opts.nodeFlags, "node-flags", "", "sheafstore: space-separated flags added to each 'sheaf node'; {index} becomes 0, 1 or 2")
+	flag.StringVar(&opts.nodeFlags, "node-flags", "", "sheafstore and etcd: space-separated flags added to each server; {index} becomes 0, 1 or 2")
 	flag.StringVar(&opts.profilePath, "cpu-profile", "", "write a CPU profile of the driver during the scenarios to this file")
 	summarizes := flag.Bool("summarize", false, "print the comparison of the result files given as arguments, and run nothing")
 	flag.Parse()
@@ -123,13 +125,8 @@ func measurePeer(opts options, target peer, directory string) error {
 	}
 	servers := &serverGroup{binary: opts.serverBinary, directory: directory, environment: strings.Fields(opts.serverEnvironment)}
 	defer servers.killServers()
-	if err := target.startCluster(servers); err != nil {
-		return fmt.Errorf("start cluster: %w", err)
-	}
-	if opts.preloadTimeout > 0 {
-		if err := preloadKeys(opts, target); err != nil {
-			return fmt.Errorf("preload: %w", err)
-		}
+	if err := prepareCluster(opts, target, servers); err != nil {
+		return err
 	}
 	if opts.profilePath != "" {
 		file, err := os.Create(opts.profilePath)
@@ -142,8 +139,15 @@ func measurePeer(opts options, target peer, directory string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	isLeaderLost := false
 	for _, s := range scenarios {
 		for runIndex := range opts.runCount {
+			if isLeaderLost {
+				if err := prepareCluster(opts, target, servers); err != nil {
+					return err
+				}
+			}
+			isLeaderLost = s.losesLeader()
 			result, err := runScenario(opts, target, servers, s)
 			if err != nil {
 				return fmt.Errorf("scenario %+v, run %d: %w", s, runIndex, err)
@@ -152,6 +156,28 @@ func measurePeer(opts options, target peer, directory string) error {
 		}
 	}
 	return nil
+}
+
+// prepareCluster replaces any running servers with a new, preloaded cluster.
+func prepareCluster(opts options, target peer, servers *serverGroup) error {
+	servers.killServers()
+	if err := errors.Join(os.RemoveAll(servers.directory), os.Mkdir(servers.directory, 0o700)); err != nil {
+		return err
+	}
+	if err := target.startCluster(servers); err != nil {
+		return fmt.Errorf("start cluster: %w", err)
+	}
+	if opts.preloadTimeout > 0 {
+		if err := preloadKeys(opts, target); err != nil {
+			return fmt.Errorf("preload: %w", err)
+		}
+	}
+	return nil
+}
+
+// listServerFlags returns the value of -node-flags for the server at index.
+func (o options) listServerFlags(index int) []string {
+	return strings.Fields(strings.ReplaceAll(o.nodeFlags, "{index}", strconv.Itoa(index)))
 }
 
 func printResult(result any) {

@@ -65,10 +65,10 @@ func (p *natsPeer) findLeader() (int, error) {
 	return strconv.Atoi(stream.CachedInfo().Cluster.Leader)
 }
 
-func (p *natsPeer) connectWriters(ctx context.Context, leaderIndex int) (writeFunc, error) {
+func (p *natsPeer) connectWriters(ctx context.Context, replicaIndex int) (writeFunc, error) {
 	buckets := make([]jetstream.KeyValue, p.opts.connectionCount)
 	for index := range buckets {
-		client, err := dialNATS(ctx, leaderIndex)
+		client, err := dialNATS(ctx, replicaIndex)
 		if err != nil {
 			return nil, err
 		}

@@ -27,6 +27,25 @@ func TestParseScenario(t *testing.T) {
 	}
 }
 
+func TestSummaryListsEachLeaderLoss(t *testing.T) {
+	runs := []*runResult{{scenario: scenario{Rate: 2000}}}
+	for _, gap := range []float64{300, 100, 200} {
+		runs = append(runs, &runResult{
+			scenario: scenario{Rate: 2000, Fault: "freeze-leader"}, IdleCPUPercent: 0.25,
+			LongestStall: gap, LongestWatcherStall: findLongestGap([]int64{int64(gap+11) * 1e6, 0, 1e6}),
+		})
+	}
+	var output strings.Builder
+	if err := printLeaderLosses(&output, []string{"etcd-failover"}, [][]*runResult{runs}); err != nil {
+		t.Fatal(err)
+	}
+	_, rows, _ := strings.Cut(output.String(), "%\n")
+	expected := "etcd-failover freeze-leader 200 (300) 210 (310) 0 (0) 0.25 (0.25)"
+	if actual := strings.Join(strings.Fields(rows), " "); actual != expected {
+		t.Errorf("rows are %q, expected %q", actual, expected)
+	}
+}
+
 func TestSummaryComparesWithEachPeersBestConfiguration(t *testing.T) {
 	var paths []string
 	for name, rates := range map[string][]string{"sheafstore.a": {"900", "1500", "1600"}, "valkey.a": {"100"}, "valkey.b": {"500"}, "etcd.a": {"400"}} {

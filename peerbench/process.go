@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const microsecondsPerTick = 10000 // USER_HZ is 100 on Linux.
@@ -49,6 +51,7 @@ func (g *serverGroup) killServers() {
 		_ = command.Process.Kill() // It fails only if the server has exited.
 		_ = command.Wait()
 	}
+	g.commands = nil
 }
 
 func (g *serverGroup) readCPUMicroseconds() (total float64) {
@@ -58,14 +61,20 @@ func (g *serverGroup) readCPUMicroseconds() (total float64) {
 	return total
 }
 
-// readProcessCPUMicroseconds returns utime+stime of pid, plus cutime+cstime of its reaped children.
+// readProcessCPUMicroseconds returns the CPU time of pid, plus cutime+cstime of its reaped children.
 func readProcessCPUMicroseconds(pid int) float64 {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil {
 		log.Panic(err)
 	}
 	fields := strings.Fields(string(content[strings.LastIndexByte(string(content), ')')+1:]))
-	return sumTicks(fields, 11, 12, 13, 14)
+	// The process's CPU clock has nanoseconds, and an idle server uses less than one tick of /proc a second.
+	// This is the ID that clock_getcpuclockid(3) returns.
+	var used unix.Timespec
+	if err := unix.ClockGettime(int32(^pid<<3|2), &used); err != nil {
+		log.Panicf("read the CPU clock of process %d: %v", pid, err)
+	}
+	return float64(used.Nano())/1e3 + sumTicks(fields, 13, 14)
 }
 
 // readStealMicroseconds returns the time that the hypervisor withheld from all CPUs.

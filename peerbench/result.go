@@ -22,6 +22,8 @@ type runResult struct {
 	WatchP50                float64 `json:"watch_p50_ms"`
 	WatchP99                float64 `json:"watch_p99_ms"`
 	LongestStall            float64 `json:"longest_stall_ms"`
+	LongestWatcherStall     float64 `json:"longest_watcher_stall_ms"`
+	IdleCPUPercent          float64 `json:"idle_cpu_percent,omitempty"`
 
 	ErrorCount               int64 `json:"error_count"`
 	UnacknowledgedCount      int   `json:"unacknowledged_count"`
@@ -42,7 +44,7 @@ type runResult struct {
 func (l *load) summarizeWindow(used cpuTimes) *runResult {
 	result := &runResult{scenario: l.scenario, ErrorCount: l.errorCount.Load()}
 	var acknowledgementLatencies, watchLatencies []int64
-	acknowledgementTimes := []int64{l.windowStart, l.windowEnd}
+	acknowledgementTimes, observationTimes := []int64{l.windowStart, l.windowEnd}, []int64{l.windowStart, l.windowEnd}
 	computeLatency := func(scheduled, completed int64, missingCount *int) int64 {
 		if completed == 0 {
 			*missingCount++
@@ -57,6 +59,9 @@ func (l *load) summarizeWindow(used cpuTimes) *runResult {
 		acknowledged, observed := l.acknowledged[sequence], l.observed[sequence].Load()
 		if acknowledged >= l.windowStart && acknowledged < l.windowEnd {
 			acknowledgementTimes = append(acknowledgementTimes, acknowledged)
+		}
+		if observed >= l.windowStart && observed < l.windowEnd {
+			observationTimes = append(observationTimes, observed)
 		}
 		// A write that the watcher skipped counts as observed with the next write of the same key.
 		isCoalesced := false
@@ -77,12 +82,9 @@ func (l *load) summarizeWindow(used cpuTimes) *runResult {
 		acknowledgementLatencies = append(acknowledgementLatencies, computeLatency(scheduled, acknowledged, &result.UnacknowledgedCount))
 		watchLatencies = append(watchLatencies, computeLatency(scheduled, observed, &result.UnobservedCount))
 	}
-	slices.Sort(acknowledgementTimes)
 	slices.Sort(acknowledgementLatencies)
 	slices.Sort(watchLatencies)
-	for index := 1; index < len(acknowledgementTimes); index++ {
-		result.LongestStall = max(result.LongestStall, roundValue(float64(acknowledgementTimes[index]-acknowledgementTimes[index-1])/1e6))
-	}
+	result.LongestStall, result.LongestWatcherStall = findLongestGap(acknowledgementTimes), findLongestGap(observationTimes)
 	result.AcknowledgementP50, result.AcknowledgementP99 = getQuantile(acknowledgementLatencies, 0.5, 1e6), getQuantile(acknowledgementLatencies, 0.99, 1e6)
 	result.WatchP50, result.WatchP99 = getQuantile(watchLatencies, 0.5, 1e6), getQuantile(watchLatencies, 0.99, 1e6)
 
@@ -93,6 +95,15 @@ func (l *load) summarizeWindow(used cpuTimes) *runResult {
 	result.OtherCores = roundValue((used.host - used.servers - used.driver) / windowMicroseconds)
 	result.StealCores = roundValue(used.steal / windowMicroseconds)
 	return result
+}
+
+// findLongestGap sorts times, which are in nanoseconds, and returns their longest gap in milliseconds.
+func findLongestGap(times []int64) (gap float64) {
+	slices.Sort(times)
+	for index := 1; index < len(times); index++ {
+		gap = max(gap, roundValue(float64(times[index]-times[index-1])/1e6))
+	}
+	return gap
 }
 
 // getQuantile returns the quantile of sorted divided by unit. With no samples it is infiniteMilliseconds.

@@ -6,6 +6,7 @@ set -euo pipefail
 etcd_version=v3.7.5
 nats_version=v2.15.3
 default_configurations=(sheafstore valkey-batch64 sheafstore-batch64 valkey valkey-io4 etcd etcd-txn64 nats)
+failover_configurations=(sheafstore-failover sheafstore-failover-tuned etcd-failover etcd-failover-tuned nats-failover)
 
 print_usage() {
   cat >&2 <<USAGE
@@ -14,7 +15,8 @@ Usage: run.sh [-d DURATION] [-r RUNS] [-w WORK_DIRECTORY] [-s] [CONFIGURATION...
   -r  runs of each scenario (default 3)
   -w  keeps servers, data and results; must be on the disk under test (default \$TMPDIR/peerbench)
   -s  set up only
-Configurations: ${default_configurations[*]} (the default), fdatasync, udp.
+Configurations: ${default_configurations[*]} (the default), fdatasync, udp,
+and for the loss of a leader ${failover_configurations[*]}, or all five as failover.
 \$NODE_FLAGS is added to each 'sheaf node'.
 USAGE
   exit 2
@@ -33,8 +35,9 @@ done
 shift $((OPTIND - 1))
 configurations=("$@")
 ((${#configurations[@]})) || configurations=("${default_configurations[@]}")
+[[ ${configurations[*]} != failover ]] || configurations=("${failover_configurations[@]}")
 for name in "${configurations[@]}"; do
-  [[ " ${default_configurations[*]} fdatasync udp " == *" $name "* ]] || print_usage
+  [[ " ${default_configurations[*]} ${failover_configurations[*]} fdatasync udp " == *" $name "* ]] || print_usage
 done
 mkdir -p "$work_directory"/{bin,data,results}
 work_directory=$(realpath "$work_directory")
@@ -100,6 +103,8 @@ sheafstore=(-peer sheafstore -server "$binary_directory/sheaf" "${go_environment
 etcd=(-peer etcd -server "$binary_directory/etcd" "${go_environment[@]}")
 nats=(-peer nats -server "$binary_directory/nats-server" "${go_environment[@]}")
 valkey=(-peer valkey -server "$binary_directory/valkey-server" -getack-interval 1ms)
+# The workers hold every write of the 5 s for which a request may wait. Each run starts an empty cluster.
+leader_loss=(-preload 0 -workers 10240 -scenarios 2000:kill-leader,2000:freeze-leader)
 
 exit_status=0 result_paths=()
 for name in "${configurations[@]}"; do
@@ -113,6 +118,11 @@ for name in "${configurations[@]}"; do
     etcd) flags=("${etcd[@]}" -workers 1024 -scenarios 5000:loss,saturation) ;;
     etcd-txn64) flags=("${etcd[@]}" -workers 32 -batch 64 -scenarios 60000,saturation) ;;
     nats) flags=("${nats[@]}" -workers 512 -scenarios 5000:loss@64,saturation) ;;
+    sheafstore-failover) flags=("${sheafstore[@]}" "${leader_loss[@]}" -node-flags "${NODE_FLAGS:-}") ;;
+    sheafstore-failover-tuned) flags=("${sheafstore[@]}" "${leader_loss[@]}" -node-flags "--failure-timeout 20ms ${NODE_FLAGS:-}") ;;
+    etcd-failover) flags=("${etcd[@]}" "${leader_loss[@]}") ;;
+    etcd-failover-tuned) flags=("${etcd[@]}" "${leader_loss[@]}" -node-flags "--election-timeout=100 --heartbeat-interval=10") ;;
+    nats-failover) flags=("${nats[@]}" "${leader_loss[@]}" -duration 12s) ;; # An election takes up to 9 s.
     fdatasync) flags=(-peer fdatasync) driver_procs=300 ;;
     udp) flags=(-peer udp) driver_procs=2 ;;
   esac

@@ -45,8 +45,8 @@ func parseScenario(text string, maxWorkerCount int) (s scenario, err error) {
 			return s, fmt.Errorf("rate is %q, expected a positive integer or saturation", rateText)
 		}
 	}
-	if !slices.Contains([]string{"", "pause-leader", "pause-follower", "loss"}, fault) {
-		return s, fmt.Errorf("fault is %q, expected pause-leader, pause-follower or loss", fault)
+	if !slices.Contains([]string{"", "pause-leader", "pause-follower", "loss"}, fault) && !s.losesLeader() {
+		return s, fmt.Errorf("fault is %q, expected pause-leader, pause-follower, kill-leader, freeze-leader or loss", fault)
 	}
 	if hasWorkerCount {
 		if s.WorkerCount, err = strconv.Atoi(workerText); err != nil || s.WorkerCount < 1 || s.WorkerCount > maxWorkerCount {
@@ -56,21 +56,22 @@ func parseScenario(text string, maxWorkerCount int) (s scenario, err error) {
 	return s, nil
 }
 
-func connectToLeader(ctx context.Context, target peer) (leaderIndex int, write writeFunc, err error) {
+func waitForLeader(target peer) (leaderIndex int, err error) {
 	err = retryUntil(20*time.Second, func() (err error) {
 		leaderIndex, err = target.findLeader()
 		return err
 	})
-	if err == nil {
-		write, err = target.connectWriters(ctx, leaderIndex)
-	}
-	return leaderIndex, write, err
+	return leaderIndex, err
 }
 
 func preloadKeys(opts options, target peer) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	_, write, err := connectToLeader(ctx, target)
+	leaderIndex, err := waitForLeader(target)
+	if err != nil {
+		return err
+	}
+	write, err := target.connectWriters(ctx, leaderIndex)
 	if err != nil {
 		return err
 	}
@@ -206,6 +207,8 @@ func (l *load) sendWrites(duration time.Duration, servers *serverGroup, leaderIn
 		group.Go(func() { l.sendBatches(workerIndex) })
 	}
 	switch replicaCount := len(servers.commands); l.Fault {
+	case "kill-leader", "freeze-leader":
+		group.Go(func() { l.loseLeader(servers.commands[leaderIndex].Process) })
 	case "pause-leader":
 		group.Go(func() { l.pauseProcess(servers.commands[leaderIndex].Process) })
 	case "pause-follower": // With 3 replicas this is not the watcher's replica.
@@ -223,7 +226,12 @@ func (l *load) sendWrites(duration time.Duration, servers *serverGroup, leaderIn
 func runScenario(opts options, target peer, servers *serverGroup, s scenario) (*runResult, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	leaderIndex, write, err := connectToLeader(ctx, target)
+	leaderIndex, err := waitForLeader(target)
+	if err != nil {
+		return nil, err
+	}
+	writerIndex, watcherIndex := s.selectReplicas(target, leaderIndex, len(servers.commands))
+	write, err := target.connectWriters(ctx, writerIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +240,7 @@ func runScenario(opts options, target peer, servers *serverGroup, s scenario) (*
 		rate = maxClosedLoopRate
 	}
 	l := &load{scenario: s, runState: newRunState(int((warmupDuration + opts.duration).Seconds() * float64(rate))), batchSize: opts.batchSize, write: write}
-	if err := target.startWatcher(ctx, (leaderIndex+1)%len(servers.commands), l.runState); err != nil {
+	if err := target.startWatcher(ctx, watcherIndex, l.runState); err != nil {
 		return nil, fmt.Errorf("start watcher: %w", err)
 	}
 	if s.Fault == "loss" {
@@ -244,18 +252,24 @@ func runScenario(opts options, target peer, servers *serverGroup, s scenario) (*
 			return nil, err
 		}
 	}
+	idleCPUPercent := 0.0
+	if s.losesLeader() {
+		idleCPUPercent = measureIdleCPU(servers)
+	}
 	// The garbage of the set-up would otherwise cause a collection of the driver within the window.
 	runtime.GC()
 	used := l.sendWrites(opts.duration, servers, leaderIndex)
 	result := l.summarizeWindow(used)
-	result.Peer, result.BatchSize = opts.peerName, opts.batchSize
+	result.Peer, result.BatchSize, result.IdleCPUPercent = opts.peerName, opts.batchSize, idleCPUPercent
 	if s.Fault == "loss" {
 		if result.MatchedAndDroppedPackets, err = disablePacketLoss(opts.networkNamespace); err != nil {
 			return nil, err
 		}
 	}
-	finalLeaderIndex, err := target.findLeader()
-	result.LeaderChanged = err != nil || finalLeaderIndex != leaderIndex
+	if result.LeaderChanged = s.losesLeader(); !result.LeaderChanged {
+		finalLeaderIndex, err := target.findLeader()
+		result.LeaderChanged = err != nil || finalLeaderIndex != leaderIndex
+	}
 	switch {
 	case l.wrongValueCount.Load() > 0:
 		return nil, fmt.Errorf("the watcher received %d values that were not written to their keys", l.wrongValueCount.Load())

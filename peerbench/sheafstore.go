@@ -7,8 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -51,7 +49,7 @@ func formatSheafstoreAddress(index int) string {
 
 func (p *sheafstorePeer) dial(ctx context.Context, index int) (*client.Client, error) {
 	store, err := client.Connect(ctx, client.Config{
-		Routes:               map[string]string{formatSheafstoreTile(index): formatSheafstoreAddress(index)},
+		Seeds:                []string{formatSheafstoreAddress(index)},
 		CredentialsDirectory: p.credentialsDirectory, RetryTimeout: requestTimeout,
 	})
 	if err == nil {
@@ -73,8 +71,7 @@ func (p *sheafstorePeer) startCluster(servers *serverGroup) error {
 	for index := range 3 {
 		arguments := []string{"node", "--topology", topologyPath, "--credentials", p.credentialsDirectory,
 			"--name", fmt.Sprintf("n%d", index), "--data-dir", "data", "--bootstrap"}
-		nodeFlags := strings.Fields(strings.ReplaceAll(p.opts.nodeFlags, "{index}", strconv.Itoa(index)))
-		if err := servers.startServer("", append(arguments, nodeFlags...)...); err != nil {
+		if err := servers.startServer("", append(arguments, p.opts.listServerFlags(index)...)...); err != nil {
 			return err
 		}
 	}
@@ -104,15 +101,15 @@ type sheafstoreWorker struct {
 	complete client.WriteCallback
 }
 
-func (p *sheafstorePeer) connectWriters(ctx context.Context, leaderIndex int) (writeFunc, error) {
-	tile, workers := formatSheafstoreTile(leaderIndex), make([]sheafstoreWorker, p.opts.workerCount)
+func (p *sheafstorePeer) connectWriters(ctx context.Context, replicaIndex int) (writeFunc, error) {
+	tile, workers := formatSheafstoreTile(replicaIndex), make([]sheafstoreWorker, p.opts.workerCount)
 	for index := range workers {
 		worker := &workers[index]
 		worker.outcome = make(chan error, 1)
 		worker.complete = func(_ []*sheafv1.WriteResult, err error) { worker.outcome <- err }
 		if worker.store = workers[index%p.opts.connectionCount].store; worker.store == nil {
 			var err error
-			if worker.store, err = p.dial(ctx, leaderIndex); err != nil {
+			if worker.store, err = p.dial(ctx, replicaIndex); err != nil {
 				return nil, err
 			}
 		}

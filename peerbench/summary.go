@@ -3,11 +3,14 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -90,8 +93,10 @@ func formatFigure(value float64) string {
 	switch {
 	case value >= infiniteMilliseconds:
 		return "inf"
-	case value >= 100:
+	case value >= 100 || value == 0:
 		return fmt.Sprintf("%.0f", value)
+	case value < 1:
+		return fmt.Sprintf("%.2f", value)
 	default:
 		return fmt.Sprintf("%.1f", value)
 	}
@@ -116,13 +121,14 @@ func loadRuns(path string) (runs []*runResult, err error) {
 // printSummary prints each measure for each peer. Each file holds the runs of one configuration.
 func printSummary(output io.Writer, paths []string) error {
 	var configurations [][]*runResult
+	var names []string
 	otherCores := 0.0
 	for _, path := range paths {
 		runs, err := loadRuns(path)
 		if err != nil {
 			return err
 		}
-		configurations = append(configurations, runs)
+		configurations, names = append(configurations, runs), append(names, strings.TrimSuffix(filepath.Base(path), ".jsonl"))
 		for _, run := range runs {
 			otherCores = max(otherCores, max(run.OtherCores, 0)+run.StealCores)
 		}
@@ -152,5 +158,5 @@ func printSummary(output io.Writer, paths []string) error {
 		}
 	}
 	fmt.Fprintf(table, "* watcher p99 above %d ms. Other load on the host: at most %.1f cores.\n", maxWatcherLagMilliseconds, otherCores)
-	return table.Flush()
+	return errors.Join(table.Flush(), printLeaderLosses(output, names, configurations))
 }

@@ -2,6 +2,7 @@
 version: v2
 inputs:
   - directory: ..
+    paths: [../api/sheaf/v1/sheaf.proto]
 plugins:
   - local: node_modules/.bin/protoc-gen-es
     out: src/gen

@@ -86,8 +86,8 @@ func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStat
 }
 
 // surveyNode is this node's part of a wave.
-func (s *Server) surveyNode(ctx context.Context, timeout, maxAge time.Duration) (*survey.NodeResult, error) {
-	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: true, MaxAge: maxAge})
+func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*survey.NodeResult, error) {
+	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: readsOverlaps})
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ func (s *Server) handleGetTopology(ctx context.Context, _ *sheafv1.GetTopologyRe
 func (s *Server) encodeTopology() (*encodedMessage, error) {
 	local := s.topology
 	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Node: local.Self.Name}
+	response.TopologyDigest = s.surveyor.TopologyDigest
 	for _, peer := range local.Nodes {
 		route := &sheafv1.NodeRoute{Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress}
 		for _, backup := range peer.Backups {

@@ -37,6 +37,10 @@ export class Chart {
     parent.append(createElement("figure", "chart", createElement("figcaption", "", title), createElement("div", "chart-values", ...values), plot));
   }
 
+  clear(): void {
+    this.samples = [];
+  }
+
   /** values is parallel to the series; NaN is unknown. */
   addSample(values: number[], intervalMs: number): void {
     const timeMs = Date.now();

@@ -1,10 +1,13 @@
 // Shows both sides of the selected overlap, each read from the node that owns it.
 
 import { createHeaders, createSheafClient, describeFailure } from "./api";
+import { readClockMs, type Timing } from "./clock";
 import { compareSides, formatValue, type Row } from "./comparison";
-import { createElement, updateChildren, type Child } from "./dom";
+import { createElement, type Child } from "./dom";
+import { maxProbeAgeMs, type Observation } from "./evidence";
 import { formatCount, formatReason } from "./format";
-import { OverlapStatus, type Cell, type Conflict, type ReadOverlapResponse } from "./gen/sheaf/v1/sheaf_pb";
+import { OverlapStatus, UnsettledReason, type Cell, type Conflict, type ReadOverlapResponse } from "./gen/sheaf/v1/sheaf_pb";
+import { OverlapCondition, type ClusterState } from "./model";
 
 export interface Side {
   tile: string;
@@ -12,35 +15,53 @@ export interface Side {
 }
 
 /** A response, or the message of the error. */
-type SideResult = ReadOverlapResponse | string;
+export type SideResult = ReadOverlapResponse | string;
+
+export interface InspectionListener {
+  onObservation(observation: Observation, timing: Timing): void;
+  /** results is undefined while the page is hidden. */
+  onResults(results: SideResult[] | undefined): void;
+}
 
 const refreshIntervalMs = 1000;
-const callTimeoutMs = 2000;
 /** These limits keep a refresh within a few frames. */
 const maxRowCount = 100;
 const maxConflictCount = 8;
 const maxValueLength = 200;
 
-/** Refreshes parent until signal is aborted. */
-export async function inspectOverlap(parent: HTMLElement, overlap: string, sides: Side[], getToken: () => string, signal: AbortSignal): Promise<void> {
+/** Reads both sides until signal is aborted. A failure is reported at once, and an agreement when both sides have confirmed it. */
+export async function inspectOverlap(overlap: string, sides: Side[], getToken: () => string, listener: InspectionListener, signal: AbortSignal): Promise<void> {
   const readSide = ({ tile, node }: Side, atVersion = 0n): Promise<SideResult> =>
     createSheafClient(node)
-      .readOverlap({ tile, overlap, atVersion }, { headers: createHeaders(getToken()), timeoutMs: callTimeoutMs, signal })
+      .readOverlap({ tile, overlap, atVersion }, { headers: createHeaders(getToken()), timeoutMs: maxProbeAgeMs, signal })
       .catch((cause) => describeFailure(cause).message);
 
-  const showPlaceholder = () => updateChildren(parent, [createElement("p", "note", "Reading both sides…")]);
-  showPlaceholder();
+  async function readBothSides(): Promise<SideResult[]> {
+    const requestMs = readClockMs();
+    const reportResult = (result: SideResult) => {
+      const { reason, residual = NaN } = typeof result === "string" ? { reason: UnsettledReason.NODE_UNREACHABLE } : result;
+      if (!signal.aborted) listener.onObservation({ isAgreed: isAgreed(result), reason, residual }, { requestMs, responseMs: readClockMs() });
+    };
+    const results = await Promise.all(
+      sides.map(async (side) => {
+        const result = await readSide(side);
+        if (!isAgreed(result)) reportResult(result);
+        return result;
+      }),
+    );
+    const [first, second] = results;
+    if (!isAgreed(first) || !isAgreed(second)) return results;
+    reportResult(first);
+    if (first.version === second.version) return results;
+    // Two reads of a busy overlap return different agreed versions, which would look like a disagreement.
+    const [newerSide, olderVersion] = first.version > second.version ? [0, second.version] : [1, first.version];
+    const historical = await readSide(sides[newerSide], olderVersion);
+    return isAgreed(historical) ? results.with(newerSide, historical) : results;
+  }
+
   while (!signal.aborted) {
-    if (document.hidden) {
-      showPlaceholder();
-    } else {
-      // Two independent reads of a busy overlap return different agreed versions, which would look
-      // like a disagreement. So the second side is asked for the version that the first reported.
-      const first = await readSide(sides[0]);
-      const sameVersion = isAgreed(first) ? await readSide(sides[1], first.version) : "";
-      const second = isAgreed(sameVersion) ? sameVersion : await readSide(sides[1]);
-      if (!signal.aborted) updateChildren(parent, renderComparison(sides, [first, second]));
-    }
+    const results = document.hidden ? undefined : await readBothSides();
+    if (!signal.aborted) listener.onResults(results);
     await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
   }
 }
@@ -49,10 +70,11 @@ function isAgreed(result: SideResult): result is ReadOverlapResponse & { version
   return typeof result !== "string" && (result.status === OverlapStatus.AGREED || result.status === OverlapStatus.HISTORICAL);
 }
 
-function renderComparison(sides: Side[], results: SideResult[]): Child[] {
+export function renderComparison(state: ClusterState | undefined, overlap: number, sides: Side[], results: SideResult[] | undefined): Child[] {
+  if (state === undefined || results === undefined) return [createElement("p", "note", "Reading both sides…")];
   const rows = compareSides(results.map((result) => (typeof result === "string" ? undefined : result.cells)));
   const headings = sides.map(({ tile, node }, index) =>
-    createElement("th", "", createElement("b", "", tile), createElement("small", "", `on ${node}`), ...renderStatus(results[index])),
+    createElement("th", "", createElement("b", "", tile), createElement("small", "", `on ${node}`), ...renderStatus(state, overlap, results[index])),
   );
   const differenceCount = rows.filter((row) => row.differs).length;
   const summary = [
@@ -72,11 +94,14 @@ function renderComparison(sides: Side[], results: SideResult[]): Child[] {
   ];
 }
 
-function renderStatus(result: SideResult): Child[] {
+/** A side is agreed only while the whole overlap is. */
+function renderStatus(state: ClusterState, overlap: number, result: SideResult): Child[] {
   if (typeof result === "string") return [createElement("span", "badge unknown", "unknown"), createElement("small", "", result)];
   const { version, reason } = result;
-  if (isAgreed(result)) return [createElement("span", "badge agreed", "agreed"), createElement("small", "", `version ${version}`)];
-  return [createElement("span", "badge unsettled", "unsettled"), createElement("small", "", formatReason(reason))];
+  if (isAgreed(result) && state.conditions[overlap] === OverlapCondition.Agreed) {
+    return [createElement("span", "badge agreed", "agreed"), createElement("small", "", `version ${version}`)];
+  }
+  return [createElement("span", "badge unsettled", "unsettled"), createElement("small", "", formatReason(reason || state.reasons[overlap]))];
 }
 
 function renderRow({ identity, cells, differs }: Row, results: SideResult[]): HTMLElement {

@@ -1,29 +1,43 @@
 // Connects the poller, the map, the charts and the panels.
 
 import { Chart } from "./chart";
+import { readClockMs, type Timing } from "./clock";
 import { findElement, updateChildren } from "./dom";
+import { Evidence } from "./evidence";
 import { FaultControls } from "./faults";
 import { formatAge, formatCount, formatNumber, formatPercent, formatSeconds } from "./format";
-import { inspectOverlap } from "./inspector";
+import { inspectOverlap, renderComparison, type InspectionListener, type Side, type SideResult } from "./inspector";
 import { MapView, type Selection } from "./map";
-import type { Graph, PollResult, Survey } from "./model";
+import type { ClusterState, Graph, SurveyResult } from "./model";
 import { colours } from "./palette";
 import { describeSelection, getSelectionName, renderFailingNodes, renderSummary, renderTileOverlaps, renderWorstOverlaps } from "./panels";
 import { Poller } from "./poller";
 
-const freshnessCheckIntervalMs = 250;
+const freshnessCheckIntervalMs = 100;
 const tokenStorageKey = "sheaf-token";
 
 let graph: Graph | undefined;
-/** undefined while the page is stale, so that nothing old can be drawn as agreed. */
-let survey: Survey | undefined;
+let evidence: Evidence | undefined;
+/** Everything on the page is rendered from this. It is undefined while the page is stale. */
+let state: ClusterState | undefined;
 let failureMessage = "";
 let selection: Selection | undefined;
 let inspection = new AbortController();
+let sideResults: SideResult[] | undefined;
 
 const getToken = () => sessionStorage.getItem(tokenStorageKey) ?? "";
-const poller = new Poller(getToken, handlePollResult);
-const map = new MapView(setSelection, (target) => `${getSelectionName(graph!, target)}\n${describeSelection(graph!, survey, target)}`);
+const poller = new Poller(getToken, {
+  onSurvey: handleSurvey,
+  onProbe(probe, timing) {
+    evidence?.addProbe(probe, timing);
+    refreshState();
+  },
+  onFailure({ message, needsToken }) {
+    failureMessage = message;
+    if (needsToken) promptForToken();
+  },
+});
+const map = new MapView(setSelection, (target) => `${getSelectionName(graph!, target)}\n${describeSelection(graph!, state, target)}`);
 const faultControls = new FaultControls(getToken, () => poller.pollSoon());
 const tokenDialog = findElement<HTMLDialogElement>("token-dialog");
 
@@ -32,12 +46,9 @@ function createChart(title: string, series: Record<string, string>, formatValue:
   return new Chart(findElement("charts"), title, entries, formatValue, minTop);
 }
 
-const charts: [Chart, (survey: Survey) => number[]][] = [
+const charts: [Chart, (state: ClusterState) => number[]][] = [
   [createChart("Energy", { "sum of known residuals²": colours.warning }, formatNumber, 10), ({ metrics }) => [metrics.energy]],
-  [
-    createChart("Overlaps not agreed", { unsettled: colours.warning, unknown: colours.unknown }, formatNumber, 5),
-    ({ unsettledCount, agreedCount, overlapCount }) => [unsettledCount, overlapCount - agreedCount - unsettledCount],
-  ],
+  [createChart("Overlaps not agreed", { unsettled: colours.warning }, formatNumber, 5), ({ agreedCount, overlapCount }) => [overlapCount - agreedCount]],
   [
     createChart("Budget use, busiest node", { gossip: colours.accent, agreement: colours.text }, formatPercent, 0.01),
     ({ metrics }) => [metrics.gossipBudgetUse, metrics.agreementBudgetUse],
@@ -49,42 +60,44 @@ const charts: [Chart, (survey: Survey) => number[]][] = [
   [createChart("Throughput", { "writes/s": colours.accent }, formatNumber, 10), ({ metrics }) => [metrics.writesPerSecond]],
 ];
 
-function handlePollResult(result: PollResult): void {
-  if ("failure" in result) {
-    failureMessage = result.failure.message;
-    if (result.failure.needsToken) promptForToken();
-  } else {
-    // Indexes are stable within a generation: later graphs only append overlaps.
-    if (result.graph !== undefined && (result.graph.generation !== graph?.generation || result.graph.clusterId !== graph.clusterId)) setSelection(undefined);
-    [graph, survey, failureMessage] = [result.graph ?? graph, result.survey, ""];
-    for (const [chart, selectValues] of charts) chart.addSample(selectValues(survey), poller.intervalMs);
+function handleSurvey(result: SurveyResult, timing: Timing): void {
+  graph = result.graph ?? graph!;
+  if (evidence === undefined || result.isNewCluster) {
+    [evidence, state] = [new Evidence(graph, result.survey, timing), undefined];
+    for (const [chart] of charts) chart.clear();
+    map.clear();
+    setSelection(undefined);
     renderCluster();
+  } else {
+    evidence.graph = graph;
+    evidence.addSurvey(result.survey, timing);
   }
-  checkFreshness();
+  failureMessage = "";
+  refreshState();
+  if (state !== undefined) for (const [chart, selectValues] of charts) chart.addSample(selectValues(state), poller.intervalMs);
 }
 
-function checkFreshness(): void {
-  const { isStale, ageMs, intervalMs } = poller;
-  document.body.classList.toggle("stale", isStale);
-  findElement("freshness").textContent = isStale ? "Not live" : `Surveyed ${formatAge(ageMs)} ago · every ${formatAge(intervalMs)}`;
+function refreshState(): void {
+  const [previous, nowMs] = [state, readClockMs()];
+  state = evidence?.getState(nowMs);
+  const age = formatAge(nowMs - (evidence?.surveyRequestMs ?? nowMs));
+  document.body.classList.toggle("stale", state === undefined);
+  updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${age} ago · every ${formatAge(poller.intervalMs)}`]);
   const banner = findElement("banner");
-  banner.hidden = !isStale;
-  const state = graph === undefined ? "Waiting for the first survey." : `Stale: the last survey was ${formatAge(ageMs)} ago. No overlap is known to be agreed.`;
-  updateChildren(banner, [failureMessage === "" ? state : `${state} The request failed: ${failureMessage}`]);
-  if (isStale && survey !== undefined) {
-    survey = undefined;
-    renderCluster();
-  }
+  banner.hidden = state !== undefined;
+  const text = evidence === undefined ? "Waiting for the first survey." : `Stale: no overlap is known to be agreed. The last survey was requested ${age} ago.`;
+  updateChildren(banner, [failureMessage === "" ? text : `${text} The request failed: ${failureMessage}`]);
+  if (state !== previous) renderCluster();
 }
 
 function renderCluster(): void {
   if (graph === undefined) return;
   document.title = `${graph.clusterId} · Sheafstore`;
   findElement("cluster").textContent = `${graph.clusterId} · generation ${graph.generation} · ${formatCount(graph.tiles.length)} tiles`;
-  updateChildren(findElement("summary"), renderSummary(survey));
-  updateChildren(findElement("worst-overlaps"), renderWorstOverlaps(graph, survey));
-  updateChildren(findElement("failing-nodes"), renderFailingNodes(graph, survey));
-  map.setData(graph, survey);
+  updateChildren(findElement("summary"), renderSummary(state));
+  updateChildren(findElement("worst-overlaps"), renderWorstOverlaps(graph, state));
+  updateChildren(findElement("failing-nodes"), renderFailingNodes(graph, state));
+  map.setData(graph, state);
   renderSelection();
 }
 
@@ -97,20 +110,34 @@ function renderSelection(): void {
   if (selection === undefined) return;
   findElement("selection-kind").textContent = selection.kind;
   updateChildren(findElement("selection-name"), [getSelectionName(graph, selection)]);
-  updateChildren(findElement("selection-state"), [describeSelection(graph, survey, selection)]);
-  if (selection.kind === "tile") updateChildren(findElement("selection-body"), renderTileOverlaps(graph, survey, selection.index));
+  updateChildren(findElement("selection-state"), [describeSelection(graph, state, selection)]);
+  const { kind, index } = selection;
+  const body = kind === "tile" ? renderTileOverlaps(graph, state, index) : renderComparison(state, index, listSides(graph, index), sideResults);
+  updateChildren(findElement("selection-body"), body);
+}
+
+function listSides({ tiles, nodes, endpoints }: Graph, overlap: number): Side[] {
+  return [0, 1].map((side) => tiles[endpoints[2 * overlap + side]]).map((tile) => ({ tile: tile.name, node: nodes[tile.nodeIndex].name }));
 }
 
 function setSelection(target: Selection | undefined): void {
-  selection = target;
+  [selection, sideResults] = [target, undefined];
   inspection.abort();
   map.setSelection(target);
   renderSelection();
   if (graph === undefined || target?.kind !== "overlap") return;
-  const { tiles, nodes, endpoints, overlapNames } = graph;
-  const sides = [0, 1].map((side) => tiles[endpoints[2 * target.index + side]]).map((tile) => ({ tile: tile.name, node: nodes[tile.nodeIndex].name }));
   inspection = new AbortController();
-  void inspectOverlap(findElement("selection-body"), overlapNames[target.index], sides, getToken, inspection.signal);
+  const listener: InspectionListener = {
+    onObservation(observation, timing) {
+      evidence?.addObservation(target.index, observation, timing);
+      refreshState();
+    },
+    onResults(results) {
+      sideResults = results;
+      renderSelection();
+    },
+  };
+  void inspectOverlap(graph.overlapNames[target.index], listSides(graph, target.index), getToken, listener, inspection.signal);
 }
 
 function selectAndReveal(target: Selection): void {
@@ -158,6 +185,6 @@ findElement("sidebar").onclick = (event) => {
 };
 findElement("selection-close").onclick = () => setSelection(undefined);
 
-setInterval(checkFreshness, freshnessCheckIntervalMs);
-document.addEventListener("visibilitychange", checkFreshness);
+setInterval(refreshState, freshnessCheckIntervalMs);
+document.addEventListener("visibilitychange", refreshState);
 poller.pollSoon();

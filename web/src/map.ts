@@ -3,7 +3,7 @@
 
 import { findElement } from "./dom";
 import { findOverlap, findTile, fitView, interpolateCurve, locateOverlap, locateTile, traceCurve, type Point, type View } from "./geometry";
-import { OverlapCondition, type Graph, type Survey } from "./model";
+import { OverlapCondition, type ClusterState, type Graph } from "./model";
 import { colours, getOverlapColour } from "./palette";
 import type { RasterRequest } from "./raster.worker";
 
@@ -31,9 +31,10 @@ export class MapView {
 
   private graph?: Graph;
   /** undefined while the page is stale: every overlap is then drawn as unknown. */
-  private survey?: Survey;
+  private state?: ClusterState;
   private selection?: Selection;
   private hovered?: Selection;
+  private hoverPoint?: Point;
   private pulses: number[] = [];
   private size = { width: 0, height: 0 };
   private view: View = { scale: 1, offsetX: 0, offsetY: 0 };
@@ -58,16 +59,23 @@ export class MapView {
     findElement("zoom-fit").onclick = () => this.fitAll();
   }
 
-  setData(graph: Graph, survey: Survey | undefined): void {
+  setData(graph: Graph, state: ClusterState | undefined): void {
     const hasNewGraph = graph !== this.graph;
-    [this.graph, this.survey] = [graph, survey];
-    const rates = survey?.messageRates ?? new Float32Array();
+    [this.graph, this.state] = [graph, state];
+    const rates = state?.messageRates ?? new Float32Array();
     this.pulses = [...rates.keys()]
-      .filter((overlap) => rates[overlap] >= minPulseMessageRate && survey?.conditions[overlap] !== OverlapCondition.Unknown)
+      .filter((overlap) => rates[overlap] >= minPulseMessageRate)
       .sort((left, right) => rates[right] - rates[left])
       .slice(0, maxPulseCount);
     if (hasNewGraph && this.isFitted) this.fitAll();
     else this.setView(this.view, this.isFitted);
+    this.setHover(this.hoverPoint);
+  }
+
+  /** Removes the picture of a cluster that another has replaced. */
+  clear(): void {
+    this.isFitted = true;
+    this.base.getContext("bitmaprenderer")!.transferFromImageBitmap(null);
   }
 
   setSelection(selection: Selection | undefined): void {
@@ -123,7 +131,7 @@ export class MapView {
 
   /** At most one request is in flight; changes meanwhile are merged into the next. */
   private requestRaster(): void {
-    const { graph, survey } = this;
+    const { graph, state } = this;
     this.needsRaster = true;
     if (graph === undefined || this.pendingView !== undefined || this.size.width * this.size.height === 0) return;
     [this.pendingView, this.needsRaster] = [this.view, false];
@@ -131,10 +139,10 @@ export class MapView {
     this.worker.postMessage({
       geometry: { positions: graph.positions, endpoints: graph.endpoints, parallelIndexes: graph.parallelIndexes },
       tileNames: graph.tiles.map((tile) => tile.name),
-      tileConditions: survey && Uint8Array.from(graph.tiles, (tile) => survey.nodes[tile.nodeIndex].condition),
-      conditions: survey?.conditions ?? new Uint8Array(zeros.length).fill(OverlapCondition.Unknown),
-      residuals: survey?.residuals ?? zeros,
-      messageRates: survey?.messageRates ?? zeros,
+      tileConditions: state && Uint8Array.from(graph.tiles, (tile) => state.nodes[tile.nodeIndex].condition),
+      conditions: state?.conditions ?? new Uint8Array(zeros.length).fill(OverlapCondition.Unknown),
+      residuals: state?.residuals ?? zeros,
+      messageRates: state?.messageRates ?? zeros,
       view: this.view,
       pixelRatio: devicePixelRatio,
       ...this.size,
@@ -167,7 +175,7 @@ export class MapView {
   }
 
   private drawOverlay(timeMs: number): void {
-    const { graph, survey, view } = this;
+    const { graph, state, view } = this;
     if (graph === undefined) return;
     const context = this.overlay.getContext("2d")!;
     context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
@@ -188,13 +196,13 @@ export class MapView {
       context.stroke();
     }
     context.globalAlpha = 1;
-    if (survey === undefined || this.pulses.length === 0 || this.reducedMotion.matches) return;
+    if (state === undefined || this.pulses.length === 0 || this.reducedMotion.matches) return;
     for (const overlap of this.pulses) {
       // Speeds are whole multiples, so that a small change of rate does not make a pulse jump.
-      const speed = Math.round(Math.log2(survey.messageRates[overlap]) / 2);
+      const speed = Math.round(Math.log2(state.messageRates[overlap]) / 2);
       const { x, y } = interpolateCurve(locateOverlap(graph, view, overlap), ((timeMs / 3000) * speed + overlap * Math.SQRT2) % 1);
-      const condition = survey.conditions[overlap];
-      context.fillStyle = condition === OverlapCondition.Agreed ? colours.text : getOverlapColour(condition, survey.residuals[overlap]);
+      const condition = state.conditions[overlap];
+      context.fillStyle = condition === OverlapCondition.Agreed ? colours.text : getOverlapColour(condition, state.residuals[overlap]);
       context.beginPath();
       context.arc(x, y, 1.8, 0, 2 * Math.PI);
       context.fill();
@@ -211,6 +219,7 @@ export class MapView {
   }
 
   private setHover(point: Point | undefined): void {
+    this.hoverPoint = point;
     this.hovered = point && this.findSelection(point);
     this.tooltip.hidden = this.hovered === undefined;
     this.overlay.classList.toggle("selectable", this.hovered !== undefined);

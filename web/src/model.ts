@@ -1,7 +1,6 @@
 // The data that the status worker hands to the page. Per-overlap data is held in typed arrays,
 // indexed alike, because 40,000 objects would take longer than a frame to copy between threads.
 
-import type { Failure } from "./api";
 import type { Metrics } from "./metrics";
 
 /** Unknown is 0, so that an overlap about which nothing was written is never shown as agreed. */
@@ -32,6 +31,7 @@ export interface Geometry {
 export interface Graph extends Geometry {
   clusterId: string;
   generation: bigint;
+  topologyDigest: bigint;
   tiles: { name: string; nodeIndex: number }[];
   nodes: { name: string; machine: string }[];
   overlapNames: string[];
@@ -39,8 +39,26 @@ export interface Graph extends Geometry {
   hasFaultControls: boolean;
 }
 
-/** The result of one survey of the cluster. */
+export interface NodeReport {
+  condition: NodeCondition;
+  detail: string;
+}
+
+/** What one cluster status said about the nodes. */
+export interface Probe {
+  topologyDigest: bigint;
+  overlapCount: number;
+  nodeCount: number;
+  isRedundancyRestored: boolean;
+  /** By name, the nodes that are not ready. */
+  failingNodes: Map<string, NodeReport>;
+  /** Differs between two probes if a node's condition or redundancy does. */
+  signature: string;
+}
+
+/** What one survey reported. It is an input of evidence.ts and is never displayed as it stands. */
 export interface Survey {
+  probe: Probe;
   conditions: Uint8Array;
   /** NaN if unknown. */
   residuals: Float32Array;
@@ -48,12 +66,25 @@ export interface Survey {
   reasons: Uint8Array;
   /** Messages per second since the previous survey; NaN if unknown. */
   messageRates: Float32Array;
-  nodes: { condition: NodeCondition; detail: string }[];
-  overlapCount: number;
-  agreedCount: number;
-  unsettledCount: number;
-  isRedundancyRestored: boolean;
   metrics: Metrics;
 }
 
-export type PollResult = { graph: Graph | undefined; survey: Survey } | { failure: Failure };
+/** What the page displays: the last survey, corrected by evidence.ts with all later responses. */
+export interface ClusterState extends Survey {
+  /** Parallel to Graph.nodes. */
+  nodes: NodeReport[];
+  overlapCount: number;
+  agreedCount: number;
+}
+
+export interface SurveyRequest {
+  token: string;
+  timeoutMs: number;
+}
+
+export interface SurveyResult {
+  /** Set only if it differs from the last one. Unless isNewCluster is set, it only appends overlaps. */
+  graph: Graph | undefined;
+  isNewCluster: boolean;
+  survey: Survey;
+}

@@ -20,5 +20,5 @@ const residualColours = [colours.warning, "#ffa14a", "#ff7447", colours.failure]
 export function getOverlapColour(condition: OverlapCondition, residual: number): string {
   if (condition === OverlapCondition.Agreed) return colours.agreed;
   if (condition === OverlapCondition.Unknown) return colours.unknown;
-  return residualColours[Math.min(residualColours.length - 1, Math.floor(Math.log10(Math.max(1, residual))))];
+  return residualColours[Math.min(residualColours.length - 1, Math.floor(Math.log10(Math.max(1, residual || 0))))];
 }

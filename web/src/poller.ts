@@ -1,64 +1,89 @@
-// Decides when to survey the cluster and when the last survey is stale.
+// Decides when to probe the nodes and when to survey the overlaps. A hidden page does neither.
 
-import type { PollResult } from "./model";
+import { createHeaders, createSheafClient, describeFailure, type Failure } from "./api";
+import { readClockMs, type Timing } from "./clock";
+import { computeMaxSurveyAgeMs, computeSurveyIntervalMs, maxProbeAgeMs } from "./evidence";
+import type { Probe, SurveyRequest, SurveyResult } from "./model";
+import { createProbe } from "./probe";
 
-const minIntervalMs = 1000;
-/** A survey's cost grows with the overlaps and nodes, so the interval does too (journal/dashboard.md). */
-const intervalMsPerOverlap = 0.25;
-const intervalMsPerNode = 5;
-/** How much later than planned a survey may arrive before the page calls itself stale. */
-const staleMarginMs = 4000;
+const probeIntervalMs = 1000;
+/** A change brings the next survey forward, which multiplies the cost of surveys by at most this factor. */
+const maxSurveySpeedup = 4;
 
-export function computeIntervalMs(overlapCount: number, nodeCount: number): number {
-  return Math.max(minIntervalMs, overlapCount * intervalMsPerOverlap + nodeCount * intervalMsPerNode);
+export interface PollListener {
+  onProbe(probe: Probe, timing: Timing): void;
+  onSurvey(result: SurveyResult, timing: Timing): void;
+  onFailure(failure: Failure): void;
 }
 
 export class Poller {
-  intervalMs = minIntervalMs;
+  intervalMs = probeIntervalMs;
+  private readonly client = createSheafClient();
   private readonly worker = new Worker("status.worker.js", { type: "module" });
-  /** Wall-clock time, which unlike performance.now() advances while the computer is suspended. */
-  private lastSuccessMs = NaN;
-  private hasFailed = false;
-  private isInFlight = false;
-  private timer = 0;
+  private probe?: Probe;
+  private surveyRequestMs = -Infinity;
+  private isSurveyInFlight = false;
+  private hasChanged = false;
+  private needsToken = false;
+  private surveyTimer = 0;
 
   constructor(
     private readonly getToken: () => string,
-    onResult: (result: PollResult) => void,
+    private readonly listener: PollListener,
   ) {
-    this.worker.onmessage = ({ data: result }: MessageEvent<PollResult>) => {
-      this.isInFlight = false;
-      this.hasFailed = "failure" in result;
+    this.worker.onmessage = ({ data: result }: MessageEvent<SurveyResult | Failure>) => {
+      this.isSurveyInFlight = false;
       if ("survey" in result) {
-        this.lastSuccessMs = Date.now();
-        this.intervalMs = computeIntervalMs(result.survey.overlapCount, result.survey.nodes.length);
+        listener.onSurvey(result, { requestMs: this.surveyRequestMs, responseMs: readClockMs() });
+      } else {
+        this.hasChanged = true;
+        this.handleFailure(result);
       }
-      if (!("failure" in result && result.failure.needsToken)) this.timer = window.setTimeout(() => this.pollNow(), this.intervalMs);
-      onResult(result);
+      this.scheduleSurvey();
     };
+    // Probes overlap, so that one that is lost does not delay the next.
+    setInterval(() => this.probeNodes(), probeIntervalMs);
     document.addEventListener("visibilitychange", () => this.pollSoon());
   }
 
-  /** A node answers a quick second request from the same survey, which would read as a rate of zero. */
   pollSoon(): void {
-    clearTimeout(this.timer);
-    this.timer = window.setTimeout(() => this.pollNow(), Math.min(minIntervalMs, minIntervalMs - this.ageMs) || 0);
+    [this.hasChanged, this.needsToken] = [true, false];
+    void this.probeNodes();
   }
 
-  /** A hidden page does not poll. */
-  private pollNow(): void {
-    if (this.isInFlight || document.hidden) return;
-    clearTimeout(this.timer);
-    this.isInFlight = true;
-    this.worker.postMessage(this.getToken());
+  private async probeNodes(): Promise<void> {
+    if (document.hidden || this.needsToken) return;
+    const [requestMs, token] = [readClockMs(), this.getToken()];
+    let probe: Probe;
+    try {
+      probe = createProbe(await this.client.getClusterStatus({ passive: true, nodesOnly: true }, { headers: createHeaders(token), timeoutMs: maxProbeAgeMs }));
+    } catch (cause) {
+      this.hasChanged = true;
+      if (token === this.getToken()) this.handleFailure(describeFailure(cause));
+      return;
+    }
+    this.hasChanged ||= this.probe !== undefined && probe.signature !== this.probe.signature;
+    [this.probe, this.intervalMs] = [probe, computeSurveyIntervalMs(probe)];
+    this.listener.onProbe(probe, { requestMs, responseMs: readClockMs() });
+    this.scheduleSurvey();
   }
 
-  /** NaN before the first survey. */
-  get ageMs(): number {
-    return Date.now() - this.lastSuccessMs;
+  private handleFailure(failure: Failure): void {
+    this.needsToken = failure.needsToken;
+    this.listener.onFailure(failure);
   }
 
-  get isStale(): boolean {
-    return this.hasFailed || !(Math.abs(this.ageMs) < this.intervalMs + staleMarginMs);
+  private scheduleSurvey(): void {
+    const { probe } = this;
+    clearTimeout(this.surveyTimer);
+    if (probe === undefined || this.isSurveyInFlight || document.hidden || this.needsToken) return;
+    const intervalMs = this.hasChanged ? Math.max(probeIntervalMs, this.intervalMs / maxSurveySpeedup) : this.intervalMs;
+    this.surveyTimer = window.setTimeout(
+      () => {
+        [this.surveyRequestMs, this.isSurveyInFlight, this.hasChanged] = [readClockMs(), true, false];
+        this.worker.postMessage({ token: this.getToken(), timeoutMs: Math.ceil(computeMaxSurveyAgeMs(probe)) } satisfies SurveyRequest);
+      },
+      Math.max(0, this.surveyRequestMs + intervalMs - readClockMs()),
+    );
   }
 }

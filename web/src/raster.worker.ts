@@ -34,10 +34,10 @@ function drawOverlaps(context: Context, request: RasterRequest): void {
   // Lines get thinner and fainter as more are in view, and agreed ones lie under the others.
   const sparseness = Math.min(1, Math.max(0.2, 20 / Math.sqrt(layers.flat().length)));
   for (const condition of [OverlapCondition.Agreed, OverlapCondition.Unknown, OverlapCondition.Unsettled]) {
-    context.setLineDash(condition === OverlapCondition.Unknown ? [3, 4] : []);
     for (const { overlap, curve } of layers[condition]) {
       const rateLevel = Math.min(maxRateLevel, Math.log2(1 + (request.messageRates[overlap] || 0)) / 2);
       const isAgreed = condition === OverlapCondition.Agreed;
+      context.setLineDash(condition === OverlapCondition.Unknown || (!isAgreed && Number.isNaN(request.residuals[overlap])) ? [4, 5] : []);
       context.strokeStyle = getOverlapColour(condition, request.residuals[overlap]);
       // The first overlap of a pair of tiles is stronger, so that a lone corridor stays visible.
       const restingAlpha = request.geometry.parallelIndexes[overlap] === 0 ? 0.5 : 0.5 * sparseness;

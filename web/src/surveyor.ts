@@ -1,23 +1,14 @@
 // Turns API responses into the arrays that the page draws.
 
-import { NodeState, OverlapStatus, type GetClusterStatusResponse, type GetTopologyResponse, type OverlapState } from "./gen/sheaf/v1/sheaf_pb";
+import { OverlapStatus, type GetClusterStatusResponse, type GetTopologyResponse, type OverlapState } from "./gen/sheaf/v1/sheaf_pb";
 import { computePositions } from "./layout";
 import { computeMetrics } from "./metrics";
-import { NodeCondition, OverlapCondition, type Graph, type Survey } from "./model";
-
-const nodeConditions: Partial<Record<NodeState, NodeCondition>> = {
-  [NodeState.READY]: NodeCondition.Ready,
-  [NodeState.READ_ONLY]: NodeCondition.ReadOnly,
-};
-
-function classifyOverlap(overlap: OverlapState): OverlapCondition {
-  if (overlap.status === OverlapStatus.AGREED) return OverlapCondition.Agreed;
-  return overlap.residual === undefined ? OverlapCondition.Unknown : OverlapCondition.Unsettled;
-}
+import { OverlapCondition, type Graph, type Survey, type SurveyResult } from "./model";
+import { createProbe } from "./probe";
 
 /**
  * Holds what one topology generation needs between surveys. It keeps every overlap that was ever
- * reported, so that those of a node that stops answering stay on the map, as unknown.
+ * reported, so that those of a node that stops answering stay on the map.
  */
 export class Surveyor {
   private readonly tileIndexes: Map<string, number>;
@@ -27,49 +18,51 @@ export class Surveyor {
   private previous?: { status: GetClusterStatusResponse; timeMs: number; messageCounts: Float64Array };
 
   constructor(
-    readonly topology: GetTopologyResponse,
+    private readonly topology: GetTopologyResponse,
     private readonly hasFaultControls: boolean,
   ) {
     this.tileIndexes = new Map(topology.tiles.map((tile, index) => [tile.name, index]));
   }
 
-  /** The result has a graph only if it differs from the last one. */
-  addStatus(status: GetClusterStatusResponse, timeMs: number): { graph: Graph | undefined; survey: Survey } {
+  /** The digest covers only the number of overlaps, so their names and tiles are compared here. */
+  isSameCluster(status: GetClusterStatusResponse): boolean {
+    if (status.topologyDigest !== this.topology.topologyDigest) return false;
+    let overlapCount = this.overlapIndexes.size;
+    for (const { overlap, tiles } of status.overlaps) {
+      const index = this.overlapIndexes.get(overlap);
+      if (index === undefined) overlapCount++;
+      else if (tiles.some((tile, side) => this.tileIndexes.get(tile) !== this.endpoints[2 * index + side])) return false;
+    }
+    // During a roll-out, nodes of the next generation report more overlaps than overlapCount.
+    return overlapCount <= Math.max(status.overlapCount, status.overlaps.length);
+  }
+
+  addStatus(status: GetClusterStatusResponse, timeMs: number): SurveyResult {
     for (const overlap of status.overlaps) this.registerOverlap(overlap);
     const size = this.overlapIndexes.size;
     const seconds = (timeMs - (this.previous?.timeMs ?? NaN)) / 1000;
-    const nodeStatuses = new Map(status.nodes.map((node) => [node.node, node]));
     const survey: Survey = {
       conditions: new Uint8Array(size),
       residuals: new Float32Array(size).fill(NaN),
       reasons: new Uint8Array(size),
       messageRates: new Float32Array(size).fill(NaN),
-      nodes: this.topology.nodes.map(({ name }) => {
-        const node = nodeStatuses.get(name);
-        if (node === undefined) return { condition: NodeCondition.Unreachable, detail: "" };
-        return { condition: nodeConditions[node.state] ?? NodeCondition.Recovering, detail: node.detail };
-      }),
-      overlapCount: Math.max(status.overlapCount, size),
-      agreedCount: 0,
-      unsettledCount: 0,
-      isRedundancyRestored: status.redundancyRestored,
+      probe: createProbe(status),
       metrics: computeMetrics(this.previous?.status, status, seconds),
     };
     const messageCounts = new Float64Array(size).fill(NaN);
     for (const overlap of status.overlaps) {
       const index = this.overlapIndexes.get(overlap.overlap);
       if (index === undefined) continue;
-      survey.conditions[index] = classifyOverlap(overlap);
+      survey.conditions[index] = overlap.status === OverlapStatus.AGREED ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
       survey.residuals[index] = overlap.residual ?? NaN;
       survey.reasons[index] = overlap.reason;
       messageCounts[index] = Number(overlap.messageCount);
       const messageCount = messageCounts[index] - (this.previous?.messageCounts[index] ?? NaN);
       if (messageCount >= 0) survey.messageRates[index] = messageCount / seconds;
     }
-    survey.agreedCount = survey.conditions.filter((condition) => condition === OverlapCondition.Agreed).length;
-    survey.unsettledCount = survey.conditions.filter((condition) => condition === OverlapCondition.Unsettled).length;
+    const isNewCluster = this.previous === undefined;
     this.previous = { status, timeMs, messageCounts };
-    return { graph: size === this.graphOverlapCount ? undefined : this.buildGraph(), survey };
+    return { graph: size === this.graphOverlapCount ? undefined : this.buildGraph(), isNewCluster, survey };
   }
 
   private registerOverlap(overlap: OverlapState): void {
@@ -81,7 +74,7 @@ export class Surveyor {
   }
 
   private buildGraph(): Graph {
-    const { clusterId, generation, tiles, nodes } = this.topology;
+    const { clusterId, generation, topologyDigest, tiles, nodes } = this.topology;
     const endpoints = Uint32Array.from(this.endpoints);
     const nodeIndexes = new Map(nodes.map((node, index) => [node.name, index]));
     const pairCounts = new Map<number, number>();
@@ -89,6 +82,7 @@ export class Surveyor {
     return {
       clusterId,
       generation,
+      topologyDigest,
       hasFaultControls: this.hasFaultControls,
       tiles: tiles.map((tile) => ({ name: tile.name, nodeIndex: nodeIndexes.get(tile.node) ?? 0 })),
       nodes: nodes.map(({ name, machine }) => ({ name, machine })),

@@ -2,14 +2,17 @@ import { create } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { compareSides } from "../src/comparison";
+import { Evidence } from "../src/evidence";
 import { CellSchema, GetClusterStatusResponseSchema, GetTopologyResponseSchema, LatencyHistogramSchema, OverlapStatus } from "../src/gen/sheaf/v1/sheaf_pb";
 import { computePositions } from "../src/layout";
 import { computePercentile } from "../src/metrics";
 import { OverlapCondition } from "../src/model";
 import { Surveyor } from "../src/surveyor";
 
-test("an overlap that is no longer reported becomes unknown", () => {
-  const surveyor = new Surveyor(create(GetTopologyResponseSchema, { nodes: [{ name: "n0" }], tiles: [{ name: "a" }, { name: "b" }] }), false);
+const createSurveyor = () => new Surveyor(create(GetTopologyResponseSchema, { nodes: [{ name: "n0" }], tiles: [{ name: "a" }, { name: "b" }] }), false);
+
+test("an overlap that is no longer reported is not agreed", () => {
+  const surveyor = createSurveyor();
   const addStatus = (timeMs: number, messageCounts: bigint[]) => {
     const overlaps = messageCounts.map((messageCount) => ({ overlap: "a-b", tiles: ["a", "b"], status: OverlapStatus.AGREED, residual: 0, messageCount }));
     return surveyor.addStatus(create(GetClusterStatusResponseSchema, { overlapCount: 1, overlaps }), timeMs).survey;
@@ -18,7 +21,30 @@ test("an overlap that is no longer reported becomes unknown", () => {
   assert.deepEqual([...addStatus(2000, [30n]).messageRates], [10]);
   assert.deepEqual([...addStatus(3000, [1n]).messageRates], [NaN], "a restarted counter has no rate");
   const survey = addStatus(4000, []);
-  assert.deepEqual([[...survey.conditions], survey.agreedCount, survey.metrics.energy], [[OverlapCondition.Unknown], 0, NaN]);
+  assert.deepEqual([[...survey.conditions], survey.metrics.energy], [[OverlapCondition.Unknown], NaN]);
+});
+
+function createStatus(overlap: string, ...tiles: string[]) {
+  return create(GetClusterStatusResponseSchema, { overlapCount: 1, overlaps: [{ overlap, tiles, status: OverlapStatus.AGREED }] });
+}
+
+test("an agreement counts only if it was requested after the last failure arrived", () => {
+  const { graph, survey } = createSurveyor().addStatus(createStatus("a-b", "a", "b"), 0);
+  const evidence = new Evidence(graph!, survey, { requestMs: 0, responseMs: 10 });
+  assert.equal(evidence.getState(10)?.agreedCount, 1);
+  evidence.addObservation(0, { isAgreed: false, reason: 0, residual: NaN }, { requestMs: 100, responseMs: 300 });
+  evidence.addSurvey(survey, { requestMs: 200, responseMs: 400 });
+  assert.equal(evidence.getState(400)?.agreedCount, 0);
+  evidence.addSurvey(survey, { requestMs: 500, responseMs: 600 });
+  assert.equal(evidence.getState(600)?.agreedCount, 1);
+  assert.equal(evidence.getState(3000), undefined);
+});
+
+test("clusters that differ only in their overlaps are told apart", () => {
+  const surveyor = createSurveyor();
+  surveyor.addStatus(createStatus("a-b", "a", "b"), 0);
+  const statuses = [createStatus("a-b", "a", "b"), createStatus("a-b", "b", "a"), createStatus("renamed", "a", "b")];
+  assert.deepEqual(statuses.map((status) => surveyor.isSameCluster(status)), [true, false, false]);
 });
 
 test("sides are compared in the overlap's coordinates, conflicts included", () => {

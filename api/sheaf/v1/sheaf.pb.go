@@ -1986,10 +1986,12 @@ type GetTopologyResponse struct {
 	Tiles      []*TileRoute           `protobuf:"bytes,4,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	Fields     []*FieldDefinition     `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
 	// The called node, and the overlaps of its tiles.
-	Node          string          `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
-	Overlaps      []*OverlapRoute `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node     string          `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	Overlaps []*OverlapRoute `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps.
+	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -2069,6 +2071,13 @@ func (x *GetTopologyResponse) GetOverlaps() []*OverlapRoute {
 		return x.Overlaps
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetTopologyDigest() uint64 {
+	if x != nil {
+		return x.TopologyDigest
+	}
+	return 0
 }
 
 type GetNodeStatusRequest struct {
@@ -2492,9 +2501,11 @@ type GetClusterStatusRequest struct {
 	IncludeOverlaps bool `protobuf:"varint,2,opt,name=include_overlaps,json=includeOverlaps,proto3" json:"include_overlaps,omitempty"`
 	// Adds every node's status to the response.
 	IncludeNodes bool `protobuf:"varint,3,opt,name=include_nodes,json=includeNodes,proto3" json:"include_nodes,omitempty"`
-	// Runs one wave and starts no round for an overlap that was agreed within the last second.
+	// Runs one wave, which starts after the request arrived and which concurrent callers share.
 	// The response is never settled. It is meant for displays, not for decisions.
-	Passive       bool `protobuf:"varint,4,opt,name=passive,proto3" json:"passive,omitempty"`
+	Passive bool `protobuf:"varint,4,opt,name=passive,proto3" json:"passive,omitempty"`
+	// Asks only for the state of the nodes and starts no round, so every overlap counts as unsettled.
+	NodesOnly     bool `protobuf:"varint,5,opt,name=nodes_only,json=nodesOnly,proto3" json:"nodes_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2557,10 +2568,19 @@ func (x *GetClusterStatusRequest) GetPassive() bool {
 	return false
 }
 
+func (x *GetClusterStatusRequest) GetNodesOnly() bool {
+	if x != nil {
+		return x.NodesOnly
+	}
+	return false
+}
+
 type GetClusterStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Two consecutive waves found every overlap agreed at the same version, and every node answered.
 	Settled bool `protobuf:"varint,1,opt,name=settled,proto3" json:"settled,omitempty"`
+	// As in GetTopologyResponse. It changes if another cluster or generation answers at the same address.
+	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
 	// The sum of the squared residuals that are known.
 	Energy                float64 `protobuf:"fixed64,2,opt,name=energy,proto3" json:"energy,omitempty"`
 	OverlapCount          uint32  `protobuf:"varint,3,opt,name=overlap_count,json=overlapCount,proto3" json:"overlap_count,omitempty"`
@@ -2619,6 +2639,13 @@ func (x *GetClusterStatusResponse) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *GetClusterStatusResponse) GetTopologyDigest() uint64 {
+	if x != nil {
+		return x.TopologyDigest
+	}
+	return 0
 }
 
 func (x *GetClusterStatusResponse) GetEnergy() float64 {
@@ -2869,7 +2896,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\fOverlapRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05tiles\x18\x02 \x03(\tR\x05tiles\x12\x16\n" +
-	"\x06strips\x18\x03 \x03(\tR\x06strips\"\xa5\x02\n" +
+	"\x06strips\x18\x03 \x03(\tR\x06strips\"\xce\x02\n" +
 	"\x13GetTopologyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -2880,7 +2907,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05tiles\x18\x04 \x03(\v2\x13.sheaf.v1.TileRouteR\x05tiles\x121\n" +
 	"\x06fields\x18\x05 \x03(\v2\x19.sheaf.v1.FieldDefinitionR\x06fields\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x122\n" +
-	"\boverlaps\x18\a \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\"\x16\n" +
+	"\boverlaps\x18\a \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\x12'\n" +
+	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xab\x01\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -2920,15 +2948,18 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0eresident_bytes\x18\r \x01(\x04R\rresidentBytes\x12)\n" +
 	"\x10software_version\x18\x0e \x01(\tR\x0fsoftwareVersion\x12\x1f\n" +
 	"\vfsync_count\x18\x0f \x01(\x04R\n" +
-	"fsyncCount\"\xa2\x01\n" +
+	"fsyncCount\"\xc1\x01\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x10include_overlaps\x18\x02 \x01(\bR\x0fincludeOverlaps\x12#\n" +
 	"\rinclude_nodes\x18\x03 \x01(\bR\fincludeNodes\x12\x18\n" +
-	"\apassive\x18\x04 \x01(\bR\apassive\"\x8e\x06\n" +
+	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
+	"\n" +
+	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\"\xb7\x06\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
-	"\asettled\x18\x01 \x01(\bR\asettled\x12\x16\n" +
+	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
+	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
 	"\x06energy\x18\x02 \x01(\x01R\x06energy\x12#\n" +
 	"\roverlap_count\x18\x03 \x01(\rR\foverlapCount\x126\n" +
 	"\x17unsettled_overlap_count\x18\x04 \x01(\rR\x15unsettledOverlapCount\x124\n" +

@@ -9,9 +9,11 @@ package survey
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -22,18 +24,16 @@ import (
 const (
 	// DefaultTimeout is the time that each round and each check of a backup may take.
 	DefaultTimeout = 200 * time.Millisecond
-	// passiveMaxAge is how old an agreement may be in a passive wave.
-	passiveMaxAge = time.Second
-	// passiveReuseInterval is how long after its start a passive wave answers further callers. Any
-	// number of dashboards on one node therefore cost little more than one that polls each second.
-	passiveReuseInterval = 750 * time.Millisecond
+	// minPassiveInterval is the shortest time between the starts of two passive waves with the same options.
+	// Any number of dashboards on one node therefore cost at most twice as much as one that polls each second.
+	minPassiveInterval = 500 * time.Millisecond
 	// maxActiveCallCount limits the calls that run their own waves, each of which starts a round on
 	// every overlap of the cluster. Further calls wait.
 	maxActiveCallCount = 4
 )
 
-// NodeFunction surveys this node, with the timeout and maxAge of a node.SurveyRequest.
-type NodeFunction func(ctx context.Context, timeout, maxAge time.Duration) (*NodeResult, error)
+// NodeFunction surveys this node, with the Timeout and ReadsOverlaps of a node.SurveyRequest.
+type NodeFunction func(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*NodeResult, error)
 
 // Surveyor starts waves on one node, and takes part in those of others.
 type Surveyor struct {
@@ -42,28 +42,46 @@ type Surveyor struct {
 	tlsConfig   *tls.Config
 	dial        DialFunction
 	activeCalls *semaphore.Weighted
+	// TopologyDigest is the topology_digest of the API.
+	TopologyDigest uint64
 
 	mutex        sync.Mutex
 	clients      map[*topology.Peer]*peerClient
 	passiveWaves map[passiveKey]*passiveWave
 }
 
-type passiveKey struct{ includesOverlaps, includesNodes bool }
+type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly bool }
 
 // passiveWave is a wave that callers share. response is set when isDone is closed.
 type passiveWave struct {
 	isDone   chan struct{}
 	response *sheafv1.GetClusterStatusResponse
+	// hasStarted is guarded by Surveyor.mutex. isExpired is closed when the next wave may start.
+	hasStarted bool
+	isExpired  chan struct{}
 }
 
 // NewSurveyor returns a surveyor. It dials other nodes with dial, and speaks cleartext if tlsConfig is nil.
 func NewSurveyor(local *topology.Local, surveyNode NodeFunction, dial DialFunction, tlsConfig *tls.Config) *Surveyor {
 	return &Surveyor{
 		local: local, surveyNode: surveyNode, dial: dial, tlsConfig: tlsConfig,
-		activeCalls:  semaphore.NewWeighted(maxActiveCallCount),
-		clients:      make(map[*topology.Peer]*peerClient),
-		passiveWaves: make(map[passiveKey]*passiveWave),
+		TopologyDigest: computeTopologyDigest(local),
+		activeCalls:    semaphore.NewWeighted(maxActiveCallCount),
+		clients:        make(map[*topology.Peer]*peerClient),
+		passiveWaves:   make(map[passiveKey]*passiveWave),
 	}
+}
+
+func computeTopologyDigest(local *topology.Local) uint64 {
+	hasher := xxh3.New()
+	fmt.Fprintln(hasher, local.ClusterID, local.Generation, local.OverlapCount)
+	for _, peer := range local.Nodes {
+		fmt.Fprintln(hasher, peer.Name, peer.Machine)
+	}
+	for _, route := range local.Routes {
+		fmt.Fprintln(hasher, route.Tile, route.Node.Name, route.Location)
+	}
+	return hasher.Sum64()
 }
 
 func resolveTimeout(options *sheafv1.GetClusterStatusRequest) (time.Duration, error) {
@@ -102,16 +120,16 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		return nil, ctx.Err()
 	}
 	response := newResponse(s.local, report, options)
-	response.Settled = isSettled
+	response.Settled, response.TopologyDigest = isSettled, s.TopologyDigest
 	return response, nil
 }
 
 // surveyCluster runs one wave. If nodes are missing although every reported overlap is agreed, they have
 // answered their neighbours, and the fault is a stall or lies on the path from their parents. This node then
-// asks them once more itself, unless they are more than it takes as children.
+// asks them once more itself, unless they are more than it takes as children or no overlap was read.
 func (w *wave) surveyCluster(ctx context.Context) *sheafv1.SubtreeReport {
 	report := w.surveyBelow(ctx, nil, w.local.Nodes)
-	if len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
+	if w.options.GetNodesOnly() || len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
 		return report
 	}
 	var missing []*topology.Peer
@@ -126,24 +144,36 @@ func (w *wave) surveyCluster(ctx context.Context) *sheafv1.SubtreeReport {
 	return w.surveyBelow(ctx, func(context.Context) *sheafv1.SubtreeReport { return report }, missing)
 }
 
-// joinPassiveWave returns the running or recent passive wave with w's options, or starts w as one.
+// joinPassiveWave returns the pending passive wave with w's options, or schedules w as one. A caller never
+// joins a wave that has started, so nothing in its response is older than its request.
 func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
-	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes}
+	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes, w.options.NodesOnly}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if shared := w.passiveWaves[key]; shared != nil {
-		return shared
+	previous := w.passiveWaves[key]
+	if previous != nil && !previous.hasStarted {
+		return previous
 	}
-	shared := &passiveWave{isDone: make(chan struct{})}
+	shared := &passiveWave{isDone: make(chan struct{}), isExpired: make(chan struct{})}
 	w.passiveWaves[key] = shared
 	go func() {
-		expiry := time.After(passiveReuseInterval)
+		defer close(shared.isExpired)
+		if previous != nil {
+			<-previous.isExpired
+		}
+		w.mutex.Lock()
+		shared.hasStarted = true
+		w.mutex.Unlock()
+		expiry := time.After(minPassiveInterval)
 		shared.response = newResponse(w.local, w.surveyCluster(ctx), w.options)
+		shared.response.TopologyDigest = w.TopologyDigest
 		close(shared.isDone)
 		<-expiry
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		delete(w.passiveWaves, key)
+		if w.passiveWaves[key] == shared {
+			delete(w.passiveWaves, key)
+		}
 	}()
 	return shared
 }

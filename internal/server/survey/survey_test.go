@@ -138,7 +138,7 @@ func (n *testNode) isServing() bool {
 	return !slices.Contains([]fault{faultKilled, faultPaused, faultPausedLater, faultRecovering}, n.fault)
 }
 
-func (n *testNode) surveyNode(context.Context, time.Duration, time.Duration) (*NodeResult, error) {
+func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps bool) (*NodeResult, error) {
 	count, version := n.surveyCount.Add(1), uint64(1)
 	if n.getVersion != nil {
 		version = n.getVersion(count)
@@ -152,6 +152,9 @@ func (n *testNode) surveyNode(context.Context, time.Duration, time.Duration) (*N
 	}
 	if n.fault == faultRecovering {
 		result.Status.State, result.Status.RedundancyRestored = sheafv1.NodeState_NODE_STATE_RECOVERING, false
+		return result, nil
+	}
+	if !readsOverlaps {
 		return result, nil
 	}
 	for _, overlap := range n.local.Tiles[0].Overlaps {
@@ -183,7 +186,7 @@ func runClusterTest(t *testing.T, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		test(t, startCluster(t, testNodeCount, testOverlapCount))
-		time.Sleep(passiveReuseInterval)
+		time.Sleep(minPassiveInterval)
 	})
 }
 
@@ -328,24 +331,41 @@ func TestAnotherGenerationIsNotSettled(t *testing.T) {
 	})
 }
 
-func TestPassiveCallersShareOneWave(t *testing.T) {
+func TestPassiveCallersShareTheNextWave(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
-		for expectedCount := uint64(1); expectedCount <= 2; expectedCount++ {
-			var callers sync.WaitGroup
-			for range 10 {
-				callers.Go(func() {
-					if status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{Passive: true}); status.Settled {
-						t.Error("a passive wave reported settled")
-					}
-				})
-			}
-			callers.Wait()
-			if count := cluster.nodes[2].surveyCount.Load(); count != expectedCount {
-				t.Errorf("%d waves, expected %d", count, expectedCount)
-			}
-			time.Sleep(time.Second)
+		options := &sheafv1.GetClusterStatusRequest{Passive: true}
+		cluster.nodes[callerIndex].getStatus(t, options)
+		cluster.nodes[2].fault = faultRecovering
+		var callers sync.WaitGroup
+		for range 10 {
+			callers.Go(func() {
+				if status := cluster.nodes[callerIndex].getStatus(t, options); status.Settled || status.UnsettledOverlapCount == 0 {
+					t.Errorf("settled is %t with %d unsettled overlaps, expected the fault that preceded the request", status.Settled, status.UnsettledOverlapCount)
+				}
+			})
+		}
+		callers.Wait()
+		if count := cluster.nodes[2].surveyCount.Load(); count != 2 {
+			t.Errorf("%d waves, expected 2", count)
 		}
 	})
+}
+
+func TestNodesOnlyWaveListsSilentNodesAndReadsNoOverlap(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		cluster.nodes[2].fault = faultPaused
+		status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{NodesOnly: true, IncludeOverlaps: true})
+		if !slices.Equal(status.UnreachableNodes, []string{cluster.nodes[2].local.Self.Name}) || len(status.Overlaps) > 0 || status.Settled {
+			t.Errorf("status is %v, expected one unreachable node and no overlap", status)
+		}
+	})
+}
+
+func TestTopologyDigestIdentifiesTheCluster(t *testing.T) {
+	cluster, other := startCluster(t, 4, 5), startCluster(t, 5, 5)
+	if first, second := cluster.nodes[0].TopologyDigest, cluster.nodes[1].TopologyDigest; first != second || first == other.nodes[0].TopologyDigest {
+		t.Errorf("digests are %d and %d in one cluster and %d in another", first, second, other.nodes[0].TopologyDigest)
+	}
 }
 
 func TestWorstOverlapsPutUnknownResidualsFirst(t *testing.T) {

@@ -128,11 +128,7 @@ func (w *wave) getTimeout() time.Duration {
 }
 
 func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
-	var maxAge time.Duration
-	if w.options.GetPassive() {
-		maxAge = passiveMaxAge
-	}
-	result, err := w.surveyNode(ctx, w.getTimeout(), maxAge)
+	result, err := w.surveyNode(ctx, w.getTimeout(), !w.options.GetNodesOnly())
 	if err != nil {
 		return &sheafv1.SubtreeReport{UnreachableNodes: []string{w.local.Self.Name}}
 	}

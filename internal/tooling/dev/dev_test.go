@@ -190,6 +190,27 @@ func TestForwardingNeedsATokenAndAKnownNode(t *testing.T) {
 	}
 }
 
+func TestFaultsNeedTheWriteTokenEvenIfTheDirectoryLacksIt(t *testing.T) {
+	t.Parallel()
+	options := newExampleOptions(t)
+	writeToken := addCredentials(t, &options)
+	requireNoError(t, os.Remove(filepath.Join(options.CredentialsDirectory, "write.token")))
+	reader, err := credentials.LoadClient(options.CredentialsDirectory)
+	requireNoError(t, err)
+	run := startDev(t, options)
+	for token, expectedStatus := range map[string]int{"": http.StatusForbidden, reader.Token: http.StatusForbidden, writeToken: http.StatusOK} {
+		request, err := http.NewRequest(http.MethodPost, run.dashboardURL+"dev/faults", strings.NewReader(`{"action":"heal"}`))
+		requireNoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		response.Body.Close()
+		if response.StatusCode != expectedStatus {
+			t.Errorf("token %.12q: status is %d, expected %d", token, response.StatusCode, expectedStatus)
+		}
+	}
+}
+
 // addCredentials secures the cluster of options and returns its write token.
 func addCredentials(t *testing.T, options *Options) string {
 	t.Helper()

@@ -1,13 +1,13 @@
 package dev
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -24,11 +24,12 @@ const maxFaultRequestBytes = 4096
 func newHandler(faults *faultInjector, credentialsDirectory string) (http.Handler, error) {
 	var faultHandler http.Handler = http.HandlerFunc(faults.handleFault)
 	if credentialsDirectory != "" {
-		loaded, err := credentials.LoadClient(credentialsDirectory)
+		// The nodes' token hashes decide, because the directory need not hold write.token.
+		loaded, err := credentials.LoadNode(credentialsDirectory, faults.network.File.ClusterID, faults.network.Nodes[0].Name)
 		if err != nil {
 			return nil, err
 		}
-		faultHandler = requireToken(loaded.Token, faultHandler)
+		faultHandler = requireWriteToken(loaded, faultHandler)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", web.NewHandler())
@@ -69,9 +70,9 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 	})
 }
 
-func requireToken(token string, next http.Handler) http.Handler {
+func requireWriteToken(authorizer *credentials.Node, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
+		if authorizer.Authorize(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")) < credentials.AccessWrite {
 			http.Error(writer, "faults need the write token: open the dashboard in a new tab and enter write.token", http.StatusForbidden)
 			return
 		}

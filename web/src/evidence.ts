@@ -1,0 +1,126 @@
+// The only place that decides whether an overlap is shown as agreed.
+//
+// The page has three sources: a survey of every overlap, a cheaper probe of the nodes, and reads of the
+// selected overlap. A response describes some instant between its request and its arrival, so an agreement
+// is dated by its request, and a failure by its arrival. An overlap is agreed if
+//
+//   1. a probe or survey was requested within maxProbeAgeMs, and a survey within its own maximum age, and
+//   2. the overlap's latest agreement is later than every failure of the overlap and of its two tiles.
+//
+// Without 1 there is no state at all, and everything is unknown. Without 2 the overlap is unsettled.
+
+import type { Timing } from "./clock";
+import { UnsettledReason } from "./gen/sheaf/v1/sheaf_pb";
+import { NodeCondition, OverlapCondition, type ClusterState, type Graph, type Probe, type Survey } from "./model";
+
+/** With the interval of the page's check, a frozen node shows within 3 s. */
+export const maxProbeAgeMs = 2500;
+/** How much later than planned a survey may arrive. */
+const surveyMarginMs = 4000;
+const minSurveyIntervalMs = 1000;
+/** A survey's cost grows with the overlaps and nodes, so the interval does too (journal/dashboard.md). */
+const intervalMsPerOverlap = 0.25;
+const intervalMsPerNode = 5;
+
+export function computeSurveyIntervalMs({ overlapCount, nodeCount }: Probe): number {
+  return Math.max(minSurveyIntervalMs, overlapCount * intervalMsPerOverlap + nodeCount * intervalMsPerNode);
+}
+
+export function computeMaxSurveyAgeMs(probe: Probe): number {
+  return computeSurveyIntervalMs(probe) + surveyMarginMs;
+}
+
+/** What one response said about one overlap. */
+export interface Observation {
+  isAgreed: boolean;
+  reason: UnsettledReason;
+  /** NaN if unknown. */
+  residual: number;
+}
+
+const isEqualArray = (left: Uint8Array, right: Uint8Array) => left.length === right.length && left.every((value, index) => value === right[index]);
+
+/** Holds what is known about one cluster in one generation. */
+export class Evidence {
+  surveyRequestMs = -Infinity;
+  private probeRequestMs = -Infinity;
+  private foreignResponseMs = -Infinity;
+  private readonly overlaps: (Observation & { agreedMs: number; failedMs: number })[] = [];
+  private readonly tileFailedMs: Float64Array;
+  private probe: Probe;
+  private state?: ClusterState;
+  private isStateCurrent = false;
+
+  constructor(
+    public graph: Graph,
+    private survey: Survey,
+    timing: Timing,
+  ) {
+    this.tileFailedMs = new Float64Array(graph.tiles.length).fill(-Infinity);
+    this.probe = survey.probe;
+    this.addSurvey(survey, timing);
+  }
+
+  addSurvey(survey: Survey, timing: Timing): void {
+    [this.survey, this.surveyRequestMs] = [survey, timing.requestMs];
+    survey.conditions.forEach((condition, overlap) => {
+      const isAgreed = condition === OverlapCondition.Agreed;
+      this.addObservation(overlap, { isAgreed, reason: survey.reasons[overlap], residual: survey.residuals[overlap] }, timing);
+    });
+    this.addProbe(survey.probe, timing);
+  }
+
+  addProbe(probe: Probe, { requestMs, responseMs }: Timing): void {
+    this.isStateCurrent = false;
+    if (probe.topologyDigest !== this.graph.topologyDigest) {
+      this.foreignResponseMs = responseMs;
+      return;
+    }
+    if (requestMs > this.probeRequestMs) [this.probe, this.probeRequestMs] = [probe, requestMs];
+    this.graph.tiles.forEach(({ nodeIndex }, tile) => {
+      const condition = probe.failingNodes.get(this.graph.nodes[nodeIndex].name)?.condition;
+      if (condition === NodeCondition.Unreachable || condition === NodeCondition.Recovering) this.tileFailedMs[tile] = responseMs;
+    });
+  }
+
+  addObservation(overlap: number, observation: Observation, { requestMs, responseMs }: Timing): void {
+    this.isStateCurrent = false;
+    const record = (this.overlaps[overlap] ??= { ...observation, agreedMs: -Infinity, failedMs: -Infinity });
+    if (observation.isAgreed) record.agreedMs = Math.max(record.agreedMs, requestMs);
+    else record.failedMs = responseMs;
+    if (!observation.isAgreed || record.agreedMs > record.failedMs) Object.assign(record, observation);
+  }
+
+  /** Returns undefined if the evidence is too old, and the same object for as long as nothing has changed. */
+  getState(nowMs: number): ClusterState | undefined {
+    const isFresh = nowMs - this.probeRequestMs < maxProbeAgeMs && nowMs - this.surveyRequestMs < computeMaxSurveyAgeMs(this.probe);
+    if (!isFresh || this.surveyRequestMs <= this.foreignResponseMs) return undefined;
+    if (!this.isStateCurrent) {
+      const [previous, next] = [this.state, this.computeState()];
+      const isUnchanged =
+        previous?.messageRates === next.messageRates &&
+        previous.probe.signature === next.probe.signature &&
+        isEqualArray(previous.conditions, next.conditions) &&
+        isEqualArray(previous.reasons, next.reasons);
+      [this.state, this.isStateCurrent] = [isUnchanged ? previous : next, true];
+    }
+    return this.state;
+  }
+
+  private computeState(): ClusterState {
+    const { graph, probe, survey, tileFailedMs } = this;
+    const size = this.overlaps.length;
+    const [conditions, reasons, residuals] = [new Uint8Array(size), new Uint8Array(size), new Float32Array(size)];
+    let agreedCount = 0;
+    this.overlaps.forEach(({ isAgreed, agreedMs, reason, residual }, overlap) => {
+      const haveTilesFailed = agreedMs <= Math.max(tileFailedMs[graph.endpoints[2 * overlap]], tileFailedMs[graph.endpoints[2 * overlap + 1]]);
+      const isRefuted = isAgreed && haveTilesFailed;
+      conditions[overlap] = isAgreed && !isRefuted ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
+      reasons[overlap] = isRefuted ? UnsettledReason.NODE_UNREACHABLE : reason;
+      residuals[overlap] = isRefuted ? NaN : residual;
+      if (conditions[overlap] === OverlapCondition.Agreed) agreedCount++;
+    });
+    const nodes = graph.nodes.map(({ name }) => probe.failingNodes.get(name) ?? { condition: NodeCondition.Ready, detail: "" });
+    return { ...survey, probe, conditions, reasons, residuals, nodes, agreedCount, overlapCount: Math.max(probe.overlapCount, size) };
+  }
+}

@@ -1,0 +1,105 @@
+// Checks, on a fake clock, that every part of the page stops saying "agreed" in time.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { Page } from "playwright-core";
+import { MockCluster, openDashboard } from "./mock_cluster";
+import { hasAgreedPixel, submitInput, waitUntil } from "./page";
+
+/** Opens a dashboard with overlap o0 selected, and waits until everything is agreed. */
+async function openAgreedDashboard(context: TestContext, cluster: MockCluster) {
+  const dashboard = await openDashboard(context, cluster);
+  await dashboard.waitForText("#summary", /agreed0unsettled/);
+  await submitInput(dashboard.page, "#search", "o0");
+  await dashboard.waitForText(".sides thead", /agreed.*agreed/);
+  return dashboard;
+}
+
+async function hoverOverMapCentre(page: Page): Promise<void> {
+  await page.hover("#map-overlay");
+  assert.match(await page.innerText("#map-tooltip"), /^o0\nagreed/);
+}
+
+async function assertSelectionNotAgreed(page: Page): Promise<void> {
+  assert.doesNotMatch(await page.innerText("#selection"), /agreed|residual 0/);
+}
+
+const createCity = () => new MockCluster(2000, 40_000, 16);
+
+for (const [size, createCluster] of Object.entries({ pair: () => new MockCluster(), city: createCity })) {
+  test(`${size}: nothing is agreed 3 s after the page's node has frozen`, async (context) => {
+    const cluster = createCluster();
+    const { page } = await openAgreedDashboard(context, cluster);
+    await waitUntil("the map is green", () => hasAgreedPixel(page));
+    if (size === "pair") await hoverOverMapCentre(page);
+    cluster.heldKinds = ["probe", "survey", "read"];
+    await page.clock.runFor(3000);
+    assert.match(await page.innerText("#banner"), /^Stale/);
+    assert.doesNotMatch(`${await page.innerText("#summary")}${await page.textContent("#map-tooltip")}`, /agreed/);
+    await assertSelectionNotAgreed(page);
+    assert.equal(await page.locator("#map-base").evaluate((map) => getComputedStyle(map).filter), "grayscale(1)");
+    await waitUntil("the map is not green", async () => !(await hasAgreedPixel(page)));
+  });
+}
+
+test("city: another frozen node shows at the next probe, without a survey or a read", async (context) => {
+  const cluster = createCity();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  [cluster.heldKinds, cluster.unreachableNodes] = [["survey", "read"], ["n0"]];
+  await page.clock.runFor(1000);
+  // The 125 tiles of n0 have 40 overlaps each, and 125 overlaps join two of them.
+  await waitForText("#summary", "4,875unsettled15/16nodes ready");
+  await assertSelectionNotAgreed(page);
+
+  cluster.unreachableNodes = [];
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "4,875unsettled16/16nodes ready");
+});
+
+test("city: a read that finds a cut overrides the last survey everywhere", async (context) => {
+  const cluster = createCity();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  cluster.heldKinds = ["survey"];
+  cluster.cutOverlaps.add("o0");
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "agreed1unsettled");
+  await assertSelectionNotAgreed(page);
+});
+
+test("a tooltip follows a cut while the pointer rests", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  await hoverOverMapCentre(page);
+  cluster.cutOverlaps.add("o0");
+  await page.clock.runFor(1000);
+  await waitForText("#map-tooltip", "unsettled · neighbour unreachable");
+});
+
+test("a survey that took 8.5 s is stale when it arrives", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#summary", "1of 1");
+  cluster.heldKinds = ["survey"];
+  await page.clock.runFor(1000);
+  await waitUntil("a survey is held", () => cluster.heldResponses.length > 0);
+  await page.clock.runFor(8500);
+  await waitForText("#banner", "last survey was requested 10 s ago");
+  cluster.heldResponses[0]();
+  await waitForText("#banner", "last survey was requested 9 s ago");
+});
+
+test("another cluster of the same ID and generation replaces the first entirely", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  Object.assign(cluster, { prefix: "other", topologyDigest: 2n, heldKinds: ["survey"] });
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "state unknown");
+  await assertSelectionNotAgreed(page);
+
+  cluster.heldKinds = [];
+  for (const send of cluster.heldResponses) send();
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "1of 1");
+  await submitInput(page, "#search", "o0");
+  await waitForText(".sides thead", /other0.*other1/);
+});

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sheaf/v1/sheaf.proto.
  */
 export const file_sheaf_v1_sheaf: GenFile = /*@__PURE__*/
-  fileDesc("ChRzaGVhZi92MS9zaGVhZi5wcm90bxIIc2hlYWYudjEiRAoFVmFsdWUSEQoHaW50ZWdlchgBIAEoA0gAEhAKBm51bWJlchgCIAEoAUgAEg4KBHRleHQYAyABKAlIAEIGCgRraW5kIiwKB1ZlcnNpb24SEQoJdGltZXN0YW1wGAEgASgEEg4KBm9yaWdpbhgCIAEoCSIzCgxQcmVjb25kaXRpb24SIwoIdmVyc2lvbnMYASADKAsyES5zaGVhZi52MS5WZXJzaW9uIpABCgVXcml0ZRINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIOCgZkZWxldGUYBSABKAgSLAoMcHJlY29uZGl0aW9uGAYgASgLMhYuc2hlYWYudjEuUHJlY29uZGl0aW9uInYKDFdyaXRlUmVxdWVzdBIMCgR0aWxlGAEgASgJEh8KBndyaXRlcxgCIAMoCzIPLnNoZWFmLnYxLldyaXRlEhMKC3Byb2R1Y2VyX2lkGAMgASgJEhUKCHNlcXVlbmNlGAQgASgESACIAQFCCwoJX3NlcXVlbmNlIlgKC1dyaXRlUmVzdWx0EiIKB3ZlcnNpb24YASABKAsyES5zaGVhZi52MS5WZXJzaW9uEiUKCnN1cGVyc2VkZXMYAiADKAsyES5zaGVhZi52MS5WZXJzaW9uIisKCldyaXRlRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIoUBCg1Xcml0ZVJlc3BvbnNlEiYKB3Jlc3VsdHMYASADKAsyFS5zaGVhZi52MS5Xcml0ZVJlc3VsdBInCgdvdXRjb21lGAIgASgOMhYuc2hlYWYudjEuV3JpdGVPdXRjb21lEiMKBWVycm9yGAMgASgLMhQuc2hlYWYudjEuV3JpdGVFcnJvciKHAQoIQ29uZmxpY3QSHgoFdmFsdWUYASABKAsyDy5zaGVhZi52MS5WYWx1ZRIiCgd2ZXJzaW9uGAIgASgLMhEuc2hlYWYudjEuVmVyc2lvbhIPCgdkZWxldGVkGAMgASgIEiYKDW92ZXJsYXBfdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZSLmAQoEQ2VsbBINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIiCgd2ZXJzaW9uGAUgASgLMhEuc2hlYWYudjEuVmVyc2lvbhIPCgdkZWxldGVkGAYgASgIEiUKCWNvbmZsaWN0cxgHIAMoCzISLnNoZWFmLnYxLkNvbmZsaWN0EiYKDW92ZXJsYXBfdmFsdWUYCCABKAsyDy5zaGVhZi52MS5WYWx1ZRIPCgdzZXR0bGVkGAkgASgIIlsKElJlYWRPdmVybGFwUmVxdWVzdBIMCgR0aWxlGAEgASgJEg8KB292ZXJsYXAYAiABKAkSEgoKdGltZW91dF9tcxgDIAEoDRISCgphdF92ZXJzaW9uGAQgASgEIu4BChNSZWFkT3ZlcmxhcFJlc3BvbnNlEicKBnN0YXR1cxgBIAEoDjIXLnNoZWFmLnYxLk92ZXJsYXBTdGF0dXMSDwoHdmVyc2lvbhgCIAEoBBIpCgZyZWFzb24YAyABKA4yGS5zaGVhZi52MS5VbnNldHRsZWRSZWFzb24SFQoIcmVzaWR1YWwYBCABKAFIAIgBARIXCg9yZXNpZHVhbF9hZ2VfbXMYBSABKA0SFgoOY29uZmxpY3RfY291bnQYBiABKA0SHQoFY2VsbHMYByADKAsyDi5zaGVhZi52MS5DZWxsQgsKCV9yZXNpZHVhbCI0CgdDZWxsS2V5Eg0KBXN0cmlwGAEgASgJEg0KBWZpZWxkGAIgASgJEgsKA2tleRgDIAEoCSKHAQoPUmVhZFRpbGVSZXF1ZXN0EgwKBHRpbGUYASABKAkSDgoGc3RyaXBzGAIgAygJEh8KBGtleXMYAyADKAsyES5zaGVhZi52MS5DZWxsS2V5EhIKCnRpbWVvdXRfbXMYBCABKA0SDQoFbG9jYWwYBSABKAgSEgoKcGFnZV90b2tlbhgGIAEoCSL/AQoMT3ZlcmxhcFN0YXRlEg8KB292ZXJsYXAYASABKAkSJwoGc3RhdHVzGAIgASgOMhcuc2hlYWYudjEuT3ZlcmxhcFN0YXR1cxIPCgd2ZXJzaW9uGAMgASgEEikKBnJlYXNvbhgEIAEoDjIZLnNoZWFmLnYxLlVuc2V0dGxlZFJlYXNvbhIVCghyZXNpZHVhbBgFIAEoAUgAiAEBEhcKD3Jlc2lkdWFsX2FnZV9tcxgGIAEoDRIWCg5jb25mbGljdF9jb3VudBgHIAEoDRINCgV0aWxlcxgIIAMoCRIVCg1tZXNzYWdlX2NvdW50GAkgASgEQgsKCV9yZXNpZHVhbCJ0ChBSZWFkVGlsZVJlc3BvbnNlEh0KBWNlbGxzGAEgAygLMg4uc2hlYWYudjEuQ2VsbBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSKAoIb3ZlcmxhcHMYAyADKAsyFi5zaGVhZi52MS5PdmVybGFwU3RhdGUiYQoMV2F0Y2hSZXF1ZXN0EgwKBHRpbGUYASABKAkSEAoIb3ZlcmxhcHMYAiADKAkSEgoKdGltZW91dF9tcxgDIAEoDRIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYBCABKA0i8AEKCldhdGNoRXZlbnQSDwoHb3ZlcmxhcBgBIAEoCRInCgZzdGF0dXMYAiABKA4yFy5zaGVhZi52MS5PdmVybGFwU3RhdHVzEg8KB3ZlcnNpb24YAyABKAQSKQoGcmVhc29uGAQgASgOMhkuc2hlYWYudjEuVW5zZXR0bGVkUmVhc29uEh0KBWNlbGxzGAUgAygLMg4uc2hlYWYudjEuQ2VsbBIQCghzbmFwc2hvdBgGIAEoCBIVCghyZXNpZHVhbBgHIAEoAUgAiAEBEhcKD3Jlc2lkdWFsX2FnZV9tcxgIIAEoDUILCglfcmVzaWR1YWwiNQoNV2F0Y2hSZXNwb25zZRIkCgZldmVudHMYASADKAsyFC5zaGVhZi52MS5XYXRjaEV2ZW50IhQKEkdldFRvcG9sb2d5UmVxdWVzdCJTCglOb2RlUm91dGUSDAoEbmFtZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEhYKDmNsaWVudF9hZGRyZXNzGAMgASgJEg8KB2JhY2t1cHMYBCADKAkiOQoJVGlsZVJvdXRlEgwKBG5hbWUYASABKAkSDAoEbm9kZRgCIAEoCRIQCghsb2NhdGlvbhgDIAMoASJkCg9GaWVsZERlZmluaXRpb24SDAoEbmFtZRgBIAEoCRIMCgR0eXBlGAIgASgJEg0KBW1lcmdlGAMgASgJEg8KB21vZHVsdXMYBCABKAMSFQoNcmVzaWR1YWxfdW5pdBgFIAEoASI7CgxPdmVybGFwUm91dGUSDAoEbmFtZRgBIAEoCRINCgV0aWxlcxgCIAMoCRIOCgZzdHJpcHMYAyADKAki6AEKE0dldFRvcG9sb2d5UmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRISCgpnZW5lcmF0aW9uGAIgASgEEiIKBW5vZGVzGAMgAygLMhMuc2hlYWYudjEuTm9kZVJvdXRlEiIKBXRpbGVzGAQgAygLMhMuc2hlYWYudjEuVGlsZVJvdXRlEikKBmZpZWxkcxgFIAMoCzIZLnNoZWFmLnYxLkZpZWxkRGVmaW5pdGlvbhIMCgRub2RlGAYgASgJEigKCG92ZXJsYXBzGAcgAygLMhYuc2hlYWYudjEuT3ZlcmxhcFJvdXRlIhYKFEdldE5vZGVTdGF0dXNSZXF1ZXN0InUKDEJhY2t1cFN0YXR1cxIMCgRub2RlGAEgASgJEg8KB21hY2hpbmUYAiABKAkSEQoJcmVhY2hhYmxlGAMgASgIEg8KB2NvdW50ZWQYBCABKAgSDwoHY3VycmVudBgFIAEoCBIRCglsYWdfYnl0ZXMYBiABKAQijAEKDVRyYWZmaWNTdGF0dXMSDQoFY2xhc3MYASABKAkSEgoKc2VudF9ieXRlcxgCIAEoBBIUCgxzZW50X3BhY2tldHMYAyABKAQSHwoXYnVkZ2V0X2J5dGVzX3Blcl9zZWNvbmQYBCABKAQSIQoZYnVkZ2V0X3BhY2tldHNfcGVyX3NlY29uZBgFIAEoBCJAChBMYXRlbmN5SGlzdG9ncmFtEhwKFHVwcGVyX2JvdW5kc19zZWNvbmRzGAEgAygBEg4KBmNvdW50cxgCIAMoBCKSAwoVR2V0Tm9kZVN0YXR1c1Jlc3BvbnNlEgwKBG5vZGUYASABKAkSDwoHbWFjaGluZRgCIAEoCRIiCgVzdGF0ZRgDIAEoDjITLnNoZWFmLnYxLk5vZGVTdGF0ZRIOCgZkZXRhaWwYBCABKAkSEwoLaW5jYXJuYXRpb24YBSABKAQSEgoKZ2VuZXJhdGlvbhgGIAEoBBInCgdiYWNrdXBzGAcgAygLMhYuc2hlYWYudjEuQmFja3VwU3RhdHVzEhsKE3JlZHVuZGFuY3lfcmVzdG9yZWQYCCABKAgSKAoHdHJhZmZpYxgJIAMoCzIXLnNoZWFmLnYxLlRyYWZmaWNTdGF0dXMSEgoKY2VsbF9jb3VudBgKIAEoBBIdChVjb21taXR0ZWRfd3JpdGVfY291bnQYCyABKAQSEwoLY3B1X3NlY29uZHMYDCABKAESFgoOcmVzaWRlbnRfYnl0ZXMYDSABKAQSGAoQc29mdHdhcmVfdmVyc2lvbhgOIAEoCRITCgtmc3luY19jb3VudBgPIAEoBCJvChdHZXRDbHVzdGVyU3RhdHVzUmVxdWVzdBISCgp0aW1lb3V0X21zGAEgASgNEhgKEGluY2x1ZGVfb3ZlcmxhcHMYAiABKAgSFQoNaW5jbHVkZV9ub2RlcxgDIAEoCBIPCgdwYXNzaXZlGAQgASgIIqwEChhHZXRDbHVzdGVyU3RhdHVzUmVzcG9uc2USDwoHc2V0dGxlZBgBIAEoCBIOCgZlbmVyZ3kYAiABKAESFQoNb3ZlcmxhcF9jb3VudBgDIAEoDRIfChd1bnNldHRsZWRfb3ZlcmxhcF9jb3VudBgEIAEoDRIeChZ1bmtub3duX3Jlc2lkdWFsX2NvdW50GAUgASgNEi4KDndvcnN0X292ZXJsYXBzGAYgAygLMhYuc2hlYWYudjEuT3ZlcmxhcFN0YXRlEhIKCm5vZGVfY291bnQYByABKA0SGQoRdW5yZWFjaGFibGVfbm9kZXMYCCADKAkSGwoTcmVkdW5kYW5jeV9yZXN0b3JlZBgJIAEoCBIuCgVub2RlcxgKIAMoCzIfLnNoZWFmLnYxLkdldE5vZGVTdGF0dXNSZXNwb25zZRIoCghvdmVybGFwcxgLIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBTdGF0ZRIoCgd0cmFmZmljGAwgAygLMhcuc2hlYWYudjEuVHJhZmZpY1N0YXR1cxIxCg13cml0ZV9sYXRlbmN5GA0gASgLMhouc2hlYWYudjEuTGF0ZW5jeUhpc3RvZ3JhbRIwCgxyZWFkX2xhdGVuY3kYDiABKAsyGi5zaGVhZi52MS5MYXRlbmN5SGlzdG9ncmFtEh0KFWNvbW1pdHRlZF93cml0ZV9jb3VudBgPIAEoBBITCgtjcHVfc2Vjb25kcxgQIAEoASqAAQoMV3JpdGVPdXRjb21lEh0KGVdSSVRFX09VVENPTUVfVU5TUEVDSUZJRUQQABIbChdXUklURV9PVVRDT01FX0NPTU1JVFRFRBABEhkKFVdSSVRFX09VVENPTUVfUkVGVVNFRBACEhkKFVdSSVRFX09VVENPTUVfVU5LTk9XThADKocBCg1PdmVybGFwU3RhdHVzEh4KGk9WRVJMQVBfU1RBVFVTX1VOU1BFQ0lGSUVEEAASGQoVT1ZFUkxBUF9TVEFUVVNfQUdSRUVEEAESHAoYT1ZFUkxBUF9TVEFUVVNfVU5TRVRUTEVEEAISHQoZT1ZFUkxBUF9TVEFUVVNfSElTVE9SSUNBTBADKrYCCg9VbnNldHRsZWRSZWFzb24SIAocVU5TRVRUTEVEX1JFQVNPTl9VTlNQRUNJRklFRBAAEioKJlVOU0VUVExFRF9SRUFTT05fTkVJR0hCT1VSX1VOUkVBQ0hBQkxFEAESKQolVU5TRVRUTEVEX1JFQVNPTl9ORUlHSEJPVVJfUkVDT1ZFUklORxACEhwKGFVOU0VUVExFRF9SRUFTT05fQkFDS0xPRxADEhwKGFVOU0VUVExFRF9SRUFTT05fVElNRU9VVBAEEiYKIlVOU0VUVExFRF9SRUFTT05fVE9QT0xPR1lfTUlTTUFUQ0gQBRIfChtVTlNFVFRMRURfUkVBU09OX0xPQ0FMX1JFQUQQBhIlCiFVTlNFVFRMRURfUkVBU09OX05PREVfVU5SRUFDSEFCTEUQBypyCglOb2RlU3RhdGUSGgoWTk9ERV9TVEFURV9VTlNQRUNJRklFRBAAEhkKFU5PREVfU1RBVEVfUkVDT1ZFUklORxABEhQKEE5PREVfU1RBVEVfUkVBRFkQAhIYChROT0RFX1NUQVRFX1JFQURfT05MWRADMtAECgxTaGVhZlNlcnZpY2USOAoFV3JpdGUSFi5zaGVhZi52MS5Xcml0ZVJlcXVlc3QaFy5zaGVhZi52MS5Xcml0ZVJlc3BvbnNlEkIKC1dyaXRlU3RyZWFtEhYuc2hlYWYudjEuV3JpdGVSZXF1ZXN0Ghcuc2hlYWYudjEuV3JpdGVSZXNwb25zZSgBMAESSgoLUmVhZE92ZXJsYXASHC5zaGVhZi52MS5SZWFkT3ZlcmxhcFJlcXVlc3QaHS5zaGVhZi52MS5SZWFkT3ZlcmxhcFJlc3BvbnNlEkEKCFJlYWRUaWxlEhkuc2hlYWYudjEuUmVhZFRpbGVSZXF1ZXN0Ghouc2hlYWYudjEuUmVhZFRpbGVSZXNwb25zZRI6CgVXYXRjaBIWLnNoZWFmLnYxLldhdGNoUmVxdWVzdBoXLnNoZWFmLnYxLldhdGNoUmVzcG9uc2UwARJKCgtHZXRUb3BvbG9neRIcLnNoZWFmLnYxLkdldFRvcG9sb2d5UmVxdWVzdBodLnNoZWFmLnYxLkdldFRvcG9sb2d5UmVzcG9uc2USUAoNR2V0Tm9kZVN0YXR1cxIeLnNoZWFmLnYxLkdldE5vZGVTdGF0dXNSZXF1ZXN0Gh8uc2hlYWYudjEuR2V0Tm9kZVN0YXR1c1Jlc3BvbnNlElkKEEdldENsdXN0ZXJTdGF0dXMSIS5zaGVhZi52MS5HZXRDbHVzdGVyU3RhdHVzUmVxdWVzdBoiLnNoZWFmLnYxLkdldENsdXN0ZXJTdGF0dXNSZXNwb25zZUI9WjtnaXRodWIuY29tL3Nhcm5ob2xkLXRyYW5zaXQvc2hlYWZzdG9yZS9hcGkvc2hlYWYvdjE7c2hlYWZ2MWIGcHJvdG8z");
+  fileDesc("ChRzaGVhZi92MS9zaGVhZi5wcm90bxIIc2hlYWYudjEiRAoFVmFsdWUSEQoHaW50ZWdlchgBIAEoA0gAEhAKBm51bWJlchgCIAEoAUgAEg4KBHRleHQYAyABKAlIAEIGCgRraW5kIiwKB1ZlcnNpb24SEQoJdGltZXN0YW1wGAEgASgEEg4KBm9yaWdpbhgCIAEoCSIzCgxQcmVjb25kaXRpb24SIwoIdmVyc2lvbnMYASADKAsyES5zaGVhZi52MS5WZXJzaW9uIpABCgVXcml0ZRINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIOCgZkZWxldGUYBSABKAgSLAoMcHJlY29uZGl0aW9uGAYgASgLMhYuc2hlYWYudjEuUHJlY29uZGl0aW9uInYKDFdyaXRlUmVxdWVzdBIMCgR0aWxlGAEgASgJEh8KBndyaXRlcxgCIAMoCzIPLnNoZWFmLnYxLldyaXRlEhMKC3Byb2R1Y2VyX2lkGAMgASgJEhUKCHNlcXVlbmNlGAQgASgESACIAQFCCwoJX3NlcXVlbmNlIlgKC1dyaXRlUmVzdWx0EiIKB3ZlcnNpb24YASABKAsyES5zaGVhZi52MS5WZXJzaW9uEiUKCnN1cGVyc2VkZXMYAiADKAsyES5zaGVhZi52MS5WZXJzaW9uImoKCldyaXRlRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDW93bmVyX2FkZHJlc3MYAyABKAkSEwoLb3duZXJfZXBvY2gYBCABKAQSEQoJbm90X293bmVyGAUgASgIIpYBCg1Xcml0ZVJlc3BvbnNlEiYKB3Jlc3VsdHMYASADKAsyFS5zaGVhZi52MS5Xcml0ZVJlc3VsdBInCgdvdXRjb21lGAIgASgOMhYuc2hlYWYudjEuV3JpdGVPdXRjb21lEiMKBWVycm9yGAMgASgLMhQuc2hlYWYudjEuV3JpdGVFcnJvchIPCgdzZXNzaW9uGAQgASgJIocBCghDb25mbGljdBIeCgV2YWx1ZRgBIAEoCzIPLnNoZWFmLnYxLlZhbHVlEiIKB3ZlcnNpb24YAiABKAsyES5zaGVhZi52MS5WZXJzaW9uEg8KB2RlbGV0ZWQYAyABKAgSJgoNb3ZlcmxhcF92YWx1ZRgEIAEoCzIPLnNoZWFmLnYxLlZhbHVlIuYBCgRDZWxsEg0KBXN0cmlwGAEgASgJEg0KBWZpZWxkGAIgASgJEgsKA2tleRgDIAEoCRIeCgV2YWx1ZRgEIAEoCzIPLnNoZWFmLnYxLlZhbHVlEiIKB3ZlcnNpb24YBSABKAsyES5zaGVhZi52MS5WZXJzaW9uEg8KB2RlbGV0ZWQYBiABKAgSJQoJY29uZmxpY3RzGAcgAygLMhIuc2hlYWYudjEuQ29uZmxpY3QSJgoNb3ZlcmxhcF92YWx1ZRgIIAEoCzIPLnNoZWFmLnYxLlZhbHVlEg8KB3NldHRsZWQYCSABKAgigQEKElJlYWRPdmVybGFwUmVxdWVzdBIMCgR0aWxlGAEgASgJEg8KB292ZXJsYXAYAiABKAkSEgoKdGltZW91dF9tcxgDIAEoDRISCgphdF92ZXJzaW9uGAQgASgEEg8KB3Nlc3Npb24YBSABKAkSEwoLYWxsb3dfc3RhbGUYBiABKAgi7gEKE1JlYWRPdmVybGFwUmVzcG9uc2USJwoGc3RhdHVzGAEgASgOMhcuc2hlYWYudjEuT3ZlcmxhcFN0YXR1cxIPCgd2ZXJzaW9uGAIgASgEEikKBnJlYXNvbhgDIAEoDjIZLnNoZWFmLnYxLlVuc2V0dGxlZFJlYXNvbhIVCghyZXNpZHVhbBgEIAEoAUgAiAEBEhcKD3Jlc2lkdWFsX2FnZV9tcxgFIAEoDRIWCg5jb25mbGljdF9jb3VudBgGIAEoDRIdCgVjZWxscxgHIAMoCzIOLnNoZWFmLnYxLkNlbGxCCwoJX3Jlc2lkdWFsIjQKB0NlbGxLZXkSDQoFc3RyaXAYASABKAkSDQoFZmllbGQYAiABKAkSCwoDa2V5GAMgASgJIq0BCg9SZWFkVGlsZVJlcXVlc3QSDAoEdGlsZRgBIAEoCRIOCgZzdHJpcHMYAiADKAkSHwoEa2V5cxgDIAMoCzIRLnNoZWFmLnYxLkNlbGxLZXkSEgoKdGltZW91dF9tcxgEIAEoDRINCgVsb2NhbBgFIAEoCBISCgpwYWdlX3Rva2VuGAYgASgJEg8KB3Nlc3Npb24YByABKAkSEwoLYWxsb3dfc3RhbGUYCCABKAgi/wEKDE92ZXJsYXBTdGF0ZRIPCgdvdmVybGFwGAEgASgJEicKBnN0YXR1cxgCIAEoDjIXLnNoZWFmLnYxLk92ZXJsYXBTdGF0dXMSDwoHdmVyc2lvbhgDIAEoBBIpCgZyZWFzb24YBCABKA4yGS5zaGVhZi52MS5VbnNldHRsZWRSZWFzb24SFQoIcmVzaWR1YWwYBSABKAFIAIgBARIXCg9yZXNpZHVhbF9hZ2VfbXMYBiABKA0SFgoOY29uZmxpY3RfY291bnQYByABKA0SDQoFdGlsZXMYCCADKAkSFQoNbWVzc2FnZV9jb3VudBgJIAEoBEILCglfcmVzaWR1YWwidAoQUmVhZFRpbGVSZXNwb25zZRIdCgVjZWxscxgBIAMoCzIOLnNoZWFmLnYxLkNlbGwSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEigKCG92ZXJsYXBzGAMgAygLMhYuc2hlYWYudjEuT3ZlcmxhcFN0YXRlItoBCgxXYXRjaFJlcXVlc3QSDAoEdGlsZRgBIAEoCRIQCghvdmVybGFwcxgCIAMoCRISCgp0aW1lb3V0X21zGAMgASgNEh0KFWhlYXJ0YmVhdF9pbnRlcnZhbF9tcxgEIAEoDRJBCg5yZXN1bWVfZGlnZXN0cxgFIAMoCzIpLnNoZWFmLnYxLldhdGNoUmVxdWVzdC5SZXN1bWVEaWdlc3RzRW50cnkaNAoSUmVzdW1lRGlnZXN0c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBjoCOAEikQIKCldhdGNoRXZlbnQSDwoHb3ZlcmxhcBgBIAEoCRInCgZzdGF0dXMYAiABKA4yFy5zaGVhZi52MS5PdmVybGFwU3RhdHVzEg8KB3ZlcnNpb24YAyABKAQSKQoGcmVhc29uGAQgASgOMhkuc2hlYWYudjEuVW5zZXR0bGVkUmVhc29uEh0KBWNlbGxzGAUgAygLMg4uc2hlYWYudjEuQ2VsbBIQCghzbmFwc2hvdBgGIAEoCBIVCghyZXNpZHVhbBgHIAEoAUgAiAEBEhcKD3Jlc2lkdWFsX2FnZV9tcxgIIAEoDRIPCgdwYXJ0aWFsGAkgASgIEg4KBmRpZ2VzdBgKIAEoBkILCglfcmVzaWR1YWwiSQoNV2F0Y2hSZXNwb25zZRIkCgZldmVudHMYASADKAsyFC5zaGVhZi52MS5XYXRjaEV2ZW50EhIKCmVsYXBzZWRfbXMYAiABKAQiFAoSR2V0VG9wb2xvZ3lSZXF1ZXN0IlMKCU5vZGVSb3V0ZRIMCgRuYW1lGAEgASgJEg8KB21hY2hpbmUYAiABKAkSFgoOY2xpZW50X2FkZHJlc3MYAyABKAkSDwoHYmFja3VwcxgEIAMoCSLJAQoJVGlsZVJvdXRlEgwKBG5hbWUYASABKAkSDAoEbm9kZRgCIAEoCRIQCghsb2NhdGlvbhgDIAMoARIQCghyZXBsaWNhcxgEIAMoCRINCgVvd25lchgFIAEoCRINCgVlcG9jaBgGIAEoBBIvCgZsYWJlbHMYByADKAsyHy5zaGVhZi52MS5UaWxlUm91dGUuTGFiZWxzRW50cnkaLQoLTGFiZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJOCglUaWxlT3duZXISDAoEdGlsZRgBIAEoCRIMCgRub2RlGAIgASgJEhYKDmNsaWVudF9hZGRyZXNzGAMgASgJEg0KBWVwb2NoGAQgASgEIhQKEldhdGNoT3duZXJzUmVxdWVzdCI6ChNXYXRjaE93bmVyc1Jlc3BvbnNlEiMKBm93bmVycxgBIAMoCzITLnNoZWFmLnYxLlRpbGVPd25lciJOChFMb2NhdGVUaWxlUmVxdWVzdBIMCgR0aWxlGAEgASgJEhcKD3N1c3BlY3RlZF9lcG9jaBgCIAEoBBISCgp0aW1lb3V0X21zGAMgASgNIjgKEkxvY2F0ZVRpbGVSZXNwb25zZRIiCgVvd25lchgBIAEoCzITLnNoZWFmLnYxLlRpbGVPd25lciIlChJEZWNsYXJlTG9zdFJlcXVlc3QSDwoHbWFjaGluZRgBIAEoCSIpChNEZWNsYXJlTG9zdFJlc3BvbnNlEhIKCnRpbGVfY291bnQYASABKA0iZAoPRmllbGREZWZpbml0aW9uEgwKBG5hbWUYASABKAkSDAoEdHlwZRgCIAEoCRINCgVtZXJnZRgDIAEoCRIPCgdtb2R1bHVzGAQgASgDEhUKDXJlc2lkdWFsX3VuaXQYBSABKAEibQoMT3ZlcmxhcFJvdXRlEgwKBG5hbWUYASABKAkSDQoFdGlsZXMYAiADKAkSDgoGc3RyaXBzGAMgAygJEjAKDHJlc3RyaWN0aW9ucxgEIAMoCzIaLnNoZWFmLnYxLkZpZWxkUmVzdHJpY3Rpb24iWAoQRmllbGRSZXN0cmljdGlvbhINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRImCgRtYXBzGAMgAygLMhguc2hlYWYudjEuUmVzdHJpY3Rpb25NYXAiLwoOUmVzdHJpY3Rpb25NYXASDQoFc2NhbGUYASABKBESDgoGb2Zmc2V0GAIgASgSIoECChNHZXRUb3BvbG9neVJlc3BvbnNlEhIKCmNsdXN0ZXJfaWQYASABKAkSEgoKZ2VuZXJhdGlvbhgCIAEoBBIiCgVub2RlcxgDIAMoCzITLnNoZWFmLnYxLk5vZGVSb3V0ZRIiCgV0aWxlcxgEIAMoCzITLnNoZWFmLnYxLlRpbGVSb3V0ZRIpCgZmaWVsZHMYBSADKAsyGS5zaGVhZi52MS5GaWVsZERlZmluaXRpb24SDAoEbm9kZRgGIAEoCRIoCghvdmVybGFwcxgHIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBSb3V0ZRIXCg90b3BvbG9neV9kaWdlc3QYHiABKAYiFgoUR2V0Tm9kZVN0YXR1c1JlcXVlc3QidQoMQmFja3VwU3RhdHVzEgwKBG5vZGUYASABKAkSDwoHbWFjaGluZRgCIAEoCRIRCglyZWFjaGFibGUYAyABKAgSDwoHY291bnRlZBgEIAEoCBIPCgdjdXJyZW50GAUgASgIEhEKCWxhZ19ieXRlcxgGIAEoBCKmAQoKVGlsZVN0YXR1cxIMCgR0aWxlGAEgASgJEg0KBW93bmVyGAIgASgJEg0KBWVwb2NoGAMgASgEEg0KBW93bmVkGAQgASgIEhAKCHdyaXRhYmxlGAUgASgIEhEKCXJlZHVuZGFudBgGIAEoCBIOCgZkZXRhaWwYByABKAkSKAoIcmVwbGljYXMYCCADKAsyFi5zaGVhZi52MS5CYWNrdXBTdGF0dXMijAEKDVRyYWZmaWNTdGF0dXMSDQoFY2xhc3MYASABKAkSEgoKc2VudF9ieXRlcxgCIAEoBBIUCgxzZW50X3BhY2tldHMYAyABKAQSHwoXYnVkZ2V0X2J5dGVzX3Blcl9zZWNvbmQYBCABKAQSIQoZYnVkZ2V0X3BhY2tldHNfcGVyX3NlY29uZBgFIAEoBCJAChBMYXRlbmN5SGlzdG9ncmFtEhwKFHVwcGVyX2JvdW5kc19zZWNvbmRzGAEgAygBEg4KBmNvdW50cxgCIAMoBCKBBAoVR2V0Tm9kZVN0YXR1c1Jlc3BvbnNlEgwKBG5vZGUYASABKAkSDwoHbWFjaGluZRgCIAEoCRIiCgVzdGF0ZRgDIAEoDjITLnNoZWFmLnYxLk5vZGVTdGF0ZRIOCgZkZXRhaWwYBCABKAkSEwoLaW5jYXJuYXRpb24YBSABKAQSEgoKZ2VuZXJhdGlvbhgGIAEoBBInCgdiYWNrdXBzGAcgAygLMhYuc2hlYWYudjEuQmFja3VwU3RhdHVzEhsKE3JlZHVuZGFuY3lfcmVzdG9yZWQYCCABKAgSKAoHdHJhZmZpYxgJIAMoCzIXLnNoZWFmLnYxLlRyYWZmaWNTdGF0dXMSEgoKY2VsbF9jb3VudBgKIAEoBBIdChVjb21taXR0ZWRfd3JpdGVfY291bnQYCyABKAQSEwoLY3B1X3NlY29uZHMYDCABKAESFgoOcmVzaWRlbnRfYnl0ZXMYDSABKAQSGAoQc29mdHdhcmVfdmVyc2lvbhgOIAEoCRITCgtmc3luY19jb3VudBgPIAEoBBIjCgV0aWxlcxgQIAMoCzIULnNoZWFmLnYxLlRpbGVTdGF0dXMSGAoQb3duZWRfdGlsZV9jb3VudBgRIAEoDRIWCg5mYWlsb3Zlcl9jb3VudBgSIAEoBBIWCg5oYW5kb3Zlcl9jb3VudBgTIAEoBCKDAQoXR2V0Q2x1c3RlclN0YXR1c1JlcXVlc3QSEgoKdGltZW91dF9tcxgBIAEoDRIYChBpbmNsdWRlX292ZXJsYXBzGAIgASgIEhUKDWluY2x1ZGVfbm9kZXMYAyABKAgSDwoHcGFzc2l2ZRgEIAEoCBISCgpub2Rlc19vbmx5GAUgASgIIswFChhHZXRDbHVzdGVyU3RhdHVzUmVzcG9uc2USDwoHc2V0dGxlZBgBIAEoCBIXCg90b3BvbG9neV9kaWdlc3QYHiABKAYSDgoGZW5lcmd5GAIgASgBEhUKDW92ZXJsYXBfY291bnQYAyABKA0SHwoXdW5zZXR0bGVkX292ZXJsYXBfY291bnQYBCABKA0SHgoWdW5rbm93bl9yZXNpZHVhbF9jb3VudBgFIAEoDRIuCg53b3JzdF9vdmVybGFwcxgGIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBTdGF0ZRISCgpub2RlX2NvdW50GAcgASgNEhkKEXVucmVhY2hhYmxlX25vZGVzGAggAygJEhsKE3JlZHVuZGFuY3lfcmVzdG9yZWQYCSABKAgSLgoFbm9kZXMYCiADKAsyHy5zaGVhZi52MS5HZXROb2RlU3RhdHVzUmVzcG9uc2USKAoIb3ZlcmxhcHMYCyADKAsyFi5zaGVhZi52MS5PdmVybGFwU3RhdGUSKAoHdHJhZmZpYxgMIAMoCzIXLnNoZWFmLnYxLlRyYWZmaWNTdGF0dXMSMQoNd3JpdGVfbGF0ZW5jeRgNIAEoCzIaLnNoZWFmLnYxLkxhdGVuY3lIaXN0b2dyYW0SMAoMcmVhZF9sYXRlbmN5GA4gASgLMhouc2hlYWYudjEuTGF0ZW5jeUhpc3RvZ3JhbRIdChVjb21taXR0ZWRfd3JpdGVfY291bnQYDyABKAQSEwoLY3B1X3NlY29uZHMYECABKAESEgoKdGlsZV9jb3VudBgRIAEoDRIXCg9vd25lcmxlc3NfdGlsZXMYEiADKAkSKAoLbW92ZWRfdGlsZXMYEyADKAsyEy5zaGVhZi52MS5UaWxlT3duZXISFgoOZmFpbG92ZXJfY291bnQYFCABKAQSFgoOaGFuZG92ZXJfY291bnQYFSABKAQqgAEKDFdyaXRlT3V0Y29tZRIdChlXUklURV9PVVRDT01FX1VOU1BFQ0lGSUVEEAASGwoXV1JJVEVfT1VUQ09NRV9DT01NSVRURUQQARIZChVXUklURV9PVVRDT01FX1JFRlVTRUQQAhIZChVXUklURV9PVVRDT01FX1VOS05PV04QAyqHAQoNT3ZlcmxhcFN0YXR1cxIeChpPVkVSTEFQX1NUQVRVU19VTlNQRUNJRklFRBAAEhkKFU9WRVJMQVBfU1RBVFVTX0FHUkVFRBABEhwKGE9WRVJMQVBfU1RBVFVTX1VOU0VUVExFRBACEh0KGU9WRVJMQVBfU1RBVFVTX0hJU1RPUklDQUwQAyreAgoPVW5zZXR0bGVkUmVhc29uEiAKHFVOU0VUVExFRF9SRUFTT05fVU5TUEVDSUZJRUQQABIqCiZVTlNFVFRMRURfUkVBU09OX05FSUdIQk9VUl9VTlJFQUNIQUJMRRABEikKJVVOU0VUVExFRF9SRUFTT05fTkVJR0hCT1VSX1JFQ09WRVJJTkcQAhIcChhVTlNFVFRMRURfUkVBU09OX0JBQ0tMT0cQAxIcChhVTlNFVFRMRURfUkVBU09OX1RJTUVPVVQQBBImCiJVTlNFVFRMRURfUkVBU09OX1RPUE9MT0dZX01JU01BVENIEAUSHwobVU5TRVRUTEVEX1JFQVNPTl9MT0NBTF9SRUFEEAYSJQohVU5TRVRUTEVEX1JFQVNPTl9OT0RFX1VOUkVBQ0hBQkxFEAcSJgoiVU5TRVRUTEVEX1JFQVNPTl9PV05FUl9VTkNPTkZJUk1FRBAIKnIKCU5vZGVTdGF0ZRIaChZOT0RFX1NUQVRFX1VOU1BFQ0lGSUVEEAASGQoVTk9ERV9TVEFURV9SRUNPVkVSSU5HEAESFAoQTk9ERV9TVEFURV9SRUFEWRACEhgKFE5PREVfU1RBVEVfUkVBRF9PTkxZEAMyswYKDFNoZWFmU2VydmljZRI4CgVXcml0ZRIWLnNoZWFmLnYxLldyaXRlUmVxdWVzdBoXLnNoZWFmLnYxLldyaXRlUmVzcG9uc2USQgoLV3JpdGVTdHJlYW0SFi5zaGVhZi52MS5Xcml0ZVJlcXVlc3QaFy5zaGVhZi52MS5Xcml0ZVJlc3BvbnNlKAEwARJKCgtSZWFkT3ZlcmxhcBIcLnNoZWFmLnYxLlJlYWRPdmVybGFwUmVxdWVzdBodLnNoZWFmLnYxLlJlYWRPdmVybGFwUmVzcG9uc2USQQoIUmVhZFRpbGUSGS5zaGVhZi52MS5SZWFkVGlsZVJlcXVlc3QaGi5zaGVhZi52MS5SZWFkVGlsZVJlc3BvbnNlEjoKBVdhdGNoEhYuc2hlYWYudjEuV2F0Y2hSZXF1ZXN0Ghcuc2hlYWYudjEuV2F0Y2hSZXNwb25zZTABEkoKC0dldFRvcG9sb2d5Ehwuc2hlYWYudjEuR2V0VG9wb2xvZ3lSZXF1ZXN0Gh0uc2hlYWYudjEuR2V0VG9wb2xvZ3lSZXNwb25zZRJQCg1HZXROb2RlU3RhdHVzEh4uc2hlYWYudjEuR2V0Tm9kZVN0YXR1c1JlcXVlc3QaHy5zaGVhZi52MS5HZXROb2RlU3RhdHVzUmVzcG9uc2USWQoQR2V0Q2x1c3RlclN0YXR1cxIhLnNoZWFmLnYxLkdldENsdXN0ZXJTdGF0dXNSZXF1ZXN0GiIuc2hlYWYudjEuR2V0Q2x1c3RlclN0YXR1c1Jlc3BvbnNlEkwKC1dhdGNoT3duZXJzEhwuc2hlYWYudjEuV2F0Y2hPd25lcnNSZXF1ZXN0Gh0uc2hlYWYudjEuV2F0Y2hPd25lcnNSZXNwb25zZTABEkcKCkxvY2F0ZVRpbGUSGy5zaGVhZi52MS5Mb2NhdGVUaWxlUmVxdWVzdBocLnNoZWFmLnYxLkxvY2F0ZVRpbGVSZXNwb25zZRJKCgtEZWNsYXJlTG9zdBIcLnNoZWFmLnYxLkRlY2xhcmVMb3N0UmVxdWVzdBodLnNoZWFmLnYxLkRlY2xhcmVMb3N0UmVzcG9uc2VCPVo7Z2l0aHViLmNvbS9zYXJuaG9sZC10cmFuc2l0L3NoZWFmc3RvcmUvYXBpL3NoZWFmL3YxO3NoZWFmdjFiBnByb3RvMw");
 
 /**
  * @generated from message sheaf.v1.Value
@@ -215,6 +215,27 @@ export type WriteError = Message<"sheaf.v1.WriteError"> & {
    * @generated from field: string message = 2;
    */
   message: string;
+
+  /**
+   * With not_owner, the client address and epoch of the owner, if the called node knows of another.
+   * Other calls return them as the metadata Sheaf-Owner and Sheaf-Epoch.
+   *
+   * @generated from field: string owner_address = 3;
+   */
+  ownerAddress: string;
+
+  /**
+   * @generated from field: uint64 owner_epoch = 4;
+   */
+  ownerEpoch: bigint;
+
+  /**
+   * The called node does not own the tile now, and the request had no effect. Other calls return it as
+   * the metadata "Sheaf-Not-Owner: true".
+   *
+   * @generated from field: bool not_owner = 5;
+   */
+  notOwner: boolean;
 };
 
 /**
@@ -244,6 +265,14 @@ export type WriteResponse = Message<"sheaf.v1.WriteResponse"> & {
    * @generated from field: sheaf.v1.WriteError error = 3;
    */
   error?: WriteError | undefined;
+
+  /**
+   * Set if committed. A read of the same tile that presents it sees this write and all earlier ones, or
+   * fails. It is opaque, except that of two sessions of one tile the greater string covers the other.
+   *
+   * @generated from field: string session = 4;
+   */
+  session: string;
 };
 
 /**
@@ -377,6 +406,20 @@ export type ReadOverlapRequest = Message<"sheaf.v1.ReadOverlapRequest"> & {
    * @generated from field: uint64 at_version = 4;
    */
   atVersion: bigint;
+
+  /**
+   * From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
+   *
+   * @generated from field: string session = 5;
+   */
+  session: string;
+
+  /**
+   * If no confirmed owner answers, takes what any reachable replica has, unsettled.
+   *
+   * @generated from field: bool allow_stale = 6;
+   */
+  allowStale: boolean;
 };
 
 /**
@@ -505,6 +548,20 @@ export type ReadTileRequest = Message<"sheaf.v1.ReadTileRequest"> & {
    * @generated from field: string page_token = 6;
    */
   pageToken: string;
+
+  /**
+   * From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
+   *
+   * @generated from field: string session = 7;
+   */
+  session: string;
+
+  /**
+   * If no confirmed owner answers, takes what any reachable replica has, unsettled.
+   *
+   * @generated from field: bool allow_stale = 8;
+   */
+  allowStale: boolean;
 };
 
 /**
@@ -635,6 +692,14 @@ export type WatchRequest = Message<"sheaf.v1.WatchRequest"> & {
    * @generated from field: uint32 heartbeat_interval_ms = 4;
    */
   heartbeatIntervalMs: number;
+
+  /**
+   * By overlap, the digest of the last event that an earlier watch received. If the overlap's first event
+   * has the same digest, it is not a snapshot and has no cells.
+   *
+   * @generated from field: map<string, fixed64> resume_digests = 5;
+   */
+  resumeDigests: { [key: string]: bigint };
 };
 
 /**
@@ -689,6 +754,20 @@ export type WatchEvent = Message<"sheaf.v1.WatchEvent"> & {
    * @generated from field: uint32 residual_age_ms = 8;
    */
   residualAgeMs: number;
+
+  /**
+   * The cells continue in the next event. An event of more than 3 MiB is sent in such parts, all unsettled.
+   *
+   * @generated from field: bool partial = 9;
+   */
+  partial: boolean;
+
+  /**
+   * Identifies the overlap's cells after this event, for resume_digests. 0 if the watch cannot resume from it.
+   *
+   * @generated from field: fixed64 digest = 10;
+   */
+  digest: bigint;
 };
 
 /**
@@ -706,6 +785,13 @@ export type WatchResponse = Message<"sheaf.v1.WatchResponse"> & {
    * @generated from field: repeated sheaf.v1.WatchEvent events = 1;
    */
   events: WatchEvent[];
+
+  /**
+   * The age of the watch on the node's monotonic clock when this was sent. It reveals a delay in transit.
+   *
+   * @generated from field: uint64 elapsed_ms = 2;
+   */
+  elapsedMs: bigint;
 };
 
 /**
@@ -770,6 +856,8 @@ export type TileRoute = Message<"sheaf.v1.TileRoute"> & {
   name: string;
 
   /**
+   * The preferred node, which owns the tile while it is healthy.
+   *
    * @generated from field: string node = 2;
    */
   node: string;
@@ -780,6 +868,30 @@ export type TileRoute = Message<"sheaf.v1.TileRoute"> & {
    * @generated from field: repeated double location = 3;
    */
   location: number[];
+
+  /**
+   * The nodes that hold the tile's log, the preferred one first.
+   *
+   * @generated from field: repeated string replicas = 4;
+   */
+  replicas: string[];
+
+  /**
+   * The owner and its epoch as far as the called node knows, as in TileOwner.
+   *
+   * @generated from field: string owner = 5;
+   */
+  owner: string;
+
+  /**
+   * @generated from field: uint64 epoch = 6;
+   */
+  epoch: bigint;
+
+  /**
+   * @generated from field: map<string, string> labels = 7;
+   */
+  labels: { [key: string]: string };
 };
 
 /**
@@ -788,6 +900,160 @@ export type TileRoute = Message<"sheaf.v1.TileRoute"> & {
  */
 export const TileRouteSchema: GenMessage<TileRoute> = /*@__PURE__*/
   messageDesc(file_sheaf_v1_sheaf, 21);
+
+/**
+ * TileOwner names the owner of a tile.
+ *
+ * @generated from message sheaf.v1.TileOwner
+ */
+export type TileOwner = Message<"sheaf.v1.TileOwner"> & {
+  /**
+   * @generated from field: string tile = 1;
+   */
+  tile: string;
+
+  /**
+   * Empty if the called node knows that the owner of epoch has lost the tile, and knows no successor.
+   *
+   * @generated from field: string node = 2;
+   */
+  node: string;
+
+  /**
+   * @generated from field: string client_address = 3;
+   */
+  clientAddress: string;
+
+  /**
+   * Rises with each change of the tile's owner. 0 means that node is only a guess.
+   *
+   * @generated from field: uint64 epoch = 4;
+   */
+  epoch: bigint;
+};
+
+/**
+ * Describes the message sheaf.v1.TileOwner.
+ * Use `create(TileOwnerSchema)` to create a new message.
+ */
+export const TileOwnerSchema: GenMessage<TileOwner> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 22);
+
+/**
+ * @generated from message sheaf.v1.WatchOwnersRequest
+ */
+export type WatchOwnersRequest = Message<"sheaf.v1.WatchOwnersRequest"> & {
+};
+
+/**
+ * Describes the message sheaf.v1.WatchOwnersRequest.
+ * Use `create(WatchOwnersRequestSchema)` to create a new message.
+ */
+export const WatchOwnersRequestSchema: GenMessage<WatchOwnersRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 23);
+
+/**
+ * @generated from message sheaf.v1.WatchOwnersResponse
+ */
+export type WatchOwnersResponse = Message<"sheaf.v1.WatchOwnersResponse"> & {
+  /**
+   * The first response is sent even if this is empty. Nothing is sent while nothing changes.
+   *
+   * @generated from field: repeated sheaf.v1.TileOwner owners = 1;
+   */
+  owners: TileOwner[];
+};
+
+/**
+ * Describes the message sheaf.v1.WatchOwnersResponse.
+ * Use `create(WatchOwnersResponseSchema)` to create a new message.
+ */
+export const WatchOwnersResponseSchema: GenMessage<WatchOwnersResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 24);
+
+/**
+ * @generated from message sheaf.v1.LocateTileRequest
+ */
+export type LocateTileRequest = Message<"sheaf.v1.LocateTileRequest"> & {
+  /**
+   * @generated from field: string tile = 1;
+   */
+  tile: string;
+
+  /**
+   * The call returns as soon as the node knows an owner with a greater epoch.
+   *
+   * @generated from field: uint64 suspected_epoch = 2;
+   */
+  suspectedEpoch: bigint;
+
+  /**
+   * Default 100. At the timeout, the call returns what the node knows.
+   *
+   * @generated from field: uint32 timeout_ms = 3;
+   */
+  timeoutMs: number;
+};
+
+/**
+ * Describes the message sheaf.v1.LocateTileRequest.
+ * Use `create(LocateTileRequestSchema)` to create a new message.
+ */
+export const LocateTileRequestSchema: GenMessage<LocateTileRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 25);
+
+/**
+ * @generated from message sheaf.v1.LocateTileResponse
+ */
+export type LocateTileResponse = Message<"sheaf.v1.LocateTileResponse"> & {
+  /**
+   * @generated from field: sheaf.v1.TileOwner owner = 1;
+   */
+  owner?: TileOwner | undefined;
+};
+
+/**
+ * Describes the message sheaf.v1.LocateTileResponse.
+ * Use `create(LocateTileResponseSchema)` to create a new message.
+ */
+export const LocateTileResponseSchema: GenMessage<LocateTileResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 26);
+
+/**
+ * @generated from message sheaf.v1.DeclareLostRequest
+ */
+export type DeclareLostRequest = Message<"sheaf.v1.DeclareLostRequest"> & {
+  /**
+   * @generated from field: string machine = 1;
+   */
+  machine: string;
+};
+
+/**
+ * Describes the message sheaf.v1.DeclareLostRequest.
+ * Use `create(DeclareLostRequestSchema)` to create a new message.
+ */
+export const DeclareLostRequestSchema: GenMessage<DeclareLostRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 27);
+
+/**
+ * @generated from message sheaf.v1.DeclareLostResponse
+ */
+export type DeclareLostResponse = Message<"sheaf.v1.DeclareLostResponse"> & {
+  /**
+   * The tiles that the called node hosts and that have a replica on the machine.
+   *
+   * @generated from field: uint32 tile_count = 1;
+   */
+  tileCount: number;
+};
+
+/**
+ * Describes the message sheaf.v1.DeclareLostResponse.
+ * Use `create(DeclareLostResponseSchema)` to create a new message.
+ */
+export const DeclareLostResponseSchema: GenMessage<DeclareLostResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 28);
 
 /**
  * @generated from message sheaf.v1.FieldDefinition
@@ -828,7 +1094,7 @@ export type FieldDefinition = Message<"sheaf.v1.FieldDefinition"> & {
  * Use `create(FieldDefinitionSchema)` to create a new message.
  */
 export const FieldDefinitionSchema: GenMessage<FieldDefinition> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 22);
+  messageDesc(file_sheaf_v1_sheaf, 29);
 
 /**
  * @generated from message sheaf.v1.OverlapRoute
@@ -848,6 +1114,13 @@ export type OverlapRoute = Message<"sheaf.v1.OverlapRoute"> & {
    * @generated from field: repeated string strips = 3;
    */
   strips: string[];
+
+  /**
+   * A strip and field with no entry has the identity on both sides.
+   *
+   * @generated from field: repeated sheaf.v1.FieldRestriction restrictions = 4;
+   */
+  restrictions: FieldRestriction[];
 };
 
 /**
@@ -855,7 +1128,64 @@ export type OverlapRoute = Message<"sheaf.v1.OverlapRoute"> & {
  * Use `create(OverlapRouteSchema)` to create a new message.
  */
 export const OverlapRouteSchema: GenMessage<OverlapRoute> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 23);
+  messageDesc(file_sheaf_v1_sheaf, 30);
+
+/**
+ * FieldRestriction holds an overlap's restriction maps for one strip and field.
+ *
+ * @generated from message sheaf.v1.FieldRestriction
+ */
+export type FieldRestriction = Message<"sheaf.v1.FieldRestriction"> & {
+  /**
+   * @generated from field: string strip = 1;
+   */
+  strip: string;
+
+  /**
+   * @generated from field: string field = 2;
+   */
+  field: string;
+
+  /**
+   * One map for each of OverlapRoute.tiles, in that order.
+   *
+   * @generated from field: repeated sheaf.v1.RestrictionMap maps = 3;
+   */
+  maps: RestrictionMap[];
+};
+
+/**
+ * Describes the message sheaf.v1.FieldRestriction.
+ * Use `create(FieldRestrictionSchema)` to create a new message.
+ */
+export const FieldRestrictionSchema: GenMessage<FieldRestriction> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 31);
+
+/**
+ * RestrictionMap is overlap_value = scale * tile_value + offset, modulo the field's modulus if it has one.
+ *
+ * @generated from message sheaf.v1.RestrictionMap
+ */
+export type RestrictionMap = Message<"sheaf.v1.RestrictionMap"> & {
+  /**
+   * 1 or -1.
+   *
+   * @generated from field: sint32 scale = 1;
+   */
+  scale: number;
+
+  /**
+   * @generated from field: sint64 offset = 2;
+   */
+  offset: bigint;
+};
+
+/**
+ * Describes the message sheaf.v1.RestrictionMap.
+ * Use `create(RestrictionMapSchema)` to create a new message.
+ */
+export const RestrictionMapSchema: GenMessage<RestrictionMap> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 32);
 
 /**
  * @generated from message sheaf.v1.GetTopologyResponse
@@ -887,7 +1217,7 @@ export type GetTopologyResponse = Message<"sheaf.v1.GetTopologyResponse"> & {
   fields: FieldDefinition[];
 
   /**
-   * The called node, and the overlaps of its tiles.
+   * The called node, and the overlaps of the tiles that it hosts.
    *
    * @generated from field: string node = 6;
    */
@@ -897,6 +1227,13 @@ export type GetTopologyResponse = Message<"sheaf.v1.GetTopologyResponse"> & {
    * @generated from field: repeated sheaf.v1.OverlapRoute overlaps = 7;
    */
   overlaps: OverlapRoute[];
+
+  /**
+   * A hash of the cluster's ID, generation, nodes, tiles and number of overlaps.
+   *
+   * @generated from field: fixed64 topology_digest = 30;
+   */
+  topologyDigest: bigint;
 };
 
 /**
@@ -904,7 +1241,7 @@ export type GetTopologyResponse = Message<"sheaf.v1.GetTopologyResponse"> & {
  * Use `create(GetTopologyResponseSchema)` to create a new message.
  */
 export const GetTopologyResponseSchema: GenMessage<GetTopologyResponse> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 24);
+  messageDesc(file_sheaf_v1_sheaf, 33);
 
 /**
  * @generated from message sheaf.v1.GetNodeStatusRequest
@@ -917,7 +1254,7 @@ export type GetNodeStatusRequest = Message<"sheaf.v1.GetNodeStatusRequest"> & {
  * Use `create(GetNodeStatusRequestSchema)` to create a new message.
  */
 export const GetNodeStatusRequestSchema: GenMessage<GetNodeStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 25);
+  messageDesc(file_sheaf_v1_sheaf, 34);
 
 /**
  * @generated from message sheaf.v1.BackupStatus
@@ -963,7 +1300,71 @@ export type BackupStatus = Message<"sheaf.v1.BackupStatus"> & {
  * Use `create(BackupStatusSchema)` to create a new message.
  */
 export const BackupStatusSchema: GenMessage<BackupStatus> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 26);
+  messageDesc(file_sheaf_v1_sheaf, 35);
+
+/**
+ * TileStatus is the state of one tile on a node that hosts a replica of it.
+ *
+ * @generated from message sheaf.v1.TileStatus
+ */
+export type TileStatus = Message<"sheaf.v1.TileStatus"> & {
+  /**
+   * @generated from field: string tile = 1;
+   */
+  tile: string;
+
+  /**
+   * The owner and its epoch as far as the node knows, as in TileOwner.
+   *
+   * @generated from field: string owner = 2;
+   */
+  owner: string;
+
+  /**
+   * @generated from field: uint64 epoch = 3;
+   */
+  epoch: bigint;
+
+  /**
+   * The reporting node owns the tile.
+   *
+   * @generated from field: bool owned = 4;
+   */
+  owned: boolean;
+
+  /**
+   * @generated from field: bool writable = 5;
+   */
+  writable: boolean;
+
+  /**
+   * The tile would survive the loss of one more disk.
+   *
+   * @generated from field: bool redundant = 6;
+   */
+  redundant: boolean;
+
+  /**
+   * What the tile waits for, and what the operator can do.
+   *
+   * @generated from field: string detail = 7;
+   */
+  detail: string;
+
+  /**
+   * The other replicas. Only the owner reports them.
+   *
+   * @generated from field: repeated sheaf.v1.BackupStatus replicas = 8;
+   */
+  replicas: BackupStatus[];
+};
+
+/**
+ * Describes the message sheaf.v1.TileStatus.
+ * Use `create(TileStatusSchema)` to create a new message.
+ */
+export const TileStatusSchema: GenMessage<TileStatus> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 36);
 
 /**
  * TrafficStatus counts what one traffic class has sent since the node started, IP headers included.
@@ -1006,7 +1407,7 @@ export type TrafficStatus = Message<"sheaf.v1.TrafficStatus"> & {
  * Use `create(TrafficStatusSchema)` to create a new message.
  */
 export const TrafficStatusSchema: GenMessage<TrafficStatus> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 27);
+  messageDesc(file_sheaf_v1_sheaf, 37);
 
 /**
  * LatencyHistogram counts operations since the node started.
@@ -1032,7 +1433,7 @@ export type LatencyHistogram = Message<"sheaf.v1.LatencyHistogram"> & {
  * Use `create(LatencyHistogramSchema)` to create a new message.
  */
 export const LatencyHistogramSchema: GenMessage<LatencyHistogram> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 28);
+  messageDesc(file_sheaf_v1_sheaf, 38);
 
 /**
  * @generated from message sheaf.v1.GetNodeStatusResponse
@@ -1116,6 +1517,31 @@ export type GetNodeStatusResponse = Message<"sheaf.v1.GetNodeStatusResponse"> & 
    * @generated from field: uint64 fsync_count = 15;
    */
   fsyncCount: bigint;
+
+  /**
+   * Every tile that the node hosts. In GetClusterStatus, only those that have a detail or are owned
+   * without being writable and redundant.
+   *
+   * @generated from field: repeated sheaf.v1.TileStatus tiles = 16;
+   */
+  tiles: TileStatus[];
+
+  /**
+   * @generated from field: uint32 owned_tile_count = 17;
+   */
+  ownedTileCount: number;
+
+  /**
+   * The tiles that the node has taken over since it started, without and with a handover.
+   *
+   * @generated from field: uint64 failover_count = 18;
+   */
+  failoverCount: bigint;
+
+  /**
+   * @generated from field: uint64 handover_count = 19;
+   */
+  handoverCount: bigint;
 };
 
 /**
@@ -1123,7 +1549,7 @@ export type GetNodeStatusResponse = Message<"sheaf.v1.GetNodeStatusResponse"> & 
  * Use `create(GetNodeStatusResponseSchema)` to create a new message.
  */
 export const GetNodeStatusResponseSchema: GenMessage<GetNodeStatusResponse> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 29);
+  messageDesc(file_sheaf_v1_sheaf, 39);
 
 /**
  * @generated from message sheaf.v1.GetClusterStatusRequest
@@ -1151,12 +1577,19 @@ export type GetClusterStatusRequest = Message<"sheaf.v1.GetClusterStatusRequest"
   includeNodes: boolean;
 
   /**
-   * Runs one wave and starts no round for an overlap that was agreed within the last second.
+   * Runs one wave, which starts after the request arrived and which concurrent callers share.
    * The response is never settled. It is meant for displays, not for decisions.
    *
    * @generated from field: bool passive = 4;
    */
   passive: boolean;
+
+  /**
+   * Asks only for the state of the nodes and starts no round, so every overlap counts as unsettled.
+   *
+   * @generated from field: bool nodes_only = 5;
+   */
+  nodesOnly: boolean;
 };
 
 /**
@@ -1164,7 +1597,7 @@ export type GetClusterStatusRequest = Message<"sheaf.v1.GetClusterStatusRequest"
  * Use `create(GetClusterStatusRequestSchema)` to create a new message.
  */
 export const GetClusterStatusRequestSchema: GenMessage<GetClusterStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 30);
+  messageDesc(file_sheaf_v1_sheaf, 40);
 
 /**
  * @generated from message sheaf.v1.GetClusterStatusResponse
@@ -1176,6 +1609,13 @@ export type GetClusterStatusResponse = Message<"sheaf.v1.GetClusterStatusRespons
    * @generated from field: bool settled = 1;
    */
   settled: boolean;
+
+  /**
+   * As in GetTopologyResponse. It changes if another cluster or generation answers at the same address.
+   *
+   * @generated from field: fixed64 topology_digest = 30;
+   */
+  topologyDigest: bigint;
 
   /**
    * The sum of the squared residuals that are known.
@@ -1259,6 +1699,37 @@ export type GetClusterStatusResponse = Message<"sheaf.v1.GetClusterStatusRespons
    * @generated from field: double cpu_seconds = 16;
    */
   cpuSeconds: number;
+
+  /**
+   * @generated from field: uint32 tile_count = 17;
+   */
+  tileCount: number;
+
+  /**
+   * The tiles that no node that answered owns.
+   *
+   * @generated from field: repeated string ownerless_tiles = 18;
+   */
+  ownerlessTiles: string[];
+
+  /**
+   * The tiles whose owner is not their preferred node.
+   *
+   * @generated from field: repeated sheaf.v1.TileOwner moved_tiles = 19;
+   */
+  movedTiles: TileOwner[];
+
+  /**
+   * The sums over the nodes that answered.
+   *
+   * @generated from field: uint64 failover_count = 20;
+   */
+  failoverCount: bigint;
+
+  /**
+   * @generated from field: uint64 handover_count = 21;
+   */
+  handoverCount: bigint;
 };
 
 /**
@@ -1266,7 +1737,7 @@ export type GetClusterStatusResponse = Message<"sheaf.v1.GetClusterStatusRespons
  * Use `create(GetClusterStatusResponseSchema)` to create a new message.
  */
 export const GetClusterStatusResponseSchema: GenMessage<GetClusterStatusResponse> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 31);
+  messageDesc(file_sheaf_v1_sheaf, 41);
 
 /**
  * @generated from enum sheaf.v1.WriteOutcome
@@ -1376,11 +1847,18 @@ export enum UnsettledReason {
   LOCAL_READ = 6,
 
   /**
-   * Set by a client library whose watch lost its node.
+   * Set by a client library or a forwarding node whose watch lost the tile's owner.
    *
    * @generated from enum value: UNSETTLED_REASON_NODE_UNREACHABLE = 7;
    */
   NODE_UNREACHABLE = 7,
+
+  /**
+   * The node that answered could not confirm that it owns the tile.
+   *
+   * @generated from enum value: UNSETTLED_REASON_OWNER_UNCONFIRMED = 8;
+   */
+  OWNER_UNCONFIRMED = 8,
 }
 
 /**
@@ -1426,6 +1904,10 @@ export const NodeStateSchema: GenEnum<NodeState> = /*@__PURE__*/
 
 /**
  * SheafService is the client API that every node serves on its client_address.
+ *
+ * A node forwards a call for a tile that it does not own, unless the request has the header
+ * "Sheaf-Forward: never". The response headers Sheaf-Owner and Sheaf-Epoch hold the owner's client
+ * address and epoch.
  *
  * @generated from service sheaf.v1.SheafService
  */
@@ -1509,6 +1991,37 @@ export const SheafService: GenService<{
     methodKind: "unary";
     input: typeof GetClusterStatusRequestSchema;
     output: typeof GetClusterStatusResponseSchema;
+  },
+  /**
+   * WatchOwners streams the tiles that the called node owns, and then each tile that it gains.
+   *
+   * @generated from rpc sheaf.v1.SheafService.WatchOwners
+   */
+  watchOwners: {
+    methodKind: "server_streaming";
+    input: typeof WatchOwnersRequestSchema;
+    output: typeof WatchOwnersResponseSchema;
+  },
+  /**
+   * LocateTile makes the called node check a tile's owner, which starts an election if that is silent.
+   *
+   * @generated from rpc sheaf.v1.SheafService.LocateTile
+   */
+  locateTile: {
+    methodKind: "unary";
+    input: typeof LocateTileRequestSchema;
+    output: typeof LocateTileResponseSchema;
+  },
+  /**
+   * DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
+   * must be called on every other node, and holds until the called node restarts.
+   *
+   * @generated from rpc sheaf.v1.SheafService.DeclareLost
+   */
+  declareLost: {
+    methodKind: "unary";
+    input: typeof DeclareLostRequestSchema;
+    output: typeof DeclareLostResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_sheaf_v1_sheaf, 0);

@@ -540,10 +540,13 @@ type WriteRequest struct {
 	Tile   string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
 	Writes []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	// With sequence, makes a retry safe. Set both or neither.
-	ProducerId    string  `protobuf:"bytes,3,opt,name=producer_id,json=producerId,proto3" json:"producer_id,omitempty"`
-	Sequence      *uint64 `protobuf:"varint,4,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProducerId string  `protobuf:"bytes,3,opt,name=producer_id,json=producerId,proto3" json:"producer_id,omitempty"`
+	Sequence   *uint64 `protobuf:"varint,4,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
+	// Lower sequences of this producer that must take effect first. Unless each has committed or is about to,
+	// the request is refused with unavailable. It keeps pipelined writes of a key in order when one must be retried.
+	AfterSequences []uint64 `protobuf:"varint,5,rep,packed,name=after_sequences,json=afterSequences,proto3" json:"after_sequences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -602,6 +605,13 @@ func (x *WriteRequest) GetSequence() uint64 {
 		return *x.Sequence
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetAfterSequences() []uint64 {
+	if x != nil {
+		return x.AfterSequences
+	}
+	return nil
 }
 
 type WriteResult struct {
@@ -3553,13 +3563,14 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12%\n" +
 	"\x05value\x18\x04 \x01(\v2\x0f.sheaf.v1.ValueR\x05value\x12\x16\n" +
 	"\x06delete\x18\x05 \x01(\bR\x06delete\x12:\n" +
-	"\fprecondition\x18\x06 \x01(\v2\x16.sheaf.v1.PreconditionR\fprecondition\"\x9a\x01\n" +
+	"\fprecondition\x18\x06 \x01(\v2\x16.sheaf.v1.PreconditionR\fprecondition\"\xc3\x01\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12'\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0f.sheaf.v1.WriteR\x06writes\x12\x1f\n" +
 	"\vproducer_id\x18\x03 \x01(\tR\n" +
 	"producerId\x12\x1f\n" +
-	"\bsequence\x18\x04 \x01(\x04H\x00R\bsequence\x88\x01\x01B\v\n" +
+	"\bsequence\x18\x04 \x01(\x04H\x00R\bsequence\x88\x01\x01\x12'\n" +
+	"\x0fafter_sequences\x18\x05 \x03(\x04R\x0eafterSequencesB\v\n" +
 	"\t_sequence\"m\n" +
 	"\vWriteResult\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x121\n" +

@@ -52,6 +52,9 @@ const (
 	KindPauseWatch
 	KindResumeWatch
 	KindCancelWatch
+	// KindWatchOwners and KindLocateTile start a call, and hold its request. KindCancelWatch ends the former.
+	KindWatchOwners
+	KindLocateTile
 )
 
 // Frame is one decoded frame.

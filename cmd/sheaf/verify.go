@@ -18,7 +18,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
 
-// defaultAttachedTileCount spreads a run over a few dozen machines and keeps its probes to 1,200 a second.
+// defaultAttachedTileCount spreads a run over a few dozen machines and keeps its probes to at most 3,600 a second.
 const defaultAttachedTileCount = 48
 
 func init() { commandConstructors = append(commandConstructors, newVerifyCommand) }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
@@ -32,7 +33,7 @@ func (i *injector) damageDisks(ctx context.Context, current *injection, nodes lo
 	if err := i.spendRedundancy(ctx, current); err != nil {
 		return err
 	}
-	return i.crashNodes(ctx, current, nodes, maxRestartDelay, damage)
+	return i.crashNodes(ctx, current, nodes, 0, maxRestartDelay, damage)
 }
 
 func (i *injector) wipeMachine(ctx context.Context, current *injection) error {
@@ -49,17 +50,23 @@ func (i *injector) wipeBehindPartition(ctx context.Context, current *injection) 
 	node := workload.Choose(current.random, i.topology.Nodes)
 	i.networkMutex.Lock()
 	defer i.networkMutex.Unlock()
-	defer i.applyCuts(current, addReverseCut(i.separateNodes(append([]string{node.Name}, node.Backups...))))()
+	current.start = i.history.Now()
+	nodes := i.findNodes(node.Name)
+	return i.damageBehindCuts(ctx, current, addReverseCut(i.separateNodes(append([]string{node.Name}, node.Backups...))), nodes, nodes.Wipe)
+}
+
+// damageBehindCuts applies cuts, restarts nodes after damage has killed them, and keeps the cuts for a while.
+func (i *injector) damageBehindCuts(ctx context.Context, current *injection, cuts []history.Cut, nodes localcluster.Group, damage func() error) error {
+	defer i.applyCuts(current, cuts)()
 	current.From = i.history.Now()
-	err := i.injectFault(ctx, current.random, faultType{"wipe", func(i *injector, ctx context.Context, wipe *injection) error {
-		nodes := localcluster.Group{i.cluster.Node(node.Name)}
-		wipe.Down, wipe.DiskLost = nodes.Names(), nodes.Names()
-		if err := nodes.Wipe(); err != nil {
+	err := i.injectStep(ctx, current, func(restart *injection) error {
+		restart.Down, restart.DiskLost = nodes.Names(), nodes.Names()
+		if err := damage(); err != nil {
 			return err
 		}
-		// A node that refuses writes until the partition heals is not ready before that.
+		// The nodes may not be ready until the cuts end.
 		return i.startNodes(ctx, nodes, false)
-	}})
+	})
 	workload.Sleep(ctx, chooseDuration(current.random, time.Second, maxCutDuration))
 	current.Until = i.history.Now()
 	return err
@@ -75,17 +82,18 @@ func (i *injector) replaceMachineAfterOutage(ctx context.Context, current *injec
 	machine, other := i.cluster.Machine(names[0]), i.cluster.Machine(names[1])
 	current.Down = machine.Names()
 	machine.Kill()
-	i.holdFault(ctx, current, minOutageDuration, longCutDuration)
-	err := i.injectFault(ctx, current.random, faultType{"kill", func(i *injector, ctx context.Context, crash *injection) error {
+	i.holdFault(ctx, current, minOutageDuration, maxOutageDuration)
+	err := i.injectStep(ctx, current, func(crash *injection) error {
 		crash.Down = other.Names()
 		other.Kill()
 		// These nodes may need the first machine to recover.
 		return i.startNodes(ctx, other, false)
-	}})
+	})
 	if err != nil {
 		return err
 	}
-	workload.Sleep(ctx, chooseDuration(current.random, 0, maxDownDuration))
+	workload.Sleep(ctx, chooseDuration(current.random, 0, maxFailoverDuration))
+	current.Until = i.history.Now()
 	if current.random.IntN(2) == 0 {
 		current.DiskLost = current.Down
 		if err := machine.Wipe(); err != nil {

@@ -1,15 +1,18 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/clock"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
@@ -33,6 +36,15 @@ var (
 		{"corrupt", (*injector).corruptFile},
 		{"rolling-restart", (*injector).restartInTurn},
 		{"topology-change", (*injector).changeTopology},
+		{"sigterm", (*injector).stopMachine},
+		{"failover", (*injector).failOverMachine},
+		{"border-failover", (*injector).failOverBorder},
+		{"depose", (*injector).deposeOwner},
+		{"duel", (*injector).provokeDuels},
+		{"failover-rollback", (*injector).rollBackDuringFailover},
+		{"declare-lost", (*injector).declareLostAfterPowerCut},
+		{faultFrozenClock, (*injector).freezeClock},
+		{faultSlewedClock, (*injector).slewClocks},
 		{faultOutage, (*injector).replaceMachineAfterOutage},
 	}
 	networkFaults = []faultType{
@@ -44,7 +56,6 @@ var (
 	// impossibleFaults need control of a machine. Inject them from outside, into an attached cluster.
 	impossibleFaults = []history.SkippedFault{
 		{Name: "power-loss", Reason: "killing a process keeps its unsynced writes in the page cache"},
-		{Name: "clock-skew", Reason: "all local nodes share one clock"},
 		{Name: "full-disk", Reason: "the data directories share the file system of this host"},
 	}
 )
@@ -56,10 +67,18 @@ const (
 	faultsNone = "none"
 	// faultDegraded lasts for the whole run.
 	faultDegraded = "degraded"
+	// faultDeadMachine follows the schedules and lasts through the final reads.
+	faultDeadMachine = "dead-machine"
 )
 
 // faultOutage takes a quarter of a default run, so it comes last in each pass over the faults.
 const faultOutage = "outage"
+
+// The faults that not every host permits.
+const (
+	faultFrozenClock = "frozen-clock"
+	faultSlewedClock = "slewed-clock"
+)
 
 // The pause between two faults of one schedule. That of the network is long enough for a node to recover.
 const (
@@ -70,7 +89,7 @@ const (
 
 // ListFaultNames returns the valid values of Options.Faults.
 func ListFaultNames() []string {
-	names := []string{FaultsAll, faultsNone, faultDegraded}
+	names := []string{FaultsAll, faultsNone, faultDegraded, faultDeadMachine}
 	for _, fault := range slices.Concat(processFaults, networkFaults) {
 		names = append(names, fault.name)
 	}
@@ -108,6 +127,7 @@ type injector struct {
 	// networkMutex is held during a network fault.
 	networkMutex  sync.Mutex
 	injectedNames sync.Map
+	isStuck       atomic.Bool
 }
 
 // injection is one fault in progress.
@@ -120,6 +140,23 @@ type injection struct {
 
 func (i *injector) isSelected(name string) bool {
 	return slices.Contains(i.options.Faults, name) || name != faultDegraded && slices.Contains(i.options.Faults, FaultsAll)
+}
+
+// checkPossible returns the reason why this host or cluster does not permit the named fault, or nil.
+func (i *injector) checkPossible(name string) error {
+	switch name {
+	case faultFrozenClock, faultSlewedClock:
+		return clock.CheckSupport()
+	case faultDeadMachine, "declare-lost":
+		if i.options.MachineCount <= backupsPerNode {
+			return fmt.Errorf("--machines is %d, expected more than %d", i.options.MachineCount, backupsPerNode)
+		}
+	}
+	return nil
+}
+
+func (i *injector) isEnabled(name string) bool {
+	return i.isSelected(name) && i.checkPossible(name) == nil
 }
 
 // run injects faults until ctx ends, and leaves every node started and the network healed.
@@ -143,7 +180,7 @@ func (i *injector) run(ctx context.Context) {
 
 // runSchedule injects each selected fault once, in random order, and then starts again.
 func (i *injector) runSchedule(ctx context.Context, random *rand.Rand, faults []faultType, lock sync.Locker, minGap, maxGap time.Duration) {
-	faults = slices.DeleteFunc(slices.Clone(faults), func(fault faultType) bool { return !i.isSelected(fault.name) })
+	faults = slices.DeleteFunc(slices.Clone(faults), func(fault faultType) bool { return !i.isEnabled(fault.name) })
 	for len(faults) > 0 {
 		order := shuffle(random, faults)
 		if index := slices.IndexFunc(order, func(fault faultType) bool { return fault.name == faultOutage }); index >= 0 {
@@ -154,14 +191,23 @@ func (i *injector) runSchedule(ctx context.Context, random *rand.Rand, faults []
 				return
 			}
 			lock.Lock()
-			err := i.injectFault(ctx, random, fault)
+			succeeded := i.injectOrReport(ctx, random, fault)
 			lock.Unlock()
-			if err != nil {
-				i.history.AppendEvent(history.Event{Stuck: fmt.Sprintf("fault %s: %v", fault.name, err)})
+			if !succeeded {
 				return
 			}
 		}
 	}
+}
+
+// injectOrReport injects fault. If the cluster does not recover from it, it records that and returns false.
+func (i *injector) injectOrReport(ctx context.Context, random *rand.Rand, fault faultType) bool {
+	err := i.injectFault(ctx, random, fault)
+	if err != nil {
+		i.isStuck.Store(true)
+		i.history.AppendEvent(history.Event{Stuck: fmt.Sprintf("fault %s: %v", fault.name, err)})
+	}
+	return err == nil
 }
 
 func (i *injector) injectFault(ctx context.Context, random *rand.Rand, fault faultType) error {
@@ -170,10 +216,15 @@ func (i *injector) injectFault(ctx context.Context, random *rand.Rand, fault fau
 	i.history.Append(&history.Record{Kind: history.KindEvent, Start: current.start, Event: &history.Event{Fault: &current.Fault}})
 	i.injectedNames.Store(fault.name, true)
 	if fault.name != faultDegraded {
-		i.options.Logger.Info("injected a fault", "fault", fault.name, "start", current.start.Round(time.Millisecond),
+		i.options.Logger.Info("injected a fault", "fault", cmp.Or(fault.name, "step"), "start", current.start.Round(time.Millisecond),
 			"end", i.history.Now().Round(time.Millisecond), "down", current.Down, "cuts", current.Cuts)
 	}
 	return err
+}
+
+// injectStep records a part of parent as a fault of its own, without a name.
+func (i *injector) injectStep(ctx context.Context, parent *injection, inject func(*injection) error) error {
+	return i.injectFault(ctx, parent.random, faultType{"", func(_ *injector, _ context.Context, step *injection) error { return inject(step) }})
 }
 
 // holdFault keeps a fault that has just taken effect for a random time, and notes that span as certain.
@@ -187,9 +238,11 @@ func (i *injector) holdFault(ctx context.Context, current *injection, minDuratio
 func (i *injector) recordSkippedFaults() {
 	var unselected []string
 	skipped := slices.Clone(impossibleFaults)
-	for _, fault := range slices.Concat(processFaults, networkFaults) {
+	for _, fault := range slices.Concat(processFaults, networkFaults, []faultType{{name: faultDeadMachine}}) {
 		if _, injected := i.injectedNames.Load(fault.name); !i.isSelected(fault.name) {
 			unselected = append(unselected, fault.name)
+		} else if err := i.checkPossible(fault.name); err != nil {
+			skipped = append(skipped, history.SkippedFault{Name: fault.name, Reason: err.Error()})
 		} else if !injected {
 			skipped = append(skipped, history.SkippedFault{Name: fault.name, Reason: "the run ended first; raise --duration"})
 		}

@@ -17,6 +17,8 @@ const (
 	longCutDuration      = 6500 * time.Millisecond
 	longCutShare         = 0.15
 	minIsolationDuration = 2 * time.Second
+	// unreadPartitionDuration is the length of the last partition, which no reader helps to repair.
+	unreadPartitionDuration = 700 * time.Millisecond
 )
 
 // severeConditions are several times worse than degraded conditions.
@@ -76,8 +78,24 @@ func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []hist
 }
 
 func (i *injector) degradeNetwork(ctx context.Context, current *injection) error {
+	current.Lossy = true
 	i.cluster.Network().SetConditions(severeConditions)
 	defer i.cluster.Network().SetConditions(i.baseConditions)
 	i.holdFault(ctx, current, time.Second, maxCutDuration)
 	return nil
+}
+
+// endWritesInPartition calls stopWriters inside a last partition, so that gossip alone has to repair that.
+func (i *injector) endWritesInPartition(ctx context.Context, stopWriters func()) {
+	if !i.isSelected("partition") {
+		stopWriters()
+		return
+	}
+	i.injectOrReport(ctx, newRandom(i.options.Seed, streamLastPartition), faultType{"partition", func(i *injector, ctx context.Context, current *injection) error {
+		defer i.applyCuts(current, addReverseCut(i.splitNodes(current, 0)))()
+		i.holdFault(ctx, current, unreadPartitionDuration, unreadPartitionDuration)
+		stopWriters()
+		current.Until = i.history.Now()
+		return nil
+	}})
 }

@@ -19,8 +19,10 @@ const (
 	maxDownDuration = 2 * time.Second
 	// maxRestartDelay is for faults whose effect does not depend on how long the nodes stay down.
 	maxRestartDelay = 300 * time.Millisecond
-	// minOutageDuration is just below the 5 s after which an owner excludes a backup.
+	// minOutageDuration is just below the 5 s after which an owner excludes a backup, and maxOutageDuration
+	// above the time that the checker allows for that.
 	minOutageDuration = 4500 * time.Millisecond
+	maxOutageDuration = 8500 * time.Millisecond
 	// interruptedRecoveryShare of the restarts are not waited for, so that the next fault strikes a recovery.
 	interruptedRecoveryShare = 0.3
 
@@ -38,11 +40,11 @@ func (i *injector) chooseNodes(random *rand.Rand) localcluster.Group {
 }
 
 func (i *injector) killNodes(ctx context.Context, current *injection) error {
-	return i.crashNodes(ctx, current, i.chooseNodes(current.random), maxDownDuration, nil)
+	return i.crashNodes(ctx, current, i.chooseNodes(current.random), 0, maxDownDuration, nil)
 }
 
 func (i *injector) killAllNodes(ctx context.Context, current *injection) error {
-	return i.crashNodes(ctx, current, i.cluster.Nodes(), maxRestartDelay, nil)
+	return i.crashNodes(ctx, current, i.cluster.Nodes(), 0, maxRestartDelay, nil)
 }
 
 func (i *injector) pauseNodes(ctx context.Context, current *injection) error {
@@ -73,7 +75,9 @@ func (i *injector) pausePeriodically(ctx context.Context, random *rand.Rand, nod
 }
 
 // crashNodes kills nodes, applies damage to their disks unless it is nil, and starts them again.
-func (i *injector) crashNodes(ctx context.Context, current *injection, nodes localcluster.Group, maxDuration time.Duration, damage func() error) error {
+func (i *injector) crashNodes(ctx context.Context, current *injection, nodes localcluster.Group,
+	minDuration, maxDuration time.Duration, damage func() error,
+) error {
 	if err := i.cluster.Nodes().CheckRunning(); err != nil {
 		return fmt.Errorf("a node exited by itself: %w", err)
 	}
@@ -85,7 +89,7 @@ func (i *injector) crashNodes(ctx context.Context, current *injection, nodes loc
 			return err
 		}
 	}
-	i.holdFault(ctx, current, 0, maxDuration)
+	i.holdFault(ctx, current, minDuration, maxDuration)
 	var flags []string
 	if current.random.IntN(2) == 0 {
 		// The flag must change nothing once a node has started, even if it has since lost its disk.
@@ -115,20 +119,29 @@ func (i *injector) restartInTurn(ctx context.Context, current *injection) error 
 		i.networkMutex.Lock()
 		defer i.networkMutex.Unlock()
 	}
-	current.Down = i.cluster.Nodes().Names()
 	for _, node := range shuffle(current.random, i.cluster.Nodes()) {
-		if err := node.CheckRunning(); err != nil {
-			return fmt.Errorf("a node exited by itself: %w", err)
-		}
-		if err := (localcluster.Group{node}).Stop(); err != nil {
-			return err
-		}
 		// The next node waits for this one even after ctx has ended, as an operator would.
-		if err := i.startNodes(context.WithoutCancel(ctx), localcluster.Group{node}, true); err != nil {
+		err := i.injectStep(ctx, current, func(step *injection) error {
+			return i.restartGracefully(context.WithoutCancel(ctx), step, localcluster.Group{node}, 0)
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// restartGracefully stops nodes with SIGTERM, starts them again after up to maxDuration, and waits until they are ready.
+func (i *injector) restartGracefully(ctx context.Context, current *injection, nodes localcluster.Group, maxDuration time.Duration) error {
+	if err := nodes.CheckRunning(); err != nil {
+		return fmt.Errorf("a node exited by itself: %w", err)
+	}
+	current.Down = nodes.Names()
+	if err := nodes.Stop(); err != nil {
+		return err
+	}
+	i.holdFault(ctx, current, 0, maxDuration)
+	return i.startNodes(ctx, nodes, true)
 }
 
 func (i *injector) changeTopology(ctx context.Context, current *injection) error {

@@ -84,8 +84,6 @@ const (
 	maxKeysPerStrip = 1000
 	// maxBusiestWritesPerSecond bounds the number of readers, which follows that rate.
 	maxBusiestWritesPerSecond = 100_000
-	// unreadPartitionDuration is the length of the last partition, which no reader helps to repair.
-	unreadPartitionDuration = 700 * time.Millisecond
 )
 
 // The streams of random numbers that a seed yields. They are far from those of package workload.
@@ -94,6 +92,7 @@ const (
 	streamProcessFaults
 	streamNetworkFaults
 	streamLastPartition
+	streamDeadMachine
 	streamDegraded
 )
 
@@ -220,7 +219,7 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	_, stopProbes := startTask(ctx, clients.RunProbes)
 	defer stopProbes()
 	r.applyLoad(ctx, clients, output)
-	r.readFinalState(ctx, clients, output)
+	r.readFinalState(ctx, clients, output, true)
 	return nil
 }
 
@@ -253,26 +252,27 @@ func (r *run) applyLoad(ctx context.Context, clients *workload.Workload, output 
 	}
 	r.injector.history, r.injector.workload = output, clients
 	r.injector.run(faultContext)
-	stopReaders()
-	if r.injector.isSelected("partition") {
-		// The writes end inside this partition, so that gossip alone has to repair it.
-		last := faultType{"partition", func(i *injector, ctx context.Context, current *injection) error {
-			_, heal := startTask(ctx, func(ctx context.Context) {
-				i.holdCuts(ctx, current, addReverseCut(i.splitNodes(current, 0)), r.options.HealTimeout)
-			})
-			workload.Sleep(ctx, unreadPartitionDuration)
-			stopWriters()
-			heal()
-			return nil
-		}}
-		// A partition cannot fail.
-		_ = r.injector.injectFault(ctx, newRandom(r.options.Seed, streamLastPartition), last)
+	endLoad := func() {
+		stopReaders()
+		r.injector.endWritesInPartition(ctx, stopWriters)
+	}
+	if r.injector.isEnabled(faultDeadMachine) && !r.injector.isStuck.Load() {
+		r.injector.injectOrReport(ctx, newRandom(r.options.Seed, streamDeadMachine), faultType{faultDeadMachine,
+			func(i *injector, ctx context.Context, current *injection) error {
+				return i.keepMachineDead(ctx, current, func() {
+					endLoad()
+					r.readFinalState(ctx, clients, output, false)
+				})
+			}})
+	} else {
+		endLoad()
 	}
 	r.injector.recordSkippedFaults()
 }
 
-// readFinalState waits for the cluster to heal and records the reads that P1 and P2 are judged by.
-func (r *run) readFinalState(ctx context.Context, clients *workload.Workload, output *history.Writer) {
+// readFinalState waits for the cluster to heal and records the reads that P1 and P2 are judged by. areAllRunning is
+// false while a machine is dead.
+func (r *run) readFinalState(ctx context.Context, clients *workload.Workload, output *history.Writer, areAllRunning bool) {
 	runStep := func(step func(context.Context) error) {
 		stepContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 		defer cancel()
@@ -291,13 +291,15 @@ func (r *run) readFinalState(ctx context.Context, clients *workload.Workload, ou
 		})
 	}
 	r.options.Logger.Info("waiting for the cluster to heal", "timeout", r.options.HealTimeout)
-	if r.injector != nil {
+	if r.injector != nil && areAllRunning {
 		runStep(r.injector.cluster.Nodes().WaitUntilReady)
 	}
 	runPhase(history.PhaseResolving, clients.ResolveWrites)
 	runPhase(history.PhaseConverging, clients.WaitUntilConverged)
 	runPhase(history.PhaseFinal, clients.ReadUntilAgreed)
-	// Other clients may keep an attached cluster from ever being settled.
-	runStep(func(ctx context.Context) error { return clients.WaitUntilRedundant(ctx, r.injector != nil) })
+	if areAllRunning {
+		// Other clients may keep an attached cluster from ever being settled.
+		runStep(func(ctx context.Context) error { return clients.WaitUntilRedundant(ctx, r.injector != nil) })
+	}
 	runPhase(history.PhaseComplete, func(context.Context) {})
 }

@@ -135,7 +135,7 @@ func (b *overlapBuilder) createMap(field model.Field) model.Map {
 }
 
 // createNextGeneration returns file with a new field, a new overlap, one node's backup replaced if another
-// candidate exists, and its lists reordered. It also returns the added backup by owner.
+// candidate exists, and its lists reordered. It also returns the changed backups by node.
 func createNextGeneration(random *rand.Rand, file *model.File) (*model.File, map[string][]string) {
 	next := *file
 	next.Generation++
@@ -153,7 +153,7 @@ func createNextGeneration(random *rand.Rand, file *model.File) (*model.File, map
 	}
 	added := workload.Choose(random, candidates)
 	owner.Backups = append(slices.Clone(kept), added)
-	return &next, map[string][]string{owner.Name: {added}}
+	return &next, map[string][]string{owner.Name: owner.Backups}
 }
 
 func shuffle[T any](random *rand.Rand, items []T) []T {

@@ -18,7 +18,7 @@ func (c *checker) checkHistoricalRead(record *history.Record, tile *model.Tile, 
 	number := record.Request.(*sheafv1.ReadOverlapRequest).GetAtVersion()
 	if record.Failure != nil {
 		if record.Failure.FromNode && record.Failure.Code == connect.CodeNotFound {
-			c.checkRetention(record, overlap, number)
+			c.checkRetention(record, tile, overlap, number)
 		}
 		return
 	}
@@ -32,9 +32,9 @@ func (c *checker) checkHistoricalRead(record *history.Record, tile *model.Tile, 
 	c.checkVersionContent(c.decodeOverlapRead(record, tile, overlap), overlap, number, true)
 }
 
-// checkRetention forbids not_found for a version that was agreed recently, in the node's current incarnation.
+// checkRetention forbids not_found for a version that was agreed recently, in the tile's current epoch.
 // An attached cluster is exempt, since other clients may have filled its memory limit.
-func (c *checker) checkRetention(record *history.Record, overlap *model.Overlap, number uint64) {
+func (c *checker) checkRetention(record *history.Record, tile *model.Tile, overlap *model.Overlap, number uint64) {
 	chain := c.findChain(overlap)
 	index, found := chain.search(number)
 	if !found || c.environment.externalFaults {
@@ -42,7 +42,7 @@ func (c *checker) checkRetention(record *history.Record, overlap *model.Overlap,
 	}
 	agreed := chain.versions[index]
 	if agreed.reportedAt < record.Start && record.End-agreed.readStart < versionRetention &&
-		c.environment.findNode(record.Node).sameIncarnation.contains(agreed.readStart, record.End) {
+		c.environment.tiles[tile].keptEpoch(agreed.readStart, record.End) {
 		c.countCase(RuleAtVersion)
 		c.addViolation(RuleAtVersion, record, "version %d of overlap %q is not found, although a read from %v to %v reported it as agreed",
 			number, overlap.Name, agreed.readStart, agreed.reportedAt)

@@ -1,7 +1,7 @@
 // Package check judges a history against Sheafstore's promises. It knows only the client API and the
 // topology file.
 //
-// The first pass indexes the writes, the faults and the liveness probes. The results of the writes give each
+// The first pass indexes the writes, the owners, the faults and the probes. The results of the writes give each
 // key's causal order (causality.go). The second pass streams the reads and watch events, reduces each to a
 // view (for each key, the writes that it lists) and compares that with what the promises require. Memory
 // grows with the number of writes and probes, not with the number of reads.
@@ -37,6 +37,12 @@ type checker struct {
 	watches     map[uint64]*watch
 	final       finalState
 	phase       history.Phase
+
+	ownersByEpoch     map[tileEpoch]string
+	requestsBySession map[tileSession]*request
+	outages           map[service]outage
+	// resumableViews holds the cells with which each watch of an overlap ended.
+	resumableViews map[resumePoint]view
 }
 
 // read is what the promises need to know about a read or a watch event.
@@ -65,32 +71,38 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		environment: newEnvironment(topology, header.ExternalFaults), requests: newRequestIndex(),
 		keys: map[keyName]*key{}, keysByStrip: map[*model.Strip][]*key{},
 		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, final: newFinalState(),
+		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
+		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},
 	}
-	if err := scan(c.indexRecord, history.KindWrite, history.KindNodeStatus, history.KindEvent); err != nil {
+	if err := scan(c.indexRecord, history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent); err != nil {
 		return nil, err
 	}
 	c.environment.mergeIntervals()
 	c.buildCausalOrder()
 	c.checkSequences()
+	c.checkEpochOrder()
 	if err := scan(c.checkRecord); err != nil {
 		return nil, err
 	}
-	c.checkFinalState()
 	c.report.checkEvidence(c.phase == history.PhaseComplete)
 	return c.report, nil
 }
 
 func (c *checker) indexRecord(record *history.Record) {
+	c.indexOwner(record)
 	switch record.Kind {
 	case history.KindWrite:
 		c.indexWrite(record)
 	case history.KindNodeStatus:
 		c.environment.addProbe(record)
+		c.indexOwnedTiles(record)
 	case history.KindEvent:
 		switch event := record.Event; {
 		case event.Fault != nil:
 			c.environment.addFault(record)
-			c.report.Faults[event.Fault.Name]++
+			if event.Fault.Name != "" {
+				c.report.Faults[event.Fault.Name]++
+			}
 		case event.Skipped != nil:
 			c.report.SkippedFaults = append(c.report.SkippedFaults, *event.Skipped)
 		case event.Stuck != "":
@@ -100,6 +112,7 @@ func (c *checker) indexRecord(record *history.Record) {
 }
 
 func (c *checker) checkRecord(record *history.Record) {
+	c.checkErrorCode(record)
 	switch record.Kind {
 	case history.KindWrite:
 		c.checkWrite(record)
@@ -119,6 +132,10 @@ func (c *checker) checkRecord(record *history.Record) {
 		if record.Event.Phase != "" {
 			c.phase = record.Event.Phase
 		}
+		if record.Event.Phase == history.PhaseComplete {
+			c.checkFinalState()
+			c.final = newFinalState()
+		}
 	}
 }
 
@@ -128,7 +145,9 @@ func (c *checker) checkWrite(record *history.Record) {
 	if !c.checkWriteError(record, message) {
 		return
 	}
-	c.checkRefusalTiming(record)
+	tile := c.model.Tiles[message.GetTile()]
+	c.checkRefusalTiming(record, c.environment.tiles[tile])
+	c.checkWriteService(record, tile, message)
 	if record.Failure != nil {
 		c.checkFailedPrecondition(record, message)
 		return
@@ -156,19 +175,23 @@ func (c *checker) checkReadOverlap(record *history.Record) {
 		return
 	}
 	c.countAgreedShare(record, overlap, response.GetStatus())
+	c.checkReadService(record, tile)
 	if record.Failure != nil {
 		c.checkReadError(record)
 		return
 	}
 	c.report.Reads++
 	r := c.decodeOverlapRead(record, tile, overlap)
-	if c.checkStatus(record, overlap, response) {
+	isAgreed := c.checkStatus(record, overlap, response)
+	c.checkPlainRead(record, response.GetReason())
+	c.checkAgreementService(record, tile, overlap, isAgreed)
+	if isAgreed {
 		c.report.AgreedReads++
 		c.checkAgreed(r, overlap, response.GetVersion(), true)
 		c.final.noteAgreedRead(c.phase, r, overlap)
 		return
 	}
-	c.checkLocalValues(r)
+	c.checkLocalValues(r, !acceptsUnconfirmed(request) || response.GetReason() != reasonUnconfirmed)
 }
 
 // decodeOverlapRead returns the read of a successful ReadOverlap call.
@@ -179,8 +202,12 @@ func (c *checker) decodeOverlapRead(record *history.Record, tile *model.Tile, ov
 	return &read{record: record, tile: tile, start: record.Start, view: decoded, keys: c.listKeys(overlap.Strips)}
 }
 
-// checkLocalValues judges a read that shows a tile's own state.
-func (c *checker) checkLocalValues(r *read) {
+// checkLocalValues judges a read that shows a tile's own state. isConfirmed says that its owner must have answered.
+func (c *checker) checkLocalValues(r *read, isConfirmed bool) {
+	if !isConfirmed {
+		c.checkUnconfirmedRead(r)
+		return
+	}
 	c.checkReadYourWrites(r)
 	c.checkAtomicity(r)
 	c.checkHeld(r)

@@ -1,10 +1,8 @@
 package check
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -24,43 +22,9 @@ const (
 	forever    = time.Duration(math.MaxInt64)
 )
 
-type interval struct{ from, to time.Duration }
-
-// intervals is sorted and, after merge, disjoint.
-type intervals []interval
-
-func (s intervals) merge() intervals {
-	slices.SortFunc(s, func(a, b interval) int { return cmp.Compare(a.from, b.from) })
-	var merged intervals
-	for _, next := range s {
-		if last := len(merged) - 1; last >= 0 && next.from <= merged[last].to {
-			merged[last].to = max(merged[last].to, next.to)
-		} else if next.from <= next.to {
-			merged = append(merged, next)
-		}
-	}
-	return merged
-}
-
-// findFirstEndingAfter returns the index of the first interval that ends at or after instant.
-func (s intervals) findFirstEndingAfter(instant time.Duration) int {
-	return sort.Search(len(s), func(index int) bool { return s[index].to >= instant })
-}
-
-func (s intervals) contains(from, to time.Duration) bool {
-	index := s.findFirstEndingAfter(to)
-	return index < len(s) && s[index].from <= from
-}
-
-func (s intervals) intersects(from, to time.Duration) bool {
-	index := s.findFirstEndingAfter(from)
-	return index < len(s) && s[index].from <= to
-}
-
 // nodeFacts is what the history proves about one node.
 type nodeFacts struct {
-	backups []string
-	// responsive: the node had recovered, and it and the checker were both running.
+	// responsive: the node and the checker were both running.
 	responsive intervals
 	// sameIncarnation: the node did not restart.
 	sameIncarnation intervals
@@ -68,7 +32,11 @@ type nodeFacts struct {
 	certainlyDown, possiblyDown intervals
 	// possibleDiskLoss: the node may have lost what it had learned from other tiles.
 	possibleDiskLoss intervals
-	lastProbe        *probe
+	// slewedClock and frozenClock: the node's monotonic clock may have run at another rate, or hardly at all.
+	slewedClock, frozenClock intervals
+	// declaredLost: every other node had been told that the node would not return.
+	declaredLost intervals
+	lastProbe    *probe
 }
 
 type probe struct {
@@ -83,8 +51,13 @@ type cut struct {
 
 // environment answers what the history proves about faults and liveness.
 type environment struct {
-	nodes          map[string]*nodeFacts
-	cuts           []cut
+	nodes map[string]*nodeFacts
+	tiles map[*model.Tile]*tileFacts
+	cuts  []cut
+	// possibleCuts: some link may have been cut. possibleLoss: every link may have lost or delayed messages.
+	possibleCuts, possibleLoss intervals
+	// end is when the last probe ended.
+	end            time.Duration
 	externalFaults bool
 	// links caches findLink.
 	links map[[2]string]*linkFacts
@@ -98,9 +71,14 @@ type linkFacts struct {
 }
 
 func newEnvironment(topology *model.Model, externalFaults bool) *environment {
-	e := &environment{nodes: map[string]*nodeFacts{}, externalFaults: externalFaults, links: map[[2]string]*linkFacts{}}
-	for name, node := range topology.Nodes {
-		e.findNode(name).backups = slices.Clone(node.Backups)
+	e := &environment{
+		nodes: map[string]*nodeFacts{}, tiles: map[*model.Tile]*tileFacts{}, externalFaults: externalFaults, links: map[[2]string]*linkFacts{},
+	}
+	for name := range topology.Nodes {
+		e.findNode(name)
+	}
+	for _, tile := range topology.Tiles {
+		e.tiles[tile] = newTileFacts(tile)
 	}
 	return e
 }
@@ -114,7 +92,7 @@ func (e *environment) findNode(name string) *nodeFacts {
 
 func (e *environment) addProbe(record *history.Record) {
 	status := record.Response.(*sheafv1.GetNodeStatusResponse)
-	if record.Failure != nil || status.GetState() == sheafv1.NodeState_NODE_STATE_RECOVERING {
+	if e.end = record.End; record.Failure != nil {
 		return
 	}
 	node := e.findNode(record.Node)
@@ -150,12 +128,28 @@ func (e *environment) addFault(record *history.Record) {
 		node := e.findNode(name)
 		node.possibleDiskLoss = append(node.possibleDiskLoss, possible)
 	}
-	for _, faultCut := range fault.Cuts {
-		e.cuts = append(e.cuts, cut{faultCut, certain, possible})
-	}
-	for name, backups := range fault.NewBackups {
+	for _, name := range fault.SlewedClocks {
 		node := e.findNode(name)
-		node.backups = append(node.backups, backups...)
+		node.slewedClock = append(node.slewedClock, possible)
+	}
+	for _, name := range fault.FrozenClocks {
+		node := e.findNode(name)
+		node.frozenClock, node.possiblyDown = append(node.frozenClock, possible), append(node.possiblyDown, possible)
+	}
+	for _, name := range fault.DeclaredLost {
+		node := e.findNode(name)
+		node.declaredLost = append(node.declaredLost, certain)
+	}
+	for _, faultCut := range fault.Cuts {
+		e.cuts, e.possibleCuts = append(e.cuts, cut{faultCut, certain, possible}), append(e.possibleCuts, possible)
+	}
+	if fault.Lossy {
+		e.possibleCuts, e.possibleLoss = append(e.possibleCuts, possible), append(e.possibleLoss, possible)
+	}
+	for tile, facts := range e.tiles {
+		if backups := fault.NewBackups[tile.Replicas[0]]; backups != nil {
+			facts.replaceBackups(possible, backups)
+		}
 	}
 }
 
@@ -171,8 +165,13 @@ func (e *environment) mergeIntervals() {
 			}
 			node.possibleDiskLoss = append(node.possibleDiskLoss, interval{from, forever})
 		}
-		node.certainlyDown, node.possiblyDown = node.certainlyDown.merge(), node.possiblyDown.merge()
-		node.possibleDiskLoss = node.possibleDiskLoss.merge()
+		for _, spans := range []*intervals{&node.certainlyDown, &node.possiblyDown, &node.slewedClock, &node.frozenClock, &node.declaredLost} {
+			*spans = spans.merge()
+		}
+	}
+	e.possibleCuts, e.possibleLoss = e.possibleCuts.merge(), e.possibleLoss.merge()
+	for _, tile := range e.tiles {
+		tile.computeScopeEnds(e)
 	}
 }
 
@@ -192,25 +191,35 @@ func (e *environment) findLink(sender, receiver string) *linkFacts {
 	return link
 }
 
-// lackedBackup reports whether the node certainly could exchange messages with no backup from from to to.
-func (e *environment) lackedBackup(name string, from, to time.Duration) bool {
-	for _, backup := range e.findNode(name).backups {
-		if !e.findLink(backup, name).certainlySilent.contains(from, to) &&
-			!e.findLink(name, backup).certainlySilent.contains(from, to) {
-			return false
-		}
-	}
-	return len(e.findNode(name).backups) > 0
+// lackedBackup reports whether each of nodes certainly could exchange messages with no other replica of tile from
+// from to to.
+func (e *environment) lackedBackup(tile *tileFacts, nodes []string, from, to time.Duration) bool {
+	return all(nodes, func(name string) bool {
+		return all(tile.replicas, func(other string) bool {
+			return other == name || e.findLink(other, name).certainlySilent.contains(from, to) || e.findLink(name, other).certainlySilent.contains(from, to)
+		})
+	})
 }
 
-// wasResponsive reports whether the node and the checker certainly ran from from to to.
+// wereConnected reports whether no fault stopped two nodes or the messages between them from from to to.
+func (e *environment) wereConnected(first, second string, from, to time.Duration) bool {
+	return all([]intervals{
+		e.findNode(first).possiblyDown, e.findNode(second).possiblyDown, e.possibleLoss,
+		e.findLink(first, second).possiblyCut, e.findLink(second, first).possiblyCut,
+	}, func(faults intervals) bool { return !faults.intersects(from, to) })
+}
+
+// wasResponsive reports whether the node, its clock and the checker certainly ran from from to to.
 func (e *environment) wasResponsive(name string, from, to time.Duration) bool {
-	return e.findNode(name).responsive.contains(from, to)
+	node := e.findNode(name)
+	return node.responsive.contains(from, to) && !node.frozenClock.intersects(from, to)
 }
 
-// findDiskEpoch numbers the spans between possible losses of the node's disk. It returns false if the disk
-// may have been lost from from to to.
-func (e *environment) findDiskEpoch(name string, from, to time.Duration) (int, bool) {
-	losses := e.findNode(name).possibleDiskLoss
-	return losses.findFirstEndingAfter(from), !losses.intersects(from, to)
+func (e *environment) wereResponsive(names []string, from, to time.Duration) bool {
+	return all(names, func(name string) bool { return e.wasResponsive(name, from, to) })
+}
+
+// all reports whether every item satisfies predicate.
+func all[T any](items []T, predicate func(T) bool) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !predicate(item) })
 }

@@ -21,11 +21,11 @@ const (
 // checkWriteError requires an invalid request to be refused with its documented code, and a valid one never
 // to be called invalid. It returns true if the request is valid.
 func (c *checker) checkWriteError(record *history.Record, message *sheafv1.WriteRequest) bool {
-	expected, failure := c.findExpectedCode(record.Node, message), record.Failure
+	expected, failure := c.findExpectedCode(message), record.Failure
 	if failure != nil && failure.Refused {
 		c.countCase(RuleNoEffect)
 	}
-	if failure != nil && (!failure.FromNode || failure.Code == connect.CodeUnavailable || failure.Code == connect.CodeResourceExhausted) {
+	if isOutageFailure(failure) || failure != nil && failure.Code == connect.CodeResourceExhausted {
 		return expected == 0
 	}
 	c.countCase(RuleErrors)
@@ -44,19 +44,33 @@ var callerErrorCodes = []connect.Code{connect.CodeNotFound, connect.CodeInvalidA
 // checkReadError judges the failure of a valid read. Being unsettled is not an error.
 func (c *checker) checkReadError(record *history.Record) {
 	c.countCase(RuleErrors)
-	if code := record.Failure.Code; record.Failure.FromNode && (slices.Contains(callerErrorCodes, code) || code == connect.CodeFailedPrecondition) {
+	if code := record.Failure.Code; !isOutageFailure(record.Failure) && (slices.Contains(callerErrorCodes, code) || code == connect.CodeFailedPrecondition) {
 		c.addViolation(RuleErrors, record, "a valid read failed with %s", code)
 	}
 }
 
-// findExpectedCode returns the code for the first defect of message when sent to node, or 0 if it has none.
-func (c *checker) findExpectedCode(node string, message *sheafv1.WriteRequest) connect.Code {
+// checkErrorCode requires a node's error to have a documented code, and a node that may forward a call not to
+// send the client to another owner.
+func (c *checker) checkErrorCode(record *history.Record) {
+	failure := record.Failure
+	if failure == nil || !failure.FromNode {
+		return
+	}
+	if failure.NotOwner {
+		c.report.NotOwnerRefusals++
+	}
+	if slices.Contains([]connect.Code{connect.CodeUnknown, connect.CodeInternal, connect.CodeUnimplemented, connect.CodeDataLoss}, failure.Code) {
+		c.addViolation(RuleErrors, record, "the call failed with the undocumented code %s", failure.Code)
+	} else if failure.NotOwner && failure.Code != connect.CodeUnavailable && !record.NeverForward {
+		c.addViolation(RuleErrors, record, "node %q refused a call for another node's tile, expected it to forward the call", record.Node)
+	}
+}
+
+// findExpectedCode returns the code for the first defect of message, or 0 if it has none.
+func (c *checker) findExpectedCode(message *sheafv1.WriteRequest) connect.Code {
 	tile := c.model.Tiles[message.GetTile()]
 	if tile == nil {
 		return connect.CodeNotFound
-	}
-	if tile.Node != node {
-		return connect.CodeFailedPrecondition
 	}
 	for _, proposed := range message.GetWrites() {
 		field := c.model.Fields[proposed.GetField()]

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -21,16 +23,16 @@ func (c *checker) countNaivePolicy(local *read, overlap *model.Overlap, state *s
 	}
 }
 
-// countAgreedShare counts a ReadOverlap call, failed or not, if both tiles were running and connected. With
-// external faults, running means answering the liveness probes, and partitions are not known.
+// countAgreedShare counts a ReadOverlap call, failed or not, if both tiles kept their owners, and those and the
+// called node were running and connected. With external faults, running means answering the liveness probes, and
+// partitions are not known.
 func (c *checker) countAgreedShare(record *history.Record, overlap *model.Overlap, status sheafv1.OverlapStatus) {
-	for _, tile := range overlap.Tiles {
-		node := c.environment.findNode(tile.Node)
-		if !node.sameIncarnation.contains(record.Start, record.End) || node.possiblyDown.intersects(record.Start, record.End) ||
-			c.environment.externalFaults && !node.responsive.contains(record.Start, record.End) ||
-			c.environment.findLink(tile.Node, overlap.FindNeighbour(tile).Node).possiblyCut.intersects(record.Start, record.End) {
-			return
-		}
+	e, from, to := c.environment, record.Start, record.End
+	nodes := slices.Concat(e.tiles[overlap.Tiles[0]].listOwners(from, to), e.tiles[overlap.Tiles[1]].listOwners(from, to), []string{record.Node})
+	if !all(overlap.Tiles[:], func(tile *model.Tile) bool { return e.tiles[tile].keptEpoch(from, to) }) ||
+		record.Failure != nil && record.Failure.NotOwner || e.externalFaults && !e.wereResponsive(nodes, from, to) ||
+		!all(nodes, func(name string) bool { return e.wereConnected(nodes[0], name, from, to) }) {
+		return
 	}
 	agreedCount := 0
 	if status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED {

@@ -8,9 +8,14 @@ func (c *checker) checkSecondMachine(record *history.Record, request *request) {
 		return
 	}
 	c.countCase(RuleSecondMachine)
-	if c.environment.lackedBackup(request.tile.Node, request.start, record.End) {
-		c.addViolation(RuleSecondMachine, record, "tile %q acknowledged a write although no backup of node %q was in reach since it was sent",
-			request.tile.Name, request.tile.Node)
+	tile := c.environment.tiles[request.tile]
+	owners := tile.listServingNodes(record, record.Start, record.End)
+	if c.findConfirmedTile(record) != nil && record.Owner != "" {
+		owners = []string{record.Owner}
+	}
+	if c.environment.lackedBackup(tile, owners, request.start, record.End) {
+		c.addViolation(RuleSecondMachine, record, "tile %q acknowledged a write although no backup was in reach of %v since it was sent",
+			request.tile.Name, owners)
 	}
 }
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -51,9 +52,6 @@ func (f *finalState) noteAgreedRead(phase history.Phase, r *read, overlap *model
 // agreed on them. The siblings must be concurrent, cover every acknowledged write, and (RuleCells) be merged
 // by the field's rule: together that fixes them as a function of the writes.
 func (c *checker) checkFinalState() {
-	if c.phase != history.PhaseComplete {
-		return
-	}
 	converged := view{}
 	for _, strip := range c.strips {
 		for _, key := range c.keysByStrip[strip] {
@@ -148,9 +146,18 @@ func (c *checker) checkOpaqueCount(key *key, opaque siblings) {
 	if key.foreign || len(opaque) == 0 {
 		return
 	}
+	// An opaque write took effect before the last write that supersedes one was acknowledged.
+	var lastAcknowledgedAt time.Duration
+	for _, writes := range key.acknowledged {
+		for _, w := range writes {
+			if slices.ContainsFunc(w.predecessors, func(predecessor *write) bool { return predecessor.request == nil }) {
+				lastAcknowledgedAt = max(lastAcknowledgedAt, w.request.acknowledgedAt)
+			}
+		}
+	}
 	available := map[string]int{}
 	for _, proposed := range key.proposals {
-		if c.mayTakeEffect(proposed.request, forever) {
+		if c.mayTakeEffect(proposed.request, lastAcknowledgedAt) {
 			available[proposed.request.tile.Name]++
 		}
 	}

@@ -151,11 +151,14 @@ func (c *checker) checkBothTilesHeld(r *read, overlap *model.Overlap) {
 	}
 }
 
-// checkHeld requires a tile's own state to include all that the tile was shown or reported to hold.
+// checkHeld requires a tile's own state to include all that the tile was shown or reported to hold in its
+// epoch. A new owner may have to learn the cells of other tiles again.
 func (c *checker) checkHeld(r *read) {
 	c.countCase(RuleHeld)
-	if missing := c.findUnseenHeld(r, r.tile); missing != nil {
+	if missing := c.findUnseenHeldIn(scopeEpoch, r, r.tile); missing != nil {
 		c.addViolation(RuleHeld, r.record, "tile %q has %v for %s, which lacks %s: an earlier read showed it there or reported it as agreed",
 			r.tile.Name, r.view[missing.key], missing.key, missing)
+	} else if c.findUnseenHeldIn(scopeDisks, r, r.tile) != nil {
+		c.report.RegressedReads++
 	}
 }

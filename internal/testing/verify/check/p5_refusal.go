@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
@@ -15,16 +16,13 @@ const (
 )
 
 // checkRefusalTiming judges the deadlines of P5 where the node and the checker provably ran throughout.
-func (c *checker) checkRefusalTiming(record *history.Record) {
+func (c *checker) checkRefusalTiming(record *history.Record, tile *tileFacts) {
 	// A unary call may have a connection of its own, on which a real network can delay it and not the probes.
 	if record.Failure == nil || c.environment.externalFaults && record.Stream == 0 {
 		return
 	}
-	wasRunning := func(from, deadline time.Duration) bool {
-		return c.environment.wasResponsive(record.Node, from, min(record.End, record.Start+deadline+timingTolerance))
-	}
 	latency := record.End - record.Start
-	if wasRunning(record.Start, failureDeadline) {
+	if c.environment.wasResponsive(record.Node, record.Start, min(record.End, record.Start+failureDeadline+timingTolerance)) {
 		c.countCase(RuleFailureDeadline)
 		if latency > failureDeadline+timingTolerance {
 			c.addViolation(RuleFailureDeadline, record, "the write failed after %v", latency)
@@ -33,8 +31,14 @@ func (c *checker) checkRefusalTiming(record *history.Record) {
 	// A response on a stream waits for those before it. A retry may wait for its pending duplicate, but that
 	// is older than the commit timeout by now.
 	isolatedFrom := record.Start - refusalAfter - timingTolerance
-	if record.Stream != 0 || !wasRunning(isolatedFrom, refusalDeadline) ||
-		!c.environment.lackedBackup(record.Node, isolatedFrom, min(record.End, record.Start+refusalDeadline+timingTolerance)) {
+	isolatedUntil := min(record.End, record.Start+refusalDeadline+timingTolerance)
+	// A call that may be forwarded must be refused if no replica can reach another.
+	candidates := tile.replicas
+	if record.NeverForward {
+		candidates = []string{record.Node}
+	}
+	if record.Stream != 0 || !slices.Contains(candidates, record.Node) || !c.environment.wereResponsive(candidates, isolatedFrom, isolatedUntil) ||
+		!c.environment.lackedBackup(tile, candidates, isolatedFrom, isolatedUntil) {
 		return
 	}
 	c.countCase(RuleRefusalDeadline)
@@ -52,9 +56,8 @@ func (c *checker) mayTakeEffect(request *request, instant time.Duration) bool {
 	if request.hasLostResponse {
 		return true
 	}
-	// Every attempt failed by commit timeout or was refused.
-	_, intact := c.environment.findDiskEpoch(request.tile.Node, request.start, instant)
-	return !intact
+	// Every attempt failed by commit timeout or was refused. A backup that holds the request may become the owner.
+	return !c.environment.tiles[request.tile].keptEpoch(request.start, instant)
 }
 
 // describeFailure says why a request must have no effect.
@@ -67,6 +70,6 @@ func (r *request) describeFailure() string {
 	case r.hasLostResponse:
 		return fmt.Sprintf("was not sent until %v", r.start)
 	default:
-		return fmt.Sprintf("was sent at %v and failed by commit timeout, with no disk fault since", r.start)
+		return fmt.Sprintf("was sent at %v and failed by commit timeout, with no new epoch since", r.start)
 	}
 }

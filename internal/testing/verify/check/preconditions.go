@@ -24,7 +24,7 @@ func (c *checker) checkMetPrecondition(record *history.Record, proposed *sheafv1
 
 // checkFailedPrecondition forbids failed_precondition if every precondition of the request provably held.
 func (c *checker) checkFailedPrecondition(record *history.Record, message *sheafv1.WriteRequest) {
-	if record.Failure.Code != connect.CodeFailedPrecondition || !record.Failure.FromNode {
+	if record.Failure.Code != connect.CodeFailedPrecondition || !record.Failure.FromNode || record.Failure.NotOwner {
 		return
 	}
 	c.countCase(RulePrecondition)
@@ -41,12 +41,12 @@ func (c *checker) checkFailedPrecondition(record *history.Record, message *sheaf
 // heldExactly reports whether tile provably had exactly the expected siblings throughout record: it held them
 // before, and every write that had been sent is one of them or directly superseded by them.
 func (c *checker) heldExactly(record *history.Record, tile *model.Tile, key *key, expected siblings) bool {
-	diskEpoch, intact := c.environment.findDiskEpoch(tile.Node, record.Start, record.End)
+	span, intact := c.environment.tiles[tile].findSpan(scopeEpoch, record.Start, record.End)
 	if !intact || key.foreign || key.uncertainFrom < record.End {
 		return false
 	}
 	timelines := key.findTimelines(tile)
-	held, _ := timelines.held.findBefore(record.Start, diskEpoch).join(timelines.acknowledged.findBefore(record.Start, 0))
+	held, _ := timelines.held[scopeEpoch].findBefore(record.Start, span).join(timelines.acknowledged.findBefore(record.Start, 0))
 	if slices.ContainsFunc(expected, func(w *write) bool { return !slices.Contains(held, w) }) {
 		return false
 	}

@@ -120,14 +120,24 @@ func TestAgreed(t *testing.T) {
 			s.readOverlap(west, 1, newCell(s.write(west, firstKey, 1)))
 			s.readLocal(central)
 		}},
-		{"with external faults, a restart may have been a wipe", nil, func(s *scenario) {
-			s.header.ExternalFaults = true
+		{"a new epoch may lack a learned cell in an unsettled read", nil, func(s *scenario) {
 			s.readOverlap(west, 1, newCell(s.write(west, firstKey, 1)))
+			s.changeOwner(central, east, func() {})
 			s.readLocal(central)
 		}},
-		{"with external faults, one incarnation keeps what it held", []Rule{RuleHeld}, func(s *scenario) {
+		{"a new epoch agrees without a cell that the tile showed", []Rule{RuleHeld}, func(s *scenario) {
+			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
+			s.changeOwner(central, east, func() {})
+			s.readOverlap(west, 1)
+		}},
+		{"with external faults, a restart may have been a wipe", nil, func(s *scenario) {
 			s.header.ExternalFaults = true
-			s.proveRunning(central)
+			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
+			s.changeOwner(central, east, func() {})
+			s.readOverlap(west, 1)
+		}},
+		{"with external faults, one epoch keeps what it held", []Rule{RuleHeld}, func(s *scenario) {
+			s.header.ExternalFaults = true
 			s.readOverlap(west, 1, newCell(s.write(west, firstKey, 1)))
 			s.readLocal(central)
 		}},
@@ -215,9 +225,9 @@ func TestRefusal(t *testing.T) {
 		{"a write appears after its commit timeout", []Rule{RuleNoEffect}, func(s *scenario) {
 			s.readLocal(west, newCell(s.write(west, firstKey, 1).timeOut()))
 		}},
-		{"a wipe revives a write after its commit timeout", nil, func(s *scenario) {
+		{"a new owner revives a write after its commit timeout", nil, func(s *scenario) {
 			w := s.write(west, firstKey, 1).timeOut()
-			s.wipe(west)
+			s.changeOwner(west, east, func() {})
 			s.readLocal(west, newCell(w))
 		}},
 		{"a running node fails a write late", []Rule{RuleFailureDeadline}, func(s *scenario) {

@@ -32,6 +32,9 @@ const (
 	RuleFailureDeadline    Rule = "P5 fails within 2 s"
 	RuleRefusalDeadline    Rule = "P5 refused within 100 ms"
 	RuleNoEffect           Rule = "P5 no effect"
+	RuleAvailable          Rule = "P8 available"
+	RuleOneOwner           Rule = "P9 one owner"
+	RuleSession            Rule = "session"
 	RuleCells              Rule = "cells"
 	RuleSettledFlag        Rule = "settled flag"
 	RuleStatus             Rule = "status"
@@ -82,6 +85,15 @@ type Report struct {
 	AgreedReads       int `json:"agreed_reads"`
 	WatchEvents       int `json:"watch_events"`
 	AgreedWatchEvents int `json:"agreed_watch_events"`
+	// OwnerChanges counts the times that a tile's responses came from another node than before, and
+	// NotOwnerRefusals the calls that a node refused because it did not own the tile.
+	OwnerChanges     int `json:"owner_changes"`
+	NotOwnerRefusals int `json:"not_owner_refusals"`
+	// UnconfirmedReads counts the answers to reads with a session or allowStale that did not prove an owner.
+	UnconfirmedReads int `json:"unconfirmed_reads"`
+	// RegressedReads counts the unsettled reads that lacked another tile's write which an earlier epoch of the
+	// tile held, although no disk was lost.
+	RegressedReads int `json:"regressed_reads"`
 	// RunningReads counts the ReadOverlap calls whose two tiles were running and connected throughout, and
 	// RunningAgreedReads those of them that were agreed.
 	RunningReads       int `json:"running_reads"`
@@ -110,7 +122,7 @@ func newReport(seed uint64) *Report {
 		RuleFresh, RuleChain, RuleReadYourWrites, RuleFailureDeadline, RuleRefusalDeadline, RuleNoEffect, RuleCells,
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
-		RuleOlderValue, RuleReusedSequence,
+		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}
@@ -183,6 +195,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		r.AcknowledgedWrites, r.WriteAttempts, r.CommitTimeouts, r.UnknownRequests)
 	fmt.Fprintf(table, "reads\t%d, of which %d agreed\n", r.Reads, r.AgreedReads)
 	fmt.Fprintf(table, "watch events\t%d, of which %d agreed\n", r.WatchEvents, r.AgreedWatchEvents)
+	fmt.Fprintf(table, "owners\t%d changes; %d calls refused by a node that was not the owner; %d unconfirmed reads\n",
+		r.OwnerChanges, r.NotOwnerRefusals, r.UnconfirmedReads)
+	fmt.Fprintf(table, "regressed reads\t%d unsettled reads lacked a learned write that an earlier epoch held\n", r.RegressedReads)
 	fmt.Fprintf(table, "late conflicts\t%d of %d cells listed a write whose indirect successor they also listed\n",
 		r.LateConflicts, r.Rules[RuleCells].Judged)
 	if r.RunningReads > 0 {

@@ -82,12 +82,15 @@ func (c *checker) indexWrite(record *history.Record) {
 	}
 	failure := record.Failure
 	// An invalid request can have no effect, even if its refusal never arrived.
-	if failure == nil || !failure.Refused && c.findExpectedCode(record.Node, message) == 0 {
+	if failure == nil || !failure.Refused && c.findExpectedCode(message) == 0 {
 		request.start = min(request.start, record.Start)
 	}
 	switch {
 	case failure == nil:
 		c.indexAcknowledgement(record, request)
+		if session := record.Response.(*sheafv1.WriteResponse).GetSession(); session != "" && request.isAcknowledged() {
+			c.requestsBySession[tileSession{request.tile, session}] = request
+		}
 	case !failure.Refused:
 		if failure.FromNode && strings.Contains(failure.Message, commitTimeoutText) {
 			c.report.CommitTimeouts++

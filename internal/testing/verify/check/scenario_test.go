@@ -21,7 +21,8 @@ const testTopology = `{
             {"name": "east", "backups": ["west", "central"]}],
   "fields": [{"name": "count", "type": "integer"}, {"name": "position", "type": "integer"},
              {"name": "peak", "type": "integer", "merge": "max"}, {"name": "limit", "type": "integer", "merge": "min"}],
-  "tiles": [{"name": "west", "node": "west"}, {"name": "central", "node": "central"}, {"name": "east", "node": "east"}],
+  "tiles": [{"name": "west", "node": "west", "private_strips": ["depot"]},
+            {"name": "central", "node": "central"}, {"name": "east", "node": "east"}],
   "overlaps": [
     {"name": "wc", "tiles": ["west", "central"], "strips": [
       {"name": "tunnel", "maps": {"position": [{}, {"scale": -1, "offset": 52000}]}}, {"name": "line"}]},
@@ -39,6 +40,9 @@ type scenario struct {
 	records   []*history.Record
 	now       time.Duration
 	timestamp uint64
+	// owners and epochs hold the tiles whose first epoch, 1 at the node of the same name, has ended.
+	owners map[string]string
+	epochs map[string]uint64
 }
 
 // testWrite is a write to one key, as the scenario's imaginary cluster stored it.
@@ -63,6 +67,11 @@ func listVersions(writes []*testWrite) []*sheafv1.Version {
 func (s *scenario) add(record *history.Record) *history.Record {
 	record.Start, record.End = s.now+time.Millisecond, s.now+2*time.Millisecond
 	s.now = record.End
+	if request, hasTile := record.Request.(interface{ GetTile() string }); hasTile {
+		record.Node = cmp.Or(s.owners[request.GetTile()], request.GetTile())
+		record.Owner, record.Epoch = record.Node, s.epochs[request.GetTile()]+1
+	}
+	record.NeverForward = true
 	s.records = append(s.records, record)
 	return record
 }
@@ -214,16 +223,38 @@ func (s *scenario) isolateWest(during func()) {
 }
 
 func (s *scenario) wipe(node string) {
-	s.injectFault(history.Fault{Down: []string{node}, DiskLost: []string{node}}, func() {})
+	s.changeOwner(node, node, func() { s.injectFault(history.Fault{Down: []string{node}, DiskLost: []string{node}}, func() {}) })
 }
 
-// proveRunning adds liveness probes for the first 10 s. Call it first.
-func (s *scenario) proveRunning(node string) {
-	for at := time.Duration(0); at < 10*time.Second; at += 40 * time.Millisecond {
-		s.records = append(s.records, &history.Record{
-			Kind: history.KindNodeStatus, Node: node, Start: at, End: at + time.Microsecond,
-			Response: &sheafv1.GetNodeStatusResponse{State: sheafv1.NodeState_NODE_STATE_READY, Incarnation: 1},
-		})
+// newConfirmation returns an empty write, which shows the tile's epoch and nothing else.
+func newConfirmation(tile string) *history.Record {
+	return &history.Record{Kind: history.KindWrite, Request: &sheafv1.WriteRequest{Tile: tile}, Response: &sheafv1.WriteResponse{}}
+}
+
+func (s *scenario) confirmOwners() {
+	for _, tile := range []string{west, central, east} {
+		s.add(newConfirmation(tile))
+	}
+}
+
+// changeOwner gives tile a new epoch at owner, at some time while during runs.
+func (s *scenario) changeOwner(tile, owner string, during func()) {
+	s.add(newConfirmation(tile))
+	during()
+	s.owners[tile] = owner
+	s.epochs[tile]++
+	s.add(newConfirmation(tile))
+}
+
+// proveRunning adds liveness probes for the first 20 s. Call it first.
+func (s *scenario) proveRunning(nodes ...string) {
+	for at := time.Duration(0); at < 20*time.Second; at += 40 * time.Millisecond {
+		for _, node := range nodes {
+			s.records = append(s.records, &history.Record{
+				Kind: history.KindNodeStatus, Node: node, Start: at, End: at + time.Microsecond,
+				Response: &sheafv1.GetNodeStatusResponse{State: sheafv1.NodeState_NODE_STATE_READY, Incarnation: 1},
+			})
+		}
 	}
 	s.now = time.Second
 }
@@ -250,7 +281,10 @@ func checkScenario(t *testing.T, build func(*scenario)) *Report {
 	if err := json.Unmarshal([]byte(testTopology), s.header.Topology); err != nil {
 		t.Fatal(err)
 	}
+	s.owners, s.epochs = map[string]string{}, map[string]uint64{}
+	s.confirmOwners()
 	build(s)
+	s.confirmOwners()
 	slices.SortStableFunc(s.records, func(a, b *history.Record) int { return cmp.Compare(a.End, b.End) })
 	report, err := Run(&s.header, func(visit func(*history.Record), kinds ...history.Kind) error {
 		for _, record := range s.records {

@@ -14,6 +14,7 @@ func (c *checker) checkReadTile(record *history.Record) {
 	if tile == nil {
 		return
 	}
+	c.checkReadService(record, tile)
 	if record.Failure != nil {
 		c.checkReadError(record)
 		return
@@ -21,7 +22,7 @@ func (c *checker) checkReadTile(record *history.Record) {
 	c.report.Reads++
 	r := &read{record: record, tile: tile, start: record.Start, view: c.decodeCells(record, tile, nil, response.GetCells())}
 	wholeStrips := c.resolveTileRead(r, request, response)
-	c.checkLocalValues(r)
+	c.checkLocalValues(r, isTileReadConfirmed(request, response))
 
 	agreedVersions := map[*model.Overlap]uint64{}
 	for _, state := range response.GetOverlaps() {
@@ -30,6 +31,7 @@ func (c *checker) checkReadTile(record *history.Record) {
 		if overlap == nil || !slices.Contains(tile.Overlaps, overlap) {
 			continue
 		}
+		c.checkPlainRead(record, state.GetReason())
 		if c.checkStatus(record, overlap, state) {
 			agreedVersions[overlap] = state.GetVersion()
 		}

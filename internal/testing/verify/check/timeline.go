@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,16 +16,17 @@ const maxTimelineEntries = 512
 type timeline []timelineEntry
 
 type timelineEntry struct {
-	at        time.Duration
-	diskEpoch int
-	frontier  siblings
+	at       time.Duration
+	span     int
+	frontier siblings
 }
 
 // tileTimelines is what one tile is known to have of one key.
 type tileTimelines struct {
 	tile *model.Tile
-	// acknowledged and returned survive the loss of the tile's disk; held does not.
-	acknowledged, returned, held timeline
+	// acknowledged and returned survive every fault; held lasts for one span of each scope.
+	acknowledged, returned timeline
+	held                   [scopeCount]timeline
 }
 
 func (k *key) findTimelines(tile *model.Tile) *tileTimelines {
@@ -38,23 +40,23 @@ func (k *key) findTimelines(tile *model.Tile) *tileTimelines {
 	return created
 }
 
-// add joins writes into the set at time at, which must not decrease. A new diskEpoch empties the set first.
-func (t *timeline) add(at time.Duration, diskEpoch int, writes siblings) {
-	frontier, changed := t.findBefore(forever, diskEpoch).join(writes)
+// add joins writes into the set at time at, which must not decrease. A new span empties the set first.
+func (t *timeline) add(at time.Duration, span int, writes siblings) {
+	frontier, changed := t.findBefore(forever, span).join(writes)
 	if !changed {
 		return
 	}
 	if len(*t) == maxTimelineEntries {
 		*t = slices.Delete(*t, 0, maxTimelineEntries/2)
 	}
-	*t = append(*t, timelineEntry{at, diskEpoch, frontier})
+	*t = append(*t, timelineEntry{at, span, frontier})
 }
 
-// findBefore returns the set as it stood before instant, or nil if that was in another diskEpoch.
-func (t timeline) findBefore(instant time.Duration, diskEpoch int) siblings {
+// findBefore returns the set as it stood before instant, or nil if that was in another span.
+func (t timeline) findBefore(instant time.Duration, span int) siblings {
 	for _, entry := range slices.Backward(t) {
 		if entry.at < instant {
-			if entry.diskEpoch != diskEpoch {
+			if entry.span != span {
 				return nil
 			}
 			return entry.frontier
@@ -73,14 +75,18 @@ func (r *read) findUnseenAcknowledged(tile *model.Tile) *write {
 	return nil
 }
 
-// findUnseenHeld returns a write that tile held before r began and that r lacks, or nil.
+// findUnseenHeld returns a write that tile held before r began, in the same span of any scope, and that r lacks, or nil.
 func (c *checker) findUnseenHeld(r *read, tile *model.Tile) *write {
-	diskEpoch, intact := c.environment.findDiskEpoch(tile.Node, r.start, r.record.End)
+	return cmp.Or(c.findUnseenHeldIn(scopeEpoch, r, tile), c.findUnseenHeldIn(scopeDisks, r, tile))
+}
+
+func (c *checker) findUnseenHeldIn(scope scope, r *read, tile *model.Tile) *write {
+	span, intact := c.environment.tiles[tile].findSpan(scope, r.start, r.record.End)
 	if !intact {
 		return nil
 	}
 	for _, key := range r.keys {
-		if missing := r.view[key].findMissing(key.findTimelines(tile).held.findBefore(r.start, diskEpoch)); missing != nil {
+		if missing := r.view[key].findMissing(key.findTimelines(tile).held[scope].findBefore(r.start, span)); missing != nil {
 			return missing
 		}
 	}
@@ -89,11 +95,11 @@ func (c *checker) findUnseenHeld(r *read, tile *model.Tile) *write {
 
 // noteHeld records that tile held what r lists, at some time during r.
 func (c *checker) noteHeld(r *read, tile *model.Tile) {
-	diskEpoch, intact := c.environment.findDiskEpoch(tile.Node, r.start, r.record.End)
-	if !intact {
-		return
-	}
-	for _, key := range r.keys {
-		key.findTimelines(tile).held.add(r.record.End, diskEpoch, r.view[key])
+	for scope := range scopeCount {
+		if span, intact := c.environment.tiles[tile].findSpan(scope, r.start, r.record.End); intact {
+			for _, key := range r.keys {
+				key.findTimelines(tile).held[scope].add(r.record.End, span, r.view[key])
+			}
+		}
 	}
 }

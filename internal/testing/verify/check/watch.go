@@ -22,9 +22,20 @@ const (
 // on every few events, and on its changed cells in between, so that the cost follows the size of the history.
 const keysPerWatchEvent = 32
 
-// maxClockDrift is the share by which a node's monotonic clock may outrun the checker's. NTP slews each by at
-// most 500 ppm.
-const maxClockDrift = 0.001
+const (
+	// maxClockDrift is the share by which a node's monotonic clock may differ from the checker's. NTP slews each by
+	// at most 500 ppm. maxSlewedClockDrift is the same during an injected slew.
+	maxClockDrift       = 0.001
+	maxSlewedClockDrift = 0.1
+	// maxLeaseDuration is how long after its clock has resumed an owner may still rely on a lease from before.
+	maxLeaseDuration = time.Second
+)
+
+// resumePoint identifies the cells that a watch of one side of an overlap has received.
+type resumePoint struct {
+	overlapSide
+	digest uint64
+}
 
 // watch is the state that a client of one stream has accumulated.
 type watch struct {
@@ -34,11 +45,14 @@ type watch struct {
 	timeout, heartbeat time.Duration
 	// writtenAfter is the WrittenAfter of the previous response.
 	writtenAfter time.Duration
+	// unservedFrom is when the stream last lost the owner or began, or forever while it has the owner's events.
+	unservedFrom time.Duration
 	overlaps     map[*model.Overlap]*watchedOverlap
 }
 
 type watchedOverlap struct {
-	view view
+	view   view
+	digest uint64
 	// sentAfter is a time before which the last event cannot have been produced.
 	sentAfter time.Duration
 	// receivedAt is when the last event arrived, and agreed is its status.
@@ -54,7 +68,7 @@ func (c *checker) openWatch(record *history.Record) {
 	request := record.Request.(*sheafv1.WatchRequest)
 	if tile := c.model.Tiles[request.GetTile()]; tile != nil {
 		c.watches[record.Stream] = &watch{
-			tile: tile, request: request, openedAt: record.Start, overlaps: map[*model.Overlap]*watchedOverlap{},
+			tile: tile, request: request, openedAt: record.Start, unservedFrom: record.Start, overlaps: map[*model.Overlap]*watchedOverlap{},
 			timeout:   time.Duration(cmp.Or(request.GetTimeoutMs(), defaultTimeoutMs)) * time.Millisecond,
 			heartbeat: time.Duration(cmp.Or(request.GetHeartbeatIntervalMs(), defaultHeartbeatIntervalMs)) * time.Millisecond,
 		}
@@ -65,7 +79,11 @@ func (c *checker) closeWatch(record *history.Record) {
 	if w := c.watches[record.Stream]; w != nil {
 		for overlap, watched := range w.overlaps {
 			c.checkWatchDeadlines(record, w, overlap, watched)
+			if watched.digest != 0 {
+				c.resumableViews[resumePoint{overlapSide{overlap, w.tile}, watched.digest}] = watched.view
+			}
 		}
+		c.checkWatchService(record, w, false)
 		delete(c.watches, record.Stream)
 	}
 }
@@ -75,7 +93,11 @@ func (c *checker) checkWatchEvents(record *history.Record) {
 	if w == nil {
 		return
 	}
-	for _, event := range record.Response.(*sheafv1.WatchResponse).GetEvents() {
+	events := record.Response.(*sheafv1.WatchResponse).GetEvents()
+	c.checkWatchService(record, w, slices.ContainsFunc(events, func(event *sheafv1.WatchEvent) bool {
+		return event.GetReason() != reasonUnconfirmed && event.GetReason() != sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE
+	}))
+	for _, event := range events {
 		c.report.WatchEvents++
 		c.countCase(RuleWatch)
 		overlap, requested := c.model.Overlaps[event.GetOverlap()], w.request.GetOverlaps()
@@ -85,10 +107,7 @@ func (c *checker) checkWatchEvents(record *history.Record) {
 		}
 		watched := w.overlaps[overlap]
 		if watched == nil {
-			if !event.GetSnapshot() {
-				c.addViolation(RuleWatch, record, "the first event of overlap %q is not a snapshot", overlap.Name)
-			}
-			watched = &watchedOverlap{view: view{}, sentAfter: w.openedAt}
+			watched = &watchedOverlap{view: c.findInitialView(record, w, overlap, event), sentAfter: w.openedAt}
 			w.overlaps[overlap] = watched
 		}
 		c.checkWatchDeadlines(record, w, overlap, watched)
@@ -97,10 +116,26 @@ func (c *checker) checkWatchEvents(record *history.Record) {
 	w.writtenAfter = record.WrittenAfter
 }
 
+// findInitialView requires an overlap's first event to be a snapshot, or to have the digest that the request
+// resumes from. It returns the cells to which the event applies.
+func (c *checker) findInitialView(record *history.Record, w *watch, overlap *model.Overlap, event *sheafv1.WatchEvent) view {
+	initial := view{}
+	if event.GetSnapshot() {
+		return initial
+	}
+	if digest := w.request.GetResumeDigests()[overlap.Name]; digest != 0 && digest == event.GetDigest() {
+		maps.Copy(initial, c.resumableViews[resumePoint{overlapSide{overlap, w.tile}, digest}])
+	} else {
+		c.addViolation(RuleWatch, record, "the first event of overlap %q is not a snapshot and does not resume an earlier watch", overlap.Name)
+	}
+	return initial
+}
+
 // checkWatchEvent holds an agreed event to P3. The client cannot see when the event's read began, so it uses
 // the latest bound that it can prove. An event was sent after every write that it lists was sent. It was also
-// sent after the stream's previous response was written; its own write may have waited for flow control. The
-// read began after the previous event was sent, and at most the timeout before this one was.
+// sent after the stream's previous response was written; its own write may have waited for flow control. That
+// says nothing about a forwarded event. The read began after the previous event was sent, and at most the timeout
+// before this one was.
 func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *model.Overlap, watched *watchedOverlap, event *sheafv1.WatchEvent) {
 	previousSentAfter := watched.sentAfter
 	if event.GetSnapshot() {
@@ -113,7 +148,7 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 			watched.sentAfter = max(watched.sentAfter, listedWrite.sentAt)
 		}
 	}
-	watched.receivedAt, watched.agreed = record.End, c.checkStatus(record, overlap, event)
+	watched.receivedAt, watched.digest, watched.agreed = record.End, event.GetDigest(), c.checkStatus(record, overlap, event)
 	if !watched.agreed {
 		return
 	}
@@ -122,8 +157,13 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 		c.addViolation(RuleChain, record, "overlap %q went from version %d to %d on one stream", overlap.Name, watched.highestVersion, event.GetVersion())
 	}
 	watched.highestVersion = max(watched.highestVersion, event.GetVersion())
-	sentAfter := max(watched.sentAfter, w.writtenAfter, c.findReportedSendTime(record, w))
-	r := &read{record: record, tile: w.tile, start: max(previousSentAfter, sentAfter-w.timeout), view: watched.view}
+	tile, drift := c.environment.tiles[w.tile], c.findClockDrift(record, w)
+	sentAfter := max(watched.sentAfter, c.findReportedSendTime(record, w, drift))
+	if slices.Equal(tile.listServingNodes(record, w.openedAt, record.End), []string{record.Node}) {
+		sentAfter = max(sentAfter, w.writtenAfter)
+	}
+	start := max(previousSentAfter, sentAfter-time.Duration(float64(w.timeout)/(1-drift)))
+	r := &read{record: record, tile: w.tile, start: start, view: watched.view}
 	watched.partialEventCount++
 	complete := event.GetSnapshot() || watched.partialEventCount*keysPerWatchEvent >= len(watched.view)
 	if complete {
@@ -131,16 +171,39 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 	} else {
 		r.keys = slices.Collect(maps.Keys(changed))
 	}
-	c.checkAgreed(r, overlap, event.GetVersion(), complete)
+	// Unlike an explicit read, an event may rely on the clocks of both owners.
+	if all(slices.Concat(tile.replicas, c.environment.tiles[overlap.FindNeighbour(w.tile)].replicas, []string{record.Node}), func(name string) bool {
+		return !c.environment.findNode(name).frozenClock.intersects(start-maxLeaseDuration, record.End)
+	}) {
+		c.checkAgreed(r, overlap, event.GetVersion(), complete)
+	} else {
+		c.checkVersionContent(r, overlap, event.GetVersion(), complete)
+	}
+}
+
+// findClockDrift returns the share by which the clock of a node that served the watch until record may be wrong.
+func (c *checker) findClockDrift(record *history.Record, w *watch) float64 {
+	if all(append([]string{record.Node}, c.environment.tiles[w.tile].replicas...), func(name string) bool {
+		return !c.environment.findNode(name).slewedClock.intersects(w.openedAt, record.End)
+	}) {
+		return maxClockDrift
+	}
+	return maxSlewedClockDrift
+}
+
+// wasWatchResponsive reports whether the called node and the tile's owner certainly ran from from to to.
+func (c *checker) wasWatchResponsive(record *history.Record, w *watch, from, to time.Duration) bool {
+	return c.environment.wasResponsive(record.Node, from, to) &&
+		c.environment.wereResponsive(c.environment.tiles[w.tile].listServingNodes(record, from, to), from, to)
 }
 
 // findReportedSendTime returns a time before which the response was not sent, by its elapsed_ms, or 0. Frame
 // order says nothing about a response that the node itself held back. This bound does, and no delay in transit
 // affects it. It requires that the node ran, since a pause may fall between an event's last check and elapsed_ms.
-func (c *checker) findReportedSendTime(record *history.Record, w *watch) time.Duration {
+func (c *checker) findReportedSendTime(record *history.Record, w *watch, drift float64) time.Duration {
 	elapsedMs := float64(record.Response.(*sheafv1.WatchResponse).GetElapsedMs())
-	sentAt := min(record.End, w.openedAt+time.Duration(elapsedMs*(1-maxClockDrift))*time.Millisecond)
-	if !c.environment.wasResponsive(record.Node, sentAt-timingTolerance, sentAt) {
+	sentAt := min(record.End, w.openedAt+time.Duration(elapsedMs*(1-drift))*time.Millisecond)
+	if !c.wasWatchResponsive(record, w, sentAt-timingTolerance, sentAt) {
 		return 0
 	}
 	return sentAt - timingTolerance
@@ -155,17 +218,29 @@ func (c *checker) checkWatchDeadlines(record *history.Record, w *watch, overlap 
 	// Until record.Start the client had read all that the node had sent.
 	agreedUntil := record.Start
 	if deadline := watched.receivedAt + w.heartbeat + max(w.timeout, silenceDeadline) + timingTolerance; agreedUntil > deadline &&
-		c.environment.wasResponsive(record.Node, watched.receivedAt, deadline) {
+		c.wasWatchResponsive(record, w, watched.receivedAt, deadline) {
 		c.addViolation(RuleWatch, record, "overlap %q had no event since %v, with a heartbeat interval of %v", overlap.Name, watched.receivedAt, w.heartbeat)
 	}
-	silences := c.environment.findLink(overlap.FindNeighbour(w.tile).Node, record.Node).certainlySilent
+	// Every pair of possible owners must be silent, so any one of them yields the candidates.
+	e := c.environment
+	servingNodes := e.tiles[w.tile].listServingNodes(record, watched.receivedAt, watched.receivedAt)
+	neighbours := e.tiles[overlap.FindNeighbour(w.tile)].listOwners(watched.receivedAt, watched.receivedAt)
+	silences := e.findLink(neighbours[0], servingNodes[0]).certainlySilent
 	for _, silence := range silences[silences.findFirstEndingAfter(watched.receivedAt):] {
 		if silence.from > agreedUntil {
 			break
 		}
-		c.countCase(RuleWatchSilence)
 		deadline := max(silence.from+silenceDeadline+timingTolerance, watched.receivedAt)
-		if deadline < min(agreedUntil, silence.to) && c.environment.wasResponsive(record.Node, deadline-silenceDeadline-timingTolerance, deadline) {
+		from := deadline - silenceDeadline - timingTolerance
+		if !all(e.tiles[overlap.FindNeighbour(w.tile)].listOwners(from, deadline), func(neighbour string) bool {
+			return all(e.tiles[w.tile].listServingNodes(record, from, deadline), func(node string) bool {
+				return e.findLink(neighbour, node).certainlySilent.contains(from, deadline)
+			})
+		}) {
+			continue
+		}
+		c.countCase(RuleWatchSilence)
+		if deadline < agreedUntil && c.wasWatchResponsive(record, w, from, deadline) {
 			c.addViolation(RuleWatchSilence, record, "overlap %q was still agreed at %v, although its neighbour had been silent since %v",
 				overlap.Name, deadline, silence.from)
 		}

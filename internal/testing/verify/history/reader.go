@@ -95,7 +95,7 @@ func (f *File) readStream(read func(header []byte, frames *bufio.Reader) error) 
 	input := bufio.NewReaderSize(decompressor, bufferSize)
 	prefix := make([]byte, len(magic))
 	if _, err := io.ReadFull(input, prefix); err != nil || string(prefix) != magic {
-		return fmt.Errorf("%s is not a history written by 'sheaf verify'", f.path)
+		return fmt.Errorf("%s is not a history written by this version of 'sheaf verify'", f.path)
 	}
 	header, err := readFrame(input)
 	if err == nil {
@@ -152,12 +152,15 @@ func decodeBatch(frames [][]byte) batch {
 
 func decodeFrame(frame []byte) (*Record, error) {
 	record := &Record{
-		Kind:   Kind(frame[kindOffset]),
-		Start:  time.Duration(binary.LittleEndian.Uint64(frame[startOffset:])),
-		End:    time.Duration(binary.LittleEndian.Uint64(frame[endOffset:])),
-		Stream: binary.LittleEndian.Uint64(frame[streamOffset:]),
+		Kind:         Kind(frame[kindOffset]),
+		Start:        time.Duration(binary.LittleEndian.Uint64(frame[startOffset:])),
+		End:          time.Duration(binary.LittleEndian.Uint64(frame[endOffset:])),
+		Stream:       binary.LittleEndian.Uint64(frame[streamOffset:]),
+		WrittenAfter: time.Duration(binary.LittleEndian.Uint64(frame[writtenAfterOffset:])),
+		Epoch:        binary.LittleEndian.Uint64(frame[epochOffset:]),
+		NeverForward: frame[neverForwardOffset] != 0,
 	}
-	var parts [4][]byte
+	var parts [5][]byte
 	rest := frame[frameHeaderSize:]
 	for index := range parts {
 		part, size := protowire.ConsumeBytes(rest)
@@ -166,9 +169,8 @@ func decodeFrame(frame []byte) (*Record, error) {
 		}
 		parts[index], rest = part, rest[size:]
 	}
-	node, request, response, extra := parts[0], parts[1], parts[2], parts[3]
-	writtenAfter, _ := protowire.ConsumeVarint(rest)
-	record.Node, record.WrittenAfter = string(node), time.Duration(writtenAfter)
+	record.Node, record.Owner = string(parts[0]), string(parts[1])
+	request, response, extra := parts[2], parts[3], parts[4]
 	if record.Kind == KindEvent {
 		record.Event = &Event{}
 		return record, json.Unmarshal(extra, record.Event)

@@ -62,6 +62,11 @@ type Record struct {
 	WrittenAfter time.Duration
 	// Node is the node that was called.
 	Node string
+	// NeverForward means that the request forbade Node to forward it.
+	NeverForward bool
+	// Owner and Epoch are the tile's owner as the response's headers name it, or "" and 0.
+	Owner string
+	Epoch uint64
 	// Stream identifies the watch or write stream, and is 0 for a unary call.
 	Stream   uint64
 	Request  proto.Message
@@ -79,6 +84,8 @@ type Failure struct {
 	FromNode bool `json:"from_node,omitempty"`
 	// Refused means that the attempt certainly had no effect: the node said so, or no connection was made.
 	Refused bool `json:"refused,omitempty"`
+	// NotOwner means that the node refused because it does not own the tile.
+	NotOwner bool `json:"not_owner,omitempty"`
 }
 
 // Phase is a step at the end of a run.
@@ -92,7 +99,7 @@ const (
 	PhaseConverging Phase = "converging"
 	// PhaseFinal begins when the tiles were seen to be equal, or after the heal timeout.
 	PhaseFinal Phase = "final"
-	// PhaseComplete ends the history.
+	// PhaseComplete ends the final reads. The phases may then repeat.
 	PhaseComplete Phase = "complete"
 )
 
@@ -108,6 +115,7 @@ type Event struct {
 // Fault is an injected fault. It had no effect outside its record's Start and End, and was certainly in
 // effect from From to Until.
 type Fault struct {
+	// Name is empty for a step of another fault.
 	Name  string        `json:"name"`
 	From  time.Duration `json:"from"`
 	Until time.Duration `json:"until"`
@@ -116,7 +124,14 @@ type Fault struct {
 	// DiskLost lists the nodes whose data directory was wiped, rolled back or damaged.
 	DiskLost []string `json:"disk_lost,omitempty"`
 	Cuts     []Cut    `json:"cuts,omitempty"`
-	// NewBackups lists, by owner, the backups that a topology change added.
+	// Lossy means that any peer message may have been lost or delayed.
+	Lossy bool `json:"lossy,omitempty"`
+	// SlewedClocks and FrozenClocks list the nodes whose monotonic clock ran up to 10% fast or slow, or stood still.
+	SlewedClocks []string `json:"slewed_clocks,omitempty"`
+	FrozenClocks []string `json:"frozen_clocks,omitempty"`
+	// DeclaredLost lists the nodes that all others had been told were lost by From.
+	DeclaredLost []string `json:"declared_lost,omitempty"`
+	// NewBackups lists all backups of each node for which a topology change replaced one.
 	NewBackups map[string][]string `json:"new_backups,omitempty"`
 }
 
@@ -169,10 +184,16 @@ func (r *Record) MarshalJSON() ([]byte, error) {
 		End          float64         `json:"end"`
 		WrittenAfter float64         `json:"written_after,omitempty"`
 		Node         string          `json:"node,omitempty"`
+		NeverForward bool            `json:"never_forward,omitempty"`
+		Owner        string          `json:"owner,omitempty"`
+		Epoch        uint64          `json:"epoch,omitempty"`
 		Stream       uint64          `json:"stream,omitempty"`
 		Failure      *Failure        `json:"failure,omitempty"`
 		Event        *Event          `json:"event,omitempty"`
 		Request      json.RawMessage `json:"request,omitempty"`
 		Response     json.RawMessage `json:"response,omitempty"`
-	}{kindNames[r.Kind], r.Start.Seconds(), r.End.Seconds(), r.WrittenAfter.Seconds(), r.Node, r.Stream, r.Failure, r.Event, messages[0], messages[1]})
+	}{
+		kindNames[r.Kind], r.Start.Seconds(), r.End.Seconds(), r.WrittenAfter.Seconds(), r.Node, r.NeverForward, r.Owner, r.Epoch,
+		r.Stream, r.Failure, r.Event, messages[0], messages[1],
+	})
 }

@@ -18,19 +18,22 @@ import (
 // A history file is one zstd stream that holds:
 //
 //	magic | header length (4) | header JSON | frame...
-//	frame = length (4) | kind (1) | end (8) | start (8) | stream (8) | node | request | response | JSON | written after
+//	frame = length (4) | kind (1) | end (8) | start (8) | stream (8) | written after (8) | epoch (8)
+//	        | never forward (1) | node | owner | request | response | JSON
 //
-// Integers are little-endian. Node, request, response and JSON each begin with their length as a varint. The
-// JSON is the Event of an event record, the Failure of a failed attempt, and otherwise empty. The last part is
-// a varint, and 0 if it is absent.
+// Integers are little-endian. The last five parts each begin with their length as a varint. The JSON is the
+// Event of an event record, the Failure of a failed attempt, and otherwise empty.
 const (
-	magic           = "sheaf-history-1\n"
-	lengthSize      = 4
-	kindOffset      = 0
-	endOffset       = 1
-	startOffset     = 9
-	streamOffset    = 17
-	frameHeaderSize = 25
+	magic              = "sheaf-history-2\n"
+	lengthSize         = 4
+	kindOffset         = 0
+	endOffset          = 1
+	startOffset        = 9
+	streamOffset       = 17
+	writtenAfterOffset = 25
+	epochOffset        = 33
+	neverForwardOffset = 41
+	frameHeaderSize    = 42
 	// maxFrameSize bounds what a damaged file can make the reader allocate. It is above the largest response.
 	maxFrameSize = 1 << 30
 	// bufferSize makes calls into the compressor rare.
@@ -109,8 +112,8 @@ func encodeFrame(record *Record) ([]byte, error) {
 	if err := errors.Join(requestErr, responseErr, extraErr); err != nil {
 		return nil, err
 	}
-	parts := [][]byte{[]byte(record.Node), request, response, extra}
-	size := frameHeaderSize + protowire.SizeVarint(uint64(record.WrittenAfter))
+	parts := [][]byte{[]byte(record.Node), []byte(record.Owner), request, response, extra}
+	size := frameHeaderSize
 	for _, part := range parts {
 		size += protowire.SizeBytes(len(part))
 	}
@@ -119,8 +122,13 @@ func encodeFrame(record *Record) ([]byte, error) {
 	frame[lengthSize+kindOffset] = byte(record.Kind)
 	binary.LittleEndian.PutUint64(frame[lengthSize+startOffset:], uint64(record.Start))
 	binary.LittleEndian.PutUint64(frame[lengthSize+streamOffset:], record.Stream)
+	binary.LittleEndian.PutUint64(frame[lengthSize+writtenAfterOffset:], uint64(record.WrittenAfter))
+	binary.LittleEndian.PutUint64(frame[lengthSize+epochOffset:], record.Epoch)
+	if record.NeverForward {
+		frame[lengthSize+neverForwardOffset] = 1
+	}
 	for _, part := range parts {
 		frame = protowire.AppendBytes(frame, part)
 	}
-	return protowire.AppendVarint(frame, uint64(record.WrittenAfter)), nil
+	return frame, nil
 }

@@ -17,8 +17,9 @@ type Model struct {
 
 // Tile is a vertex of the sheaf.
 type Tile struct {
-	Name     string
-	Node     string
+	Name string
+	// Replicas lists the nodes that hold the tile's log, the preferred owner first.
+	Replicas []string
 	Strips   []*Strip
 	Overlaps []*Overlap
 }
@@ -56,7 +57,7 @@ func New(file *File) (*Model, error) {
 		if m.Nodes[declared.Node] == nil {
 			return nil, fmt.Errorf("tile %q: unknown node %q", declared.Name, declared.Node)
 		}
-		tile := &Tile{Name: declared.Name, Node: declared.Node}
+		tile := &Tile{Name: declared.Name, Replicas: append([]string{declared.Node}, m.Nodes[declared.Node].Backups...)}
 		m.Tiles[tile.Name] = tile
 		for _, name := range declared.PrivateStrips {
 			m.addStrip(name, tile)

@@ -17,6 +17,8 @@ const (
 	busiestStreamsPerSide = 4
 	// maxBusiestPipelined lets a stream make up for a pause within a fraction of a second.
 	maxBusiestPipelined = 64
+	// readsPerSecondPerReader leaves each reader several milliseconds for a call.
+	readsPerSecondPerReader = 100
 	// busiestWritesPerRead is the ratio in the city load.
 	busiestWritesPerRead = 6
 )
@@ -63,7 +65,7 @@ func (p *producer) writeOnSchedule(ctx context.Context, writesPerSecond float64)
 			requests = append(requests, &sheafv1.WriteRequest{Tile: p.target.Name, Writes: []*sheafv1.Write{write}})
 			dueAt = dueAt.Add(time.Duration(p.random.ExpFloat64() / writesPerSecond * float64(time.Second)))
 		}
-		if p.sendPipelined(ctx, requests); p.stream == nil {
+		if failures := p.sendPipelined(ctx, requests); p.stream == nil && failures[0] != nil {
 			Sleep(ctx, failureDelay)
 		}
 	}
@@ -78,8 +80,8 @@ func (w *Workload) startBusiestReaders(ctx context.Context, start func(func(*ran
 		for range readerCount {
 			start(func(random *rand.Rand) {
 				repeatAtRate(ctx, random, sideRate/float64(readerCount), func() int {
-					side.client.readTile(ctx, random, &sheafv1.ReadTileRequest{Tile: side.Name, Local: true, Strips: nameStrips(side.overlaps[0].Strips)})
-					if w.readOverlap(ctx, random, side, side.overlaps[0]) != nil {
+					w.readLocally(ctx, random, side, side.overlaps[0].Strips)
+					if w.readOverlap(ctx, random, w.chooseLiveRoute(random, side), side, side.overlaps[0]) != nil {
 						return 0
 					}
 					return 1

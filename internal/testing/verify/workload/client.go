@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,6 +38,10 @@ type nodeClient struct {
 	grpc, json sheafv1connect.SheafServiceClient
 	transports []*http.Transport
 	history    *history.Writer
+	// nodesByAddress finds the node that a response names.
+	nodesByAddress map[string]*nodeClient
+	// probedAt is when the node last answered a probe, on the history's clock.
+	probedAt atomic.Int64
 }
 
 // authorizingTransport adds a bearer token to each request.
@@ -91,31 +96,49 @@ func (c *nodeClient) chooseProtocol(random *rand.Rand) sheafv1connect.SheafServi
 	return c.grpc
 }
 
+// newCall returns the context and the record of one call on the route.
+func (r route) newCall(ctx context.Context, kind history.Kind) (context.Context, connect.CallInfo, *history.Record) {
+	ctx, call := connect.NewClientContext(ctx)
+	if r.neverForward {
+		call.RequestHeader().Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
+	}
+	return ctx, call, &history.Record{Kind: kind, Node: r.name, NeverForward: r.neverForward, Start: r.history.Now()}
+}
+
 // recordCall makes one unary call and appends it to the history. The call outlives the cancellation of ctx,
 // which would otherwise leave a write with an unknown outcome at the end of every run.
-func recordCall[Request, Response proto.Message](ctx context.Context, c *nodeClient, kind history.Kind,
+func recordCall[Request, Response proto.Message](ctx context.Context, r route, kind history.Kind,
 	method func(context.Context, Request) (Response, error), request Request,
 ) (Response, *history.Failure) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
-	record := &history.Record{Kind: kind, Node: c.name, Request: request, Start: c.history.Now()}
+	ctx, call, record := r.newCall(ctx, kind)
 	response, err := method(ctx, request)
-	if record.Failure = describeError(err); err == nil {
+	if record.Request, record.Failure = request, describeError(err); err == nil {
 		record.Response = response
+		r.noteOwner(record, call.ResponseHeader())
+	} else if connectErr, ok := errors.AsType[*connect.Error](err); ok {
+		r.noteOwner(record, connectErr.Meta())
 	}
-	c.history.Append(record)
+	r.history.Append(record)
 	return response, record.Failure
 }
 
-func (c *nodeClient) readOverlap(ctx context.Context, random *rand.Rand, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, *history.Failure) {
-	return recordCall(ctx, c, history.KindReadOverlap, c.chooseProtocol(random).ReadOverlap, request)
+func (r route) write(ctx context.Context, random *rand.Rand, request *sheafv1.WriteRequest) *history.Failure {
+	response, failure := recordCall(ctx, r, history.KindWrite, r.chooseProtocol(random).Write, request)
+	r.tile.noteSession(response.GetSession())
+	return failure
+}
+
+func (r route) readOverlap(ctx context.Context, random *rand.Rand, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, *history.Failure) {
+	return recordCall(ctx, r, history.KindReadOverlap, r.chooseProtocol(random).ReadOverlap, request)
 }
 
 // readTile reads every page, and returns their cells.
-func (c *nodeClient) readTile(ctx context.Context, random *rand.Rand, request *sheafv1.ReadTileRequest) ([]*sheafv1.Cell, *history.Failure) {
+func (r route) readTile(ctx context.Context, random *rand.Rand, request *sheafv1.ReadTileRequest) ([]*sheafv1.Cell, *history.Failure) {
 	var cells []*sheafv1.Cell
 	for {
-		response, failure := recordCall(ctx, c, history.KindReadTile, c.chooseProtocol(random).ReadTile, request)
+		response, failure := recordCall(ctx, r, history.KindReadTile, r.chooseProtocol(random).ReadTile, request)
 		cells = append(cells, response.GetCells()...)
 		if request.PageToken = response.GetNextPageToken(); request.PageToken == "" {
 			return cells, failure
@@ -129,7 +152,8 @@ func describeError(err error) *history.Failure {
 	}
 	failure := &history.Failure{Code: connect.CodeOf(err), Message: err.Error(), FromNode: connect.IsWireError(err)}
 	if connectErr, ok := errors.AsType[*connect.Error](err); ok {
-		failure.Refused = connectErr.Meta().Get("Sheaf-Outcome") == "refused"
+		failure.Refused = connectErr.Meta().Get(sheafv1.OutcomeHeader) == sheafv1.OutcomeRefused
+		failure.NotOwner = connectErr.Meta().Get(sheafv1.NotOwnerHeader) == "true"
 	}
 	// net/http repeats a POST on a new connection only if the server cannot have processed it.
 	if networkErr, ok := errors.AsType[*net.OpError](err); ok && networkErr.Op == "dial" {

@@ -34,7 +34,8 @@ func (w *Workload) compareTiles(ctx context.Context, random *rand.Rand, strip *m
 	var first []string
 	equal := true
 	for index, tile := range strip.Tiles {
-		cells, failure := w.targets[tile].client.readTile(ctx, random, &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: keys})
+		cells, failure := w.chooseForwardingRoute(random, w.targets[tile]).readTile(ctx, random,
+			&sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: keys})
 		var versions []string
 		for _, version := range listVersions(cells) {
 			versions = append(versions, fmt.Sprint(version.GetTimestamp(), version.GetOrigin()))
@@ -54,7 +55,7 @@ func (w *Workload) ReadUntilAgreed(ctx context.Context) {
 		target := w.targets[tile]
 		for _, overlap := range target.overlaps {
 			for {
-				response, _ := target.client.readOverlap(ctx, random, &sheafv1.ReadOverlapRequest{Tile: tile.Name, Overlap: overlap.Name})
+				response, _ := w.chooseForwardingRoute(random, target).readOverlap(ctx, random, &sheafv1.ReadOverlapRequest{Tile: tile.Name, Overlap: overlap.Name})
 				if response.GetStatus() == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED || !Sleep(ctx, failureDelay) {
 					break
 				}

@@ -26,7 +26,10 @@ func (w *Workload) RunProbes(ctx context.Context) {
 	for _, client := range w.nodes {
 		group.Go(func() {
 			for ok := true; ok; ok = Sleep(ctx, probeInterval) {
-				recordCall(ctx, client, history.KindNodeStatus, client.grpc.GetNodeStatus, &sheafv1.GetNodeStatusRequest{})
+				_, failure := recordCall(ctx, route{nodeClient: client}, history.KindNodeStatus, client.grpc.GetNodeStatus, &sheafv1.GetNodeStatusRequest{})
+				if failure == nil {
+					client.probedAt.Store(int64(w.history.Now()))
+				}
 			}
 		})
 	}
@@ -34,8 +37,8 @@ func (w *Workload) RunProbes(ctx context.Context) {
 }
 
 func (w *Workload) surveyCluster(ctx context.Context, random *rand.Rand, passive bool) (*sheafv1.GetClusterStatusResponse, *history.Failure) {
-	client := w.targets[Choose(random, w.tiles)].client
-	return recordCall(ctx, client, history.KindClusterStatus, client.chooseProtocol(random).GetClusterStatus,
+	client := w.chooseLiveNode(random)
+	return recordCall(ctx, route{nodeClient: client}, history.KindClusterStatus, client.chooseProtocol(random).GetClusterStatus,
 		&sheafv1.GetClusterStatusRequest{Passive: passive, IncludeOverlaps: len(w.model.Overlaps) <= maxListedOverlaps})
 }
 
@@ -48,12 +51,30 @@ func (w *Workload) runSurveys(ctx context.Context, random *rand.Rand) {
 		var group sync.WaitGroup
 		for _, target := range w.targets {
 			random := w.newRandom()
-			group.Go(func() {
-				target.client.readTile(ctx, random, &sheafv1.ReadTileRequest{Tile: target.Name, Local: true, Strips: nameStrips(target.strips)})
-			})
+			group.Go(func() { w.readLocally(ctx, random, target, target.strips) })
 		}
 		group.Wait()
 	}
+}
+
+// DeclareLost tells the nodes of all other machines that machine will never return.
+func (w *Workload) DeclareLost(ctx context.Context, machine string) error {
+	for _, client := range w.nodes {
+		if w.model.Nodes[client.name].Machine == machine {
+			continue
+		}
+		// The first attempt may use a connection to the node's previous process.
+		for {
+			_, err := client.grpc.DeclareLost(ctx, &sheafv1.DeclareLostRequest{Machine: machine})
+			if err == nil {
+				break
+			}
+			if !Sleep(ctx, failureDelay) {
+				return fmt.Errorf("DeclareLost(%q) at node %s: %w", machine, client.name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // WaitUntilRedundant surveys the cluster until it reports redundancy as restored and, if settled is set,
@@ -74,7 +95,7 @@ func (w *Workload) WaitUntilRedundant(ctx context.Context, settled bool) error {
 		description := fmt.Sprintf("settled=%t, redundancyRestored=%t, unreachable nodes %v",
 			status.GetSettled(), status.GetRedundancyRestored(), status.GetUnreachableNodes())
 		for _, node := range status.GetNodes() {
-			description += fmt.Sprintf("; node %s is %s %q with backups %v", node.GetNode(), node.GetState(), node.GetDetail(), node.GetBackups())
+			description += fmt.Sprintf("; node %s is %s %q with tiles %v", node.GetNode(), node.GetState(), node.GetDetail(), node.GetTiles())
 		}
 		return fmt.Errorf("the last survey has %s", description)
 	}

@@ -19,7 +19,9 @@ const (
 )
 
 func (w *Workload) runWatcher(ctx context.Context, random *rand.Rand, target *target, slow bool) {
-	request := &sheafv1.WatchRequest{Tile: target.Name, HeartbeatIntervalMs: uint32(w.options.HeartbeatInterval.Milliseconds())}
+	request := &sheafv1.WatchRequest{
+		Tile: target.Name, HeartbeatIntervalMs: uint32(w.options.HeartbeatInterval.Milliseconds()), ResumeDigests: map[string]uint64{},
+	}
 	for _, overlap := range target.overlaps {
 		request.Overlaps = append(request.Overlaps, overlap.Name)
 	}
@@ -27,18 +29,26 @@ func (w *Workload) runWatcher(ctx context.Context, random *rand.Rand, target *ta
 		// A timer, unlike a deadline, is not sent to the node.
 		streamContext, cancel := context.WithCancel(ctx)
 		timer := time.AfterFunc(time.Duration(random.Int64N(int64(2*meanWatchDuration))), cancel)
-		w.recordWatch(streamContext, target.client, request, slow)
+		if random.IntN(4) == 0 {
+			clear(request.GetResumeDigests())
+		}
+		w.recordWatch(streamContext, w.chooseLiveRoute(random, target), request, slow)
 		timer.Stop()
 		cancel()
 	}
 }
 
-// recordWatch records one stream until it ends.
-func (w *Workload) recordWatch(ctx context.Context, client *nodeClient, request *sheafv1.WatchRequest, slow bool) {
-	id, drainedAt := w.streamCount.Add(1), w.history.Now()
-	w.history.Append(&history.Record{Kind: history.KindWatchOpen, Node: client.name, Stream: id, Start: drainedAt, Request: request})
+// recordWatch records one stream until it ends, and updates the request's resume digests.
+func (w *Workload) recordWatch(ctx context.Context, route route, request *sheafv1.WatchRequest, slow bool) {
+	ctx, _, opening := route.newCall(ctx, history.KindWatchOpen)
+	opening.Stream, opening.Request = w.streamCount.Add(1), request
+	w.history.Append(opening)
+	drainedAt := opening.Start
+	newRecord := func(kind history.Kind) *history.Record {
+		return &history.Record{Kind: kind, Node: opening.Node, NeverForward: opening.NeverForward, Stream: opening.Stream, Start: drainedAt}
+	}
 	ctx, body := trackStreamOrder(ctx)
-	stream, err := client.grpc.Watch(ctx, request)
+	stream, err := route.grpc.Watch(ctx, request)
 	if err == nil {
 		defer stream.Close()
 		for {
@@ -50,14 +60,19 @@ func (w *Workload) recordWatch(ctx context.Context, client *nodeClient, request 
 			if !received {
 				break
 			}
-			w.history.Append(&history.Record{
-				Kind: history.KindWatchEvents, Node: client.name, Stream: id, Start: drainedAt, WrittenAfter: body.writtenAfter, Response: stream.Msg(),
-			})
+			record := newRecord(history.KindWatchEvents)
+			record.WrittenAfter, record.Response = body.writtenAfter, stream.Msg()
+			w.history.Append(record)
+			for _, event := range stream.Msg().GetEvents() {
+				request.ResumeDigests[event.GetOverlap()] = event.GetDigest()
+			}
 			if slow {
 				Sleep(ctx, slowWatcherDelay)
 			}
 		}
 		err = stream.Err()
 	}
-	w.history.Append(&history.Record{Kind: history.KindWatchClose, Node: client.name, Stream: id, Start: drainedAt, Failure: describeError(err)})
+	closing := newRecord(history.KindWatchClose)
+	closing.Failure = describeError(err)
+	w.history.Append(closing)
 }

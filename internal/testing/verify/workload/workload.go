@@ -1,7 +1,8 @@
 // Package workload runs the clients of a verification run and records all that they send and receive.
 //
 // The load is built to find mistakes, not to measure speed: a few hot keys that every sharing tile writes,
-// reads that follow a write at once on the other side, and retries that arrive late.
+// reads that follow a write at once on the other side, retries that arrive late, and calls to any node, above
+// all to deposed owners.
 package workload
 
 import (
@@ -23,7 +24,7 @@ const failureDelay = 50 * time.Millisecond
 
 // Options sets the intensity of the load.
 type Options struct {
-	// WritesPerSecond and ReadsPerSecond are upper bounds for the whole run: each client waits for its call.
+	// WritesPerSecond and ReadsPerSecond are upper bounds for the whole run.
 	WritesPerSecond float64
 	ReadsPerSecond  float64
 	// BusiestWritesPerSecond is the rate of further writes to the header's busiest overlap, half from each side.
@@ -44,7 +45,8 @@ type Workload struct {
 	targets map[*model.Tile]*target
 	// tiles lists the keys of targets in a fixed order, so that a seed gives each client the same choices.
 	tiles []*model.Tile
-	nodes map[string]*nodeClient
+	// nodes lists the nodes that hold a replica of one of tiles.
+	nodes []*nodeClient
 	// busiestSides is empty unless the header names a busiest overlap.
 	busiestSides []*target
 
@@ -55,7 +57,8 @@ type Workload struct {
 // target is a tile, with the strips of it that the run writes and the overlaps that carry them.
 type target struct {
 	*model.Tile
-	client   *nodeClient
+	state    *tileState
+	replicas []*nodeClient
 	strips   []*model.Strip
 	overlaps []*model.Overlap
 }
@@ -72,16 +75,27 @@ func New(header *history.Header, options Options, secrets *credentials.Client, o
 	}
 	w := &Workload{
 		options: options, header: header, model: topology, history: output, strips: strips,
-		targets: map[*model.Tile]*target{}, nodes: map[string]*nodeClient{},
+		targets: map[*model.Tile]*target{},
+	}
+	nodesByAddress := map[string]*nodeClient{}
+	findClient := func(name string) *nodeClient {
+		node := topology.Nodes[name]
+		if nodesByAddress[node.ClientAddress] == nil {
+			client := newNodeClient(node, secrets, output)
+			client.nodesByAddress, nodesByAddress[node.ClientAddress] = nodesByAddress, client
+			w.nodes = append(w.nodes, client)
+		}
+		return nodesByAddress[node.ClientAddress]
 	}
 	for _, strip := range strips {
 		for _, tile := range strip.Tiles {
-			if w.nodes[tile.Node] == nil {
-				w.nodes[tile.Node] = newNodeClient(topology.Nodes[tile.Node], secrets, output)
-			}
 			if w.targets[tile] == nil {
-				w.targets[tile] = &target{Tile: tile, client: w.nodes[tile.Node]}
-				w.tiles = append(w.tiles, tile)
+				preferred := findClient(tile.Replicas[0])
+				created := &target{Tile: tile, state: &tileState{owner: preferred, previousOwner: preferred}}
+				for _, name := range tile.Replicas {
+					created.replicas = append(created.replicas, findClient(name))
+				}
+				w.targets[tile], w.tiles = created, append(w.tiles, tile)
 			}
 			w.targets[tile].strips = append(w.targets[tile].strips, strip)
 		}
@@ -130,13 +144,11 @@ func (w *Workload) RunReaders(ctx context.Context) {
 		random := w.newRandom()
 		group.Go(func() { client(random) })
 	}
-	tileRate := w.options.ReadsPerSecond / float64(len(w.tiles))
-	readerCount := 1 + int(tileRate/readsPerSecondPerReader)
 	for index, tile := range w.tiles {
 		target := w.targets[tile]
-		for range readerCount {
-			start(func(random *rand.Rand) { w.runReader(ctx, random, target, tileRate/float64(readerCount)) })
-		}
+		start(func(random *rand.Rand) {
+			startAtRate(ctx, random, w.options.ReadsPerSecond/float64(len(w.tiles)), func(random *rand.Rand) { w.readTarget(ctx, random, target) })
+		})
 		if len(target.overlaps) == 0 {
 			continue
 		}
@@ -178,6 +190,19 @@ func repeatAtRate(ctx context.Context, random *rand.Rand, callsPerSecond float64
 			delay = time.Duration(random.ExpFloat64()*float64(callCount)/callsPerSecond*float64(time.Second)) - time.Since(start)
 		}
 	}
+}
+
+// startAtRate starts operation in a new goroutine, with exponential gaps, until ctx ends, and waits for all. Calls
+// thus keep arriving at a paused node, which must answer them correctly when it resumes. callTimeout bounds
+// their number.
+func startAtRate(ctx context.Context, random *rand.Rand, callsPerSecond float64, operation func(*rand.Rand)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	repeatAtRate(ctx, random, callsPerSecond, func() int {
+		child := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+		group.Go(func() { operation(child) })
+		return 1
+	})
 }
 
 // Choose returns a random element of items, which must not be empty.

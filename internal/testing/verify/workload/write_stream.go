@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,8 +11,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
 
+// streamReopenShare of the batches close their stream, so that the next one goes to another node.
+const streamReopenShare = 0.05
+
 type writeStream struct {
 	*connect.BidiStreamForClientSimple[sheafv1.WriteRequest, sheafv1.WriteResponse]
+	route  route
 	id     uint64
 	cancel context.CancelFunc
 }
@@ -24,7 +29,9 @@ func (p *producer) sendPipelined(ctx context.Context, requests []*sheafv1.WriteR
 	var streamErr error
 	if p.stream == nil {
 		streamContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-		stream, err := p.target.client.grpc.WriteStream(streamContext)
+		route := p.workload.chooseLiveRoute(p.random, p.target)
+		streamContext, _, _ = route.newCall(streamContext, history.KindWrite)
+		stream, err := route.grpc.WriteStream(streamContext)
 		if err != nil {
 			cancel()
 			for index := range failures {
@@ -32,12 +39,15 @@ func (p *producer) sendPipelined(ctx context.Context, requests []*sheafv1.WriteR
 			}
 			return failures
 		}
-		p.stream = &writeStream{stream, p.workload.streamCount.Add(1), cancel}
+		p.stream = &writeStream{stream, route, p.workload.streamCount.Add(1), cancel}
 	}
 	timeout := time.AfterFunc(callTimeout, p.stream.cancel)
 	records := make([]*history.Record, len(requests))
 	for index, request := range requests {
-		records[index] = &history.Record{Kind: history.KindWrite, Node: p.target.Node, Stream: p.stream.id, Request: request, Start: output.Now()}
+		records[index] = &history.Record{
+			Kind: history.KindWrite, Node: p.stream.route.name, NeverForward: p.stream.route.neverForward,
+			Stream: p.stream.id, Request: request, Start: output.Now(),
+		}
 		// Receive returns the cause of a failed Send.
 		_ = p.stream.Send(request)
 	}
@@ -53,11 +63,13 @@ func (p *producer) sendPipelined(ctx context.Context, requests []*sheafv1.WriteR
 			record.Failure.FromNode = false
 		} else if record.Failure = describeOutcome(response); record.Failure == nil {
 			record.Response = response
+			p.target.state.noteSession(response.GetSession())
 		}
 		output.Append(record)
 		failures[index] = record.Failure
 	}
-	if !timeout.Stop() || streamErr != nil {
+	isMisrouted := slices.ContainsFunc(failures, func(failure *history.Failure) bool { return failure != nil && failure.NotOwner })
+	if !timeout.Stop() || streamErr != nil || isMisrouted || p.random.Float64() < streamReopenShare {
 		p.closeStream()
 	}
 	return failures
@@ -68,7 +80,7 @@ func describeOutcome(response *sheafv1.WriteResponse) *history.Failure {
 		return nil
 	}
 	failure := &history.Failure{
-		Message: response.GetError().GetMessage(), FromNode: true,
+		Message: response.GetError().GetMessage(), FromNode: true, NotOwner: response.GetError().GetNotOwner(),
 		Refused: response.GetOutcome() == sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED,
 	}
 	if failure.Code.UnmarshalText([]byte(response.GetError().GetCode())) != nil {

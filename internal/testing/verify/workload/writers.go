@@ -35,7 +35,8 @@ const (
 type writeStyle int
 
 const (
-	// styleAnonymous sends each request once, with no producer, so some outcomes stay unknown.
+	// styleAnonymous sends each request once, with no producer, so some outcomes stay unknown. It does not wait
+	// for the previous response.
 	styleAnonymous writeStyle = iota
 	styleUnary
 	styleStream
@@ -56,33 +57,53 @@ type producer struct {
 }
 
 func (p *producer) run(ctx, readContext context.Context) {
-	defer p.closeStream()
-	repeatAtRate(ctx, p.random, p.workload.options.WritesPerSecond/float64(len(p.workload.producers)), func() int {
-		if remaining := quietPeriod - p.workload.history.Now()%quietPeriod; remaining < quietDuration {
-			Sleep(ctx, remaining)
-		}
-		requests := []*sheafv1.WriteRequest{p.chooseRequest(ctx)}
-		var failures []*history.Failure
-		if p.style == styleStream {
-			for range p.random.IntN(maxPipelined) {
-				requests = append(requests, p.chooseRequest(ctx))
+	writesPerSecond := p.workload.options.WritesPerSecond / float64(len(p.workload.producers))
+	if p.style == styleAnonymous {
+		startAtRate(ctx, p.random, writesPerSecond, func(random *rand.Rand) {
+			if p.workload.findQuietTime() == 0 {
+				(&producer{workload: p.workload, target: p.target, random: random}).sendRequests(ctx, readContext)
 			}
-			failures = p.sendPipelined(ctx, requests)
-		} else {
-			failures = append(failures, p.send(ctx, requests[0]))
-		}
-		for index, request := range requests {
-			p.noteOutcome(request, failures[index])
-		}
-		last := len(requests) - 1
-		if failures[last] == nil && readContext.Err() == nil && p.random.Float64() < readAfterAckShare {
-			p.workload.readAfterWrite(ctx, p.random, p.target, requests[last].GetWrites()[0])
-		}
-		if failures[last] != nil && failures[last].Code == connect.CodeUnavailable {
-			return 0
-		}
-		return len(requests)
+		})
+		return
+	}
+	defer p.closeStream()
+	repeatAtRate(ctx, p.random, writesPerSecond, func() int {
+		Sleep(ctx, p.workload.findQuietTime())
+		return p.sendRequests(ctx, readContext)
 	})
+}
+
+// findQuietTime returns how long the writers must still rest.
+func (w *Workload) findQuietTime() time.Duration {
+	if remaining := quietPeriod - w.history.Now()%quietPeriod; remaining < quietDuration {
+		return remaining
+	}
+	return 0
+}
+
+// sendRequests sends one request, or several on a stream, and returns their number, or 0 if the tile is unavailable.
+func (p *producer) sendRequests(ctx, readContext context.Context) int {
+	requests := []*sheafv1.WriteRequest{p.chooseRequest(ctx)}
+	var failures []*history.Failure
+	if p.style == styleStream {
+		for range p.random.IntN(maxPipelined) {
+			requests = append(requests, p.chooseRequest(ctx))
+		}
+		failures = p.sendPipelined(ctx, requests)
+	} else {
+		failures = append(failures, p.send(ctx, requests[0]))
+	}
+	for index, request := range requests {
+		p.noteOutcome(request, failures[index])
+	}
+	last := len(requests) - 1
+	if failures[last] == nil && readContext.Err() == nil && p.random.Float64() < readAfterAckShare {
+		p.workload.readAfterWrite(ctx, p.random, p.target, requests[last].GetWrites()[0])
+	}
+	if failures[last] != nil && failures[last].Code == connect.CodeUnavailable {
+		return 0
+	}
+	return len(requests)
 }
 
 // chooseRequest returns a retry or a new request. New requests overtake some unresolved ones on purpose.
@@ -99,7 +120,8 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 		return request
 	}
 	if p.random.Float64() < invalidShare {
-		p.invalidate(request)
+		// The valid writes must then have no effect either.
+		request.Writes = append(request.Writes, p.workload.createInvalidWrite(p.random, p.target))
 		return request
 	}
 	if p.random.Float64() < conditionalShare {
@@ -140,19 +162,10 @@ func (p *producer) reuseSequence(request *sheafv1.WriteRequest) {
 	request.ProducerId, request.Sequence = p.id, new(earlier.GetSequence())
 }
 
-// invalidate gives request one defect. Its valid writes must then have no effect either.
-func (p *producer) invalidate(request *sheafv1.WriteRequest) {
-	other := p.workload.targets[Choose(p.random, p.workload.tiles)]
-	if other.Node != p.target.Node && p.random.IntN(5) == 0 {
-		request.Tile, request.Writes = other.Name, p.workload.createWrites(p.random, other)
-		return
-	}
-	request.Writes = append(request.Writes, p.workload.createInvalidWrite(p.random, p.target))
-}
-
 // addPrecondition makes write conditional on the siblings that a local read lists, or sometimes on too few.
 func (p *producer) addPrecondition(ctx context.Context, write *sheafv1.Write) {
-	cells, _ := p.target.client.readTile(ctx, p.random, &sheafv1.ReadTileRequest{Tile: p.target.Name, Local: true, Keys: selectKey(write)})
+	cells, _ := p.workload.chooseLiveRoute(p.random, p.target).readTile(ctx, p.random,
+		&sheafv1.ReadTileRequest{Tile: p.target.Name, Local: true, Keys: selectKey(write)})
 	versions := listVersions(cells)
 	if len(versions) > 0 && p.random.IntN(8) == 0 {
 		versions = versions[1:]
@@ -161,9 +174,11 @@ func (p *producer) addPrecondition(ctx context.Context, write *sheafv1.Write) {
 }
 
 func (p *producer) send(ctx context.Context, request *sheafv1.WriteRequest) *history.Failure {
-	client := p.target.client
-	_, failure := recordCall(ctx, client, history.KindWrite, client.chooseProtocol(p.random).Write, request)
-	return failure
+	chooseRoute := p.workload.chooseLiveRoute
+	if p.style == styleAnonymous {
+		chooseRoute = p.workload.chooseRoute
+	}
+	return chooseRoute(p.random, p.target).write(ctx, p.random, request)
 }
 
 func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.Failure) {
@@ -172,8 +187,9 @@ func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.F
 	}
 	index := slices.Index(p.unresolved, request)
 	isUnknown := failure != nil && !failure.Refused
-	// A refusal for lack of durability or capacity says nothing about the earlier attempts.
-	isInconclusive := failure != nil && (isUnknown || failure.Code == connect.CodeUnavailable || failure.Code == connect.CodeResourceExhausted)
+	// A refusal for lack of ownership, durability or capacity says nothing about the earlier attempts.
+	isInconclusive := failure != nil &&
+		(isUnknown || failure.NotOwner || failure.Code == connect.CodeUnavailable || failure.Code == connect.CodeResourceExhausted)
 	if index < 0 && isUnknown && request.GetProducerId() != "" {
 		p.unresolved = append(p.unresolved, request)
 	} else if index >= 0 && !isInconclusive {

@@ -1,0 +1,107 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// P8 has exceptions, all of them in the short windows in which a tile's voters change or are unverified. A client
+// cannot see the voters, so the checker demands service from two replicas only in the four cases that exclude
+// every exception:
+//
+//  1. The third replica runs and is connected too.
+//  2. All three ran and were connected for verificationTime, and the two have stayed so since.
+//  3. In case 2 the third has been down for exclusionTime, and still is. The two may then restart.
+//  4. The third was declared lost.
+const (
+	// verificationTime is the time that a replica that has returned may take to become a verified voter.
+	verificationTime = time.Second
+	// exclusionTime is the time that two voters may take to exclude a silent third.
+	exclusionTime = 6 * time.Second
+	// availabilityStep is the resolution of the intervals. A step in which a fault may have acted counts as faulty.
+	availabilityStep = 20 * time.Millisecond
+)
+
+// availability holds the times at which P8 demands that a tile is served.
+type availability struct {
+	// byPair holds the times at which two replicas had to serve the tile.
+	byPair map[[2]string]intervals
+	// byReplica holds the times at which a replica had the tile's log and had not stopped since.
+	byReplica map[string]intervals
+}
+
+// pairState follows two replicas of a tile through the cases above.
+type pairState struct {
+	nodes [2]string
+	// third is empty if the tile has two replicas.
+	third                     string
+	isVerified, excludedThird bool
+	thirdDownTime             time.Duration
+}
+
+func (e *environment) findAvailability(tile *tileFacts) *availability {
+	if tile.availability == nil {
+		tile.availability = &availability{byPair: map[[2]string]intervals{}, byReplica: map[string]intervals{}}
+		for _, placement := range tile.placements {
+			e.addAvailability(tile.availability, placement)
+		}
+	}
+	return tile.availability
+}
+
+func (e *environment) addAvailability(result *availability, placement placement) {
+	var pairs []*pairState
+	for index, first := range placement.nodes {
+		for _, second := range placement.nodes[index+1:] {
+			pair := &pairState{nodes: [2]string{first, second}}
+			if third := slices.IndexFunc(placement.nodes, func(name string) bool { return name != first && name != second }); third >= 0 {
+				pair.third = placement.nodes[third]
+			}
+			pairs = append(pairs, pair)
+		}
+	}
+	hasLog := map[string]bool{}
+	var healthyTime time.Duration
+	for from := placement.from; from+availabilityStep < min(placement.to, e.end); from += availabilityStep {
+		step := interval{from, from + availabilityStep}
+		isHealthy := all(pairs, func(pair *pairState) bool { return e.wereConnected(pair.nodes[0], pair.nodes[1], step.from, step.to) })
+		if healthyTime += availabilityStep; !isHealthy || !e.wereResponsive(placement.nodes, step.from, step.to) {
+			healthyTime = 0
+		}
+		for _, pair := range pairs {
+			if e.advancePair(pair, step, healthyTime >= verificationTime) || isHealthy {
+				result.byPair[pair.nodes] = result.byPair[pair.nodes].extend(step)
+			}
+		}
+		for _, name := range placement.nodes {
+			hasLog[name] = healthyTime >= verificationTime || hasLog[name] && !e.findNode(name).possiblyDown.intersects(step.from, step.to)
+			if hasLog[name] {
+				result.byReplica[name] = result.byReplica[name].extend(step)
+			}
+		}
+	}
+}
+
+// advancePair applies one step to pair, and reports whether case 2, 3 or 4 holds during it.
+func (e *environment) advancePair(pair *pairState, step interval, areAllVerified bool) bool {
+	third, isConnected := e.findNode(pair.third), e.wereConnected(pair.nodes[0], pair.nodes[1], step.from, step.to)
+	isThirdDown := third.certainlyDown.contains(step.from, step.to)
+	pair.isVerified = areAllVerified || pair.isVerified && isConnected
+	if pair.thirdDownTime += availabilityStep; !pair.isVerified || !isThirdDown {
+		pair.thirdDownTime = 0
+	}
+	pair.excludedThird = isThirdDown && (pair.excludedThird || pair.thirdDownTime >= exclusionTime)
+	return isConnected && (pair.isVerified || pair.excludedThird || third.declaredLost.contains(step.from, step.to))
+}
+
+// hadToServe reports whether P8 demands that the tile was served from from to to, through calledNode unless that
+// is empty.
+func (e *environment) hadToServe(tile *tileFacts, calledNode string, from, to time.Duration) bool {
+	for pair, spans := range e.findAvailability(tile).byPair {
+		if spans.contains(from, to) && e.wereResponsive(pair[:], from, to) && (calledNode == "" || e.wasResponsive(calledNode, from, to) &&
+			e.wereConnected(calledNode, pair[0], from, to) && e.wereConnected(calledNode, pair[1], from, to)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,116 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
+)
+
+// scope is a kind of span within which a tile keeps what it has learned from other tiles.
+type scope int
+
+const (
+	// scopeEpoch lasts until the tile has a new epoch. Within it, every confirmed read shows what the tile held.
+	scopeEpoch scope = iota
+	// scopeDisks lasts until a replica loses its disk. Within it, agreed reads and writes include what the tile held.
+	scopeDisks
+	scopeCount
+)
+
+// tenure is what the confirmed responses show of one epoch of a tile.
+type tenure struct {
+	epoch uint64
+	owner string
+	// The epoch had begun by firstEnd, and had not ended when last was sent.
+	firstEnd time.Duration
+	last     *history.Record
+}
+
+// placement is a tile's replicas from the end of one topology change until the start of the next.
+type placement struct {
+	interval
+	nodes []string
+}
+
+// tileFacts is what the history proves about the replicas and the owners of one tile.
+type tileFacts struct {
+	// replicas lists the nodes of all placements.
+	replicas   []string
+	placements []placement
+	// tenures is in ascending order of epoch.
+	tenures []*tenure
+	// scopeEnds holds, for each scope, the times at which one of its spans may have ended.
+	scopeEnds [scopeCount]intervals
+	// availability caches findAvailability.
+	availability *availability
+}
+
+func newTileFacts(tile *model.Tile) *tileFacts {
+	return &tileFacts{replicas: slices.Clone(tile.Replicas), placements: []placement{{interval{0, forever}, tile.Replicas}}}
+}
+
+// replaceBackups records a topology change that took place during change.
+func (t *tileFacts) replaceBackups(change interval, backups []string) {
+	t.placements[len(t.placements)-1].to = change.from
+	t.placements = append(t.placements, placement{interval{change.to, forever}, append([]string{t.replicas[0]}, backups...)})
+	for _, name := range backups {
+		if !slices.Contains(t.replicas, name) {
+			t.replicas = append(t.replicas, name)
+		}
+	}
+}
+
+// addConfirmation records a response that only a confirmed owner may give.
+func (t *tileFacts) addConfirmation(record *history.Record) {
+	index, found := slices.BinarySearchFunc(t.tenures, record.Epoch, func(t *tenure, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
+	if !found {
+		t.tenures = slices.Insert(t.tenures, index, &tenure{epoch: record.Epoch, owner: record.Owner, firstEnd: record.End, last: record})
+	} else if record.Start > t.tenures[index].last.Start {
+		t.tenures[index].last = record
+	}
+}
+
+// computeScopeEnds ends the indexing. Between two tenures, any number of epochs may have gone unseen.
+func (t *tileFacts) computeScopeEnds(e *environment) {
+	var changes, losses intervals
+	from := time.Duration(0)
+	for _, tenure := range t.tenures {
+		changes = append(changes, interval{from, tenure.firstEnd})
+		from = tenure.last.Start
+	}
+	for _, name := range t.replicas {
+		losses = append(losses, e.findNode(name).possibleDiskLoss...)
+	}
+	t.scopeEnds = [scopeCount]intervals{scopeEpoch: append(changes, interval{from, forever}).merge(), scopeDisks: losses.merge()}
+}
+
+// findSpan numbers the spans of a scope. It returns false if one may have ended from from to to.
+func (t *tileFacts) findSpan(scope scope, from, to time.Duration) (int, bool) {
+	return t.scopeEnds[scope].findFirstEndingAfter(from), !t.scopeEnds[scope].intersects(from, to)
+}
+
+// keptEpoch reports whether the tile certainly had one epoch from from to to.
+func (t *tileFacts) keptEpoch(from, to time.Duration) bool {
+	return !t.scopeEnds[scopeEpoch].intersects(from, to)
+}
+
+// listOwners returns the nodes that may have owned the tile from from to to.
+func (t *tileFacts) listOwners(from, to time.Duration) []string {
+	index := sort.Search(len(t.tenures), func(index int) bool { return t.tenures[index].firstEnd > from }) - 1
+	if index < 0 || !t.keptEpoch(from, to) {
+		return t.replicas
+	}
+	return []string{t.tenures[index].owner}
+}
+
+// listServingNodes returns the nodes that may have served the tile to the call of record from from to to.
+func (t *tileFacts) listServingNodes(record *history.Record, from, to time.Duration) []string {
+	if record.NeverForward {
+		return []string{record.Node}
+	}
+	return t.listOwners(from, to)
+}

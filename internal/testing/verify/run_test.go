@@ -57,6 +57,16 @@ func TestLocalClusterKeepsPromisesUnderFaults(t *testing.T) {
 	}
 }
 
+func TestTilesKeepPromisesAtOtherOwners(t *testing.T) {
+	options := newTestOptions(t)
+	options.BinaryPath, options.Duration = clustertest.BuildBinary(t), 6*time.Second
+	options.Faults = []string{"depose", "duel", faultFrozenClock, faultDeadMachine}
+	// The tiles of the dead machine answer the final reads, whichever other faults had time.
+	if report := runWithoutViolation(t, options); report.OwnerChanges == 0 {
+		t.Errorf("no tile changed its owner under %v, expected those of the dead machine to", report.Faults)
+	}
+}
+
 // startAttachedCluster starts a cluster and returns the options of a run that attaches to it.
 func startAttachedCluster(t *testing.T) (*localcluster.Cluster, Options) {
 	options := newTestOptions(t)

@@ -10,14 +10,14 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
 
-// deposeWest moves tile west to node east, and returns one write of each owner to the same key.
-func deposeWest(s *scenario) (earlier, later *testWrite) {
-	earlier = s.write(west, firstKey, 1)
+// deposeWest moves tile west to node east, between two writes to one key with the sessions 1 and 2. It returns the first.
+func deposeWest(s *scenario) *testWrite {
+	earlier := s.write(west, firstKey, 1)
 	earlier.record.Response.(*sheafv1.WriteResponse).Session = "1"
 	s.changeOwner(west, east, func() {})
-	later = s.write(west, firstKey, 2, earlier)
+	later := s.write(west, firstKey, 2, earlier)
 	later.record.Response.(*sheafv1.WriteResponse).Session = "2"
-	return earlier, later
+	return earlier
 }
 
 // answerAsDeposed makes node west, in its first epoch, the sender of the response.
@@ -29,7 +29,7 @@ func answerAsDeposed(record *history.Record) *history.Record {
 func TestOneOwner(t *testing.T) {
 	readUnconfirmed := func(session string, allowStale bool) func(*scenario) {
 		return func(s *scenario) {
-			earlier, _ := deposeWest(s)
+			earlier := deposeWest(s)
 			record := answerAsDeposed(s.readOverlap(west, 0, newCell(earlier)))
 			request := record.Request.(*sheafv1.ReadOverlapRequest)
 			request.Session, request.AllowStale = session, allowStale
@@ -54,7 +54,7 @@ func TestOneOwner(t *testing.T) {
 		{"a deposed owner holds the session's write", nil, readUnconfirmed("1", false)},
 		{"a deposed owner lacks the session's write", []Rule{RuleSession}, readUnconfirmed("2", true)},
 		{"a deposed owner settles a cell with allowStale", []Rule{RuleReadYourWrites, RuleSettledFlag}, func(s *scenario) {
-			earlier, _ := deposeWest(s)
+			earlier := deposeWest(s)
 			cell := newCell(earlier)
 			cell.Settled = true
 			answerAsDeposed(s.readLocal(west, cell)).Request.(*sheafv1.ReadTileRequest).AllowStale = true

@@ -24,7 +24,7 @@ func encodeTestHistory(t *testing.T) []byte {
 	if err != nil {
 		t.Fatal(err)
 	}
-	writer.Append(&Record{Kind: KindWrite, Node: "n0", Failure: &Failure{Code: connect.CodeAborted, Refused: true}})
+	writer.Append(&Record{Kind: KindWrite, Node: "n0", NeverForward: true, Owner: "n1", Epoch: 9, Failure: &Failure{Code: connect.CodeAborted, Refused: true}})
 	for index := range uint64(readCount) {
 		writer.Append(&Record{Kind: KindReadOverlap, Start: writer.Now(), Response: &sheafv1.ReadOverlapResponse{Version: index}})
 	}
@@ -48,6 +48,16 @@ func scanBytes(t *testing.T, content []byte, kinds ...Kind) ([]*Record, error) {
 	var records []*Record
 	err = file.Scan(func(record *Record) { records = append(records, record) }, kinds...)
 	return records, err
+}
+
+func TestRecordKeepsItsRoute(t *testing.T) {
+	records, err := scanBytes(t, encodeTestHistory(t), KindWrite)
+	if err != nil || len(records) != 1 {
+		t.Fatalf("scanned %d records with error %v, expected 1", len(records), err)
+	}
+	if actual := records[0]; actual.Node != "n0" || !actual.NeverForward || actual.Owner != "n1" || actual.Epoch != 9 {
+		t.Errorf("the record is %+v, expected node n0, never forwarded, and owner n1 in epoch 9", actual)
+	}
 }
 
 func TestScanKeepsOrder(t *testing.T) {

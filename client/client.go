@@ -1,5 +1,5 @@
-// Package client is the Go client of Sheafstore. It routes each request to the node that owns the
-// tile, pipelines writes, retries them without applying one twice, and keeps watches connected.
+// Package client is the Go client of Sheafstore. It follows each tile's owner through failovers,
+// pipelines writes, retries them without applying one twice, and keeps watches connected.
 //
 //	store, err := client.Connect(ctx, client.Config{Seeds: []string{"127.0.0.1:8000"}})
 //	if err != nil {
@@ -30,6 +30,9 @@ const (
 	defaultResponseTimeout = 3 * time.Second
 	// defaultMaxQueuedWrites holds the busiest tile's 5,000 requests/s for the default RetryTimeout.
 	defaultMaxQueuedWrites = 1 << 16
+	// redirectTimeout is how long a call with DisableRetries looks for the tile's owner. It is within the
+	// 100 ms in which a tile without backups refuses a write.
+	redirectTimeout = 80 * time.Millisecond
 	// producerPrefixLength base32 characters hold 70 random bits, so two clients never share a prefix.
 	producerPrefixLength = 14
 )
@@ -38,12 +41,12 @@ const (
 type Config struct {
 	// Seeds lists the client addresses (host:port) of nodes to ask for the topology.
 	Seeds []string
-	// Routes maps tiles to the client addresses of their nodes. With it, Connect contacts no node.
+	// Routes maps tiles to the client addresses of their nodes, or to proxies. With it, Connect contacts no node.
 	Routes map[string]string
 	// CredentialsDirectory is the output of 'sheaf credentials create', or a copy of its client files.
 	// Without it, the client uses no TLS and no token.
 	CredentialsDirectory string
-	// DisableRetries makes every call a single attempt, and sends writes without a producer. It is off
+	// DisableRetries makes every call a single attempt at the tile's owner, and sends writes without a producer. It is off
 	// because a write whose connection fails then stays of unknown outcome. Turn it on to observe every
 	// failure, or in a short-lived process, since a node remembers each producer permanently
 	// (journal/client-writes.md).
@@ -78,7 +81,7 @@ type Client struct {
 	tileWriters sync.Map // tile name to *tileWriter
 
 	streamsMutex sync.Mutex
-	streams      map[string]*writeStream // by address
+	streams      map[endpoint]*writeStream
 
 	readsMutex sync.Mutex
 	reads      map[readKey]*readGroup
@@ -108,12 +111,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config:         config,
 		transport:      transport,
 		producerPrefix: rand.Text()[:producerPrefixLength],
-		streams:        map[string]*writeStream{},
+		streams:        map[endpoint]*writeStream{},
 		reads:          map[readKey]*readGroup{},
 		multiplexers:   map[multiplexerKey]*multiplexer{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	c.router = newRouter(c.ctx, config, transport)
+	c.router = newRouter(c)
 	if len(config.Routes) == 0 {
 		if err := c.router.refresh(ctx); err != nil {
 			c.Close()
@@ -131,7 +134,7 @@ func (c *Client) Close() {
 }
 
 // Service returns the generated API of the node at address, over this client's connections and
-// credentials, without routing or retries.
+// credentials, without routing or retries. The node forwards calls for other nodes' tiles.
 func (c *Client) Service(address string) sheafv1connect.SheafServiceClient {
-	return c.transport.getService(address)
+	return c.transport.getService(endpoint{address, true})
 }

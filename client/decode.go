@@ -31,7 +31,7 @@ const (
 	tagWatchEventStatus, tagWatchEventReason        = 2<<3 | varintTag, 4<<3 | varintTag
 	tagWatchEventVersion, tagWatchEventSnapshot     = 3<<3 | varintTag, 6<<3 | varintTag
 	tagWatchEventResidual, tagWatchEventResidualAge = 7<<3 | fixed64Tag, 8<<3 | varintTag
-	tagWatchEventPartial                            = 9<<3 | varintTag
+	tagWatchEventPartial, tagWatchEventDigest       = 9<<3 | varintTag, 10<<3 | fixed64Tag
 
 	tagWriteResponseResults, tagWatchResponseEvents       = 1<<3 | bytesTag, 1<<3 | bytesTag
 	tagReadOverlapResponseCells, tagReadTileResponseCells = 7<<3 | bytesTag, 1<<3 | bytesTag
@@ -162,6 +162,8 @@ func decodeWatchEvent(data []byte) (*sheafv1.WatchEvent, error) {
 			event.ResidualAgeMs = uint32(field.number)
 		case field.tag == tagWatchEventPartial:
 			event.Partial = field.number != 0
+		case field.tag == tagWatchEventDigest:
+			event.Digest = field.number
 		default:
 			isDecoded = false
 		}

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strconv"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
 // Every failed write matches exactly one of ErrRefused and ErrUnknownOutcome under errors.Is.
@@ -19,10 +23,6 @@ var (
 	// ErrClosed is the cause of a failure after Client.Close.
 	ErrClosed = errors.New("client is closed")
 )
-
-// ownerHeader is in the metadata of the error with which a node refuses a tile that it does not own. Its
-// code, failed_precondition, is also that of a failed write precondition.
-const ownerHeader = "Sheaf-Owner"
 
 func newWriteError(cause error, mayHaveCommitted bool) error {
 	outcome := ErrRefused
@@ -44,17 +44,36 @@ func convertConnectionError(address string, err error) error {
 	return newCodedError(connect.CodeUnavailable, "node at %s: %w", address, err)
 }
 
-// suggestsStaleRoute reports whether the tile's node may have another address.
-func suggestsStaleRoute(err error) bool {
-	switch connect.CodeOf(err) {
-	case connect.CodeUnavailable, connect.CodeDeadlineExceeded:
-		return true
-	case connect.CodeFailedPrecondition:
-		coded, _ := errors.AsType[*connect.Error](err)
-		return coded.Meta().Get(ownerHeader) != ""
-	default:
-		return false
+// newReplacedError is the error of an attempt that was interrupted because its target was replaced.
+func newReplacedError(called *target) error {
+	return newCodedError(connect.CodeUnavailable, "the tile is no longer served at %s", called.address)
+}
+
+// getNotOwnerMetadata returns nil unless err says that the called node does not own the tile. The code of
+// such an error may be failed_precondition, like that of a failed write precondition.
+func getNotOwnerMetadata(err error) http.Header {
+	if coded, isCoded := errors.AsType[*connect.Error](err); isCoded && coded.Meta().Get(sheafv1.NotOwnerHeader) == "true" {
+		return coded.Meta()
 	}
+	return nil
+}
+
+// getOwnerHint returns the owner that a refusal names, or "".
+func getOwnerHint(err error) (address string, epoch uint64) {
+	metadata := getNotOwnerMetadata(err)
+	epoch, _ = strconv.ParseUint(metadata.Get(sheafv1.EpochHeader), 10, 64)
+	return metadata.Get(sheafv1.OwnerHeader), epoch
+}
+
+// suggestsStaleRoute reports whether the tile may be served at another address.
+func suggestsStaleRoute(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || getNotOwnerMetadata(err) != nil
+}
+
+// isMisrouted reports whether err is that of a call that did not reach the tile's owner, or lost it.
+func isMisrouted(err error) bool {
+	return getNotOwnerMetadata(err) != nil || connect.CodeOf(err) == connect.CodeUnavailable && !connect.IsWireError(err)
 }
 
 // isTransient reports whether a later attempt may succeed.

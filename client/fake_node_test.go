@@ -3,11 +3,15 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -33,12 +37,8 @@ const (
 	faultStall
 )
 
-// fakeNode implements the producer rules of a node for one tile, with injected faults.
-type fakeNode struct {
-	sheafv1connect.UnimplementedSheafServiceHandler
-	address string
-	server  *http.Server
-
+// fakeCluster is the state that the replicas of one tile share.
+type fakeCluster struct {
 	mutex       sync.Mutex
 	topology    *sheafv1.GetTopologyResponse
 	chooseFault func(*sheafv1.WriteRequest) fault
@@ -48,17 +48,54 @@ type fakeNode struct {
 	// commits holds each producer's last committed sequences.
 	commits map[string][]uint64
 	// history holds each key's values in the order of their application.
-	history map[string][]int64
+	history     map[string][]int64
+	commitCount int
+	owner       *sheafv1.TileOwner
+	// ownerChanged is closed and replaced when owner changes.
+	ownerChanged chan struct{}
+	// handleLocate, unless nil, runs at the start of each LocateTile call.
+	handleLocate func(*fakeNode)
+	// The requests that the nodes have received.
+	readRequests  []*sheafv1.ReadOverlapRequest
+	watchRequests []*sheafv1.WatchRequest
 }
 
-func startFakeNode(t *testing.T) *fakeNode {
+// fakeNode implements the producer and ownership rules of a node for one tile, with injected faults.
+type fakeNode struct {
+	sheafv1connect.UnimplementedSheafServiceHandler
+	*fakeCluster
+	name, address string
+	server        *http.Server
+	// isFrozen makes the node answer no further write or read.
+	isFrozen atomic.Bool
+}
+
+func startFakeNode(t *testing.T) *fakeNode { return startFakeCluster(t, 1)[0] }
+
+// startFakeCluster returns the tile's replicas, of which the first owns it.
+func startFakeCluster(t *testing.T, nodeCount int) (nodes []*fakeNode) {
+	t.Helper()
+	tile := &sheafv1.TileRoute{Name: tileName, Node: "n0"}
+	cluster := &fakeCluster{
+		topology: &sheafv1.GetTopologyResponse{Generation: 1, Tiles: []*sheafv1.TileRoute{tile}},
+		commits:  map[string][]uint64{}, history: map[string][]int64{}, ownerChanged: make(chan struct{}),
+	}
+	for index := range nodeCount {
+		node := cluster.startNode(t, fmt.Sprint("n", index))
+		cluster.topology.Nodes = append(cluster.topology.Nodes, &sheafv1.NodeRoute{Name: node.name, ClientAddress: node.address})
+		nodes, tile.Replicas = append(nodes, node), append(tile.Replicas, node.name)
+	}
+	nodes[0].takeOwnership()
+	return nodes
+}
+
+func (c *fakeCluster) startNode(t *testing.T, name string) *fakeNode {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	node := &fakeNode{address: listener.Addr().String(), commits: map[string][]uint64{}, history: map[string][]int64{}}
-	node.setOwner(1, node.address)
+	node := &fakeNode{fakeCluster: c, name: name, address: listener.Addr().String()}
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
 	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Like a real node, it accepts a write stream over HTTP/1.1.
@@ -90,14 +127,70 @@ func (n *fakeNode) update(change func()) {
 	change()
 }
 
-func (n *fakeNode) setOwner(generation uint64, address string) {
+func (n *fakeNode) takeOwnership() {
 	n.update(func() {
-		n.topology = &sheafv1.GetTopologyResponse{
-			Generation: generation,
-			Nodes:      []*sheafv1.NodeRoute{{Name: "n0", ClientAddress: address}},
-			Tiles:      []*sheafv1.TileRoute{{Name: tileName, Node: "n0"}},
-		}
+		n.owner = &sheafv1.TileOwner{Tile: tileName, Node: n.name, ClientAddress: n.address, Epoch: n.owner.GetEpoch() + 1}
+		close(n.ownerChanged)
+		n.ownerChanged = make(chan struct{})
 	})
+}
+
+func (n *fakeNode) getOwner() (owner *sheafv1.TileOwner, changed <-chan struct{}) {
+	n.update(func() { owner, changed = n.owner, n.ownerChanged })
+	return owner, changed
+}
+
+// checkOwnership returns the refusal of a node that neither owns the tile nor is allowed to forward.
+func (n *fakeNode) checkOwnership(ctx context.Context) *sheafv1.WriteError {
+	if n.isFrozen.Load() {
+		<-ctx.Done()
+	}
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	owner, _ := n.getOwner()
+	if ctx.Err() == nil && (owner.Node == n.name || call.RequestHeader().Get(sheafv1.ForwardHeader) != sheafv1.ForwardNever) {
+		return nil
+	}
+	return &sheafv1.WriteError{Code: connect.CodeFailedPrecondition.String(), NotOwner: true, OwnerAddress: owner.ClientAddress, OwnerEpoch: owner.Epoch}
+}
+
+func convertRefusal(refusal *sheafv1.WriteError) error {
+	err := connect.NewError(connect.CodeFailedPrecondition, errors.New("another node's tile"))
+	err.Meta().Set(sheafv1.NotOwnerHeader, "true")
+	err.Meta().Set(sheafv1.OwnerHeader, refusal.OwnerAddress)
+	err.Meta().Set(sheafv1.EpochHeader, fmt.Sprint(refusal.OwnerEpoch))
+	return err
+}
+
+func (n *fakeNode) WatchOwners(ctx context.Context, _ *sheafv1.WatchOwnersRequest, stream *connect.ServerStream[sheafv1.WatchOwnersResponse]) (err error) {
+	for err == nil {
+		owner, changed := n.getOwner()
+		response := &sheafv1.WatchOwnersResponse{}
+		if owner.Node == n.name {
+			response.Owners = append(response.Owners, owner)
+		}
+		err = stream.Send(response)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+func (n *fakeNode) LocateTile(_ context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+	var handle func(*fakeNode)
+	if n.update(func() { handle = n.handleLocate }); handle != nil {
+		handle(n)
+	}
+	if owner, changed := n.getOwner(); owner.Epoch <= request.SuspectedEpoch {
+		select {
+		case <-changed:
+		case <-time.After(time.Duration(request.TimeoutMs) * time.Millisecond):
+		}
+	}
+	owner, _ := n.getOwner()
+	return &sheafv1.LocateTileResponse{Owner: owner}, nil
 }
 
 // injectFaults applies faults to the next attempts, one each.
@@ -127,15 +220,23 @@ func (n *fakeNode) ReadTile(_ context.Context, request *sheafv1.ReadTileRequest)
 	return page, nil
 }
 
-func (n *fakeNode) ReadOverlap(context.Context, *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
+func (n *fakeNode) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
+	if refusal := n.checkOwnership(ctx); refusal != nil {
+		return nil, convertRefusal(refusal)
+	}
 	n.mutex.Lock()
+	n.readRequests = append(n.readRequests, request)
 	serve := n.serveRead
 	n.mutex.Unlock()
 	return serve(), nil
 }
 
-func (n *fakeNode) Watch(ctx context.Context, _ *sheafv1.WatchRequest, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
+func (n *fakeNode) Watch(ctx context.Context, request *sheafv1.WatchRequest, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
+	if refusal := n.checkOwnership(ctx); refusal != nil {
+		return convertRefusal(refusal)
+	}
 	n.mutex.Lock()
+	n.watchRequests = append(n.watchRequests, request)
 	serve := n.serveWatch
 	n.mutex.Unlock()
 	return serve(ctx, stream)
@@ -144,10 +245,15 @@ func (n *fakeNode) Watch(ctx context.Context, _ *sheafv1.WatchRequest, stream *c
 func (n *fakeNode) WriteStream(ctx context.Context, stream *connect.BidiStream[sheafv1.WriteRequest, sheafv1.WriteResponse]) error {
 	for {
 		request, err := stream.Receive()
-		if err != nil {
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		response, injected := n.handleWrite(request)
+		response, injected := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, Error: n.checkOwnership(ctx)}, faultNone
+		if response.Error == nil {
+			response, injected = n.handleWrite(request)
+		}
 		switch injected {
 		case faultDisconnectAfterApply:
 			return errors.New("injected disconnection")
@@ -168,11 +274,6 @@ func newFailure(outcome sheafv1.WriteOutcome, code connect.Code, message string)
 func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1.WriteResponse, injected fault) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if owner := n.topology.Nodes[0].ClientAddress; owner != n.address {
-		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeFailedPrecondition, "another node's tile")
-		response.Error.OwnerAddress = owner
-		return response, faultNone
-	}
 	if n.chooseFault != nil {
 		injected = n.chooseFault(request)
 	}
@@ -189,11 +290,14 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 }
 
 func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteResponse {
-	committed := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED}
+	committed := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: fmt.Sprintf("%08d", n.commitCount+1)}
 	commits, sequence := n.commits[request.ProducerId], request.GetSequence()
 	switch {
 	case request.ProducerId == "":
 	case len(commits) == 0 || sequence > commits[len(commits)-1]:
+		if slices.ContainsFunc(request.AfterSequences, func(required uint64) bool { return !slices.Contains(commits, required) }) {
+			return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, "an earlier sequence has not committed")
+		}
 		commits = append(commits, sequence)
 		n.commits[request.ProducerId] = commits[max(0, len(commits)-resultWindow):]
 	case slices.Contains(commits, sequence):
@@ -203,6 +307,7 @@ func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteRespo
 	default:
 		return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeAborted, "sequence did not commit")
 	}
+	n.commitCount++
 	for _, write := range request.Writes {
 		n.history[write.Key] = append(n.history[write.Key], write.Value.GetInteger())
 	}

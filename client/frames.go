@@ -26,10 +26,11 @@ const frameHeaderBytes = 5
 
 const (
 	// The field numbers in sheaf.v1.WriteRequest. Protobuf allows appending fields to an encoded message.
-	producerIDField = 3
-	sequenceField   = 4
-	// maxSequenceFieldsBytes bounds the two fields with their tags.
-	maxSequenceFieldsBytes = 32
+	producerIDField     = 3
+	sequenceField       = 4
+	afterSequencesField = 5
+	// maxSequenceFieldsBytes bounds these fields with their tags.
+	maxSequenceFieldsBytes = 32 + producerWindow*(1+binary.MaxVarintLen64)
 	// maxResponseBytes bounds the allocation for a corrupt length. The results of 10,000 writes that
 	// each supersede 1,000 siblings are smaller.
 	maxResponseBytes = 1 << 30
@@ -42,6 +43,9 @@ func appendRequestFrame(buffer []byte, request *writeRequest) []byte {
 	if request.producer != nil {
 		buffer = protowire.AppendString(protowire.AppendTag(buffer, producerIDField, protowire.BytesType), request.producer.id)
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sequenceField, protowire.VarintType), request.sequence)
+		for predecessor := range request.listUnfinishedPredecessors {
+			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, afterSequencesField, protowire.VarintType), predecessor.sequence)
+		}
 	}
 	binary.BigEndian.PutUint32(buffer[start+1:], uint32(len(buffer)-start-frameHeaderBytes))
 	return buffer
@@ -79,8 +83,10 @@ func decodeWriteError(response *sheafv1.WriteResponse) error {
 		code = connect.CodeUnknown
 	}
 	err := connect.NewWireError(code, errors.New(response.Error.GetMessage()))
-	if address := response.Error.GetOwnerAddress(); address != "" {
-		err.Meta().Set(ownerHeader, address)
+	if address := response.Error.GetOwnerAddress(); address != "" || response.Error.GetNotOwner() {
+		err.Meta().Set(sheafv1.NotOwnerHeader, "true")
+		err.Meta().Set(sheafv1.OwnerHeader, address)
+		err.Meta().Set(sheafv1.EpochHeader, strconv.FormatUint(response.Error.OwnerEpoch, 10))
 	}
 	return err
 }

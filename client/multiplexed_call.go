@@ -17,9 +17,10 @@ import (
 // maxRetainedCallBytes is the largest buffer that a call keeps for reuse. It holds a typical tile.
 const maxRetainedCallBytes = 256 << 10
 
-// multiplexerKey separates a node's watches from its reads, so that a large read delays no event.
+// multiplexerKey separates a node's watches from its reads, so that a large read delays no event. The
+// calls that follow owners go with the watches.
 type multiplexerKey struct {
-	address string
+	endpoint
 	isWatch bool
 }
 
@@ -41,7 +42,7 @@ var callPool = sync.Pool{New: func() any { return &multiplexedCall{hasFrames: ma
 
 // startCall sends request on a multiplexed connection. It returns neither a call nor an error if the
 // request needs an ordinary call.
-func (c *Client) startCall(ctx context.Context, address string, kind multiplex.Kind, request proto.Message) (*multiplexedCall, error) {
+func (c *Client) startCall(ctx context.Context, destination endpoint, kind multiplex.Kind, request proto.Message) (*multiplexedCall, error) {
 	if len(c.config.CallOptions) > 0 {
 		return nil, nil
 	}
@@ -50,7 +51,7 @@ func (c *Client) startCall(ctx context.Context, address string, kind multiplex.K
 		return nil, nil // The ordinary call reports an invalid request.
 	}
 	for {
-		m := c.getMultiplexer(multiplexerKey{address, kind == multiplex.KindWatch})
+		m := c.getMultiplexer(multiplexerKey{destination, kind != multiplex.KindReadOverlap && kind != multiplex.KindReadTile})
 		if err := m.waitUntilOpen(ctx); errors.Is(err, errUpgradeDeclined) {
 			return nil, nil
 		} else if err != nil {
@@ -67,7 +68,7 @@ func (c *Client) getMultiplexer(key multiplexerKey) *multiplexer {
 	defer c.multiplexersMutex.Unlock()
 	m := c.multiplexers[key]
 	if m == nil || !m.isUsable() {
-		m = openMultiplexer(c.ctx, c.transport, key.address, c.config.ResponseTimeout)
+		m = openMultiplexer(c.ctx, c.transport, key.endpoint, c.config.ResponseTimeout)
 		c.multiplexers[key] = m
 	}
 	return m
@@ -85,7 +86,7 @@ func (m *multiplexer) startCall(kind multiplex.Kind, payload []byte) (*multiplex
 	m.isAwaitingInput = true
 	m.lastCallID++
 	call := callPool.Get().(*multiplexedCall)
-	call.multiplexer, call.id, call.isWatch = m, m.lastCallID, kind == multiplex.KindWatch
+	call.multiplexer, call.id, call.isWatch = m, m.lastCallID, kind == multiplex.KindWatch || kind == multiplex.KindWatchOwners
 	m.calls[call.id] = call
 	m.queueFrame(multiplex.Frame{Kind: kind, CallID: call.id, Payload: payload})
 	return call, nil
@@ -159,15 +160,15 @@ func (c *multiplexedCall) close() {
 
 // readNode makes one attempt of a read, on a multiplexed connection or else with ordinaryCall.
 func readNode[Request proto.Message, Response any](
-	ctx context.Context, c *Client, address string, kind multiplex.Kind, request Request,
+	ctx context.Context, c *Client, destination endpoint, kind multiplex.Kind, request Request,
 	ordinaryCall func(sheafv1connect.SheafServiceClient, context.Context, Request) (*Response, error),
 ) (*Response, error) {
-	call, err := c.startCall(ctx, address, kind, request)
+	call, err := c.startCall(ctx, destination, kind, request)
 	if err != nil {
 		return nil, err
 	}
 	if call == nil {
-		return ordinaryCall(c.Service(address), ctx, request)
+		return ordinaryCall(c.transport.getService(destination), ctx, request)
 	}
 	defer call.close()
 	response := new(Response)
@@ -177,46 +178,50 @@ func readNode[Request proto.Message, Response any](
 	return response, nil
 }
 
-// watchStream is the part of connect.ServerStreamForClient that a watch uses.
-type watchStream interface {
+// responseStream is the part of connect.ServerStreamForClient that the client uses.
+type responseStream[Response any] interface {
 	Receive() bool
-	Msg() *sheafv1.WatchResponse
+	Msg() *Response
 	Err() error
 	Close() error
 }
 
-// openWatch starts a watch, on a multiplexed connection or else with an ordinary call.
-func (c *Client) openWatch(ctx context.Context, address string, request *sheafv1.WatchRequest) (watchStream, error) {
-	call, err := c.startCall(ctx, address, multiplex.KindWatch, request)
+// openStream starts a server stream, on a multiplexed connection or else with ordinaryCall.
+func openStream[Request proto.Message, Response any](
+	ctx context.Context, c *Client, destination endpoint, kind multiplex.Kind, request Request,
+	ordinaryCall func(sheafv1connect.SheafServiceClient, context.Context, Request) (*connect.ServerStreamForClient[Response], error),
+) (responseStream[Response], error) {
+	call, err := c.startCall(ctx, destination, kind, request)
 	if err != nil {
 		return nil, err
 	}
 	if call == nil {
-		return c.Service(address).Watch(ctx, request)
+		return ordinaryCall(c.transport.getService(destination), ctx, request)
 	}
-	return &multiplexedWatch{ctx: ctx, call: call, codec: c.transport.codec}, nil
+	return &multiplexedStream[Response]{ctx: ctx, call: call, codec: c.transport.codec}, nil
 }
 
-// multiplexedWatch implements watchStream.
-type multiplexedWatch struct {
+// multiplexedStream implements responseStream.
+type multiplexedStream[Response any] struct {
 	ctx      context.Context
 	call     *multiplexedCall
 	codec    connect.Codec
-	response sheafv1.WatchResponse
+	response Response
 	err      error
 }
 
-func (w *multiplexedWatch) Receive() bool {
-	w.response.Reset()
-	w.err = w.call.receiveResponse(w.ctx, w.codec, &w.response)
-	return w.err == nil
+func (s *multiplexedStream[Response]) Receive() bool {
+	message := any(&s.response).(proto.Message)
+	proto.Reset(message)
+	s.err = s.call.receiveResponse(s.ctx, s.codec, message)
+	return s.err == nil
 }
 
-func (w *multiplexedWatch) Msg() *sheafv1.WatchResponse { return &w.response }
+func (s *multiplexedStream[Response]) Msg() *Response { return &s.response }
 
-func (w *multiplexedWatch) Err() error { return w.err }
+func (s *multiplexedStream[Response]) Err() error { return s.err }
 
-func (w *multiplexedWatch) Close() error {
-	w.call.close()
+func (s *multiplexedStream[Response]) Close() error {
+	s.call.close()
 	return nil
 }

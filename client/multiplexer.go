@@ -45,13 +45,13 @@ type multiplexer struct {
 	isAwaitingInput bool
 }
 
-func openMultiplexer(ctx context.Context, transport *transport, address string, responseTimeout time.Duration) *multiplexer {
+func openMultiplexer(ctx context.Context, transport *transport, destination endpoint, responseTimeout time.Duration) *multiplexer {
 	m := &multiplexer{opened: make(chan struct{}), hasUnsent: make(chan struct{}, 1), calls: map[uint64]*multiplexedCall{}, silentSince: time.Now()}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
-	fail := func(err error) { m.cancel(convertConnectionError(address, err)) }
+	fail := func(err error) { m.cancel(convertConnectionError(destination.address, err)) }
 	go func() {
 		defer context.AfterFunc(ctx, func() { fail(context.Cause(ctx)) })()
-		connection, err := transport.upgrade(m.ctx, address, multiplex.Path, multiplex.Protocol)
+		connection, err := transport.upgrade(m.ctx, destination, multiplex.Path, multiplex.Protocol)
 		if err != nil {
 			fail(err)
 			return

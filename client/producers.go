@@ -1,6 +1,9 @@
 package client
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
 const (
 	// producerWindow is the number of results that a node remembers for a producer. No sequence is
@@ -29,6 +32,9 @@ func (p *producer) getWindowLength() uint64 { return p.nextSequence - p.oldestSe
 // keyPin ties a key to a producer while requests that write it hold sequences.
 type keyPin struct {
 	producer *producer
+	// latest is the last request without a precondition that took a sequence for the key, or nil. A failed
+	// precondition is common, and must not make the requests behind it wait for a retry.
+	latest *writeRequest
 	// requestCount is 0 if the pin remains only for a request that ended with an unknown outcome.
 	requestCount int
 	// unknownSequence is the highest sequence that ended with an unknown outcome and that no later
@@ -41,9 +47,12 @@ type keyPin struct {
 // producerPool assigns producers and sequences to the requests of one tile.
 //
 // A node applies the requests of one producer in sequence order or not at all, so a key's writes stay
-// ordered as long as they share a producer. The pool pins a key only while it is in flight, and fills
-// the first producer before it creates a second. A quiet tile therefore has one producer, and a request
-// with many keys needs no particular one; hashing keys to a fixed set would give neither.
+// ordered as long as they share a producer. Each request also names its predecessors, the unfinished
+// requests for its keys, so that it cannot commit in place of one that must be retried.
+//
+// The pool pins a key only while it is in flight, and fills the first producer before it creates a second.
+// A quiet tile therefore has one producer, and a request with many keys needs no particular one; hashing
+// keys to a fixed set would give neither.
 type producerPool struct {
 	idPrefix  string
 	producers []*producer
@@ -60,10 +69,17 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 	}
 	request.producer, request.sequence = producer, producer.nextSequence
 	producer.nextSequence++
+	request.predecessors = request.inlinePredecessor[:0]
 	for _, hash := range request.keyHashes {
 		pin := p.pins[hash]
 		if pin.producer != producer {
 			pin.producer, pin.unknownSequence = producer, 0
+		}
+		if pin.latest != nil && pin.latest != request && pin.latest.producer != nil && !slices.Contains(request.predecessors, pin.latest) {
+			request.predecessors = append(request.predecessors, pin.latest)
+		}
+		if !request.hasPrecondition {
+			pin.latest = request
 		}
 		pin.requestCount++
 		p.pins[hash] = pin
@@ -113,7 +129,7 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	if producer == nil {
 		return
 	}
-	request.producer = nil
+	request.producer, request.predecessors, request.inlinePredecessor[0] = nil, nil, nil
 	producer.isFinished[request.sequence%producerWindow] = true
 	for producer.isFinished[producer.oldestSequence%producerWindow] {
 		producer.isFinished[producer.oldestSequence%producerWindow] = false
@@ -141,6 +157,16 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	}
 	if len(p.pins) == 0 && p.peakPinCount > maxRetainedPins {
 		p.pins, p.peakPinCount = map[uint64]keyPin{}, 0
+	}
+}
+
+// listUnfinishedPredecessors yields the requests that must take effect before r does. Every earlier attempt of r
+// with its current sequence has named them too.
+func (r *writeRequest) listUnfinishedPredecessors(yield func(*writeRequest) bool) {
+	for _, predecessor := range r.predecessors {
+		if predecessor.producer != nil && !yield(predecessor) {
+			return
+		}
 	}
 }
 

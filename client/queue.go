@@ -26,9 +26,12 @@ func (q *queue[T]) pop() T {
 	return item
 }
 
+// list returns the items in the queue's own storage.
+func (q *queue[T]) list() []T { return q.items[q.headIndex:] }
+
 // takeAll empties the queue and returns its items.
 func (q *queue[T]) takeAll() []T {
-	items := q.items[q.headIndex:]
+	items := q.list()
 	*q = queue[T]{}
 	return items
 }

@@ -16,28 +16,39 @@ import (
 // ReadOverlap runs an agreement round on one overlap. An unsettled result is not an error.
 // Concurrent reads of one overlap may share a call, which is always sent after each of them began.
 func (c *Client) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
-	if request.GetAtVersion() != 0 {
+	if request.GetAtVersion() != 0 || request.GetSession() != "" {
 		return c.callReadOverlap(ctx, request)
 	}
-	return c.readShared(ctx, readKey{request.GetTile(), request.GetOverlap(), request.GetTimeoutMs()})
+	return c.readShared(ctx, readKey{request.GetTile(), request.GetOverlap(), request.GetTimeoutMs(), request.GetAllowStale()})
 }
 
 func (c *Client) callReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
-	return callTile(ctx, c, request, func(ctx context.Context, address string) (*sheafv1.ReadOverlapResponse, error) {
-		return readNode(ctx, c, address, multiplex.KindReadOverlap, request, sheafv1connect.SheafServiceClient.ReadOverlap)
+	return callTile(ctx, c, request, func(ctx context.Context, destination endpoint, session string) (*sheafv1.ReadOverlapResponse, error) {
+		return readNode(ctx, c, destination, multiplex.KindReadOverlap, addSession(request, session), sheafv1connect.SheafServiceClient.ReadOverlap)
 	})
 }
 
 // ReadTilePage returns the page that request.PageToken selects.
 func (c *Client) ReadTilePage(ctx context.Context, request *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
-	return callTile(ctx, c, request, func(ctx context.Context, address string) (*sheafv1.ReadTileResponse, error) {
-		return readNode(ctx, c, address, multiplex.KindReadTile, request, sheafv1connect.SheafServiceClient.ReadTile)
+	return callTile(ctx, c, request, func(ctx context.Context, destination endpoint, session string) (*sheafv1.ReadTileResponse, error) {
+		return readNode(ctx, c, destination, multiplex.KindReadTile, addSession(request, session), sheafv1connect.SheafServiceClient.ReadTile)
 	})
 }
 
 // ReadTile returns the cells of all pages. Each page is a read of its own, so the result reports an
 // overlap as agreed only if every page that lists it does, and with a version only if they name the same.
+// It starts again if a change of the tile's owner makes a page token expire.
 func (c *Client) ReadTile(ctx context.Context, request *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
+	deadline := time.Now().Add(c.config.RetryTimeout)
+	for {
+		result, err := c.readPages(ctx, request)
+		if connect.CodeOf(err) != connect.CodeAborted || request.GetPageToken() != "" || c.config.DisableRetries || time.Now().After(deadline) {
+			return result, err
+		}
+	}
+}
+
+func (c *Client) readPages(ctx context.Context, request *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
 	result, err := c.ReadTilePage(ctx, request)
 	for err == nil && result.NextPageToken != "" {
 		request = proto.CloneOf(request)
@@ -72,57 +83,6 @@ func appendPage(result, page *sheafv1.ReadTileResponse) {
 		}
 		result.Overlaps[index] = state
 	}
-}
-
-// tileRequest is a read of one tile.
-type tileRequest interface {
-	GetTile() string
-	GetTimeoutMs() uint32
-}
-
-// callTile calls the node that owns the request's tile, and retries transient failures.
-func callTile[R any](ctx context.Context, c *Client, request tileRequest, call func(context.Context, string) (R, error)) (R, error) {
-	return callWithRetries(ctx, c, func() (result R, err error) {
-		address, err := c.router.resolveTile(ctx, request.GetTile())
-		if err != nil {
-			return result, err
-		}
-		if result, err = callNode(ctx, c, address, toDuration(request.GetTimeoutMs()), call); suggestsStaleRoute(err) {
-			c.router.reportFailure(request.GetTile())
-		}
-		return result, err
-	})
-}
-
-func callWithRetries[R any](ctx context.Context, c *Client, attempt func() (R, error)) (result R, err error) {
-	deadline := time.Now().Add(c.config.RetryTimeout)
-	var backoff backoff
-	for {
-		if err := c.checkContext(ctx); err != nil {
-			return result, err
-		}
-		if result, err = attempt(); err == nil {
-			return result, nil
-		}
-		if suggestsStaleRoute(err) {
-			c.router.requestRefresh()
-		}
-		// For a read, aborted is an expired page token, which no retry repairs.
-		if c.config.DisableRetries || !isTransient(err) || connect.CodeOf(err) == connect.CodeAborted || time.Now().After(deadline) {
-			return result, err
-		}
-		if sleep(ctx, backoff.takeDelay()); ctx.Err() != nil {
-			return result, err
-		}
-	}
-}
-
-// callNode makes one attempt, which the node may spend requestTimeout on.
-func callNode[R any](ctx context.Context, c *Client, address string, requestTimeout time.Duration, call func(context.Context, string) (R, error)) (R, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+c.config.ResponseTimeout)
-	defer cancel()
-	result, err := call(ctx, address)
-	return result, normalizeError(ctx, err)
 }
 
 func toDuration(milliseconds uint32) time.Duration {

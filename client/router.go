@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -20,19 +21,30 @@ const (
 	// refreshInterval limits the topology requests that failures cause. A response for 2,000 nodes has
 	// about 200 kB.
 	refreshInterval = 250 * time.Millisecond
-	// refreshSampleSize nodes besides the seeds are asked, since the seeds may be down or, during a
-	// rolling restart, on an old generation.
+	// refreshSampleSize nodes and as many addresses of Config.Routes are asked besides the seeds, since those may
+	// be down or, during a rolling restart, on an old generation.
 	refreshSampleSize = 3
 	// hedgeDelay is the time after which a silent node is no longer the only one asked.
 	hedgeDelay = 100 * time.Millisecond
+	// probeTimeout is what a firewall in front of the nodes adds to the first refresh.
+	probeTimeout = 250 * time.Millisecond
 )
 
 // routeTable is immutable.
 type routeTable struct {
-	// topology is nil until a node has answered.
-	topology        *sheafv1.GetTopologyResponse
-	addressesByTile map[string]string
-	nodeAddresses   []string
+	// topology is nil until a node has answered. source is the address from which it came.
+	topology *sheafv1.GetTopologyResponse
+	source   string
+	// canReachNodes is false if the first source was a proxy, and its node did not answer at its own address.
+	canReachNodes bool
+	routesByTile  map[string]*route
+	// routesByAddress has an entry for each node, with the tiles that the node hosts.
+	routesByAddress map[string][]*route
+}
+
+func (t *routeTable) hasNode(address string) bool {
+	_, isListed := t.routesByAddress[address]
+	return isListed
 }
 
 type topologyReply struct {
@@ -41,74 +53,50 @@ type topologyReply struct {
 	err      error
 }
 
-// router maps tiles to addresses, following the highest topology generation that it has seen.
+// router holds the route of each tile, following the highest topology generation that it has seen.
 type router struct {
-	ctx            context.Context
-	config         Config
-	transport      *transport
-	routeAddresses []string
+	ctx    context.Context
+	client *Client
+	config Config
 
-	table   atomic.Pointer[routeTable]
-	fetches singleflight.Group
+	table        atomic.Pointer[routeTable]
+	ownerWatches sync.Map // address to *ownerWatch
+	fetches      singleflight.Group
 	// nextRefreshTime is when requestRefresh acts again, in nanoseconds since startTime.
 	nextRefreshTime atomic.Int64
 	startTime       time.Time
-	// bypassedTiles holds the tiles that use the topology's address instead of their entry of Config.Routes.
-	bypassedTiles sync.Map
 	// latestReply is the one that ended the latest successful refresh.
 	latestReply atomic.Pointer[topologyReply]
 }
 
-func newRouter(ctx context.Context, config Config, transport *transport) *router {
-	config.Routes = maps.Clone(config.Routes)
-	r := &router{ctx: ctx, config: config, transport: transport, startTime: time.Now()}
-	r.routeAddresses = slices.Compact(slices.Sorted(maps.Values(config.Routes)))
-	r.table.Store(&routeTable{addressesByTile: config.Routes, nodeAddresses: r.routeAddresses})
+func newRouter(client *Client) *router {
+	r := &router{ctx: client.ctx, client: client, config: client.config, startTime: time.Now()}
+	r.config.Routes = maps.Clone(r.config.Routes)
+	table := &routeTable{routesByTile: map[string]*route{}}
+	for tile, address := range r.config.Routes {
+		table.routesByTile[tile] = &route{router: r, tile: tile}
+		table.routesByTile[tile].setTarget(endpoint{address: address})
+	}
+	r.table.Store(table)
 	return r
 }
 
-// getAddress returns "" for an unknown tile.
-func (r *router) getAddress(tile string) string {
-	if address := r.config.Routes[tile]; address != "" {
-		if _, isBypassed := r.bypassedTiles.Load(tile); !isBypassed {
-			return address
+// resolveTile returns the tile's route. It refreshes the routes for an unknown tile, which a new generation
+// may have added.
+func (r *router) resolveTile(ctx context.Context, tile string) (*route, error) {
+	route := r.table.Load().routesByTile[tile]
+	if route == nil {
+		if err := r.refresh(ctx); err != nil {
+			return nil, fmt.Errorf("tile %q has no route: %w", tile, err)
+		}
+		if route = r.table.Load().routesByTile[tile]; route == nil {
+			return nil, newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
 		}
 	}
-	return r.table.Load().addressesByTile[tile]
-}
-
-// reportFailure refreshes the routes. A tile leaves its entry of Config.Routes, which may be a proxy, only
-// for an address that answers, and returns to it after the next failure.
-func (r *router) reportFailure(tile string) {
-	r.requestRefresh()
-	address := r.table.Load().addressesByTile[tile]
-	if _, wasBypassed := r.bypassedTiles.LoadAndDelete(tile); wasBypassed || r.config.Routes[tile] == "" || r.config.Routes[tile] == address {
-		return
+	if !route.isUsed.Load() {
+		route.markUsed()
 	}
-	r.fetches.DoChan(tile, func() (any, error) {
-		ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
-		defer cancel()
-		_, err := r.transport.getService(address).GetNodeStatus(ctx, &sheafv1.GetNodeStatusRequest{})
-		if err == nil {
-			r.bypassedTiles.Store(tile, true)
-		}
-		return nil, err
-	})
-}
-
-// resolveTile returns the address of the tile's node. It refreshes the routes for an unknown tile,
-// which a new generation may have added.
-func (r *router) resolveTile(ctx context.Context, tile string) (string, error) {
-	if address := r.getAddress(tile); address != "" {
-		return address, nil
-	}
-	if err := r.refresh(ctx); err != nil {
-		return "", fmt.Errorf("tile %q has no route: %w", tile, err)
-	}
-	if address := r.getAddress(tile); address != "" {
-		return address, nil
-	}
-	return "", newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
+	return route, nil
 }
 
 // requestRefresh starts a refresh in the background, unless one was requested within refreshInterval.
@@ -133,18 +121,19 @@ func (r *router) startRefresh() <-chan singleflight.Result {
 	return r.fetches.DoChan("", func() (any, error) { return nil, r.fetchTopology() })
 }
 
-// listCandidates returns a sample of the known nodes, and the seeds.
-func (r *router) listCandidates() []string {
-	nodes := r.table.Load().nodeAddresses
-	var candidates []string
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), refreshSampleSize)] {
-		candidates = append(candidates, nodes[index])
-	}
-	sample := slices.Clone(candidates)
-	// The topology's addresses may all be unreachable, so a few of Config.Routes stay candidates.
-	for _, seed := range slices.Concat(r.config.Seeds, r.routeAddresses[:min(len(r.routeAddresses), refreshSampleSize)]) {
-		if !slices.Contains(sample, seed) {
-			candidates = append(candidates, seed)
+func sampleAddresses(addresses []string) []string {
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), refreshSampleSize)]
+}
+
+// listCandidates returns a sample of the known nodes and of Config.Routes, and the seeds.
+func (r *router) listCandidates() (candidates []string) {
+	nodes := sampleAddresses(slices.Collect(maps.Keys(r.table.Load().routesByAddress)))
+	isListed := map[string]bool{}
+	for _, address := range slices.Concat(nodes, sampleAddresses(slices.Collect(maps.Values(r.config.Routes))), r.config.Seeds) {
+		if !isListed[address] {
+			candidates, isListed[address] = append(candidates, address), true
 		}
 	}
 	return candidates
@@ -161,7 +150,7 @@ func (r *router) fetchTopology() error {
 	for askedCount := 0; len(failures) < len(candidates); {
 		if askedCount < len(candidates) {
 			go func(address string) {
-				topology, err := r.transport.getService(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+				topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
 				replies <- topologyReply{address, topology, normalizeError(ctx, err)}
 			}(candidates[askedCount])
 			askedCount++
@@ -169,7 +158,7 @@ func (r *router) fetchTopology() error {
 		select {
 		case reply := <-replies:
 			if reply.err == nil {
-				r.adoptTopology(reply.topology)
+				r.adoptTopology(reply.address, reply.topology)
 				r.latestReply.Store(&reply)
 				return nil
 			}
@@ -183,21 +172,46 @@ func (r *router) fetchTopology() error {
 	return failures[0]
 }
 
-func (r *router) adoptTopology(topology *sheafv1.GetTopologyResponse) {
+func (r *router) adoptTopology(source string, topology *sheafv1.GetTopologyResponse) {
 	current := r.table.Load()
-	if current.topology != nil && topology.Generation <= current.topology.Generation {
+	if topology.Generation < current.topology.GetGeneration() {
 		return
 	}
-	// Config.Routes may be of a later generation than the response, so its other tiles stay.
-	table := &routeTable{topology: topology, addressesByTile: map[string]string{}}
-	maps.Copy(table.addressesByTile, r.config.Routes)
+	table := &routeTable{topology: topology, source: source, routesByTile: map[string]*route{}, routesByAddress: map[string][]*route{}}
 	addressesByNode := make(map[string]string, len(topology.Nodes))
 	for _, node := range topology.Nodes {
-		addressesByNode[node.Name] = node.ClientAddress
-		table.nodeAddresses = append(table.nodeAddresses, node.ClientAddress)
+		addressesByNode[node.Name], table.routesByAddress[node.ClientAddress] = node.ClientAddress, nil
 	}
-	for _, tile := range topology.Tiles {
-		table.addressesByTile[tile.Name] = addressesByNode[tile.Node]
+	table.canReachNodes = current.canReachNodes || table.hasNode(source) || r.probeNode(topology.Node, addressesByNode[topology.Node])
+	// A tile that the response lacks keeps its route: Config.Routes may be of a later generation, and a writer holds on to it.
+	maps.Copy(table.routesByTile, current.routesByTile)
+	replicaLists := make([][]string, len(topology.Tiles))
+	for index, tile := range topology.Tiles {
+		if table.routesByTile[tile.Name] == nil {
+			table.routesByTile[tile.Name] = &route{router: r, tile: tile.Name}
+			table.routesByTile[tile.Name].setTarget(endpoint{source, true})
+		}
+		for _, node := range tile.Replicas {
+			address := addressesByNode[node]
+			replicaLists[index] = append(replicaLists[index], address)
+			table.routesByAddress[address] = append(table.routesByAddress[address], table.routesByTile[tile.Name])
+		}
 	}
 	r.table.Store(table)
+	isNewGeneration := topology.Generation > current.topology.GetGeneration()
+	for index, tile := range topology.Tiles {
+		owner, epoch := addressesByNode[tile.Owner], tile.Epoch
+		if owner == "" {
+			epoch = 0
+		}
+		table.routesByTile[tile.Name].applyTopology(table, cmp.Or(owner, addressesByNode[tile.Node]), epoch, replicaLists[index], isNewGeneration)
+	}
+}
+
+// probeNode reports whether the named node answers at address.
+func (r *router) probeNode(name, address string) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
+	defer cancel()
+	status, err := r.client.Service(address).GetNodeStatus(ctx, &sheafv1.GetNodeStatusRequest{})
+	return err == nil && status.Node == name
 }

@@ -19,6 +19,7 @@ const maxReadHoldDelay = 50 * time.Millisecond
 type readKey struct {
 	tile, overlap string
 	timeoutMs     uint32
+	allowsStale   bool
 }
 
 // readGroup exists while reads of one key are open.
@@ -86,5 +87,5 @@ func (c *Client) runCall(ctx context.Context, key readKey, group *readGroup) (*s
 			delete(c.reads, key)
 		}
 	}()
-	return c.callReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: key.tile, Overlap: key.overlap, TimeoutMs: key.timeoutMs})
+	return c.callReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: key.tile, Overlap: key.overlap, TimeoutMs: key.timeoutMs, AllowStale: key.allowsStale})
 }

@@ -21,14 +21,18 @@ func (c *Client) GetTopology(ctx context.Context) (*sheafv1.GetTopologyResponse,
 	return c.router.table.Load().topology, nil
 }
 
-// GetAddress returns the client address of the node that owns the tile.
+// GetAddress returns the address to which the tile's calls go now: that of its owner, or of a proxy.
 func (c *Client) GetAddress(ctx context.Context, tile string) (string, error) {
-	return c.router.resolveTile(ctx, tile)
+	route, err := c.router.resolveTile(ctx, tile)
+	if err != nil {
+		return "", err
+	}
+	return route.target.Load().address, nil
 }
 
 // GetNodeStatus asks the node at address, in a single attempt.
 func (c *Client) GetNodeStatus(ctx context.Context, address string) (*sheafv1.GetNodeStatusResponse, error) {
-	return callNode(ctx, c, address, 0, func(ctx context.Context, address string) (*sheafv1.GetNodeStatusResponse, error) {
+	return callWithTimeout(ctx, c.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.GetNodeStatusResponse, error) {
 		return c.Service(address).GetNodeStatus(ctx, &sheafv1.GetNodeStatusRequest{})
 	})
 }
@@ -40,12 +44,12 @@ func (c *Client) GetClusterStatus(ctx context.Context, request *sheafv1.GetClust
 		request = &sheafv1.GetClusterStatusRequest{}
 	}
 	surveyFrom := func(address string) (*sheafv1.GetClusterStatusResponse, error) {
-		return callNode(ctx, c, address, surveyTimeoutFactor*toDuration(request.TimeoutMs),
-			func(ctx context.Context, address string) (*sheafv1.GetClusterStatusResponse, error) {
+		return callWithTimeout(ctx, surveyTimeoutFactor*toDuration(request.TimeoutMs)+c.config.ResponseTimeout,
+			func(ctx context.Context) (*sheafv1.GetClusterStatusResponse, error) {
 				return c.Service(address).GetClusterStatus(ctx, request)
 			})
 	}
-	return callWithRetries(ctx, c, func() (*sheafv1.GetClusterStatusResponse, error) {
+	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetClusterStatusResponse, error) {
 		// The refresh finds a node that answers now, and so avoids waiting for one that is paused.
 		if err := c.router.refresh(ctx); err != nil {
 			return nil, err

@@ -2,9 +2,9 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,27 +19,37 @@ import (
 //   - If a failed request may have committed, all failed requests are sent again with their sequences.
 //     The node returns the first result, applies the request, or refuses it as aborted.
 //   - Otherwise they all certainly had no effect, and return to the front of the queue for new
-//     sequences. One whose key a later request has written meanwhile fails instead.
+//     sequences. One whose key a later request may have written meanwhile fails instead, which
+//     happens only to a request with a precondition, or around one that was cancelled or invalid.
+//
+// When the tile's target is replaced, the attempts in flight end at once with an unknown outcome.
 type tileWriter struct {
 	client *Client
-	tile   string
+	route  *route
 
 	mutex     sync.Mutex
 	producers producerPool
+	// The attempts in flight went to target, on stream.
+	target    *target
 	stream    *writeStream
 	callCount uint64
+	// appliedCallIndex is that of the latest request that has, or may have, taken effect.
+	appliedCallIndex uint64
 	// queued holds the requests that wait for a sequence, and failed those that wait for a retry round.
 	queued       queue[*writeRequest]
 	failed       []*writeRequest
 	attemptCount int
 	isRetrying   bool
-	backoff      backoff
+	// hasSessions is set once a response has had a session.
+	hasSessions bool
+	backoff     backoff
 }
 
-func newTileWriter(client *Client, tile string) *tileWriter {
+func newTileWriter(client *Client, route *route) *tileWriter {
 	return &tileWriter{
 		client:    client,
-		tile:      tile,
+		backoff:   client.newBackoff(),
+		route:     route,
 		producers: producerPool{idPrefix: client.producerPrefix, pins: map[uint64]keyPin{}},
 	}
 }
@@ -48,11 +58,7 @@ func (w *tileWriter) submit(request *writeRequest) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.failed)+w.attemptCount >= limit {
-		return newCodedError(connect.CodeResourceExhausted, "tile %q has %d unfinished write requests (MaxQueuedWrites)", w.tile, limit)
-	}
-	if w.client.config.DisableRetries {
-		w.startAttempt(request)
-		return nil
+		return newCodedError(connect.CodeResourceExhausted, "tile %q has %d unfinished write requests (MaxQueuedWrites)", w.route.tile, limit)
 	}
 	w.callCount++
 	request.callIndex = w.callCount
@@ -62,34 +68,75 @@ func (w *tileWriter) submit(request *writeRequest) error {
 }
 
 func (w *tileWriter) sendQueued() {
-	for !w.isRetrying && w.queued.len() > 0 && w.producers.assignSequence(w.queued.peek()) {
+	for !w.isRetrying && w.queued.len() > 0 {
+		// abandonAttempts has ended, or will end, the attempts at a replaced target.
+		if w.attemptCount > 0 && w.target != w.route.target.Load() {
+			return
+		}
+		if !w.client.config.DisableRetries && !w.producers.assignSequence(w.queued.peek()) {
+			return
+		}
 		w.startAttempt(w.queued.pop())
 	}
 }
 
 func (w *tileWriter) startAttempt(request *writeRequest) {
 	// A request on a new stream must not pass those whose failure the old one has yet to report.
-	mayChangeStream := w.attemptCount == 0 || w.client.config.DisableRetries
-	if w.stream == nil || mayChangeStream && (w.stream.isClosed.Load() || w.stream.address != w.client.router.getAddress(w.tile)) {
-		w.stream = w.client.getWriteStream(w.client.router.getAddress(w.tile))
+	if w.attemptCount == 0 {
+		w.chooseStream()
 	}
 	w.attemptCount++
+	request.target = w.target
+	w.route.beginAttempt()
 	w.stream.enqueue(request)
 }
 
-// finishAttempt receives the outcome of an attempt. isRefused is meaningful if err is set.
-func (w *tileWriter) finishAttempt(request *writeRequest, results []*sheafv1.WriteResult, err error, isRefused bool) {
+func (w *tileWriter) chooseStream() {
+	current := w.route.target.Load()
+	if current != w.target {
+		context.AfterFunc(current.ctx, func() { w.abandonAttempts(current) })
+	}
+	if current != w.target || w.stream.isClosed.Load() {
+		w.target, w.stream = current, w.client.getWriteStream(current.endpoint)
+	}
+}
+
+// abandonAttempts stops waiting for a target that was replaced, which may never answer.
+func (w *tileWriter) abandonAttempts(replaced *target) {
+	w.mutex.Lock()
+	stream, isWaiting := w.stream, w.target == replaced && w.attemptCount > 0
+	w.mutex.Unlock()
+	if !isWaiting || w.client.ctx.Err() != nil {
+		return
+	}
+	// Without a producer no retry can tell an outcome, so the stream gets a moment to report it.
+	if w.client.config.DisableRetries {
+		if !stream.hasConnected.Load() {
+			stream.cancel(newReplacedError(replaced))
+		}
+		sleep(w.client.ctx, redirectTimeout)
+	}
+	abandoned := stream.abandonAttempts(func(request *writeRequest) bool { return request.target == replaced })
+	for _, request := range abandoned {
+		w.finishAttempt(request, nil, newReplacedError(replaced), false)
+	}
+}
+
+// finishAttempt receives the outcome of an attempt. response may be nil and isRefused is meaningful if err is set.
+func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.WriteResponse, err error, isRefused bool) {
+	w.route.endAttempt(request.target, response.GetSession(), err)
 	isFinished := true
 	w.mutex.Lock()
 	w.attemptCount--
+	w.hasSessions = w.hasSessions || response.GetSession() != ""
 	if err != nil {
 		// A refusal covers only its own attempt, but aborted says that the sequence never committed.
 		request.mayHaveCommitted = !isRefused || request.mayHaveCommitted && connect.CodeOf(err) != connect.CodeAborted
 		request.lastError = err
-		isFinished = w.client.config.DisableRetries || !isTransient(err)
-		if suggestsStaleRoute(err) {
-			w.client.router.reportFailure(w.tile)
-		}
+		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused
+	}
+	if err == nil || !isRefused {
+		w.appliedCallIndex = max(w.appliedCallIndex, request.callIndex)
 	}
 	if isFinished {
 		w.producers.releaseSequence(request, err == nil)
@@ -100,18 +147,18 @@ func (w *tileWriter) finishAttempt(request *writeRequest, results []*sheafv1.Wri
 	switch {
 	case w.attemptCount > 0:
 	case len(w.failed) > 0:
-		go w.runRetryRound(w.backoff.takeDelay())
+		go w.runRetryRound(w.backoff, w.target)
 	default:
 		w.isRetrying = false
 	}
 	if err == nil && !w.isRetrying {
-		w.backoff = backoff{}
+		w.backoff = w.client.newBackoff()
 	}
 	w.sendQueued()
 	w.mutex.Unlock()
 
 	if err == nil {
-		request.done(results, nil)
+		request.done(response.Results, nil)
 	} else if isFinished {
 		request.reportFailure()
 	}
@@ -119,11 +166,11 @@ func (w *tileWriter) finishAttempt(request *writeRequest, results []*sheafv1.Wri
 
 func (r *writeRequest) reportFailure() { r.done(nil, newWriteError(r.lastError, r.mayHaveCommitted)) }
 
-func (w *tileWriter) runRetryRound(delay time.Duration) {
-	sleep(w.client.ctx, delay)
+func (w *tileWriter) runRetryRound(retry backoff, called *target) {
+	retry.waitForRetry(w.client.ctx, called)
 
 	w.mutex.Lock()
-	now := time.Now()
+	w.backoff = retry
 	failed := w.failed
 	w.failed = nil
 	slices.SortFunc(failed, func(a, b *writeRequest) int { return cmp.Compare(a.callIndex, b.callIndex) })
@@ -132,7 +179,7 @@ func (w *tileWriter) runRetryRound(delay time.Duration) {
 	abandonIfExpired := func(request *writeRequest) bool {
 		if err := w.client.checkContext(request.ctx); err != nil {
 			request.lastError = err
-		} else if now.Before(request.deadline) {
+		} else if !w.client.hasExpired(request.deadline, cmp.Or(request.target, called)) {
 			return false
 		} else if request.lastError == nil {
 			request.lastError = cause
@@ -144,7 +191,7 @@ func (w *tileWriter) runRetryRound(delay time.Duration) {
 	failed = slices.DeleteFunc(failed, abandonIfExpired)
 	queued := slices.DeleteFunc(w.queued.takeAll(), abandonIfExpired)
 
-	if slices.ContainsFunc(failed, func(request *writeRequest) bool { return request.mayHaveCommitted }) {
+	if slices.ContainsFunc(failed, w.needsSameSequence) {
 		for _, request := range failed {
 			w.startAttempt(request)
 		}
@@ -163,11 +210,21 @@ func (w *tileWriter) runRetryRound(delay time.Duration) {
 	}
 }
 
+// needsSameSequence reports whether only a retry can tell the outcome of a failed request. One that has an
+// unfinished predecessor needs none for itself: it can have committed only if that has.
+func (w *tileWriter) needsSameSequence(request *writeRequest) bool {
+	for range request.listUnfinishedPredecessors {
+		// A node that returns no sessions ignores after_sequences.
+		return request.mayHaveCommitted && !w.hasSessions
+	}
+	return request.mayHaveCommitted
+}
+
 // requeueRefused queues requests that had no effect for new sequences, and returns those that it
 // cannot queue without reordering the writes of a key.
 func (w *tileWriter) requeueRefused(refused []*writeRequest) (overtaken []*writeRequest) {
 	for _, request := range refused {
-		if w.producers.isOvertaken(request) {
+		if request.mayHaveCommitted = false; w.isOvertaken(request) {
 			request.lastError = newCodedError(connect.CodeAborted,
 				"a later request wrote the same key before this one could be retried: %w", request.lastError)
 			overtaken = append(overtaken, request)
@@ -177,4 +234,9 @@ func (w *tileWriter) requeueRefused(refused []*writeRequest) (overtaken []*write
 		w.producers.releaseSequence(request, false)
 	}
 	return overtaken
+}
+
+// isOvertaken knows no keys under DisableRetries, and then counts every later request.
+func (w *tileWriter) isOvertaken(request *writeRequest) bool {
+	return w.producers.isOvertaken(request) || w.client.config.DisableRetries && w.appliedCallIndex > request.callIndex
 }

@@ -10,10 +10,12 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
@@ -34,10 +36,13 @@ type transport struct {
 	authorization string
 	callOptions   []connect.ClientOption
 	codec         connect.Codec
-	services      sync.Map // address to sheafv1connect.SheafServiceClient
+	services      sync.Map // endpoint to sheafv1connect.SheafServiceClient
 }
 
 func newTransport(config Config) (*transport, error) {
+	control := func(_, _ string, connection syscall.RawConn) error {
+		return setUserTimeout(connection, config.ResponseTimeout)
+	}
 	t := &transport{
 		scheme:      "http",
 		callOptions: config.CallOptions,
@@ -54,7 +59,7 @@ func newTransport(config Config) (*transport, error) {
 	}
 	t.upgrader = &http.Transport{
 		// The probes find a machine that lost power while the connection was idle.
-		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, KeepAliveConfig: net.KeepAliveConfig{
+		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, Control: control, KeepAliveConfig: net.KeepAliveConfig{
 			Enable: true, Idle: config.ResponseTimeout, Interval: time.Second, Count: 3,
 		}}).DialContext,
 		TLSHandshakeTimeout:   config.ResponseTimeout,
@@ -79,9 +84,19 @@ func newTransport(config Config) (*transport, error) {
 	return t, nil
 }
 
+// endpointClient sends requests with the headers of one endpoint.
+type endpointClient struct {
+	transport   *transport
+	destination endpoint
+}
+
 // Do implements connect.HTTPClient.
-func (t *transport) Do(request *http.Request) (*http.Response, error) {
-	t.authorize(request)
+func (c endpointClient) Do(request *http.Request) (*http.Response, error) {
+	c.transport.addHeaders(request, c.destination)
+	return c.transport.roundTrip(request)
+}
+
+func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
 	// TLS negotiates the protocol, and a request without GetBody is a bidirectional stream.
 	if t.scheme == "https" || request.GetBody == nil {
 		return t.pool.RoundTrip(request)
@@ -114,7 +129,10 @@ func (t *transport) closeIdleConnections() {
 	t.http1Pool.CloseIdleConnections()
 }
 
-func (t *transport) authorize(request *http.Request) {
+func (t *transport) addHeaders(request *http.Request, destination endpoint) {
+	if !destination.isGateway {
+		request.Header.Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
+	}
 	if t.authorization != "" {
 		request.Header.Set("Authorization", t.authorization)
 	}
@@ -128,14 +146,17 @@ func (t *transport) formatBaseURL(address string) string {
 var errUpgradeDeclined = errors.New("the node declined the upgrade")
 
 // upgrade opens a connection and switches it to protocol. ctx applies only until upgrade returns.
-func (t *transport) upgrade(ctx context.Context, address, path, protocol string) (io.ReadWriteCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(address)+path, nil)
+func (t *transport) upgrade(ctx context.Context, destination endpoint, path, protocol string) (io.ReadWriteCloser, error) {
+	if destination.isGateway {
+		return nil, errUpgradeDeclined // A node forwards nothing from an upgraded connection.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
-	t.authorize(request)
+	t.addHeaders(request, destination)
 	response, err := t.upgrader.RoundTrip(request)
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
 	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
@@ -147,16 +168,16 @@ func (t *transport) upgrade(ctx context.Context, address, path, protocol string)
 		return connection, nil
 	}
 	defer response.Body.Close()
-	t.http1Addresses.Store(address, true)
+	t.http1Addresses.Store(destination.address, true)
 	return nil, cmp.Or(decodeRefusal(response), errUpgradeDeclined)
 }
 
-func (t *transport) getService(address string) sheafv1connect.SheafServiceClient {
-	service, isCached := t.services.Load(address)
+func (t *transport) getService(destination endpoint) sheafv1connect.SheafServiceClient {
+	service, isCached := t.services.Load(destination)
 	if !isCached {
 		// Compression costs a node more CPU than the read itself.
-		service, _ = t.services.LoadOrStore(address, sheafv1connect.NewSheafServiceClient(
-			t, t.formatBaseURL(address), connect.WithAcceptCompression("gzip", nil, nil),
+		service, _ = t.services.LoadOrStore(destination, sheafv1connect.NewSheafServiceClient(
+			endpointClient{t, destination}, t.formatBaseURL(destination.address), connect.WithAcceptCompression("gzip", nil, nil),
 			connect.WithCodec(t.codec), connect.WithClientOptions(t.callOptions...)))
 	}
 	return service.(sheafv1connect.SheafServiceClient)

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
 // A node's defaults for a WatchRequest.
@@ -21,10 +24,11 @@ const (
 // Watch calls handle with each event of the requested overlaps, one at a time. It returns when ctx
 // ends, handle returns an error, or the node rejects the request, and never returns nil.
 //
-// When the connection fails or two heartbeats are missed, handle receives for each overlap an
-// unsettled event with the reason NODE_UNREACHABLE. Watch reconnects if the connection has failed, or
-// if no event follows within RetryTimeout (with DisableRetries it returns at once). The caller
-// keeps an overlap's cells until a snapshot replaces them.
+// When the connection fails, the tile changes its owner or two heartbeats are missed, handle receives for
+// each overlap an unsettled event with the reason NODE_UNREACHABLE. Watch resumes at a new owner at once.
+// It reconnects if the connection has failed, or if no event follows within RetryTimeout (with DisableRetries
+// it returns instead). The caller keeps an overlap's cells until a snapshot replaces them; none comes if
+// they are unchanged.
 //
 // An agreed event that has waited for longer than a heartbeat interval, in transit or behind a slow
 // handle, is delivered as unsettled with the reason TIMEOUT. The wait is counted from the stream's fastest
@@ -34,15 +38,20 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 	heartbeatInterval := toDuration(cmp.Or(request.HeartbeatIntervalMs, defaultHeartbeatIntervalMs))
 	// A response may be maxDelay late, because a heartbeat is a read and may take the read timeout.
 	maxDelay := max(heartbeatInterval, toDuration(cmp.Or(request.TimeoutMs, defaultReadTimeoutMs)))
-	w := watch{client: c, request: request, handle: handle, silenceTimeout: heartbeatInterval + maxDelay, unreported: map[string]struct{}{}}
-	for _, overlap := range request.Overlaps {
-		w.unreported[overlap] = struct{}{}
+	route, err := resolveWithRetries(ctx, c, request.Tile)
+	if err != nil {
+		return err
 	}
-	for {
+	w := watch{client: c, route: route, request: proto.CloneOf(request), handle: handle, silenceTimeout: heartbeatInterval + maxDelay, overlaps: map[string]*watchedOverlap{}}
+	for _, overlap := range request.Overlaps {
+		w.getOverlap(overlap)
+	}
+	for redirectDeadline := c.computeRetryDeadline(); ; {
+		called := route.target.Load()
 		w.clock = newWatchClock(maxDelay)
-		err := w.receiveEvents(ctx, c.config.ResponseTimeout)
+		err := w.receiveEvents(ctx, called, c.config.ResponseTimeout)
 		for err == nil {
-			err = w.receiveEvents(ctx, 0)
+			err = w.receiveEvents(ctx, called, 0)
 		}
 		if stopError := cmp.Or(w.handlerError, c.checkContext(ctx)); stopError != nil {
 			return stopError
@@ -50,27 +59,54 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 		if !isTransient(err) {
 			return err
 		}
+		route.reportFailure(called, err)
 		if w.reportUnreachable(); w.handlerError != nil {
 			return w.handlerError
 		}
-		c.router.reportFailure(request.Tile)
-		if c.config.DisableRetries {
+		if c.config.DisableRetries && (!isMisrouted(err) || c.hasExpired(redirectDeadline, called)) {
 			return err
 		}
-		sleep(ctx, w.backoff.takeDelay())
+		w.backoff.waitForRetry(ctx, called)
 	}
 }
 
 type watch struct {
-	client       *Client
-	request      *sheafv1.WatchRequest
-	handle       func(*sheafv1.WatchEvent) error
-	handlerError error
-	// unreported holds the overlaps whose last event was not NODE_UNREACHABLE.
-	unreported     map[string]struct{}
+	client *Client
+	route  *route
+	// request is a copy, whose ResumeDigests each stream updates.
+	request        *sheafv1.WatchRequest
+	handle         func(*sheafv1.WatchEvent) error
+	handlerError   error
+	overlaps       map[string]*watchedOverlap
 	backoff        backoff
 	silenceTimeout time.Duration
 	clock          watchClock
+}
+
+// watchedOverlap is what the caller has last been told of an overlap.
+type watchedOverlap struct {
+	digest        uint64
+	isUnreachable bool
+}
+
+func (w *watch) getOverlap(name string) *watchedOverlap {
+	overlap := w.overlaps[name]
+	if overlap == nil {
+		overlap = &watchedOverlap{digest: w.request.ResumeDigests[name]}
+		w.overlaps[name] = overlap
+	}
+	return overlap
+}
+
+func (w *watch) updateResumeDigests() {
+	if w.request.ResumeDigests == nil {
+		w.request.ResumeDigests = map[string]uint64{}
+	}
+	for name, overlap := range w.overlaps {
+		if w.request.ResumeDigests[name] = overlap.digest; overlap.digest == 0 {
+			delete(w.request.ResumeDigests, name)
+		}
+	}
 }
 
 // receiveEvents runs one stream until it fails. It returns nil if the stream must be replaced at once.
@@ -78,29 +114,29 @@ type watch struct {
 // Silence is reported at once, but the stream is kept: an overloaded node would have to send every
 // snapshot again on a new one. What follows a silence may have waited in transit, so it counts as
 // unsettled until a response's elapsed_ms shows that the stream has caught up.
-func (w *watch) receiveEvents(ctx context.Context, openTimeout time.Duration) error {
-	address, err := w.client.router.resolveTile(ctx, w.request.Tile)
-	if err != nil {
-		return err
-	}
+func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(w.client.ctx, cancel)()
+	defer context.AfterFunc(called.ctx, cancel)()
 	monitor := startWatchMonitor(w.silenceTimeout, openTimeout, w.client.config.RetryTimeout, cancel, func() {
+		w.route.suspectOwner()
 		if w.reportUnreachable(); w.handlerError != nil || w.client.config.DisableRetries {
 			cancel()
 		}
 	})
 	defer monitor.pause()
 	convertError := func(err error) error {
-		if ctx.Err() != nil {
-			return newCodedError(connect.CodeUnavailable, "node at %s missed two heartbeats", address)
+		if called.ctx.Err() != nil {
+			return newReplacedError(called)
+		} else if ctx.Err() != nil {
+			return newCodedError(connect.CodeUnavailable, "node at %s missed two heartbeats", called.address)
 		}
-		return cmp.Or(normalizeError(ctx, err), newCodedError(connect.CodeUnavailable, "node at %s ended the watch", address))
+		return cmp.Or(normalizeError(ctx, err), newCodedError(connect.CodeUnavailable, "node at %s ended the watch", called.address))
 	}
 
+	w.updateResumeDigests()
 	requestTime := time.Now()
-	stream, err := w.client.openWatch(ctx, address, w.request)
+	stream, err := openStream(ctx, w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
 	if err != nil {
 		return convertError(err)
 	}
@@ -111,7 +147,7 @@ func (w *watch) receiveEvents(ctx context.Context, openTimeout time.Duration) er
 	w.clock.startStream(requestTime, time.Now())
 	// joined holds the parts of a large event that have arrived. Each part is alone in its response.
 	var joined *sheafv1.WatchEvent
-	for stream.Receive() {
+	for isFirst := true; stream.Receive(); {
 		events := stream.Msg().Events
 		if joined != nil && len(events) > 0 {
 			events[0].Cells, events[0].Snapshot = append(joined.Cells, events[0].Cells...), joined.Snapshot
@@ -127,7 +163,10 @@ func (w *watch) receiveEvents(ctx context.Context, openTimeout time.Duration) er
 		}
 		elapsed := time.Duration(stream.Msg().ElapsedMs) * time.Millisecond
 		needsBaseline := w.clock.recordResponse(time.Now(), elapsed, slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
-		w.backoff = backoff{}
+		if isFirst {
+			isFirst, w.backoff = false, backoff{}
+			w.route.recordSuccess()
+		}
 		if w.deliverEvents(events); w.handlerError != nil || needsBaseline {
 			return w.handlerError
 		}
@@ -142,7 +181,7 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent) {
 			event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0
 			event.Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
 		}
-		w.unreported[event.Overlap] = struct{}{}
+		*w.getOverlap(event.Overlap) = watchedOverlap{digest: event.Digest}
 		if w.handlerError = w.handle(event); w.handlerError != nil {
 			return
 		}
@@ -150,7 +189,11 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent) {
 }
 
 func (w *watch) reportUnreachable() {
-	for _, overlap := range slices.Sorted(maps.Keys(w.unreported)) {
+	for _, overlap := range slices.Sorted(maps.Keys(w.overlaps)) {
+		if w.overlaps[overlap].isUnreachable {
+			continue
+		}
+		w.overlaps[overlap].isUnreachable = true
 		w.handlerError = w.handle(&sheafv1.WatchEvent{
 			Overlap: overlap,
 			Status:  sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED,
@@ -160,5 +203,4 @@ func (w *watch) reportUnreachable() {
 			return
 		}
 	}
-	clear(w.unreported)
 }

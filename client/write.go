@@ -47,8 +47,9 @@ func (c *Client) Write(ctx context.Context, tile string, writes ...*sheafv1.Writ
 // blocks only to look up a tile that has no route. The caller may reuse writes once it returns. The
 // end of ctx prevents further attempts; it does not interrupt one.
 //
-// Requests that write the same key of a tile take effect in the order of their calls. A request that
-// could only be retried out of that order fails with ErrRefused.
+// Requests that write the same key of a tile take effect in the order of their calls, also across
+// retries and changes of the tile's owner. A request with a precondition that could only be retried out of
+// that order fails with ErrRefused.
 func (c *Client) WriteAsync(ctx context.Context, tile string, writes []*sheafv1.Write, done WriteCallback) {
 	request, err := c.newWriteRequest(ctx, tile, writes)
 	if err == nil {
@@ -71,13 +72,19 @@ type writeRequest struct {
 	// keyHashes identifies the keys written. A collision only orders two independent requests.
 	keyHashes []uint64
 	// inlineKeyHash backs keyHashes for a single write.
-	inlineKeyHash [1]uint64
+	inlineKeyHash   [1]uint64
+	hasPrecondition bool
 
 	// callIndex orders the requests of a tile.
 	callIndex uint64
 	// producer is nil while the request has no sequence.
 	producer *producer
 	sequence uint64
+	// predecessors holds, for each key, the latest request that had a sequence when this one took its own.
+	predecessors      []*writeRequest
+	inlinePredecessor [1]*writeRequest
+	// target is that of the latest attempt.
+	target *target
 	// mayHaveCommitted is set while the outcome of an attempt is unknown.
 	mayHaveCommitted bool
 	lastError        error
@@ -98,10 +105,9 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	if size := len(request.body) + maxSequenceFieldsBytes; size > maxRequestBytes {
 		return nil, newCodedError(connect.CodeInvalidArgument, "request size is %d bytes, expected at most %d (4 MiB)", size, maxRequestBytes)
 	}
-	if c.config.DisableRetries {
+	if request.deadline = c.computeRetryDeadline(); c.config.DisableRetries {
 		return request, nil
 	}
-	request.deadline = time.Now().Add(c.config.RetryTimeout)
 	request.keyHashes = request.inlineKeyHash[:0]
 	if len(writes) > 1 {
 		request.keyHashes = make([]uint64, 0, len(writes))
@@ -109,6 +115,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	for _, write := range writes {
 		key := [3]string{write.GetStrip(), write.GetField(), write.GetKey()}
 		request.keyHashes = append(request.keyHashes, maphash.Comparable(keyHashSeed, key))
+		request.hasPrecondition = request.hasPrecondition || write.GetPrecondition() != nil
 	}
 	return request, nil
 }
@@ -128,22 +135,24 @@ func (c *Client) checkContext(ctx context.Context) error {
 func (c *Client) getTileWriter(ctx context.Context, tile string) (*tileWriter, error) {
 	writer, isCached := c.tileWriters.Load(tile)
 	if !isCached {
-		if _, err := c.router.resolveTile(ctx, tile); err != nil {
+		route, err := c.router.resolveTile(ctx, tile)
+		if err != nil {
 			return nil, err
 		}
-		writer, _ = c.tileWriters.LoadOrStore(tile, newTileWriter(c, tile))
+		route.isWritten.Store(true)
+		writer, _ = c.tileWriters.LoadOrStore(tile, newTileWriter(c, route))
 	}
 	return writer.(*tileWriter), nil
 }
 
-// getWriteStream returns the open stream to address, or opens one.
-func (c *Client) getWriteStream(address string) *writeStream {
+// getWriteStream returns the open stream to destination, or opens one.
+func (c *Client) getWriteStream(destination endpoint) *writeStream {
 	c.streamsMutex.Lock()
 	defer c.streamsMutex.Unlock()
-	stream := c.streams[address]
+	stream := c.streams[destination]
 	if stream == nil || stream.isClosed.Load() {
-		stream = openWriteStream(c.ctx, c.transport, address, c.config.ResponseTimeout)
-		c.streams[address] = stream
+		stream = openWriteStream(c.ctx, c.transport, destination, c.config.ResponseTimeout)
+		c.streams[destination] = stream
 	}
 	return stream
 }

@@ -55,7 +55,7 @@ func (s *writeStream) sendBatch(ctx context.Context, transport *transport, frame
 	}
 	request.Header.Set("Content-Type", "application/grpc")
 	request.Header.Set("Te", "trailers")
-	response, err := transport.Do(request)
+	response, err := endpointClient{transport, s.endpoint}.Do(request)
 	if err != nil {
 		return !isConnected.Load(), err
 	}

@@ -42,14 +42,15 @@ const (
 // and leave together, as in Nagle's algorithm. A node then handles one batch per round trip, with one
 // fsync and one set of peer messages, and a busier node gets larger batches (journal/batching.md).
 type writeStream struct {
-	address         string
-	responseTimeout time.Duration
-	cancel          context.CancelCauseFunc
-	isClosed        atomic.Bool
+	endpoint
+	responseTimeout        time.Duration
+	cancel                 context.CancelCauseFunc
+	isClosed, hasConnected atomic.Bool
 
-	mutex       sync.Mutex
-	hasUnsent   sync.Cond
-	unsent      bytes.Buffer
+	mutex     sync.Mutex
+	hasUnsent sync.Cond
+	unsent    bytes.Buffer
+	// unanswered has nil in place of an abandoned attempt.
 	unanswered  queue[*writeRequest]
 	closeError  error
 	answerCount uint64
@@ -65,8 +66,8 @@ type writeStream struct {
 	sampledCount uint64
 }
 
-func openWriteStream(ctx context.Context, transport *transport, address string, responseTimeout time.Duration) *writeStream {
-	s := &writeStream{address: address, responseTimeout: responseTimeout, roundTrip: minHeldRoundTrip}
+func openWriteStream(ctx context.Context, transport *transport, destination endpoint, responseTimeout time.Duration) *writeStream {
+	s := &writeStream{endpoint: destination, responseTimeout: responseTimeout, roundTrip: minHeldRoundTrip}
 	s.hasUnsent.L = &s.mutex
 	s.holdTimer = time.AfterFunc(maxHoldDelay, func() {
 		s.mutex.Lock()
@@ -85,7 +86,7 @@ func openWriteStream(ctx context.Context, transport *transport, address string, 
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		s.fail(convertConnectionError(address, err), isRefused)
+		s.fail(convertConnectionError(s.address, err), isRefused)
 	}()
 	return s
 }
@@ -110,6 +111,19 @@ func (s *writeStream) enqueue(request *writeRequest) {
 	if !s.isMonitored {
 		s.monitorProgress()
 	}
+}
+
+// abandonAttempts returns the selected unanswered requests, whose outcomes the stream then no longer reports.
+func (s *writeStream) abandonAttempts(isSelected func(*writeRequest) bool) (abandoned []*writeRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	requests := s.unanswered.list()
+	for index, request := range requests {
+		if request != nil && isSelected(request) {
+			abandoned, requests[index] = append(abandoned, request), nil
+		}
+	}
+	return abandoned
 }
 
 // release lets every unsent request leave. The caller holds the mutex.
@@ -162,7 +176,8 @@ func (s *writeStream) takeReleased(buffer []byte) int {
 
 // run carries the requests until it fails, and reports whether no unanswered request had an effect.
 func (s *writeStream) run(ctx context.Context, transport *transport) (isRefused bool, err error) {
-	connection, err := transport.upgrade(ctx, s.address, multiplex.WriteStreamPath, multiplex.WriteStreamProtocol)
+	connection, err := transport.upgrade(ctx, s.endpoint, multiplex.WriteStreamPath, multiplex.WriteStreamProtocol)
+	s.hasConnected.Store(true)
 	if errors.Is(err, errUpgradeDeclined) {
 		return s.sendBatches(ctx, transport)
 	} else if err != nil {
@@ -209,8 +224,10 @@ func (s *writeStream) receiveResponses(body io.Reader) (responseCount int, _ err
 			s.release()
 		}
 		s.mutex.Unlock()
-		isRefused := response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED
-		request.writer.finishAttempt(request, response.Results, decodeWriteError(&response), isRefused)
+		if request != nil {
+			isRefused := response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED
+			request.writer.finishAttempt(request, &response, decodeWriteError(&response), isRefused)
+		}
 	}
 }
 
@@ -223,6 +240,8 @@ func (s *writeStream) fail(err error, isRefused bool) {
 	requests := s.unanswered.takeAll()
 	s.mutex.Unlock()
 	for _, request := range requests {
-		request.writer.finishAttempt(request, nil, err, isRefused)
+		if request != nil {
+			request.writer.finishAttempt(request, nil, err, isRefused)
+		}
 	}
 }

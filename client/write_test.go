@@ -28,17 +28,20 @@ func checkWriteError(t *testing.T, err, expectedOutcome error, expectedCode conn
 	}
 }
 
-// Every key's history must equal its acknowledged requests in call order: nothing lost, duplicated or
-// reordered, and no effect of a refused request.
+// Every key's history must equal its requests in call order: nothing refused, lost, duplicated or reordered.
 func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 	const requestCount = 4000
 	for seed, keyCount := range []int{3, 200, 100_000} {
 		t.Run(fmt.Sprintf("%d keys", keyCount), func(t *testing.T) {
 			t.Parallel()
-			node := startFakeNode(t)
+			nodes := startFakeCluster(t, 3)
+			node := nodes[0]
 			faults, keys := rand.New(rand.NewPCG(uint64(seed), 1)), rand.New(rand.NewPCG(uint64(seed), 2))
 			node.update(func() {
 				node.chooseFault = func(*sheafv1.WriteRequest) fault {
+					if faults.IntN(400) == 0 {
+						go nodes[faults.IntN(len(nodes))].takeOwnership()
+					}
 					if faults.IntN(150) > 0 {
 						return faultNone
 					}
@@ -60,12 +63,10 @@ func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 			}
 			unfinished.Wait()
 
-			expected, refusedCount := map[string][]int64{}, 0
+			expected := map[string][]int64{}
 			for index, writes := range requests {
 				if outcomes[index] != nil {
-					checkWriteError(t, outcomes[index], client.ErrRefused, connect.CodeAborted)
-					refusedCount++
-					continue
+					t.Fatalf("request %d failed: %v", index, outcomes[index])
 				}
 				for _, write := range writes {
 					expected[write.Key] = append(expected[write.Key], int64(index))
@@ -75,9 +76,6 @@ func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 				if actual := node.getHistory(write.Key); !slices.Equal(actual, expected[write.Key]) {
 					t.Fatalf("key %s has history %v, expected %v", write.Key, actual, expected[write.Key])
 				}
-			}
-			if refusedCount > requestCount/20 {
-				t.Errorf("%d of %d requests were refused, expected only the few that were overtaken", refusedCount, requestCount)
 			}
 		})
 	}
@@ -155,35 +153,24 @@ func TestWriteToStoppedNodeIsRefused(t *testing.T) {
 }
 
 func TestWriteFollowsMovedNode(t *testing.T) {
-	first, second := startFakeNode(t), startFakeNode(t)
-	store := first.connect(t, client.Config{})
-	for index, owner := range []*fakeNode{first, second} {
-		first.setOwner(uint64(index+1), owner.address)
-		if _, err := store.Write(t.Context(), tileName, newWrite("k", 1)); err != nil {
-			t.Fatal(err)
-		}
-		if actual := owner.getHistory("k"); len(actual) != 1 {
-			t.Errorf("owner in generation %d has history %v, expected one write", index+1, actual)
-		}
+	seed := startFakeNode(t)
+	first := seed.startNode(t, "n0")
+	publishGeneration := func(generation uint64, node *fakeNode) {
+		seed.update(func() {
+			seed.topology = &sheafv1.GetTopologyResponse{Generation: generation, Tiles: seed.topology.Tiles, Nodes: []*sheafv1.NodeRoute{
+				{Name: "n0", ClientAddress: node.address}, {Name: "seed", ClientAddress: seed.address},
+			}}
+		})
+		node.takeOwnership()
 	}
-}
-
-func TestConfiguredRouteOutlastsFailures(t *testing.T) {
-	node, unreachable := startFakeNode(t), startFakeNode(t)
-	_ = unreachable.server.Close()
-	// The topology names an address that the client cannot reach.
-	node.update(func() {
-		node.topology.Nodes = append(node.topology.Nodes, &sheafv1.NodeRoute{Name: "n1", ClientAddress: unreachable.address})
-		node.topology.Tiles[0].Node = "n1"
-	})
-	store := node.connect(t, client.Config{Routes: map[string]string{tileName: node.address}})
-	if _, err := store.GetTopology(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	node.injectFaults(faultFailBeforeApply, faultDisconnectAfterApply)
-	if _, err := store.Write(t.Context(), tileName, newWrite("k", 1)); err != nil {
-		t.Fatal(err)
-	}
+	publishGeneration(2, first)
+	store := seed.connect(t, client.Config{})
+	checkWriteSucceeds(t, store, 1)
+	_ = first.server.Close()
+	second := seed.startNode(t, "n0")
+	publishGeneration(3, second)
+	checkWriteSucceeds(t, store, 2)
+	checkAddress(t, store, second.address)
 }
 
 func TestInvalidWritesAreRefusedLocally(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 
 const (
 	defaultClientAddress = "127.0.0.1:8000"
+	// commandRetryTimeout outlasts a failover, and lets a command report a lasting failure soon.
+	commandRetryTimeout = 3 * time.Second
 	// completionTimeout keeps the shell responsive when no node answers.
 	completionTimeout = 500 * time.Millisecond
 )
@@ -35,10 +37,8 @@ func (f *clientFlags) register(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("address", "topology")
 }
 
-// buildConfig turns retries off: a command reports a failure at once, and each run with retries would
-// add a producer that its node remembers permanently.
 func (f *clientFlags) buildConfig() (client.Config, error) {
-	config := client.Config{Seeds: f.addresses, CredentialsDirectory: credentialsDirectory, DisableRetries: true}
+	config := client.Config{Seeds: f.addresses, CredentialsDirectory: credentialsDirectory, RetryTimeout: commandRetryTimeout}
 	if f.topologyPath == "" {
 		for _, address := range f.addresses {
 			if strings.Contains(address, "/") {

@@ -74,6 +74,7 @@ func (f *statusFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	config.DisableRetries = true // The survey repeats by itself.
 	survey := statusSurvey{config: config, flags: f}
 	defer survey.close()
 	ctx, output := command.Context(), command.OutOrStdout()

@@ -19,7 +19,7 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch TILE [OVERLAP...]",
 		Short: "Follow the status and the changed cells of a tile's overlaps",
 		Long: "Follow the status and the changed cells of a tile's overlaps, all by default, until interrupted.\n\n" +
-			"The command reconnects when it loses the node. Heartbeats appear only with --json.",
+			"The command follows the tile to a new owner, and reconnects. Heartbeats appear only with --json.",
 		Example:           "  sheaf watch central west-central",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: flags.completeArguments(listTileNames),
@@ -32,7 +32,7 @@ func newWatchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.DisableRetries = false
+			config.RetryTimeout = 0 // The default keeps a silent stream longer, which spares an overloaded node the snapshots.
 			ctx, output := command.Context(), command.OutOrStdout()
 			store, err := connectWithHint(ctx, config)
 			if err != nil {

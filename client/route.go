@@ -1,0 +1,237 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// rerouteDelay is how long a tile's calls fail before the client doubts the topology, the epoch that it knows
+// and its path to the owner. A failover ends sooner, and so costs no node a topology response.
+const rerouteDelay = time.Second
+
+// endpoint is an address and the way in which it is called.
+type endpoint struct {
+	address string
+	// isGateway marks a proxy, a load balancer or a node that is asked to forward calls to the owner.
+	isGateway bool
+}
+
+// target is where a tile's calls go. Its ctx ends when another target replaces it or the client is closed.
+type target struct {
+	endpoint
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// route tracks the owner of one tile, and chooses between calling it directly and through a gateway.
+// A wrong choice costs only time, since a node answers only for the tiles that it owns (journal/client-failover.md).
+type route struct {
+	router *router
+	tile   string
+	target atomic.Pointer[target]
+	// isUsed is set from the tile's first call on, when the router follows its replicas.
+	isUsed atomic.Bool
+	// isWritten is set from the tile's first write on.
+	isWritten atomic.Bool
+
+	mutex sync.Mutex
+	// owner is the address of the owner with the highest epoch seen. It is "" until the topology lists the tile.
+	owner    string
+	epoch    uint64
+	replicas []string
+	// keepsGateway is set while the target is a proxy of Config.Routes that has not failed.
+	keepsGateway bool
+	// needsGateway makes the next topology refresh choose the address that answered it.
+	needsGateway bool
+	// failingSince is zero after a successful call.
+	failingSince time.Time
+	// session is the greatest that a write of the tile has returned.
+	session   string
+	suspicion suspicion
+}
+
+// setTarget interrupts the calls to the previous target. The caller holds the mutex.
+func (r *route) setTarget(next endpoint) {
+	previous := r.target.Load()
+	if previous != nil && previous.endpoint == next {
+		return
+	}
+	created := &target{endpoint: next}
+	created.ctx, created.cancel = context.WithCancel(r.router.ctx)
+	r.target.Store(created)
+	r.keepsGateway, r.needsGateway = false, false
+	r.restartSilence()
+	if previous != nil {
+		previous.cancel()
+	}
+}
+
+// applyTopology takes the tile's entry in the topology of table.
+func (r *route) applyTopology(table *routeTable, owner string, epoch uint64, replicas []string, isNewGeneration bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isFirst := r.owner == ""
+	if r.replicas = replicas; isFirst {
+		r.owner, r.epoch = owner, epoch
+	} else if isNewGeneration || epoch > r.epoch {
+		r.setOwner(owner, epoch)
+	}
+	configured := r.router.config.Routes[r.tile]
+	switch {
+	case isFirst && configured != "" && configured != owner && !slices.Contains(replicas, configured):
+		r.setTarget(endpoint{configured, true})
+		r.keepsGateway = !table.hasNode(configured)
+	case isFirst && (configured != "" || table.canReachNodes):
+		r.setTarget(endpoint{owner, false})
+	case isFirst || r.needsGateway && !r.router.isConnected(r.owner):
+		r.setTarget(endpoint{table.source, table.source != r.owner})
+	}
+	r.needsGateway = false
+	if r.isUsed.Load() {
+		r.followReplicas()
+	}
+}
+
+// markUsed starts following the tile's replicas.
+func (r *route) markUsed() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isUsed.Store(true); r.owner == "" {
+		r.router.requestRefresh()
+	}
+	r.followReplicas()
+}
+
+// followReplicas needs the mutex.
+func (r *route) followReplicas() {
+	r.router.followNodes(r.replicas)
+	if !r.keepsGateway && r.router.isConnected(r.owner) {
+		r.setTarget(endpoint{r.owner, false})
+	}
+}
+
+// offerOwner adopts an owner whose epoch is the highest so far, and reports whether it did.
+func (r *route) offerOwner(address string, epoch uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// Only the topology tells whether the target is a node or a proxy.
+	isNewer := r.owner != "" && address != "" && epoch > r.epoch
+	if isNewer {
+		r.setOwner(address, epoch)
+	}
+	return isNewer
+}
+
+// setOwner needs the mutex.
+func (r *route) setOwner(address string, epoch uint64) {
+	isChanged := address != r.owner
+	r.owner, r.epoch = address, epoch
+	if isChanged && (!r.target.Load().isGateway || r.router.isConnected(address)) {
+		r.setTarget(endpoint{address, false})
+	}
+}
+
+// handleConnected leaves the gateway if the node at address, which has just answered, is the owner.
+func (r *route) handleConnected(address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if address == r.owner && !r.keepsGateway {
+		r.setTarget(endpoint{address, false})
+	}
+}
+
+// beginAttempt starts the wait for a response. endAttempt must follow.
+func (r *route) beginAttempt() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.suspicion.attemptCount++; r.suspicion.attemptCount == 1 {
+		r.restartSilence()
+	}
+}
+
+// endAttempt takes the outcome of a call to called. session is that of a committed write, or "".
+func (r *route) endAttempt(called *target, session string, err error) {
+	r.mutex.Lock()
+	if r.suspicion.attemptCount--; r.suspicion.attemptCount == 0 {
+		r.suspicion.timer.Stop()
+	}
+	r.session = max(r.session, session)
+	if called == r.target.Load() && (err == nil || connect.IsWireError(err)) {
+		r.recordAnswer()
+	}
+	if err == nil {
+		r.failingSince = time.Time{}
+	}
+	r.mutex.Unlock()
+	if err != nil {
+		r.reportFailure(called, err)
+	}
+}
+
+// recordSuccess is for a call that is not an attempt.
+func (r *route) recordSuccess() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failingSince = time.Time{}
+}
+
+// reportFailure looks for a better target if err suggests that there is one.
+func (r *route) reportFailure(called *target, err error) {
+	if !suggestsStaleRoute(err) {
+		return
+	}
+	hintAddress, hintEpoch := getOwnerHint(err)
+	r.offerOwner(hintAddress, hintEpoch)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if called != r.target.Load() {
+		return
+	}
+	if r.failingSince.IsZero() {
+		r.failingSince = time.Now()
+	}
+	isLasting, isUnreachable := time.Since(r.failingSince) >= rerouteDelay, !connect.IsWireError(err)
+	if isLasting {
+		// The cluster may have been created anew, with lower epochs.
+		r.epoch, r.failingSince = 0, time.Now()
+	}
+	if isLasting || len(r.replicas) == 0 || called.isGateway && isUnreachable {
+		r.needsGateway = r.needsGateway || isUnreachable && len(r.replicas) > 0
+		r.router.requestRefresh()
+	}
+	switch {
+	case called.isGateway && (hintAddress == r.owner || isUnreachable && r.router.isConnected(r.owner)):
+		r.setTarget(endpoint{r.owner, false})
+	case r.epoch == 0 && r.owner != "" && hintAddress != "" && hintAddress != r.owner:
+		r.setOwner(hintAddress, hintEpoch)
+	default:
+		r.startLocating(minLocateTimeout)
+	}
+}
+
+func (r *route) getSession() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.session
+}
+
+// forgetSession drops session unless a write has replaced it.
+func (r *route) forgetSession(session string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.session == session {
+		r.session = ""
+	}
+}
+
+// listBackups returns the addresses of the replicas other than the owner.
+func (r *route) listBackups() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.replicas), func(address string) bool { return address == r.owner })
+}

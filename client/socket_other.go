@@ -1,0 +1,11 @@
+//go:build !linux
+
+package client
+
+import (
+	"syscall"
+	"time"
+)
+
+// setUserTimeout does nothing, since only Linux has TCP_USER_TIMEOUT.
+func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }

@@ -38,6 +38,8 @@ type route struct {
 	isUsed atomic.Bool
 	// isWritten is set from the tile's first write on.
 	isWritten atomic.Bool
+	// isFixed is set if the nodes are of a release without failover, which rejects after_sequences.
+	isFixed atomic.Bool
 
 	mutex sync.Mutex
 	// owner is the address of the owner with the highest epoch seen. It is "" until the topology lists the tile.
@@ -76,6 +78,7 @@ func (r *route) applyTopology(table *routeTable, owner string, epoch uint64, rep
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isFirst := r.owner == ""
+	r.isFixed.Store(len(replicas) == 0)
 	if r.replicas = replicas; isFirst {
 		r.owner, r.epoch = owner, epoch
 	} else if isNewGeneration || epoch > r.epoch {
@@ -83,7 +86,7 @@ func (r *route) applyTopology(table *routeTable, owner string, epoch uint64, rep
 	}
 	configured := r.router.config.Routes[r.tile]
 	switch {
-	case isFirst && configured != "" && configured != owner && !slices.Contains(replicas, configured):
+	case isFirst && configured != "" && !slices.Contains(replicas, configured) && (len(replicas) > 0 || !table.hasNode(configured)):
 		r.setTarget(endpoint{configured, true})
 		r.keepsGateway = !table.hasNode(configured)
 	case isFirst && (configured != "" || table.canReachNodes):
@@ -115,16 +118,14 @@ func (r *route) followReplicas() {
 	}
 }
 
-// offerOwner adopts an owner whose epoch is the highest so far, and reports whether it did.
-func (r *route) offerOwner(address string, epoch uint64) bool {
+// offerOwner adopts an owner whose epoch is the highest so far.
+func (r *route) offerOwner(address string, epoch uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// Only the topology tells whether the target is a node or a proxy.
-	isNewer := r.owner != "" && address != "" && epoch > r.epoch
-	if isNewer {
+	if r.owner != "" && address != "" && epoch > r.epoch {
 		r.setOwner(address, epoch)
 	}
-	return isNewer
 }
 
 // setOwner needs the mutex.

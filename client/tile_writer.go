@@ -40,9 +40,7 @@ type tileWriter struct {
 	failed       []*writeRequest
 	attemptCount int
 	isRetrying   bool
-	// hasSessions is set once a response has had a session.
-	hasSessions bool
-	backoff     backoff
+	backoff      backoff
 }
 
 func newTileWriter(client *Client, route *route) *tileWriter {
@@ -75,6 +73,9 @@ func (w *tileWriter) sendQueued() {
 		}
 		if !w.client.config.DisableRetries && !w.producers.assignSequence(w.queued.peek()) {
 			return
+		}
+		if w.route.isFixed.Load() {
+			w.queued.peek().predecessors = nil
 		}
 		w.startAttempt(w.queued.pop())
 	}
@@ -128,7 +129,6 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	isFinished := true
 	w.mutex.Lock()
 	w.attemptCount--
-	w.hasSessions = w.hasSessions || response.GetSession() != ""
 	if err != nil {
 		// A refusal covers only its own attempt, but aborted says that the sequence never committed.
 		request.mayHaveCommitted = !isRefused || request.mayHaveCommitted && connect.CodeOf(err) != connect.CodeAborted
@@ -191,7 +191,7 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target) {
 	failed = slices.DeleteFunc(failed, abandonIfExpired)
 	queued := slices.DeleteFunc(w.queued.takeAll(), abandonIfExpired)
 
-	if slices.ContainsFunc(failed, w.needsSameSequence) {
+	if slices.ContainsFunc(failed, (*writeRequest).needsSameSequence) {
 		for _, request := range failed {
 			w.startAttempt(request)
 		}
@@ -212,12 +212,11 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target) {
 
 // needsSameSequence reports whether only a retry can tell the outcome of a failed request. One that has an
 // unfinished predecessor needs none for itself: it can have committed only if that has.
-func (w *tileWriter) needsSameSequence(request *writeRequest) bool {
-	for range request.listUnfinishedPredecessors {
-		// A node that returns no sessions ignores after_sequences.
-		return request.mayHaveCommitted && !w.hasSessions
+func (r *writeRequest) needsSameSequence() bool {
+	for range r.listUnfinishedPredecessors {
+		return false
 	}
-	return request.mayHaveCommitted
+	return r.mayHaveCommitted
 }
 
 // requeueRefused queues requests that had no effect for new sequences, and returns those that it

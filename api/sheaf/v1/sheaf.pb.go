@@ -1011,7 +1011,9 @@ type ReadOverlapRequest struct {
 	// From a WriteResponse of this tile. An owner that holds that write answers even while it is cut off, unsettled.
 	Session string `protobuf:"bytes,5,opt,name=session,proto3" json:"session,omitempty"`
 	// If no confirmed owner answers, takes what any reachable replica has, unsettled.
-	AllowStale    bool `protobuf:"varint,6,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	AllowStale bool `protobuf:"varint,6,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// The read refreshes a display, and is left out of the latency histogram.
+	Passive       bool `protobuf:"varint,7,opt,name=passive,proto3" json:"passive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1086,13 @@ func (x *ReadOverlapRequest) GetSession() string {
 func (x *ReadOverlapRequest) GetAllowStale() bool {
 	if x != nil {
 		return x.AllowStale
+	}
+	return false
+}
+
+func (x *ReadOverlapRequest) GetPassive() bool {
+	if x != nil {
+		return x.Passive
 	}
 	return false
 }
@@ -1362,7 +1371,9 @@ type OverlapState struct {
 	// GetClusterStatus: the overlap's two tiles, coordinator first.
 	Tiles []string `protobuf:"bytes,8,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// GetClusterStatus: the messages exchanged on this overlap since the reporting node started.
-	MessageCount  uint64 `protobuf:"varint,9,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	MessageCount uint64 `protobuf:"varint,9,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	// GetClusterStatus with include_strips: the overlap's strips.
+	Strips        []string `protobuf:"bytes,10,rep,name=strips,proto3" json:"strips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1469,13 @@ func (x *OverlapState) GetMessageCount() uint64 {
 		return x.MessageCount
 	}
 	return 0
+}
+
+func (x *OverlapState) GetStrips() []string {
+	if x != nil {
+		return x.Strips
+	}
+	return nil
 }
 
 type ReadTileResponse struct {
@@ -3251,7 +3269,9 @@ type GetClusterStatusRequest struct {
 	// The response is never settled. It is meant for displays, not for decisions.
 	Passive bool `protobuf:"varint,4,opt,name=passive,proto3" json:"passive,omitempty"`
 	// Asks only for the state of the nodes and starts no round, so every overlap counts as unsettled.
-	NodesOnly     bool `protobuf:"varint,5,opt,name=nodes_only,json=nodesOnly,proto3" json:"nodes_only,omitempty"`
+	NodesOnly bool `protobuf:"varint,5,opt,name=nodes_only,json=nodesOnly,proto3" json:"nodes_only,omitempty"`
+	// Adds the names of its strips to each overlap.
+	IncludeStrips bool `protobuf:"varint,6,opt,name=include_strips,json=includeStrips,proto3" json:"include_strips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3317,6 +3337,13 @@ func (x *GetClusterStatusRequest) GetPassive() bool {
 func (x *GetClusterStatusRequest) GetNodesOnly() bool {
 	if x != nil {
 		return x.NodesOnly
+	}
+	return false
+}
+
+func (x *GetClusterStatusRequest) GetIncludeStrips() bool {
+	if x != nil {
+		return x.IncludeStrips
 	}
 	return false
 }
@@ -3604,7 +3631,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x120\n" +
 	"\tconflicts\x18\a \x03(\v2\x12.sheaf.v1.ConflictR\tconflicts\x124\n" +
 	"\roverlap_value\x18\b \x01(\v2\x0f.sheaf.v1.ValueR\foverlapValue\x12\x18\n" +
-	"\asettled\x18\t \x01(\bR\asettled\"\xbb\x01\n" +
+	"\asettled\x18\t \x01(\bR\asettled\"\xd5\x01\n" +
 	"\x12ReadOverlapRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x18\n" +
 	"\aoverlap\x18\x02 \x01(\tR\aoverlap\x12\x1d\n" +
@@ -3614,7 +3641,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"at_version\x18\x04 \x01(\x04R\tatVersion\x12\x18\n" +
 	"\asession\x18\x05 \x01(\tR\asession\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\xb6\x02\n" +
+	"allowStale\x12\x18\n" +
+	"\apassive\x18\a \x01(\bR\apassive\"\xb6\x02\n" +
 	"\x13ReadOverlapResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.sheaf.v1.OverlapStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -3639,7 +3667,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
 	"\asession\x18\a \x01(\tR\asession\x12\x1f\n" +
 	"\vallow_stale\x18\b \x01(\bR\n" +
-	"allowStale\"\xde\x02\n" +
+	"allowStale\"\xf6\x02\n" +
 	"\fOverlapState\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.sheaf.v1.OverlapStatusR\x06status\x12\x18\n" +
@@ -3649,7 +3677,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0fresidual_age_ms\x18\x06 \x01(\rR\rresidualAgeMs\x12%\n" +
 	"\x0econflict_count\x18\a \x01(\rR\rconflictCount\x12\x14\n" +
 	"\x05tiles\x18\b \x03(\tR\x05tiles\x12#\n" +
-	"\rmessage_count\x18\t \x01(\x04R\fmessageCountB\v\n" +
+	"\rmessage_count\x18\t \x01(\x04R\fmessageCount\x12\x16\n" +
+	"\x06strips\x18\n" +
+	" \x03(\tR\x06stripsB\v\n" +
 	"\t_residual\"\x94\x01\n" +
 	"\x10ReadTileResponse\x12$\n" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +
@@ -3803,7 +3833,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05tiles\x18\x10 \x03(\v2\x14.sheaf.v1.TileStatusR\x05tiles\x12(\n" +
 	"\x10owned_tile_count\x18\x11 \x01(\rR\x0eownedTileCount\x12%\n" +
 	"\x0efailover_count\x18\x12 \x01(\x04R\rfailoverCount\x12%\n" +
-	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\"\xc1\x01\n" +
+	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\"\xe8\x01\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +
@@ -3811,7 +3841,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\rinclude_nodes\x18\x03 \x01(\bR\fincludeNodes\x12\x18\n" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
-	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\"\x83\b\n" +
+	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x83\b\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +

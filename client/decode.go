@@ -33,6 +33,7 @@ const (
 	tagWatchEventResidual, tagWatchEventResidualAge = 7<<3 | fixed64Tag, 8<<3 | varintTag
 	tagWatchEventPartial, tagWatchEventDigest       = 9<<3 | varintTag, 10<<3 | fixed64Tag
 
+	tagWriteResponseOutcome, tagWriteResponseSession      = 2<<3 | varintTag, 4<<3 | bytesTag
 	tagWriteResponseResults, tagWatchResponseEvents       = 1<<3 | bytesTag, 1<<3 | bytesTag
 	tagReadOverlapResponseCells, tagReadTileResponseCells = 7<<3 | bytesTag, 1<<3 | bytesTag
 )
@@ -53,7 +54,7 @@ func (responseCodec) Unmarshal(data []byte, message any) error {
 	switch response := message.(type) {
 	case *sheafv1.WriteResponse:
 		response.Reset()
-		return decodeWithList(data, response, tagWriteResponseResults, &response.Results, decodeWriteResult)
+		return decodeWriteResponse(data, response)
 	case *sheafv1.WatchResponse:
 		response.Reset()
 		return decodeWithList(data, response, tagWatchResponseEvents, &response.Events, decodeWatchEvent)
@@ -131,6 +132,28 @@ func decodeWithList[E any](data []byte, message proto.Message, listTag uint64, l
 		data = rest
 	}
 	return mergeFields(otherFields)
+}
+
+func decodeWriteResponse(data []byte, response *sheafv1.WriteResponse) error {
+	for rest := data; len(rest) > 0; {
+		field, next, isDecoded := cutField(rest)
+		switch rest = next; {
+		case !isDecoded:
+		case field.tag == tagWriteResponseResults:
+			result, err := decodeWriteResult(field.content)
+			response.Results, isDecoded = append(response.Results, result), err == nil
+		case field.tag == tagWriteResponseOutcome:
+			response.Outcome = sheafv1.WriteOutcome(field.number)
+		case field.tag == tagWriteResponseSession:
+			response.Session, isDecoded = string(field.content), utf8.Valid(field.content)
+		default:
+			isDecoded = false
+		}
+		if !isDecoded {
+			return proto.Unmarshal(data, response)
+		}
+	}
+	return nil
 }
 
 func decodeWatchEvent(data []byte) (*sheafv1.WatchEvent, error) {

@@ -61,6 +61,15 @@ func (c *Client) WriteAsync(ctx context.Context, tile string, writes []*sheafv1.
 	}
 }
 
+// GetSession returns the session of this client's latest write to the tile, or "". The client's own reads carry it
+// by themselves; another client that puts it in a read sees that write too.
+func (c *Client) GetSession(tile string) string {
+	if route := c.router.table.Load().routesByTile[tile]; route != nil {
+		return route.getSession()
+	}
+	return ""
+}
+
 // writeRequest is one call of WriteAsync. After submit, its writer's mutex guards it.
 type writeRequest struct {
 	ctx      context.Context

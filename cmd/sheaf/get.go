@@ -21,6 +21,7 @@ var errReadUnsettled = errors.New("the result is not agreed (--require-agreed)")
 type getFlags struct {
 	clientFlags
 	overlap        string
+	session        string
 	atVersion      uint64
 	isLocal        bool
 	allowsStale    bool
@@ -69,6 +70,7 @@ func newGetCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.overlap, "overlap", "", "read this overlap of the tile, with its values in both coordinates")
 	command.Flags().Uint64Var(&flags.atVersion, "at-version", 0, "read a version of the overlap that was agreed in the last 5 s")
 	command.Flags().BoolVar(&flags.isLocal, "local", false, "ask no neighbour; no shared cell is then settled")
+	command.Flags().StringVar(&flags.session, "session", "", "see the write for which put --json printed this session, even at an owner that is cut off")
 	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false, "if no confirmed owner answers, show what any reachable replica has, unsettled")
 	command.Flags().BoolVar(&flags.requiresAgreed, "require-agreed", false, "exit with status 1 unless everything read is agreed")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 100*time.Millisecond, "time to wait for agreement")
@@ -80,7 +82,7 @@ func newGetCommand() *cobra.Command {
 
 func (f *getFlags) readOverlap(ctx context.Context, output io.Writer, store *client.Client, arguments []string, timeoutMs uint32) (isAgreed bool, err error) {
 	response, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{
-		Tile: arguments[0], Overlap: f.overlap, TimeoutMs: timeoutMs, AtVersion: f.atVersion, AllowStale: f.allowsStale,
+		Tile: arguments[0], Overlap: f.overlap, TimeoutMs: timeoutMs, AtVersion: f.atVersion, Session: f.session, AllowStale: f.allowsStale,
 	})
 	if err != nil {
 		return false, err
@@ -97,7 +99,7 @@ func (f *getFlags) readOverlap(ctx context.Context, output io.Writer, store *cli
 }
 
 func (f *getFlags) readTile(ctx context.Context, output io.Writer, store *client.Client, arguments []string, timeoutMs uint32) (isAgreed bool, err error) {
-	request := &sheafv1.ReadTileRequest{Tile: arguments[0], TimeoutMs: timeoutMs, Local: f.isLocal, AllowStale: f.allowsStale}
+	request := &sheafv1.ReadTileRequest{Tile: arguments[0], TimeoutMs: timeoutMs, Local: f.isLocal, Session: f.session, AllowStale: f.allowsStale}
 	switch len(arguments) {
 	case 2:
 		request.Strips = arguments[1:]

@@ -55,7 +55,9 @@ func (f *writeFlags) runWrite(command *cobra.Command, arguments []string, setVal
 		return err
 	}
 	if f.printsJSON {
-		return printMessageJSON(command.OutOrStdout(), &sheafv1.WriteResponse{Results: results, Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED})
+		return printMessageJSON(command.OutOrStdout(), &sheafv1.WriteResponse{
+			Results: results, Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: store.GetSession(arguments[0]),
+		})
 	}
 	rows := [][]string{{"VERSION", "SUPERSEDES"}}
 	for _, result := range results {

@@ -37,6 +37,9 @@ type TileOutage struct {
 type FaultResult struct {
 	// Tiles holds the tiles that the topology file puts on the fault's machine.
 	Tiles map[string]TileOutage `json:"tiles"`
+	// OwnedTileCount is the number of tiles that the machine owned just before the fault. It is below the
+	// number of Tiles if some had not returned since an earlier fault.
+	OwnedTileCount int `json:"owned_tile_count"`
 	// The rest covers the writes to all tiles, from this fault until the next one. SlowestWrite is the
 	// longest write-to-agreed of the load, with probes and wide strips left out.
 	FailedWriteCount int64         `json:"failed_write_count"`
@@ -54,6 +57,7 @@ func (f *FaultResult) merge(other FaultResult) {
 	for name, outage := range other.Tiles {
 		f.addTile(name, outage)
 	}
+	f.OwnedTileCount += other.OwnedTileCount
 	f.FailedWriteCount, f.SlowestWrite = f.FailedWriteCount+other.FailedWriteCount, max(f.SlowestWrite, other.SlowestWrite)
 }
 
@@ -84,8 +88,24 @@ func (r *run) sendOutageProbes(ctx context.Context) {
 		sender := r.newWriteSender(group.Done)
 		sender.probeNumber = int32(index + 1)
 		group.Go(func() { sender.probeFault(ctx, index, &group) })
+		for _, n := range r.nodes {
+			if n.machine == r.Faults[index].Machine {
+				group.Go(func() { r.countOwnedTiles(ctx, index, n) })
+			}
+		}
 	}
 	group.Wait()
+}
+
+func (r *run) countOwnedTiles(ctx context.Context, faultIndex int, n *node) {
+	if sleepUntil(ctx, r.startAt.Add(r.getWindowStart(r.Faults[faultIndex]))) != nil {
+		return
+	}
+	if status := r.getNodeStatus(ctx, n); status != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.result.Faults[faultIndex].OwnedTileCount += int(status.OwnedTileCount)
+	}
 }
 
 func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *sync.WaitGroup) {
@@ -148,7 +168,7 @@ func (r *Result) writeFaults(table io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\toutage: median tile\tworst tile\tbefore: worst tile\tfailed writes\tslowest write")
+	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tbefore: worst tile\tfailed writes\tslowest write")
 	for index, result := range r.Faults {
 		var healthy, outages []float64
 		for _, t := range result.Tiles {
@@ -156,7 +176,7 @@ func (r *Result) writeFaults(table io.Writer) {
 		}
 		median, worst := computeMedianAndMax(outages)
 		_, worstHealthy := computeMedianAndMax(healthy)
-		fmt.Fprintf(table, "%v\t%d\t%v\t%v\t%v\t%d\t%v\n", r.Workload.Faults[index], len(result.Tiles), median, worst, worstHealthy,
-			result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite))
+		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%d\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
+			median, worst, worstHealthy, result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite))
 	}
 }

@@ -200,6 +200,7 @@ func (r *Result) writeSummary(table io.Writer) {
 	}
 	fmt.Fprintf(table, "peer traffic\t%v packets/write (%s), %v bytes/write\n", summary.PacketsPerWrite, strings.Join(classes, ", "), summary.PeerBytesPerWrite)
 	fmt.Fprintf(table, "fsyncs\t%v per write\n", summary.FsyncsPerWrite)
+	fmt.Fprintf(table, "failovers\t%d, and %d handovers\n", r.sumUsage().FailoverCount, r.sumUsage().HandoverCount)
 	if r.Floor.ProbeCount > 0 {
 		fmt.Fprintf(table, "floor probes\t%d sent, %d lost; their fsyncs are %v%% of the nodes'\n",
 			r.Floor.ProbeCount, r.Floor.LostCount, 100*Figure(r.Floor.FsyncCount)/Figure(r.sumUsage().FsyncCount))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -161,11 +162,12 @@ func (r *run) reportProgress(format string, arguments ...any) {
 // connect returns a client. A nil codec selects the default.
 func (r *run) connect(ctx context.Context, retryTimeout time.Duration, codec connect.Codec) (*client.Client, error) {
 	config := client.Config{
-		Routes: map[string]string{}, CredentialsDirectory: r.options.CredentialsDirectory,
-		RetryTimeout: retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec,
+		CredentialsDirectory: r.options.CredentialsDirectory,
+		RetryTimeout:         retryTimeout, DisableRetries: retryTimeout == 0, Codec: codec,
 	}
-	for _, t := range r.model.tiles {
-		config.Routes[t.name] = t.node.address
+	// The shard's own nodes come first, so that the shards do not all ask one node for the topology.
+	for _, n := range slices.Concat(r.nodes, r.model.nodes) {
+		config.Seeds = append(config.Seeds, n.address)
 	}
 	return client.Connect(ctx, config)
 }

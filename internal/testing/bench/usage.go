@@ -24,6 +24,9 @@ func (t Traffic) add(other Traffic) Traffic {
 type Usage struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	FsyncCount uint64  `json:"fsync_count"`
+	// FailoverCount and HandoverCount are the tiles that the nodes took over, without and with a handover.
+	FailoverCount uint64 `json:"failover_count"`
+	HandoverCount uint64 `json:"handover_count"`
 	// Traffic is by class.
 	Traffic map[string]Traffic `json:"traffic"`
 }
@@ -31,6 +34,8 @@ type Usage struct {
 func (u *Usage) add(other Usage) {
 	u.CPUSeconds += other.CPUSeconds
 	u.FsyncCount += other.FsyncCount
+	u.FailoverCount += other.FailoverCount
+	u.HandoverCount += other.HandoverCount
 	for class, traffic := range other.Traffic {
 		if u.Traffic == nil {
 			u.Traffic = map[string]Traffic{}
@@ -56,10 +61,13 @@ type NodeUsage struct {
 
 // computeUsage returns the growth of the counters. They start at 0 in a restarted process.
 func computeUsage(before, after *sheafv1.GetNodeStatusResponse) Usage {
-	if after.CpuSeconds < before.CpuSeconds || after.FsyncCount < before.FsyncCount {
+	if after.CpuSeconds < before.CpuSeconds || after.FsyncCount < before.FsyncCount || after.FailoverCount < before.FailoverCount || after.HandoverCount < before.HandoverCount {
 		before = &sheafv1.GetNodeStatusResponse{}
 	}
-	usage := Usage{CPUSeconds: after.CpuSeconds - before.CpuSeconds, FsyncCount: after.FsyncCount - before.FsyncCount, Traffic: map[string]Traffic{}}
+	usage := Usage{
+		CPUSeconds: after.CpuSeconds - before.CpuSeconds, FsyncCount: after.FsyncCount - before.FsyncCount, Traffic: map[string]Traffic{},
+		FailoverCount: after.FailoverCount - before.FailoverCount, HandoverCount: after.HandoverCount - before.HandoverCount,
+	}
 	for _, current := range after.Traffic {
 		traffic := Traffic{current.SentPackets, current.SentBytes}
 		for _, previous := range before.Traffic {
@@ -86,6 +94,16 @@ func (r *run) sampleUsage(ctx context.Context) {
 	group.Wait()
 }
 
+// getNodeStatus returns nil after recording an error.
+func (r *run) getNodeStatus(ctx context.Context, n *node) *sheafv1.GetNodeStatusResponse {
+	status, err := r.store.GetNodeStatus(ctx, n.address)
+	if err != nil {
+		r.errors.addf("get the status of node %q: %v", n.name, err)
+		return nil
+	}
+	return status
+}
+
 func (r *run) sampleNode(ctx context.Context, n *node) {
 	interval := r.Duration
 	if r.options.SamplesEverySecond {
@@ -94,9 +112,8 @@ func (r *run) sampleNode(ctx context.Context, n *node) {
 	total := NodeUsage{Name: n.name, Machine: n.machine}
 	var previous *sheafv1.GetNodeStatusResponse
 	for elapsed := time.Duration(0); elapsed <= r.Duration && sleepUntil(ctx, r.startAt.Add(r.Warmup+elapsed)) == nil; elapsed += interval {
-		status, err := r.store.GetNodeStatus(ctx, n.address)
-		if err != nil {
-			r.errors.addf("get the status of node %q: %v", n.name, err)
+		status := r.getNodeStatus(ctx, n)
+		if status == nil {
 			continue
 		}
 		if previous != nil {

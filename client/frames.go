@@ -26,10 +26,11 @@ const frameHeaderBytes = 5
 
 const (
 	// The field numbers in sheaf.v1.WriteRequest. Protobuf allows appending fields to an encoded message.
-	producerIDField = 3
-	sequenceField   = 4
-	// maxSequenceFieldsBytes bounds the two fields with their tags.
-	maxSequenceFieldsBytes = 32
+	producerIDField     = 3
+	sequenceField       = 4
+	afterSequencesField = 5
+	// maxSequenceFieldsBytes bounds these fields with their tags.
+	maxSequenceFieldsBytes = 32 + producerWindow*(1+binary.MaxVarintLen64)
 	// maxResponseBytes bounds the allocation for a corrupt length. The results of 10,000 writes that
 	// each supersede 1,000 siblings are smaller.
 	maxResponseBytes = 1 << 30
@@ -42,6 +43,9 @@ func appendRequestFrame(buffer []byte, request *writeRequest) []byte {
 	if request.producer != nil {
 		buffer = protowire.AppendString(protowire.AppendTag(buffer, producerIDField, protowire.BytesType), request.producer.id)
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sequenceField, protowire.VarintType), request.sequence)
+		for predecessor := range request.listUnfinishedPredecessors {
+			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, afterSequencesField, protowire.VarintType), predecessor.sequence)
+		}
 	}
 	binary.BigEndian.PutUint32(buffer[start+1:], uint32(len(buffer)-start-frameHeaderBytes))
 	return buffer
@@ -79,25 +83,39 @@ func decodeWriteError(response *sheafv1.WriteResponse) error {
 		code = connect.CodeUnknown
 	}
 	err := connect.NewWireError(code, errors.New(response.Error.GetMessage()))
-	if address := response.Error.GetOwnerAddress(); address != "" {
-		err.Meta().Set(ownerHeader, address)
+	if address := response.Error.GetOwnerAddress(); address != "" || response.Error.GetNotOwner() {
+		err.Meta().Set(sheafv1.NotOwnerHeader, "true")
+		err.Meta().Set(sheafv1.OwnerHeader, address)
+		err.Meta().Set(sheafv1.EpochHeader, strconv.FormatUint(response.Error.OwnerEpoch, 10))
 	}
 	return err
 }
 
-// decodeStreamEnd returns why the node ended the call, and whether it rejected the call as a whole.
-func decodeStreamEnd(response *http.Response) (isRefused bool, err error) {
-	getField := func(name string) string { return cmp.Or(response.Trailer.Get(name), response.Header.Get(name)) }
-	number, _ := strconv.ParseUint(getField("Grpc-Status"), 10, 32)
+// measureFrame returns the size of the first frame of data.
+func measureFrame(data []byte) int { return frameHeaderBytes + int(binary.BigEndian.Uint32(data[1:])) }
+
+func getResponseField(response *http.Response, name string) string {
+	return cmp.Or(response.Trailer.Get(name), response.Header.Get(name))
+}
+
+func describeResponse(response *http.Response) string {
+	message, _ := url.PathUnescape(getResponseField(response, "Grpc-Message"))
+	return cmp.Or(message, "HTTP status "+response.Status)
+}
+
+// decodeRefusal returns an error if a node or a proxy has rejected the call as a whole, and a retry would not help.
+func decodeRefusal(response *http.Response) error {
+	number, _ := strconv.ParseUint(getResponseField(response, "Grpc-Status"), 10, 32)
 	code := connect.Code(number)
-	message, _ := url.PathUnescape(getField("Grpc-Message"))
-	message = cmp.Or(message, "HTTP status "+response.Status)
 	switch {
 	case code == connect.CodeUnauthenticated || response.StatusCode == http.StatusUnauthorized:
-		return true, newCodedError(connect.CodeUnauthenticated, "%s", message)
+		code = connect.CodeUnauthenticated
 	case code == connect.CodePermissionDenied || response.StatusCode == http.StatusForbidden:
-		return true, newCodedError(connect.CodePermissionDenied, "%s", message)
+		code = connect.CodePermissionDenied
+	case response.StatusCode == http.StatusRequestEntityTooLarge:
+		code = connect.CodeInvalidArgument
 	default:
-		return false, fmt.Errorf("write stream ended: %s", message)
+		return nil
 	}
+	return newCodedError(code, "%s", describeResponse(response))
 }

@@ -7,18 +7,28 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
-// transport opens HTTP/2 connections to nodes and authenticates requests.
+// maxIdleHTTP1ConnectionCount is the number of concurrent calls through a proxy that need no new connection.
+const maxIdleHTTP1ConnectionCount = 64
+
+// transport opens connections to nodes and authenticates requests.
 type transport struct {
 	pool *http.Transport
+	// http1Pool serves the addresses in http1Addresses: proxies without TLS that do not accept HTTP/2.
+	http1Pool      *http.Transport
+	http1Addresses sync.Map
 	// upgrader speaks HTTP/1.1, for connections that then switch to another protocol.
 	upgrader *http.Transport
 	scheme   string
@@ -26,10 +36,13 @@ type transport struct {
 	authorization string
 	callOptions   []connect.ClientOption
 	codec         connect.Codec
-	services      sync.Map // address to sheafv1connect.SheafServiceClient
+	services      sync.Map // endpoint to sheafv1connect.SheafServiceClient
 }
 
 func newTransport(config Config) (*transport, error) {
+	control := func(_, _ string, connection syscall.RawConn) error {
+		return setUserTimeout(connection, config.ResponseTimeout)
+	}
 	t := &transport{
 		scheme:      "http",
 		callOptions: config.CallOptions,
@@ -38,6 +51,7 @@ func newTransport(config Config) (*transport, error) {
 			DialContext:         (&net.Dialer{Timeout: config.ResponseTimeout}).DialContext,
 			TLSHandshakeTimeout: config.ResponseTimeout,
 			DisableCompression:  true,
+			MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount,
 			Protocols:           new(http.Protocols),
 			// Without pings, a connection to a machine that lost power would stay in the pool.
 			HTTP2: &http.HTTP2Config{SendPingTimeout: config.ResponseTimeout, PingTimeout: config.ResponseTimeout},
@@ -45,13 +59,14 @@ func newTransport(config Config) (*transport, error) {
 	}
 	t.upgrader = &http.Transport{
 		// The probes find a machine that lost power while the connection was idle.
-		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, KeepAliveConfig: net.KeepAliveConfig{
+		DialContext: (&net.Dialer{Timeout: config.ResponseTimeout, Control: control, KeepAliveConfig: net.KeepAliveConfig{
 			Enable: true, Idle: config.ResponseTimeout, Interval: time.Second, Count: 3,
 		}}).DialContext,
 		TLSHandshakeTimeout:   config.ResponseTimeout,
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,
 	}
+	t.http1Pool = &http.Transport{DialContext: t.pool.DialContext, DisableCompression: true, MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount}
 	if config.CredentialsDirectory == "" {
 		t.pool.Protocols.SetUnencryptedHTTP2(true)
 		return t, nil
@@ -64,57 +79,105 @@ func newTransport(config Config) (*transport, error) {
 	// the tiles that it does not own.
 	t.pool.TLSClientConfig, t.upgrader.TLSClientConfig = loaded.NewTLSConfig(""), loaded.NewTLSConfig("")
 	t.pool.Protocols.SetHTTP2(true)
+	t.pool.Protocols.SetHTTP1(true)
 	t.scheme, t.authorization = "https", "Bearer "+loaded.Token
 	return t, nil
 }
 
-// Do implements connect.HTTPClient.
-func (t *transport) Do(request *http.Request) (*http.Response, error) {
-	t.authorize(request)
-	return t.pool.RoundTrip(request)
+// endpointClient sends requests with the headers of one endpoint.
+type endpointClient struct {
+	transport   *transport
+	destination endpoint
 }
 
-func (t *transport) authorize(request *http.Request) {
+// Do implements connect.HTTPClient.
+func (c endpointClient) Do(request *http.Request) (*http.Response, error) {
+	c.transport.addHeaders(request, c.destination)
+	return c.transport.roundTrip(request)
+}
+
+func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
+	// TLS negotiates the protocol, and a request without GetBody is a bidirectional stream.
+	if t.scheme == "https" || request.GetBody == nil {
+		return t.pool.RoundTrip(request)
+	}
+	if _, isHTTP1 := t.http1Addresses.Load(request.URL.Host); isHTTP1 {
+		return t.http1Pool.RoundTrip(request)
+	}
+	response, err := t.pool.RoundTrip(request)
+	isWrite := strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure)
+	if err == nil || isWrite || isDialError(err) || request.Context().Err() != nil {
+		return response, err
+	}
+	request = request.Clone(request.Context())
+	if request.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	if response, err = t.http1Pool.RoundTrip(request); err == nil {
+		t.http1Addresses.Store(request.URL.Host, true)
+	}
+	return response, err
+}
+
+func isDialError(err error) bool {
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && failure.Op == "dial"
+}
+
+func (t *transport) closeIdleConnections() {
+	t.pool.CloseIdleConnections()
+	t.http1Pool.CloseIdleConnections()
+}
+
+func (t *transport) addHeaders(request *http.Request, destination endpoint) {
+	if !destination.isGateway {
+		request.Header.Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
+	}
 	if t.authorization != "" {
 		request.Header.Set("Authorization", t.authorization)
 	}
 }
 
-func (t *transport) formatBaseURL(address string) string { return t.scheme + "://" + address }
-
-// dial opens a connection outside the pool.
-func (t *transport) dial(ctx context.Context, address string) (*http.ClientConn, error) {
-	return t.pool.NewClientConn(ctx, t.scheme, address)
+func (t *transport) formatBaseURL(address string) string {
+	return (&url.URL{Scheme: t.scheme, Host: address}).String() // escapes an IPv6 zone
 }
 
-// errUpgradeDeclined means that the node answered an upgrade request with an ordinary response.
+// errUpgradeDeclined means that the address accepts only ordinary calls, as most proxies do.
 var errUpgradeDeclined = errors.New("the node declined the upgrade")
 
 // upgrade opens a connection and switches it to protocol. ctx applies only until upgrade returns.
-func (t *transport) upgrade(ctx context.Context, address, path, protocol string) (io.ReadWriteCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(address)+path, nil)
+func (t *transport) upgrade(ctx context.Context, destination endpoint, path, protocol string) (io.ReadWriteCloser, error) {
+	if destination.isGateway {
+		return nil, errUpgradeDeclined // A node forwards nothing from an upgraded connection.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
-	t.authorize(request)
+	t.addHeaders(request, destination)
 	response, err := t.upgrader.RoundTrip(request)
-	if err != nil {
+	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
+	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
+		return nil, errUpgradeDeclined
+	} else if err != nil {
 		return nil, err
 	}
 	if connection, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
 		return connection, nil
 	}
-	return nil, errors.Join(errUpgradeDeclined, response.Body.Close())
+	defer response.Body.Close()
+	t.http1Addresses.Store(destination.address, true)
+	return nil, cmp.Or(decodeRefusal(response), errUpgradeDeclined)
 }
 
-func (t *transport) getService(address string) sheafv1connect.SheafServiceClient {
-	service, isCached := t.services.Load(address)
+func (t *transport) getService(destination endpoint) sheafv1connect.SheafServiceClient {
+	service, isCached := t.services.Load(destination)
 	if !isCached {
 		// Compression costs a node more CPU than the read itself.
-		service, _ = t.services.LoadOrStore(address, sheafv1connect.NewSheafServiceClient(
-			t, t.formatBaseURL(address), connect.WithAcceptCompression("gzip", nil, nil),
+		service, _ = t.services.LoadOrStore(destination, sheafv1connect.NewSheafServiceClient(
+			endpointClient{t, destination}, t.formatBaseURL(destination.address), connect.WithAcceptCompression("gzip", nil, nil),
 			connect.WithCodec(t.codec), connect.WithClientOptions(t.callOptions...)))
 	}
 	return service.(sheafv1connect.SheafServiceClient)

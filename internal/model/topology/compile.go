@@ -40,21 +40,30 @@ func Compile(file *File) (*Topology, error) {
 
 // LoadTopology reads, parses and compiles the topology file at path.
 func LoadTopology(path string) (*Topology, error) {
-	file, err := Load(path)
-	if invalid, isInvalid := errors.AsType[*ValidationError](err); isInvalid && invalid.knownProperties != nil {
-		// An unknown property does not hide the file's other errors.
-		v := newValidator(invalid.knownProperties)
-		v.checkStrips(v.reportOpenLoops)
-		return nil, fmt.Errorf("%s: %w", path, slices.Concat(invalid.Problems, v.problems).asError())
-	}
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := Compile(file)
+	compiled, err := ParseTopology(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return compiled, nil
+}
+
+// ParseTopology parses and compiles the content of a topology file.
+func ParseTopology(data []byte) (*Topology, error) {
+	file, err := Parse(data)
+	if invalid, isInvalid := errors.AsType[*ValidationError](err); isInvalid && invalid.knownProperties != nil {
+		// An unknown property does not hide the file's other errors.
+		v := newValidator(invalid.knownProperties)
+		v.checkStrips(v.reportOpenLoops)
+		return nil, slices.Concat(invalid.Problems, v.problems).asError()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Compile(file)
 }
 
 // newValidator runs the checks that look at one entry at a time.
@@ -121,7 +130,7 @@ func (t *Topology) buildRoutes() {
 	t.Routes = make([]Route, len(t.File.Tiles))
 	for index, tile := range t.File.Tiles {
 		node := t.NodesByName[tile.Node]
-		t.Routes[index] = Route{ID: NewTileID(tile.Name), Tile: tile.Name, Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location}
+		t.Routes[index] = Route{ID: NewTileID(tile.Name), Tile: tile.Name, Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location, Labels: tile.Labels}
 	}
 	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
 	t.RoutesByTile, t.RoutesByID = make(map[string]*Route, len(t.Routes)), make(map[cell.TileID]*Route, len(t.Routes))

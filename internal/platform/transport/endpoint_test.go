@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -282,6 +283,27 @@ func TestWrongCredentialsAreRejected(t *testing.T) {
 	}
 }
 
+func TestOtherProtocolVersionIsRefusedAndLoggedOnce(t *testing.T) {
+	for source := range 2 {
+		n := newTestNetwork(t)
+		var log strings.Builder
+		n.endpoints[0].logger, n.endpoints[1].protocolVersion = slog.New(slog.NewTextHandler(&log, nil)), protocolVersion-1
+		for range 3 * queueTimeout / minRetransmitInterval {
+			n.send(source, "secret")
+			n.expectReceived(1 - source)
+			n.advanceClock(minRetransmitInterval)
+		}
+		for index, e := range n.endpoints {
+			if p := e.peers[topology.NodeID(2-index)]; len(p.sessions)+len(p.unconfirmedSessions) > 0 {
+				t.Errorf("sender %d: endpoint %d has a session", source, index)
+			}
+		}
+		if actual := log.String(); strings.Count(actual, "stop of the whole cluster") != 1 || !strings.Contains(actual, "peer=n1") {
+			t.Errorf("sender %d: log is %q, expected one record that names n1 and the stop of the whole cluster", source, actual)
+		}
+	}
+}
+
 func TestQueueIsBoundedAndExpires(t *testing.T) {
 	n := newTestNetwork(t)
 	var expected []string
@@ -327,7 +349,7 @@ func TestHostNameIsResolvedAgainAfterSilence(t *testing.T) {
 		n.advanceClock(0)
 	}
 	n.send(0, "before")
-	completeLookup(1, lookupResult{peer: 2, address: n.addresses[1]})
+	completeLookup(1, lookupResult{peer: 2, addresses: addressPair{n.addresses[1]}})
 	n.expectReceived(1, "before")
 
 	n.send(0, "unanswered")
@@ -340,7 +362,7 @@ func TestHostNameIsResolvedAgainAfterSilence(t *testing.T) {
 	n.restart(1)
 	n.advanceClock(silenceTimeout)
 	n.send(0, "lost")
-	completeLookup(3, lookupResult{peer: 2, address: n.addresses[1]})
+	completeLookup(3, lookupResult{peer: 2, addresses: addressPair{n.addresses[1]}})
 	n.expectReceived(1)
 	n.expectConnected()
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,7 +18,7 @@ import (
 const (
 	// idleConnectionTimeout keeps connections while someone polls, and frees them afterwards.
 	idleConnectionTimeout = 30 * time.Second
-	// connectTimeout ends a connection attempt, which outlives the call that started it. It is short
+	// connectTimeout ends a TLS handshake, which outlives the call that started it. It is short
 	// so that the kernel's backoff does not hide a healed network. pingTimeout does the same for an
 	// established connection that has been silent for as long.
 	connectTimeout = 2 * time.Second
@@ -33,7 +34,7 @@ type peerClient struct {
 }
 
 // newPeerClient returns a client of the node at address, which speaks cleartext if tlsConfig is nil.
-func newPeerClient(address string, dial dialFunction, tlsConfig *tls.Config) *peerClient {
+func newPeerClient(address string, dial DialFunction, tlsConfig *tls.Config) *peerClient {
 	transport := &http.Transport{
 		DialContext:         dial.dialHedged,
 		TLSClientConfig:     tlsConfig,
@@ -42,14 +43,14 @@ func newPeerClient(address string, dial dialFunction, tlsConfig *tls.Config) *pe
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 	}
-	scheme := "https://"
+	baseURL := url.URL{Scheme: "https", Host: address} // String escapes an IPv6 zone
 	if tlsConfig == nil {
-		scheme = "http://"
+		baseURL.Scheme = "http"
 	}
 	transport.Protocols.SetHTTP2(tlsConfig != nil)
 	transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
 	client := &peerClient{transport: transport}
-	client.SurveyServiceClient = sheafv1connect.NewSurveyServiceClient(client, scheme+address,
+	client.SurveyServiceClient = sheafv1connect.NewSurveyServiceClient(client, baseURL.String(),
 		connect.WithReadMaxBytes(maxReportBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return client
 }

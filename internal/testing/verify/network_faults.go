@@ -17,6 +17,8 @@ const (
 	longCutDuration      = 6500 * time.Millisecond
 	longCutShare         = 0.15
 	minIsolationDuration = 2 * time.Second
+	// unreadPartitionDuration is the length of the last partition, which no reader helps to repair.
+	unreadPartitionDuration = 700 * time.Millisecond
 )
 
 // severeConditions are several times worse than degraded conditions.
@@ -31,6 +33,12 @@ func (i *injector) splitNodes(current *injection, firstCount int) history.Cut {
 		firstCount = 1 + current.random.IntN(len(names)-1)
 	}
 	return history.Cut{Senders: names[:firstCount], Receivers: names[firstCount:]}
+}
+
+// separateNodes returns the cut from the named nodes to all others.
+func (i *injector) separateNodes(names []string) history.Cut {
+	others := slices.DeleteFunc(i.cluster.Nodes().Names(), func(name string) bool { return slices.Contains(names, name) })
+	return history.Cut{Senders: names, Receivers: others}
 }
 
 func addReverseCut(cut history.Cut) []history.Cut {
@@ -52,12 +60,17 @@ func (i *injector) isolateNode(ctx context.Context, current *injection) error {
 	return nil
 }
 
-func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
+// applyCuts adds cuts to the network and to current, and returns the function that heals the network.
+func (i *injector) applyCuts(current *injection, cuts []history.Cut) (heal func()) {
 	current.Cuts = cuts
 	for _, cut := range cuts {
 		i.cluster.Network().CutOneWay(cut.Senders, cut.Receivers)
 	}
-	defer i.cluster.Network().Heal()
+	return i.cluster.Network().Heal
+}
+
+func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
+	defer i.applyCuts(current, cuts)()
 	if current.random.Float64() < longCutShare {
 		minDuration = longCutDuration
 	}
@@ -65,8 +78,24 @@ func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []hist
 }
 
 func (i *injector) degradeNetwork(ctx context.Context, current *injection) error {
+	current.Lossy = true
 	i.cluster.Network().SetConditions(severeConditions)
 	defer i.cluster.Network().SetConditions(i.baseConditions)
 	i.holdFault(ctx, current, time.Second, maxCutDuration)
 	return nil
+}
+
+// endWritesInPartition calls stopWriters inside a last partition, so that gossip alone has to repair that.
+func (i *injector) endWritesInPartition(ctx context.Context, stopWriters func()) {
+	if !i.isSelected("partition") {
+		stopWriters()
+		return
+	}
+	i.injectOrReport(ctx, newRandom(i.options.Seed, streamLastPartition), faultType{"partition", func(i *injector, ctx context.Context, current *injection) error {
+		defer i.applyCuts(current, addReverseCut(i.splitNodes(current, 0)))()
+		i.holdFault(ctx, current, unreadPartitionDuration, unreadPartitionDuration)
+		stopWriters()
+		current.Until = i.history.Now()
+		return nil
+	}})
 }

@@ -36,12 +36,12 @@ func TestDurable(t *testing.T) {
 			opaque := s.write(west, firstKey, 2).loseResponse()
 			s.finishEqual(newCell(s.write(west, firstKey, 3, opaque)))
 		}},
-		{"a write does not supersede what its tile showed", []Rule{RuleSupersedes}, func(s *scenario) {
+		{"a write does not supersede what its tile showed", []Rule{RuleSupersedes, RuleSupersedesReturned}, func(s *scenario) {
 			s.readLocal(west, newCell(s.write(central, firstKey, 1)))
 			s.write(west, firstKey, 2)
 		}},
-		{"a wiped tile no longer holds what it learned", nil, func(s *scenario) {
-			s.readLocal(west, newCell(s.write(central, firstKey, 1)))
+		{"a wiped tile no longer holds what only its neighbour returned", nil, func(s *scenario) {
+			s.readOverlap(central, 1, newCell(s.write(central, firstKey, 1)))
 			s.wipe(west)
 			s.write(west, firstKey, 2)
 		}},
@@ -120,14 +120,24 @@ func TestAgreed(t *testing.T) {
 			s.readOverlap(west, 1, newCell(s.write(west, firstKey, 1)))
 			s.readLocal(central)
 		}},
-		{"with external faults, a restart may have been a wipe", nil, func(s *scenario) {
-			s.header.ExternalFaults = true
+		{"a new epoch may lack a learned cell in an unsettled read", nil, func(s *scenario) {
 			s.readOverlap(west, 1, newCell(s.write(west, firstKey, 1)))
+			s.changeOwner(central, east, func() {})
 			s.readLocal(central)
 		}},
-		{"with external faults, one incarnation keeps what it held", []Rule{RuleHeld}, func(s *scenario) {
+		{"a new epoch agrees without a cell that the tile showed", []Rule{RuleHeld}, func(s *scenario) {
+			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
+			s.changeOwner(central, east, func() {})
+			s.readOverlap(west, 1)
+		}},
+		{"with external faults, a restart may have been a wipe", nil, func(s *scenario) {
 			s.header.ExternalFaults = true
-			s.proveRunning(central)
+			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
+			s.changeOwner(central, east, func() {})
+			s.readOverlap(west, 1)
+		}},
+		{"with external faults, one epoch keeps what it held", []Rule{RuleHeld}, func(s *scenario) {
+			s.header.ExternalFaults = true
 			s.readOverlap(west, 1, newCell(s.write(west, firstKey, 1)))
 			s.readLocal(central)
 		}},
@@ -160,6 +170,30 @@ func TestReadYourWrites(t *testing.T) {
 			second := s.write(central, lineKey, 2, s.write(west, lineKey, 1))
 			s.readLocal(west, newCell(s.write(east, lineKey, 3, second)))
 		}},
+		{"a write after a wipe does not supersede what its tile returned", []Rule{RuleSupersedesReturned}, func(s *scenario) {
+			s.readLocal(west, newCell(s.write(central, firstKey, 3)))
+			s.wipe(west)
+			s.write(west, firstKey, 1)
+		}},
+		{"a write does not supersede what an unsettled watch event listed", []Rule{RuleSupersedesReturned}, func(s *scenario) {
+			s.openWatch(0, newCell(s.write(central, firstKey, 3)))
+			s.write(west, firstKey, 1)
+		}},
+		{"a write was sent before its tile returned the other", nil, func(s *scenario) {
+			read := s.readLocal(west, newCell(s.write(central, firstKey, 3)))
+			s.write(west, firstKey, 1).record.Start = read.Start
+		}},
+		{"a returned value is shown over a write with a lost response", []Rule{RuleOlderValue}, func(s *scenario) {
+			older := s.write(central, "tunnel/peak/k1", 3)
+			s.readLocal(west, newCell(older))
+			s.wipe(west)
+			s.readLocal(west, newCell(older, s.write(west, "tunnel/peak/k1", 1).loseResponse()))
+		}},
+		{"a value is shown over its indirect successor", []Rule{RuleOlderValue}, func(s *scenario) {
+			const peakKey = "line/peak/k1"
+			first := s.write(west, peakKey, 3)
+			s.readLocal(west, newCell(first, s.write(east, peakKey, 1, s.write(central, peakKey, 2, first))))
+		}},
 		{"a newer timestamp does not supersede", []Rule{RuleReadYourWrites}, func(s *scenario) {
 			s.write(west, firstKey, 1)
 			s.readLocal(west, newCell(s.write(central, firstKey, 2)))
@@ -191,9 +225,9 @@ func TestRefusal(t *testing.T) {
 		{"a write appears after its commit timeout", []Rule{RuleNoEffect}, func(s *scenario) {
 			s.readLocal(west, newCell(s.write(west, firstKey, 1).timeOut()))
 		}},
-		{"a wipe revives a write after its commit timeout", nil, func(s *scenario) {
+		{"a new owner revives a write after its commit timeout", nil, func(s *scenario) {
 			w := s.write(west, firstKey, 1).timeOut()
-			s.wipe(west)
+			s.changeOwner(west, east, func() {})
 			s.readLocal(west, newCell(w))
 		}},
 		{"a running node fails a write late", []Rule{RuleFailureDeadline}, func(s *scenario) {

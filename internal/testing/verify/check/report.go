@@ -17,32 +17,38 @@ type Rule string
 
 // The rules. docs/verification.md states each one.
 const (
-	RuleSecondMachine     Rule = "P1 second machine"
-	RuleNeverLost         Rule = "P1 never lost"
-	RuleSupersedes        Rule = "P1 supersedes"
-	RuleConvergent        Rule = "P2 convergent"
-	RuleKnownWrite        Rule = "P2 known write"
-	RuleIdentical         Rule = "P3a identical"
-	RuleHeld              Rule = "P3a held"
-	RuleFresh             Rule = "P3b fresh"
-	RuleChain             Rule = "P3c chain"
-	RuleReadYourWrites    Rule = "P4 read your writes"
-	RuleFailureDeadline   Rule = "P5 fails within 2 s"
-	RuleRefusalDeadline   Rule = "P5 refused within 100 ms"
-	RuleNoEffect          Rule = "P5 no effect"
-	RuleCells             Rule = "cells"
-	RuleSettledFlag       Rule = "settled flag"
-	RuleStatus            Rule = "status"
-	RuleAtVersion         Rule = "atVersion"
-	RuleWatch             Rule = "watch"
-	RuleWatchSilence      Rule = "watch silence"
-	RuleSequence          Rule = "sequence"
-	RulePrecondition      Rule = "precondition"
-	RuleAtomicity         Rule = "atomicity"
-	RuleErrors            Rule = "errors"
-	RuleClusterStatus     Rule = "cluster status"
-	RuleRecovery          Rule = "recovery"
-	RuleSufficientHistory Rule = "sufficient history"
+	RuleSecondMachine      Rule = "P1 second machine"
+	RuleNeverLost          Rule = "P1 never lost"
+	RuleSupersedes         Rule = "P1 supersedes"
+	RuleConvergent         Rule = "P2 convergent"
+	RuleKnownWrite         Rule = "P2 known write"
+	RuleIdentical          Rule = "P3a identical"
+	RuleHeld               Rule = "P3a held"
+	RuleFresh              Rule = "P3b fresh"
+	RuleChain              Rule = "P3c chain"
+	RuleReadYourWrites     Rule = "P4 read your writes"
+	RuleSupersedesReturned Rule = "P4 supersedes returned"
+	RuleOlderValue         Rule = "P4 no older value"
+	RuleFailureDeadline    Rule = "P5 fails within 2 s"
+	RuleRefusalDeadline    Rule = "P5 refused within 100 ms"
+	RuleNoEffect           Rule = "P5 no effect"
+	RuleAvailable          Rule = "P8 available"
+	RuleOneOwner           Rule = "P9 one owner"
+	RuleSession            Rule = "session"
+	RuleCells              Rule = "cells"
+	RuleSettledFlag        Rule = "settled flag"
+	RuleStatus             Rule = "status"
+	RuleAtVersion          Rule = "atVersion"
+	RuleWatch              Rule = "watch"
+	RuleWatchSilence       Rule = "watch silence"
+	RuleSequence           Rule = "sequence"
+	RuleReusedSequence     Rule = "reused sequence"
+	RulePrecondition       Rule = "precondition"
+	RuleAtomicity          Rule = "atomicity"
+	RuleErrors             Rule = "errors"
+	RuleClusterStatus      Rule = "cluster status"
+	RuleRecovery           Rule = "recovery"
+	RuleSufficientHistory  Rule = "sufficient history"
 )
 
 const (
@@ -79,6 +85,15 @@ type Report struct {
 	AgreedReads       int `json:"agreed_reads"`
 	WatchEvents       int `json:"watch_events"`
 	AgreedWatchEvents int `json:"agreed_watch_events"`
+	// OwnerChanges counts the times that a tile's responses came from another node than before, and
+	// NotOwnerRefusals the calls that a node refused because it did not own the tile.
+	OwnerChanges     int `json:"owner_changes"`
+	NotOwnerRefusals int `json:"not_owner_refusals"`
+	// UnconfirmedReads counts the answers to reads with a session or allowStale that did not prove an owner.
+	UnconfirmedReads int `json:"unconfirmed_reads"`
+	// RegressedReads counts the unsettled reads that lacked another tile's write which an earlier epoch of the
+	// tile held, although no disk was lost.
+	RegressedReads int `json:"regressed_reads"`
 	// RunningReads counts the ReadOverlap calls whose two tiles were running and connected throughout, and
 	// RunningAgreedReads those of them that were agreed.
 	RunningReads       int `json:"running_reads"`
@@ -106,7 +121,8 @@ func newReport(seed uint64) *Report {
 		RuleSecondMachine, RuleNeverLost, RuleSupersedes, RuleConvergent, RuleKnownWrite, RuleIdentical, RuleHeld,
 		RuleFresh, RuleChain, RuleReadYourWrites, RuleFailureDeadline, RuleRefusalDeadline, RuleNoEffect, RuleCells,
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
-		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory,
+		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
+		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}
@@ -179,6 +195,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		r.AcknowledgedWrites, r.WriteAttempts, r.CommitTimeouts, r.UnknownRequests)
 	fmt.Fprintf(table, "reads\t%d, of which %d agreed\n", r.Reads, r.AgreedReads)
 	fmt.Fprintf(table, "watch events\t%d, of which %d agreed\n", r.WatchEvents, r.AgreedWatchEvents)
+	fmt.Fprintf(table, "owners\t%d changes; %d calls refused by a node that was not the owner; %d unconfirmed reads\n",
+		r.OwnerChanges, r.NotOwnerRefusals, r.UnconfirmedReads)
+	fmt.Fprintf(table, "regressed reads\t%d unsettled reads lacked a learned write that an earlier epoch held\n", r.RegressedReads)
 	fmt.Fprintf(table, "late conflicts\t%d of %d cells listed a write whose indirect successor they also listed\n",
 		r.LateConflicts, r.Rules[RuleCells].Judged)
 	if r.RunningReads > 0 {

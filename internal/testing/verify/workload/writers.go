@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
@@ -24,16 +25,18 @@ const (
 	// among the 128 results that a tile keeps.
 	maxUnresolved = 48
 
-	lateRetryShare    = 0.03
-	conditionalShare  = 0.1
-	invalidShare      = 0.02
-	readAfterAckShare = 0.2
+	lateRetryShare      = 0.03
+	reusedSequenceShare = 0.02
+	conditionalShare    = 0.1
+	invalidShare        = 0.02
+	readAfterAckShare   = 0.2
 )
 
 type writeStyle int
 
 const (
-	// styleAnonymous sends each request once, with no producer, so some outcomes stay unknown.
+	// styleAnonymous sends each request once, with no producer, so some outcomes stay unknown. It does not wait
+	// for the previous response.
 	styleAnonymous writeStyle = iota
 	styleUnary
 	styleStream
@@ -47,39 +50,60 @@ type producer struct {
 	random   *rand.Rand
 	id       string
 	sequence uint64
-	// remembered holds recent requests for late retries; unresolved holds those with an unknown outcome.
-	remembered, unresolved []*sheafv1.WriteRequest
-	stream                 *writeStream
+	// remembered holds recent requests for late retries, acknowledged those of them that committed, and
+	// unresolved those with an unknown outcome.
+	remembered, acknowledged, unresolved []*sheafv1.WriteRequest
+	stream                               *writeStream
 }
 
 func (p *producer) run(ctx, readContext context.Context) {
-	defer p.closeStream()
-	repeatAtRate(ctx, p.random, p.workload.options.WritesPerSecond/float64(len(p.workload.producers)), func() int {
-		if remaining := quietPeriod - p.workload.history.Now()%quietPeriod; remaining < quietDuration {
-			Sleep(ctx, remaining)
-		}
-		requests := []*sheafv1.WriteRequest{p.chooseRequest(ctx)}
-		var failures []*history.Failure
-		if p.style == styleStream {
-			for range p.random.IntN(maxPipelined) {
-				requests = append(requests, p.chooseRequest(ctx))
+	writesPerSecond := p.workload.options.WritesPerSecond / float64(len(p.workload.producers))
+	if p.style == styleAnonymous {
+		startAtRate(ctx, p.random, writesPerSecond, func(random *rand.Rand) {
+			if p.workload.findQuietTime() == 0 {
+				(&producer{workload: p.workload, target: p.target, random: random}).sendRequests(ctx, readContext)
 			}
-			failures = p.sendPipelined(ctx, requests)
-		} else {
-			failures = append(failures, p.send(ctx, requests[0]))
-		}
-		for index, request := range requests {
-			p.noteOutcome(request, failures[index])
-		}
-		last := len(requests) - 1
-		if failures[last] == nil && readContext.Err() == nil && p.random.Float64() < readAfterAckShare {
-			p.workload.readAfterWrite(ctx, p.random, p.target, requests[last].GetWrites()[0])
-		}
-		if failures[last] != nil && failures[last].Code == connect.CodeUnavailable {
-			return 0
-		}
-		return len(requests)
+		})
+		return
+	}
+	defer p.closeStream()
+	repeatAtRate(ctx, p.random, writesPerSecond, func() int {
+		Sleep(ctx, p.workload.findQuietTime())
+		return p.sendRequests(ctx, readContext)
 	})
+}
+
+// findQuietTime returns how long the writers must still rest.
+func (w *Workload) findQuietTime() time.Duration {
+	if remaining := quietPeriod - w.history.Now()%quietPeriod; remaining < quietDuration {
+		return remaining
+	}
+	return 0
+}
+
+// sendRequests sends one request, or several on a stream, and returns their number, or 0 if the tile is unavailable.
+func (p *producer) sendRequests(ctx, readContext context.Context) int {
+	requests := []*sheafv1.WriteRequest{p.chooseRequest(ctx)}
+	var failures []*history.Failure
+	if p.style == styleStream {
+		for range p.random.IntN(maxPipelined) {
+			requests = append(requests, p.chooseRequest(ctx))
+		}
+		failures = p.sendPipelined(ctx, requests)
+	} else {
+		failures = append(failures, p.send(ctx, requests[0]))
+	}
+	for index, request := range requests {
+		p.noteOutcome(request, failures[index])
+	}
+	last := len(requests) - 1
+	if failures[last] == nil && readContext.Err() == nil && p.random.Float64() < readAfterAckShare {
+		p.workload.readAfterWrite(ctx, p.random, p.target, requests[last].GetWrites()[0])
+	}
+	if failures[last] != nil && failures[last].Code == connect.CodeUnavailable {
+		return 0
+	}
+	return len(requests)
 }
 
 // chooseRequest returns a retry or a new request. New requests overtake some unresolved ones on purpose.
@@ -91,8 +115,13 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 		return Choose(p.random, p.remembered)
 	}
 	request := &sheafv1.WriteRequest{Tile: p.target.Name, Writes: p.workload.createWrites(p.random, p.target)}
+	if len(p.acknowledged) > 0 && p.random.Float64() < reusedSequenceShare {
+		p.reuseSequence(request)
+		return request
+	}
 	if p.random.Float64() < invalidShare {
-		p.invalidate(request)
+		// The valid writes must then have no effect either.
+		request.Writes = append(request.Writes, p.workload.createInvalidWrite(p.random, p.target))
 		return request
 	}
 	if p.random.Float64() < conditionalShare {
@@ -101,24 +130,42 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 	if p.style != styleAnonymous {
 		p.sequence += 1 + p.random.Uint64N(2)
 		request.ProducerId, request.Sequence = p.id, new(p.sequence)
-		p.remembered = append(p.remembered[max(0, len(p.remembered)+1-maxRemembered):], request)
+		p.remembered = appendRemembered(p.remembered, request)
 	}
 	return request
 }
 
-// invalidate gives request one defect. Its valid writes must then have no effect either.
-func (p *producer) invalidate(request *sheafv1.WriteRequest) {
-	other := p.workload.targets[Choose(p.random, p.workload.tiles)]
-	if other.Node != p.target.Node && p.random.IntN(5) == 0 {
-		request.Tile, request.Writes = other.Name, p.workload.createWrites(p.random, other)
-		return
+func appendRemembered(requests []*sheafv1.WriteRequest, request *sheafv1.WriteRequest) []*sheafv1.WriteRequest {
+	return append(requests[max(0, len(requests)+1-maxRemembered):], request)
+}
+
+// reuseSequence gives request the sequence of an earlier one, as a gateway does that has lost its counter. If
+// the earlier one committed, request may differ from it in as little as one value.
+func (p *producer) reuseSequence(request *sheafv1.WriteRequest) {
+	var earlier *sheafv1.WriteRequest
+	switch choice := p.random.IntN(4); choice {
+	case 0:
+		earlier = Choose(p.random, p.remembered)
+	case 1:
+		// This request may still be in flight.
+		earlier = p.remembered[len(p.remembered)-1]
+	default:
+		earlier = Choose(p.random, p.acknowledged)
+		request.Writes = proto.CloneOf(earlier).GetWrites()
+		changed := Choose(p.random, request.GetWrites())
+		if choice == 2 && !changed.GetDelete() {
+			changed.Value, changed.Delete = nil, true
+		} else {
+			changed.Value, changed.Delete = p.workload.createValue(p.random, p.workload.model.Fields[changed.GetField()], false), false
+		}
 	}
-	request.Writes = append(request.Writes, p.workload.createInvalidWrite(p.random, p.target))
+	request.ProducerId, request.Sequence = p.id, new(earlier.GetSequence())
 }
 
 // addPrecondition makes write conditional on the siblings that a local read lists, or sometimes on too few.
 func (p *producer) addPrecondition(ctx context.Context, write *sheafv1.Write) {
-	cells, _ := p.target.client.readTile(ctx, p.random, &sheafv1.ReadTileRequest{Tile: p.target.Name, Local: true, Keys: selectKey(write)})
+	cells, _ := p.workload.chooseLiveRoute(p.random, p.target).readTile(ctx, p.random,
+		&sheafv1.ReadTileRequest{Tile: p.target.Name, Local: true, Keys: selectKey(write)})
 	versions := listVersions(cells)
 	if len(versions) > 0 && p.random.IntN(8) == 0 {
 		versions = versions[1:]
@@ -127,16 +174,22 @@ func (p *producer) addPrecondition(ctx context.Context, write *sheafv1.Write) {
 }
 
 func (p *producer) send(ctx context.Context, request *sheafv1.WriteRequest) *history.Failure {
-	client := p.target.client
-	_, failure := recordCall(ctx, client, history.KindWrite, client.chooseProtocol(p.random).Write, request)
-	return failure
+	chooseRoute := p.workload.chooseLiveRoute
+	if p.style == styleAnonymous {
+		chooseRoute = p.workload.chooseRoute
+	}
+	return chooseRoute(p.random, p.target).write(ctx, p.random, request)
 }
 
 func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.Failure) {
+	if failure == nil && request.GetProducerId() != "" {
+		p.acknowledged = appendRemembered(p.acknowledged, request)
+	}
 	index := slices.Index(p.unresolved, request)
 	isUnknown := failure != nil && !failure.Refused
-	// A refusal for lack of durability or capacity says nothing about the earlier attempts.
-	isInconclusive := failure != nil && (isUnknown || failure.Code == connect.CodeUnavailable || failure.Code == connect.CodeResourceExhausted)
+	// A refusal for lack of ownership, durability or capacity says nothing about the earlier attempts.
+	isInconclusive := failure != nil &&
+		(isUnknown || failure.NotOwner || failure.Code == connect.CodeUnavailable || failure.Code == connect.CodeResourceExhausted)
 	if index < 0 && isUnknown && request.GetProducerId() != "" {
 		p.unresolved = append(p.unresolved, request)
 	} else if index >= 0 && !isInconclusive {

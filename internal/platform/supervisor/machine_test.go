@@ -1,0 +1,274 @@
+package supervisor_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+// machineProcess is a running sheaf machine.
+type machineProcess struct {
+	*exec.Cmd
+	logPath string
+}
+
+func (m machineProcess) waitUntilLogged(t *testing.T, text string) {
+	t.Helper()
+	clustertest.WaitUntil(t, "the machine logs "+text, func() bool {
+		content, _ := os.ReadFile(m.logPath)
+		return strings.Contains(string(content), text)
+	})
+}
+
+func (m machineProcess) listNodePIDs(t *testing.T) (pids []int) {
+	t.Helper()
+	processes, err := procfs.AllProcs()
+	clustertest.RequireNoError(t, err)
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil && stat.PPID == m.Process.Pid && stat.State != "Z" {
+			pids = append(pids, process.PID)
+		}
+	}
+	return pids
+}
+
+// stop ends the test unless SIGTERM leads to a clean exit.
+func (m machineProcess) stop(t *testing.T) {
+	t.Helper()
+	clustertest.RequireNoError(t, m.Process.Signal(syscall.SIGTERM))
+	clustertest.RequireNoError(t, m.Wait())
+}
+
+// newMachineCommand keeps the machine's data beside the topology file.
+func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
+	return exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
+		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234")
+}
+
+func startMachine(t *testing.T, path, name string) machineProcess {
+	t.Helper()
+	log, err := os.Create(filepath.Join(filepath.Dir(path), name+".log"))
+	clustertest.RequireNoError(t, err)
+	return runMachineCommand(t, newMachineCommand(t, path, name), log)
+}
+
+// runMachineCommand starts command with its output in log, which it closes.
+func runMachineCommand(t *testing.T, command *exec.Cmd, log *os.File) machineProcess {
+	t.Helper()
+	command.Stderr = log
+	clustertest.RequireNoError(t, command.Start())
+	clustertest.RequireNoError(t, log.Close())
+	t.Cleanup(func() {
+		_ = command.Process.Signal(syscall.SIGTERM) // The test may have ended it already.
+		_ = command.Wait()
+		if content, _ := os.ReadFile(log.Name()); t.Failed() {
+			t.Logf("%s:\n%s", log.Name(), content)
+		}
+	})
+	return machineProcess{command, log.Name()}
+}
+
+// startMachines runs three machines of two nodes each, and returns once the cluster is settled.
+func startMachines(t *testing.T, ports *localcluster.PortAllocator) (machines []machineProcess, file *topology.File, path string) {
+	t.Helper()
+	t.Cleanup(ports.Release)
+	file, err := generate.Generate(generate.Options{Shape: generate.ShapeCorridor, TileCount: 6})
+	clustertest.RequireNoError(t, err)
+	for index := range file.Nodes {
+		node := &file.Nodes[index]
+		node.PeerAddress, node.ClientAddress, err = ports.AllocateNodeAddresses(node.Name)
+		clustertest.RequireNoError(t, err)
+	}
+	path = filepath.Join(t.TempDir(), "topology.json")
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	for _, name := range []string{"m0", "m1", "m2"} {
+		machines = append(machines, startMachine(t, path, name))
+	}
+	waitUntilRedundant(t, file)
+	return machines, file, path
+}
+
+func waitUntilRedundant(t *testing.T, file *topology.File) (status *sheafv1.GetClusterStatusResponse) {
+	t.Helper()
+	clustertest.WaitUntil(t, "redundancy is restored", func() bool {
+		store, err := client.Connect(t.Context(), client.Config{Seeds: []string{file.Nodes[0].ClientAddress}})
+		if err != nil {
+			return false
+		}
+		defer store.Close()
+		status, err = store.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{IncludeNodes: true})
+		return err == nil && status.RedundancyRestored
+	})
+	return status
+}
+
+func TestMachineRestartsANodeAndLeavesNoProcess(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	// A restart must not read a file that the operator is editing.
+	clustertest.RequireNoError(t, os.WriteFile(path, []byte("{"), 0o600))
+	// It must also survive the loss of the whole data directory.
+	killedPIDs := machines[0].listNodePIDs(t)
+	dataDirectory := filepath.Join(filepath.Dir(path), "m0")
+	clustertest.RequireNoError(t, os.Rename(dataDirectory, dataDirectory+"-lost"))
+	for _, pid := range killedPIDs {
+		clustertest.RequireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	machines[0].waitUntilLogged(t, "restarting node")
+	waitUntilRedundant(t, file)
+	for _, pid := range machines[0].listNodePIDs(t) {
+		if commandLine := clustertest.ReadCommandLine(pid); slices.Contains(killedPIDs, pid) || !strings.Contains(commandLine, "--gossip-packets-per-second=1234") {
+			t.Errorf("process %d has the command line %q", pid, commandLine)
+		}
+	}
+
+	for index, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		pids := machines[index].listNodePIDs(t)
+		if len(pids) != 2 {
+			t.Fatalf("machine %d has the processes %v, expected 2", index, pids)
+		}
+		clustertest.RequireNoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
+		clustertest.RequireNoError(t, machines[index].Process.Signal(signal))
+		if err := machines[index].Wait(); signal == syscall.SIGTERM {
+			clustertest.RequireNoError(t, err)
+		}
+		clustertest.WaitUntil(t, "the nodes exit after "+signal.String(), func() bool {
+			return !slices.ContainsFunc(pids, func(pid int) bool { return clustertest.ReadProcessState(pid) != "" })
+		})
+	}
+}
+
+func TestMachineAppliesOnlyASafeGeneration(t *testing.T) {
+	t.Parallel()
+	var ports localcluster.PortAllocator
+	machines, file, path := startMachines(t, &ports)
+	pids := machines[0].listNodePIDs(t)
+	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "added", PrivateStrips: []string{"added-depot"}})
+	peerAddress, clientAddress, err := ports.AllocateNodeAddresses("added")
+	clustertest.RequireNoError(t, err)
+	file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "added", Machine: "m0", PeerAddress: peerAddress, ClientAddress: clientAddress, Backups: []string{"n2", "n4"}})
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
+	machines[0].waitUntilLogged(t, "generation is 1, expected more than 1")
+	if actual := machines[0].listNodePIDs(t); !slices.Equal(actual, pids) {
+		t.Errorf("processes changed from %v to %v on a refused file", pids, actual)
+	}
+
+	file.Generation++
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	for _, machine := range machines {
+		clustertest.RequireNoError(t, machine.Process.Signal(syscall.SIGHUP))
+		machine.waitUntilLogged(t, "reload complete")
+	}
+	status := waitUntilRedundant(t, file)
+	if len(status.Nodes) != 7 || slices.ContainsFunc(status.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool { return node.Generation != 2 }) {
+		t.Errorf("nodes are %v, expected 7 of generation 2", status.Nodes)
+	}
+}
+
+func TestRestartRefusesWhatAReloadRefuses(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	directory, original := filepath.Dir(path), *file
+	waitUntilStored(t, filepath.Join(directory, "m0"), file)
+	for expected, change := range map[string]func(*topology.File){
+		"generation is 1, expected more than 1": func(file *topology.File) { file.Generation, file.Tiles[5].Location = 1, []float64{1, 2} },
+		"moves from node": func(file *topology.File) {
+			file.Tiles[2].Node, file.Tiles[3].Node = file.Nodes[0].Name, file.Nodes[0].Name
+		},
+		file.Tiles[0].PrivateStrips[0]: func(file *topology.File) { file.Tiles[0].PrivateStrips = nil },
+	} {
+		unsafe := original
+		unsafe.Generation, unsafe.Tiles = 2, slices.Clone(original.Tiles)
+		change(&unsafe)
+		clustertest.RequireNoError(t, localcluster.WriteTopology(path, &unsafe))
+		clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
+		machines[0].waitUntilLogged(t, expected)
+		machines[0].stop(t)
+
+		nodeName := file.Nodes[0].Name
+		for _, arguments := range [][]string{
+			{"machine", "--name", "m0", "--data-dir", filepath.Join(directory, "m0")},
+			{"node", "--name", nodeName, "--data-dir", filepath.Join(directory, "m0", "nodes", nodeName)},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), append(arguments, "--topology", path)...).CombinedOutput()
+			cancel()
+			if err == nil || !strings.Contains(string(output), expected) || strings.Contains(string(output), "node started") {
+				t.Fatalf("sheaf %s gave %v and %q, expected a refusal that contains %q", arguments[0], err, output, expected)
+			}
+		}
+
+		// The previous file is accepted in any formatting.
+		content, err := json.MarshalIndent(json.RawMessage(encodeTopology(t, &original)), "", " ")
+		clustertest.RequireNoError(t, err)
+		clustertest.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		machines[0] = startMachine(t, path, "m0")
+		waitUntilRedundant(t, file)
+	}
+}
+
+func encodeTopology(t *testing.T, file *topology.File) []byte {
+	t.Helper()
+	var content bytes.Buffer
+	clustertest.RequireNoError(t, file.Write(&content))
+	return content.Bytes()
+}
+
+// waitUntilStored waits until the first node has stored its topology in the machine's data directory.
+func waitUntilStored(t *testing.T, machineDirectory string, file *topology.File) {
+	t.Helper()
+	clustertest.WaitUntil(t, "the topology is stored", func() bool {
+		_, err := os.Stat(filepath.Join(machineDirectory, "nodes", file.Nodes[0].Name, generation.AcceptedFileName))
+		return err == nil
+	})
+}
+
+func TestMachineAndNodesSurviveTheExitOfTheLogReader(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	machines[0].stop(t)
+	reader, writer, err := os.Pipe()
+	clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, reader.Close())
+	machine := runMachineCommand(t, newMachineCommand(t, path, "m0"), writer)
+	waitUntilRedundant(t, file)
+	machine.stop(t)
+}
+
+func TestMachineStartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a file system in a private namespace: %v: %s", err, output)
+	}
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	machines[0].stop(t)
+	directory := filepath.Join(filepath.Dir(path), "m0")
+	clustertest.RequireNoError(t, os.Rename(directory, directory+"-source"))
+	const script = `mkdir "$0" && mount -t tmpfs -o size=4m tmpfs "$0" && cp -a "$0-source/." "$0" && ! cat /dev/zero > "$0/filler" && exec "$@"`
+	log, err := os.Create(machines[0].logPath)
+	clustertest.RequireNoError(t, err)
+	arguments := append([]string{"-rm", "sh", "-c", script, directory}, newMachineCommand(t, path, "m0").Args...)
+	machine := runMachineCommand(t, exec.Command("unshare", arguments...), log)
+	machine.waitUntilLogged(t, "node started")
+	waitUntilRedundant(t, file)
+	machine.stop(t)
+}

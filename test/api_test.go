@@ -230,7 +230,9 @@ func TestProducerSequencesSurviveRestartAndWipe(t *testing.T) {
 		f.waitUntilRedundant()
 		injectFault()
 		for _, sequence := range []uint64{6, 100, 260} {
-			checkEqual(t, responses[sequence], must(send(sequence, -1))(t))
+			checkEqual(t, responses[sequence], must(send(sequence, int64(sequence)))(t))
+			_, err := send(sequence, -1)
+			checkCode(t, err, connect.CodeAlreadyExists)
 		}
 		_, err := send(101, -1)
 		checkCode(t, err, connect.CodeAborted)

@@ -125,11 +125,15 @@ func TestRepeatedSequenceReturnsTheFirstResult(t *testing.T) {
 	request.ProducerId, request.Sequence = "gateway", new(uint64(0))
 	expected, err := cluster.west.client.Write(t.Context(), request)
 	requireNoError(t, err)
-	request.Writes = []*sheafv1.Write{{Strip: "west-depot", Field: "note", Key: "other", Delete: true}}
 	actual, err := cluster.west.client.Write(t.Context(), request)
 	requireNoError(t, err)
 	if !proto.Equal(actual, expected) || !proto.Equal(actual.Results[1].Supersedes[0], central) {
 		t.Errorf("the repetition returned %v, expected %v superseding %v", actual, expected, central)
+	}
+	request.Writes[0] = newPositionWrite("a", 3)
+	_, err = cluster.west.client.Write(t.Context(), request)
+	if failure, _ := errors.AsType[*connect.Error](err); failure == nil || failure.Code() != connect.CodeAlreadyExists || failure.Meta().Get(outcomeHeader) != "refused" {
+		t.Errorf("the sequence with another value returned %v, expected a refusal with already_exists", err)
 	}
 }
 

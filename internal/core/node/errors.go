@@ -9,6 +9,7 @@ type Code uint32
 const (
 	CodeInvalidArgument    Code = 3
 	CodeNotFound           Code = 5
+	CodeAlreadyExists      Code = 6
 	CodeResourceExhausted  Code = 8
 	CodeFailedPrecondition Code = 9
 	CodeAborted            Code = 10

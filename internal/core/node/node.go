@@ -80,7 +80,7 @@ func New(config Config) *Node {
 	}
 	n.disk = groupcommit.NewWriter(&n.clock)
 	n.replicas = replication.NewReplicas(n.disk)
-	n.backup = replication.NewBackup(n.replicas, n.link)
+	n.backup = replication.NewBackup(config.Topology, n.replicas, n.link)
 	n.owner = replication.NewOwner(replication.Options{
 		Topology: config.Topology, Logger: config.Logger, Nonce: n.random.Uint64(), MinIncarnation: config.MinIncarnation,
 		Bootstrap: config.Bootstrap, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,

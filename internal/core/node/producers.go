@@ -61,6 +61,10 @@ func (p *producer) addReceipt(receipt wire.Receipt) {
 // reports whether it did.
 func (p *producer) answerRetry(request *WriteRequest) bool {
 	switch index, isCommitted := p.findReceipt(request.Sequence); {
+	case isCommitted && !WriteResults(p.receipts[index].Results).matchesRequest(request):
+		request.Done("", newRefusal(CodeAlreadyExists, "producer %q: sequence %d has committed with different writes; continue above sequence %d, the producer's highest",
+			p.name, request.Sequence, p.getHighestSequence()))
+		return true
 	case isCommitted:
 		request.Done(WriteResults(p.receipts[index].Results), nil)
 		return true
@@ -83,5 +87,7 @@ func (p *producer) answerRetry(request *WriteRequest) bool {
 
 func (p *producer) newAbortedError(request *WriteRequest) error {
 	return newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
-		p.name, request.Sequence, p.receipts[len(p.receipts)-1].Sequence)
+		p.name, request.Sequence, p.getHighestSequence())
 }
+
+func (p *producer) getHighestSequence() uint64 { return p.receipts[len(p.receipts)-1].Sequence }

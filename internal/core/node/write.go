@@ -129,6 +129,9 @@ func (n *Node) appendWrite(request *WriteRequest) {
 		c.PendingCount++
 		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), appendResult(n.out, version, previous)
 	}
+	if request.Producer != "" {
+		n.out = appendDigest(n.out, request.Writes)
+	}
 	w.results = WriteResults(n.out)
 
 	record := wire.Record{Tile: request.Tile.ID, Producer: request.Producer}

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -8,6 +10,7 @@ import (
 
 // Backup holds replicas of other nodes' logs. It runs from the node's start, during its own recovery too.
 type Backup struct {
+	local    *topology.Local
 	replicas *Replicas
 	link     *link.Link
 	staged   map[topology.NodeID]*stagedLog
@@ -24,6 +27,17 @@ type stagedLog struct {
 
 func (s *stagedLog) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
 
+// continueIn keeps the bytes that the epoch of request shares with s, and reports whether it could.
+func (s *stagedLog) continueIn(request *wire.Append) bool {
+	for _, ancestor := range request.Header.Ancestors {
+		if common := min(ancestor.Length, s.getEnd()); ancestor.Epoch == s.header.Epoch && common >= max(s.offset, request.Start) {
+			s.header, s.data = request.Header, s.data[:common-s.offset]
+			return true
+		}
+	}
+	return false
+}
+
 type fetchReply struct {
 	request  wire.Fence
 	offset   uint64
@@ -31,14 +45,14 @@ type fetchReply struct {
 }
 
 // NewBackup returns the backup role of a node.
-func NewBackup(replicas *Replicas, l *link.Link) *Backup {
-	return &Backup{replicas: replicas, link: l, staged: map[topology.NodeID]*stagedLog{}, fetches: map[topology.NodeID]*fetchReply{}}
+func NewBackup(local *topology.Local, replicas *Replicas, l *link.Link) *Backup {
+	return &Backup{local: local, replicas: replicas, link: l, staged: map[topology.NodeID]*stagedLog{}, fetches: map[topology.NodeID]*fetchReply{}}
 }
 
 // raiseFence reports whether the start named by fence may change r, and if so fences out all earlier ones.
-func (b *Backup) raiseFence(r *replica, fence wire.Fence) bool {
+func (b *Backup) raiseFence(r *replica, fence wire.Fence, generation uint64) bool {
 	if fence.Incarnation > r.fence.Incarnation {
-		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryFence, Fence: fence})
+		b.replicas.write(r, wire.DiskEntry{Type: wire.EntryFence, Fence: fence, Generation: generation})
 		delete(b.staged, r.owner)
 	}
 	return fence == r.fence
@@ -51,13 +65,17 @@ func (b *Backup) HandleQuery(message link.Message) error {
 		return err
 	}
 	r := b.replicas.get(message.Peer.ID)
-	b.raiseFence(r, query.Fence)
+	b.raiseFence(r, query.Fence, query.Generation)
 	b.sendState(message.Peer, r, query.Fence)
 	return nil
 }
 
 func (b *Backup) sendState(owner *link.Peer, r *replica, request wire.Fence) {
-	reply := wire.QueryReply{Request: request, Fence: r.fence, Log: r.getState()}
+	reply := wire.QueryReply{Request: request, Fence: r.fence, Log: r.getState(), MinGeneration: r.generation}
+	// A node that is or may have been a former backup can have missed both its fence and its release.
+	if !slices.Contains(b.local.NodesByID[owner.ID].Backups, b.local.Self) || r.header.Generation != 0 && !isRecent(&r.header, b.local) {
+		reply.MinGeneration = max(r.generation, b.local.Generation)
+	}
 	b.replicas.disk.AfterDurable(func() { b.link.Send(owner, wire.ClassCommit, reply.Append(nil)) })
 }
 
@@ -94,7 +112,7 @@ func (b *Backup) HandleAppend(message link.Message) error {
 		return wire.ErrMalformed
 	}
 	r := b.replicas.get(owner.ID)
-	if !b.raiseFence(r, epoch.Fence) {
+	if !b.raiseFence(r, epoch.Fence, request.Header.Generation) {
 		b.sendState(owner, r, epoch.Fence)
 		return nil
 	}
@@ -146,8 +164,10 @@ func (b *Backup) stage(r *replica, request *wire.Append, ack *wire.AppendAck) {
 			ack.NeedsHeader = true
 			return
 		}
-		staged = &stagedLog{header: request.Header, splice: r.planSplice(&request.Header, request.Retention)}
-		b.staged[r.owner] = staged
+		if staged == nil || !staged.continueIn(request) {
+			staged = &stagedLog{header: request.Header, splice: r.planSplice(&request.Header, request.Retention)}
+			b.staged[r.owner] = staged
+		}
 	}
 	data, hasGap := selectNewData(request, staged.getEnd())
 	staged.data = append(staged.data, data...)

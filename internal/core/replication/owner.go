@@ -119,6 +119,9 @@ func NewOwner(options Options, application Application, clock *timer.Clock, l *l
 		// A paused owner asked nothing, so the lack of an answer means nothing.
 		if o.reachTimer.Lateness() > pauseGrace {
 			o.reachTimer.SetAfter(silenceTimeout)
+		} else if len(o.pending) > 0 {
+			// Otherwise a retry, or a later request of the same stream, would wait for their commit timeout.
+			o.abort()
 		}
 	})
 	return o

@@ -56,7 +56,7 @@ type recovery struct {
 	data    []byte
 }
 
-// Start begins recovery. It fails if the topology is older than the log or drops all of its backups.
+// Start begins recovery. It fails if the topology is older than the log.
 func (o *Owner) Start() error {
 	r := &recovery{owner: o, request: wire.Fence{Nonce: o.options.Nonce}, startedAt: o.clock.Now}
 	o.recovery = r
@@ -66,7 +66,8 @@ func (o *Owner) Start() error {
 		r.witnesses = append(r.witnesses, &witness{node: node})
 	}
 	o.primary = o.followers[0]
-	if err := o.checkTopology(&o.replica.header); err != nil {
+	// The disk may be old, so only the adopted header tells which backups hold the log.
+	if err := o.checkGeneration(o.replica.header.Generation); err != nil {
 		return err
 	}
 	r.addWitnesses(&o.replica.header)
@@ -78,9 +79,21 @@ func (o *Owner) isConfigured(id topology.NodeID) bool {
 	return slices.ContainsFunc(o.followers, func(f *follower) bool { return f.peer.ID == id })
 }
 
+func (o *Owner) checkGeneration(minGeneration uint64) error {
+	if generation := o.options.Topology.Generation; minGeneration > generation {
+		return fmt.Errorf("the topology's generation is %d, but the log or one of its backups has generation %d; start with that file or a later one", generation, minGeneration)
+	}
+	return nil
+}
+
+// isRecent reports that no generation lies between that of header and that of local.
+func isRecent(header *wire.LogHeader, local *topology.Local) bool {
+	return header.Generation+1 >= local.Generation
+}
+
 func (o *Owner) checkTopology(header *wire.LogHeader) error {
-	if generation := o.options.Topology.Generation; header.Generation > generation {
-		return fmt.Errorf("the topology's generation is %d, but the log was written under generation %d; start with that file or a later one", generation, header.Generation)
+	if err := o.checkGeneration(header.Generation); err != nil {
+		return err
 	}
 	// Replacing one backup also drops every named one if the other was excluded meanwhile. Recovery
 	// then asks the replaced one as a witness.
@@ -124,9 +137,14 @@ func (r *recovery) sendRequests() {
 		r.send(r.source, fetch.Append(nil, wire.TypeFetch))
 		return
 	}
+	query := wire.Query{Fence: r.request}
+	// Any other generation may still be refused by PrepareLog, and the previous file must then start again.
+	if isReplacingBackup := len(r.witnesses) > len(r.owner.followers); isReplacingBackup {
+		query.Generation = r.owner.options.Topology.Generation
+	}
 	for _, w := range r.witnesses {
 		if w.reply == nil {
-			r.send(w, (&wire.Query{Fence: r.request}).Append(nil))
+			r.send(w, query.Append(nil))
 		}
 	}
 }
@@ -161,6 +179,10 @@ func (o *Owner) HandleQueryReply(message link.Message) error {
 		return nil
 	}
 	if w := r.findWitness(message.Peer.ID); w != nil && w.reply == nil {
+		if err := o.checkGeneration(reply.MinGeneration); err != nil {
+			o.application.Fail(err)
+			return nil
+		}
 		w.reply = &reply
 		if r.addWitnesses(&reply.Log.Header) {
 			r.sendRequests()
@@ -181,7 +203,8 @@ func (r *recovery) canServeAlone(w *witness) bool {
 		return true
 	}
 	// A backup with an old disk may still claim to be sole; the owner's later epoch refutes that.
-	return isSoleBackup(reported, w.node.ID) && (own.Epoch.Compare(reported.Epoch) <= 0 || isSoleBackup(own, w.node.ID))
+	// A backup that a generation in between has replaced may have missed its release.
+	return isSoleBackup(reported, w.node.ID) && isRecent(reported, o.options.Topology) && (own.Epoch.Compare(reported.Epoch) <= 0 || isSoleBackup(own, w.node.ID))
 }
 
 // advance ends the query or fence phase if enough witnesses have answered.

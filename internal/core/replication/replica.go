@@ -15,8 +15,10 @@ const checkpointChunkSize = 256 << 10
 
 // replica is one copy of one owner's log, as it will be on disk after the pending group commits.
 type replica struct {
-	owner       topology.NodeID
-	fence       wire.Fence
+	owner topology.NodeID
+	fence wire.Fence
+	// generation outlives a release, so that an owner which returns with an old topology is refused.
+	generation  uint64
 	header      wire.LogHeader
 	snapshotEnd uint64
 	log         pagedLog
@@ -35,7 +37,7 @@ func (r *replica) apply(entry *wire.DiskEntry) error {
 	isValid := true
 	switch entry.Type {
 	case wire.EntryFence:
-		r.fence = entry.Fence
+		r.fence, r.generation = entry.Fence, max(r.generation, entry.Generation)
 	case wire.EntryInstall:
 		if entry.Offset == entry.Start {
 			r.log = newPagedLog(entry.Start)
@@ -138,7 +140,7 @@ func (s *Replicas) Capture() func(yield func(*wire.DiskEntry) bool) bool {
 	return func(yield func(*wire.DiskEntry) bool) bool {
 		var data []byte
 		for _, r := range clones {
-			if !yield(&wire.DiskEntry{Type: wire.EntryFence, Owner: r.owner, Fence: r.fence}) ||
+			if !yield(&wire.DiskEntry{Type: wire.EntryFence, Owner: r.owner, Fence: r.fence, Generation: r.generation}) ||
 				!yield(&wire.DiskEntry{Type: wire.EntryInstall, Owner: r.owner, Header: r.header, Retention: r.getRetention(), Offset: r.log.start}) {
 				return false
 			}

@@ -90,6 +90,14 @@ func (d *decoder) readVarint() uint64 {
 	return value
 }
 
+// readOptionalVarint reads a last field that earlier releases do not write, and returns 0 without it.
+func (d *decoder) readOptionalVarint() uint64 {
+	if len(d.input) == 0 {
+		return 0
+	}
+	return d.readVarint()
+}
+
 // readCount reads the length of a list whose elements take at least elementSize bytes each.
 func (d *decoder) readCount(elementSize int) int {
 	count := d.readVarint()

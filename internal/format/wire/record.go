@@ -65,7 +65,7 @@ const (
 
 // DiskEntry is one frame of a disk block.
 //
-//	| EntryFence: 1   | Owner: 8 | Fence |
+//	| EntryFence: 1   | Owner: 8 | Fence | Generation: v, optional |
 //	| EntryInstall: 1 | Owner: 8 | LogHeader | Retention | Offset: v | Data ...
 //	| EntryAppend: 1  | Owner: 8 | Offset: v | Data ...
 //	| EntryTrim: 1    | Owner: 8 | Retention |
@@ -73,9 +73,11 @@ const (
 type DiskEntry struct {
 	Type EntryType
 	// Owner is the node whose log the replica holds.
-	Owner  topology.NodeID
-	Fence  Fence
-	Header LogHeader
+	Owner topology.NodeID
+	Fence Fence
+	// Generation is the highest under which the owner has fenced the replica.
+	Generation uint64
+	Header     LogHeader
 	Retention
 	Offset uint64
 	Data   []byte
@@ -89,7 +91,7 @@ func (e *DiskEntry) AppendFrame(block []byte) []byte {
 	}
 	switch e.Type {
 	case EntryFence:
-		prefix = e.Fence.append(prefix)
+		prefix = appendVarints(e.Fence.append(prefix), e.Generation)
 	case EntryInstall:
 		prefix = appendVarints(e.append(e.Header.append(prefix)), e.Offset)
 	case EntryAppend:
@@ -109,7 +111,7 @@ func (e *DiskEntry) Decode(frame []byte) error {
 	}
 	switch e.Type {
 	case EntryFence:
-		e.Fence = d.readFence()
+		e.Fence, e.Generation = d.readFence(), d.readOptionalVarint()
 	case EntryInstall:
 		e.Header, e.Retention, e.Offset = d.readLogHeader(), d.readRetention(), d.readVarint()
 	case EntryAppend:

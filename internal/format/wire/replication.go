@@ -2,39 +2,47 @@ package wire
 
 // Query asks a backup for its replica's state. With an incarnation, it first asks for a fence.
 //
-//	| type: 1 | Incarnation: v | Nonce: 8 |
-type Query struct{ Fence }
+//	| type: 1 | Incarnation: v | Nonce: 8 | Generation: v, optional |
+type Query struct {
+	Fence
+	// Generation is that of the owner's topology if it replaces a backup, and otherwise 0.
+	Generation uint64
+}
 
 // Append appends the encoding of m.
-func (m *Query) Append(buffer []byte) []byte { return m.append(append(buffer, byte(TypeQuery))) }
+func (m *Query) Append(buffer []byte) []byte {
+	return appendVarints(m.append(append(buffer, byte(TypeQuery))), m.Generation)
+}
 
 // Decode reads a message without its type byte.
 func (m *Query) Decode(body []byte) error {
 	d := decoder{input: body}
-	m.Fence = d.readFence()
+	*m = Query{d.readFence(), d.readOptionalVarint()}
 	return d.err
 }
 
 // QueryReply describes the durable state of a replica. It also rejects an Append below the fence.
 //
-//	| type: 1 | Request | Fence | LogHeader | Retention | End: v |
+//	| type: 1 | Request | Fence | LogHeader | Retention | End: v | MinGeneration: v, optional |
 type QueryReply struct {
 	// Request echoes the incarnation and nonce that the owner sent.
 	Request Fence
 	Fence   Fence
 	Log     LogState
+	// MinGeneration is the lowest generation under which the owner may rely on this reply.
+	MinGeneration uint64
 }
 
 // Append appends the encoding of m.
 func (m *QueryReply) Append(buffer []byte) []byte {
 	buffer = m.Fence.append(m.Request.append(append(buffer, byte(TypeQueryReply))))
-	return appendVarints(m.Log.append(m.Log.Header.append(buffer)), m.Log.End)
+	return appendVarints(m.Log.append(m.Log.Header.append(buffer)), m.Log.End, m.MinGeneration)
 }
 
 // Decode reads a message without its type byte.
 func (m *QueryReply) Decode(body []byte) error {
 	d := decoder{input: body}
-	*m = QueryReply{d.readFence(), d.readFence(), LogState{d.readLogHeader(), d.readRetention(), d.readVarint()}}
+	*m = QueryReply{d.readFence(), d.readFence(), LogState{d.readLogHeader(), d.readRetention(), d.readVarint()}, d.readOptionalVarint()}
 	if m.Log.SnapshotEnd > m.Log.End {
 		d.fail()
 	}

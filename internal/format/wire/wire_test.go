@@ -47,8 +47,8 @@ func listCodecs() []codec {
 	return []codec{
 		newCodec(Fragment{1, 5000, 4, true, data}, encodeBody),
 		newCodec(FragmentAck{1, FragmentWindow{3, [4]uint64{48, 0, 1, 0}}}, encodeBody),
-		newCodec(Query{epoch.Fence}, encodeBody),
-		newCodec(QueryReply{Fence{0, 4}, epoch.Fence, LogState{header, retention, 500}}, encodeBody),
+		newCodec(Query{epoch.Fence, 7}, encodeBody),
+		newCodec(QueryReply{Fence{0, 4}, epoch.Fence, LogState{header, retention, 500}, 7}, encodeBody),
 		newCodec(Fetch{epoch.Fence, epoch, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
 		newCodec(Append{true, false, header, 99, retention, 400, data}, encodeBody),
 		newCodec(AppendAck{false, true, true, epoch, 99, 404}, encodeBody),
@@ -56,6 +56,7 @@ func listCodecs() []codec {
 		newCodec(Mismatch{Side{8, true}}, encodeBody),
 		newCodec(Broadcast{BroadcastID{1, 2, 3, 4}, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
 		newCodec(Record{7, "gateway", []Receipt{{1, "results"}}, data}, func(r *Record) []byte { return r.Append(nil) }),
+		newCodec(DiskEntry{Type: EntryFence, Owner: 5, Fence: epoch.Fence, Generation: 7}, encodeEntry),
 		newCodec(DiskEntry{Type: EntryInstall, Owner: 5, Header: header, Retention: retention, Offset: 20, Data: data}, encodeEntry),
 	}
 }

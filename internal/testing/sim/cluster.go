@@ -63,7 +63,7 @@ type Hooks struct {
 	// OnSend sees every datagram that a node emits, before the network can lose it.
 	OnSend func(from *Node, datagram wire.Datagram)
 	// OnReceive sees every datagram that reaches a node's state machine.
-	OnReceive func(from, to *Node)
+	OnReceive func(*Packet)
 	// OnDurable sees every block when its append has returned.
 	OnDurable func(n *Node, block []byte)
 	// OnRecovered runs when a process begins to serve its tiles.
@@ -85,7 +85,7 @@ type Cluster struct {
 	Options Options
 	Random  *rand.Rand
 	Network Network
-	// Topology is the generation that a node loads at its next start.
+	// Topology is the latest generation.
 	Topology *topology.Topology
 	// Nodes and Machines are in order of first appearance.
 	Nodes    []*Node
@@ -108,9 +108,17 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 	return c
 }
 
-// SetTopology installs a generation, which may add nodes and machines. Running nodes keep theirs. A
-// node that it moves is stopped, and finds an empty disk on its new machine.
+// SetTopology publishes a generation and installs it on every machine. Running nodes keep theirs.
 func (c *Cluster) SetTopology(compiled *topology.Topology) {
+	c.PublishTopology(compiled)
+	for _, machine := range c.Machines {
+		machine.InstallTopology()
+	}
+}
+
+// PublishTopology makes a generation the latest, and installs it only on the machines that gain a node.
+// A node that it moves is stopped, and finds an empty disk on its new machine.
+func (c *Cluster) PublishTopology(compiled *topology.Topology) {
 	c.Topology = compiled
 	for _, peer := range compiled.Nodes {
 		machine := c.machinesByName[peer.Machine]
@@ -122,10 +130,12 @@ func (c *Cluster) SetTopology(compiled *topology.Topology) {
 		case n == nil:
 			n = newNode(c, peer, machine)
 			c.Nodes, machine.Nodes, c.nodesByID[peer.ID] = append(c.Nodes, n), append(machine.Nodes, n), n
+			machine.InstallTopology()
 		case n.Machine != machine:
 			n.wipeDisk()
 			n.Machine.Nodes = slices.DeleteFunc(slices.Clone(n.Machine.Nodes), func(other *Node) bool { return other == n })
 			n.Machine, machine.Nodes = machine, append(machine.Nodes, n)
+			machine.InstallTopology()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 )
 
@@ -14,6 +15,8 @@ var wallClockOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 type Machine struct {
 	Name  string
 	Nodes []*Node
+	// Topology is the machine's topology file, which its nodes load at their next start.
+	Topology *topology.Topology
 
 	cluster         *Cluster
 	wallClockOffset time.Duration
@@ -21,8 +24,14 @@ type Machine struct {
 	transmitEnd     time.Duration
 }
 
-// DiskImage is a copy of a machine's disk.
-type DiskImage map[*Node]*memdisk.Disk
+// DiskImage is a copy of a machine's disk, with its topology file.
+type DiskImage struct {
+	topology *topology.Topology
+	disks    map[*Node]*memdisk.Disk
+}
+
+// InstallTopology replaces the machine's topology file with the cluster's latest generation.
+func (m *Machine) InstallTopology() { m.Topology = m.cluster.Topology }
 
 // SetWallClock makes the wall clock show the true time plus offset, and stay there if isFrozen.
 func (m *Machine) SetWallClock(offset time.Duration, isFrozen bool) {
@@ -52,9 +61,9 @@ func (m *Machine) LosePower() {
 // TakeImage copies the disk.
 func (m *Machine) TakeImage() DiskImage {
 	m.cluster.Tracef(m.Name, "disk image is taken")
-	image := DiskImage{}
+	image := DiskImage{m.Topology, map[*Node]*memdisk.Disk{}}
 	for _, n := range m.Nodes {
-		image[n] = n.Disk.Clone()
+		image.disks[n] = n.Disk.Clone()
 	}
 	return image
 }
@@ -69,8 +78,9 @@ func (m *Machine) Wipe() {
 
 // RollBack crashes the nodes and restores image. A node that was added since gets an empty disk.
 func (m *Machine) RollBack(image DiskImage) {
-	m.cluster.Tracef(m.Name, "is ROLLED BACK")
+	m.cluster.Tracef(m.Name, "is ROLLED BACK to generation %d", image.topology.File.Generation)
+	m.Topology = image.topology
 	for _, n := range m.Nodes {
-		n.ReplaceDisk(cmp.Or(image[n], memdisk.New()).Clone())
+		n.ReplaceDisk(cmp.Or(image.disks[n], memdisk.New()).Clone())
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"time"
@@ -98,7 +99,7 @@ func (n *Node) Submit(input func(*node.Node)) bool {
 	return true
 }
 
-// Start starts a process on the cluster's current topology, unless one is running.
+// Start starts a process on its machine's topology file, unless one is running.
 func (n *Node) Start() { n.start(0) }
 
 func (n *Node) start(minIncarnation uint64) {
@@ -108,7 +109,7 @@ func (n *Node) start(minIncarnation uint64) {
 	c := n.cluster
 	config, err := n.makeConfig(minIncarnation)
 	if err != nil {
-		c.Failf("%s: %w", n, err)
+		n.handleStop(err)
 		return
 	}
 	c.Tracef(n.Name, "starts on generation %d", n.Local.Generation)
@@ -139,11 +140,16 @@ func (n *Node) start(minIncarnation uint64) {
 }
 
 func (n *Node) makeConfig(minIncarnation uint64) (config node.Config, err error) {
-	c := n.cluster
-	if n.Local == nil || n.Local.Generation != c.Topology.File.Generation {
-		if n.Local, err = c.Topology.Localize(n.Name); err != nil {
+	c, file := n.cluster, n.Machine.Topology
+	if n.Local == nil || n.Local.Generation != file.File.Generation {
+		local, err := file.Localize(n.Name)
+		if err != nil {
 			return config, err
 		}
+		if local.Self.Machine != n.Machine.Name {
+			return config, fmt.Errorf("generation %d places the node on machine %q, expected %q", local.Generation, local.Self.Machine, n.Machine.Name)
+		}
+		n.Local = local
 	}
 	config = node.NewConfig(n.Local)
 	config.Bootstrap, config.MinIncarnation = !n.hasRecovered, minIncarnation

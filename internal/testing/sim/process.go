@@ -64,7 +64,7 @@ func (p *process) receive(packet *Packet) {
 		}
 		p.node.Received[packet.Class].add(packet)
 		if p.cluster.OnReceive != nil {
-			p.cluster.OnReceive(packet.From, p.node)
+			p.cluster.OnReceive(packet)
 		}
 		machine.Receive(packet.From.ID, packet.Payload)
 	})

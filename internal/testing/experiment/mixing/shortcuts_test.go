@@ -21,7 +21,9 @@ func TestStartingNodeContactsItsShortcuts(t *testing.T) {
 		cluster.RunFor(warmUpDuration)
 		restarted.Crash()
 		isContacted := map[string]bool{}
-		cluster.OnReceive = func(from, to *sim.Node) { isContacted[to.Name] = isContacted[to.Name] || from == restarted }
+		cluster.OnReceive = func(packet *sim.Packet) {
+			isContacted[packet.To.Name] = isContacted[packet.To.Name] || packet.From == restarted
+		}
 		restarted.Start()
 		cluster.RunFor(warmUpDuration)
 		requireSuccess(t, cluster.Err())

@@ -125,7 +125,7 @@ func (c *simulatedCluster) observe(tracker *tracker) error {
 			}
 		})
 	}
-	c.cluster.OnReceive = func(_, to *sim.Node) { inspectNode(to) }
+	c.cluster.OnReceive = func(packet *sim.Packet) { inspectNode(packet.To) }
 	c.cluster.OnDurable = func(n *sim.Node, _ []byte) { inspectNode(n) }
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -39,7 +40,7 @@ func (c *Checker) checkFailedRequest(request *Request) {
 // isolation tracks for how long a process has had no backup in reach.
 type isolation struct {
 	isIsolated bool
-	// silentSince is the later of the start of the isolation and the last datagram from a backup.
+	// silentSince is the later of the start of the isolation and the last acknowledgement from a backup.
 	silentSince time.Duration
 }
 
@@ -59,9 +60,11 @@ func (c *Checker) updateIsolation() {
 	}
 }
 
-func (c *Checker) recordReceipt(from, to *sim.Node) {
-	if slices.ContainsFunc(to.Local.Self.Backups, func(peer *topology.Peer) bool { return peer.ID == from.ID }) {
-		c.getRecord(to).silentSince = c.cluster.Now()
+// recordReceipt counts only acknowledgements, since other datagrams also cross an outbound-only partition.
+func (c *Checker) recordReceipt(packet *sim.Packet) {
+	record := c.getRecord(packet.To)
+	if record.isIsolated && slices.ContainsFunc(packet.Split(), func(part *sim.Packet) bool { return part.MessageType() == wire.TypeAppendAck }) {
+		record.silentSince = c.cluster.Now()
 	}
 }
 
@@ -76,11 +79,14 @@ func (c *Checker) watchDeadlines(request *Request, attempt *Attempt) {
 		}
 	})
 	before := record.isolation
-	if !before.isIsolated || attempt.start-max(before.silentSince, owner.RunningSince) <= maxIsolationDelay || len(request.attempts) > 1 {
+	if !before.isIsolated || attempt.start-max(before.silentSince, owner.RunningSince) <= maxIsolationDelay {
 		return
 	}
 	c.cluster.Schedule(maxRefusalDuration, func() {
-		if attempt.Outcome != OutcomeRefused && hasKeptRunning() && record.isolation == before {
+		// A retry gets the outcome of its earlier attempt, whose abort needs the disk.
+		isAnswered := attempt.Outcome == OutcomeRefused ||
+			request.Producer != "" && (attempt.Outcome != OutcomePending && len(request.attempts) > 1 || owner.DiskBlockedUntil > before.silentSince)
+		if !isAnswered && hasKeptRunning() && record.isolation == before {
 			c.cluster.Failf("P5: %v is %v after %v, expected a refusal: %s has had no backup in reach since %v",
 				request, attempt.Outcome, maxRefusalDuration, owner, before.silentSince)
 		}

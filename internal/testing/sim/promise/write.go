@@ -129,6 +129,8 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 				c.recordAcknowledgement(request, results)
 			} else if attempt.Err != nil && attempt.Err.Code == node.CodeAborted && request.Producer != "" {
 				request.isRuledOut = true
+			} else if attempt.Err != nil && attempt.Err.Code == node.CodeAlreadyExists {
+				c.checkSequenceIsReused(request)
 			}
 			finish(outcome)
 		})
@@ -136,6 +138,17 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 	c.watchDeadlines(request, attempt)
 	owner.Submit(func(machine *node.Node) { machine.Write(submitted) })
 	return attempt
+}
+
+// checkSequenceIsReused requires that another request with the same sequence may have committed.
+func (c *Checker) checkSequenceIsReused(request *Request) {
+	request.isRuledOut = true
+	if !slices.ContainsFunc(c.writes, func(write *Write) bool {
+		other := write.request
+		return other != request && other.Tile == request.Tile && other.Producer == request.Producer && other.Sequence == request.Sequence && other.mayTakeEffect()
+	}) {
+		c.cluster.Failf("P2: %v is refused for reusing sequence %d, but no other request can have committed with it", request, request.Sequence)
+	}
 }
 
 func (c *Checker) registerWrites(request *Request) {

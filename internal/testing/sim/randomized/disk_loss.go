@@ -20,6 +20,9 @@ func (r *run) loseDisk() {
 	switch images := r.images[machine]; {
 	case len(images) > 0 && r.random.IntN(3) != 0:
 		machine.RollBack(pick(r.random, images...))
+		if r.random.IntN(3) == 0 {
+			machine.InstallTopology()
+		}
 	case r.random.IntN(4) == 0:
 		r.damageFile(pick(r.random, machine.Nodes...))
 	default:
@@ -97,16 +100,22 @@ func (r *run) damageFile(n *sim.Node) {
 // awaitRedundancy forbids the next disk loss until every node has reported redundancy.
 func (r *run) awaitRedundancy() {
 	r.isRedundant = false
+	r.surveyAllUntilRedundant(func() {
+		r.isRedundant = true
+		if r.isActive && r.random.IntN(3) == 0 {
+			r.loseDisk()
+		}
+	})
+}
+
+// surveyAllUntilRedundant calls done when every node has reported redundancy on the latest generation.
+func (r *run) surveyAllUntilRedundant(done func()) {
 	remainingCount := len(r.cluster.Nodes)
 	for _, n := range r.cluster.Nodes {
 		r.surveyUntilRedundant(n, func() {
-			if remainingCount--; remainingCount > 0 {
-				return
-			}
-			r.cluster.Tracef("operator", "redundancy is restored")
-			r.isRedundant = true
-			if r.isActive && r.random.IntN(3) == 0 {
-				r.loseDisk()
+			if remainingCount--; remainingCount == 0 {
+				r.cluster.Tracef("operator", "redundancy is restored")
+				done()
 			}
 		})
 	}
@@ -114,6 +123,13 @@ func (r *run) awaitRedundancy() {
 
 func (r *run) surveyUntilRedundant(n *sim.Node, done func()) {
 	r.cluster.Schedule(sim.Latency{Max: pick(r.random, 20*time.Millisecond, 600*time.Millisecond)}.Draw(r.random), func() {
+		if n.IsRunning() && n.Local.Generation != r.layout.generation {
+			if !r.isActive || r.random.IntN(4) == 0 {
+				restartOnLatestTopology(n)
+			}
+			r.surveyUntilRedundant(n, done)
+			return
+		}
 		if r.isQuiet {
 			// A survey reads the overlaps, and convergence must not depend on reads.
 			r.surveyUntilRedundant(n, done)

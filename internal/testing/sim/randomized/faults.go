@@ -61,6 +61,12 @@ func (r *run) scheduleStart(nodes ...*sim.Node) {
 
 func (r *run) injectFault() { pick(r.random, r.faults...)() }
 
+func (r *run) injectFaultAt(victim *sim.Node, fault func()) {
+	r.victim = victim
+	fault()
+	r.victim = nil
+}
+
 // pickVictim prefers a node that is recovering, since a random moment rarely hits one.
 func (r *run) pickVictim() *sim.Node {
 	if r.victim != nil {

@@ -67,9 +67,7 @@ func (r *run) intercept(packet *sim.Packet) bool {
 	if messageType == r.triggerType {
 		r.triggerType = 0
 		r.scheduleWhileActive(sim.Latency{Max: r.getRoundTrip()}.Draw(r.random), func() {
-			r.victim = pick(r.random, packet.From, packet.To)
-			r.injectFault()
-			r.victim = nil
+			r.injectFaultAt(pick(r.random, packet.From, packet.To), r.injectFault)
 		})
 	}
 	for _, f := range r.filters {

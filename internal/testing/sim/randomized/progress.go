@@ -119,7 +119,7 @@ func (r *run) checkRecovery() {
 	r.isQuiet = false
 	r.checkService()
 	r.waitUntilNone("progress: expected redundancy", func() string {
-		if r.isRedundant {
+		if r.isRedundant && !r.isRollingOut {
 			return ""
 		}
 		return "a node does not report it"
@@ -127,12 +127,15 @@ func (r *run) checkRecovery() {
 }
 
 func (r *run) findUnreadyNode() string {
-	if r.isRollingOut {
+	if r.isRestarting {
 		return "the rolling restart has not ended"
 	}
 	for _, n := range r.cluster.Nodes {
 		if !n.IsRunning() {
 			return n.Name + " is not running"
+		}
+		if n.Local.Generation != r.layout.generation {
+			return n.Name + " runs on an old generation"
 		}
 		if state, detail := n.StateMachine().State(); state != node.StateReady {
 			return n.Name + " reports: " + detail

@@ -39,9 +39,11 @@ type run struct {
 	// isQuiet is set while the cluster has to converge without reads.
 	isQuiet bool
 
-	faults                                    []func()
-	images                                    map[*sim.Machine][]sim.DiskImage
-	isRedundant, isRollingOut, isTrustingDisk bool
+	faults                      []func()
+	images                      map[*sim.Machine][]sim.DiskImage
+	isRedundant, isTrustingDisk bool
+	// A roll-out consists of a rolling restart and the wait for redundancy.
+	isRollingOut, isRestarting bool
 }
 
 // Run runs the simulation of seed, and returns the first violation or panic. trace may be nil.
@@ -52,15 +54,23 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		}
 	}()
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true}
-	r.layout = drawLayout(r.random)
+	runFaults, machineCount := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4)
+	if r.random.IntN(16) == 0 {
+		runFaults, machineCount = r.runBackupChanges, pick(r.random, 4, 5)
+	}
+	r.layout = drawLayout(r.random, machineCount)
 	compiled, err := r.layout.compileGeneration()
 	if err != nil {
 		return result, err
 	}
 	r.cluster = sim.NewCluster(compiled, r.drawOptions(seed, trace))
 	r.checker = promise.NewChecker(r.cluster)
+	r.cluster.OnFatalError = r.replaceOldTopology
 	r.traceTopology()
-	r.runFaults()
+	r.startActivePhase()
+	runFaults()
+	r.cluster.RunFor(r.duration)
+	r.isActive = false
 	r.checkProgress()
 	return r.summarize(), r.cluster.Err()
 }
@@ -106,25 +116,26 @@ func (r *run) scheduleWhileActive(delay time.Duration, action func()) {
 	})
 }
 
-func (r *run) runFaults() {
-	// Only the longest runs keep a backup away for long enough to exclude it.
-	r.duration = pick(r.random, time.Second, 3*time.Second, 3*time.Second, 14*time.Second)
+func (r *run) startActivePhase() {
 	r.drawWorkload()
 	r.faults, r.isActive = r.drawFaults(), true
 	r.cluster.StartAll()
+	r.archive, r.replaysAtStart = map[*sim.Node][][]*sim.Packet{}, r.random.IntN(4) == 0
+	r.cluster.Network.Intercept, r.recordings = r.intercept, map[*sim.Node]*startRecording{}
+}
+
+func (r *run) runMixedFaults() {
+	// Only the longest runs keep a backup away for long enough to exclude it.
+	r.duration = pick(r.random, time.Second, 3*time.Second, 3*time.Second, 14*time.Second)
 	if r.random.IntN(2) == 0 {
 		r.degradeNetwork()
 	}
-	r.archive, r.replaysAtStart = map[*sim.Node][][]*sim.Packet{}, r.random.IntN(4) == 0
-	r.cluster.Network.Intercept, r.recordings = r.intercept, map[*sim.Node]*startRecording{}
 	if r.duration > 10*time.Second && r.random.IntN(2) == 0 {
 		r.cluster.Schedule(sim.Latency{Max: 2 * time.Second}.Draw(r.random), r.excludeMachine)
 		r.scheduleBursts(20, r.duration, 0.1)
 	} else {
 		r.scheduleBursts(15+r.random.IntN(25), r.duration, pick(r.random, 0.15, 0.3, 0.6))
 	}
-	r.cluster.RunFor(r.duration)
-	r.isActive = false
 }
 
 // scheduleBursts spreads bursts of operations over window. A fault strikes during a burst, when there

@@ -58,9 +58,9 @@ type overlapLayout struct {
 	frame sheaf.Map
 }
 
-// drawLayout returns 2 to 4 machines, 2 to 6 nodes and 2 to 9 tiles.
-func drawLayout(random *rand.Rand) *layout {
-	l := &layout{random: random, fields: fields, machineCount: pick(random, 2, 3, 3, 3, 4)}
+// drawLayout returns up to 2 more nodes than machines, and up to 3 more tiles than nodes.
+func drawLayout(random *rand.Rand, machineCount int) *layout {
+	l := &layout{random: random, fields: fields, machineCount: machineCount}
 	for range l.machineCount + pick(random, 0, 0, 0, 1, 2) {
 		l.declareNode()
 	}
@@ -147,19 +147,16 @@ func (l *layout) addOverlap(first, second int, listsWideStrip bool) {
 	l.overlaps, l.overlapCount = append(l.overlaps, overlap), l.overlapCount+1
 }
 
-// replaceBackup changes one backup of one node, and reports whether there was a candidate.
-func (l *layout) replaceBackup() bool {
-	owner := l.random.IntN(len(l.nodes))
+// replaceBackup changes one backup of the node with index owner, if there is a candidate.
+func (l *layout) replaceBackup(owner int) {
 	backups := slices.Clone(l.nodes[owner].Backups)
 	slot := l.random.IntN(len(backups))
 	kept := slices.Delete(slices.Clone(backups), slot, slot+1)
 	candidates := slices.DeleteFunc(l.listBackupCandidates(owner, kept), func(name string) bool { return name == backups[slot] })
-	if len(candidates) == 0 {
-		return false
+	if len(candidates) > 0 {
+		backups[slot] = pick(l.random, candidates...)
+		l.nodes[owner].Backups = backups
 	}
-	backups[slot] = pick(l.random, candidates...)
-	l.nodes[owner].Backups = backups
-	return true
 }
 
 // moveNode moves a node to another machine, and reports whether the result is valid.

@@ -108,6 +108,12 @@ func (r *run) submitWrite(tile *tileLayout) {
 	request.Sequence = r.sequences[request.Producer]
 	r.retryingCount++
 	r.submitWithRetries(request, false)
+	if r.random.IntN(12) == 0 {
+		// A restarted producer reuses the sequence. The checker tells the two requests apart by a value.
+		reused := r.drawRequest(tile)
+		reused.Producer, reused.Sequence, reused.Writes[0].IsDelete = request.Producer, request.Sequence, false
+		r.scheduleWhileActive(r.drawFaultDuration(), func() { r.checker.SubmitWrite(reused, nil) })
+	}
 	if r.random.IntN(6) == 0 {
 		// A duplicate arrives while the request is pending, or long after it.
 		delay := sim.Latency{Max: pick(r.random, 3*time.Millisecond, 3*time.Second)}.Draw(r.random)

@@ -1,12 +1,15 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 func TestSoleBackupCanBeReplaced(t *testing.T) {
@@ -74,4 +77,68 @@ func TestTopologyMismatchDoesNotRestoreRedundancy(t *testing.T) {
 	s.require(mismatch.hasMatched() && !s.isRedundant(s.c), "no redundancy while c cannot get the agreed cells back from f")
 	s.f.Stop()
 	s.requireConvergence()
+}
+
+func makeBackupGeneration(generation uint64, backups ...string) *topology.File {
+	file := makeFile([]topology.NodeSpec{
+		makeNode("owner", "m0", backups...), makeNode("b1", "m1", "b3", "b4"),
+		makeNode("b2", "m2", "b3", "b4"), makeNode("b3", "m3", "b1", "b4"), makeNode("b4", "m4", "b1", "b3"),
+	})
+	file.Generation = generation
+	return file
+}
+
+// A former sole backup misses its release, and a later generation names it again.
+func TestUnreleasedSoleBackupDoesNotServeAlone(t *testing.T) {
+	s := newScenario(t, makeBackupGeneration(1, "b1", "b2"), 1, nil)
+	s.startAll()
+	owner, b1, b2 := s.GetNode("owner"), s.GetNode("b1"), s.GetNode("b2")
+	s.exclude(owner, b2, b1)
+
+	s.SetTopology(s.compile(makeBackupGeneration(2, "b3", "b2")))
+	owner.Stop()
+	release := hold(s, owner, b1, func(m *wire.Append) bool { return m.IsRelease })
+	s.startAll()
+	s.require(release.hasMatched(), "a release")
+	owner.Stop()
+	s.remove(release)
+	s.startAll() // every node reports redundancy
+	committed := s.commit(owner, ownerKey)
+	s.startAll()
+	s.RunFor(time.Minute)
+
+	s.SetTopology(s.compile(makeBackupGeneration(3, "b1", "b2")))
+	owner.Machine.Wipe() // the only disk loss
+	slowReplies := hold[wire.QueryReply](s, b2, owner)
+	owner.Start()
+	s.RunFor(50 * time.Millisecond)
+	s.remove(slowReplies)
+	s.startAll()
+	s.requireLive(owner, ownerKey, committed)
+}
+
+// The owner's machine returns from an image that includes the topology file of that time.
+func TestOldImageWithOldTopologyIsRefused(t *testing.T) {
+	s := newScenario(t, makeBackupGeneration(1, "b1", "b2"), 1, nil)
+	s.startAll()
+	owner := s.GetNode("owner")
+	image := owner.Machine.TakeImage()
+	for index, backups := range [][]string{{"b3", "b2"}, {"b3", "b4"}} {
+		s.SetTopology(s.compile(makeBackupGeneration(uint64(2+index), backups...)))
+		for _, n := range s.Nodes {
+			n.Stop()
+			s.startAll()
+		}
+	}
+	committed := s.commit(owner, ownerKey)
+	s.startAll()
+	owner.Machine.RollBack(image)
+	var refusal error
+	s.OnFatalError = func(_ *sim.Node, err error) { refusal = err }
+	s.requireStaysRecovering(owner)
+	s.require(refusal != nil && strings.Contains(refusal.Error(), "generation 3"), fmt.Sprint("a refusal that names generation 3, but it is ", refusal))
+
+	owner.Machine.InstallTopology()
+	s.start(owner)
+	s.requireLive(owner, ownerKey, committed)
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -241,4 +242,31 @@ func TestFetchSurvivesLossOfItsSource(t *testing.T) {
 	s.remove(fetches)
 	s.start(owner)
 	s.requireLive(owner, ownerKey, committed)
+}
+
+// Each abort starts an epoch, which must not discard the part of the log that a wiped backup has staged.
+func TestWipedBackupCatchesUpWhileAbortsRecur(t *testing.T) {
+	const writeCount, textSize = 900, 1000
+	file := makeFile([]topology.NodeSpec{makeNode("owner", "m0", "b1", "b2"), makeNode("b1", "m1", "b2", "owner"), makeNode("b2", "m2", "b1", "owner")})
+	s := newScenario(t, file, 1, func(config *node.Config) { config.GossipBytesPerSecond = 3000 })
+	s.startAll()
+	owner, b1, b2 := s.GetNode("owner"), s.GetNode("b1"), s.GetNode("b2")
+	for index := range writeCount {
+		request := makeRequest(owner, promise.Key{Strip: "owner", Field: "note", Name: fmt.Sprint(index)})
+		request.Writes[0].TextSize = textSize
+		s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+	}
+	s.startAll()
+	b2.Machine.Wipe()
+	b2.Start()
+	isRestored := func() bool { return b2.StateMachine().Summarize().LogBytes > writeCount*textSize }
+	for round := 0; round < 40 && !s.PollUntil(2*time.Second, 50*time.Millisecond, isRestored); round++ {
+		b1.Pause()
+		s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil)
+		s.RunFor(1100 * time.Millisecond)
+		b1.Resume()
+	}
+	s.require(owner.StateMachine().Summarize().AbortCount > 1, "several aborts during the catch-up")
+	s.require(isRestored(), "b2 to hold the log")
+	s.requireConvergence()
 }

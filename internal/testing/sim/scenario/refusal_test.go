@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,4 +109,45 @@ func TestPartOfRecordOnBackupCountsNotAtAll(t *testing.T) {
 	owner.Machine.Wipe()
 	s.requireConvergence()
 	s.requireLive(owner, request.Writes[0].Key)
+}
+
+func TestReusedSequenceIsRefused(t *testing.T) {
+	s, owner, _, _ := startReplicaSet(t)
+	submit := func(sequence uint64) *promise.Attempt {
+		request := makeRequest(owner, ownerKey)
+		request.Producer, request.Sequence = "gateway", sequence
+		return s.checker.SubmitWrite(request, nil)
+	}
+	requireRefusal := func(attempt *promise.Attempt) {
+		s.requireOutcome(attempt, promise.OutcomeRefused)
+		s.require(attempt.Err.Code == node.CodeAlreadyExists && strings.Contains(attempt.Err.Message, "sequence 7"),
+			fmt.Sprint("already_exists with the highest sequence, 7, but the error is: ", attempt.Err))
+	}
+	s.requireOutcome(submit(1), promise.OutcomeAcknowledged)
+	pending := submit(7)
+	requireRefusal(submit(7))
+	s.requireOutcome(pending, promise.OutcomeAcknowledged)
+	for _, fault := range []func(){func() {}, owner.Crash, owner.Machine.Wipe} {
+		fault()
+		s.startAll()
+		requireRefusal(submit(1))
+	}
+	s.requireConvergence()
+}
+
+// A write that is accepted just before the verdict of silence must not delay the answer to its retry.
+func TestNoWriteIsPendingOneSecondIntoOutboundPartition(t *testing.T) {
+	s, owner, b1, b2 := startReplicaSet(t)
+	s.commit(owner, ownerKey)
+	s.Network.Block([]*sim.Node{owner}, []*sim.Node{b1, b2})
+	s.RunFor(500 * time.Millisecond)
+	request := makeRequest(owner, ownerKey)
+	request.Producer, request.Sequence = "gateway", 1
+	first := s.checker.SubmitWrite(request, nil)
+	s.RunFor(500 * time.Millisecond)
+	retry := s.checker.SubmitWrite(request, nil)
+	s.RunFor(100 * time.Millisecond)
+	s.require(first.Outcome != promise.OutcomePending && retry.Outcome == promise.OutcomeRefused,
+		fmt.Sprintf("a failed write and a refused retry, but they are %v and %v", first.Outcome, retry.Outcome))
+	s.requireConvergence()
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -32,9 +33,14 @@ func (s line) writeBulk(strip string, keyCount int, producer string, sequence ui
 	request := &node.WriteRequest{Tile: tile, Producer: producer, Sequence: sequence, Done: func(r node.WriteResults, e error) {
 		results, err, isDone = r, e, true
 	}}
+	random := s.Random
+	if producer != "" {
+		// A retry repeats the values.
+		random = rand.New(rand.NewPCG(sequence, 0))
+	}
 	for index := range keyCount {
 		key := node.Key{Strip: tile.StripsByName[strip], Field: s.c.Local.FieldsByName["peak"], Name: fmt.Sprint(index)}
-		request.Writes = append(request.Writes, node.Write{Key: key, Value: cell.NewInteger(s.Random.Int64N(1 << 50))})
+		request.Writes = append(request.Writes, node.Write{Key: key, Value: cell.NewInteger(random.Int64N(1 << 50))})
 	}
 	s.c.Submit(func(n *node.Node) { n.Write(request) })
 	s.waitUntil("the write to end", func() bool { return isDone })
@@ -61,7 +67,7 @@ func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 	s.c.Crash()
 	s.start(s.c)
 	for sequence := requestCount - 127; sequence <= requestCount; sequence++ {
-		result, err := s.writeBulk("c", 1, "loader", uint64(sequence))
+		result, err := s.writeBulk("c", keyCount, "loader", uint64(sequence))
 		s.require(err == nil && result == results[sequence-1], fmt.Sprintf("the retry of request %d to return its first result; the error is %v", sequence, err))
 	}
 }

@@ -125,11 +125,13 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 	submitted.Done = func(results node.WriteResults, err error) {
 		outcome := c.classifyResult(attempt, err)
 		complete(func() {
-			if err == nil {
+			switch {
+			case err == nil:
 				c.recordAcknowledgement(request, results)
-			} else if attempt.Err != nil && attempt.Err.Code == node.CodeAborted && request.Producer != "" {
+			case attempt.Err == nil:
+			case attempt.Err.Code == node.CodeAborted && request.Producer != "":
 				request.isRuledOut = true
-			} else if attempt.Err != nil && attempt.Err.Code == node.CodeAlreadyExists {
+			case attempt.Err.Code == node.CodeAlreadyExists:
 				c.checkSequenceIsReused(request)
 			}
 			finish(outcome)

@@ -28,7 +28,7 @@ type feed struct {
 	routes map[string]*route
 	// trips holds nil for a trip on a route that is not imported.
 	trips  map[string]*trip
-	shapes map[string][]point
+	shapes map[string]shape
 	notes  []string
 }
 
@@ -37,7 +37,12 @@ type stop struct {
 	location           *point
 	// station is the stop that stands for this one and the other platforms of its station.
 	station *stop
+	// memberIDs lists the stops whose station is this one, itself included.
+	memberIDs []string
 }
+
+// compareIDs orders numeric IDs by value, so that a newly numbered stop follows the existing ones.
+func compareIDs(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) }
 
 type route struct {
 	id, name  string
@@ -47,7 +52,13 @@ type route struct {
 type trip struct {
 	route   *route
 	shapeID string
-	visits  []sequenced[*stop]
+	visits  []sequenced[visit]
+}
+
+type visit struct {
+	station *stop
+	// measure is the shape_dist_traveled, or NaN.
+	measure float64
 }
 
 // sequenced is a value with its stop_sequence or shape_pt_sequence.
@@ -72,7 +83,7 @@ func readFeed(files fs.FS, routeTypes []int) (*feed, error) {
 	}
 	f := &feed{
 		files: files, tables: tables,
-		stops: map[string]*stop{}, routes: map[string]*route{}, trips: map[string]*trip{}, shapes: map[string][]point{},
+		stops: map[string]*stop{}, routes: map[string]*route{}, trips: map[string]*trip{}, shapes: map[string]shape{},
 	}
 	readRoutes := func() error { return f.readRoutes(routeTypes) }
 	for _, read := range []func() error{f.readStops, readRoutes, f.readTrips, f.readStopTimes, f.readShapes} {
@@ -104,7 +115,9 @@ func (f *feed) readStops() error {
 			invalidNameCount++
 		}
 		if r.get("stop_lat") != "" || r.get("stop_lon") != "" {
-			entry.location = new(r.getPoint("stop"))
+			if location := r.getPoint("stop"); location != unknownLocation {
+				entry.location = &location
+			}
 		}
 		return addEntry(f.stops, r, "stop_id", entry, func(a, b *stop) bool {
 			return a.name == b.name && a.parentID == b.parentID &&
@@ -120,7 +133,7 @@ func (f *feed) readStops() error {
 }
 
 func (f *feed) groupStations() {
-	ids := slices.Sorted(maps.Keys(f.stops))
+	ids := slices.SortedFunc(maps.Keys(f.stops), compareIDs)
 	isGrouped := map[*stop]bool{}
 	for _, id := range ids {
 		platform := f.stops[id]
@@ -148,6 +161,27 @@ func (f *feed) groupStations() {
 			stationsByName[name] = append(stationsByName[name], platform)
 		}
 	}
+	for _, id := range ids {
+		station := f.stops[id].station
+		station.memberIDs = append(station.memberIDs, id)
+	}
+}
+
+// findStation returns the station of a stop that an imported trip visits. Faults in other stops are ignored.
+func (f *feed) findStation(stopID string) (*stop, error) {
+	if f.stops[stopID] == nil {
+		return nil, fmt.Errorf("stop_id %.80q is not in stops.txt", stopID)
+	}
+	station := f.stops[stopID].station
+	switch hasParent := station.parentID != "" && station.parentID != station.id; {
+	case hasParent && f.stops[station.parentID] == nil:
+		return nil, fmt.Errorf("stop %.80q has parent_station %.80q, which is not in stops.txt", station.id, station.parentID)
+	case hasParent:
+		return nil, fmt.Errorf("the parent_station chain of stop %.80q in stops.txt has a cycle or more than %d parents", stopID, maxParentDepth)
+	case station.location == nil:
+		return nil, fmt.Errorf("stop %.80q has no stop_lat and stop_lon in stops.txt, or has the placeholder 0,0", stopID)
+	}
+	return station, nil
 }
 
 // isRail reports whether a basic or extended route_type runs on tracks.
@@ -159,7 +193,7 @@ func isRail(routeType int) bool {
 func (f *feed) readRoutes(routeTypes []int) error {
 	hasRail := false
 	err := f.readTable("routes.txt", []string{"route_id", "route_type"}, func(r *row) error {
-		entry := &route{id: r.get("route_id"), name: r.get("route_short_name"), routeType: r.getInteger("route_type")}
+		entry := &route{id: r.get("route_id"), name: cmp.Or(r.get("route_short_name"), r.get("route_long_name")), routeType: r.getInteger("route_type")}
 		hasRail = hasRail || isRail(entry.routeType)
 		return addEntry(f.routes, r, "route_id", entry, func(a, b *route) bool { return *a == *b })
 	})
@@ -206,15 +240,9 @@ func (f *feed) readStopTimes() error {
 		if entry == nil || r.get("location_id") != "" || r.get("location_group_id") != "" {
 			return nil
 		}
-		platform := f.stops[r.get("stop_id")]
-		if platform == nil {
-			return fmt.Errorf("stop_id %.80q is not in stops.txt", r.get("stop_id"))
-		}
-		if platform.station.location == nil {
-			return fmt.Errorf("stop %.80q has no stop_lat and stop_lon in stops.txt", platform.id)
-		}
-		entry.visits = append(entry.visits, sequenced[*stop]{r.getInteger("stop_sequence"), platform.station})
-		return nil
+		station, err := f.findStation(r.get("stop_id"))
+		entry.visits = append(entry.visits, sequenced[visit]{r.getInteger("stop_sequence"), visit{station, r.getMeasure()}})
+		return err
 	})
 	f.addNote(orphanCount, "stop times left out because their trip_id is not in trips.txt")
 	return err
@@ -222,19 +250,25 @@ func (f *feed) readStopTimes() error {
 
 // readShapes loads the shapes that readTrips named. The file is optional.
 func (f *feed) readShapes() error {
-	points := map[string][]sequenced[point]{}
+	points, unknownCount := map[string][]sequenced[shapePoint]{}, 0
 	err := f.readTable("shapes.txt", []string{"shape_id", "shape_pt_lat", "shape_pt_lon", "shape_pt_sequence"}, func(r *row) error {
 		id := r.get("shape_id")
 		if id == "" {
 			return errors.New("shape_id is empty")
 		}
-		if _, isUsed := f.shapes[id]; isUsed {
-			points[id] = append(points[id], sequenced[point]{r.getInteger("shape_pt_sequence"), r.getPoint("shape_pt")})
+		if _, isUsed := f.shapes[id]; !isUsed {
+			return nil
+		}
+		if location := r.getPoint("shape_pt"); location == unknownLocation {
+			unknownCount++
+		} else {
+			points[id] = append(points[id], sequenced[shapePoint]{r.getInteger("shape_pt_sequence"), shapePoint{location, r.getMeasure()}})
 		}
 		return nil
 	})
 	for id, entries := range points {
 		f.shapes[id] = sortBySequence(entries)
 	}
+	f.addNote(unknownCount, "shape points left out because they are at 0,0")
 	return err
 }

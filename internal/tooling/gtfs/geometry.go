@@ -1,17 +1,25 @@
 package gtfs
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	metresPerDegree = 111_195
 	// maxShapeDistance is how far from a shape, in metres, a station may be and still lie on it.
 	maxShapeDistance = 500
+	// minMeasureTolerance, in metres, allows for the distance between a platform and its station's centre.
+	minMeasureTolerance = 100
 	// detourPenalty makes the shorter way win when a shape passes a station twice, as on a ring.
 	detourPenalty = 0.01
 )
 
 // point is a longitude and a latitude.
 type point [2]float64
+
+// unknownLocation is what exporters write for a missing location. It lies in the Atlantic.
+var unknownLocation = point{}
 
 // measureTo returns the east and north distances to other in metres, on a plane tangent at p.
 func (p point) measureTo(other point) (east, north float64) {
@@ -47,6 +55,15 @@ func (line polyline) findPoint(distance float64) point {
 	return line[len(line)-1]
 }
 
+// shape is the path of a trip.
+type shape []shapePoint
+
+type shapePoint struct {
+	point
+	// measure is the shape_dist_traveled, in a unit of the feed's choice, or NaN.
+	measure float64
+}
+
 // projection is the point of one segment of a shape that is nearest to a station.
 type projection struct {
 	point   point
@@ -55,40 +72,82 @@ type projection struct {
 	chainage, offset float64
 }
 
-func project(station point, shape []point, segment int, segmentChainage float64) projection {
-	segmentEast, segmentNorth := shape[segment].measureTo(shape[segment+1])
-	east, north := shape[segment].measureTo(station)
+func (s shape) project(station point, segment int, segmentChainage float64) projection {
+	segmentEast, segmentNorth := s[segment].measureTo(s[segment+1].point)
+	east, north := s[segment].measureTo(station)
 	length, fraction := math.Hypot(segmentEast, segmentNorth), 0.0
 	if length > 0 {
 		fraction = min(max((east*segmentEast+north*segmentNorth)/(length*length), 0), 1)
 	}
 	return projection{
-		point:    shape[segment].interpolate(shape[segment+1], fraction),
+		point:    s[segment].interpolate(s[segment+1].point, fraction),
 		segment:  segment,
 		chainage: segmentChainage + fraction*length,
 		offset:   math.Hypot(east-fraction*segmentEast, north-fraction*segmentNorth),
 	}
 }
 
-// cutShape returns the part of shape that leads from one station to the next, or nil if there is none.
-func cutShape(shape []point, from, to point) polyline {
+// cutByLocation returns the shortest part of the shape that leads from one station to the next, or nil
+// if there is none.
+func (s shape) cutByLocation(from, to point) polyline {
 	var start, bestStart, bestEnd projection
 	startCost, bestCost, chainage := math.Inf(1), math.Inf(1), 0.0
-	for segment := range len(shape) - 1 {
-		if candidate := project(from, shape, segment, chainage); candidate.offset <= maxShapeDistance {
+	for segment := range len(s) - 1 {
+		if candidate := s.project(from, segment, chainage); candidate.offset <= maxShapeDistance {
 			if cost := candidate.offset - detourPenalty*candidate.chainage; cost < startCost {
 				start, startCost = candidate, cost
 			}
 		}
-		if end := project(to, shape, segment, chainage); end.offset <= maxShapeDistance && end.chainage > start.chainage {
+		if end := s.project(to, segment, chainage); end.offset <= maxShapeDistance && end.chainage > start.chainage {
 			if cost := startCost + end.offset + detourPenalty*end.chainage; cost < bestCost {
 				bestStart, bestEnd, bestCost = start, end, cost
 			}
 		}
-		chainage += shape[segment].computeDistance(shape[segment+1])
+		chainage += s[segment].computeDistance(s[segment+1].point)
 	}
 	if math.IsInf(bestCost, 1) {
 		return nil
 	}
-	return append(append(polyline{bestStart.point}, shape[bestStart.segment+1:bestEnd.segment+1]...), bestEnd.point)
+	return s.extractPart(bestStart, bestEnd)
+}
+
+// cutByMeasure returns the part of the shape between the measures of two visits. It returns nil if a
+// measure is missing or does not lead to its station, as when two files use different units.
+func (s shape) cutByMeasure(from, to visit) polyline {
+	// A measure that leads halfway to the other station is wrong, however close the two are.
+	tolerance := min(max(from.station.location.computeDistance(*to.station.location)/2, minMeasureTolerance), maxShapeDistance)
+	start, hasStart := s.locateVisit(from, tolerance)
+	end, hasEnd := s.locateVisit(to, tolerance)
+	if !hasStart || !hasEnd || from.measure >= to.measure || start.segment > end.segment {
+		return nil
+	}
+	return s.extractPart(start, end)
+}
+
+// locateVisit sets only the point and the segment of its result. A measure beyond the last one, which
+// rounding causes, is the end of the shape.
+func (s shape) locateVisit(target visit, tolerance float64) (result projection, isFound bool) {
+	if len(s) < 2 || math.IsNaN(target.measure) {
+		return result, false
+	}
+	if result.segment = slices.IndexFunc(s[1:], func(next shapePoint) bool { return next.measure >= target.measure }); result.segment < 0 {
+		result.segment = len(s) - 2
+	}
+	first, second := s[result.segment], s[result.segment+1]
+	fraction := 1.0
+	if span := second.measure - first.measure; span > 0 {
+		fraction = min(max((target.measure-first.measure)/span, 0), 1)
+	} else if math.IsNaN(span) && second.measure != target.measure {
+		return result, false
+	}
+	result.point = first.interpolate(second.point, fraction)
+	return result, result.point.computeDistance(*target.station.location) <= tolerance
+}
+
+func (s shape) extractPart(start, end projection) polyline {
+	part := polyline{start.point}
+	for _, inner := range s[start.segment+1 : end.segment+1] {
+		part = append(part, inner.point)
+	}
+	return append(part, end.point)
 }

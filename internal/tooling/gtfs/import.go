@@ -14,6 +14,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -54,12 +57,24 @@ func ImportPath(path string, options Options) (file *topology.File, notes []stri
 			return nil, nil, fmt.Errorf("%s: expected a directory or a zip archive: %w", path, err)
 		}
 		defer archive.Close()
+		normalizeEntryNames(&archive.Reader)
 		files = archive
 	}
 	if file, notes, err = Import(files, options); err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return file, notes, err
+}
+
+// normalizeEntryNames converts the names that Windows tools write, with backslashes or in code page 437,
+// to the paths that fs.FS requires. It must precede the first Open.
+func normalizeEntryNames(archive *zip.Reader) {
+	for _, entry := range archive.File {
+		if !utf8.ValidString(entry.Name) {
+			entry.Name, _ = charmap.CodePage437.NewDecoder().String(entry.Name) // every byte is valid
+		}
+		entry.Name = strings.ReplaceAll(entry.Name, `\`, "/")
+	}
 }
 
 // Import returns a valid topology for the feed in files, and notes on what it left out or estimated.
@@ -103,6 +118,7 @@ func (t *tiling) addTiles(file *topology.File) {
 		file.Tiles = append(file.Tiles, topology.TileSpec{
 			Name:          t.tiles[index].name,
 			Location:      generate.NewLocation(locations[index][0], locations[index][1]),
+			Labels:        t.tiles[index].buildLabels(),
 			PrivateStrips: []string{"depot-" + t.tiles[index].name},
 		})
 	}
@@ -128,13 +144,20 @@ func (t *tiling) addOverlaps(file *topology.File) {
 	}
 }
 
-// buildGraph returns the graph of all tiles and the given links.
-func (t *tiling) buildGraph(links []int) *sheaf.Graph {
+// buildGraph returns the graph of the given links, and the tile of each vertex. It leaves out the other
+// tiles, which would otherwise decide where a walk starts and so reverse a line's chainage.
+func (t *tiling) buildGraph(links []int) (graph *sheaf.Graph, tiles []int) {
+	for _, index := range links {
+		tiles = append(tiles, t.links[index].Tail, t.links[index].Head)
+	}
+	slices.Sort(tiles)
+	tiles = slices.Compact(tiles)
 	edges := make([]sheaf.Edge, len(links))
 	for position, index := range links {
-		edges[position] = t.links[index].Edge
+		edges[position].Tail, _ = slices.BinarySearch(tiles, t.links[index].Tail)
+		edges[position].Head, _ = slices.BinarySearch(tiles, t.links[index].Head)
 	}
-	return sheaf.NewGraph(len(t.tiles), edges)
+	return sheaf.NewGraph(len(tiles), edges), tiles
 }
 
 // addJunctionStrips shares a strip between each junction and its neighbours, measured outwards.
@@ -167,18 +190,19 @@ func (t *tiling) addRouteStrips(file *topology.File) {
 			linksByRoute[served] = append(linksByRoute[served], index)
 		}
 	}
-	names := nameSet{}
 	for _, served := range slices.SortedFunc(maps.Keys(linksByRoute), func(a, b *route) int { return strings.Compare(a.id, b.id) }) {
 		links := linksByRoute[served]
-		graph := t.buildGraph(links)
+		graph, tiles := t.buildGraph(links)
 		chainages := t.computeChainages(graph, links)
-		roots, stripNames := graph.BuildForest(0).ListRoots(), map[int]string{}
+		roots := graph.BuildForest(0).ListRoots()
+		hasSeveralParts := slices.Max(roots) > 0
 		for position, edge := range graph.Edges {
-			root := roots[edge.Tail]
-			if stripNames[root] == "" {
-				stripNames[root] = "line-" + names.reserve(served.name, served.id, "route")
+			name := "line-" + makeName(served.name, served.id)
+			if hasSeveralParts {
+				// A root is the first tile of its part, and stations precede added tiles.
+				name += "." + makeKey(t.tiles[tiles[roots[edge.Tail]]].stations[0].id)
 			}
-			addPositionStrip(&file.Overlaps[links[position]], stripNames[root], chainages[edge.Tail], chainages[edge.Head])
+			addPositionStrip(&file.Overlaps[links[position]], name, chainages[edge.Tail], chainages[edge.Head])
 		}
 	}
 }

@@ -1,32 +1,41 @@
 package gtfs
 
 import (
-	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/text/unicode/norm"
 )
 
-// maxSlugBytes lets the longest name, that of a border strip, hold four station names with suffixes.
-const maxSlugBytes = 36
+// maxSlugBytes and maxKeyBytes keep the longest name, that of a border strip between two added tiles,
+// within topology.MaxNameBytes.
+const (
+	maxSlugBytes = 36
+	maxKeyBytes  = 16
+)
 
-// nameSet hands out distinct names.
-type nameSet map[string]int
+// plainIDPattern excludes the separators of composed names: "_", "." and "--".
+var plainIDPattern = regexp.MustCompile(`^[A-Za-z0-9]+(-[A-Za-z0-9]+)*$`)
 
-// reserve returns the slug of the first candidate that has one, with a number if it is already taken.
-func (s nameSet) reserve(candidates ...string) string {
-	var slug string
-	for _, candidate := range candidates {
-		slug = cmp.Or(slug, makeSlug(candidate))
+// makeKey returns a stop_id or route_id unchanged if it is short and plain, and otherwise its hash.
+func makeKey(id string) string {
+	if len(id) <= maxKeyBytes && plainIDPattern.MatchString(id) {
+		return id
 	}
-	// A slug has no underscore, so a numbered name cannot equal another slug.
-	if s[slug]++; s[slug] > 1 {
-		return fmt.Sprintf("%s_%d", slug, s[slug])
+	return fmt.Sprintf("_%012x", xxh3.HashString(id)>>16)
+}
+
+// makeName names a station or a route. Stored data refers to the result, so it must not depend on any
+// other entry of the feed: the key is appended even if displayName is unique today.
+func makeName(displayName, id string) string {
+	if slug := makeSlug(displayName); slug != "" && displayName != makeKey(id) {
+		return slug + "_" + makeKey(id)
 	}
-	return slug
+	return makeKey(id)
 }
 
 // makeSlug returns the lower-case words of text, without accents and joined by hyphens, so that the

@@ -1,6 +1,7 @@
 package gtfs
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -90,6 +91,58 @@ func (r *row) getPoint(prefix string) point {
 	return point{r.getDegrees(prefix+"_lon", 180), r.getDegrees(prefix+"_lat", 90)}
 }
 
+// getMeasure returns shape_dist_traveled, or NaN if it is empty.
+func (r *row) getMeasure() float64 {
+	text := r.get("shape_dist_traveled")
+	if text == "" {
+		return math.NaN()
+	}
+	value, err := strconv.ParseFloat(text, 64)
+	if (err != nil || math.IsInf(value, 0)) && r.err == nil {
+		r.err = fmt.Errorf("shape_dist_traveled is %.40q, expected a number", text)
+	}
+	return value
+}
+
+// recordReader reads CSV, and also accepts quotes inside an unquoted value. It sets csv.Reader.LazyQuotes
+// only for such a line, because with that option an unclosed quote silently consumes the following rows.
+type recordReader struct {
+	strict *csv.Reader
+	// unparsed holds the input from offset, the start of the next record.
+	unparsed bytes.Buffer
+	offset   int64
+}
+
+func newCSVReader(input io.Reader, hasLazyQuotes bool) *csv.Reader {
+	reader := csv.NewReader(input)
+	reader.FieldsPerRecord, reader.TrimLeadingSpace, reader.ReuseRecord, reader.LazyQuotes = -1, true, true, hasLazyQuotes
+	return reader
+}
+
+func newRecordReader(input io.Reader) *recordReader {
+	r := &recordReader{}
+	r.strict = newCSVReader(io.TeeReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), &r.unparsed), false)
+	return r
+}
+
+func (r *recordReader) readRecord() (values []string, line int, err error) {
+	values, err = r.strict.Read()
+	text := r.unparsed.Next(int(r.strict.InputOffset() - r.offset))
+	r.offset = r.strict.InputOffset()
+	if err == nil {
+		line, _ = r.strict.FieldPos(0)
+		return values, line, nil
+	}
+	if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError && errors.Is(err, csv.ErrBareQuote) {
+		// A value with an unclosed quote includes the line's end.
+		lazyValues, lazyErr := newCSVReader(strings.NewReader(string(text)+"\n"), true).Read()
+		if lazyErr == nil && !strings.HasSuffix(lazyValues[len(lazyValues)-1], "\n") {
+			return lazyValues, parseError.StartLine, nil
+		}
+	}
+	return nil, 0, err
+}
+
 // readTable calls handleRow for each row of the named file that is not empty.
 func (f *feed) readTable(name string, requiredColumns []string, handleRow func(*row) error) error {
 	if f.tables[name] == "" {
@@ -107,13 +160,11 @@ func (f *feed) readTable(name string, requiredColumns []string, handleRow func(*
 	if info, err := input.Stat(); err == nil && info.Size() > maxTableBytes {
 		return fmt.Errorf("%s has %d bytes, expected at most %d GiB", name, info.Size(), maxTableBytes>>30)
 	}
-	reader := csv.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	reader.FieldsPerRecord, reader.TrimLeadingSpace, reader.ReuseRecord = -1, true, true
-
+	reader := newRecordReader(input)
 	var current row
-	columnCount := 0
+	var columnCount, line int
 	for {
-		if current.values, err = reader.Read(); errors.Is(err, io.EOF) {
+		if current.values, line, err = reader.readRecord(); errors.Is(err, io.EOF) {
 			if current.columns == nil && name != optionalTable {
 				return fmt.Errorf("%s is empty", name)
 			}
@@ -132,7 +183,6 @@ func (f *feed) readTable(name string, requiredColumns []string, handleRow func(*
 			err = handleRow(&current)
 		}
 		if err = cmp.Or(current.err, err); err != nil {
-			line, _ := reader.FieldPos(0)
 			return fmt.Errorf("%s, line %d: %w", name, line, err)
 		}
 	}

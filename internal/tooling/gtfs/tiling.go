@@ -19,6 +19,26 @@ type tiling struct {
 type tile struct {
 	name     string
 	location point
+	// stations is empty for a tile that subdivide added. Otherwise the first one names the tile.
+	stations []*stop
+}
+
+// buildLabels returns nil for a tile with no station.
+func (t *tile) buildLabels() map[string]string {
+	if len(t.stations) == 0 {
+		return nil
+	}
+	var names, stopIDs []string
+	for _, station := range t.stations {
+		if name := cmp.Or(station.name, station.id); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+		stopIDs = append(stopIDs, station.memberIDs...)
+	}
+	return map[string]string{
+		"name":     strings.ToValidUTF8(strings.Join(names, " / "), "\uFFFD"),
+		"stop_ids": strings.ToValidUTF8(strings.Join(stopIDs, ","), "\uFFFD"),
+	}
 }
 
 // link joins two tiles. It becomes an overlap.
@@ -35,11 +55,11 @@ func newTiling(tracks []*track) *tiling {
 	for _, current := range tracks {
 		stations = append(stations, current.ends[:]...)
 	}
-	slices.SortFunc(stations, func(a, b *stop) int { return strings.Compare(a.id, b.id) })
-	result, indexes, names := &tiling{}, map[*stop]int{}, nameSet{}
+	slices.SortFunc(stations, compareStops)
+	result, indexes := &tiling{}, map[*stop]int{}
 	for index, station := range slices.Compact(stations) {
 		indexes[station] = index
-		result.tiles = append(result.tiles, tile{names.reserve(station.name, station.id, "station"), *station.location})
+		result.tiles = append(result.tiles, tile{makeName(station.name, station.id), *station.location, []*stop{station}})
 	}
 	for _, current := range tracks {
 		edge := sheaf.Edge{Tail: indexes[current.ends[0]], Head: indexes[current.ends[1]]}
@@ -66,7 +86,8 @@ func (t *tiling) subdivide(tileCount int) {
 		for number := 1; number < pieceCounts[index]; number++ {
 			piece.Head = len(t.tiles)
 			t.tiles = append(t.tiles, tile{
-				name:     fmt.Sprintf("%s.%s.%d", t.tiles[whole.Tail].name, t.tiles[whole.Head].name, number),
+				// The piece count is part of the name, so another tile count cannot move a name along the track.
+				name:     fmt.Sprintf("%s.%s.%dof%d", t.tiles[whole.Tail].name, makeKey(t.tiles[whole.Head].stations[0].id), number, pieceCounts[index]),
 				location: whole.path.findPoint(float64(number) * piece.length),
 			})
 			pieces = append(pieces, piece)
@@ -108,6 +129,7 @@ func (t *tiling) mergeTiles(absorbers map[int]int) {
 	}
 	for absorbed, absorber := range absorbers {
 		indexes[absorbed] = indexes[absorber]
+		merged.tiles[indexes[absorber]].stations = slices.Concat(t.tiles[absorber].stations, t.tiles[absorbed].stations)
 	}
 	routesByEdge := map[sheaf.Edge]map[*route]bool{}
 	for _, current := range t.links {

@@ -2,14 +2,19 @@ package gtfs
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
-	"strings"
 )
 
 // maxExpressDetour is how much longer than an express run a chain of shorter tracks may be, and still
 // count as the same track. Without shapes the run is a straight line, while the chain follows the curves.
 const maxExpressDetour = 1.2
+
+// maxPlausibleLength is the length of track, in metres, from which a station's location is more likely
+// wrong than right: latitude and longitude are swapped, or one is 0 or has lost its sign.
+const maxPlausibleLength = 200_000
 
 // track joins two stations that a trip visits one after the other.
 type track struct {
@@ -18,8 +23,30 @@ type track struct {
 	path   polyline
 	length float64
 	routes map[*route]bool
+	// hasMeasures is set if a trip gives shape_dist_traveled at both ends, and isMeasured if path follows it.
+	hasMeasures, isMeasured bool
 	// triedShapes holds the IDs of the shapes that do not pass both ends.
 	triedShapes map[string]bool
+}
+
+// addPath takes the path from one more trip, unless an earlier trip gave one as reliable. Measures are
+// more reliable than locations, which are ambiguous where a shape passes a station twice.
+func (t *track) addPath(shapeID string, tripShape shape, from, to visit) {
+	if t.isMeasured {
+		return
+	}
+	t.hasMeasures = t.hasMeasures || !math.IsNaN(from.measure+to.measure)
+	path := tripShape.cutByMeasure(from, to)
+	if t.isMeasured = path != nil; !t.isMeasured && t.path == nil && !t.triedShapes[shapeID] {
+		t.triedShapes[shapeID] = true
+		path = tripShape.cutByLocation(*from.station.location, *to.station.location)
+	}
+	if path == nil {
+		return
+	}
+	if t.path = path; from.station != t.ends[0] {
+		slices.Reverse(t.path)
+	}
 }
 
 func (t *track) getOpposite(station *stop) *stop {
@@ -38,40 +65,50 @@ func (f *feed) listTracks() []*track {
 		if entry == nil {
 			continue
 		}
-		stations := slices.Compact(sortBySequence(entry.visits))
-		for index := 1; index < len(stations); index++ {
-			from, to := stations[index-1], stations[index]
-			ends := [2]*stop{from, to}
-			if from.id > to.id {
-				ends = [2]*stop{to, from}
+		visits := sortBySequence(entry.visits)
+		for index := 1; index < len(visits); index++ {
+			from, to := visits[index-1], visits[index]
+			ends := [2]*stop{from.station, to.station}
+			if ends[0] == ends[1] {
+				continue
 			}
+			slices.SortFunc(ends[:], compareStops)
 			current := tracksByEnds[ends]
 			if current == nil {
 				current = &track{ends: ends, routes: map[*route]bool{}, triedShapes: map[string]bool{}}
 				tracksByEnds[ends], tracks = current, append(tracks, current)
 			}
 			current.routes[entry.route] = true
-			if current.path == nil && !current.triedShapes[entry.shapeID] {
-				current.triedShapes[entry.shapeID] = true
-				if current.path = cutShape(f.shapes[entry.shapeID], *from.location, *to.location); from != ends[0] {
-					slices.Reverse(current.path)
-				}
-			}
+			current.addPath(entry.shapeID, f.shapes[entry.shapeID], from, to)
 		}
 	}
-	straightCount := 0
+	f.measureTracks(tracks)
+	slices.SortFunc(tracks, func(a, b *track) int {
+		return cmp.Or(cmp.Compare(a.length, b.length), compareStops(a.ends[0], b.ends[0]), compareStops(a.ends[1], b.ends[1]))
+	})
+	return tracks
+}
+
+func compareStops(a, b *stop) int { return compareIDs(a.id, b.id) }
+
+// measureTracks sets each track's length, and adds notes on those that are estimates or implausible.
+func (f *feed) measureTracks(tracks []*track) {
+	straightCount, unmeasuredCount := 0, 0
 	for _, current := range tracks {
 		if current.path == nil {
 			current.path = polyline{*current.ends[0].location, *current.ends[1].location}
 			straightCount++
 		}
-		current.length = current.path.computeLength()
+		if current.hasMeasures && !current.isMeasured {
+			unmeasuredCount++
+		}
+		if current.length = current.path.computeLength(); current.length > maxPlausibleLength {
+			f.notes = append(f.notes, fmt.Sprintf("the track between stops %.80q and %.80q is %.0f km long; check their stop_lat and stop_lon",
+				current.ends[0].id, current.ends[1].id, current.length/1000))
+		}
 	}
 	f.addNote(straightCount, "station pairs joined by a straight line because no shape passes both")
-	slices.SortFunc(tracks, func(a, b *track) int {
-		return cmp.Or(cmp.Compare(a.length, b.length), strings.Compare(a.ends[0].id, b.ends[0].id), strings.Compare(a.ends[1].id, b.ends[1].id))
-	})
-	return tracks
+	f.addNote(unmeasuredCount, "station pairs whose shape_dist_traveled is ignored because that of shapes.txt is missing or does not match")
 }
 
 // foldExpressTracks removes each track that only skips the stations of shorter ones, and moves its

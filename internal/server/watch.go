@@ -20,8 +20,6 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.lifetime, func() { cancel(errShuttingDown) })()
-	// nginx would otherwise hold events until its buffer is full.
-	stream.ResponseHeader().Set("X-Accel-Buffering", "no")
 	hasEvents := newSignal()
 	sink := &watchSink{onEvents: hasEvents.notify, startTime: s.backend.Now()}
 	request.Sink = sink

@@ -241,7 +241,8 @@ func (w *writeStream) abandonBlockingWrites() {
 			w.mayBlockRefusal.Store(true)
 		case isBeforeRefusal:
 			// The node still holds write, so a substitute takes its position.
-			w.queue[index] = &streamWrite{pendingWrite: pendingWrite{size: write.size, err: errAbandoned}}
+			w.queue[index] = streamWritePool.Get().(*streamWrite)
+			w.queue[index].size, w.queue[index].err = write.size, errAbandoned
 			w.queue[index].isComplete.Store(true)
 		}
 	}

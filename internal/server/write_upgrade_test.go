@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -168,6 +169,18 @@ func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 		client.checkResponse(t, "aborted", 0)
 		if usage := stream.server.limits.pendingWriteBytes.usage.Load(); usage != 0 {
 			t.Errorf("%d bytes of writes are pending, expected 0", usage)
+		}
+		// Later requests reuse the memory of those that were answered.
+		client.sendBytes(t, bytes.Repeat(request, 10))
+		synctest.Wait()
+		if slices.ContainsFunc(stream.queue, func(write *streamWrite) bool { return write.request.Done == nil }) {
+			t.Error("a later request was not submitted")
+		}
+		for _, write := range slices.Clone(stream.queue) {
+			write.complete("", &node.Error{Code: node.CodeAborted, IsRefused: true})
+		}
+		for range 10 {
+			client.checkResponse(t, "aborted", 0)
 		}
 	})
 }

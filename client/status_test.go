@@ -10,7 +10,7 @@ import (
 func TestStopAndRestartChecks(t *testing.T) {
 	type clusterStatus = sheafv1.GetClusterStatusResponse
 	newNode := func(machine string, backupMachines ...string) *sheafv1.GetNodeStatusResponse {
-		node := &sheafv1.GetNodeStatusResponse{Machine: machine, State: sheafv1.NodeState_NODE_STATE_READY, RedundancyRestored: true}
+		node := &sheafv1.GetNodeStatusResponse{Machine: machine, State: sheafv1.NodeState_NODE_STATE_READY, RedundancyRestored: true, OwnedTileCount: 1}
 		for _, backupMachine := range backupMachines {
 			node.Backups = append(node.Backups, &sheafv1.BackupStatus{Machine: backupMachine, Reachable: true, Counted: true, Current: true})
 		}
@@ -27,6 +27,8 @@ func TestStopAndRestartChecks(t *testing.T) {
 		"node recovering":            {func(s *clusterStatus) { s.Nodes[2].State = sheafv1.NodeState_NODE_STATE_RECOVERING }, false, false},
 		"backup excluded":            {func(s *clusterStatus) { s.Nodes[1].Backups[0].Counted = false }, false, false},
 		"backup behind":              {func(s *clusterStatus) { s.Nodes[1].Backups[0].Current = false }, false, false},
+		"tile without an owner":      {func(s *clusterStatus) { s.OwnerlessTiles = []string{"west"} }, false, false},
+		"node that owns nothing":     {func(s *clusterStatus) { s.Nodes[1].OwnedTileCount, s.Nodes[1].Backups = 0, nil }, true, true},
 		"only backup on the machine": {func(s *clusterStatus) { s.Nodes[1] = newNode("m1", "m0") }, false, false},
 	} {
 		status := &clusterStatus{NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{newNode("m0", "m1", "m2"), newNode("m1", "m2", "m0"), newNode("m2", "m0", "m1")}}

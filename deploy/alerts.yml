@@ -6,10 +6,33 @@ groups:
       - alert: SheafNodeDown
         expr: up{job="sheaf"} == 0 or sheaf_event_loop_responsive == 0
         for: 30s
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          description: Its tiles accept no writes and their overlaps are unsettled. Restart the node or replace its machine.
+          description: Its tiles have moved to their backups and cannot survive a further failure. Restart the node or replace its machine.
+
+      - alert: SheafTilesUnavailable
+        expr: sum by (job) (sheaf_owned_tiles - sheaf_unwritable_tiles) < max by (job) (sheaf_topology_tiles)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} tiles have an owner that accepts writes"
+          description: "`sheaf status` lists the others and what they wait for. If a machine will never return, use `sheaf cluster declare-lost`."
+
+      - alert: SheafFailoversRecur
+        expr: changes(sheaf_failovers_total[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps taking tiles over from a silent owner"
+          description: Look for pauses, overload or packet loss at the nodes that it backs up, or raise --failure-timeout.
+
+      - alert: SheafTilesNotReturned
+        expr: sheaf_moved_tiles > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} owns {{ $value }} tiles that prefer another node"
+          description: They return once that node is healthy and has caught up. Until then this node carries their load.
 
       - alert: SheafNodeNotReady
         expr: sheaf_node_state{state!="ready"} == 1

@@ -44,8 +44,8 @@ func newStatusCommand() *cobra.Command {
 	var flags statusFlags
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Survey the cluster: agreement, energy, redundancy and nodes that need attention",
-		Long: "Survey the cluster: agreement, energy, redundancy and nodes that need attention.\n\n" +
+		Short: "Survey the cluster: agreement, energy, owners, redundancy and nodes that need attention",
+		Long: "Survey the cluster: agreement, energy, owners, redundancy and nodes that need attention.\n\n" +
 			"Without a condition flag, the exit status is 0 whenever a node answered. A cluster is\n" +
 			"settled only while nobody writes, so under load use --wait with --can-stop or --can-restart.",
 		Example: "  sheaf status --wait\n  sheaf status --wait --can-stop m1 && ssh m1 reboot",
@@ -55,7 +55,7 @@ func newStatusCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().BoolVar(&flags.waits, "wait", false, "repeat until the cluster is settled with redundancy restored, or until --can-stop or --can-restart holds")
 	command.Flags().DurationVar(&flags.waitTimeout, "timeout", 5*time.Minute, "time after which --wait fails")
-	command.Flags().StringVar(&flags.machine, "can-stop", "", "exit with status 0 only if `MACHINE` can stop, and even lose its disk, while every other tile stays writable")
+	command.Flags().StringVar(&flags.machine, "can-stop", "", "exit with status 0 only if `MACHINE` can stop, and even lose its disk, while every tile stays writable")
 	command.Flags().StringVar(&flags.machine, "can-restart", "", "like --can-stop for a `MACHINE` that keeps its disk; use it to roll out a new generation")
 	command.Flags().BoolVar(&flags.listsAllNodes, "all-nodes", false, "list healthy nodes too")
 	command.MarkFlagsMutuallyExclusive("can-stop", "can-restart")
@@ -190,13 +190,13 @@ func checkSettled(status *sheafv1.GetClusterStatusResponse) error {
 	case status.RedundancyRestored && status.UnsettledOverlapCount == 0:
 		return unmetConditionError{errors.New("every overlap is agreed, but writes continue; under load, use --wait with --can-stop or --can-restart")}
 	default:
-		return unmetConditionError{fmt.Errorf("settled: %s; %d of %d overlaps unsettled; %d nodes did not answer; redundancy restored: %s",
-			formatYesNo(status.Settled), status.UnsettledOverlapCount, status.OverlapCount, len(status.UnreachableNodes), formatYesNo(status.RedundancyRestored))}
+		return unmetConditionError{fmt.Errorf("settled: %s; %d of %d overlaps unsettled; %d tiles without an owner; %d nodes did not answer; redundancy restored: %s",
+			formatYesNo(status.Settled), status.UnsettledOverlapCount, status.OverlapCount, len(status.OwnerlessTiles), len(status.UnreachableNodes), formatYesNo(status.RedundancyRestored))}
 	}
 }
 
-// excludeAddedNodes returns status without the nodes that a roll-out in progress adds and that are not ready.
-// They cannot be before their backups have restarted, so they must not hold up those restarts.
+// excludeAddedNodes returns status without the nodes that a roll-out in progress adds and that are not ready,
+// and without the tiles that it adds. They cannot be before their backups have restarted, so they must not hold up those restarts.
 func (s *statusSurvey) excludeAddedNodes(ctx context.Context, status *sheafv1.GetClusterStatusResponse, routing *sheafv1.GetTopologyResponse) *sheafv1.GetClusterStatusResponse {
 	outdatedIndex := slices.IndexFunc(status.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool { return node.Generation < routing.Generation })
 	if outdatedIndex < 0 {
@@ -213,6 +213,9 @@ func (s *statusSurvey) excludeAddedNodes(ctx context.Context, status *sheafv1.Ge
 	filtered.UnreachableNodes = slices.DeleteFunc(filtered.UnreachableNodes, isAdded)
 	filtered.Nodes = slices.DeleteFunc(filtered.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool {
 		return node.State != sheafv1.NodeState_NODE_STATE_READY && isAdded(node.Node)
+	})
+	filtered.OwnerlessTiles = slices.DeleteFunc(filtered.OwnerlessTiles, func(tile string) bool {
+		return !slices.ContainsFunc(previous.Tiles, func(route *sheafv1.TileRoute) bool { return route.Name == tile })
 	})
 	filtered.NodeCount -= uint32(len(status.Nodes) + len(status.UnreachableNodes) - len(filtered.Nodes) - len(filtered.UnreachableNodes))
 	return filtered

@@ -26,6 +26,15 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	if len(status.UnreachableNodes) > 0 {
 		rows = append(rows, []string{"no answer from", strings.Join(status.UnreachableNodes, ", ")})
 	}
+	rows = append(rows, []string{"tiles with an owner", fmt.Sprintf("%d of %d", int(status.TileCount)-len(status.OwnerlessTiles), status.TileCount)})
+	if len(status.OwnerlessTiles) > 0 {
+		rows = append(rows, []string{"no owner for", formatShortList(status.OwnerlessTiles)})
+	}
+	if len(status.MovedTiles) > 0 {
+		moves := mapToStrings(status.MovedTiles, func(owner *sheafv1.TileOwner) string { return owner.Tile + " on " + owner.Node })
+		rows = append(rows, []string{"not on the preferred node", formatShortList(moves)})
+	}
+	rows = append(rows, []string{"failovers, handovers", fmt.Sprintf("%d, %d", status.FailoverCount, status.HandoverCount)})
 	if err := printRows(output, append(rows, []string{"redundancy restored", formatYesNo(status.RedundancyRestored)})); err != nil {
 		return err
 	}
@@ -38,10 +47,44 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	if len(status.Nodes) == 0 {
 		return nil
 	}
-	rows = [][]string{{"NODE", "MACHINE", "GENERATION", "STATE", "REDUNDANT", "BACKUPS", "DETAIL"}}
-	for _, node := range status.Nodes {
+	if err := printNodeStatuses(output, status.Nodes); err != nil {
+		return err
+	}
+	return printWaitingTiles(output, status.Nodes)
+}
+
+// maxListedTileCount keeps the status of a large cluster on one screen. --json lists every tile.
+const maxListedTileCount = 10
+
+func formatShortList(items []string) string {
+	if len(items) <= maxListedTileCount {
+		return strings.Join(items, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(items[:maxListedTileCount], ", "), len(items)-maxListedTileCount)
+}
+
+// printWaitingTiles prints what the first few tiles wait for, as each of their replicas reports it.
+func printWaitingTiles(output io.Writer, nodes []*sheafv1.GetNodeStatusResponse) error {
+	var rows [][]string
+	for _, node := range nodes {
+		for _, tile := range node.Tiles {
+			if tile.Detail != "" && tile.Detail != node.Detail && len(rows) < maxListedTileCount {
+				rows = append(rows, []string{tile.Tile, node.Node, tile.Detail})
+			}
+		}
+	}
+	if rows == nil {
+		return nil
+	}
+	fmt.Fprintln(output)
+	return printRows(output, append([][]string{{"TILE", "REPLICA", "DETAIL"}}, rows...))
+}
+
+func printNodeStatuses(output io.Writer, nodes []*sheafv1.GetNodeStatusResponse) error {
+	rows := [][]string{{"NODE", "MACHINE", "GENERATION", "STATE", "TILES", "REDUNDANT", "BACKUPS", "DETAIL"}}
+	for _, node := range nodes {
 		rows = append(rows, []string{node.Node, node.Machine, fmt.Sprint(node.Generation), formatEnumName(node.State, "NODE_STATE_"),
-			formatYesNo(node.RedundancyRestored), strings.Join(mapToStrings(node.Backups, formatBackupStatus), ", "), node.Detail})
+			fmt.Sprint(node.OwnedTileCount), formatYesNo(node.RedundancyRestored), strings.Join(mapToStrings(node.Backups, formatBackupStatus), ", "), node.Detail})
 	}
 	fmt.Fprintln(output)
 	return printRows(output, rows)

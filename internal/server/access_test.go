@@ -2,9 +2,6 @@ package server
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -38,14 +35,9 @@ func TestTokensSeparateReadsFromWrites(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithCredentials(t, t.TempDir())
 	west := cluster.west
-	readToken := func(name string) []string {
-		token, err := os.ReadFile(filepath.Join(cluster.credentialsDirectory, name))
-		requireNoError(t, err)
-		return []string{"Authorization", "Bearer " + strings.TrimSpace(string(token))}
-	}
-	reader, writer, request := readToken("read.token"), readToken("write.token"), formatRequest(validWrite)
+	reader, writer, request := cluster.readAuthorization(t, "read.token"), cluster.readAuthorization(t, "write.token"), formatRequest(validWrite)
 
-	for _, method := range []string{"Write", "WriteStream", "ReadOverlap", "ReadTile", "Watch", "GetTopology", "GetNodeStatus", "GetClusterStatus"} {
+	for _, method := range []string{"Write", "WriteStream", "ReadOverlap", "ReadTile", "Watch", "GetTopology", "GetNodeStatus", "GetClusterStatus", "WatchOwners", "LocateTile", "DeclareLost"} {
 		west.callJSON(t, method, "{}").checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
 		west.callJSON(t, method, "{}", "Authorization", "Bearer wrong").checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
@@ -21,14 +22,12 @@ const (
 	unaryCall callKind = iota
 	// surveyCall is a server stream that ends by itself.
 	surveyCall
-	// serverStreamCall and writeStreamCall last as long as the client likes.
+	// serverStreamCall and bidiStreamCall last as long as the client likes.
 	serverStreamCall
-	writeStreamCall
+	bidiStreamCall
 )
 
 const (
-	outcomeHeader = "Sheaf-Outcome"
-	ownerHeader   = "Sheaf-Owner"
 	// envelopeBytes is the prefix of each message in gRPC and in Connect's streams.
 	envelopeBytes = 5
 )
@@ -40,7 +39,11 @@ type call struct {
 	body    *meteredBody
 	// responseBytes is what the call holds of limits.responseBytes.
 	responseBytes int
+	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
+	authorization, forwardMode string
 }
+
+func (c *call) mayForward() bool { return c.forwardMode == "" }
 
 type callContextKey struct{}
 
@@ -73,6 +76,7 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			return
 		}
 		current := &call{writer: &corkedWriter{ResponseWriter: writer}}
+		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.body = &meteredBody{source: request.Body, quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		current.request = request.WithContext(context.WithValue(request.Context(), callContextKey{}, current))
 		defer func() {
@@ -81,12 +85,12 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			calls.release(1)
 		}()
 
-		if kind == writeStreamCall && request.ProtoMajor > 1 {
+		if kind == bidiStreamCall && request.ProtoMajor > 1 {
 			current.request.Body = current.body
 		} else if err := current.bufferBody(); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
-		} else if kind == writeStreamCall {
+		} else if kind == bidiStreamCall {
 			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
 			current.request.ProtoMajor = 2
 		}
@@ -116,6 +120,8 @@ func (c *call) bufferBody() error {
 	limit := int64(codec.MaxRequestBytes)
 	if isGRPC(c.request) || strings.HasPrefix(c.request.Header.Get("Content-Type"), "application/connect+") {
 		limit += envelopeBytes
+	} else if c.request.URL.Path == sheafv1connect.ForwardServiceForwardWritesProcedure {
+		limit += envelopeBytes // The tag and the length of the batch's only request take as much.
 	}
 	if c.request.ContentLength > limit {
 		return codec.ErrRequestTooLarge
@@ -152,15 +158,15 @@ func isGRPC(request *http.Request) bool {
 // markRefused declares that the request had no effect. gRPC clients look for the metadata of an
 // error in the trailers, so they get it there too.
 func markRefused(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set(outcomeHeader, "refused")
+	writer.Header().Set(sheafv1.OutcomeHeader, sheafv1.OutcomeRefused)
 	if isGRPC(request) {
-		writer.Header().Set(http.TrailerPrefix+outcomeHeader, "refused")
+		writer.Header().Set(http.TrailerPrefix+sheafv1.OutcomeHeader, sheafv1.OutcomeRefused)
 	}
 }
 
 func (c *call) clearRefused() {
-	c.writer.Header().Del(outcomeHeader)
-	c.writer.Header().Del(http.TrailerPrefix + outcomeHeader)
+	c.writer.Header().Del(sheafv1.OutcomeHeader)
+	c.writer.Header().Del(http.TrailerPrefix + sheafv1.OutcomeHeader)
 }
 
 // refuseRequest fails a request that has not reached its handler, in the caller's protocol.
@@ -178,8 +184,9 @@ func toConnectError(err error) *connect.Error {
 	}
 	code, _ := codec.ClassifyError(err)
 	converted := connect.NewError(code, err)
-	if address := codec.GetOwnerAddress(err); address != "" {
-		converted.Meta().Set(ownerHeader, address)
+	if refusal, isNotOwner := errors.AsType[*codec.NotOwnerError](err); isNotOwner {
+		converted.Meta().Set(sheafv1.NotOwnerHeader, "true")
+		setOwnerHeaders(converted.Meta(), refusal.Owner)
 	}
 	return converted
 }

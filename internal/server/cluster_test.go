@@ -33,7 +33,10 @@ const testTimeoutMs = 20_000
 type testNode struct {
 	local  *topology.Local
 	server *Server
-	url    string
+	owners *Owners
+	// tile is the tile that prefers this node.
+	tile string
+	url  string
 	// client speaks gRPC, and httpClient HTTP/1.1.
 	client     sheafv1connect.SheafServiceClient
 	httpClient *http.Client
@@ -105,6 +108,8 @@ func (n *testNode) pauseEventLoop(t testing.TB) (resume func()) {
 // testCluster runs the example topology. Each node is named after its tile.
 type testCluster struct {
 	west, central, east *testNode
+	// spare hosts no tile. Only some clusters have it.
+	spare *testNode
 	// credentialsDirectory is "" for a cluster without credentials.
 	credentialsDirectory string
 }
@@ -116,11 +121,26 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func startCluster(t testing.TB) *testCluster { return startClusterWithCredentials(t, "") }
+type clusterOptions struct {
+	credentialsDirectory string
+	hasSpare             bool
+	// failsOver gives the nodes their default failure timeout. Otherwise it is so long that no tile moves on a busy machine.
+	failsOver bool
+}
+
+func startCluster(t testing.TB) *testCluster { return startClusterWithOptions(t, clusterOptions{}) }
 
 func startClusterWithCredentials(t testing.TB, credentialsDirectory string) *testCluster {
+	return startClusterWithOptions(t, clusterOptions{credentialsDirectory: credentialsDirectory})
+}
+
+func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster {
 	file, err := topology.Load("../../examples/topology.json")
 	requireNoError(t, err)
+	if options.hasSpare {
+		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: "m3", PeerAddress: "127.0.0.1:7003", Backups: []string{"n0", "n1"}})
+	}
+	credentialsDirectory := options.credentialsDirectory
 	listeners := make([]net.Listener, len(file.Nodes))
 	var subjects []credentials.Subject
 	for index := range file.Nodes {
@@ -142,13 +162,17 @@ func startClusterWithCredentials(t testing.TB, credentialsDirectory string) *tes
 		member := &testNode{startTime: time.Now(), hasWork: newSignal()}
 		member.local, err = compiled.Localize(spec.Name)
 		requireNoError(t, err)
+		member.owners = NewOwners(member.local)
 		nodes, peers[member.local.Self.ID] = append(nodes, member), member
 	}
 	loopContext, stopLoops := context.WithCancel(context.Background())
 	t.Cleanup(stopLoops)
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
-		config.Bootstrap = true
+		config.Bootstrap, config.OnOwnerChange = true, member.owners.Update
+		if !options.failsOver {
+			config.FailureTimeout = time.Minute
+		}
 		_, _ = rand.Read(config.Seed[:])
 		machine := node.New(config)
 		machine.SetTime(member.getNodeTime(), time.Now())
@@ -156,14 +180,33 @@ func startClusterWithCredentials(t testing.TB, credentialsDirectory string) *tes
 		go member.runEventLoop(loopContext, machine, peers)
 		member.startServer(t, listeners[index], credentialsDirectory)
 	}
+	for index, tile := range file.Tiles {
+		nodes[index].tile = tile.Name
+	}
 	for _, member := range nodes {
 		member.waitUntilReady(t)
 	}
-	return &testCluster{nodes[0], nodes[1], nodes[2], credentialsDirectory}
+	cluster := &testCluster{west: nodes[0], central: nodes[1], east: nodes[2], credentialsDirectory: credentialsDirectory}
+	if options.hasSpare {
+		cluster.spare = nodes[3]
+	}
+	for _, member := range nodes[:3] {
+		member.waitUntilOwner(t, member.tile)
+	}
+	return cluster
+}
+
+func (n *testNode) getTileOwner(tile string) *tileOwner {
+	return n.owners.get(n.local.RoutesByTile[tile])
+}
+
+func (n *testNode) waitUntilOwner(t testing.TB, tile string) {
+	t.Helper()
+	waitUntil(t, n.local.Self.Name+" owns "+tile, func() bool { return n.owners.isSelf(n.getTileOwner(tile).view.Load().Ownership) })
 }
 
 func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsDirectory string) {
-	config := Config{Topology: n.local, Backend: n, SoftwareVersion: "test"}
+	config := Config{Topology: n.local, Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / ownerTimeoutFactor, SoftwareVersion: "test"}
 	http1, http2 := &http.Transport{}, &http.Transport{Protocols: new(http.Protocols)}
 	if credentialsDirectory == "" {
 		n.url = "http://" + listener.Addr().String()
@@ -247,15 +290,15 @@ func (r httpResult) checkError(t testing.TB, expectedCode connect.Code, expected
 func (r httpResult) checkRefusal(t testing.TB, expectedCode connect.Code, expectedText string) {
 	t.Helper()
 	r.checkError(t, expectedCode, expectedText)
-	if actual := r.header.Values(outcomeHeader); !slices.Equal(actual, []string{"refused"}) {
-		t.Errorf("%s is %q, expected refused", outcomeHeader, actual)
+	if actual := r.header.Values(sheafv1.OutcomeHeader); !slices.Equal(actual, []string{"refused"}) {
+		t.Errorf("%s is %q, expected refused", sheafv1.OutcomeHeader, actual)
 	}
 }
 
 func checkGRPCRefusal(t testing.TB, err error, expectedCode connect.Code, expectedText string) {
 	t.Helper()
 	failure, _ := errors.AsType[*connect.Error](err)
-	if failure == nil || failure.Code() != expectedCode || !strings.Contains(failure.Message(), expectedText) || failure.Meta().Get(outcomeHeader) != "refused" {
+	if failure == nil || failure.Code() != expectedCode || !strings.Contains(failure.Message(), expectedText) || failure.Meta().Get(sheafv1.OutcomeHeader) != "refused" {
 		t.Errorf("error %v, expected a refusal with %s and %q", err, expectedCode, expectedText)
 	}
 }
@@ -282,14 +325,14 @@ func newWestRequest(writes ...*sheafv1.Write) *sheafv1.WriteRequest {
 
 func (n *testNode) commitWrites(t testing.TB, writes ...*sheafv1.Write) *sheafv1.WriteResponse {
 	t.Helper()
-	response, err := n.client.Write(t.Context(), &sheafv1.WriteRequest{Tile: n.local.Tiles[0].Name, Writes: writes})
+	response, err := n.client.Write(t.Context(), &sheafv1.WriteRequest{Tile: n.tile, Writes: writes})
 	requireNoError(t, err)
 	return response
 }
 
 func (n *testNode) readLocalCells(t testing.TB) []*sheafv1.Cell {
 	t.Helper()
-	response, err := n.client.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: n.local.Tiles[0].Name, Local: true})
+	response, err := n.client.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: n.tile, Local: true})
 	requireNoError(t, err)
 	return response.Cells
 }

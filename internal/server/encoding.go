@@ -12,7 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
-// encodedMessage is a response in the protobuf wire format.
+// encodedMessage is a message in the protobuf wire format.
 type encodedMessage struct {
 	// prototype is a nil pointer of the generated type, through which data is converted to JSON.
 	prototype proto.Message
@@ -52,11 +52,15 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 }
 
 func (binaryCodec) Unmarshal(data []byte, message any) error {
-	if request, isEncoded := message.(*encodedWriteRequest); isEncoded {
-		request.data = append(request.data[:0], data...)
-		return nil
+	switch encoded := message.(type) {
+	case *encodedWriteRequest:
+		encoded.data = append(encoded.data[:0], data...)
+	case *encodedMessage:
+		encoded.data = append(encoded.data[:0], data...)
+	default:
+		return unmarshalGenerated(proto.Unmarshal, data, message.(proto.Message))
 	}
-	return unmarshalGenerated(proto.Unmarshal, data, message.(proto.Message))
+	return nil
 }
 
 // jsonCodec replaces Connect's JSON codec, which drops unknown properties and would turn a write with

@@ -30,6 +30,8 @@ const (
 	maxUnaryCallCount = 16384
 	// maxStreamCount admits several watches and write streams for each of 2,000 tiles on one node.
 	maxStreamCount = 16384
+	// maxForwardedCount limits the calls that wait for another node, and the tiles for which write streams queue.
+	maxForwardedCount = 8192
 	// maxConnectionCount limits the accepted connections, and the dialed ones. A low limit on descriptors
 	// lowers both.
 	maxConnectionCount = 8192
@@ -62,6 +64,7 @@ const (
 type limits struct {
 	pendingWriteBytes, receivingBytes, responseBytes *quota
 	nodeCalls, unaryCalls, streams                   *quota
+	forwardedCalls, forwardedTiles                   *quota
 	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
 	// call of WriteStream.
 	connections, streamConnections, dialedConnections *quota
@@ -80,13 +83,15 @@ func newLimits(descriptorLimit int64) limits {
 		nodeCalls:          newQuota("pending_reads", maxNodeCallCount),
 		unaryCalls:         newQuota("unary_calls", maxUnaryCallCount),
 		streams:            newQuota("streams", maxStreamCount),
+		forwardedCalls:     newQuota("forwarded_calls", maxForwardedCount),
+		forwardedTiles:     newQuota("forwarded_tiles", maxForwardedCount),
 		watchResponseBytes: semaphore.NewWeighted(maxResponseBytes),
 	}
 }
 
 // listCallQuotas returns the quotas that are unused while no call is open.
 func (l *limits) listCallQuotas() []*quota {
-	return []*quota{l.pendingWriteBytes, l.receivingBytes, l.responseBytes, l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections}
+	return []*quota{l.pendingWriteBytes, l.receivingBytes, l.responseBytes, l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles}
 }
 
 // quota is a limit that refuses instead of waiting. It takes no lock, so the event loop may release.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -30,7 +31,7 @@ const (
 type metrics struct {
 	registry                                   *prometheus.Registry
 	writeLatency, readLatency                  latencyHistogram
-	failures                                   *prometheus.CounterVec
+	failures, forwardedRequests                *prometheus.CounterVec
 	watchEvents, watchResponses, expiredEvents prometheus.Counter
 }
 
@@ -43,11 +44,14 @@ func newMetrics(s *Server, extraCollectors []prometheus.Collector) *metrics {
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "sheaf_api_failures_total", Help: "Failed calls, and failed requests on write streams.",
 		}, []string{"method", "code"}),
+		forwardedRequests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "sheaf_forwarded_requests_total", Help: "Requests that were passed to another node or waited for an owner.",
+		}, []string{"kind"}),
 		watchEvents:    newCounter("sheaf_watch_events_total", "Watch events sent."),
 		watchResponses: newCounter("sheaf_watch_responses_total", "Watch responses sent, each with one or more events."),
 		expiredEvents:  newCounter("sheaf_watch_expired_events_total", "Agreed events sent as unsettled because they waited past the watch's timeout."),
 	}
-	m.registry.MustRegister(m.failures, m.watchEvents, m.watchResponses, m.expiredEvents, nodeCollector{s},
+	m.registry.MustRegister(m.failures, m.forwardedRequests, m.watchEvents, m.watchResponses, m.expiredEvents, nodeCollector{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.registry.MustRegister(extraCollectors...)
 	return m
@@ -106,6 +110,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	output.sendGauge("sheaf_node_info", "Identifies the node. Always 1.", 1, "cluster", s.topology.ClusterID,
 		"node", s.topology.Self.Name, "machine", s.topology.Self.Machine, "version", s.softwareVersion)
 	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology file.", float64(s.topology.Generation))
+	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(len(s.topology.Routes)))
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")
 	output <- s.metrics.readLatency.newMetric("sheaf_read_duration_seconds", "Time that the node took for a ReadOverlap or ReadTile.")
 	for _, limit := range append(s.limits.listCallQuotas(), s.limits.connections, s.limits.dialedConnections) {
@@ -119,6 +124,7 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	if err == nil {
 		output.sendSummary(&result.Summary)
 		output.sendRedundancy(&result)
+		output.sendTiles(&result, s.topology.Self)
 	}
 }
 
@@ -142,11 +148,7 @@ func (o metricOutput) sendCounter(name, help string, value uint64, labels ...str
 }
 
 func (o metricOutput) sendFlag(name, help string, isSet bool, labels ...string) {
-	var value float64
-	if isSet {
-		value = 1
-	}
-	o.sendGauge(name, help, value, labels...)
+	o.sendGauge(name, help, countIf(isSet), labels...)
 }
 
 func (o metricOutput) sendSummary(summary *node.Summary) {
@@ -187,4 +189,32 @@ func (o metricOutput) sendRedundancy(result *node.Survey) {
 		o.sendFlag("sheaf_backup_counted", "1 if the backup's acknowledgement commits a write.", backup.IsCounted, labels...)
 		o.sendGauge("sheaf_backup_lag_bytes", "Bytes of the log that the backup has not acknowledged.", float64(backup.LagBytes), labels...)
 	}
+}
+
+func (o metricOutput) sendTiles(result *node.Survey, self *topology.Peer) {
+	var movedCount, unwritableCount, nonredundantCount, ownerlessCount float64
+	for _, tile := range result.Tiles {
+		if !tile.IsOwned {
+			ownerlessCount += countIf(tile.Owner.Node == nil || tile.Owner.Epoch == 0)
+			continue
+		}
+		movedCount += countIf(tile.Route.Node != self)
+		unwritableCount += countIf(!tile.IsWritable)
+		nonredundantCount += countIf(!tile.IsRedundant)
+	}
+	o.sendGauge("sheaf_hosted_tiles", "Tiles of which the node holds a replica.", float64(len(result.Tiles)))
+	o.sendGauge("sheaf_owned_tiles", "Tiles that the node owns.", float64(result.OwnedTileCount))
+	o.sendGauge("sheaf_moved_tiles", "Owned tiles that prefer another node.", movedCount)
+	o.sendGauge("sheaf_unwritable_tiles", "Owned tiles that refuse writes.", unwritableCount)
+	o.sendGauge("sheaf_nonredundant_tiles", "Owned tiles that would not survive the loss of one more disk.", nonredundantCount)
+	o.sendGauge("sheaf_ownerless_tiles", "Hosted tiles of which the node knows no owner.", ownerlessCount)
+	o.sendCounter("sheaf_failovers_total", "Tiles that the node took over without a handover.", result.FailoverCount)
+	o.sendCounter("sheaf_handovers_total", "Tiles that the node received by a handover.", result.HandoverCount)
+}
+
+func countIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
 }

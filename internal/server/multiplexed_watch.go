@@ -2,9 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
-
-	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
@@ -30,18 +27,20 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
+	route := s.topology.RoutesByTile[message.Tile]
 	request, err := codec.ResolveWatch(s.topology, message)
 	if err != nil {
-		return err
+		return s.addOwner(route, err)
 	}
 	w := &multiplexedWatch{callID: frame.CallID}
 	request.Sink, w.startTime, w.onEvents = &w.watchSink, s.backend.Now(), func() { m.markReady(w) }
+	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(route, cause)) }
 
 	// The mutex keeps endWatch from submitting the stop before the start.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.watches[w.callID] != nil {
-		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("call ID %d is already in use", w.callID))
+		return newCallIDError(w.callID)
 	}
 	if err := m.reserveStream(); err != nil {
 		return err
@@ -52,11 +51,11 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 		return err
 	}
 	m.watches[w.callID] = w
-	s.watches.add(&w.watchSink, func(cause error) { m.endWatch(w.callID, cause) })
+	s.watches.add(&w.watchSink)
 	s.backend.Submit(func(n *node.Node) {
 		s.limits.nodeCalls.release(1)
 		if err := w.start(n, request); err != nil {
-			m.endWatch(w.callID, err)
+			w.End(err)
 		}
 	})
 	return nil
@@ -138,7 +137,7 @@ func (m *multiplexer) takeWatchResponses(responses []multiplexedResponse) []mult
 // sendWatchResponses writes small responses together, and a large one alone.
 func (m *multiplexer) sendWatchResponses(ctx context.Context, responses []multiplexedResponse) error {
 	for len(responses) > 0 {
-		count, size := measureBatch(responses, func(response *multiplexedResponse) int { return response.size })
+		count, size := measureBatch(responses, largeMessageBytes, func(response *multiplexedResponse) int { return response.size })
 		if err := m.sendWatchBatch(ctx, responses[:count], size); err != nil {
 			return err
 		}
@@ -180,7 +179,7 @@ func (m *multiplexer) sendWatchBatch(ctx context.Context, responses []multiplexe
 func (m *multiplexer) expireEvents(responses []multiplexedResponse) (hasExpired bool) {
 	now := m.server.backend.Now()
 	for index := range responses {
-		hasExpired = m.server.expireEvents(responses[index].events, now) || hasExpired
+		hasExpired = m.server.expireEvents(&responses[index].watchResponse, now) || hasExpired
 	}
 	return hasExpired
 }

@@ -28,6 +28,8 @@ type multiplexer struct {
 	connection  *upgradedConnection
 	hasOutput   signal // wakes the sender
 	hasCapacity signal // wakes the receiver
+	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
+	ownerWatches map[uint64]context.CancelFunc
 
 	mutex   sync.Mutex
 	replies []reply
@@ -50,6 +52,7 @@ type reply struct {
 func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *bufio.Reader) {
 	m := &multiplexer{
 		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
+		ownerWatches: map[uint64]context.CancelFunc{},
 	}
 	// The client repeats its open calls after any failure of the connection, so no cause is reported.
 	ctx, cancel := context.WithCancel(s.lifetime)
@@ -93,7 +96,7 @@ func (m *multiplexer) receiveFrames(ctx context.Context, frames *multiplex.Reade
 		if err != nil {
 			return
 		}
-		if err := m.handleFrame(frame); err != nil {
+		if err := m.handleFrame(ctx, frame); err != nil {
 			m.queueReply(m.newErrorReply(frame.Kind, frame.CallID, err))
 		}
 	}
@@ -105,7 +108,7 @@ func (m *multiplexer) isBacklogged() bool {
 	return len(m.replies) >= maxQueuedReplyCount
 }
 
-func (m *multiplexer) handleFrame(frame multiplex.Frame) error {
+func (m *multiplexer) handleFrame(ctx context.Context, frame multiplex.Frame) error {
 	switch frame.Kind {
 	case multiplex.KindPing:
 		m.queueReply(reply{kind: multiplex.KindPing, callID: frame.CallID})
@@ -119,6 +122,11 @@ func (m *multiplexer) handleFrame(frame multiplex.Frame) error {
 		m.setWatchPaused(frame.CallID, frame.Kind == multiplex.KindPauseWatch)
 	case multiplex.KindCancelWatch:
 		m.endWatch(frame.CallID, nil)
+		m.stopOwnerWatch(frame.CallID)
+	case multiplex.KindWatchOwners:
+		return m.startOwnerWatch(ctx, frame.CallID)
+	case multiplex.KindLocateTile:
+		return m.startLocateTile(ctx, frame)
 	default:
 		return connect.NewError(connect.CodeUnimplemented, fmt.Errorf("a request frame has the unknown kind %d", frame.Kind))
 	}
@@ -133,15 +141,16 @@ func decodeRequest(frame multiplex.Frame, message proto.Message) error {
 }
 
 // startMultiplexedRead applies the limits of a unary read, and submits it.
-func startMultiplexedRead[Message proto.Message](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message) (preparedRead, error)) error {
+func startMultiplexedRead[Message readMessage](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool) (preparedRead, error)) error {
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
-	start, err := prepare(message)
-	if err != nil {
-		return err
-	}
 	s, kind, callID := m.server, frame.Kind, frame.CallID
+	route := s.topology.RoutesByTile[message.GetTile()]
+	start, err := prepare(message, false)
+	if err != nil {
+		return s.addOwner(route, err)
+	}
 	if err := s.limits.unaryCalls.reserve(1); err != nil {
 		return err
 	}
@@ -158,9 +167,9 @@ func startMultiplexedRead[Message proto.Message](m *multiplexer, frame multiplex
 				response.responseBytes, err = size, s.limits.responseBytes.reserve(size)
 			}
 			if err != nil {
-				response = m.newErrorReply(kind, callID, err)
+				response = m.newErrorReply(kind, callID, s.addOwner(route, err))
 			} else {
-				s.metrics.readLatency.observe(s.backend.Now() - startTime)
+				s.observeRead(message, startTime)
 			}
 			response.callCount = 1
 			m.queueReply(response)
@@ -172,17 +181,18 @@ func startMultiplexedRead[Message proto.Message](m *multiplexer, frame multiplex
 // methodsByKind holds the metric label of each kind of call.
 var methodsByKind = map[multiplex.Kind]string{
 	multiplex.KindReadOverlap: "ReadOverlap", multiplex.KindReadTile: "ReadTile", multiplex.KindWatch: "Watch",
+	multiplex.KindWatchOwners: "WatchOwners", multiplex.KindLocateTile: "LocateTile",
 }
 
 // newErrorReply counts the failure of a call that a frame of requestKind started, and returns its reply.
 func (m *multiplexer) newErrorReply(requestKind multiplex.Kind, callID uint64, err error) reply {
-	failure := toConnectError(err)
-	m.server.metrics.countFailure(methodsByKind[requestKind], failure.Code())
-	return reply{kind: multiplex.KindError, callID: callID, appendPayload: func(buffer []byte) ([]byte, error) {
-		return proto.MarshalOptions{}.MarshalAppend(buffer, &sheafv1.WriteError{
-			Code: failure.Code().String(), Message: failure.Message(), OwnerAddress: failure.Meta().Get(ownerHeader),
-		})
-	}}
+	code, _ := codec.ClassifyError(err)
+	m.server.metrics.countFailure(methodsByKind[requestKind], code)
+	return newMessageReply(multiplex.KindError, callID, codec.ConvertError(err))
+}
+
+func newCallIDError(callID uint64) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("call ID %d is already in use", callID))
 }
 
 // queueReply does not block, so the event loop may call it.

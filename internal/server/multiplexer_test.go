@@ -89,13 +89,13 @@ func TestMultiplexedReadsEqualOrdinaryOnes(t *testing.T) {
 		})
 	}
 	group.Wait()
-	_, err = store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "central"})
-	if failure, _ := errors.AsType[*connect.Error](err); connect.CodeOf(err) != connect.CodeFailedPrecondition || failure.Meta().Get(ownerHeader) == "" {
-		t.Errorf("a read of another node's tile failed with %v, expected failed_precondition and the owner", err)
+	var failure sheafv1.WriteError
+	connection := west.upgradeConnection(t)
+	connection.sendFrame(t, multiplex.KindReadTile, 1, &sheafv1.ReadTileRequest{Tile: "central"})
+	if connection.receiveFrame(t, multiplex.KindError, 1, &failure); !failure.NotOwner || failure.OwnerAddress != west.local.Nodes[1].ClientAddress {
+		t.Errorf("a read of another node's tile failed with %v, expected not_owner and the owner", &failure)
 	}
-	if actual := west.server.limits.streams.usage.Load(); actual != 1 {
-		t.Errorf("%d streams are open, expected the one multiplexed connection", actual)
-	}
+	requireNoError(t, connection.Close())
 	store.Close()
 	west.waitUntilIdle(t)
 }

@@ -13,7 +13,7 @@ import (
 // readAgreed reads the overlap "west-central" and requires it to be agreed.
 func (n *testNode) readAgreed(t testing.TB) *sheafv1.ReadOverlapResponse {
 	t.Helper()
-	response, err := n.client.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: n.local.Tiles[0].Name, Overlap: "west-central", TimeoutMs: testTimeoutMs})
+	response, err := n.client.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: n.tile, Overlap: "west-central", TimeoutMs: testTimeoutMs})
 	requireNoError(t, err)
 	if response.Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED {
 		t.Fatalf("status %s with reason %s, expected agreed", response.Status, response.Reason)
@@ -57,7 +57,7 @@ func TestBadReadsAreNamed(t *testing.T) {
 		text         string
 	}{
 		{"ReadOverlap", `{"tile": "west", "overlap": "central-east"}`, connect.CodeNotFound, `no overlap "central-east"`},
-		{"ReadOverlap", `{"tile": "central", "overlap": "west-central"}`, connect.CodeFailedPrecondition, cluster.central.local.Self.ClientAddress},
+		{"ReadOverlap", `{"tile": "nowhere", "overlap": "west-central"}`, connect.CodeNotFound, `tile "nowhere"`},
 		{"ReadOverlap", `{"tile": "west", "overlap": "west-central", "atVersion": "123456789"}`, connect.CodeNotFound, "123456789"},
 		{"ReadOverlap", `{"tile": "west", "overlap": "west-central", "timeoutMs": 60001}`, connect.CodeInvalidArgument, "timeoutMs"},
 		{"ReadOverlap", `{"tile": "west", "overlap": "west-central", "at": "1"}`, connect.CodeInvalidArgument, `"at"`},

@@ -35,7 +35,7 @@ func (s *Server) newHandler() http.Handler {
 	path := sheafv1connect.SheafServiceWriteProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleWrite, options))
 	path = sheafv1connect.SheafServiceWriteStreamProcedure
-	handle(path, writeStreamCall, permissionWrite, connect.NewBidiStreamHandler(path, s.handleWriteStream, options))
+	handle(path, bidiStreamCall, permissionWrite, connect.NewBidiStreamHandler(path, s.handleWriteStream, options))
 	path = sheafv1connect.SheafServiceReadOverlapProcedure
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleReadOverlap, options))
 	path = sheafv1connect.SheafServiceReadTileProcedure
@@ -48,9 +48,18 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetNodeStatus, options))
 	path = sheafv1connect.SheafServiceGetClusterStatusProcedure
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetClusterStatus, options))
+	path = sheafv1connect.SheafServiceWatchOwnersProcedure
+	handle(path, serverStreamCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleWatchOwners, options))
+	path = sheafv1connect.SheafServiceLocateTileProcedure
+	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleLocateTile, options))
+	path = sheafv1connect.SheafServiceDeclareLostProcedure
+	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleDeclareLost, options))
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
 	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
-	handle(forwardPattern, unaryCall, permissionRead, s.newForwardHandler())
+	path = sheafv1connect.ForwardServiceForwardWritesProcedure
+	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelopeBytes)))
+	path = sheafv1connect.ForwardServiceForwardWatchProcedure
+	handle(path, bidiStreamCall, permissionRead, connect.NewBidiStreamHandler(path, s.handleForwardWatch, options))
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
 	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)
@@ -61,7 +70,7 @@ func (s *Server) newHandler() http.Handler {
 	path, handler = grpchealth.NewHandler(healthChecker{s}, smallRequests)
 	mux.Handle(path, http.MaxBytesHandler(handler, largeMessageBytes))
 
-	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName} {
+	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
 	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, s.newUpgradeHandler(multiplex.Protocol, s.serveMultiplexedCalls)))

@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,6 +23,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -48,7 +48,11 @@ type Security struct {
 type Config struct {
 	Topology *topology.Local
 	Backend  Backend
-	Logger   *slog.Logger
+	// Owners must receive the node's Config.OnOwnerChange.
+	Owners *Owners
+	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
+	FailureTimeout time.Duration
+	Logger         *slog.Logger
 	// Security is nil for a loopback cluster without credentials. The server then speaks cleartext
 	// HTTP/1.1 and HTTP/2, and rejects requests whose Host or Origin is not a loopback address.
 	Security *Security
@@ -64,15 +68,19 @@ type Server struct {
 	backend         Backend
 	security        *Security
 	softwareVersion string
+	owners          *Owners
+	// ownerTimeout is how long requests wait for a tile that has no owner in reach.
+	ownerTimeout time.Duration
 
-	httpServer  *http.Server
-	errorWriter *connect.ErrorWriter
-	surveyor    *survey.Surveyor
-	metrics     *metrics
-	limits      limits
-	watches     watchRegistry
-	// getTopologyResponse encodes the response once, on first use.
-	getTopologyResponse func() (*encodedMessage, error)
+	httpServer     *http.Server
+	errorWriter    *connect.ErrorWriter
+	peers          *peer.Client
+	forwardClients forwardClients
+	surveyor       *survey.Surveyor
+	metrics        *metrics
+	limits         limits
+	watches        watchRegistry
+	topologyCache  topologyCache
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
 	lifetime    context.Context
@@ -88,11 +96,12 @@ func New(config Config) *Server {
 		backend:         config.Backend,
 		security:        config.Security,
 		softwareVersion: config.SoftwareVersion,
+		owners:          config.Owners,
+		ownerTimeout:    max(minOwnerTimeout, ownerTimeoutFactor*config.FailureTimeout),
 		errorWriter:     connect.NewErrorWriter(),
 		limits:          newLimits(getDescriptorLimit()),
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
-	s.getTopologyResponse = sync.OnceValues(s.encodeTopology)
 	s.metrics = newMetrics(s, config.Collectors)
 
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -121,7 +130,8 @@ func New(config Config) *Server {
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
-	s.surveyor = survey.NewSurveyor(config.Topology, s.surveyNode, s.dialNode, clientTLS)
+	s.peers = peer.NewClient(s.dialNode, clientTLS)
+	s.forwardClients, s.surveyor = newForwardClients(s.peers), survey.NewSurveyor(config.Topology, s.surveyNode, s.peers)
 	return s
 }
 
@@ -148,7 +158,7 @@ func (s *Server) EndWatches(cause error) { s.watches.endAll(cause) }
 // expires it closes every connection.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.endLifetime(errShuttingDown)
-	defer s.surveyor.CloseIdleConnections()
+	defer s.peers.CloseIdleConnections()
 	drainContext, endDrain := context.WithCancel(ctx)
 	defer endDrain()
 	go func() {
@@ -191,6 +201,16 @@ func (s *Server) waitUntilIdle(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// withLifetime returns a context that Shutdown also cancels, with errShuttingDown.
+func (s *Server) withLifetime(parent context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(s.lifetime, func() { cancel(errShuttingDown) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
 	}
 }
 

@@ -112,12 +112,17 @@ func (s *Server) newNodeStatus(result *node.Survey) *sheafv1.GetNodeStatusRespon
 		CommittedWriteCount: result.CommittedWriteCount,
 		SoftwareVersion:     s.softwareVersion,
 		FsyncCount:          result.DiskWriteCount,
+		Backups:             convertBackups(result.Backups),
+		OwnedTileCount:      uint32(result.OwnedTileCount),
+		FailoverCount:       result.FailoverCount,
+		HandoverCount:       result.HandoverCount,
 	}
 	status.CpuSeconds, status.ResidentBytes = measureProcess()
-	for _, backup := range result.Backups {
-		status.Backups = append(status.Backups, &sheafv1.BackupStatus{
-			Node: backup.Node.Name, Machine: backup.Node.Machine, LagBytes: backup.LagBytes,
-			Reachable: backup.IsReachable, Counted: backup.IsCounted, Current: backup.IsCurrent,
+	for _, tile := range result.Tiles {
+		owner := convertOwner(tile.Route, tile.Owner)
+		status.Tiles = append(status.Tiles, &sheafv1.TileStatus{
+			Tile: owner.Tile, Owner: owner.Node, Epoch: owner.Epoch, Owned: tile.IsOwned, Writable: tile.IsWritable,
+			Redundant: tile.IsRedundant, Detail: tile.Detail, Replicas: convertBackups(tile.Replicas),
 		})
 	}
 	for class, traffic := range result.Traffic {
@@ -127,6 +132,16 @@ func (s *Server) newNodeStatus(result *node.Survey) *sheafv1.GetNodeStatusRespon
 		})
 	}
 	return status
+}
+
+func convertBackups(backups []node.BackupState) (messages []*sheafv1.BackupStatus) {
+	for _, backup := range backups {
+		messages = append(messages, &sheafv1.BackupStatus{
+			Node: backup.Node.Name, Machine: backup.Node.Machine, LagBytes: backup.LagBytes,
+			Reachable: backup.IsReachable, Counted: backup.IsCounted, Current: backup.IsCurrent,
+		})
+	}
+	return messages
 }
 
 // measureProcess returns the resource usage of this process, with 0 for what the system does not tell.
@@ -144,7 +159,7 @@ func measureProcess() (cpuSeconds float64, residentBytes uint64) {
 }
 
 func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
-	response, err := s.surveyor.GetClusterStatus(ctx, request, getCall(ctx).request.Header.Get("Authorization"))
+	response, err := s.surveyor.GetClusterStatus(ctx, request, getCall(ctx).authorization)
 	if err != nil {
 		return nil, err
 	}
@@ -155,5 +170,5 @@ func (s *Server) handleGetClusterStatus(ctx context.Context, request *sheafv1.Ge
 }
 
 func (s *Server) handleSurveySubtree(ctx context.Context, request *sheafv1.SurveySubtreeRequest, stream *connect.ServerStream[sheafv1.SurveySubtreeResponse]) error {
-	return s.surveyor.ServeSubtree(ctx, request, getCall(ctx).request.Header.Get("Authorization"), stream.Send)
+	return s.surveyor.ServeSubtree(ctx, request, getCall(ctx).authorization, stream.Send)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,19 +27,43 @@ func (s *Server) handleGetTopology(ctx context.Context, _ *sheafv1.GetTopologyRe
 	return response, nil
 }
 
+// topologyCache holds the encoded GetTopologyResponse, as of a value of Owners.changeCount.
+type topologyCache struct {
+	mutex       sync.Mutex
+	response    *encodedMessage
+	changeCount uint64
+}
+
+func (s *Server) getTopologyResponse() (*encodedMessage, error) {
+	cache := &s.topologyCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if changeCount := s.owners.changeCount.Load(); cache.response == nil || cache.changeCount != changeCount {
+		response, err := s.encodeTopology()
+		if err != nil {
+			return nil, err
+		}
+		cache.response, cache.changeCount = response, changeCount
+	}
+	return cache.response, nil
+}
+
 func (s *Server) encodeTopology() (*encodedMessage, error) {
 	local := s.topology
 	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Node: local.Self.Name}
 	response.TopologyDigest = s.surveyor.TopologyDigest
 	for _, peer := range local.Nodes {
-		route := &sheafv1.NodeRoute{Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress}
-		for _, backup := range peer.Backups {
-			route.Backups = append(route.Backups, backup.Name)
-		}
-		response.Nodes = append(response.Nodes, route)
+		response.Nodes = append(response.Nodes, &sheafv1.NodeRoute{
+			Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress, Backups: listNames(peer.Backups),
+		})
 	}
-	for _, route := range local.Routes {
-		response.Tiles = append(response.Tiles, &sheafv1.TileRoute{Name: route.Tile, Node: route.Node.Name, Location: route.Location, Labels: route.Labels})
+	for index := range local.Routes {
+		route := &local.Routes[index]
+		owner := convertOwner(route, s.owners.getOwnership(route))
+		response.Tiles = append(response.Tiles, &sheafv1.TileRoute{
+			Name: route.Tile, Node: route.Node.Name, Location: route.Location, Labels: route.Labels,
+			Replicas: listNames(route.Replicas), Owner: owner.Node, Epoch: owner.Epoch,
+		})
 	}
 	for _, field := range local.Fields {
 		response.Fields = append(response.Fields, &sheafv1.FieldDefinition{
@@ -48,18 +73,23 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 	}
 	for _, tile := range local.Tiles {
 		for _, overlap := range tile.Overlaps {
-			if !overlap.IsCoordinator && overlap.NeighbourNode == local.Self {
+			if !overlap.IsCoordinator && local.TilesByName[overlap.Neighbour] != nil {
 				continue // The coordinator's side lists it.
 			}
-			route := &sheafv1.OverlapRoute{Name: overlap.Name, Tiles: survey.ListTiles(overlap), Restrictions: listRestrictions(overlap, local.Fields)}
-			for _, strip := range overlap.Strips {
-				route.Strips = append(route.Strips, strip.Name)
-			}
-			response.Overlaps = append(response.Overlaps, route)
+			response.Overlaps = append(response.Overlaps, &sheafv1.OverlapRoute{
+				Name: overlap.Name, Tiles: survey.ListTiles(overlap), Strips: survey.ListStrips(overlap), Restrictions: listRestrictions(overlap, local.Fields),
+			})
 		}
 	}
 	data, err := proto.Marshal(response)
 	return &encodedMessage{(*sheafv1.GetTopologyResponse)(nil), data}, err
+}
+
+func listNames(peers []*topology.Peer) (names []string) {
+	for _, peer := range peers {
+		names = append(names, peer.Name)
+	}
+	return names
 }
 
 // listRestrictions omits each strip and field whose two maps are the identity.

@@ -5,9 +5,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +43,7 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 		multiplex.WriteStreamPath: {multiplex.WriteStreamProtocol, make([]byte, multiplex.MessagePrefixBytes)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			server := New(Config{Topology: local, Backend: new(testNode)})
+			server := New(Config{Topology: local, Backend: new(testNode), Owners: NewOwners(local)})
 			clientEnd, serverEnd := net.Pipe()
 			defer clientEnd.Close()
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+path, nil)
@@ -76,9 +73,7 @@ func TestUpgradesRequireTokens(t *testing.T) {
 	for path, protocol := range map[string]string{multiplex.Path: multiplex.Protocol, multiplex.WriteStreamPath: multiplex.WriteStreamProtocol} {
 		cluster.west.sendHTTP(t, path, "", "Connection", "Upgrade", "Upgrade", protocol).checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
 	}
-	token, err := os.ReadFile(filepath.Join(cluster.credentialsDirectory, "read.token"))
-	requireNoError(t, err)
 	cluster.west.sendHTTP(t, multiplex.WriteStreamPath, "",
-		"Connection", "Upgrade", "Upgrade", multiplex.WriteStreamProtocol, "Authorization", "Bearer "+strings.TrimSpace(string(token)),
+		append(cluster.readAuthorization(t, "read.token"), "Connection", "Upgrade", "Upgrade", multiplex.WriteStreamProtocol)...,
 	).checkRefusal(t, connect.CodePermissionDenied, "write token")
 }

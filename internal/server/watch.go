@@ -13,58 +13,75 @@ import (
 )
 
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[encodedMessage]) error {
-	request, err := codec.ResolveWatch(s.topology, message)
+	route, err := codec.ResolveRoute(s.topology, message.Tile)
 	if err != nil {
 		return err
 	}
+	watch := &clientWatch{server: s, connection: stream.Conn(), message: message, tile: s.owners.get(route), startTime: s.backend.Now()}
+	ctx, cancel := s.withLifetime(ctx)
+	defer cancel(nil)
+	if !getCall(ctx).mayForward() {
+		return s.addOwner(route, watch.serveLocally(ctx))
+	}
+	return watch.followOwner(ctx)
+}
+
+// runLocalWatch watches on this node until that fails. send also gets one response without events if the
+// watch has no overlap, since nothing else would carry the response headers.
+func (s *Server) runLocalWatch(ctx context.Context, request *node.WatchRequest, sink *watchSink, send func(*watchResponse) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(s.lifetime, func() { cancel(errShuttingDown) })()
 	hasEvents := newSignal()
-	sink := &watchSink{onEvents: hasEvents.notify, startTime: s.backend.Now()}
-	request.Sink = sink
+	request.Sink, sink.onEvents, sink.onEnd = sink, hasEvents.notify, cancel
 	// Registration precedes the start, so that EndWatches cannot miss a watch of the stopped node.
-	s.watches.add(sink, cancel)
+	s.watches.add(sink)
 	defer s.watches.remove(sink)
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
-	_, err = callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
-	if err != nil {
-		return err
+	_, err := callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
+	if err == nil && len(request.Overlaps) == 0 {
+		err = send(&watchResponse{sink: sink})
 	}
-	if len(request.Overlaps) == 0 {
-		// No event will ever carry the response headers.
-		if err := stream.Send(nil); err != nil {
-			return err
-		}
-	}
-
-	for {
+	for err == nil {
 		select {
 		case <-hasEvents:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		response := sink.prepareResponse()
-		if len(response.events) == 0 {
-			continue
-		}
-		if err := s.sendResponse(ctx, stream, &response); err != nil {
-			return err
-		}
-		if s.finishResponse(&response) {
-			hasEvents.notify()
+		if response := sink.prepareResponse(); len(response.events) > 0 {
+			if err = send(&response); err == nil && s.finishResponse(&response) {
+				hasEvents.notify()
+			}
 		}
 	}
+	return err
 }
 
-func (s *Server) sendResponse(ctx context.Context, stream *connect.ServerStream[encodedMessage], response *watchResponse) error {
-	release, err := s.reserveWatchResponse(ctx, response.size)
+// expiringResponse is a watch's response whose agreed events may expire before it leaves.
+type expiringResponse interface {
+	// expireEvents unsettles the agreed events whose expiry is before the node time now, and returns their number.
+	expireEvents(now time.Duration) int
+	// appendMessage appends the encoding as of the node time now.
+	appendMessage(buffer []byte, now time.Duration) []byte
+}
+
+// expireEvents reports whether any event of response has expired since the last call.
+func (s *Server) expireEvents(response expiringResponse, now time.Duration) bool {
+	count := response.expireEvents(now)
+	if count > 0 {
+		s.metrics.expiredEvents.Add(float64(count))
+	}
+	return count > 0
+}
+
+// sendWatchResponse sends a response of about size bytes.
+func (s *Server) sendWatchResponse(ctx context.Context, connection connect.StreamingHandlerConn, response expiringResponse, size int) error {
+	release, err := s.reserveWatchResponse(ctx, size)
 	if err != nil {
 		return err
 	}
 	defer release()
 	writer := getCall(ctx).writer
-	if response.size >= largeMessageBytes {
+	if size >= largeMessageBytes {
 		writer.setWriteDeadline(time.Now().Add(transferTimeout))
 		defer writer.setWriteDeadline(time.Time{})
 	}
@@ -72,11 +89,11 @@ func (s *Server) sendResponse(ctx context.Context, stream *connect.ServerStream[
 	defer releaseResponse(message)
 	// Encoding can take longer than the watch's timeout, as JSON above all. The response is therefore
 	// held back, and encoded again if an event has expired meanwhile.
-	s.expireEvents(response.events, s.backend.Now())
+	s.expireEvents(response, s.backend.Now())
 	for {
 		message.data = response.appendMessage(message.data[:0], s.backend.Now())
 		writer.cork()
-		if err := stream.Send(message); err != nil || !s.expireEvents(response.events, s.backend.Now()) {
+		if err := connection.Send(message); err != nil || !s.expireEvents(response, s.backend.Now()) {
 			return errors.Join(err, writer.uncork())
 		}
 	}

@@ -19,20 +19,20 @@ type watchResponse struct {
 	remaining []node.Cell
 }
 
-// measureBatch returns how many items are sent together, and their size. A large item goes alone, so
-// that no other expires while it is being encoded.
-func measureBatch[Item any](items []Item, getSize func(*Item) int) (count, size int) {
-	for count < len(items) && (count == 0 || size+getSize(&items[count]) < largeMessageBytes) {
+// measureBatch returns how many items are sent together within maxBytes, and their size. A larger item goes alone.
+func measureBatch[Item any](items []Item, maxBytes int, getSize func(*Item) int) (count, size int) {
+	for count < len(items) && (count == 0 || size+getSize(&items[count]) < maxBytes) {
 		size += getSize(&items[count])
 		count++
 	}
 	return count, size
 }
 
-// prepareResponse returns the watch's next response, which may have no events.
+// prepareResponse returns the watch's next response, which may have no events. A large event goes alone, so
+// that no other expires while it is being encoded.
 func (w *watchSink) prepareResponse() watchResponse {
 	unsent := w.listUnsent()
-	count, size := measureBatch(unsent, func(event *queuedEvent) int { return event.size })
+	count, size := measureBatch(unsent, largeMessageBytes, func(event *queuedEvent) int { return event.size })
 	return watchResponse{sink: w, events: unsent[:count], size: size}
 }
 
@@ -48,15 +48,13 @@ func (s *Server) reserveWatchResponse(ctx context.Context, size int) (release fu
 	return func() { s.limits.watchResponseBytes.Release(weight) }, nil
 }
 
-// expireEvents unsettles the agreed events whose expiry is before now, and reports whether there were any.
-func (s *Server) expireEvents(events []queuedEvent, now time.Duration) (hasExpired bool) {
-	for index := range events {
-		if codec.ExpireWatchEvent(&events[index].WatchEvent, now) {
-			s.metrics.expiredEvents.Inc()
-			hasExpired = true
+func (r *watchResponse) expireEvents(now time.Duration) (count int) {
+	for index := range r.events {
+		if codec.ExpireWatchEvent(&r.events[index].WatchEvent, now) {
+			count++
 		}
 	}
-	return hasExpired
+	return count
 }
 
 // appendMessage appends the sheaf.v1.WatchResponse as of the node time now.
@@ -76,19 +74,20 @@ func (s *Server) finishResponse(response *watchResponse) (hasEvents bool) {
 		return true
 	}
 	sink, size := response.sink, int64(response.size)
-	s.reportDowngradedEvents(sink, response.events)
+	s.reportDowngrades(sink, listDowngrades(response.events))
 	if queued := sink.queuedBytes.Add(-size); queued < maxSinkBytes && queued+size >= maxSinkBytes {
 		s.submitWatchAction(sink, (*node.Node).ResumeWatch)
 	}
 	return sink.discardSent(len(response.events))
 }
 
-// reportDowngradedEvents tells the node of the agreed events that were sent as unsettled.
-func (s *Server) reportDowngradedEvents(sink *watchSink, events []queuedEvent) {
-	type downgrade struct {
-		overlap  *topology.LocalOverlap
-		isUrgent bool
-	}
+// downgrade is an agreed event that was sent as unsettled.
+type downgrade struct {
+	overlap  *topology.LocalOverlap
+	isUrgent bool
+}
+
+func listDowngrades(events []queuedEvent) []downgrade {
 	var downgrades []downgrade
 	for index := range events {
 		if event := &events[index]; event.wasAgreed && event.Status != node.StatusAgreed {
@@ -96,6 +95,10 @@ func (s *Server) reportDowngradedEvents(sink *watchSink, events []queuedEvent) {
 			downgrades = append(downgrades, downgrade{event.Overlap, event.IsSnapshot || len(event.Cells) > 0})
 		}
 	}
+	return downgrades
+}
+
+func (s *Server) reportDowngrades(sink *watchSink, downgrades []downgrade) {
 	if downgrades == nil {
 		return
 	}

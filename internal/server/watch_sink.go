@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,8 @@ const (
 type watchSink struct {
 	// onEvents is called in the event loop when events stops being empty. It must not block.
 	onEvents func()
+	// onEnd ends the watch with a cause. It must not block either, and any goroutine may call it.
+	onEnd func(error)
 	// queuedBytes is the size of the events that have been delivered and not sent.
 	queuedBytes atomic.Int64
 	// watch is nil unless StartWatch has succeeded on owner. Only the event loop uses the two.
@@ -69,6 +70,9 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 	}
 }
 
+// End implements node.WatchSink.
+func (w *watchSink) End(cause error) { w.onEnd(cause) }
+
 // listUnsent returns the oldest events that have not been sent.
 func (w *watchSink) listUnsent() []queuedEvent {
 	if w.sentCount == len(w.taken) {
@@ -86,17 +90,15 @@ func (w *watchSink) discardSent(count int) (hasEvents bool) {
 	return len(w.listUnsent()) > 0
 }
 
-// watchRegistry holds the cancel function of each open watch.
-type watchRegistry struct{ cancelFunctions sync.Map }
+// watchRegistry holds the sink of each open watch.
+type watchRegistry struct{ sinks sync.Map }
 
-func (r *watchRegistry) add(sink *watchSink, cancel context.CancelCauseFunc) {
-	r.cancelFunctions.Store(sink, cancel)
-}
+func (r *watchRegistry) add(sink *watchSink) { r.sinks.Store(sink, nil) }
 
-func (r *watchRegistry) remove(sink *watchSink) { r.cancelFunctions.Delete(sink) }
+func (r *watchRegistry) remove(sink *watchSink) { r.sinks.Delete(sink) }
 
 func (r *watchRegistry) endAll(cause error) {
-	for _, cancel := range r.cancelFunctions.Range {
-		cancel.(context.CancelCauseFunc)(connect.NewError(connect.CodeUnavailable, cause))
+	for sink := range r.sinks.Range {
+		sink.(*watchSink).End(connect.NewError(connect.CodeUnavailable, cause))
 	}
 }

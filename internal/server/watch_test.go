@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +22,7 @@ func (n *testNode) startWatch(t testing.TB, timeoutMs uint32) *watchStream {
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	stream, err := n.client.Watch(ctx, &sheafv1.WatchRequest{
-		Tile: n.local.Tiles[0].Name, Overlaps: []string{"west-central", "west-central"}, TimeoutMs: timeoutMs,
+		Tile: n.tile, Overlaps: []string{"west-central", "west-central"}, TimeoutMs: timeoutMs,
 	})
 	requireNoError(t, err)
 	if !stream.Receive() || !stream.Msg().Events[0].Snapshot {
@@ -80,8 +79,8 @@ func TestWatchReportsChangesAndSilence(t *testing.T) {
 	receiveUntil(t, stream, func(event *sheafv1.WatchEvent) bool {
 		return event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NEIGHBOUR_UNREACHABLE
 	})
-	cluster.central.server.EndWatches(errors.New("the node was replaced"))
-	checkWatchEnd(t, stream, "the node was replaced")
+	cluster.central.server.endLifetime(errShuttingDown)
+	checkWatchEnd(t, stream, errShuttingDown.Error())
 	waitUntil(t, "the node has no watch", func() bool { return cluster.central.countWatches(t) == 0 })
 }
 
@@ -119,7 +118,7 @@ func TestSlowWatcherGetsCoalescedEventsAndDelaysNoWrite(t *testing.T) {
 	west := startCluster(t).west
 	stream := west.startWatch(t, testTimeoutMs)
 	var sink *watchSink
-	for key := range west.server.watches.cancelFunctions.Range {
+	for key := range west.server.watches.sinks.Range {
 		sink = key.(*watchSink)
 	}
 	// The client reads nothing, so the events fill its window and then the sink.

@@ -23,6 +23,9 @@ type connectWriteConnection struct {
 func (s *Server) handleWriteStream(ctx context.Context, connectStream *connect.BidiStream[encodedWriteRequest, encodedMessage]) error {
 	stream, current := newWriteStream(s), getCall(ctx)
 	stream.connection = &connectWriteConnection{connection: connectStream.Conn(), call: current}
+	if current.mayForward() {
+		stream.relay = &writeRelay{stream: stream, ctx: ctx, queues: map[*tileOwner][]*streamWrite{}}
+	}
 	current.clearRefused()
 	current.body.stopDeadline()
 	current.body.beforeWait = stream.submitBatch

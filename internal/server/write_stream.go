@@ -13,6 +13,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -30,8 +31,11 @@ const (
 
 var errAbandoned = errors.New("the outcome is unknown: the write has not committed yet, and the node already refuses later writes of this stream")
 
-// maxPooledWriteCount is the largest capacity of a request's list of writes that is kept for reuse.
-const maxPooledWriteCount = 256
+// maxPooledWriteCount and maxPooledDataBytes are the largest capacities of a request's buffers that are kept for reuse.
+const (
+	maxPooledWriteCount = 256
+	maxPooledDataBytes  = 1 << 10
+)
 
 // writeConnection carries the messages of one write stream. One goroutine receives and another sends.
 type writeConnection interface {
@@ -50,7 +54,13 @@ type writeConnection interface {
 type writeStream struct {
 	server     *Server
 	connection writeConnection
+	// relay is nil if the stream refuses the requests for other nodes' tiles.
+	relay *writeRelay
+	// requests is the event loop's buffer in startWrites.
+	requests []*node.WriteRequest
 
+	// receivedCount is the number of requests so far.
+	receivedCount uint64
 	// batch holds the requests that the receiver has not submitted yet.
 	batch []*streamWrite
 	// pendingBytes is the size of the requests without a response, in batch or in queue.
@@ -67,7 +77,9 @@ type writeStream struct {
 
 type streamWrite struct {
 	pendingWrite
-	stream     *writeStream
+	stream *writeStream
+	// ordinal is the index of the request in its stream.
+	ordinal    uint64
 	isComplete atomic.Bool
 	// done is complete, bound once.
 	done func(node.WriteResults, error)
@@ -82,17 +94,29 @@ var streamWritePool = sync.Pool{New: func() any {
 
 // complete runs in the event loop. The node does not use a request after calling its Done.
 func (w *streamWrite) complete(results node.WriteResults, err error) {
+	if relay := w.stream.relay; relay != nil && w.stream.server.needsForwarding(&w.pendingWrite, err) {
+		w.recordFailure(err)
+		relay.enqueue(w, true)
+	} else {
+		w.finish(results, err)
+	}
+}
+
+// finish records the request's final result.
+func (w *streamWrite) finish(results node.WriteResults, err error) {
 	stream := w.stream
 	stream.server.completeWrite(&w.pendingWrite, results, err)
+	isBlockedRefusal := isRefusedAsUnavailable(w.err)
 	w.isComplete.Store(true) // From here on the sender may release w.
-	if isRefusedAsUnavailable(err) {
+	if isBlockedRefusal {
 		stream.mayBlockRefusal.Store(true)
 	}
 	stream.hasProgress.notify()
 }
 
+// isRefusedAsUnavailable excludes the refusal of a node that is not the owner, whose earlier writes may be about to commit.
 func isRefusedAsUnavailable(err error) bool {
-	if err == nil {
+	if err == nil || isNotOwner(err) {
 		return false
 	}
 	code, isRefused := codec.ClassifyError(err)
@@ -103,10 +127,13 @@ func isRefusedAsUnavailable(err error) bool {
 func (w *streamWrite) release() {
 	writes := w.request.Writes
 	clear(writes)
-	w.pendingWrite, w.stream = pendingWrite{}, nil
+	w.pendingWrite, w.stream = pendingWrite{data: w.data[:0]}, nil
 	w.isComplete.Store(false)
 	if cap(writes) <= maxPooledWriteCount {
 		w.request.Writes = writes[:0]
+	}
+	if cap(w.data) > maxPooledDataBytes {
+		w.data = nil
 	}
 	streamWritePool.Put(w)
 }
@@ -121,9 +148,8 @@ func newWriteStream(server *Server) *writeStream {
 // serve returns when the input has ended and every request has its response, or when the connection fails.
 func (w *writeStream) serve(ctx context.Context) error {
 	// A shutdown ends the input alone, so that each submitted request still gets its response.
-	inputContext, endInput := context.WithCancelCause(ctx)
+	inputContext, endInput := w.server.withLifetime(ctx)
 	defer endInput(nil)
-	defer context.AfterFunc(w.server.lifetime, func() { endInput(errShuttingDown) })()
 	defer context.AfterFunc(inputContext, w.connection.interruptInput)()
 
 	var sender sync.WaitGroup
@@ -165,14 +191,18 @@ func (w *writeStream) receiveRequests(ctx context.Context) error {
 func (w *writeStream) acceptRequest(data []byte, refusal error) {
 	write := streamWritePool.Get().(*streamWrite)
 	if refusal == nil {
-		refusal = w.server.admitWrite(&write.pendingWrite, data)
+		refusal = w.server.admitWrite(&write.pendingWrite, data, w.relay != nil)
 	}
 	if refusal != nil {
 		write.pendingWrite = pendingWrite{err: refusal}
 		write.isComplete.Store(true)
 	} else {
-		write.stream, write.request.Done = w, write.done
+		write.stream, write.ordinal, write.request.Done = w, w.receivedCount, write.done
+		if w.relay != nil {
+			write.data = append(write.data, data...)
+		}
 	}
+	w.receivedCount++
 	w.pendingBytes.Add(write.getQueuedBytes())
 	w.batch = append(w.batch, write)
 }
@@ -181,37 +211,41 @@ func (w *writeStream) submitBatch() {
 	if len(w.batch) == 0 {
 		return
 	}
-	now, requests := w.server.backend.Now(), make([]*node.WriteRequest, 0, len(w.batch))
+	now, admitted := w.server.backend.Now(), make([]*streamWrite, 0, len(w.batch))
 	for _, write := range w.batch {
 		if write.startTime = now; write.request.Done != nil {
-			requests = append(requests, &write.request)
+			admitted = append(admitted, write)
 		}
 	}
 	w.mutex.Lock()
 	w.queue = append(w.queue, w.batch...)
 	w.mutex.Unlock()
-	if hasRefusal := len(requests) < len(w.batch); hasRefusal {
+	if hasRefusal := len(admitted) < len(w.batch); hasRefusal {
 		w.hasProgress.notify()
 	}
 	clear(w.batch)
 	w.batch = w.batch[:0]
 	// Several short functions let the event loop handle acknowledgements in between.
 	start, writeCount := 0, 0
-	for index, request := range requests {
-		if writeCount += len(request.Writes); writeCount >= node.MaxPrefetchCount || index == len(requests)-1 {
-			w.submitRequests(requests[start : index+1])
+	for index, write := range admitted {
+		if writeCount += max(len(write.request.Writes), 1); writeCount >= node.MaxPrefetchCount || index == len(admitted)-1 {
+			writes := admitted[start : index+1]
+			w.server.backend.Submit(func(n *node.Node) { w.startWrites(n, writes) })
 			start, writeCount = index+1, 0
 		}
 	}
 }
 
-func (w *writeStream) submitRequests(requests []*node.WriteRequest) {
-	w.server.backend.Submit(func(n *node.Node) {
-		n.PrefetchWrites(requests)
-		for _, request := range requests {
-			n.Write(request)
+// startWrites passes each of writes to the node or to the relay. It runs in the event loop.
+func (w *writeStream) startWrites(n *node.Node, writes []*streamWrite) {
+	for _, write := range writes {
+		if w.relay == nil || !w.relay.divert(write) {
+			w.requests = append(w.requests, &write.request)
 		}
-	})
+	}
+	submitWrites(n, w.requests)
+	clear(w.requests)
+	w.requests = w.requests[:0]
 }
 
 // takeCompletePrefix appends to prefix the requests that can be answered now, and reports whether
@@ -232,14 +266,19 @@ func (w *writeStream) abandonBlockingWrites() {
 	now := w.server.backend.Now()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isBeforeRefusal := false
+	// The tiles of one preferred node have the same replicas, and so become unavailable together.
+	isBeforeRefusal := map[*topology.Peer]bool{}
 	for index, write := range slices.Backward(w.queue) {
-		switch {
+		if write.tile == nil {
+			continue
+		}
+		switch preferred := write.tile.route.Node; {
 		case write.isComplete.Load():
-			isBeforeRefusal = isBeforeRefusal || isRefusedAsUnavailable(write.err)
-		case isBeforeRefusal && now-write.startTime < maxBlockingDuration:
+			isBeforeRefusal[preferred] = isBeforeRefusal[preferred] || isRefusedAsUnavailable(write.err)
+		case !isBeforeRefusal[preferred]:
+		case now-write.startTime < maxBlockingDuration:
 			w.mayBlockRefusal.Store(true)
-		case isBeforeRefusal:
+		default:
 			// The node still holds write, so a substitute takes its position.
 			w.queue[index] = streamWritePool.Get().(*streamWrite)
 			w.queue[index].size, w.queue[index].err = write.size, errAbandoned
@@ -281,10 +320,8 @@ func (w *writeStream) sendBatch(writes []*streamWrite) error {
 		if write.err != nil {
 			code, _ := codec.ClassifyError(write.err)
 			w.server.metrics.countFailure(sheafv1connect.SheafServiceWriteStreamProcedure, code)
-			return codec.AppendWriteError(buffer, write.err)
 		}
-		w.server.metrics.writeLatency.observe(now - write.startTime)
-		return codec.AppendWriteResults(buffer, w.server.topology, &write.request, write.results)
+		return w.server.appendWriteResponse(buffer, &write.pendingWrite, now)
 	})
 	var size int64
 	for _, write := range writes {

@@ -29,8 +29,7 @@ func formatValue(field, value string) string {
 
 func TestBadWritesAreRefusedByNameAndChangeNothing(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
-	west := cluster.west
+	west := startCluster(t).west
 	stream, err := west.client.WriteStream(t.Context())
 	requireNoError(t, err)
 	const invalid, notFound = connect.CodeInvalidArgument, connect.CodeNotFound
@@ -40,7 +39,9 @@ func TestBadWritesAreRefusedByNameAndChangeNothing(t *testing.T) {
 		text string
 	}{
 		{`{"tile": "nowhere", "writes": [` + validWrite + `]}`, notFound, `tile "nowhere"`},
-		{`{"tile": "east", "writes": [` + validWrite + `]}`, connect.CodeFailedPrecondition, cluster.east.local.Self.ClientAddress},
+		{`{"tile": "east", "writes": [` + validWrite + `]}`, notFound, `tile "east" has no strip "west-tunnel"`},
+		{`{"tile": "west", "afterSequences": ["1"], "writes": [` + validWrite + `]}`, invalid, "afterSequences"},
+		{`{"tile": "west", "producerId": "p", "sequence": "2", "afterSequences": [` + strings.Repeat(`"1",`, 128) + `"1"], "writes": [` + validWrite + `]}`, invalid, "128 sequences"},
 		{`{"tile": "west"}`, invalid, "writes is empty"},
 		{`{"tile": "west", "sequence": "1", "writes": [` + validWrite + `]}`, invalid, "producerId and sequence"},
 		{`{"tile": "west", "producerId": "p", "writes": [` + validWrite + `]}`, invalid, "producerId and sequence"},
@@ -82,7 +83,7 @@ func TestBadWritesAreRefusedByNameAndChangeNothing(t *testing.T) {
 	} {
 		west.callJSON(t, "Write", body).checkRefusal(t, invalid, expectedText)
 	}
-	if result := west.callJSON(t, "Write", formatRequest(validWrite), "Content-Type", "text/plain"); result.status != http.StatusUnsupportedMediaType || result.header.Get(outcomeHeader) != "refused" {
+	if result := west.callJSON(t, "Write", formatRequest(validWrite), "Content-Type", "text/plain"); result.status != http.StatusUnsupportedMediaType || result.header.Get(sheafv1.OutcomeHeader) != "refused" {
 		t.Errorf("text/plain gave %+v, expected a refusal with status 415", result)
 	}
 	if cells := west.readLocalCells(t); len(cells) != 0 {
@@ -107,8 +108,8 @@ func TestJSONWriteCommitsWithoutOutcomeHeader(t *testing.T) {
 	west := startCluster(t).west
 	result := west.callJSON(t, "Write", "\ufeff"+formatRequest(validWrite)+"\r\n", "Content-Type", "application/json; charset=UTF-8")
 	response := parseJSON(t, new(sheafv1.WriteResponse), result.body)
-	if len(response.Results) != 2 || result.header.Get(outcomeHeader) != "" || response.Outcome != sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED {
-		t.Fatalf("result %+v, expected two committed writes and no %s", result, outcomeHeader)
+	if len(response.Results) != 2 || result.header.Get(sheafv1.OutcomeHeader) != "" || response.Outcome != sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED {
+		t.Fatalf("result %+v, expected two committed writes and no %s", result, sheafv1.OutcomeHeader)
 	}
 	if first, second := response.Results[0], response.Results[1]; first.Version.Origin != "west" || len(second.Supersedes) != 1 || !proto.Equal(second.Supersedes[0], first.Version) {
 		t.Errorf("results %v, expected the second to supersede the first", response.Results)
@@ -149,13 +150,13 @@ func TestWriteWithoutBackupsIsUnknownAndThenRefused(t *testing.T) {
 	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.usage.Load() > 0 })
 	west.isIsolated.Store(true)
 	resume()
-	if failure, _ := errors.AsType[*connect.Error](<-outcome); failure == nil || failure.Code() != connect.CodeUnavailable || failure.Meta().Get(outcomeHeader) != "" {
-		t.Errorf("error %v, expected unavailable without %s", failure, outcomeHeader)
+	if failure, _ := errors.AsType[*connect.Error](<-outcome); failure == nil || failure.Code() != connect.CodeUnavailable || failure.Meta().Get(sheafv1.OutcomeHeader) != "" {
+		t.Errorf("error %v, expected unavailable without %s", failure, sheafv1.OutcomeHeader)
 	}
 	waitUntil(t, "a write is refused", func() bool {
 		result := west.callJSON(t, "Write", formatRequest(validWrite))
 		result.checkError(t, connect.CodeUnavailable, "")
-		return result.header.Get(outcomeHeader) == "refused"
+		return result.header.Get(sheafv1.OutcomeHeader) == "refused"
 	})
 	if result := west.sendHTTP(t, "/readyz", ""); result.status != http.StatusServiceUnavailable || !strings.Contains(result.body, "read_only") {
 		t.Errorf("/readyz gave %+v, expected status 503 and the state", result)
@@ -196,8 +197,8 @@ func TestWriteStreamAnswersInOrderAndSurvivesErrors(t *testing.T) {
 			}
 			previous = response.Results[0].Version
 		}
-		if _, err := stream.Receive(); !errors.Is(err, io.EOF) || stream.ResponseHeader().Get(outcomeHeader)+stream.ResponseTrailer().Get(outcomeHeader) != "" {
-			t.Errorf("the stream ended with %v, expected EOF and no %s", err, outcomeHeader)
+		if _, err := stream.Receive(); !errors.Is(err, io.EOF) || stream.ResponseHeader().Get(sheafv1.OutcomeHeader)+stream.ResponseTrailer().Get(sheafv1.OutcomeHeader) != "" {
+			t.Errorf("the stream ended with %v, expected EOF and no %s", err, sheafv1.OutcomeHeader)
 		}
 	}
 	west.waitUntilIdle(t)

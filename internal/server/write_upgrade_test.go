@@ -146,7 +146,8 @@ func TestShutdownWaitsForAnUpgradedWriteStream(t *testing.T) {
 
 func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stream := newWriteStream(New(Config{Topology: loadExampleTopology(t), Backend: &testNode{startTime: time.Now()}}))
+		local := loadExampleTopology(t)
+		stream := newWriteStream(New(Config{Topology: local, Owners: NewOwners(local), Backend: &testNode{startTime: time.Now()}}))
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
 		stream.connection = &upgradedWriteConnection{connection: serverEnd, reader: bufio.NewReader(serverEnd), beforeWait: stream.submitBatch}

@@ -2,10 +2,12 @@ package sheafv1
 
 // The HTTP headers, or gRPC metadata, that SheafService adds to its messages.
 const (
-	// ForwardHeader with the value ForwardNever makes a node refuse a request for a tile that it does not own.
+	// ForwardHeader turns forwarding off, with one of the following two values.
 	ForwardHeader = "Sheaf-Forward"
-	// ForwardNever is the only value of ForwardHeader that has an effect.
+	// ForwardNever makes a node refuse a request for a tile that it does not own.
 	ForwardNever = "never"
+	// ForwardReplica is ForwardNever, except that a read with a session or allow_stale may be answered from a replica.
+	ForwardReplica = "replica"
 	// OwnerHeader holds the client address of the tile's owner, as far as the called node knows.
 	OwnerHeader = "Sheaf-Owner"
 	// EpochHeader holds that owner's epoch in decimal.

@@ -1373,7 +1373,9 @@ type OverlapState struct {
 	// GetClusterStatus: the messages exchanged on this overlap since the reporting node started.
 	MessageCount uint64 `protobuf:"varint,9,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
 	// GetClusterStatus with include_strips: the overlap's strips.
-	Strips        []string `protobuf:"bytes,10,rep,name=strips,proto3" json:"strips,omitempty"`
+	Strips []string `protobuf:"bytes,10,rep,name=strips,proto3" json:"strips,omitempty"`
+	// GetClusterStatus: the epoch of the owner that reported this.
+	Epoch         uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,6 +1478,13 @@ func (x *OverlapState) GetStrips() []string {
 		return x.Strips
 	}
 	return nil
+}
+
+func (x *OverlapState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type ReadTileResponse struct {
@@ -3667,7 +3676,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
 	"\asession\x18\a \x01(\tR\asession\x12\x1f\n" +
 	"\vallow_stale\x18\b \x01(\bR\n" +
-	"allowStale\"\xf6\x02\n" +
+	"allowStale\"\x8c\x03\n" +
 	"\fOverlapState\x12\x18\n" +
 	"\aoverlap\x18\x01 \x01(\tR\aoverlap\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.sheaf.v1.OverlapStatusR\x06status\x12\x18\n" +
@@ -3679,7 +3688,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05tiles\x18\b \x03(\tR\x05tiles\x12#\n" +
 	"\rmessage_count\x18\t \x01(\x04R\fmessageCount\x12\x16\n" +
 	"\x06strips\x18\n" +
-	" \x03(\tR\x06stripsB\v\n" +
+	" \x03(\tR\x06strips\x12\x14\n" +
+	"\x05epoch\x18\v \x01(\x04R\x05epochB\v\n" +
 	"\t_residual\"\x94\x01\n" +
 	"\x10ReadTileResponse\x12$\n" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +

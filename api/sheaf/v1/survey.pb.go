@@ -144,7 +144,7 @@ func (x *SurveySubtreeResponse) GetReport() *SubtreeReport {
 	return nil
 }
 
-// SubtreeReport sums the surveys of a set of nodes. Each overlap counts at its coordinator.
+// SubtreeReport sums the surveys of a set of nodes. Each overlap counts at its coordinator's owner.
 type SubtreeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that answered, have recovered and run the generation of the request.
@@ -153,15 +153,11 @@ type SubtreeReport struct {
 	RedundantNodeCount uint32   `protobuf:"varint,2,opt,name=redundant_node_count,json=redundantNodeCount,proto3" json:"redundant_node_count,omitempty"`
 	UnreachableNodes   []string `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The descendants were not surveyed, because the called node runs another generation.
-	OmitsDescendants   bool   `protobuf:"varint,4,opt,name=omits_descendants,json=omitsDescendants,proto3" json:"omits_descendants,omitempty"`
-	AgreedOverlapCount uint32 `protobuf:"varint,5,opt,name=agreed_overlap_count,json=agreedOverlapCount,proto3" json:"agreed_overlap_count,omitempty"`
-	// The sum, modulo 2^128, of a hash of each agreed overlap's ID and version.
-	VersionSumHigh     uint64          `protobuf:"fixed64,6,opt,name=version_sum_high,json=versionSumHigh,proto3" json:"version_sum_high,omitempty"`
-	VersionSumLow      uint64          `protobuf:"fixed64,7,opt,name=version_sum_low,json=versionSumLow,proto3" json:"version_sum_low,omitempty"`
-	KnownResidualCount uint32          `protobuf:"varint,8,opt,name=known_residual_count,json=knownResidualCount,proto3" json:"known_residual_count,omitempty"`
-	Energy             float64         `protobuf:"fixed64,9,opt,name=energy,proto3" json:"energy,omitempty"`
-	WorstOverlaps      []*OverlapState `protobuf:"bytes,10,rep,name=worst_overlaps,json=worstOverlaps,proto3" json:"worst_overlaps,omitempty"`
-	Overlaps           []*OverlapState `protobuf:"bytes,11,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	OmitsDescendants bool `protobuf:"varint,4,opt,name=omits_descendants,json=omitsDescendants,proto3" json:"omits_descendants,omitempty"`
+	// One for each tile that a node of the set owns. A deposed owner may report a tile too.
+	Tiles         []*TileReport   `protobuf:"bytes,19,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	WorstOverlaps []*OverlapState `protobuf:"bytes,10,rep,name=worst_overlaps,json=worstOverlaps,proto3" json:"worst_overlaps,omitempty"`
+	Overlaps      []*OverlapState `protobuf:"bytes,11,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
 	// Unsettled overlaps as their followers see them. They stand in for silent coordinators.
 	FollowerOverlaps    []*OverlapState          `protobuf:"bytes,12,rep,name=follower_overlaps,json=followerOverlaps,proto3" json:"follower_overlaps,omitempty"`
 	Nodes               []*GetNodeStatusResponse `protobuf:"bytes,13,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -170,6 +166,8 @@ type SubtreeReport struct {
 	ReadLatencyCounts   []uint64                 `protobuf:"varint,16,rep,packed,name=read_latency_counts,json=readLatencyCounts,proto3" json:"read_latency_counts,omitempty"`
 	CommittedWriteCount uint64                   `protobuf:"varint,17,opt,name=committed_write_count,json=committedWriteCount,proto3" json:"committed_write_count,omitempty"`
 	CpuSeconds          float64                  `protobuf:"fixed64,18,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	FailoverCount       uint64                   `protobuf:"varint,20,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	HandoverCount       uint64                   `protobuf:"varint,21,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -232,39 +230,11 @@ func (x *SubtreeReport) GetOmitsDescendants() bool {
 	return false
 }
 
-func (x *SubtreeReport) GetAgreedOverlapCount() uint32 {
+func (x *SubtreeReport) GetTiles() []*TileReport {
 	if x != nil {
-		return x.AgreedOverlapCount
+		return x.Tiles
 	}
-	return 0
-}
-
-func (x *SubtreeReport) GetVersionSumHigh() uint64 {
-	if x != nil {
-		return x.VersionSumHigh
-	}
-	return 0
-}
-
-func (x *SubtreeReport) GetVersionSumLow() uint64 {
-	if x != nil {
-		return x.VersionSumLow
-	}
-	return 0
-}
-
-func (x *SubtreeReport) GetKnownResidualCount() uint32 {
-	if x != nil {
-		return x.KnownResidualCount
-	}
-	return 0
-}
-
-func (x *SubtreeReport) GetEnergy() float64 {
-	if x != nil {
-		return x.Energy
-	}
-	return 0
+	return nil
 }
 
 func (x *SubtreeReport) GetWorstOverlaps() []*OverlapState {
@@ -330,6 +300,122 @@ func (x *SubtreeReport) GetCpuSeconds() float64 {
 	return 0
 }
 
+func (x *SubtreeReport) GetFailoverCount() uint64 {
+	if x != nil {
+		return x.FailoverCount
+	}
+	return 0
+}
+
+func (x *SubtreeReport) GetHandoverCount() uint64 {
+	if x != nil {
+		return x.HandoverCount
+	}
+	return 0
+}
+
+// TileReport sums the overlaps that one tile coordinates, as one of its owners sees them.
+type TileReport struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Tile               string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	Node               string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Epoch              uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AgreedOverlapCount uint32                 `protobuf:"varint,4,opt,name=agreed_overlap_count,json=agreedOverlapCount,proto3" json:"agreed_overlap_count,omitempty"`
+	// The sum, modulo 2^128, of a hash of each agreed overlap's ID and version.
+	VersionSumHigh     uint64  `protobuf:"fixed64,5,opt,name=version_sum_high,json=versionSumHigh,proto3" json:"version_sum_high,omitempty"`
+	VersionSumLow      uint64  `protobuf:"fixed64,6,opt,name=version_sum_low,json=versionSumLow,proto3" json:"version_sum_low,omitempty"`
+	KnownResidualCount uint32  `protobuf:"varint,7,opt,name=known_residual_count,json=knownResidualCount,proto3" json:"known_residual_count,omitempty"`
+	Energy             float64 `protobuf:"fixed64,8,opt,name=energy,proto3" json:"energy,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TileReport) Reset() {
+	*x = TileReport{}
+	mi := &file_sheaf_v1_survey_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TileReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TileReport) ProtoMessage() {}
+
+func (x *TileReport) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_survey_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TileReport.ProtoReflect.Descriptor instead.
+func (*TileReport) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_survey_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TileReport) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *TileReport) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TileReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TileReport) GetAgreedOverlapCount() uint32 {
+	if x != nil {
+		return x.AgreedOverlapCount
+	}
+	return 0
+}
+
+func (x *TileReport) GetVersionSumHigh() uint64 {
+	if x != nil {
+		return x.VersionSumHigh
+	}
+	return 0
+}
+
+func (x *TileReport) GetVersionSumLow() uint64 {
+	if x != nil {
+		return x.VersionSumLow
+	}
+	return 0
+}
+
+func (x *TileReport) GetKnownResidualCount() uint32 {
+	if x != nil {
+		return x.KnownResidualCount
+	}
+	return 0
+}
+
+func (x *TileReport) GetEnergy() float64 {
+	if x != nil {
+		return x.Energy
+	}
+	return 0
+}
+
 var File_sheaf_v1_survey_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_survey_proto_rawDesc = "" +
@@ -345,17 +431,13 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x10descendant_count\x18\x04 \x01(\rR\x0fdescendantCount\x12;\n" +
 	"\aoptions\x18\x05 \x01(\v2!.sheaf.v1.GetClusterStatusRequestR\aoptions\"H\n" +
 	"\x15SurveySubtreeResponse\x12/\n" +
-	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xf4\x06\n" +
+	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xa6\x06\n" +
 	"\rSubtreeReport\x120\n" +
 	"\x14recovered_node_count\x18\x01 \x01(\rR\x12recoveredNodeCount\x120\n" +
 	"\x14redundant_node_count\x18\x02 \x01(\rR\x12redundantNodeCount\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12+\n" +
-	"\x11omits_descendants\x18\x04 \x01(\bR\x10omitsDescendants\x120\n" +
-	"\x14agreed_overlap_count\x18\x05 \x01(\rR\x12agreedOverlapCount\x12(\n" +
-	"\x10version_sum_high\x18\x06 \x01(\x06R\x0eversionSumHigh\x12&\n" +
-	"\x0fversion_sum_low\x18\a \x01(\x06R\rversionSumLow\x120\n" +
-	"\x14known_residual_count\x18\b \x01(\rR\x12knownResidualCount\x12\x16\n" +
-	"\x06energy\x18\t \x01(\x01R\x06energy\x12=\n" +
+	"\x11omits_descendants\x18\x04 \x01(\bR\x10omitsDescendants\x12*\n" +
+	"\x05tiles\x18\x13 \x03(\v2\x14.sheaf.v1.TileReportR\x05tiles\x12=\n" +
 	"\x0eworst_overlaps\x18\n" +
 	" \x03(\v2\x16.sheaf.v1.OverlapStateR\rworstOverlaps\x122\n" +
 	"\boverlaps\x18\v \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\x12C\n" +
@@ -366,7 +448,20 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x13read_latency_counts\x18\x10 \x03(\x04R\x11readLatencyCounts\x122\n" +
 	"\x15committed_write_count\x18\x11 \x01(\x04R\x13committedWriteCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\x12 \x01(\x01R\n" +
-	"cpuSeconds2c\n" +
+	"cpuSeconds\x12%\n" +
+	"\x0efailover_count\x18\x14 \x01(\x04R\rfailoverCount\x12%\n" +
+	"\x0ehandover_count\x18\x15 \x01(\x04R\rhandoverCountJ\x04\b\x05\x10\n" +
+	"\"\x98\x02\n" +
+	"\n" +
+	"TileReport\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x120\n" +
+	"\x14agreed_overlap_count\x18\x04 \x01(\rR\x12agreedOverlapCount\x12(\n" +
+	"\x10version_sum_high\x18\x05 \x01(\x06R\x0eversionSumHigh\x12&\n" +
+	"\x0fversion_sum_low\x18\x06 \x01(\x06R\rversionSumLow\x120\n" +
+	"\x14known_residual_count\x18\a \x01(\rR\x12knownResidualCount\x12\x16\n" +
+	"\x06energy\x18\b \x01(\x01R\x06energy2c\n" +
 	"\rSurveyService\x12R\n" +
 	"\rSurveySubtree\x12\x1e.sheaf.v1.SurveySubtreeRequest\x1a\x1f.sheaf.v1.SurveySubtreeResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
@@ -382,31 +477,33 @@ func file_sheaf_v1_survey_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_survey_proto_rawDescData
 }
 
-var file_sheaf_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_sheaf_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_sheaf_v1_survey_proto_goTypes = []any{
 	(*SurveySubtreeRequest)(nil),    // 0: sheaf.v1.SurveySubtreeRequest
 	(*SurveySubtreeResponse)(nil),   // 1: sheaf.v1.SurveySubtreeResponse
 	(*SubtreeReport)(nil),           // 2: sheaf.v1.SubtreeReport
-	(*GetClusterStatusRequest)(nil), // 3: sheaf.v1.GetClusterStatusRequest
-	(*OverlapState)(nil),            // 4: sheaf.v1.OverlapState
-	(*GetNodeStatusResponse)(nil),   // 5: sheaf.v1.GetNodeStatusResponse
-	(*TrafficStatus)(nil),           // 6: sheaf.v1.TrafficStatus
+	(*TileReport)(nil),              // 3: sheaf.v1.TileReport
+	(*GetClusterStatusRequest)(nil), // 4: sheaf.v1.GetClusterStatusRequest
+	(*OverlapState)(nil),            // 5: sheaf.v1.OverlapState
+	(*GetNodeStatusResponse)(nil),   // 6: sheaf.v1.GetNodeStatusResponse
+	(*TrafficStatus)(nil),           // 7: sheaf.v1.TrafficStatus
 }
 var file_sheaf_v1_survey_proto_depIdxs = []int32{
-	3, // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
+	4, // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
 	2, // 1: sheaf.v1.SurveySubtreeResponse.report:type_name -> sheaf.v1.SubtreeReport
-	4, // 2: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	4, // 3: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
-	4, // 4: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
-	5, // 5: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	6, // 6: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
-	0, // 7: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
-	1, // 8: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 2: sheaf.v1.SubtreeReport.tiles:type_name -> sheaf.v1.TileReport
+	5, // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	5, // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
+	5, // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
+	6, // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	7, // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
+	0, // 8: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
+	1, // 9: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_survey_proto_init() }
@@ -421,7 +518,7 @@ func file_sheaf_v1_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_survey_proto_rawDesc), len(file_sheaf_v1_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

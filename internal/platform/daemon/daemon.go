@@ -68,6 +68,8 @@ type daemon struct {
 func Run(ctx context.Context, config Config) (err error) {
 	local := config.Node.Topology
 	d := &daemon{config: config, logger: config.Node.Logger, loop: newEventLoop()}
+	owners := server.NewOwners(local)
+	d.config.Node.OnOwnerChange = owners.Update
 	identity, err := loadCredentials(config.CredentialsDirectory, local)
 	if err != nil {
 		return err
@@ -97,6 +99,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	d.server = server.New(server.Config{
 		Topology:        local,
 		Backend:         d.loop,
+		Owners:          owners,
+		FailureTimeout:  config.Node.FailureTimeout,
 		Logger:          d.logger,
 		Security:        newSecurity(identity),
 		SoftwareVersion: config.SoftwareVersion,
@@ -138,20 +142,7 @@ func (d *daemon) supervise(ctx context.Context, serveResult <-chan error) error 
 			return err
 		case err := <-d.loop.stopCauses:
 			d.server.EndWatches(err)
-			superseded, isSuperseded := errors.AsType[*node.SupersededError](err)
-			if !isSuperseded {
-				return err
-			}
-			d.logger.Warn("reloading the node from its disk", "cause", err)
-			d.config.Node.MinIncarnation = superseded.Incarnation + 1
-			// A higher incarnation may have committed writes, which refutes the operator's declaration.
-			d.config.Node.TrustLocalDisk = false
-			if err := d.closeDisk(); err != nil {
-				return err
-			}
-			if err := d.loadNode(); err != nil {
-				return err
-			}
+			return err
 		}
 	}
 }

@@ -39,7 +39,7 @@ func BenchmarkDecodeWrites(b *testing.B) {
 // built, sorted and translated.
 func BenchmarkEncodeCells(b *testing.B) {
 	local := loadCentral(b)
-	result := &node.OverlapResult{OverlapState: node.OverlapState{Overlap: local.Tiles[0].OverlapsByName["west-central"]}}
+	result := &node.OverlapResult{OverlapState: node.OverlapState{Overlap: local.TilesByName["central"].OverlapsByName["west-central"]}}
 	for index := range benchmarkCellCount {
 		result.Cells = append(result.Cells, newCell(local, "west-tunnel", "position", fmt.Sprint("train-", index), testWrite{"west", 1 << 50, cell.NewInteger(2000)}))
 	}

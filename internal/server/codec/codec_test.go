@@ -158,7 +158,7 @@ type testWrite struct {
 
 // newCell returns a cell of tile "central" that holds concurrent writes.
 func newCell(local *topology.Local, strip, field, key string, writes ...testWrite) node.Cell {
-	content := node.Cell{Key: node.Key{Strip: local.Tiles[0].StripsByName[strip], Field: local.FieldsByName[field], Name: key}}
+	content := node.Cell{Key: node.Key{Strip: local.TilesByName["central"].StripsByName[strip], Field: local.FieldsByName[field], Name: key}}
 	for _, write := range writes {
 		delta, _ := cell.Register("").Write(topology.NewTileID(write.origin), write.timestamp, write.value)
 		content.Register = cell.Join(content.Register, delta)
@@ -170,7 +170,7 @@ func TestReadOverlapResponseHasSortedCellsInBothCoordinates(t *testing.T) {
 	local, longText := loadCentral(t), strings.Repeat("x", 20_000)
 	result := &node.OverlapResult{
 		OverlapState: node.OverlapState{
-			Overlap: local.Tiles[0].OverlapsByName["west-central"], Status: node.StatusAgreed, Version: 7,
+			Overlap: local.TilesByName["central"].OverlapsByName["west-central"], Status: node.StatusAgreed, Version: 7,
 			HasResidual: true, ResidualAge: 3 * time.Millisecond,
 		},
 		Cells: []node.Cell{
@@ -201,7 +201,7 @@ func TestReadOverlapResponseHasSortedCellsInBothCoordinates(t *testing.T) {
 
 func TestReadTileResponseFlagsAbsentKeysAndCountsConflicts(t *testing.T) {
 	local := loadCentral(t)
-	tile, absent := local.Tiles[0], newCell(local, "line-a", "note", "absent")
+	tile, absent := local.TilesByName["central"], newCell(local, "line-a", "note", "absent")
 	absent.IsSettled = true
 	data, err := AppendReadTileResponse(nil, &node.ReadTileRequest{Tile: tile}, &node.TileResult{
 		Cells: []node.Cell{absent, newCell(local, "east-bridge", "note", "k", testWrite{"east", 1, cell.Deleted}, testWrite{"central", 2, cell.Deleted})},
@@ -225,7 +225,7 @@ func TestExpiredWatchEventIsUnsettledAndKeepsItsCells(t *testing.T) {
 	local := loadCentral(t)
 	event := &node.WatchEvent{IsSnapshot: true, Expiry: time.Second, OverlapResult: node.OverlapResult{
 		OverlapState: node.OverlapState{
-			Overlap: local.Tiles[0].OverlapsByName["central-east"], Status: node.StatusAgreed, Version: math.MaxUint64,
+			Overlap: local.TilesByName["central"].OverlapsByName["central-east"], Status: node.StatusAgreed, Version: math.MaxUint64,
 			HasResidual: true, Residual: 1.5, ResidualAge: time.Second,
 		},
 		Cells: []node.Cell{newCell(local, "line-a", "note", "k", testWrite{"east", 1, cell.Deleted})},
@@ -260,7 +260,7 @@ func TestPageTokenFitsOnlyItsRequest(t *testing.T) {
 
 // FuzzDecodePageToken checks that no token but the issued one is accepted.
 func FuzzDecodePageToken(f *testing.F) {
-	request := &node.ReadTileRequest{Tile: loadCentral(f).Tiles[0]}
+	request := &node.ReadTileRequest{Tile: loadCentral(f).TilesByName["central"]}
 	issued := encodePageToken(request, node.Page{Incarnation: 1, StripIndex: 2, CellIndex: 3})
 	for _, seed := range []string{issued, issued + "A", issued[1:], "\n" + issued, strings.Repeat("A", len(issued))} {
 		f.Add(seed)

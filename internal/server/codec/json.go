@@ -60,7 +60,8 @@ var transcodedKinds = map[protoreflect.Kind]protowire.Type{
 	protoreflect.BoolKind: protowire.VarintType, protoreflect.EnumKind: protowire.VarintType,
 	protoreflect.Uint32Kind: protowire.VarintType, protoreflect.Uint64Kind: protowire.VarintType,
 	protoreflect.Int64Kind: protowire.VarintType, protoreflect.DoubleKind: protowire.Fixed64Type,
-	protoreflect.StringKind: protowire.BytesType, protoreflect.MessageKind: protowire.BytesType,
+	protoreflect.Fixed64Kind: protowire.Fixed64Type,
+	protoreflect.StringKind:  protowire.BytesType, protoreflect.MessageKind: protowire.BytesType,
 }
 
 // jsonSchemas holds a *jsonSchema for each protoreflect.MessageDescriptor.
@@ -185,7 +186,7 @@ func (t *transcoder) appendValue(output []byte, value fieldValue) ([]byte, error
 		return strconv.AppendBool(output, number != 0), nil
 	case protoreflect.Uint32Kind:
 		return strconv.AppendUint(output, number, 10), nil
-	case protoreflect.Uint64Kind:
+	case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
 		return append(strconv.AppendUint(append(output, '"'), number, 10), '"'), nil
 	case protoreflect.Int64Kind:
 		return append(strconv.AppendInt(append(output, '"'), int64(number), 10), '"'), nil

@@ -15,6 +15,7 @@ const (
 	MaxRequestBytes = 4 << 20
 
 	maxWriteCount       = 10_000
+	maxAfterCount       = 128
 	maxKeyCount         = 10_000
 	maxKeyBytes         = 256
 	maxProducerBytes    = 256
@@ -37,17 +38,24 @@ func newInvalidArgument(format string, arguments ...any) error {
 // %.80q, which keeps hostile input short and on one line.
 type name interface{ string | []byte }
 
+// ResolveRoute returns the placement of a tile, whether or not this node hosts it.
+func ResolveRoute[Name name](local *topology.Local, tileName Name) (*topology.Route, error) {
+	if route := local.RoutesByTile[string(tileName)]; route != nil {
+		return route, nil
+	}
+	return nil, newRefusal(node.CodeNotFound, "unknown tile %.80q", string(tileName))
+}
+
+// resolveTile returns a *NotOwnerError for a tile that this node does not host.
 func resolveTile[Name name](local *topology.Local, tileName Name) (*topology.LocalTile, error) {
 	if tile := local.TilesByName[string(tileName)]; tile != nil {
 		return tile, nil
 	}
-	if route := local.RoutesByTile[string(tileName)]; route != nil {
-		return nil, &node.Error{
-			Code: node.CodeFailedPrecondition, IsRefused: true, OwnerAddress: route.Node.ClientAddress,
-			Message: fmt.Sprintf("tile %q is owned by node %q at %s", route.Tile, route.Node.Name, route.Node.ClientAddress),
-		}
+	route, err := ResolveRoute(local, tileName)
+	if err != nil {
+		return nil, err
 	}
-	return nil, newRefusal(node.CodeNotFound, "unknown tile %.80q", string(tileName))
+	return nil, &NotOwnerError{Route: route, Detail: "the called node holds no replica of the tile, and knows no owner"}
 }
 
 func resolveStrip[Name name](tile *topology.LocalTile, stripName Name) (*topology.LocalStrip, error) {

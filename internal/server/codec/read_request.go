@@ -39,17 +39,33 @@ func resolveDuration(parameter string, milliseconds uint32, defaultDuration, min
 	return duration, nil
 }
 
+// ReadOptions is what ReadOverlapRequest and ReadTileRequest have in common.
+type ReadOptions interface {
+	GetTile() string
+	GetTimeoutMs() uint32
+	GetSession() string
+	GetAllowStale() bool
+}
+
+// ResolveReadOptions validates the timeout and the session of a read of the tile.
+func ResolveReadOptions(route *topology.Route, options ReadOptions) (timeout time.Duration, minPosition uint64, err error) {
+	if timeout, err = ResolveTimeout(options.GetTimeoutMs(), defaultReadTimeout); err == nil {
+		minPosition, err = decodeSession(route, options.GetSession())
+	}
+	return timeout, minPosition, err
+}
+
 // ResolveReadOverlap validates message and returns its request, without Done.
 func ResolveReadOverlap(local *topology.Local, message *sheafv1.ReadOverlapRequest) (*node.ReadOverlapRequest, error) {
 	tile, err := resolveTile(local, message.Tile)
 	if err != nil {
 		return nil, err
 	}
-	request := &node.ReadOverlapRequest{AtVersion: message.AtVersion}
+	request := &node.ReadOverlapRequest{AtVersion: message.AtVersion, Consistency: node.Consistency{AllowsStale: message.AllowStale}}
 	if request.Overlap, err = resolveOverlap(tile, message.Overlap); err != nil {
 		return nil, err
 	}
-	if request.Timeout, err = ResolveTimeout(message.TimeoutMs, defaultReadTimeout); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(tile.Route, message); err != nil {
 		return nil, err
 	}
 	return request, nil
@@ -64,7 +80,7 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if len(message.Keys) > maxKeyCount {
 		return nil, newInvalidArgument("the request has %d keys; the limit is %d keys", len(message.Keys), maxKeyCount)
 	}
-	request := &node.ReadTileRequest{Tile: tile, IsLocal: message.Local}
+	request := &node.ReadTileRequest{Tile: tile, IsLocal: message.Local, Consistency: node.Consistency{AllowsStale: message.AllowStale}}
 	request.Strips, err = resolveDistinct("strips", message.Strips, func(stripName string) (*topology.LocalStrip, error) {
 		return resolveStrip(tile, stripName)
 	})
@@ -77,7 +93,7 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if request.Timeout, err = ResolveTimeout(message.TimeoutMs, defaultReadTimeout); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(tile.Route, message); err != nil {
 		return nil, err
 	}
 	if request.Page, err = decodePageToken(request, message.PageToken); err != nil {
@@ -92,7 +108,7 @@ func ResolveWatch(local *topology.Local, message *sheafv1.WatchRequest) (*node.W
 	if err != nil {
 		return nil, err
 	}
-	request := &node.WatchRequest{Overlaps: tile.Overlaps}
+	request := &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps}
 	if len(message.Overlaps) > 0 {
 		request.Overlaps, err = resolveDistinct("overlaps", message.Overlaps, func(overlapName string) (*topology.LocalOverlap, error) {
 			return resolveOverlap(tile, overlapName)
@@ -101,14 +117,23 @@ func ResolveWatch(local *topology.Local, message *sheafv1.WatchRequest) (*node.W
 			return nil, err
 		}
 	}
-	if request.Timeout, err = ResolveTimeout(message.TimeoutMs, defaultReadTimeout); err != nil {
+	if request.Timeout, request.HeartbeatInterval, err = ResolveWatchDurations(message); err != nil {
 		return nil, err
 	}
-	request.HeartbeatInterval, err = resolveDuration("heartbeatIntervalMs", message.HeartbeatIntervalMs, defaultHeartbeatInterval, minHeartbeatInterval)
-	if err != nil {
-		return nil, err
+	if len(message.ResumeDigests) > 0 {
+		for _, overlap := range request.Overlaps {
+			request.ResumeDigests = append(request.ResumeDigests, message.ResumeDigests[overlap.Name])
+		}
 	}
 	return request, nil
+}
+
+// ResolveWatchDurations validates the timeout and the heartbeat interval of a watch.
+func ResolveWatchDurations(message *sheafv1.WatchRequest) (timeout, heartbeatInterval time.Duration, err error) {
+	if timeout, err = ResolveTimeout(message.TimeoutMs, defaultReadTimeout); err == nil {
+		heartbeatInterval, err = resolveDuration("heartbeatIntervalMs", message.HeartbeatIntervalMs, defaultHeartbeatInterval, minHeartbeatInterval)
+	}
+	return timeout, heartbeatInterval, err
 }
 
 // pageToken is what a page token holds, in little-endian base64url. The checksum covers the page and

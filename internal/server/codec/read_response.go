@@ -99,6 +99,11 @@ func AppendWatchElapsed(buffer []byte, elapsed time.Duration) []byte {
 	return appendUnlessZero(buffer, tagWatchElapsed, uint64(elapsed.Milliseconds()))
 }
 
+// AppendWatchExpiry appends one element of sheaf.v1.ForwardWatchResponse.expiries_ns.
+func AppendWatchExpiry(buffer []byte, expiry time.Duration) []byte {
+	return appendVarint(buffer, tagWatchExpiries, uint64(expiry))
+}
+
 // AppendWatchEvent appends one element of sheaf.v1.WatchResponse.events, and returns the cells that did
 // not fit. If there are any, it unsettles the event, because a part is not the agreed version.
 func AppendWatchEvent(buffer []byte, event *node.WatchEvent) (_ []byte, remaining []node.Cell) {
@@ -116,6 +121,9 @@ func AppendWatchEvent(buffer []byte, event *node.WatchEvent) (_ []byte, remainin
 	buffer = appendUnlessZero(buffer, tagEventVersion, getVersion(state))
 	buffer = appendUnlessZero(buffer, tagEventReason, uint64(state.Reason))
 	buffer = appendFlag(buffer, tagEventSnapshot, event.IsSnapshot)
+	if len(remaining) == 0 && event.Digest != 0 {
+		buffer = appendFixed64(buffer, tagEventDigest, event.Digest)
+	}
 	if state.HasResidual {
 		buffer = appendDouble(buffer, tagEventResidual, state.Residual)
 		buffer = appendUnlessZero(buffer, tagEventResidualAge, uint64(getResidualAgeMs(state)))

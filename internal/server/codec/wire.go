@@ -40,21 +40,19 @@ const (
 	tagWriteDelete       = 5<<3 | varintType
 	tagWritePrecondition = 6<<3 | bytesType
 
-	tagRequestTile     = 1<<3 | bytesType
-	tagRequestWrites   = 2<<3 | bytesType
-	tagRequestProducer = 3<<3 | bytesType
-	tagRequestSequence = 4<<3 | varintType
+	tagRequestTile        = 1<<3 | bytesType
+	tagRequestWrites      = 2<<3 | bytesType
+	tagRequestProducer    = 3<<3 | bytesType
+	tagRequestSequence    = 4<<3 | varintType
+	tagRequestAfter       = 5<<3 | varintType
+	tagRequestPackedAfter = 5<<3 | bytesType
 
 	tagResultVersion    = 1<<3 | bytesType
 	tagResultSupersedes = 2<<3 | bytesType
 
 	tagResponseResults = 1<<3 | bytesType
 	tagResponseOutcome = 2<<3 | varintType
-	tagResponseError   = 3<<3 | bytesType
-
-	tagErrorCode    = 1<<3 | bytesType
-	tagErrorMessage = 2<<3 | bytesType
-	tagErrorOwner   = 3<<3 | bytesType
+	tagResponseSession = 4<<3 | bytesType
 
 	tagCellStrip     = 1<<3 | bytesType
 	tagCellField     = 2<<3 | bytesType
@@ -67,6 +65,7 @@ const (
 
 	tagWatchEvents      = 1<<3 | bytesType
 	tagWatchElapsed     = 2<<3 | varintType
+	tagWatchExpiries    = 3<<3 | varintType
 	tagEventOverlap     = 1<<3 | bytesType
 	tagEventStatus      = 2<<3 | varintType
 	tagEventVersion     = 3<<3 | varintType
@@ -74,6 +73,7 @@ const (
 	tagEventCells       = 5<<3 | bytesType
 	tagEventSnapshot    = 6<<3 | varintType
 	tagEventPartial     = 9<<3 | varintType
+	tagEventDigest      = 10<<3 | fixed64Type
 	tagEventResidual    = 7<<3 | fixed64Type
 	tagEventResidualAge = 8<<3 | varintType
 )
@@ -123,6 +123,22 @@ func (r *fieldReader) readField() bool {
 	return true
 }
 
+// appendVarints appends the current field, which is a varint or a packed list of them, up to a length of maxCount.
+func (r *fieldReader) appendVarints(values []uint64, maxCount int) []uint64 {
+	if r.tag&7 == varintType {
+		return append(values, r.scalar)
+	}
+	for packed := r.bytes; len(packed) > 0 && len(values) < maxCount; {
+		value, size := protowire.ConsumeVarint(packed)
+		if size < 0 {
+			r.isMalformed = true
+			break
+		}
+		values, packed = append(values, value), packed[size:]
+	}
+	return values
+}
+
 // checkEnd returns a refusal if the iteration over the named message ended on malformed input.
 func (r *fieldReader) checkEnd(message string) error {
 	if r.isMalformed {
@@ -153,7 +169,11 @@ func appendFlag(buffer []byte, field tag, isSet bool) []byte {
 }
 
 func appendDouble(buffer []byte, field tag, value float64) []byte {
-	return binary.LittleEndian.AppendUint64(append(buffer, byte(field)), math.Float64bits(value))
+	return appendFixed64(buffer, field, math.Float64bits(value))
+}
+
+func appendFixed64(buffer []byte, field tag, value uint64) []byte {
+	return binary.LittleEndian.AppendUint64(append(buffer, byte(field)), value)
 }
 
 func appendString(buffer []byte, field tag, value string) []byte {

@@ -12,7 +12,7 @@ import (
 )
 
 // DecodeWriteRequest decodes and validates a sheaf.v1.WriteRequest into request, all but its Done.
-// It uses the capacity of request.Writes, and does not retain data.
+// It uses the capacity of request.Writes, and does not retain data. With a *NotOwnerError it still sets Producer.
 func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteRequest) error {
 	// Fields may come in any order, so a first pass finds the tile and counts the writes.
 	var tileName, producer []byte
@@ -28,6 +28,10 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 			producer = reader.bytes
 		case tagRequestSequence:
 			request.Sequence, hasSequence = reader.scalar, true
+		case tagRequestAfter, tagRequestPackedAfter:
+			if request.AfterSequences = reader.appendVarints(request.AfterSequences, maxAfterCount+1); len(request.AfterSequences) > maxAfterCount {
+				return newInvalidArgument("afterSequences has more than the limit of %d sequences", maxAfterCount)
+			}
 		default:
 			return reader.refuseField("WriteRequest")
 		}
@@ -36,6 +40,7 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 	if err != nil {
 		return err
 	}
+	request.Producer = string(producer)
 	if request.Tile, err = resolveTile(local, tileName); err != nil {
 		return err
 	}
@@ -46,12 +51,13 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 		return newInvalidArgument("the request has %d writes; the limit is %d writes", writeCount, maxWriteCount)
 	case hasSequence != (len(producer) > 0):
 		return newInvalidArgument("producerId and sequence must be set together")
+	case len(request.AfterSequences) > 0 && (!hasSequence || slices.Max(request.AfterSequences) >= request.Sequence):
+		return newInvalidArgument("afterSequences needs a sequence above each of its own")
 	case len(producer) > maxProducerBytes:
 		return newInvalidArgument("producerId has %d bytes; the limit is %d bytes", len(producer), maxProducerBytes)
 	case !utf8.Valid(producer):
 		return newInvalidArgument("producerId is not valid UTF-8")
 	}
-	request.Producer = string(producer)
 	request.Writes = slices.Grow(request.Writes[:0], writeCount)
 
 	for reader = (fieldReader{remaining: data}); reader.readField(); {

@@ -37,6 +37,8 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 		ReadLatencyCounts:   result.ReadLatencyCounts,
 		CommittedWriteCount: status.CommittedWriteCount,
 		CpuSeconds:          status.CpuSeconds,
+		FailoverCount:       status.FailoverCount,
+		HandoverCount:       status.HandoverCount,
 	}
 	if status.State != sheafv1.NodeState_NODE_STATE_RECOVERING && status.Generation == generation {
 		report.RecoveredNodeCount = 1
@@ -44,41 +46,55 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 			report.RedundantNodeCount = 1
 		}
 	}
-	if options.GetIncludeNodes() || status.State != sheafv1.NodeState_NODE_STATE_READY || report.RedundantNodeCount == 0 {
-		report.Nodes = []*sheafv1.GetNodeStatusResponse{status}
+	ownedTiles := make(map[string]*sheafv1.TileReport)
+	for _, tile := range status.Tiles {
+		if tile.Owned {
+			ownedTiles[tile.Tile] = &sheafv1.TileReport{Tile: tile.Tile, Node: status.Node, Epoch: tile.Epoch}
+			report.Tiles = append(report.Tiles, ownedTiles[tile.Tile])
+		}
 	}
 	for index := range result.Overlaps {
-		addOverlap(report, &result.Overlaps[index], options.GetIncludeOverlaps())
+		// The node may have lost the tile since it read the overlap.
+		if state := &result.Overlaps[index]; ownedTiles[state.Overlap.Tile.Name] != nil {
+			addOverlap(report, ownedTiles[state.Overlap.Tile.Name], state, options)
+		}
+	}
+	status.Tiles = slices.DeleteFunc(status.Tiles, func(tile *sheafv1.TileStatus) bool {
+		return tile.Detail == "" && (!tile.Owned || tile.Writable && tile.Redundant)
+	})
+	if options.GetIncludeNodes() || status.State != sheafv1.NodeState_NODE_STATE_READY || report.RedundantNodeCount == 0 {
+		report.Nodes = []*sheafv1.GetNodeStatusResponse{status}
 	}
 	truncateLists(report, options)
 	return report
 }
 
-func addOverlap(report *sheafv1.SubtreeReport, state *node.OverlapState, includesOverlaps bool) {
+func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *node.OverlapState, options *sheafv1.GetClusterStatusRequest) {
+	includesOverlaps := options.GetIncludeOverlaps()
 	isAgreed := state.Status == node.StatusAgreed
 	if !state.Overlap.IsCoordinator {
 		if !isAgreed {
-			report.FollowerOverlaps = append(report.FollowerOverlaps, convertOverlap(state))
+			report.FollowerOverlaps = append(report.FollowerOverlaps, convertOverlap(state, tile.Epoch, options))
 		}
 		return
 	}
 	if isAgreed {
-		report.AgreedOverlapCount++
+		tile.AgreedOverlapCount++
 		var input [16]byte
 		binary.LittleEndian.PutUint64(input[:], uint64(state.Overlap.ID))
 		binary.LittleEndian.PutUint64(input[8:], state.Version)
 		hash := xxh3.Hash128(input[:])
-		addToVersionSum(report, hash.Hi, hash.Lo)
+		addToVersionSum(tile, hash.Hi, hash.Lo)
 	}
 	if state.HasResidual {
-		report.KnownResidualCount++
-		report.Energy = addEnergy(report.Energy, state.Residual*state.Residual)
+		tile.KnownResidualCount++
+		tile.Energy = addEnergy(tile.Energy, state.Residual*state.Residual)
 	}
 	isGlued := isAgreed && state.HasResidual && state.Residual == 0
 	if isGlued && !includesOverlaps {
 		return
 	}
-	message := convertOverlap(state)
+	message := convertOverlap(state, tile.Epoch, options)
 	if !isGlued {
 		report.WorstOverlaps = append(report.WorstOverlaps, message)
 	}
@@ -87,9 +103,12 @@ func addOverlap(report *sheafv1.SubtreeReport, state *node.OverlapState, include
 	}
 }
 
-func convertOverlap(state *node.OverlapState) *sheafv1.OverlapState {
+func convertOverlap(state *node.OverlapState, epoch uint64, options *sheafv1.GetClusterStatusRequest) *sheafv1.OverlapState {
 	message := codec.ConvertOverlapState(state)
-	message.Tiles, message.MessageCount = ListTiles(state.Overlap), state.MessageCount
+	message.Tiles, message.MessageCount, message.Epoch = ListTiles(state.Overlap), state.MessageCount, epoch
+	if options.GetIncludeStrips() {
+		message.Strips = ListStrips(state.Overlap)
+	}
 	return message
 }
 
@@ -101,10 +120,18 @@ func ListTiles(overlap *topology.LocalOverlap) []string {
 	return []string{overlap.Neighbour, overlap.Tile.Name}
 }
 
+// ListStrips returns the names of an overlap's strips.
+func ListStrips(overlap *topology.LocalOverlap) (names []string) {
+	for _, strip := range overlap.Strips {
+		names = append(names, strip.Name)
+	}
+	return names
+}
+
 // addEnergy saturates, because JSON has no number for infinity.
 func addEnergy(a, b float64) float64 { return min(a+b, math.MaxFloat64) }
 
-func addToVersionSum(report *sheafv1.SubtreeReport, high, low uint64) {
+func addToVersionSum(report *sheafv1.TileReport, high, low uint64) {
 	var carry uint64
 	report.VersionSumLow, carry = bits.Add64(report.VersionSumLow, low, 0)
 	report.VersionSumHigh += high + carry
@@ -116,12 +143,11 @@ func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterS
 	for _, report := range reports {
 		sum.RecoveredNodeCount += report.RecoveredNodeCount
 		sum.RedundantNodeCount += report.RedundantNodeCount
-		sum.AgreedOverlapCount += report.AgreedOverlapCount
-		sum.KnownResidualCount += report.KnownResidualCount
+		sum.FailoverCount += report.FailoverCount
+		sum.HandoverCount += report.HandoverCount
 		sum.CommittedWriteCount += report.CommittedWriteCount
 		sum.CpuSeconds += report.CpuSeconds
-		sum.Energy = addEnergy(sum.Energy, report.Energy)
-		addToVersionSum(sum, report.VersionSumHigh, report.VersionSumLow)
+		sum.Tiles = append(sum.Tiles, report.Tiles...)
 		sum.UnreachableNodes = append(sum.UnreachableNodes, report.UnreachableNodes...)
 		sum.WorstOverlaps = append(sum.WorstOverlaps, report.WorstOverlaps...)
 		sum.Overlaps = append(sum.Overlaps, report.Overlaps...)
@@ -180,65 +206,8 @@ func selectWorst(overlaps []*sheafv1.OverlapState) []*sheafv1.OverlapState {
 	return overlaps[:min(len(overlaps), worstOverlapCount)]
 }
 
-// isAgreedEverywhere reports whether every node has recovered and every overlap is agreed.
-func isAgreedEverywhere(local *topology.Local, report *sheafv1.SubtreeReport) bool {
-	return int(report.RecoveredNodeCount) == len(local.Nodes) && int(report.AgreedOverlapCount) == local.OverlapCount
-}
-
-// newResponse returns the status that the report of a whole wave shows, without Settled.
-func newResponse(local *topology.Local, report *sheafv1.SubtreeReport, options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
-	slices.Sort(report.UnreachableNodes)
-	slices.SortFunc(report.Nodes, func(a, b *sheafv1.GetNodeStatusResponse) int { return strings.Compare(a.Node, b.Node) })
-	substitutes := selectSubstitutes(local, report)
-	overlapCount := uint32(local.OverlapCount)
-	response := &sheafv1.GetClusterStatusResponse{
-		Energy:       report.Energy,
-		OverlapCount: overlapCount,
-		// Nodes of another generation may coordinate more overlaps than this one knows.
-		UnsettledOverlapCount: overlapCount - min(report.AgreedOverlapCount, overlapCount),
-		UnknownResidualCount:  overlapCount - min(report.KnownResidualCount, overlapCount),
-		WorstOverlaps:         selectWorst(slices.Concat(report.WorstOverlaps, substitutes)),
-		NodeCount:             uint32(len(local.Nodes)),
-		UnreachableNodes:      report.UnreachableNodes,
-		RedundancyRestored:    int(report.RedundantNodeCount) == len(local.Nodes),
-		Nodes:                 report.Nodes,
-		Traffic:               report.Traffic,
-		WriteLatency:          &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.WriteLatencyCounts},
-		ReadLatency:           &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.ReadLatencyCounts},
-		CommittedWriteCount:   report.CommittedWriteCount,
-		CpuSeconds:            report.CpuSeconds,
-	}
-	if options.GetIncludeOverlaps() {
-		response.Overlaps = slices.Concat(report.Overlaps, substitutes)
-	}
-	return response
-}
-
 // LatencyBoundsSeconds are the upper bounds of every latency histogram. All nodes use the same, so
 // that their counts add up.
 var LatencyBoundsSeconds = [...]float64{
 	0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.06, 0.1, 0.25, 0.55, 1, 2,
-}
-
-// selectSubstitutes returns the followers' views of the overlaps whose coordinators reported nothing.
-// Their residuals are unknown, as the counts say.
-func selectSubstitutes(local *topology.Local, report *sheafv1.SubtreeReport) []*sheafv1.OverlapState {
-	isSilent := make(map[string]bool)
-	for _, nodeName := range report.UnreachableNodes {
-		isSilent[nodeName] = true
-	}
-	for _, status := range report.Nodes {
-		isSilent[status.Node] = status.State == sheafv1.NodeState_NODE_STATE_RECOVERING
-	}
-	var substitutes []*sheafv1.OverlapState
-	for _, overlap := range report.FollowerOverlaps {
-		if len(overlap.Tiles) == 0 {
-			continue
-		}
-		if route := local.RoutesByTile[overlap.Tiles[0]]; route != nil && isSilent[route.Node.Name] {
-			overlap.Residual, overlap.ResidualAgeMs = nil, 0
-			substitutes = append(substitutes, overlap)
-		}
-	}
-	return substitutes
 }

@@ -4,21 +4,26 @@
 // Versions only grow, and each round of the second wave begins after the first wave has ended, so
 // all overlaps held those versions at once, at the instant between the waves. One wave cannot show
 // this: a write may cross from an overlap that it has not visited yet to one that it has.
+//
+// During a wave, two nodes may report one tile: it may move, or its deposed owner may still run. Each report
+// therefore stays separate up to the root, which counts only that of the tile's highest epoch.
 package survey
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
 const (
@@ -30,6 +35,8 @@ const (
 	// maxActiveCallCount limits the calls that run their own waves, each of which starts a round on
 	// every overlap of the cluster. Further calls wait.
 	maxActiveCallCount = 4
+	// maxReportBytes admits a million overlaps.
+	maxReportBytes = 128 << 20
 )
 
 // NodeFunction surveys this node, with the Timeout and ReadsOverlaps of a node.SurveyRequest.
@@ -39,18 +46,16 @@ type NodeFunction func(ctx context.Context, timeout time.Duration, readsOverlaps
 type Surveyor struct {
 	local       *topology.Local
 	surveyNode  NodeFunction
-	tlsConfig   *tls.Config
-	dial        DialFunction
+	client      sheafv1connect.SurveyServiceClient
 	activeCalls *semaphore.Weighted
 	// TopologyDigest is the topology_digest of the API.
 	TopologyDigest uint64
 
 	mutex        sync.Mutex
-	clients      map[*topology.Peer]*peerClient
 	passiveWaves map[passiveKey]*passiveWave
 }
 
-type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly bool }
+type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly, includesStrips bool }
 
 // passiveWave is a wave that callers share. response is set when isDone is closed.
 type passiveWave struct {
@@ -61,13 +66,13 @@ type passiveWave struct {
 	isExpired  chan struct{}
 }
 
-// NewSurveyor returns a surveyor. It dials other nodes with dial, and speaks cleartext if tlsConfig is nil.
-func NewSurveyor(local *topology.Local, surveyNode NodeFunction, dial DialFunction, tlsConfig *tls.Config) *Surveyor {
+// NewSurveyor returns a surveyor.
+func NewSurveyor(local *topology.Local, surveyNode NodeFunction, peers *peer.Client) *Surveyor {
 	return &Surveyor{
-		local: local, surveyNode: surveyNode, dial: dial, tlsConfig: tlsConfig,
+		local: local, surveyNode: surveyNode,
+		client:         sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
 		TopologyDigest: computeTopologyDigest(local),
 		activeCalls:    semaphore.NewWeighted(maxActiveCallCount),
-		clients:        make(map[*topology.Peer]*peerClient),
 		passiveWaves:   make(map[passiveKey]*passiveWave),
 	}
 }
@@ -109,45 +114,47 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		return nil, err
 	}
 	defer s.activeCalls.Release(1)
-	report, isSettled := w.surveyCluster(ctx), false
-	if isAgreedEverywhere(s.local, report) {
-		first := report
-		report = w.surveyCluster(ctx)
-		isSettled = isAgreedEverywhere(s.local, report) &&
-			report.VersionSumHigh == first.VersionSumHigh && report.VersionSumLow == first.VersionSumLow
+	result, isSettled := w.surveyCluster(ctx), false
+	if result.isAgreedEverywhere() {
+		first := result
+		result = w.surveyCluster(ctx)
+		isSettled = result.isAgreedEverywhere() &&
+			result.total.VersionSumHigh == first.total.VersionSumHigh && result.total.VersionSumLow == first.total.VersionSumLow
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	response := newResponse(s.local, report, options)
+	response := result.newResponse(options)
 	response.Settled, response.TopologyDigest = isSettled, s.TopologyDigest
 	return response, nil
 }
 
-// surveyCluster runs one wave. If nodes are missing although every reported overlap is agreed, they have
-// answered their neighbours, and the fault is a stall or lies on the path from their parents. This node then
+// surveyCluster runs one wave. If tiles lack an owner although every reported overlap is agreed, the missing nodes
+// have answered their neighbours, and the fault is a stall or lies on the path from their parents. This node then
 // asks them once more itself, unless they are more than it takes as children or no overlap was read.
-func (w *wave) surveyCluster(ctx context.Context) *sheafv1.SubtreeReport {
+func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 	report := w.surveyBelow(ctx, nil, w.local.Nodes)
-	if w.options.GetNodesOnly() || len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
-		return report
+	result := newWaveResult(w.local, report)
+	if w.options.GetNodesOnly() || len(report.UnreachableNodes) == 0 || len(report.UnreachableNodes) > fanOut ||
+		len(result.owners) == len(w.local.Routes) || len(report.WorstOverlaps)+len(report.FollowerOverlaps) > 0 {
+		return result
 	}
 	var missing []*topology.Peer
 	for _, name := range report.UnreachableNodes {
-		peer := w.local.NodesByName[name]
-		if peer == nil {
-			return report
+		member := w.local.NodesByName[name]
+		if member == nil {
+			return result
 		}
-		missing = append(missing, peer)
+		missing = append(missing, member)
 	}
 	report.UnreachableNodes = nil
-	return w.surveyBelow(ctx, func(context.Context) *sheafv1.SubtreeReport { return report }, missing)
+	return newWaveResult(w.local, w.surveyBelow(ctx, func(context.Context) *sheafv1.SubtreeReport { return report }, missing))
 }
 
 // joinPassiveWave returns the pending passive wave with w's options, or schedules w as one. A caller never
 // joins a wave that has started, so nothing in its response is older than its request.
 func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
-	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes, w.options.NodesOnly}
+	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes, w.options.NodesOnly, w.options.IncludeStrips}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := w.passiveWaves[key]
@@ -165,7 +172,7 @@ func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
 		shared.hasStarted = true
 		w.mutex.Unlock()
 		expiry := time.After(minPassiveInterval)
-		shared.response = newResponse(w.local, w.surveyCluster(ctx), w.options)
+		shared.response = w.surveyCluster(ctx).newResponse(w.options)
 		shared.response.TopologyDigest = w.TopologyDigest
 		close(shared.isDone)
 		<-expiry

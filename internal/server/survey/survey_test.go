@@ -19,6 +19,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
@@ -49,6 +50,30 @@ type testNode struct {
 	// getVersion, unless nil, gives the version of the node's overlaps in each survey.
 	getVersion  func(surveyCount uint64) uint64
 	connections chan net.Conn
+	// tile prefers this node. claims lists the tiles that the node believes to own.
+	tile   *topology.LocalTile
+	claims []claim
+}
+
+type claim struct {
+	tile  *topology.LocalTile
+	epoch uint64
+	// isDeposed makes every overlap of the tile unsettled.
+	isDeposed bool
+}
+
+// takeOver makes the first backup of n's tile claim it in a higher epoch.
+func (n *testNode) takeOver() (successor *testNode) {
+	successor = n.cluster.nodesByAddress[n.tile.Route.Replicas[1].ClientAddress]
+	successor.claims = append(successor.claims, claim{tile: successor.local.TilesByName[n.tile.Name], epoch: 2})
+	return successor
+}
+
+func (c *testCluster) isServed(route *topology.Route) bool {
+	return slices.ContainsFunc(route.Replicas, func(replica *topology.Peer) bool {
+		member := c.nodesByAddress[replica.ClientAddress]
+		return member.isServing() && slices.ContainsFunc(member.claims, func(owned claim) bool { return owned.tile.Name == route.Tile })
+	})
 }
 
 type testCluster struct {
@@ -70,19 +95,21 @@ func startCluster(t testing.TB, nodeCount, overlapCount int) *testCluster {
 		t.Fatal(err)
 	}
 	cluster := &testCluster{nodesByAddress: make(map[string]*testNode)}
-	for _, peer := range first.Nodes {
-		local, err := compiled.Localize(peer.Name)
+	for _, self := range first.Nodes {
+		local, err := compiled.Localize(self.Name)
 		if err != nil {
 			t.Fatal(err)
 		}
 		member := &testNode{cluster: cluster, connections: make(chan net.Conn)}
-		member.Surveyor = NewSurveyor(local, member.surveyNode, cluster.dial, nil)
+		member.tile = local.Tiles[slices.IndexFunc(local.Tiles, func(tile *topology.LocalTile) bool { return tile.Route.Node == self })]
+		member.claims = []claim{{tile: member.tile, epoch: 1}}
+		member.Surveyor = NewSurveyor(local, member.surveyNode, peer.NewClient(cluster.dial, nil))
 		server := &http.Server{Protocols: new(http.Protocols)}
 		server.Protocols.SetUnencryptedHTTP2(true)
 		server.Handler = connect.NewServerStreamHandler(sheafv1connect.SurveyServiceSurveySubtreeProcedure, member.serveSubtree)
 		go func() { _ = server.Serve(member) }()
 		t.Cleanup(func() { _ = server.Close() })
-		cluster.nodes, cluster.nodesByAddress[peer.ClientAddress] = append(cluster.nodes, member), member
+		cluster.nodes, cluster.nodesByAddress[self.ClientAddress] = append(cluster.nodes, member), member
 	}
 	return cluster
 }
@@ -154,15 +181,17 @@ func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps 
 		result.Status.State, result.Status.RedundancyRestored = sheafv1.NodeState_NODE_STATE_RECOVERING, false
 		return result, nil
 	}
-	if !readsOverlaps {
-		return result, nil
-	}
-	for _, overlap := range n.local.Tiles[0].Overlaps {
-		state := node.OverlapState{Overlap: overlap, Status: node.StatusAgreed, Version: version, HasResidual: true}
-		if !n.cluster.nodesByAddress[overlap.NeighbourNode.ClientAddress].isServing() {
-			state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable}
+	for _, owned := range n.claims {
+		result.Status.Tiles = append(result.Status.Tiles, &sheafv1.TileStatus{Tile: owned.tile.Name, Epoch: owned.epoch, Owned: true, Writable: true, Redundant: true})
+		for _, overlap := range owned.tile.Overlaps {
+			state := node.OverlapState{Overlap: overlap, Status: node.StatusAgreed, Version: version, HasResidual: true}
+			if owned.isDeposed || !n.cluster.isServed(overlap.NeighbourRoute) {
+				state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable}
+			}
+			if readsOverlaps {
+				result.Overlaps = append(result.Overlaps, state)
+			}
 		}
-		result.Overlaps = append(result.Overlaps, state)
 	}
 	return result, nil
 }
@@ -212,7 +241,7 @@ func TestHealthyClusterIsSettledAfterTwoWaves(t *testing.T) {
 
 func TestVersionsThatChangeBetweenWavesAreNotSettled(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
-		index := slices.IndexFunc(cluster.nodes, func(member *testNode) bool { return member.local.Tiles[0].Overlaps[0].IsCoordinator })
+		index := slices.IndexFunc(cluster.nodes, func(member *testNode) bool { return member.tile.Overlaps[0].IsCoordinator })
 		cluster.nodes[index].getVersion = func(surveyCount uint64) uint64 { return min(surveyCount, 2) }
 		if status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{}); status.Settled || status.UnsettledOverlapCount != 0 {
 			t.Errorf("expected every overlap agreed and the cluster not settled, actual %v", status)
@@ -303,7 +332,7 @@ func TestFollowersReportTheOverlapsOfSilentCoordinators(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runClusterTest(t, func(t *testing.T, cluster *testCluster) {
 				cluster.nodes[1].fault = injected
-				degree := len(cluster.nodes[1].local.Tiles[0].Overlaps)
+				degree := len(cluster.nodes[1].tile.Overlaps)
 				status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{IncludeOverlaps: true})
 				statuses := make(map[string]sheafv1.OverlapStatus)
 				for _, overlap := range status.Overlaps {
@@ -319,6 +348,50 @@ func TestFollowersReportTheOverlapsOfSilentCoordinators(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *testCluster) findCoordinator(startIndex int) *testNode {
+	return c.nodes[startIndex+slices.IndexFunc(c.nodes[startIndex:], func(member *testNode) bool { return member.tile.Overlaps[0].IsCoordinator })]
+}
+
+func TestMovedTileCountsOnceAtItsNewestOwner(t *testing.T) {
+	for name, injectFault := range map[string]func(*testNode){
+		"handover":                 func(former *testNode) { former.claims = nil },
+		"handover during the wave": func(*testNode) {},
+		"deposed owner":            func(former *testNode) { former.claims[0].isDeposed = true },
+		"dead owner":               func(former *testNode) { former.fault = faultKilled },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+				former := cluster.findCoordinator(0)
+				successor := former.takeOver()
+				injectFault(former)
+				status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{IncludeOverlaps: true})
+				if status.Settled != former.isServing() || status.UnsettledOverlapCount != 0 || len(status.Overlaps) != testOverlapCount || len(status.WorstOverlaps)+len(status.OwnerlessTiles) != 0 {
+					t.Errorf("settled %t, %d of %d overlaps unsettled, worst %v, ownerless %v; expected each overlap once and agreed",
+						status.Settled, status.UnsettledOverlapCount, len(status.Overlaps), status.WorstOverlaps, status.OwnerlessTiles)
+				}
+				if moved := status.MovedTiles; len(moved) != 1 || moved[0].Tile != former.tile.Name || moved[0].ClientAddress != successor.local.Self.ClientAddress {
+					t.Errorf("moved tiles are %v, expected %s at %s", moved, former.tile.Name, successor.local.Self.Name)
+				}
+			})
+		})
+	}
+}
+
+func TestTileWithTwoOwnersDoesNotMakeUpForOneWithout(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		cluster.findCoordinator(0).takeOver()
+		ownerless := cluster.findCoordinator(100)
+		ownerless.claims = nil
+		for _, isNodesOnly := range []bool{false, true} {
+			status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{NodesOnly: isNodesOnly})
+			if status.Settled || status.RedundancyRestored || !slices.Equal(status.OwnerlessTiles, []string{ownerless.tile.Name}) ||
+				!isNodesOnly && int(status.UnsettledOverlapCount) != len(ownerless.tile.Overlaps) {
+				t.Errorf("status is %v, expected that only tile %s and its overlaps are missing", status, ownerless.tile.Name)
+			}
+		}
+	})
 }
 
 func TestAnotherGenerationIsNotSettled(t *testing.T) {
@@ -392,7 +465,7 @@ func BenchmarkCityWave(b *testing.B) {
 			}
 			unreachableCount := 0
 			for b.Loop() {
-				unreachableCount += len(w.surveyCluster(b.Context()).UnreachableNodes)
+				unreachableCount += len(w.surveyCluster(b.Context()).report.UnreachableNodes)
 			}
 			// Every node runs, so this counts those that the machine starved for silenceTimeout.
 			b.ReportMetric(float64(unreachableCount)/float64(b.N), "unreachable/op")

@@ -14,6 +14,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
 // A subtree is a range of the sorted node list. Its first node is its root, which splits the rest
@@ -151,8 +152,8 @@ func watchSilence(ctx context.Context, silence *atomic.Int64, maxSilence time.Du
 	})
 }
 
-// callPeer returns the report of peer's subtree. It fails once peer has been silent for maxSilence.
-func (w *wave) callPeer(ctx context.Context, peer *topology.Peer, descendantCount int, maxSilence time.Duration) (*sheafv1.SubtreeReport, error) {
+// callPeer returns the report of root's subtree. It fails once root has been silent for maxSilence.
+func (w *wave) callPeer(ctx context.Context, root *topology.Peer, descendantCount int, maxSilence time.Duration) (*sheafv1.SubtreeReport, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -162,12 +163,12 @@ func (w *wave) callPeer(ctx context.Context, peer *topology.Peer, descendantCoun
 	watchSilence(ctx, &silence, maxSilence, func() { cancel(errSilent) })
 
 	// Any byte is a sign of life, because a large report takes a while to arrive and to decode.
-	ctx, callInfo := connect.NewClientContext(withProgress(ctx, func() { silence.Store(0) }))
-	if w.authorization != "" {
-		callInfo.RequestHeader().Set("Authorization", w.authorization)
-	}
-	stream, err := w.getClient(peer).SurveySubtree(ctx, &sheafv1.SurveySubtreeRequest{
-		ClusterId: w.local.ClusterID, Generation: w.generation, Node: peer.Name,
+	call := &peer.Call{Address: root.ClientAddress, Authorization: w.authorization, OnProgress: func(int) error {
+		silence.Store(0)
+		return nil
+	}}
+	stream, err := w.client.SurveySubtree(call.Attach(ctx), &sheafv1.SurveySubtreeRequest{
+		ClusterId: w.local.ClusterID, Generation: w.generation, Node: root.Name,
 		DescendantCount: uint32(descendantCount), Options: w.options,
 	})
 	if err != nil {

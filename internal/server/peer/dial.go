@@ -1,4 +1,4 @@
-package survey
+package peer
 
 import (
 	"context"
@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// TCP repeats a lost SYN after 1 s, which is longer than silenceTimeout. At 2% loss, a wave without
+// TCP repeats a lost SYN after 1 s, which is longer than a survey waits. At 2% loss, a wave without
 // connections would list one running node in 30 (journal/cluster-status.md).
 const (
 	dialHedgeInterval = 100 * time.Millisecond
-	// maxDialAttemptCount fits in silenceTimeout.
+	// maxDialAttemptCount fits in the time that a survey waits.
 	maxDialAttemptCount = 4
 )
 

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
+
+// startLocateTile answers from a goroutine of its own, which ends with ctx.
+func (m *multiplexer) startLocateTile(ctx context.Context, frame multiplex.Frame) error {
+	s, request := m.server, new(sheafv1.LocateTileRequest)
+	if err := decodeRequest(frame, request); err != nil {
+		return err
+	}
+	if err := s.limits.unaryCalls.reserve(1); err != nil {
+		return err
+	}
+	go func() {
+		response, err := s.handleLocateTile(ctx, request)
+		result := newMessageReply(multiplex.KindResponse, frame.CallID, response)
+		if err != nil {
+			result = m.newErrorReply(frame.Kind, frame.CallID, err)
+		}
+		result.callCount = 1
+		m.queueReply(result)
+	}()
+	return nil
+}
+
+// startOwnerWatch serves WatchOwners from a goroutine of its own, which ends with ctx or stopOwnerWatch.
+func (m *multiplexer) startOwnerWatch(ctx context.Context, callID uint64) error {
+	if m.ownerWatches[callID] != nil {
+		return newCallIDError(callID)
+	}
+	if err := m.reserveStream(); err != nil {
+		return err
+	}
+	ctx, m.ownerWatches[callID] = context.WithCancel(ctx)
+	go func() {
+		defer m.releaseStream()
+		// Only a cancellation or the end of the connection ends it, and neither has a response.
+		_ = m.server.watchOwners(ctx, func(response *sheafv1.WatchOwnersResponse) error {
+			m.queueReply(newMessageReply(multiplex.KindResponse, callID, response))
+			return nil
+		})
+	}()
+	return nil
+}
+
+func (m *multiplexer) stopOwnerWatch(callID uint64) {
+	if cancel := m.ownerWatches[callID]; cancel != nil {
+		delete(m.ownerWatches, callID)
+		cancel()
+	}
+}
+
+func newMessageReply(kind multiplex.Kind, callID uint64, message proto.Message) reply {
+	return reply{kind: kind, callID: callID, appendPayload: func(buffer []byte) ([]byte, error) {
+		return proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	}}
+}

@@ -1,0 +1,128 @@
+// Package peer carries the calls of one node to the client ports of the others, over one HTTP/2 connection each.
+package peer
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+)
+
+const (
+	// BaseURL is the URL for a Connect client on a Client. Each Call replaces its host.
+	BaseURL = "http://peer"
+
+	// idleConnectionTimeout keeps connections while someone polls, and frees them afterwards.
+	idleConnectionTimeout = 30 * time.Second
+	// handshakeTimeout ends a TLS handshake, which outlives the call that started it. pingTimeout ends an
+	// established connection that has been silent for as long, and then for as long again.
+	handshakeTimeout = 2 * time.Second
+	pingTimeout      = 2 * time.Second
+	// maxConnectionCount keeps the calls that wait for one silent node from dialing a connection each.
+	maxConnectionCount = 2
+	// streamWindowBytes bounds what a forwarded watch buffers for a client that does not read.
+	streamWindowBytes = 256 << 10
+)
+
+// WithoutCompression is the option of every Connect client on a Client. Nodes never compress a response.
+var WithoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
+
+// Client is a connect.HTTPClient for requests whose context comes from Call.Attach.
+type Client struct {
+	scheme    string
+	transport *http.Transport
+}
+
+// NewClient returns a client that speaks cleartext if tlsConfig is nil.
+func NewClient(dial DialFunction, tlsConfig *tls.Config) *Client {
+	client := &Client{scheme: "https", transport: &http.Transport{
+		DialContext:         dial.dialHedged,
+		TLSClientConfig:     tlsConfig.Clone(),
+		TLSHandshakeTimeout: handshakeTimeout,
+		IdleConnTimeout:     idleConnectionTimeout,
+		MaxConnsPerHost:     maxConnectionCount,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: streamWindowBytes},
+	}}
+	if tlsConfig == nil {
+		client.scheme = "http"
+	}
+	client.transport.Protocols.SetHTTP2(tlsConfig != nil)
+	client.transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
+	return client
+}
+
+// CloseIdleConnections closes the connections that no call is using.
+func (c *Client) CloseIdleConnections() { c.transport.CloseIdleConnections() }
+
+// Call is one request to another node.
+type Call struct {
+	Address string
+	// Authorization is the header of this node's own caller. Nodes hold no token, so a call grants nothing.
+	Authorization string
+	// ForwardMode is the value of sheafv1.ForwardHeader, by default sheafv1.ForwardNever. Calls therefore cannot loop.
+	ForwardMode string
+	// OnProgress, unless nil, runs when bytes of the response arrive, and its error ends the call. It also runs with
+	// byteCount 0 after a TLS handshake. A TCP handshake proves nothing: the kernel answers for a paused process.
+	OnProgress func(byteCount int) error
+
+	hasConnection atomic.Bool
+}
+
+type callKey struct{}
+
+// Attach returns the context for the call's request.
+func (c *Call) Attach(ctx context.Context) context.Context {
+	trace := &httptrace.ClientTrace{
+		// The transport asks for another connection only if the previous one has not processed the request.
+		GetConn: func(string) { c.hasConnection.Store(false) },
+		GotConn: func(httptrace.GotConnInfo) { c.hasConnection.Store(true) },
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+			if err == nil && c.OnProgress != nil {
+				_ = c.OnProgress(0) // Only bytes can exceed a limit.
+			}
+		},
+	}
+	return context.WithValue(httptrace.WithClientTrace(ctx, trace), callKey{}, c)
+}
+
+// MayHaveArrived is false while the other node has certainly not seen the request.
+func (c *Call) MayHaveArrived() bool { return c.hasConnection.Load() }
+
+// Do implements connect.HTTPClient. It follows no redirect, so the caller's token goes nowhere else.
+func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	call := request.Context().Value(callKey{}).(*Call)
+	request = request.Clone(request.Context())
+	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, call.Address, ""
+	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
+	if call.Authorization != "" {
+		request.Header.Set("Authorization", call.Authorization)
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err == nil && call.OnProgress != nil {
+		response.Body = &progressReader{response.Body, call.OnProgress}
+	}
+	return response, err
+}
+
+type progressReader struct {
+	io.ReadCloser
+	onProgress func(byteCount int) error
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	size, err := r.ReadCloser.Read(buffer)
+	if size > 0 {
+		err = cmp.Or(r.onProgress(size), err)
+	}
+	return size, err
+}

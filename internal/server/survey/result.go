@@ -1,0 +1,109 @@
+package survey
+
+import (
+	"slices"
+	"strings"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// waveResult is the report of a whole wave, with one owner chosen for each tile.
+type waveResult struct {
+	local  *topology.Local
+	report *sheafv1.SubtreeReport
+	// owners holds the report with the highest epoch for each tile of this node's topology that has one.
+	owners map[string]*sheafv1.TileReport
+	// total is the sum of owners.
+	total *sheafv1.TileReport
+}
+
+func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveResult {
+	r := &waveResult{local: local, report: report, owners: make(map[string]*sheafv1.TileReport), total: new(sheafv1.TileReport)}
+	for _, tile := range report.Tiles {
+		if known := r.owners[tile.Tile]; local.RoutesByTile[tile.Tile] != nil && (known == nil || tile.Epoch > known.Epoch) {
+			r.owners[tile.Tile] = tile
+		}
+	}
+	for _, tile := range report.Tiles {
+		if r.owners[tile.Tile] == tile {
+			r.total.AgreedOverlapCount += tile.AgreedOverlapCount
+			r.total.KnownResidualCount += tile.KnownResidualCount
+			r.total.Energy = addEnergy(r.total.Energy, tile.Energy)
+			addToVersionSum(r.total, tile.VersionSumHigh, tile.VersionSumLow)
+		}
+	}
+	return r
+}
+
+// isAgreedEverywhere reports whether every node has recovered, every tile has an owner and every overlap is agreed.
+func (r *waveResult) isAgreedEverywhere() bool {
+	return int(r.report.RecoveredNodeCount) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
+		int(r.total.AgreedOverlapCount) == r.local.OverlapCount
+}
+
+// newResponse returns the status that the wave shows, without Settled.
+func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
+	local, report := r.local, r.report
+	slices.Sort(report.UnreachableNodes)
+	slices.SortFunc(report.Nodes, func(a, b *sheafv1.GetNodeStatusResponse) int { return strings.Compare(a.Node, b.Node) })
+	substitutes := r.selectSubstitutes()
+	overlapCount := uint32(local.OverlapCount)
+	response := &sheafv1.GetClusterStatusResponse{
+		Energy:       r.total.Energy,
+		OverlapCount: overlapCount,
+		// Nodes of another generation may coordinate more overlaps than this one knows.
+		UnsettledOverlapCount: overlapCount - min(r.total.AgreedOverlapCount, overlapCount),
+		UnknownResidualCount:  overlapCount - min(r.total.KnownResidualCount, overlapCount),
+		WorstOverlaps:         selectWorst(append(r.selectCurrent(report.WorstOverlaps, 0), substitutes...)),
+		NodeCount:             uint32(len(local.Nodes)),
+		UnreachableNodes:      report.UnreachableNodes,
+		RedundancyRestored:    int(report.RedundantNodeCount) == len(local.Nodes) && len(r.owners) == len(local.Routes),
+		Nodes:                 report.Nodes,
+		Traffic:               report.Traffic,
+		WriteLatency:          &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.WriteLatencyCounts},
+		ReadLatency:           &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.ReadLatencyCounts},
+		CommittedWriteCount:   report.CommittedWriteCount,
+		CpuSeconds:            report.CpuSeconds,
+		TileCount:             uint32(len(local.Routes)),
+		FailoverCount:         report.FailoverCount,
+		HandoverCount:         report.HandoverCount,
+	}
+	for _, route := range local.Routes {
+		if owner := r.owners[route.Tile]; owner == nil {
+			response.OwnerlessTiles = append(response.OwnerlessTiles, route.Tile)
+		} else if owner.Node != route.Node.Name {
+			moved := &sheafv1.TileOwner{Tile: route.Tile, Node: owner.Node, Epoch: owner.Epoch}
+			if member := local.NodesByName[owner.Node]; member != nil {
+				moved.ClientAddress = member.ClientAddress
+			}
+			response.MovedTiles = append(response.MovedTiles, moved)
+		}
+	}
+	if options.GetIncludeOverlaps() {
+		response.Overlaps = append(r.selectCurrent(report.Overlaps, 0), substitutes...)
+	}
+	return response
+}
+
+// selectCurrent returns those of overlaps that the chosen owner of their tile with the index side has reported.
+func (r *waveResult) selectCurrent(overlaps []*sheafv1.OverlapState, side int) (current []*sheafv1.OverlapState) {
+	for _, overlap := range overlaps {
+		if len(overlap.Tiles) == 2 && r.owners[overlap.Tiles[side]] != nil && r.owners[overlap.Tiles[side]].Epoch == overlap.Epoch {
+			current = append(current, overlap)
+		}
+	}
+	return current
+}
+
+// selectSubstitutes returns the followers' views of the overlaps whose coordinators have no owner.
+// Their residuals are unknown, as the counts say.
+func (r *waveResult) selectSubstitutes() (substitutes []*sheafv1.OverlapState) {
+	for _, overlap := range r.selectCurrent(r.report.FollowerOverlaps, 1) {
+		if coordinator := overlap.Tiles[0]; r.local.RoutesByTile[coordinator] != nil && r.owners[coordinator] == nil {
+			overlap.Residual, overlap.ResidualAgeMs = nil, 0
+			substitutes = append(substitutes, overlap)
+		}
+	}
+	return substitutes
+}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+)
+
+// writeRelay forwards the requests of one write stream that this node cannot commit.
+//
+// Each such tile has a queue and a goroutine, with one batch in flight. While a tile has a queue, all of its
+// requests join it. Only the event loop chooses between the queue and the node, so the requests of one tile
+// keep their order through any change of owner.
+type writeRelay struct {
+	stream *writeStream
+	// ctx is that of the stream's call.
+	ctx context.Context
+	// queueCount is len(queues), which spares the requests for this node's own tiles the mutex.
+	queueCount atomic.Int32
+
+	mutex  sync.Mutex
+	queues map[*tileOwner][]*streamWrite
+}
+
+// divert queues write, and reports so, unless it should go to this node. It runs in the event loop.
+func (r *writeRelay) divert(write *streamWrite) bool {
+	isLocal := r.stream.server.owners.isLocal(write.tile)
+	return (!isLocal || r.queueCount.Load() > 0) && r.enqueue(write, !isLocal)
+}
+
+// enqueue adds write to the queue of its tile, and reports whether there is one. It runs in the event loop.
+func (r *writeRelay) enqueue(write *streamWrite, createsQueue bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue, exists := r.queues[write.tile]
+	if !exists {
+		if !createsQueue {
+			return false
+		}
+		if err := r.stream.server.limits.forwardedTiles.reserve(1); err != nil {
+			write.finish("", err)
+			return true
+		}
+		r.queueCount.Add(1)
+		go r.forwardQueue(write.tile)
+	}
+	r.queues[write.tile] = append(queue, write)
+	return true
+}
+
+// takeWrites removes the first batch of the tile's queue, or with takesAll the whole queue. The queue ceases
+// to exist if it was empty or takesAll is set.
+func (r *writeRelay) takeWrites(tile *tileOwner, takesAll bool) []*streamWrite {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.queues[tile]
+	// A deposed owner fails its pending writes after it has refused later ones.
+	slices.SortFunc(queue, func(a, b *streamWrite) int { return cmp.Compare(a.ordinal, b.ordinal) })
+	if takesAll || len(queue) == 0 {
+		delete(r.queues, tile)
+		r.queueCount.Add(-1)
+		r.stream.server.limits.forwardedTiles.release(1)
+		return queue
+	}
+	count, _ := measureBatch(queue[:min(len(queue), maxBatchCount)], maxBatchBytes, func(write **streamWrite) int { return len((*write).data) })
+	r.queues[tile] = queue[count:]
+	return queue[:count]
+}
+
+// forwardQueue returns when the tile's queue has ceased to exist.
+func (r *writeRelay) forwardQueue(tile *tileOwner) {
+	s := r.stream.server
+	for {
+		batch := r.takeWrites(tile, false)
+		if len(batch) == 0 {
+			return
+		}
+		writes := make([]*pendingWrite, len(batch))
+		for index, write := range batch {
+			writes[index] = &write.pendingWrite
+		}
+		owner, err := s.forwardWrites(r.ctx, tile, writes)
+		for _, write := range batch {
+			write.finish("", hideRedirection(tile, write.err))
+		}
+		switch {
+		case err != nil:
+			refusal := &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: fmt.Sprintf("an earlier request of this stream failed: %v", err)}
+			for _, write := range r.takeWrites(tile, true) {
+				write.finish("", refusal)
+			}
+			return
+		case owner.Node == s.topology.Self:
+			s.backend.Submit(func(n *node.Node) { r.stream.startWrites(n, r.takeWrites(tile, true)) })
+			return
+		}
+	}
+}

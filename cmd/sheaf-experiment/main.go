@@ -11,7 +11,15 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var policy gossip.Policy
-	command := cli.NewNodeCommand(func(config *node.Config) { config.GossipPolicy = policy })
+	var hasColdBackups, usesHeartbeats bool
+	command := cli.NewNodeCommand(func(config *node.Config) {
+		config.GossipPolicy, config.HasColdBackups = policy, hasColdBackups
+		if usesHeartbeats {
+			config.IgnoresComplaints, config.HeartbeatInterval = true, config.FailureTimeout/3
+		}
+	})
+	command.Flags().BoolVar(&hasColdBackups, "cold-backups", false, "keep learned cells out of a tile's log until their strip is sealed")
+	command.Flags().BoolVar(&usesHeartbeats, "heartbeats-only", false, "detect failures by three heartbeats for each --failure-timeout, and ignore complaints")
 	command.Flags().Var(&policy, "gossip-policy", "how overlaps share the gossip budget: residual, or the baselines uniform and unbudgeted")
 	return command
 }

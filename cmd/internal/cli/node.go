@@ -15,6 +15,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
 )
 
+// The bounds of --failure-timeout. Below the minimum an ordinary fsync or scheduling delay passes for a failure.
+const (
+	minFailureTimeout = 10 * time.Millisecond
+	maxFailureTimeout = time.Minute
+)
+
 // nodeFlags holds the flags of sheaf node.
 type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
@@ -30,8 +36,9 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node --topology FILE --name NODE --data-dir DIR [--bootstrap]",
 		Short: "Run one node",
-		Long: "Run one node until SIGTERM or SIGINT. It serves its tiles once it has recovered from its backups, which\n" +
-			"/readyz reports. The default budgets are for up to 3 tiles, and grow by that amount for every 4 tiles, up to 16 times.",
+		Long: "Run one node until SIGTERM or SIGINT. Either signal first hands its tiles over to their other replicas.\n" +
+			"/readyz reports that its tiles have a writable owner.\n\n" +
+			"The default budgets are for up to 3 tiles, and grow by that amount for every 4 tiles, up to 16 times.",
 		Example: "  sheaf node --topology examples/topology.json --name n0 --data-dir data/n0 --bootstrap",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -54,7 +61,9 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` of the node's log; created if missing")
 	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "permit a start when neither the node nor its backups have a record of its log")
 	flags.BoolVar(&settings.TrustLocalDisk, "trust-local-disk", false,
-		"declare the local log current and recover with one backup; loses acknowledged writes if the disk is old")
+		"declare the local logs current and start with one replica missing; prefer 'sheaf cluster declare-lost'")
+	flags.DurationVar(&settings.FailureTimeout, "failure-timeout", defaults.FailureTimeout,
+		"how long a suspected owner may stay silent before its tiles fail over; give every node the same value")
 	flags.Int64Var(&settings.GossipBytesPerSecond, "gossip-bytes-per-second", defaults.GossipBytesPerSecond, "byte budget of gossip and catch-up")
 	flags.Int64Var(&settings.GossipPacketsPerSecond, "gossip-packets-per-second", defaults.GossipPacketsPerSecond, "packet budget of gossip and catch-up")
 	flags.Int64Var(&settings.AgreementBytesPerSecond, "agreement-bytes-per-second", defaults.AgreementBytesPerSecond, "byte budget of agreement rounds")
@@ -82,6 +91,9 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if f.settings.ProbeInterval < time.Millisecond {
 		return daemon.Config{}, fmt.Errorf("--probe-interval is %s, expected at least 1ms", f.settings.ProbeInterval)
 	}
+	if timeout := f.settings.FailureTimeout; timeout < minFailureTimeout || timeout > maxFailureTimeout {
+		return daemon.Config{}, fmt.Errorf("--failure-timeout is %s, expected %s to %s", timeout, minFailureTimeout, maxFailureTimeout)
+	}
 	candidate, err := generation.LoadCandidate(f.topologyPath)
 	if err != nil {
 		return daemon.Config{}, err
@@ -93,7 +105,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	config := node.NewConfig(local)
 	config.Logger = logger.With("node", f.name)
 	config.Bootstrap, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.TrustLocalDisk
-	config.ProbeInterval = f.settings.ProbeInterval
+	config.ProbeInterval, config.FailureTimeout = f.settings.ProbeInterval, f.settings.FailureTimeout
 	config.DisableShortcuts, config.SendToBothBackups = f.settings.DisableShortcuts, f.settings.SendToBothBackups
 	for _, budget := range []struct {
 		flagName string

@@ -2,8 +2,7 @@
 // disk, a clock and the client API.
 //
 // Three kinds of goroutine take part. The event loop owns the node and the peer socket. The disk
-// writer waits for fsync, so that the loop does not. The caller of Run supervises: it replaces a
-// superseded node and orders the shutdown.
+// writer waits for fsync, so that the loop does not. The caller of Run orders the shutdown.
 package daemon
 
 import (
@@ -24,6 +23,11 @@ import (
 )
 
 const (
+	// leaveTimeout bounds the handover of the node's tiles, which waits longest for a replica that must first
+	// catch up. After it the tiles fail over instead.
+	leaveTimeout = 2 * time.Second
+	// leavePollInterval delays only the exit, not the tiles.
+	leavePollInterval = 2 * time.Millisecond
 	// drainTimeout is how long open requests may run after a shutdown begins. A write ends within 2 s.
 	drainTimeout = 2 * time.Second
 	// shutdownTimeout also leaves clients a second to read their last responses.
@@ -36,7 +40,7 @@ var errShuttingDown = errors.New("the node is shutting down")
 
 // Config holds the settings of a node process.
 type Config struct {
-	// Node configures the state machine. Run sets its Seed and MinIncarnation.
+	// Node configures the state machine. Run sets its Seed and OnOwnerChange.
 	Node node.Config
 	// Generation comes from CheckGeneration.
 	Generation    Generation
@@ -57,8 +61,6 @@ type daemon struct {
 	logger *slog.Logger
 	loop   *eventLoop
 	server *server.Server
-	// disk belongs to the latest node. It is nil after a failed attempt to replace that node.
-	disk *diskWriter
 	// loggedWait is the detail that logWait last saw. Only the event loop uses it.
 	loggedWait string
 }
@@ -81,12 +83,16 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		defer profiler.Close()
 	}
-	d.loop.prefaulter = reserveHeap(len(local.Tiles))
+	d.loop.prefaulter = reserveHeap(local.PreferredTileCount)
 	// The data directory is locked first, so that a second process reports it and not a busy port.
-	if err := d.loadNode(); err != nil {
+	disk, err := d.loadNode()
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.closeDisk()) }()
+	defer func() { err = errors.Join(err, disk.close()) }()
+	if err := d.startNode(); err != nil {
+		return err
+	}
 
 	if d.loop.transport, err = openTransport(config.Node, &identity.Peer); err != nil {
 		return err
@@ -108,10 +114,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
-	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", len(local.Tiles),
+	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 
-	go d.loop.run(newRuntimeTuner(len(local.Tiles)))
+	go d.loop.run(newRuntimeTuner(local.PreferredTileCount))
 	defer d.loop.close()
 	if unstored := config.Generation.unstored; unstored != nil {
 		d.config.Generation.unstored = nil
@@ -135,6 +141,7 @@ func (d *daemon) supervise(ctx context.Context, serveResult <-chan error) error 
 	for {
 		select {
 		case <-ctx.Done():
+			d.leaveCluster()
 			return nil
 		case <-waitReports.C:
 			d.loop.Submit(d.logWait)
@@ -156,36 +163,38 @@ func (d *daemon) logWait(n *node.Node) {
 	d.loggedWait = detail
 }
 
-// loadNode builds a node from the data directory and hands it to the event loop. It runs outside the
-// loop, which meanwhile refuses requests through the stopped predecessor.
-func (d *daemon) loadNode() error {
-	nodeConfig := d.config.Node
-	rand.Read(nodeConfig.Seed[:]) // documented never to fail
-	loaded := node.New(nodeConfig)
-	disk, err := openDiskWriter(d.config, loaded.Replay, d.loop)
-	if err != nil {
+// loadNode builds the event loop's node from the data directory.
+func (d *daemon) loadNode() (disk *diskWriter, err error) {
+	rand.Read(d.config.Node.Seed[:]) // documented never to fail
+	d.loop.node = node.New(d.config.Node)
+	d.loop.disk, err = openDiskWriter(d.config, d.loop.node.Replay, d.loop)
+	return d.loop.disk, err
+}
+
+func (d *daemon) startNode() error {
+	if err := d.config.Generation.refusal; err != nil {
 		return err
 	}
-	d.disk = disk
-	if err := d.config.Generation.refusal; err != nil {
-		return errors.Join(err, d.closeDisk())
+	d.loop.node.SetTime(d.loop.Now(), time.Now())
+	if err := d.loop.node.Start(); err != nil {
+		return fmt.Errorf("start node %q: %w", d.config.Node.Topology.Self.Name, err)
 	}
-	now := time.Now()
-	loaded.SetTime(now.Sub(d.loop.startTime), now)
-	if err := loaded.Start(); err != nil {
-		return errors.Join(fmt.Errorf("start node %q: %w", nodeConfig.Topology.Self.Name, err), d.closeDisk())
-	}
-	d.loop.installNode(loaded, disk)
 	return nil
 }
 
-func (d *daemon) closeDisk() error {
-	if d.disk == nil {
-		return nil
+// leaveCluster hands the node's tiles over and has it excluded as a voter. The server keeps answering and
+// forwarding meanwhile, so no request fails.
+func (d *daemon) leaveCluster() {
+	d.logger.Info("handing tiles over")
+	d.loop.Submit((*node.Node).BeginLeave)
+	hasLeft := make(chan bool, 1)
+	for deadline := time.Now().Add(leaveTimeout); time.Now().Before(deadline); {
+		time.Sleep(leavePollInterval)
+		if d.loop.Submit(func(n *node.Node) { hasLeft <- n.HasLeft() }); <-hasLeft {
+			return
+		}
 	}
-	disk := d.disk
-	d.disk = nil
-	return disk.close()
+	d.logger.Warn("the handover did not finish, so the remaining tiles fail over", "timeout", leaveTimeout)
 }
 
 // shutDown stops accepting requests, lets the open ones finish, and fails those that do not.

@@ -60,8 +60,7 @@ func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (
 	return w, nil
 }
 
-// close waits for the write and the checkpoint in progress. The node must have stopped. Every
-// completion is therefore queued before a successor is installed, and none reaches the successor.
+// close waits for the write and the checkpoint in progress. The node must have stopped.
 func (w *diskWriter) close() error {
 	close(w.closing)
 	close(w.writes)
@@ -136,7 +135,7 @@ func (w *diskWriter) stopNode(err error) {
 
 func (w *diskWriter) skipIfStopped(function func(*node.Node)) func(*node.Node) {
 	return func(n *node.Node) {
-		if w.loop.disk == w {
+		if w.loop.disk != nil {
 			function(n)
 		}
 	}

@@ -37,10 +37,10 @@ type eventLoop struct {
 	transport  *transport.Transport
 	metrics    *metrics
 	prefaulter *hugepage.Prefaulter
-	// stopCauses receives the cause when a node stops, once for each node.
+	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
-	// becameReady is closed, and hasBeenReady is set, when a node is first ready.
+	// becameReady is closed, and hasBeenReady is set, when the node is first ready.
 	becameReady  chan struct{}
 	hasBeenReady atomic.Bool
 
@@ -51,7 +51,7 @@ type eventLoop struct {
 
 	// These fields belong to the loop's goroutine.
 	node *node.Node
-	// disk is nil while node is stopped. A stopped node only refuses requests.
+	// disk is nil once node has stopped. A stopped node only refuses requests.
 	disk *diskWriter
 	// running is a batch taken from submitted, of which runCount functions have run.
 	running, spareCompletions []func(*node.Node)
@@ -84,18 +84,6 @@ func (l *eventLoop) enqueueFunction(queue *[]func(*node.Node), function func(*no
 	if isFirst {
 		l.transport.Interrupt()
 	}
-}
-
-// installNode makes a started node the current one. The first call precedes run.
-func (l *eventLoop) installNode(started *node.Node, disk *diskWriter) {
-	if l.transport == nil {
-		l.node, l.disk = started, disk
-		return
-	}
-	l.Submit(func(*node.Node) {
-		l.node, l.disk = started, disk
-		started.SetTime(l.Now(), time.Now())
-	})
 }
 
 // close runs the functions that are queued and ends the loop.
@@ -188,13 +176,12 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	return l.startTime.Add(min(output.Deadline, l.now.Sub(l.startTime)+maxWaitDuration))
 }
 
-// stopNode fails the node's open requests and tells the supervisor. Only the loop may call it.
+// stopNode fails the node's open requests and tells Run. Only the loop may call it.
 func (l *eventLoop) stopNode(cause error) {
 	if l.disk == nil {
 		return
 	}
 	l.disk = nil
 	l.node.Stop(cause)
-	// The channel has room: the supervisor installs the next node only after it has received.
 	l.stopCauses <- cause
 }

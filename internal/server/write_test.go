@@ -133,7 +133,7 @@ func TestRepeatedSequenceReturnsTheFirstResult(t *testing.T) {
 	}
 	request.Writes[0] = newPositionWrite("a", 3)
 	_, err = cluster.west.client.Write(t.Context(), request)
-	if failure, _ := errors.AsType[*connect.Error](err); failure == nil || failure.Code() != connect.CodeAlreadyExists || failure.Meta().Get(outcomeHeader) != "refused" {
+	if failure, _ := errors.AsType[*connect.Error](err); failure == nil || failure.Code() != connect.CodeAlreadyExists || failure.Meta().Get(sheafv1.OutcomeHeader) != "refused" {
 		t.Errorf("the sequence with another value returned %v, expected a refusal with already_exists", err)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -11,9 +12,10 @@ import (
 )
 
 const (
-	// minSuspicionDelay is the silence after which a fast owner is reported to the tile's backups. It adds to
-	// the nodes' failure timeout.
-	minSuspicionDelay = 25 * time.Millisecond
+	// A fast owner is reported to the tile's backups after a silence of the nodes' failure timeout divided by
+	// suspicionDivisor, which adds to that timeout.
+	suspicionDivisor        = 6
+	defaultFailureTimeoutMs = 150
 	// Each answer from a suspected owner multiplies the delay by suspicionFactor, up to maxSuspicionDelay, and each
 	// suspicionDecayInterval divides it. A slow owner therefore causes about one report in that interval.
 	suspicionFactor        = 1.5
@@ -38,11 +40,13 @@ type suspicion struct {
 	isSuspected, isLocating bool
 }
 
-func (s *suspicion) getDelay(now time.Time) time.Duration {
-	for s.delay > minSuspicionDelay && now.Sub(s.delayTime) >= suspicionDecayInterval {
+func (r *route) getSuspicionDelay(now time.Time) time.Duration {
+	s := &r.suspicion
+	minDelay := toDuration(cmp.Or(r.router.table.Load().topology.GetFailureTimeoutMs(), defaultFailureTimeoutMs)) / suspicionDivisor
+	for s.delay > minDelay && now.Sub(s.delayTime) >= suspicionDecayInterval {
 		s.delay, s.delayTime = time.Duration(float64(s.delay)/suspicionFactor), s.delayTime.Add(suspicionDecayInterval)
 	}
-	return max(s.delay, minSuspicionDelay)
+	return max(s.delay, minDelay)
 }
 
 func (r *route) restartSilence() {
@@ -51,16 +55,16 @@ func (r *route) restartSilence() {
 		return
 	}
 	if s.silentSince = time.Now(); s.timer == nil {
-		s.timer = time.AfterFunc(s.getDelay(s.silentSince), r.checkSilence)
+		s.timer = time.AfterFunc(r.getSuspicionDelay(s.silentSince), r.checkSilence)
 	} else {
-		s.timer.Reset(s.getDelay(s.silentSince))
+		s.timer.Reset(r.getSuspicionDelay(s.silentSince))
 	}
 }
 
 func (r *route) recordAnswer() {
 	s := &r.suspicion
 	if s.silentSince = time.Now(); s.isSuspected {
-		s.delay = min(time.Duration(float64(s.getDelay(s.silentSince))*suspicionFactor), maxSuspicionDelay)
+		s.delay = min(time.Duration(float64(r.getSuspicionDelay(s.silentSince))*suspicionFactor), maxSuspicionDelay)
 		s.delayTime = s.silentSince
 		r.restartSilence()
 	}
@@ -70,7 +74,7 @@ func (r *route) checkSilence() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s, now := &r.suspicion, time.Now()
-	switch silence, delay := now.Sub(s.silentSince), s.getDelay(now); {
+	switch silence, delay := now.Sub(s.silentSince), r.getSuspicionDelay(now); {
 	case s.attemptCount == 0:
 	case silence < delay:
 		s.timer.Reset(delay - silence)
@@ -98,7 +102,7 @@ func (r *route) startLocating(timeout time.Duration) {
 	r.suspicion.isLocating = true
 	go func() {
 		// A silent backup must not delay the next call to the other one.
-		ctx, cancel := context.WithTimeout(called.ctx, timeout+minSuspicionDelay)
+		ctx, cancel := context.WithTimeout(called.ctx, timeout+minLocateTimeout/2)
 		defer cancel()
 		var calls sync.WaitGroup
 		for _, address := range r.listBackups() {

@@ -2,9 +2,9 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -127,27 +127,32 @@ func (l *counterLoad) reportOutage(event string) {
 	l.mutex.Lock()
 	endIndex := len(l.writes) + 50
 	l.mutex.Unlock()
-	var delays [3]time.Duration
+	var writes []counterWrite
 	waitUntil(t, func() error {
+		if t.Failed() {
+			t.FailNow()
+		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		for ; l.reportedCount < endIndex && !t.Failed(); l.reportedCount++ {
-			if l.reportedCount == len(l.writes) {
-				return errors.New("the load has stopped")
-			}
-			write := l.writes[l.reportedCount]
-			for index, endTime := range []time.Time{write.acknowledgedTime, write.agreedTimes[0], write.agreedTimes[1]} {
-				if endTime.IsZero() {
-					return fmt.Errorf("write %d is incomplete: %+v", l.reportedCount, write)
-				}
-				delays[index] = max(delays[index], endTime.Sub(write.sendTime).Round(time.Millisecond/10))
-			}
-			if l.reportedCount > 0 {
-				checkEqual(t, []*sheafv1.Version{l.writes[l.reportedCount-1].result.Version}, write.result.Supersedes)
-			}
+		isIncomplete := func(write counterWrite) bool {
+			return write.result == nil || write.agreedTimes[0].IsZero() || write.agreedTimes[1].IsZero()
 		}
+		if len(l.writes) < endIndex || slices.ContainsFunc(l.writes[l.reportedCount:endIndex], isIncomplete) {
+			return fmt.Errorf("%d writes are acknowledged, expected %d to be acknowledged and agreed", l.acknowledgedCount, endIndex)
+		}
+		writes = slices.Clone(l.writes[:endIndex])
 		return nil
 	})
+	var delays [3]time.Duration
+	for ; l.reportedCount < endIndex; l.reportedCount++ {
+		write := writes[l.reportedCount]
+		for index, endTime := range []time.Time{write.acknowledgedTime, write.agreedTimes[0], write.agreedTimes[1]} {
+			delays[index] = max(delays[index], endTime.Sub(write.sendTime).Round(time.Millisecond/10))
+		}
+		if l.reportedCount > 0 {
+			checkEqual(t, []*sheafv1.Version{writes[l.reportedCount-1].result.Version}, write.result.Supersedes)
+		}
+	}
 	t.Logf("%s: acknowledged after at most %v, agreed at west after %v and at central after %v", event, delays[0], delays[1], delays[2])
 }
 

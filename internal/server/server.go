@@ -70,7 +70,8 @@ type Server struct {
 	softwareVersion string
 	owners          *Owners
 	// ownerTimeout is how long requests wait for a tile that has no owner in reach.
-	ownerTimeout time.Duration
+	ownerTimeout   time.Duration
+	failureTimeout time.Duration
 
 	httpServer     *http.Server
 	errorWriter    *connect.ErrorWriter
@@ -97,6 +98,7 @@ func New(config Config) *Server {
 		security:        config.Security,
 		softwareVersion: config.SoftwareVersion,
 		owners:          config.Owners,
+		failureTimeout:  config.FailureTimeout,
 		ownerTimeout:    max(minOwnerTimeout, ownerTimeoutFactor*config.FailureTimeout),
 		errorWriter:     connect.NewErrorWriter(),
 		limits:          newLimits(getDescriptorLimit()),

@@ -51,7 +51,7 @@ func (s *Server) getTopologyResponse() (*encodedMessage, error) {
 func (s *Server) encodeTopology() (*encodedMessage, error) {
 	local := s.topology
 	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Node: local.Self.Name}
-	response.TopologyDigest = s.surveyor.TopologyDigest
+	response.TopologyDigest, response.FailureTimeoutMs = s.surveyor.TopologyDigest, uint32(s.failureTimeout.Milliseconds())
 	for _, peer := range local.Nodes {
 		response.Nodes = append(response.Nodes, &sheafv1.NodeRoute{
 			Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress, Backups: listNames(peer.Backups),

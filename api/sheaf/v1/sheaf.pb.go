@@ -2620,6 +2620,8 @@ type GetTopologyResponse struct {
 	// The called node, and the overlaps of the tiles that it hosts.
 	Node     string          `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	Overlaps []*OverlapRoute `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// The called node's --failure-timeout. A client reports a silent owner after a fraction of it.
+	FailureTimeoutMs uint32 `protobuf:"varint,15,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
 	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps.
 	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2703,6 +2705,13 @@ func (x *GetTopologyResponse) GetOverlaps() []*OverlapRoute {
 		return x.Overlaps
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetFailureTimeoutMs() uint32 {
+	if x != nil {
+		return x.FailureTimeoutMs
+	}
+	return 0
 }
 
 func (x *GetTopologyResponse) GetTopologyDigest() uint64 {
@@ -3777,7 +3786,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04maps\x18\x03 \x03(\v2\x18.sheaf.v1.RestrictionMapR\x04maps\">\n" +
 	"\x0eRestrictionMap\x12\x14\n" +
 	"\x05scale\x18\x01 \x01(\x11R\x05scale\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xce\x02\n" +
+	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xfc\x02\n" +
 	"\x13GetTopologyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -3788,7 +3797,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05tiles\x18\x04 \x03(\v2\x13.sheaf.v1.TileRouteR\x05tiles\x121\n" +
 	"\x06fields\x18\x05 \x03(\v2\x19.sheaf.v1.FieldDefinitionR\x06fields\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x122\n" +
-	"\boverlaps\x18\a \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\x12'\n" +
+	"\boverlaps\x18\a \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\x12,\n" +
+	"\x12failure_timeout_ms\x18\x0f \x01(\rR\x10failureTimeoutMs\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xab\x01\n" +
 	"\fBackupStatus\x12\x12\n" +

@@ -74,7 +74,10 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
 		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},
 	}
-	if err := scan(c.indexRecord, history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent); err != nil {
+	indexedKinds := []history.Kind{
+		history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent, history.KindProbe,
+	}
+	if err := scan(c.indexRecord, indexedKinds...); err != nil {
 		return nil, err
 	}
 	c.environment.mergeIntervals()
@@ -93,8 +96,9 @@ func (c *checker) indexRecord(record *history.Record) {
 	switch record.Kind {
 	case history.KindWrite:
 		c.indexWrite(record)
-	case history.KindNodeStatus:
+	case history.KindProbe:
 		c.environment.addProbe(record)
+	case history.KindNodeStatus:
 		c.indexOwnedTiles(record)
 	case history.KindEvent:
 		switch event := record.Event; {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 )
@@ -26,8 +25,8 @@ const (
 type nodeFacts struct {
 	// responsive: the node and the checker were both running.
 	responsive intervals
-	// sameIncarnation: the node did not restart.
-	sameIncarnation intervals
+	// sameProcess: the node did not restart.
+	sameProcess intervals
 	// certainlyDown and possiblyDown: the node was stopped or paused.
 	certainlyDown, possiblyDown intervals
 	// possibleDiskLoss: the node may have lost what it had learned from other tiles.
@@ -40,8 +39,8 @@ type nodeFacts struct {
 }
 
 type probe struct {
-	start, end  time.Duration
-	incarnation uint64
+	start, end   time.Duration
+	connectionID uint64
 }
 
 type cut struct {
@@ -91,14 +90,11 @@ func (e *environment) findNode(name string) *nodeFacts {
 }
 
 func (e *environment) addProbe(record *history.Record) {
-	status := record.Response.(*sheafv1.GetNodeStatusResponse)
-	if e.end = record.End; record.Failure != nil {
-		return
-	}
+	e.end = record.End
 	node := e.findNode(record.Node)
 	previous := node.lastProbe
-	node.lastProbe = &probe{start: record.Start, end: record.End, incarnation: status.GetIncarnation()}
-	if previous == nil || previous.incarnation != status.GetIncarnation() {
+	node.lastProbe = &probe{start: record.Start, end: record.End, connectionID: record.Stream}
+	if previous == nil || previous.connectionID != record.Stream {
 		return
 	}
 	// The node answered somewhere inside each probe, so only the span between two of them is proved. The
@@ -110,7 +106,7 @@ func (e *environment) addProbe(record *history.Record) {
 		}
 		return append(spans, interval{previous.end, record.Start})
 	}
-	node.sameIncarnation = extend(node.sameIncarnation)
+	node.sameProcess = extend(node.sameProcess)
 	if record.End-previous.start <= maxProbeGap {
 		node.responsive = extend(node.responsive)
 	}
@@ -159,7 +155,7 @@ func (e *environment) mergeIntervals() {
 		if e.externalFaults {
 			// Any restart may have been a wipe.
 			from := time.Duration(0)
-			for _, life := range node.sameIncarnation {
+			for _, life := range node.sameProcess {
 				node.possibleDiskLoss = append(node.possibleDiskLoss, interval{from, life.from})
 				from = life.to
 			}

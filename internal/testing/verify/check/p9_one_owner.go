@@ -72,7 +72,7 @@ func (c *checker) indexOwner(record *history.Record) {
 	c.environment.tiles[tile].addConfirmation(record)
 }
 
-// indexOwnedTiles holds what a node says in a probe to checkEpochOwner.
+// indexOwnedTiles holds what a node says in its status to checkEpochOwner.
 func (c *checker) indexOwnedTiles(record *history.Record) {
 	for _, status := range record.Response.(*sheafv1.GetNodeStatusResponse).GetTiles() {
 		if tile := c.model.Tiles[status.GetTile()]; tile != nil && status.GetOwned() && status.GetWritable() {

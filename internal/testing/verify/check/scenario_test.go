@@ -250,10 +250,7 @@ func (s *scenario) changeOwner(tile, owner string, during func()) {
 func (s *scenario) proveRunning(nodes ...string) {
 	for at := time.Duration(0); at < 20*time.Second; at += 40 * time.Millisecond {
 		for _, node := range nodes {
-			s.records = append(s.records, &history.Record{
-				Kind: history.KindNodeStatus, Node: node, Start: at, End: at + time.Microsecond,
-				Response: &sheafv1.GetNodeStatusResponse{State: sheafv1.NodeState_NODE_STATE_READY, Incarnation: 1},
-			})
+			s.records = append(s.records, &history.Record{Kind: history.KindProbe, Node: node, Stream: 1, Start: at, End: at + time.Microsecond})
 		}
 	}
 	s.now = time.Second

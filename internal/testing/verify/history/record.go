@@ -30,12 +30,14 @@ const (
 	KindNodeStatus
 	KindClusterStatus
 	KindEvent
+	// KindProbe is a request for /readyz that got any answer. Its Stream identifies the connection, and so the process.
+	KindProbe
 )
 
 var kindNames = map[Kind]string{
 	KindWrite: "Write", KindReadOverlap: "ReadOverlap", KindReadTile: "ReadTile", KindWatchOpen: "WatchOpen",
 	KindWatchEvents: "WatchEvents", KindWatchClose: "WatchClose", KindNodeStatus: "GetNodeStatus",
-	KindClusterStatus: "GetClusterStatus", KindEvent: "Event",
+	KindClusterStatus: "GetClusterStatus", KindEvent: "Event", KindProbe: "Probe",
 }
 
 // Header describes a run.

@@ -34,7 +34,9 @@ const (
 // nodeClient calls one node through the generated API, with no retry and no routing, so that each record is
 // one attempt.
 type nodeClient struct {
-	name       string
+	name, url string
+	// http2 is the client of grpc.
+	http2      *http.Client
 	grpc, json sheafv1connect.SheafServiceClient
 	transports []*http.Transport
 	history    *history.Writer
@@ -57,12 +59,11 @@ func (t authorizingTransport) RoundTrip(request *http.Request) (*http.Response, 
 }
 
 func newNodeClient(node *model.Node, secrets *credentials.Client, output *history.Writer) *nodeClient {
-	c := &nodeClient{name: node.Name, history: output}
-	newService := func(useHTTP2 bool, options ...connect.ClientOption) sheafv1connect.SheafServiceClient {
+	c := &nodeClient{name: node.Name, url: "http://" + node.ClientAddress, history: output}
+	newHTTPClient := func(useHTTP2 bool) *http.Client {
 		var tlsConfig *tls.Config
-		scheme := "http://"
 		if secrets != nil {
-			tlsConfig, scheme = secrets.NewTLSConfig(node.Name), "https://"
+			tlsConfig, c.url = secrets.NewTLSConfig(node.Name), "https://"+node.ClientAddress
 		}
 		protocols := &http.Protocols{}
 		protocols.SetHTTP1(!useHTTP2)
@@ -81,11 +82,13 @@ func newNodeClient(node *model.Node, secrets *credentials.Client, output *histor
 		if secrets != nil {
 			httpClient.Transport = authorizingTransport{httpClient.Transport, secrets.Token}
 		}
-		// Compression would cost the nodes more than the calls do.
-		options = append(options, connect.WithAcceptCompression("gzip", nil, nil))
-		return sheafv1connect.NewSheafServiceClient(httpClient, scheme+node.ClientAddress, options...)
+		return httpClient
 	}
-	c.grpc, c.json = newService(true, connect.WithGRPC()), newService(false, connect.WithProtoJSON())
+	// Compression would cost the nodes more than the calls do.
+	uncompressed := connect.WithAcceptCompression("gzip", nil, nil)
+	c.http2 = newHTTPClient(true)
+	c.grpc = sheafv1connect.NewSheafServiceClient(c.http2, c.url, uncompressed, connect.WithGRPC())
+	c.json = sheafv1connect.NewSheafServiceClient(newHTTPClient(false), c.url, uncompressed, connect.WithProtoJSON())
 	return c
 }
 

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -19,21 +22,47 @@ const (
 	maxListedOverlaps = 1000
 )
 
-// RunProbes asks each node for its status until ctx ends. The answers prove when a node and this process
-// were both running. They share the connection of the node's streams, so a backlog there delays them too.
+// RunProbes asks each node for /readyz until ctx ends. The answers prove when a node and this process were both
+// running. They share the connection of the node's streams, so a backlog there delays them too. GetNodeStatus
+// would not do: it brings the node's backups up to date, which hides the faults that a lagging one causes.
 func (w *Workload) RunProbes(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, client := range w.nodes {
 		group.Go(func() {
+			var previous net.Conn
+			var connectionID uint64
 			for ok := true; ok; ok = Sleep(ctx, probeInterval) {
-				_, failure := recordCall(ctx, route{nodeClient: client}, history.KindNodeStatus, client.grpc.GetNodeStatus, &sheafv1.GetNodeStatusRequest{})
-				if failure == nil {
-					client.probedAt.Store(int64(w.history.Now()))
+				start := w.history.Now()
+				connection := client.probe(ctx)
+				if connection == nil {
+					continue
 				}
+				if connection != previous {
+					previous, connectionID = connection, w.streamCount.Add(1)
+				}
+				w.history.Append(&history.Record{Kind: history.KindProbe, Node: client.name, Stream: connectionID, Start: start})
+				client.probedAt.Store(int64(w.history.Now()))
 			}
 		})
 	}
 	group.Wait()
+}
+
+// probe returns the connection on which the node answered, or nil.
+func (c *nodeClient) probe(ctx context.Context) (connection net.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.url+"/readyz", nil)
+	if err != nil {
+		return nil
+	}
+	response, err := c.http2.Do(request)
+	if err != nil {
+		return nil
+	}
+	response.Body.Close()
+	return connection
 }
 
 func (w *Workload) surveyCluster(ctx context.Context, random *rand.Rand, passive bool) (*sheafv1.GetClusterStatusResponse, *history.Failure) {
@@ -42,9 +71,15 @@ func (w *Workload) surveyCluster(ctx context.Context, random *rand.Rand, passive
 		&sheafv1.GetClusterStatusRequest{Passive: passive, IncludeOverlaps: len(w.model.Overlaps) <= maxListedOverlaps})
 }
 
-// runSurveys follows each report of a settled cluster with local reads, which expose a false one.
+// runSurveys follows each report of a settled cluster with local reads, which expose a false one. A survey
+// brings every replica up to date, so there is none in the first half of each quietPeriod.
 func (w *Workload) runSurveys(ctx context.Context, random *rand.Rand) {
 	for Sleep(ctx, surveyInterval) {
+		if w.history.Now()%quietPeriod < quietPeriod/2 {
+			continue
+		}
+		client := w.chooseLiveNode(random)
+		recordCall(ctx, route{nodeClient: client}, history.KindNodeStatus, client.grpc.GetNodeStatus, &sheafv1.GetNodeStatusRequest{})
 		if status, _ := w.surveyCluster(ctx, random, random.IntN(8) == 0); !status.GetSettled() {
 			continue
 		}

@@ -119,15 +119,13 @@ func (l *counterLoad) watchCounter(ctx context.Context, store *client.Client, ti
 	})
 }
 
-// reportOutage waits until the writes sent so far, and some more, are acknowledged and agreed. It checks that each
-// superseded exactly the one before, and logs the longest delays.
-func (l *counterLoad) reportOutage(event string) {
+// waitForWrites returns the writes sent so far and the next 20, once they are acknowledged and agreed.
+func (l *counterLoad) waitForWrites() (writes []counterWrite) {
 	t := l.f.t
 	t.Helper()
 	l.mutex.Lock()
-	endIndex := len(l.writes) + 50
+	endIndex := len(l.writes) + 20
 	l.mutex.Unlock()
-	var writes []counterWrite
 	waitUntil(t, func() error {
 		if t.Failed() {
 			t.FailNow()
@@ -143,8 +141,18 @@ func (l *counterLoad) reportOutage(event string) {
 		writes = slices.Clone(l.writes[:endIndex])
 		return nil
 	})
+	return writes
+}
+
+// reportOutage waits for the end of an outage and for the writes sent during it. It checks that each
+// superseded exactly the one before, and logs the longest delays.
+func (l *counterLoad) reportOutage(event string) {
+	t := l.f.t
+	t.Helper()
+	l.waitForWrites()
+	writes := l.waitForWrites()
 	var delays [3]time.Duration
-	for ; l.reportedCount < endIndex; l.reportedCount++ {
+	for ; l.reportedCount < len(writes); l.reportedCount++ {
 		write := writes[l.reportedCount]
 		for index, endTime := range []time.Time{write.acknowledgedTime, write.agreedTimes[0], write.agreedTimes[1]} {
 			delays[index] = max(delays[index], endTime.Sub(write.sendTime).Round(time.Millisecond/10))

@@ -6,7 +6,7 @@
 //	P1 fence.go             a fenced replica takes nothing from an earlier start
 //	P2 convergent.go        the tiles converge to a function of the writes, each applied at most once
 //	P3 agreed.go            agreed versions are held by both tiles, complete, and form a chain
-//	P4 read_your_writes.go  a tile lists the writes that it acknowledged
+//	P4 read_your_writes.go  a tile lists its writes, and they supersede all that it had returned
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
 //
@@ -55,6 +55,8 @@ type keyHistory struct {
 	writes, acknowledged []*Write
 	// verified holds the registers that checkProvenance has accepted.
 	verified map[cell.Register]bool
+	// returned holds, for each tile, the latest live version of each origin that a client has received from it.
+	returned map[string][]cell.Version
 }
 
 // Statistics counts outcomes, which shows that a run exercised the checks.
@@ -137,7 +139,7 @@ func (c *Checker) getRecord(n *sim.Node) *nodeRecord {
 
 func (c *Checker) getKey(key Key) *keyHistory {
 	if c.keys[key] == nil {
-		c.keys[key] = &keyHistory{Key: key, verified: map[cell.Register]bool{}}
+		c.keys[key] = &keyHistory{Key: key, verified: map[cell.Register]bool{}, returned: map[string][]cell.Version{}}
 		c.keysByStrip[key.Strip] = append(c.keysByStrip[key.Strip], c.keys[key])
 	}
 	return c.keys[key]

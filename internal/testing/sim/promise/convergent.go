@@ -115,6 +115,7 @@ func (c *Checker) CheckConvergedState() {
 
 func (c *Checker) checkNothingRevived(history *keyHistory, converged cell.Register) {
 	for _, write := range history.acknowledged {
+		c.checkSupersedesReturned(write, converged)
 		for _, version := range write.Supersedes {
 			if entry := findEntry(converged, version.Origin); entry.Version == version && entry.IsLive() {
 				c.cluster.Failf("P2: %v superseded %s, but the tiles converged to %s", write, c.formatVersion(version), c.formatRegister(converged))

@@ -78,7 +78,7 @@ func (c *Checker) ReadOverlap(query OverlapQuery, done func(*Read)) *Read {
 }
 
 func (c *Checker) checkOverlapRead(query OverlapQuery, seen observation, before [2]sideState) {
-	c.checkCells(query.Tile, seen.cells)
+	c.checkReturnedCells(query.Tile, seen.cells)
 	switch {
 	case query.AtVersion != 0:
 		c.HistoricalCount++
@@ -151,7 +151,7 @@ func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRe
 }
 
 func (c *Checker) checkTileRead(request *node.ReadTileRequest, start time.Duration, result node.TileResult, cells Cells) {
-	c.checkCells(request.Tile.Name, cells)
+	c.checkReturnedCells(request.Tile.Name, cells)
 	if result.NextPage == (node.Page{}) {
 		keys := c.listKeys(request.Strips)
 		if len(request.Strips)+len(request.Keys) == 0 {

@@ -1,8 +1,10 @@
 package promise
 
 import (
+	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -10,9 +12,46 @@ import (
 // the tile acknowledged before the read began.
 func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, start time.Duration, keys []*keyHistory, cells Cells) {
 	for _, history := range keys {
-		if write := history.findLastAcknowledged(tile.ID, start); write != nil && !write.isIncludedIn(cells[history.Key]) {
+		write := history.findLastAcknowledged(tile.ID, start)
+		if write == nil {
+			continue
+		}
+		if !write.isIncludedIn(cells[history.Key]) {
 			c.cluster.Failf("P4: %v was acknowledged as %s, but a read that began at %v shows %s",
 				write, c.formatVersion(write.Version), start, c.formatRegister(cells[history.Key]))
 		}
+		c.checkSupersedesReturned(write, cells[history.Key])
 	}
+}
+
+// checkSupersedesReturned requires that register, which includes write, lists nothing that the write's
+// tile had returned before it, and nothing older from the same origins.
+func (c *Checker) checkSupersedesReturned(write *Write, register cell.Register) {
+	for _, version := range write.returnedBefore {
+		if entry := findEntry(register, version.Origin); entry.IsLive() && entry.Timestamp <= version.Timestamp {
+			c.cluster.Failf("P4: %s had returned %s before %v, but the key is then %s",
+				write.request.Tile, c.formatVersion(version), write, c.formatRegister(register))
+		}
+	}
+}
+
+// checkReturnedCells checks and records the cells that a client has received from a tile.
+func (c *Checker) checkReturnedCells(tile string, cells Cells) {
+	c.checkCells(tile, cells)
+	for key, register := range cells {
+		for entry := range register.Entries() {
+			if history := c.keys[key]; history != nil && entry.IsLive() {
+				history.returned[tile] = raiseVersion(history.returned[tile], entry.Version)
+			}
+		}
+	}
+}
+
+func raiseVersion(versions []cell.Version, version cell.Version) []cell.Version {
+	index := slices.IndexFunc(versions, func(other cell.Version) bool { return other.Origin == version.Origin })
+	if index < 0 {
+		return append(versions, version)
+	}
+	versions[index].Timestamp = max(versions[index].Timestamp, version.Timestamp)
+	return versions
 }

@@ -108,7 +108,7 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 		view.cells = Cells{}
 	}
 	view.cells.add(event.Cells)
-	c.checkCells(overlap.Tile.Name, Cells{}.add(event.Cells))
+	c.checkReturnedCells(overlap.Tile.Name, Cells{}.add(event.Cells))
 	start := max(view.lastEventTime, now-watchTimeout)
 	view.lastEventTime = now
 	if event.Status != node.StatusAgreed || w.owner.NodeTime() > event.Expiry {

@@ -29,6 +29,8 @@ type Write struct {
 	history *keyHistory
 	serial  int
 	value   cell.Value
+	// returnedBefore is what the tile had returned for the key when the write was first submitted.
+	returnedBefore []cell.Version
 	// syncedOn lists the nodes that have had the value in a log on disk, and keptOn those of them that
 	// were not wiped afterwards.
 	syncedOn, keptOn []*sim.Node
@@ -156,7 +158,7 @@ func (c *Checker) checkSequenceIsReused(request *Request) {
 func (c *Checker) registerWrites(request *Request) {
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
-		write.value = cell.Deleted
+		write.value, write.returnedBefore = cell.Deleted, slices.Clone(write.history.returned[request.Tile])
 		if !write.IsDelete {
 			write.value = makeValue(c.cluster.Topology.FieldsByName[write.Field].Type, write.serial, write.TextSize)
 		}

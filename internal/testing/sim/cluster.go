@@ -66,8 +66,8 @@ type Hooks struct {
 	OnReceive func(*Packet)
 	// OnDurable sees every block when its append has returned.
 	OnDurable func(n *Node, block []byte)
-	// OnRecovered runs when a process begins to serve its tiles.
-	OnRecovered func(n *Node)
+	// OnTenureBegin runs inside the state machine when a node begins to serve a tile. It may only inspect.
+	OnTenureBegin func(n *Node, tile *topology.LocalTile, tenure uint64)
 	// OnProcessEnd runs just before a process ends for any reason. Its open requests never complete.
 	OnProcessEnd func(n *Node)
 	// OnFatalError sees a node stop for a reason that no restart repairs. Without it the run fails.
@@ -93,6 +93,8 @@ type Cluster struct {
 
 	nodesByID      map[topology.NodeID]*Node
 	machinesByName map[string]*Machine
+	// pastOwners lists the nodes that have ever served each tile.
+	pastOwners map[string][]*Node
 }
 
 // NewCluster returns a cluster with empty disks and no running node.
@@ -102,6 +104,7 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 		Random:         rand.New(rand.NewPCG(options.Seed, 0)),
 		nodesByID:      map[topology.NodeID]*Node{},
 		machinesByName: map[string]*Machine{},
+		pastOwners:     map[string][]*Node{},
 	}
 	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
 	c.SetTopology(compiled)
@@ -123,7 +126,7 @@ func (c *Cluster) PublishTopology(compiled *topology.Topology) {
 	for _, peer := range compiled.Nodes {
 		machine := c.machinesByName[peer.Machine]
 		if machine == nil {
-			machine = &Machine{cluster: c, Name: peer.Machine}
+			machine = &Machine{cluster: c, Name: peer.Machine, clockRate: 1}
 			c.Machines, c.machinesByName[peer.Machine] = append(c.Machines, machine), machine
 		}
 		switch n := c.nodesByID[peer.ID]; {
@@ -146,9 +149,24 @@ func (c *Cluster) GetNode(name string) *Node { return c.nodesByID[topology.NewNo
 // GetNodeByID returns the node with the given ID, or nil.
 func (c *Cluster) GetNodeByID(id topology.NodeID) *Node { return c.nodesByID[id] }
 
-// GetOwner returns the node that owns the named tile.
+// GetOwner returns the node that serves the named tile with the highest tenure, or else its preferred node.
 func (c *Cluster) GetOwner(tile string) *Node {
-	return c.nodesByID[c.Topology.RoutesByTile[tile].Node.ID]
+	route := c.Topology.RoutesByTile[tile]
+	owner := c.nodesByID[route.Node.ID]
+	for _, n := range c.pastOwners[tile] {
+		if n.GetTenure(tile) > owner.GetTenure(tile) {
+			owner = n
+		}
+	}
+	return owner
+}
+
+// ListReplicas returns the nodes on which the latest generation places the named tile, the preferred one first.
+func (c *Cluster) ListReplicas(tile string) (nodes []*Node) {
+	for _, peer := range c.Topology.RoutesByTile[tile].Replicas {
+		nodes = append(nodes, c.nodesByID[peer.ID])
+	}
+	return nodes
 }
 
 // StartAll starts every node that is not running.

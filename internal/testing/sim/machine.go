@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -11,17 +12,24 @@ import (
 // wallClockOrigin is the true time at which every simulation begins.
 var wallClockOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Machine is a failure domain: its nodes share power, a disk, a network link and a wall clock.
+// Machine is a failure domain: its nodes share power, a disk, a network link and two clocks.
 type Machine struct {
 	Name  string
 	Nodes []*Node
 	// Topology is the machine's topology file, which its nodes load at their next start.
 	Topology *topology.Topology
+	// IsDisabled keeps the nodes from starting.
+	IsDisabled bool
 
 	cluster         *Cluster
 	wallClockOffset time.Duration
 	isClockFrozen   bool
-	transmitEnd     time.Duration
+	// The monotonic clock showed monotonicBase at rateChangedAt, and has advanced at clockRate since.
+	clockRate                    float64
+	monotonicBase, rateChangedAt time.Duration
+	// unboundedUntil is the end of the last period in which clockRate was beyond MaxSlew.
+	unboundedUntil time.Duration
+	transmitEnd    time.Duration
 }
 
 // DiskImage is a copy of a machine's disk, with its topology file.
@@ -47,6 +55,43 @@ func (m *Machine) readWallClock() time.Time {
 		return wallClockOrigin.Add(m.wallClockOffset)
 	}
 	return wallClockOrigin.Add(m.wallClockOffset + m.cluster.now)
+}
+
+// MaxSlew is the largest error of a monotonic clock's rate under which leases must hold.
+const MaxSlew = 0.1
+
+// SetClockRate makes the monotonic clock advance at rate times the true time. A rate of 0 freezes it.
+func (m *Machine) SetClockRate(rate float64) {
+	m.cluster.Tracef(m.Name, "monotonic clock runs at rate %g", rate)
+	if !m.IsSlewBoundedSince(m.cluster.now) {
+		m.unboundedUntil = m.cluster.now
+	}
+	m.monotonicBase, m.rateChangedAt, m.clockRate = m.readMonotonicClock(), m.cluster.now, rate
+	for _, n := range m.Nodes {
+		if n.process != nil {
+			n.process.scheduleTimer()
+		}
+	}
+}
+
+// IsSlewBoundedSince reports that the monotonic clock's rate has been within MaxSlew since a time.
+func (m *Machine) IsSlewBoundedSince(since time.Duration) bool {
+	return m.clockRate >= 1-MaxSlew && m.clockRate <= 1+MaxSlew && m.unboundedUntil <= max(since, 0)
+}
+
+func (m *Machine) readMonotonicClock() time.Duration {
+	return m.monotonicBase + time.Duration(float64(m.cluster.now-m.rateChangedAt)*m.clockRate)
+}
+
+// getTimeUntil returns the true time until the monotonic clock has advanced by duration, or never.
+func (m *Machine) getTimeUntil(duration time.Duration) time.Duration {
+	switch {
+	case duration <= 0:
+		return 0
+	case m.clockRate == 0 || duration > never/16:
+		return never
+	}
+	return time.Duration(math.Ceil(float64(duration) / m.clockRate))
 }
 
 // LosePower crashes the nodes, and loses or tears what they have not synced.

@@ -78,6 +78,8 @@ func (n *Network) send(from *Node, datagram wire.Datagram) {
 		c.Failf("%s sent %d bytes to node %d, expected a known node and at most %d bytes", from, len(packet.Payload), datagram.Peer, wire.MaxPayloadSize)
 		return
 	}
+	header, _, _ := wire.DecodeHeader(packet.Payload)
+	from.Nonce = header.Nonce
 	from.Sent[packet.Class].add(packet)
 	if c.OnSend != nil {
 		c.OnSend(from, datagram)

@@ -20,6 +20,8 @@ const (
 	segmentBytes = 2048
 	// restartDelay is the time that a supervisor takes to replace a process that stopped by itself.
 	restartDelay = 50 * time.Millisecond
+	// leaveTimeout is the time after which a process stops although it has not handed everything over.
+	leaveTimeout = 2 * time.Second
 )
 
 // Node is a data directory and the process, if any, that runs on it.
@@ -35,9 +37,10 @@ type Node struct {
 	Config node.Config
 	// Sent and Received count the traffic of all of the node's processes.
 	Sent, Received [wire.ClassCount]Traffic
-	// StartCount, DiskLossCount and SupersededCount count processes, calls of ReplaceDisk, and
-	// processes that ended with a node.SupersededError.
-	StartCount, DiskLossCount, SupersededCount int
+	// StartCount and DiskLossCount count processes and calls of ReplaceDisk.
+	StartCount, DiskLossCount int
+	// Nonce is that of the latest process that has sent a datagram.
+	Nonce uint64
 	// RunningSince is the time of the latest start or resumption.
 	RunningSince time.Duration
 	// DiskBlockedUntil is the latest time at which a stalled or full disk delayed, or will delay, a write.
@@ -63,10 +66,24 @@ func (n *Node) IsRunning() bool { return n.process != nil }
 // IsPaused reports whether the node has a paused process.
 func (n *Node) IsPaused() bool { return n.process != nil && n.process.isPaused }
 
-// IsReady reports whether the node has a process that can commit.
+// HasRunSince reports that one process has run since a time, with no pause and with a true monotonic clock.
+func (n *Node) HasRunSince(since time.Duration) bool {
+	return n.IsRunning() && !n.IsPaused() && n.RunningSince <= since && n.Machine.clockRate == 1 && n.Machine.rateChangedAt <= since
+}
+
+// GetTenure returns the epoch with which the running process took the named tile, or 0 if it does not
+// serve the tile. A deposed owner may still serve.
+func (n *Node) GetTenure(tile string) uint64 {
+	if n.process == nil {
+		return 0
+	}
+	return n.process.tenures[tile]
+}
+
+// IsReady reports whether the node has a process whose tiles, owned or preferred, have owners that can commit.
 func (n *Node) IsReady() bool { return n.State() == node.StateReady }
 
-// IsServing reports whether the node has a process that has recovered.
+// IsServing reports whether the node has a process that has left node.StateRecovering. See also GetTenure.
 func (n *Node) IsServing() bool { return n.State() > node.StateRecovering }
 
 // State returns the phase of the process, or 0 if there is none.
@@ -87,7 +104,7 @@ func (n *Node) StateMachine() *node.Node {
 }
 
 // NodeTime returns the monotonic clock of the running process.
-func (n *Node) NodeTime() time.Duration { return n.cluster.now - n.process.startTime }
+func (n *Node) NodeTime() time.Duration { return n.Machine.readMonotonicClock() - n.process.startTime }
 
 // Submit passes an input to the state machine, after the pause if there is one, and then flushes it.
 // It returns false if the node has no process.
@@ -100,20 +117,20 @@ func (n *Node) Submit(input func(*node.Node)) bool {
 }
 
 // Start starts a process on its machine's topology file, unless one is running.
-func (n *Node) Start() { n.start(0) }
-
-func (n *Node) start(minIncarnation uint64) {
-	if n.process != nil {
+func (n *Node) Start() {
+	if n.process != nil || n.Machine.IsDisabled {
 		return
 	}
 	c := n.cluster
-	config, err := n.makeConfig(minIncarnation)
+	config, err := n.makeConfig()
 	if err != nil {
 		n.handleStop(err)
 		return
 	}
 	c.Tracef(n.Name, "starts on generation %d", n.Local.Generation)
-	p := &process{node: n, cluster: c, machine: node.New(config), startTime: c.now, timerTime: never}
+	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, tenures: map[string]uint64{}}
+	config.OnOwnerChange = p.recordOwner
+	p.machine = node.New(config)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
 		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true}
@@ -139,7 +156,7 @@ func (n *Node) start(minIncarnation uint64) {
 	c.reportReachabilityChange()
 }
 
-func (n *Node) makeConfig(minIncarnation uint64) (config node.Config, err error) {
+func (n *Node) makeConfig() (config node.Config, err error) {
 	c, file := n.cluster, n.Machine.Topology
 	if n.Local == nil || n.Local.Generation != file.File.Generation {
 		local, err := file.Localize(n.Name)
@@ -152,7 +169,7 @@ func (n *Node) makeConfig(minIncarnation uint64) (config node.Config, err error)
 		n.Local = local
 	}
 	config = node.NewConfig(n.Local)
-	config.Bootstrap, config.MinIncarnation = !n.hasRecovered, minIncarnation
+	config.Bootstrap = !n.hasRecovered
 	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if c.IsTracing() {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))
@@ -182,10 +199,7 @@ func dropTime(_ []string, attribute slog.Attr) slog.Attr {
 func (n *Node) handleStop(cause error) {
 	c := n.cluster
 	c.Tracef(n.Name, "stops: %v", cause)
-	switch superseded, isSuperseded := errors.AsType[*node.SupersededError](cause); {
-	case isSuperseded:
-		n.SupersededCount++
-		n.start(superseded.Incarnation + 1)
+	switch {
 	case memdisk.IsInjected(cause):
 		c.Schedule(restartDelay, n.Start)
 	case c.OnFatalError != nil:
@@ -205,7 +219,24 @@ func (n *Node) Crash() {
 	}
 }
 
-// Stop shuts the process down, so that its open requests fail.
+// Leave hands the node's tiles over and then stops it, as SIGTERM does. done, unless nil, runs afterwards,
+// also if the process ends in another way.
+func (n *Node) Leave(done func()) {
+	if done == nil {
+		done = func() {}
+	}
+	p := n.process
+	if p == nil || p.onLeft != nil {
+		n.cluster.Schedule(leaveTimeout, done)
+		return
+	}
+	n.cluster.Tracef(n.Name, "begins to leave")
+	p.onLeft = done
+	p.submit((*node.Node).BeginLeave)
+	n.cluster.Schedule(leaveTimeout, p.finishLeave)
+}
+
+// Stop shuts the process down without a handover, so that its open requests fail.
 func (n *Node) Stop() {
 	if n.process != nil {
 		n.cluster.Tracef(n.Name, "shuts down")

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
@@ -20,15 +22,20 @@ const (
 
 // process drives one state machine, as the daemon does. Its events do nothing once it has ended.
 type process struct {
-	node      *Node
-	cluster   *Cluster
-	machine   *node.Node
-	store     *storage.Store
+	node    *Node
+	cluster *Cluster
+	machine *node.Node
+	store   *storage.Store
+	// startTime is the reading of the machine's monotonic clock at the start.
 	startTime time.Duration
+	// tenures holds the tenure of each tile that the process serves.
+	tenures map[string]uint64
+	// onLeft is set while the process hands its tiles over.
+	onLeft func()
 
 	isPaused, isFlushScheduled bool
 	queuedInputs               []func(*node.Node)
-	// deadline is when the node expects a Flush, and timerTime is the earliest scheduled timer event.
+	// deadline is the node time of the next Flush, and timerTime is the earliest scheduled timer event.
 	deadline, timerTime time.Duration
 	lastState           node.State
 
@@ -40,7 +47,7 @@ type process struct {
 func (p *process) hasEnded() bool { return p.node.process != p }
 
 func (p *process) setTime() {
-	p.machine.SetTime(p.cluster.now-p.startTime, p.node.Machine.readWallClock())
+	p.machine.SetTime(p.node.NodeTime(), p.node.Machine.readWallClock())
 }
 
 func (p *process) submit(input func(*node.Node)) {
@@ -103,11 +110,7 @@ func (p *process) flush() {
 		return
 	}
 	if state, detail := p.machine.State(); state != p.lastState {
-		hasRecovered := state > node.StateRecovering && p.lastState <= node.StateRecovering
-		p.lastState, p.node.hasRecovered = state, p.node.hasRecovered || hasRecovered
-		if hasRecovered && p.cluster.OnRecovered != nil {
-			p.cluster.OnRecovered(p.node)
-		}
+		p.lastState, p.node.hasRecovered = state, p.node.hasRecovered || state > node.StateRecovering
 		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
 	}
 	if len(output.DiskWrite) > 0 {
@@ -117,13 +120,46 @@ func (p *process) flush() {
 		p.pendingBlock = output.DiskWrite
 		p.scheduleAppend(p.cluster.Options.DiskLatency.Draw(p.cluster.Random), output.Checkpoint)
 	}
-	p.deadline = p.startTime + min(output.Deadline, never-p.startTime)
+	p.deadline = output.Deadline
 	p.scheduleTimer()
+	if p.onLeft != nil && p.machine.HasLeft() {
+		p.finishLeave()
+	}
+}
+
+func (p *process) finishLeave() {
+	if !p.hasEnded() {
+		p.node.Stop()
+	}
+	if onLeft := p.onLeft; onLeft != nil {
+		p.onLeft = nil
+		onLeft()
+	}
+}
+
+// recordOwner implements node.Config.OnOwnerChange.
+func (p *process) recordOwner(route *topology.Route, owner node.Ownership) {
+	c, n := p.cluster, p.node
+	tile := n.Local.TilesByID[route.ID]
+	if !p.machine.IsServing(tile) {
+		delete(p.tenures, route.Tile)
+		return
+	}
+	if owner.Node != n.Local.Self || p.tenures[route.Tile] == owner.Epoch {
+		return
+	}
+	p.tenures[route.Tile] = owner.Epoch
+	if !slices.Contains(c.pastOwners[route.Tile], n) {
+		c.pastOwners[route.Tile] = append(c.pastOwners[route.Tile], n)
+	}
+	if c.OnTenureBegin != nil {
+		c.OnTenureBegin(n, tile, owner.Epoch)
+	}
 }
 
 // scheduleTimer flushes at the deadline and never earlier, so a deadline that is too late shows.
 func (p *process) scheduleTimer() {
-	due := max(p.deadline, p.cluster.now)
+	due := p.cluster.now + min(p.node.Machine.getTimeUntil(p.deadline-p.node.NodeTime()), never-p.cluster.now)
 	if due >= p.timerTime {
 		return
 	}
@@ -133,7 +169,7 @@ func (p *process) scheduleTimer() {
 			return
 		}
 		p.timerTime = never
-		if p.deadline <= due {
+		if p.deadline <= p.node.NodeTime() {
 			p.scheduleFlush()
 		} else {
 			p.scheduleTimer()

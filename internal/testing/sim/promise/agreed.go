@@ -118,11 +118,13 @@ func (c *Checker) checkVersionContent(seen observation) {
 }
 
 // checkMayBeForgotten requires that a version which a tile did not find is over 5 s old, or from before
-// its process started, unless the node has too little memory for the history of a run.
+// its present tenure, unless the node has too little memory for the history of a run.
 func (c *Checker) checkMayBeForgotten(owner *sim.Node, query OverlapQuery) {
 	const historyDuration, ampleHistoryBytes = 5 * time.Second, 16 << 20
 	start, isReported := c.getChain(query.Overlap).readStarts[query.AtVersion]
-	if isReported && c.cluster.Now()-start <= historyDuration && owner.RunningSince < start && owner.Config.HistoryBytes >= ampleHistoryBytes {
+	latest := c.getTileHistory(topology.NewTileID(query.Tile)).findTenureBefore(start)
+	hasServed := latest.number == owner.GetTenure(query.Tile) && latest.number == c.GetLatestTenure(query.Tile) && owner.HasRunSince(start)
+	if isReported && c.cluster.Now()-start <= historyDuration && hasServed && owner.Config.HistoryBytes >= ampleHistoryBytes {
 		c.cluster.Failf("P3: %s does not find version %d of %s, which a read that began at %v reported", query.Tile, query.AtVersion, query.Overlap, start)
 	}
 }
@@ -145,10 +147,10 @@ func (c *Checker) checkOverlapValues(overlap *topology.LocalOverlap, cells []nod
 
 // sideState is what one tile of an overlap held when a read began.
 type sideState struct {
-	tile          string
-	owner         *sim.Node
-	diskLossCount int
-	cells         Cells
+	tile string
+	// tenure is 0 unless the latest tenure serves.
+	tenure uint64
+	cells  Cells
 }
 
 func listStripNames(strips []*topology.LocalStrip) []string {
@@ -161,27 +163,25 @@ func listStripNames(strips []*topology.LocalStrip) []string {
 
 func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideState) {
 	for index, tile := range []string{overlap.Tile.Name, overlap.Neighbour} {
-		owner := c.cluster.GetOwner(tile)
-		cells, _ := c.Inspect(tile, listStripNames(overlap.Strips)...)
-		sides[index] = sideState{tile, owner, owner.DiskLossCount, cells}
+		if number := c.cluster.GetOwner(tile).GetTenure(tile); number == c.GetLatestTenure(tile) {
+			cells, _ := c.Inspect(tile, listStripNames(overlap.Strips)...)
+			sides[index] = sideState{tile, number, cells}
+		}
 	}
 	return sides
 }
 
-// checkHeld checks P3(a) for each tile that kept its disk: it held no more than the version when the
-// read began, and no less now.
+// checkHeld checks P3(a) for each tile: it held no more than the version when the read began and, if it
+// has kept its owner, no less now.
 func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 	for index, after := range c.inspectSides(seen.Overlap) {
-		if after.diskLossCount != before[index].diskLossCount {
-			continue
-		}
 		for _, history := range seen.keys {
 			agreed := seen.cells[history.Key]
 			if held := before[index].cells[history.Key]; !includes(agreed, held) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s held %s before the read began",
-					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), after.tile, c.formatRegister(held))
+					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), before[index].tile, c.formatRegister(held))
 			}
-			if held := after.cells[history.Key]; after.cells != nil && !includes(held, agreed) {
+			if held := after.cells[history.Key]; after.cells != nil && after.tenure == before[index].tenure && !includes(held, agreed) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s holds only %s",
 					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), after.tile, c.formatRegister(held))
 			}

@@ -45,8 +45,8 @@ func (c *Checker) checkBudget(from *sim.Node, datagram wire.Datagram) {
 	if c.cluster.Now()-from.RunningSince <= c.cluster.Options.BatchLatency.Max {
 		return
 	}
-	burst := burstDuration + c.cluster.Options.BatchLatency.Max
-	now, bytes, packets := c.cluster.Now(), &b.bytes[datagram.Class], &b.packets[datagram.Class]
+	burst := burstDuration + time.Duration(float64(c.cluster.Options.BatchLatency.Max)*(1+sim.MaxSlew))
+	now, bytes, packets := from.NodeTime(), &b.bytes[datagram.Class], &b.packets[datagram.Class]
 	if !bytes.add(now, burst, float64(len(datagram.Payload)+wire.PacketOverhead), maxDatagramBytes) {
 		c.cluster.Failf("P6: %s is %.0f bytes above its %s budget of %.0f bytes per second", from, bytes.level, datagram.Class, bytes.ratePerSecond)
 	}

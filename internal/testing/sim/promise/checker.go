@@ -2,13 +2,14 @@
 // against the product's promises. Each promise has a file:
 //
 //	P1 durable.go           an acknowledged write is on two machines and is never lost
-//	P1 redundancy.go        a report of redundancy is true, and a restart loses no visible cell
-//	P1 fence.go             a fenced replica takes nothing from an earlier start
+//	P1 redundancy.go        a report of redundancy is true
+//	P1 fence.go             a fenced replica takes nothing from an earlier epoch
 //	P2 convergent.go        the tiles converge to a function of the writes, each applied at most once
 //	P3 agreed.go            agreed versions are held by both tiles, complete, and form a chain
 //	P4 read_your_writes.go  a tile lists its writes, and they supersede all that it had returned
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
+//	P9 ownership.go         a tenure has one owner, inherits the log, and ends the answers of earlier ones
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
 // themselves, and do not rely on the production join.
@@ -63,6 +64,9 @@ type keyHistory struct {
 type Statistics struct {
 	AcknowledgedCount, RefusedCount, AbortedCount, UnknownCount, DuplicateCount int
 	AgreedCount, UnsettledCount, HistoricalCount, SettledCellCount              int
+	// TakeoverCount counts the tenures at another node than the previous one. DeposedCallCount counts the
+	// requests to a node that still served a tile after that.
+	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
 }
 
 // Checker submits requests to a cluster and checks what comes back.
@@ -75,12 +79,10 @@ type Checker struct {
 	keysByStrip map[string][]*keyHistory
 	chains      map[string]*chain
 	nodes       map[*sim.Node]*nodeRecord
-	// lastStates holds what the tiles of each node held when its last serving process ended.
-	lastStates map[*sim.Node]lastState
-	wipeTimes  map[*sim.Node]time.Duration
+	tiles       map[cell.TileID]*tileHistory
+	wipeTimes   map[*sim.Node]time.Duration
 	// unhandledCount is the number of calls that have ended and are not yet recorded.
 	unhandledCount int
-	hasTrustedDisk map[*sim.Node]bool
 	// logTails holds the last few bytes that each replica has written.
 	logTails map[replicaID][]byte
 }
@@ -89,12 +91,9 @@ type Checker struct {
 type nodeRecord struct {
 	// openCalls is in order of submission.
 	openCalls []*call
-	// agreedBefore holds the highest version of each overlap that was reported before the recovery.
-	agreedBefore map[string]uint64
-	// soleFor marks the owners whose last epoch that this process synced names the node alone.
-	soleFor map[topology.NodeID]bool
-	fences  map[topology.NodeID]fenceState
-	isolation
+	replicas  map[cell.TileID]*replicaState
+	// silentSince holds, for each node that is out of reach, the later of the start of that and its last reply.
+	silentSince map[*sim.Node]time.Duration
 	budgets
 }
 
@@ -108,21 +107,20 @@ type call struct {
 // NewChecker installs the checker as the hooks of cluster, whose nodes must not have started.
 func NewChecker(cluster *sim.Cluster) *Checker {
 	c := &Checker{
-		cluster:        cluster,
-		keys:           map[Key]*keyHistory{},
-		keysByStrip:    map[string][]*keyHistory{},
-		chains:         map[string]*chain{},
-		lastStates:     map[*sim.Node]lastState{},
-		wipeTimes:      map[*sim.Node]time.Duration{},
-		hasTrustedDisk: map[*sim.Node]bool{},
-		logTails:       map[replicaID][]byte{},
-		nodes:          map[*sim.Node]*nodeRecord{},
+		cluster:     cluster,
+		keys:        map[Key]*keyHistory{},
+		keysByStrip: map[string][]*keyHistory{},
+		chains:      map[string]*chain{},
+		tiles:       map[cell.TileID]*tileHistory{},
+		wipeTimes:   map[*sim.Node]time.Duration{},
+		logTails:    map[replicaID][]byte{},
+		nodes:       map[*sim.Node]*nodeRecord{},
 	}
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkBudget,
 		OnReceive:            c.recordReceipt,
 		OnDurable:            c.recordDurableValues,
-		OnRecovered:          c.checkRestart,
+		OnTenureBegin:        c.checkNewTenure,
 		OnProcessEnd:         c.handleProcessEnd,
 		OnWipe:               c.forgetDisk,
 		OnReachabilityChange: c.updateIsolation,
@@ -132,7 +130,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 
 func (c *Checker) getRecord(n *sim.Node) *nodeRecord {
 	if c.nodes[n] == nil {
-		c.nodes[n] = &nodeRecord{soleFor: map[topology.NodeID]bool{}, fences: map[topology.NodeID]fenceState{}}
+		c.nodes[n] = &nodeRecord{replicas: map[cell.TileID]*replicaState{}, silentSince: map[*sim.Node]time.Duration{}}
 	}
 	return c.nodes[n]
 }
@@ -145,13 +143,15 @@ func (c *Checker) getKey(key Key) *keyHistory {
 	return c.keys[key]
 }
 
-// getTile returns a nil tile if no running process owns it.
-func (c *Checker) getTile(name string) (*sim.Node, *topology.LocalTile) {
-	owner := c.cluster.GetOwner(name)
-	if !owner.IsRunning() {
-		return owner, nil
+// getTile returns n, or the tile's owner if n is nil, and a nil tile unless that runs and has a replica.
+func (c *Checker) getTile(n *sim.Node, name string) (*sim.Node, *topology.LocalTile) {
+	if n == nil {
+		n = c.cluster.GetOwner(name)
 	}
-	return owner, owner.Local.TilesByName[name]
+	if !n.IsRunning() {
+		return n, nil
+	}
+	return n, n.Local.TilesByName[name]
 }
 
 // openCall returns the function that a request's Done calls with the handling of its result. The
@@ -179,7 +179,6 @@ func (c *Checker) scheduleHandling(handle func()) {
 }
 
 func (c *Checker) handleProcessEnd(n *sim.Node) {
-	c.recordLastState(n)
 	for _, open := range c.getRecord(n).openCalls {
 		c.scheduleHandling(open.abandon)
 	}
@@ -199,10 +198,10 @@ func (c *Checker) ListOpenCalls() (descriptions []string) {
 	return descriptions
 }
 
-// Inspect returns the cells that a tile holds in strips, or false if it does not serve them.
+// Inspect returns the cells that a tile's owner holds in strips, or false if no node serves them.
 func (c *Checker) Inspect(tileName string, strips ...string) (Cells, bool) {
-	owner, tile := c.getTile(tileName)
-	if tile == nil || !owner.IsServing() {
+	owner, tile := c.getTile(nil, tileName)
+	if tile == nil || owner.GetTenure(tileName) == 0 {
 		return nil, false
 	}
 	cells := Cells{}

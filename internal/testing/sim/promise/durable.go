@@ -4,32 +4,29 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // replicaID names one node's copy of one log.
 type replicaID struct {
 	holder *sim.Node
-	owner  topology.NodeID
+	tile   cell.TileID
 }
 
-// recordDurableValues notes the values in the log bytes of a block. A value may span two entries.
+// recordDurableValues notes the values that a block adds to their own tiles' logs. A value may span two entries.
 func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
-	err := wire.VisitFrames(block, func(frame []byte) error {
-		var entry wire.DiskEntry
-		if err := entry.Decode(frame); err != nil || entry.Type == wire.EntryCells {
+	err := codec.VisitFrames(block, func(frame []byte) error {
+		var entry stored.Entry
+		if err := entry.Decode(frame); err != nil {
 			return err
 		}
 		c.checkFence(n, &entry)
-		if entry.Type == wire.EntryInstall {
-			c.getRecord(n).soleFor[entry.Owner] = slices.Equal(entry.Header.Backups, []topology.NodeID{n.ID})
-		}
-		id := replicaID{n, entry.Owner}
+		id := replicaID{n, entry.Tile}
 		data := slices.Concat(c.logTails[id], entry.Data)
-		c.recordValues(n, data)
+		c.recordValues(n, entry.Tile, data)
 		c.logTails[id] = data[max(len(data)-serialSize-len(marker), 0):]
 		return nil
 	})
@@ -38,14 +35,14 @@ func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
 	}
 }
 
-func (c *Checker) recordValues(n *sim.Node, block []byte) {
+func (c *Checker) recordValues(n *sim.Node, tile cell.TileID, block []byte) {
 	for offset := serialSize; offset < len(block); offset += len(marker) {
 		distance := bytes.Index(block[offset:], []byte(marker))
 		if distance < 0 {
 			return
 		}
 		offset += distance
-		if write := c.findWriteBySerial(block[offset-serialSize:]); write != nil && !slices.Contains(write.keptOn, n) {
+		if write := c.findWriteBySerial(block[offset-serialSize:]); write != nil && write.getOrigin() == tile && !slices.Contains(write.keptOn, n) {
 			write.syncedOn, write.keptOn = append(write.syncedOn, n), append(write.keptOn, n)
 		}
 	}
@@ -62,19 +59,6 @@ func (c *Checker) checkSynced(request *Request) {
 		isRemote := func(n *sim.Node) bool { return n.Machine != owner.Machine }
 		if !slices.Contains(write.syncedOn, owner) || !slices.ContainsFunc(write.syncedOn, isRemote) {
 			c.cluster.Failf("P1: %v is acknowledged and synced on %v, expected %s and another machine", write, write.syncedOn, owner)
-		}
-		c.checkSoleBackup(owner, write)
-	}
-}
-
-// checkSoleBackup requires that a backup with which a wiped owner would recover alone has the write.
-// That does not hold while redundancy is lost, so it skips a backup that has ever lost its disk and an
-// owner that has ever trusted its own.
-func (c *Checker) checkSoleBackup(owner *sim.Node, write *Write) {
-	for _, peer := range owner.Local.Self.Backups {
-		backup := c.cluster.GetNodeByID(peer.ID)
-		if c.getRecord(backup).soleFor[owner.ID] && backup.DiskLossCount == 0 && !c.hasTrustedDisk[owner] && !slices.Contains(write.syncedOn, backup) {
-			c.cluster.Failf("P1: %v is acknowledged, but %s lacks it and holds an epoch that names it alone", write, backup)
 		}
 	}
 }

@@ -1,30 +1,71 @@
 package promise
 
 import (
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// fenceState is what one process has synced for one replica.
-type fenceState struct {
-	fence wire.Fence
-	// awaitsEpoch is set from the fence until the first epoch of the start that it names.
+// replicaState is what one process has synced for one tile.
+type replicaState struct {
+	fence  stored.Fence
+	header stored.Header
+	// awaitsEpoch is set from a higher fence until an epoch with its number.
 	awaitsEpoch bool
 }
 
-// checkFence requires that a fenced replica takes nothing from an earlier start of its owner. A write
-// would be lost only if that start's records also won a later recovery, which random faults rarely reach.
-func (c *Checker) checkFence(n *sim.Node, entry *wire.DiskEntry) {
-	fences := c.getRecord(n).fences
-	state, isFenced := fences[entry.Owner]
-	switch epoch := entry.Header.Epoch; {
-	case entry.Type == wire.EntryFence:
-		fences[entry.Owner] = fenceState{entry.Fence, true}
-	case !isFenced || entry.Type == wire.EntryInstall && epoch.Incarnation == 0:
-	case entry.Type == wire.EntryInstall && epoch.Fence == state.fence:
-		fences[entry.Owner] = fenceState{state.fence, false}
-	case entry.Type == wire.EntryInstall || state.awaitsEpoch:
-		c.cluster.Failf("P1: %s changes its copy of the log of %s for a start before incarnation %d, which has fenced it",
-			n, c.cluster.GetNodeByID(entry.Owner), state.fence.Incarnation)
+// checkFence requires that a fenced replica takes nothing from an earlier epoch. A write would be lost
+// only if that epoch's records also won a later election, which random faults rarely reach.
+func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
+	replicas := c.getRecord(n).replicas
+	if replicas[entry.Tile] == nil {
+		replicas[entry.Tile] = &replicaState{}
 	}
+	state, number := replicas[entry.Tile], entry.Header.Epoch.Number
+	isBroken := false
+	switch entry.Type {
+	case stored.EntryFence:
+		isBroken = entry.Fence.Number < state.fence.Number
+		state.fence, state.awaitsEpoch = entry.Fence, entry.Fence.Number > state.header.Epoch.Number
+	case stored.EntryInstall:
+		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
+		isBroken = number != 0 && state.awaitsEpoch && state.fence.Candidate.Node != n.ID
+		c.recordHeader(n, entry)
+	case stored.EntryAppend:
+		// An owner that has fenced itself for a change of voters keeps its own records.
+		isBroken = state.awaitsEpoch && state.fence.Candidate.Node != n.ID
+	}
+	if isBroken {
+		c.cluster.Failf("P1: %s changes its replica of %s for an epoch below its fence %d", n, c.cluster.Topology.RoutesByID[entry.Tile].Tile, state.fence.Number)
+	}
+}
+
+func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
+	history := c.getTileHistory(entry.Tile)
+	if history.electees[entry.Header.Tenure] == nil {
+		history.electees[entry.Header.Tenure] = n
+	}
+	if !slices.Contains(history.holders, n) {
+		history.holders = append(history.holders, n)
+	}
+}
+
+// HasVerifiedMajority reports that the latest header at the running replicas of a tile lists two of their
+// processes as voters, and describes no incomplete change. P8 then has no exception.
+func (c *Checker) HasVerifiedMajority(tile string) bool {
+	var latest stored.Header
+	for _, n := range c.cluster.ListReplicas(tile) {
+		if state := c.getRecord(n).replicas[topology.NewTileID(tile)]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
+			latest = state.header
+		}
+	}
+	verifiedCount := 0
+	for _, member := range latest.Members {
+		if n := c.cluster.GetNodeByID(member.Node); n.IsRunning() && n.Nonce == member.Nonce {
+			verifiedCount++
+		}
+	}
+	return verifiedCount >= 2 && !latest.IsChanging()
 }

@@ -40,8 +40,37 @@ func (c *Checker) listKeys(strips []*topology.LocalStrip) (keys []*keyHistory) {
 	return keys
 }
 
+// Target says which node a read asks, and what it accepts from one that is not a confirmed owner.
+type Target struct {
+	// Node is the tile's latest owner if it is nil.
+	Node *sim.Node
+	// Session is nil or an acknowledged request of the same tile.
+	Session                    *Request
+	AllowsStale, IsReplicaRead bool
+}
+
+func (t Target) getConsistency() node.Consistency {
+	consistency := node.Consistency{AllowsStale: t.AllowsStale, IsReplicaRead: t.IsReplicaRead}
+	if t.Session != nil {
+		consistency.MinPosition = t.Session.position
+	}
+	return consistency
+}
+
+// checkAnsweringNode runs as a read succeeds. A node that is not the confirmed owner may give nothing definitive.
+func (c *Checker) checkAnsweringNode(n *sim.Node, tile *topology.LocalTile, target Target, start time.Duration, isDefinitive bool) {
+	number := n.GetTenure(tile.Name)
+	if number == 0 {
+		c.ReplicaReadCount++
+	}
+	if isDefinitive || !target.AllowsStale && target.Session == nil || number == 0 && !target.IsReplicaRead {
+		c.checkNotDeposed(tile, number, start, "an answer")
+	}
+}
+
 // OverlapQuery names one side of an overlap, with the parameters of node.ReadOverlapRequest.
 type OverlapQuery struct {
+	Target
 	Tile, Overlap string
 	Timeout       time.Duration
 	AtVersion     uint64
@@ -50,17 +79,21 @@ type OverlapQuery struct {
 // ReadOverlap submits a read. done, unless nil, runs when it has ended and was checked.
 func (c *Checker) ReadOverlap(query OverlapQuery, done func(*Read)) *Read {
 	read := &Read{done: done}
-	owner, tile := c.getTile(query.Tile)
+	owner, tile := c.getTile(query.Node, query.Tile)
 	if tile == nil || tile.OverlapsByName[query.Overlap] == nil {
 		c.cluster.Schedule(0, read.abandon)
 		return read
 	}
-	c.cluster.Tracef("client", "reads %+v", query)
+	c.cluster.Tracef("client", "reads at %s: %+v", owner, query)
+	c.countDeposedCall(owner, query.Tile)
 	overlap, start := tile.OverlapsByName[query.Overlap], c.cluster.Now()
 	before := c.inspectSides(overlap)
 	complete := c.openCall(owner, "a read of "+query.Overlap, read.abandon)
-	request := &node.ReadOverlapRequest{Overlap: overlap, Timeout: query.Timeout, AtVersion: query.AtVersion}
+	request := &node.ReadOverlapRequest{Consistency: query.getConsistency(), Overlap: overlap, Timeout: query.Timeout, AtVersion: query.AtVersion}
 	request.Done = func(result node.OverlapResult, err error) {
+		if err == nil && query.AtVersion == 0 {
+			c.checkAnsweringNode(owner, tile, query.Target, start, result.Status == node.StatusAgreed)
+		}
 		complete(func() {
 			c.cluster.Tracef("client", "read of %s at %s from %v: %s, error %v", query.Overlap, query.Tile, start, stateFormatter(result.OverlapState), err)
 			if err == nil {
@@ -94,12 +127,13 @@ func (c *Checker) checkOverlapRead(query OverlapQuery, seen observation, before 
 		if seen.Status != node.StatusUnsettled || seen.Version != 0 || seen.Reason == 0 {
 			c.cluster.Failf("P3: the read %+v returned %s, expected agreed, or unsettled with a reason", query, stateFormatter(seen.OverlapState))
 		}
-		c.checkReadYourWrites(seen.Overlap.Tile, seen.start, seen.keys, seen.cells)
+		c.checkReadYourWrites(seen.Overlap.Tile, query.Target, seen.start, seen.keys, seen.cells)
 	}
 }
 
 // TileQuery names a tile, with the parameters of node.ReadTileRequest.
 type TileQuery struct {
+	Target
 	Tile    string
 	Strips  []string
 	Keys    []Key
@@ -115,15 +149,21 @@ func (c *Checker) ReadTile(query TileQuery, done func(*Read)) *Read {
 		c.cluster.Schedule(0, read.abandon)
 		return read
 	}
-	c.cluster.Tracef("client", "reads %+v", query)
+	c.cluster.Tracef("client", "reads at %s: %+v", owner, query)
+	c.countDeposedCall(owner, query.Tile)
 	start := c.cluster.Now()
 	complete := c.openCall(owner, "a read of "+query.Tile, read.abandon)
 	request.Done = func(result node.TileResult, err error) {
+		if err == nil {
+			isDefinitive := slices.ContainsFunc(result.Cells, func(listed node.Cell) bool { return listed.IsSettled }) ||
+				slices.ContainsFunc(result.Overlaps, func(state node.OverlapState) bool { return state.Status == node.StatusAgreed })
+			c.checkAnsweringNode(owner, request.Tile, query.Target, start, isDefinitive)
+		}
 		complete(func() {
 			c.cluster.Tracef("client", "read of tile %s from %v: %d cells, error %v", query.Tile, start, len(result.Cells), err)
 			if err == nil {
 				read.Cells = Cells{}.add(result.Cells)
-				c.checkTileRead(request, start, result, read.Cells)
+				c.checkTileRead(request, query.Target, start, result, read.Cells)
 			}
 			read.finish(err)
 		})
@@ -133,11 +173,11 @@ func (c *Checker) ReadTile(query TileQuery, done func(*Read)) *Read {
 }
 
 func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRequest) {
-	owner, tile := c.getTile(query.Tile)
+	owner, tile := c.getTile(query.Node, query.Tile)
 	if tile == nil {
 		return nil, nil
 	}
-	request := &node.ReadTileRequest{Tile: tile, Timeout: query.Timeout, IsLocal: query.IsLocal}
+	request := &node.ReadTileRequest{Consistency: query.getConsistency(), Tile: tile, Timeout: query.Timeout, IsLocal: query.IsLocal}
 	for _, name := range query.Strips {
 		request.Strips = append(request.Strips, tile.StripsByName[name])
 	}
@@ -150,7 +190,7 @@ func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRe
 	return owner, request
 }
 
-func (c *Checker) checkTileRead(request *node.ReadTileRequest, start time.Duration, result node.TileResult, cells Cells) {
+func (c *Checker) checkTileRead(request *node.ReadTileRequest, target Target, start time.Duration, result node.TileResult, cells Cells) {
 	c.checkReturnedCells(request.Tile.Name, cells)
 	if result.NextPage == (node.Page{}) {
 		keys := c.listKeys(request.Strips)
@@ -160,7 +200,7 @@ func (c *Checker) checkTileRead(request *node.ReadTileRequest, start time.Durati
 		for _, key := range request.Keys {
 			keys = append(keys, c.getKey(makeKey(key)))
 		}
-		c.checkReadYourWrites(request.Tile, start, keys, cells)
+		c.checkReadYourWrites(request.Tile, target, start, keys, cells)
 	}
 	settledKeys := map[*topology.LocalOverlap][]*keyHistory{}
 	for _, listed := range result.Cells {

@@ -9,11 +9,14 @@ import (
 )
 
 // checkReadYourWrites requires that cells, which a read of keys returned, include every write that
-// the tile acknowledged before the read began.
-func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, start time.Duration, keys []*keyHistory, cells Cells) {
+// the tile acknowledged before the read began. A session limits that to the writes up to its own.
+func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, target Target, start time.Duration, keys []*keyHistory, cells Cells) {
 	for _, history := range keys {
 		write := history.findLastAcknowledged(tile.ID, start)
-		if write == nil {
+		for write != nil && target.Session != nil && write.request.position > target.Session.position {
+			write = history.findLastAcknowledged(tile.ID, write.request.acknowledgedAt)
+		}
+		if write == nil || target.AllowsStale {
 			continue
 		}
 		if !write.isIncludedIn(cells[history.Key]) {

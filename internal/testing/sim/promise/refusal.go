@@ -8,7 +8,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -26,8 +25,10 @@ func isCommitTimeout(err *node.Error) bool {
 // mayTakeEffect reports whether anything that the clients were told permits the request to apply.
 func (r *Request) mayTakeEffect() bool {
 	return !r.isRuledOut && slices.ContainsFunc(r.attempts, func(attempt *Attempt) bool {
-		hasLostDisk := attempt.owner.DiskLossCount != attempt.diskLossCount
-		return attempt.Outcome != OutcomeRefused && (attempt.Outcome != OutcomeAborted || hasLostDisk)
+		if attempt.Outcome == OutcomeAborted {
+			return attempt.owner.DiskLossCount != attempt.diskLossCount || r.tile.hasElectedOther(attempt.owner, attempt.tenure)
+		}
+		return attempt.Outcome != OutcomeRefused
 	})
 }
 
@@ -37,58 +38,62 @@ func (c *Checker) checkFailedRequest(request *Request) {
 	}
 }
 
-// isolation tracks for how long a process has had no backup in reach.
-type isolation struct {
-	isIsolated bool
-	// silentSince is the later of the start of the isolation and the last acknowledgement from a backup.
-	silentSince time.Duration
-}
-
 func (c *Checker) updateIsolation() {
 	for _, n := range c.cluster.Nodes {
-		if !n.IsRunning() {
-			continue
-		}
-		record := c.getRecord(n)
-		isIsolated := !slices.ContainsFunc(n.Local.Self.Backups, func(peer *topology.Peer) bool {
-			backup := c.cluster.GetNodeByID(peer.ID)
-			return backup.IsRunning() && !c.cluster.Network.IsBlocked(n, backup) && !c.cluster.Network.IsBlocked(backup, n)
-		})
-		if isIsolated != record.isIsolated {
-			record.isolation = isolation{isIsolated, c.cluster.Now()}
+		silentSince := c.getRecord(n).silentSince
+		for _, other := range c.cluster.Nodes {
+			if other.IsRunning() && !c.cluster.Network.IsBlocked(n, other) && !c.cluster.Network.IsBlocked(other, n) {
+				delete(silentSince, other)
+			} else if _, isSilent := silentSince[other]; !isSilent {
+				silentSince[other] = c.cluster.Now()
+			}
 		}
 	}
 }
 
-// recordReceipt counts only acknowledgements, since other datagrams also cross an outbound-only partition.
+// recordReceipt counts only replies, since other datagrams also cross an outbound-only partition.
 func (c *Checker) recordReceipt(packet *sim.Packet) {
-	record := c.getRecord(packet.To)
-	if record.isIsolated && slices.ContainsFunc(packet.Split(), func(part *sim.Packet) bool { return part.MessageType() == wire.TypeAppendAck }) {
-		record.silentSince = c.cluster.Now()
+	silentSince := c.getRecord(packet.To).silentSince
+	isReply := func(part *sim.Packet) bool {
+		return slices.Contains([]wire.MessageType{wire.TypeAppendAck, wire.TypeProbeReply, wire.TypeAnswer}, part.MessageType())
+	}
+	if _, isSilent := silentSince[packet.From]; isSilent && slices.ContainsFunc(packet.Split(), isReply) {
+		silentSince[packet.From] = c.cluster.Now()
 	}
 }
 
-// watchDeadlines requires that an attempt ends in time, unless its owner is paused meanwhile.
+// getIsolationStart returns the time since which n has had no other replica of a tile in reach, or the present.
+func (c *Checker) getIsolationStart(n *sim.Node, tile *tileHistory) (start time.Duration) {
+	for _, other := range tile.holders {
+		if since, isSilent := c.getRecord(n).silentSince[other]; isSilent {
+			start = max(start, since)
+		} else if other != n {
+			return c.cluster.Now()
+		}
+	}
+	return start
+}
+
+// watchDeadlines requires that an attempt ends in time, unless its node is paused meanwhile or has a wrong clock.
 func (c *Checker) watchDeadlines(request *Request, attempt *Attempt) {
-	owner, record := attempt.owner, c.getRecord(attempt.owner)
-	hasKeptRunning := func() bool { return owner.IsRunning() && !owner.IsPaused() && owner.RunningSince <= attempt.start }
+	owner := attempt.owner
 	// The node's timer reaches it through one Flush.
 	c.cluster.Schedule(maxWriteDuration+c.cluster.Options.BatchLatency.Max+1, func() {
-		if attempt.Outcome == OutcomePending && hasKeptRunning() {
+		if attempt.Outcome == OutcomePending && owner.HasRunSince(attempt.start) {
 			c.cluster.Failf("P5: %v is still pending after %v", request, maxWriteDuration)
 		}
 	})
-	before := record.isolation
-	if !before.isIsolated || attempt.start-max(before.silentSince, owner.RunningSince) <= maxIsolationDelay {
+	limit := attempt.start - maxIsolationDelay
+	if c.getIsolationStart(owner, request.tile) >= limit {
 		return
 	}
 	c.cluster.Schedule(maxRefusalDuration, func() {
 		// A retry gets the outcome of its earlier attempt, whose abort needs the disk.
 		isAnswered := attempt.Outcome == OutcomeRefused ||
-			request.Producer != "" && (attempt.Outcome != OutcomePending && len(request.attempts) > 1 || owner.DiskBlockedUntil > before.silentSince)
-		if !isAnswered && hasKeptRunning() && record.isolation == before {
+			request.Producer != "" && (attempt.Outcome != OutcomePending && len(request.attempts) > 1 || owner.DiskBlockedUntil > limit)
+		if since := c.getIsolationStart(owner, request.tile); !isAnswered && owner.HasRunSince(limit) && since < limit {
 			c.cluster.Failf("P5: %v is %v after %v, expected a refusal: %s has had no backup in reach since %v",
-				request, attempt.Outcome, maxRefusalDuration, owner, before.silentSince)
+				request, attempt.Outcome, maxRefusalDuration, owner, since)
 		}
 	})
 }

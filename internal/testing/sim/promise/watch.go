@@ -2,6 +2,8 @@ package promise
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -13,6 +15,10 @@ const (
 	watchTimeout      = 100 * time.Millisecond
 	heartbeatInterval = 250 * time.Millisecond
 	maxAgreedSilence  = 500 * time.Millisecond
+	// maxSlewedTimeout is watchTimeout on a clock that is slow by sim.MaxSlew.
+	maxSlewedTimeout = watchTimeout*10/9 + 1
+	// leaseMemory is the time after which no lease or round from before it can still count.
+	leaseMemory = 500 * time.Millisecond
 )
 
 // stateFormatter prints the status of an overlap.
@@ -25,6 +31,8 @@ func (s stateFormatter) String() string {
 // Watch watches every overlap of a tile, and checks each event against the cells that the events
 // so far add up to.
 type Watch struct {
+	Tile string
+
 	checker *Checker
 	owner   *sim.Node
 	// startCount identifies the owner's process.
@@ -39,25 +47,50 @@ type Watch struct {
 type watchedOverlap struct {
 	// cells is nil before the first event.
 	cells         Cells
+	digest        uint64
 	lastEventTime time.Duration
 }
 
-// StartWatch returns nil if no running process owns the tile, or the tile has no overlap.
-func (c *Checker) StartWatch(tileName string) *Watch {
-	owner, tile := c.getTile(tileName)
+// StartWatch watches a tile at its latest owner.
+func (c *Checker) StartWatch(tileName string) *Watch { return c.StartWatchAt(nil, tileName, nil) }
+
+// StartWatchAt returns nil if n does not run with a replica of the tile, or the tile has no overlap. Unless
+// previous is nil, it stops that watch and resumes from its cells.
+func (c *Checker) StartWatchAt(n *sim.Node, tileName string, previous *Watch) *Watch {
+	owner, tile := c.getTile(n, tileName)
 	if tile == nil || len(tile.Overlaps) == 0 {
 		return nil
 	}
-	w := &Watch{checker: c, owner: owner, startCount: owner.StartCount, views: map[string]*watchedOverlap{}}
+	w := &Watch{Tile: tileName, checker: c, owner: owner, startCount: owner.StartCount, views: map[string]*watchedOverlap{}}
+	request := &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps, Timeout: watchTimeout, HeartbeatInterval: heartbeatInterval, Sink: w}
 	for _, overlap := range tile.Overlaps {
-		w.views[overlap.Name] = &watchedOverlap{lastEventTime: c.cluster.Now()}
+		view := &watchedOverlap{lastEventTime: c.cluster.Now()}
+		if previous != nil && previous.views[overlap.Name] != nil {
+			view.cells, view.digest = maps.Clone(previous.views[overlap.Name].cells), previous.views[overlap.Name].digest
+		}
+		w.views[overlap.Name], request.ResumeDigests = view, append(request.ResumeDigests, view.digest)
 	}
+	if previous != nil {
+		previous.Stop()
+		c.ResumedWatchCount++
+	}
+	c.countDeposedCall(owner, tileName)
 	owner.Submit(func(machine *node.Node) {
 		var err error
-		w.handle, err = machine.StartWatch(&node.WatchRequest{Overlaps: tile.Overlaps, Timeout: watchTimeout, HeartbeatInterval: heartbeatInterval, Sink: w})
-		c.cluster.Tracef("client", "watches %s: error %v", tileName, err)
+		w.handle, err = machine.StartWatch(request)
+		w.isStopped = err != nil
+		c.cluster.Tracef("client", "watches %s at %s: error %v", tileName, owner, err)
 	})
 	return w
+}
+
+// HasEnded reports that no event will follow.
+func (w *Watch) HasEnded() bool { return w.isStopped || !w.isProcessRunning() }
+
+// End implements node.WatchSink.
+func (w *Watch) End(err error) {
+	w.checker.cluster.Tracef("client", "watch of %s at %s ends: %v", w.Tile, w.owner, err)
+	w.isStopped = true
 }
 
 func (w *Watch) isProcessRunning() bool {
@@ -110,14 +143,23 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 	view.cells.add(event.Cells)
 	c.checkReturnedCells(overlap.Tile.Name, Cells{}.add(event.Cells))
 	start := max(view.lastEventTime, now-watchTimeout)
-	view.lastEventTime = now
+	if !w.owner.HasRunSince(now - watchTimeout) {
+		start = max(view.lastEventTime, now-maxSlewedTimeout)
+	}
+	view.lastEventTime, view.digest = now, event.Digest
 	if event.Status != node.StatusAgreed || w.owner.NodeTime() > event.Expiry {
 		return
 	}
-	c.checkAgreed(observation{event.OverlapState, start, c.listKeys(overlap.Strips), view.cells})
+	seen := observation{event.OverlapState, start, c.listKeys(overlap.Strips), view.cells}
+	// Under a clock beyond the bound the event may be old, but its version still has one content.
+	if slices.ContainsFunc(c.cluster.Machines, func(machine *sim.Machine) bool { return !machine.IsSlewBoundedSince(now - leaseMemory) }) {
+		c.checkVersionContent(seen)
+		return
+	}
+	c.checkNotDeposed(overlap.Tile, w.owner.GetTenure(w.Tile), start, "an agreed event")
+	c.checkAgreed(seen)
 	c.cluster.Schedule(maxAgreedSilence, func() {
-		hasKeptRunning := w.isProcessRunning() && !w.owner.IsPaused() && w.owner.RunningSince <= now
-		if view.lastEventTime == now && hasKeptRunning && !w.isStopped && w.fullUntil < now {
+		if view.lastEventTime == now && w.owner.HasRunSince(now) && !w.isStopped && w.fullUntil < now {
 			c.cluster.Failf("P3: the watch of %s at %s has had no event for %v after an agreed one", overlap.Name, overlap.Tile.Name, maxAgreedSilence)
 		}
 	})

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,7 +51,12 @@ type Request struct {
 	Writes   []*Write
 	Producer string
 	Sequence uint64
+	// Node receives the next attempt. If it is nil, the tile's latest owner does.
+	Node *sim.Node
 
+	tile *tileHistory
+	// position is the session of the first acknowledgement.
+	position uint64
 	attempts []*Attempt
 	// acknowledgedAt is the time of the first acknowledgement, or 0.
 	acknowledgedAt time.Duration
@@ -96,8 +102,9 @@ type Attempt struct {
 
 	owner      *sim.Node
 	start, end time.Duration
-	// diskLossCount is the owner's at the start.
+	// diskLossCount and tenure are the owner's at the start.
 	diskLossCount int
+	tenure        uint64
 }
 
 // SubmitWrite makes one attempt of request. done, unless nil, runs when the attempt has an outcome.
@@ -105,8 +112,9 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 	if len(request.attempts) == 0 {
 		c.registerWrites(request)
 	}
-	owner, tile := c.getTile(request.Tile)
-	attempt := &Attempt{owner: owner, start: c.cluster.Now(), diskLossCount: owner.DiskLossCount}
+	owner, tile := c.getTile(request.Node, request.Tile)
+	attempt := &Attempt{owner: owner, start: c.cluster.Now(), diskLossCount: owner.DiskLossCount, tenure: owner.GetTenure(request.Tile)}
+	c.countDeposedCall(owner, request.Tile)
 	request.attempts = append(request.attempts, attempt)
 	finish := func(outcome Outcome) {
 		attempt.Outcome, attempt.end = outcome, c.cluster.Now()
@@ -122,13 +130,17 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 		c.cluster.Schedule(0, func() { finish(OutcomeRefused) })
 		return attempt
 	}
-	c.cluster.Tracef("client", "submits %v, producer %q, sequence %d", request, request.Producer, request.Sequence)
+	c.cluster.Tracef("client", "submits %v to %s, producer %q, sequence %d", request, owner, request.Producer, request.Sequence)
 	complete := c.openCall(owner, "a write", func() { finish(OutcomeUnknown) })
 	submitted.Done = func(results node.WriteResults, err error) {
 		outcome := c.classifyResult(attempt, err)
+		if attempt.Err != nil && attempt.Err.Code == node.CodeFailedPrecondition {
+			c.checkNotDeposed(tile, owner.GetTenure(tile.Name), attempt.start, "a failed precondition")
+		}
 		complete(func() {
 			switch {
 			case err == nil:
+				request.position = cmp.Or(request.position, submitted.Position)
 				c.recordAcknowledgement(request, results)
 			case attempt.Err == nil:
 			case attempt.Err.Code == node.CodeAborted && request.Producer != "":
@@ -156,6 +168,7 @@ func (c *Checker) checkSequenceIsReused(request *Request) {
 }
 
 func (c *Checker) registerWrites(request *Request) {
+	request.tile = c.getTileHistory(topology.NewTileID(request.Tile))
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
 		write.value, write.returnedBefore = cell.Deleted, slices.Clone(write.history.returned[request.Tile])

@@ -40,7 +40,8 @@ type filter struct {
 
 func (r *run) drawMessageType() wire.MessageType {
 	return pick(r.random, wire.TypeAppend, wire.TypeAppend, wire.TypeAppend, wire.TypeAppendAck, wire.TypeExchange, wire.TypeExchange,
-		wire.TypeQuery, wire.TypeQueryReply, wire.TypeFetchReply, wire.TypeFragment, wire.TypeFragmentAck, wire.TypeBroadcast)
+		wire.TypeQuery, wire.TypeAnswer, wire.TypeAnswer, wire.TypeProbe, wire.TypeProbeReply, wire.TypeRelease, wire.TypeOwner, wire.TypeLocate,
+		wire.TypeFetchReply, wire.TypeFragment, wire.TypeFragmentAck, wire.TypeBroadcast)
 }
 
 func (r *run) keepSample(sample []*sim.Packet, packet *sim.Packet) []*sim.Packet {

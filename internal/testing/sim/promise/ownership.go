@@ -1,0 +1,106 @@
+package promise
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// tileHistory holds what is known about the owners of one tile.
+type tileHistory struct {
+	// tenures lists each tenure that was the highest so far when it began to serve.
+	tenures []tenure
+	// electees holds the node that first wrote a header of each tenure, whether or not that ever served.
+	electees map[uint64]*sim.Node
+	// holders lists the nodes that have ever stored a header.
+	holders []*sim.Node
+}
+
+type tenure struct {
+	number  uint64
+	owner   *sim.Node
+	beganAt time.Duration
+}
+
+func (c *Checker) getTileHistory(id cell.TileID) *tileHistory {
+	if c.tiles[id] == nil {
+		c.tiles[id] = &tileHistory{electees: map[uint64]*sim.Node{}}
+	}
+	return c.tiles[id]
+}
+
+// findTenureBefore returns the highest tenure that began to serve before a time, or the zero value.
+func (h *tileHistory) findTenureBefore(moment time.Duration) tenure {
+	for _, candidate := range slices.Backward(h.tenures) {
+		if candidate.beganAt < moment {
+			return candidate
+		}
+	}
+	return tenure{}
+}
+
+// hasElectedOther reports that a node other than owner has won a tenure above number.
+func (h *tileHistory) hasElectedOther(owner *sim.Node, number uint64) bool {
+	for other, electee := range h.electees {
+		if other > number && electee != owner {
+			return true
+		}
+	}
+	return false
+}
+
+// GetLatestTenure returns the highest tenure that has ever served the named tile, or 0.
+func (c *Checker) GetLatestTenure(tile string) uint64 {
+	return c.getTileHistory(topology.NewTileID(tile)).findTenureBefore(c.cluster.Now() + 1).number
+}
+
+func (c *Checker) countDeposedCall(n *sim.Node, tile string) {
+	if number := n.GetTenure(tile); number != 0 && number < c.GetLatestTenure(tile) {
+		c.DeposedCallCount++
+	}
+}
+
+// checkNewTenure runs before the new owner has heard from any neighbour, which could hide a gap in its log.
+func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number uint64) {
+	history := c.getTileHistory(tile.ID)
+	latest := history.findTenureBefore(c.cluster.Now() + 1)
+	if history.electees[number] != n || number == latest.number {
+		c.cluster.Failf("P9: %s serves %s with tenure %d, which %s has already used", n, tile.Name, number, history.electees[number])
+	}
+	if number < latest.number {
+		// The node was deposed while it waited for its predecessor's lease.
+		return
+	}
+	if history.tenures = append(history.tenures, tenure{number, n, c.cluster.Now()}); latest.owner != nil && latest.owner != n {
+		c.TakeoverCount++
+	}
+	cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
+	for _, key := range c.listKeys(tile.Strips) {
+		if write := key.findLastAcknowledged(tile.ID, c.cluster.Now()); write != nil && !write.isIncludedIn(cells[key.Key]) {
+			c.cluster.Failf("P1: %s takes over %s with %s = %s, which lacks its acknowledged %v", n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), write)
+		}
+		// A later generation may have widened a strip whose cells were still in the neighbour's log alone.
+		if len(tile.StripsByName[key.Strip].Members) < gossip.MinWideStripSize || c.cluster.Topology.File.Generation > 1 {
+			continue
+		}
+		for _, version := range key.returned[tile.Name] {
+			if findEntry(cells[key.Key], version.Origin).Timestamp < version.Timestamp {
+				c.cluster.Failf("P3(c): %s takes over %s with %s = %s, but the tile had returned %s on that wide strip",
+					n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), c.formatVersion(version))
+			}
+		}
+	}
+}
+
+// checkNotDeposed requires that an answer which only the owner may give comes from a tenure that no other had
+// replaced when its read began. It shows a missing confirmation even if the successor has written nothing.
+func (c *Checker) checkNotDeposed(tile *topology.LocalTile, number uint64, start time.Duration, answer string) {
+	if latest := c.getTileHistory(tile.ID).findTenureBefore(start); number < latest.number {
+		c.cluster.Failf("P9: tenure %d of %s gives %s for a read that began at %v, but %s has served tenure %d since %v",
+			number, tile.Name, answer, start, latest.owner, latest.number, latest.beganAt)
+	}
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func (c *Cluster) describeMessage(messageType wire.MessageType, message any) string {
+	switch m := message.(type) {
+	case *wire.Fragment:
+		return fmt.Sprintf("fragment %d of transfer %x, %d bytes%s", m.Index, m.Transfer, m.TotalSize, describeFlag(m.RequestsAck, "requests-ack"))
+	case *wire.FragmentAck:
+		return fmt.Sprintf("fragment-ack of transfer %x, base %d", m.Transfer, m.Base)
+	case *wire.Probe:
+		return fmt.Sprintf("probe %d%s%s", m.Stamp, describeFlag(m.IsRepeated, "repeated"), describeFlag(m.IsLeaving, "leaving"))
+	case *wire.ProbeReply:
+		return fmt.Sprintf("probe-reply %d, %d changes, lease %v", m.Stamp, m.ChangeCount, m.Lease)
+	case *wire.Exchange:
+		return fmt.Sprintf("exchange on %04x (%d>%d) id %d echo %d confirm %d confirmed %d version %d digest %04x, %d cell bytes%s%s%s%s%s%s",
+			uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, m.ID, m.Echo, m.ConfirmID, m.ConfirmedID, m.Version, uint16(m.Digest.Low), len(m.Cells),
+			describeFlag(m.Receiver.IsCoordinator, "to-coordinator"), describeFlag(m.RequestsReply, "requests-reply"), describeFlag(m.IsLeased, "leased"),
+			describeFlag(m.IsRound, "round"), describeFlag(m.IsPartial, "partial"), describeFlag(m.Ranges != nil, "search"))
+	case *wire.Mismatch:
+		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, describeFlag(m.IsNotOwner, "not-owner"))
+	case *wire.Broadcast:
+		return fmt.Sprintf("broadcast %04x to member %d, %d cell bytes%s", uint16(m.Serial), m.Member, len(m.Cells), describeFlag(messageType == wire.TypeBroadcastAck, "ack"))
+	case nil:
+		return map[wire.MessageType]string{wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed"}[messageType]
+	}
+	return c.describeTileMessage(messageType, message)
+}
+
+func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any) string {
+	switch m := message.(type) {
+	case *wire.Query:
+		return fmt.Sprintf("%s query %04x, fence %d%s%s%s", c.describeTile(m.Tile), uint16(m.Round), m.Number, describeFlag(m.IsOwner, "owner"),
+			describeFlag(m.Suspect != 0, "suspects "+c.describeNode(m.Suspect)),
+			describeFlag(m.Resignation.Number != 0, fmt.Sprintf("resigned(%d to %s)", m.Resignation.Number, c.describeNode(m.Resignation.Successor))))
+	case *wire.Answer:
+		return fmt.Sprintf("%s answer %04x, fence %d of %s, floor %d, %s, log [%d,%d)%s%s%s%s", c.describeTile(m.Tile), uint16(m.Round),
+			m.Fence.Number, c.describeNode(m.Fence.Candidate.Node), m.Floor, c.describeHeader(&m.Log.Header), m.Log.Start, m.Log.End,
+			describeFlag(m.IsOwner, "owner"), describeFlag(m.HasLeader, "has-leader"), describeFlag(!m.CanOwn, "cannot-own"),
+			describeFlag(m.Lost != 0, "lost "+c.describeNode(m.Lost)))
+	case *wire.Fetch:
+		return fmt.Sprintf("%s fetch for %d at %d+%d%s", c.describeTile(m.Tile), m.Number, m.Offset, len(m.Data), describeFlag(messageType == wire.TypeFetchReply, "reply"))
+	case *wire.Append:
+		return fmt.Sprintf("%s append %s at %d+%d, start %d, commit %d%s%s", c.describeTile(m.Tile), c.describeHeader(&m.Header), m.Offset, len(m.Data),
+			m.Start, m.CommitEnd, describeFlag(!m.IsCommitted, "uncommitted"), describeFlag(m.MayLeave, "may-leave"))
+	case *wire.AppendAck:
+		return fmt.Sprintf("%s append-ack %d.%d next %d%s%s%s", c.describeTile(m.Tile), m.Epoch.Number, m.Epoch.AbortCount, m.Next,
+			describeFlag(!m.IsInstalled, "staged"), describeFlag(m.HasGap, "gap"), describeFlag(m.NeedsHeader, "needs-header"))
+	case *wire.Release:
+		return fmt.Sprintf("%s release, floor %d", c.describeTile(m.Tile), m.Floor)
+	case *wire.Owner:
+		return fmt.Sprintf("%s owner %s, tenure %d%s", c.describeTile(m.Tile), c.describeNode(m.Node), m.Tenure, describeFlag(messageType == wire.TypeLocate, "locate"))
+	}
+	return fmt.Sprint("message of type ", messageType)
+}
+
+func (c *Cluster) describeTile(id cell.TileID) string {
+	if route := c.Topology.RoutesByID[id]; route != nil {
+		return route.Tile
+	}
+	return "removed"
+}
+
+func (c *Cluster) describeNode(id topology.NodeID) string {
+	if n := c.nodesByID[id]; n != nil {
+		return n.Name
+	}
+	return "none"
+}
+
+// describeHeader marks a member with "?" unless it is verified, and with "+", "-" or "!" if a change adds, removes or awaits it.
+func (c *Cluster) describeHeader(header *stored.Header) string {
+	var members []string
+	for _, member := range header.Members {
+		description := c.describeNode(member.Node)
+		switch {
+		case member.IsAwaited:
+			description += "!"
+		case !member.IsVoter:
+			description += "-"
+		case header.IsChanging() && !member.WasVoter:
+			description += "+"
+		}
+		if member.Nonce != c.nodesByID[member.Node].Nonce {
+			description += "?"
+		}
+		members = append(members, description)
+	}
+	return fmt.Sprintf("%d.%d%s", header.Epoch.Number, header.Epoch.AbortCount, describeFlag(len(members) > 0, "("+strings.Join(members, " ")+")"))
+}
+
+func describeFlag(isSet bool, name string) string {
+	if isSet {
+		return " " + name
+	}
+	return ""
+}

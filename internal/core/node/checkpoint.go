@@ -2,6 +2,8 @@ package node
 
 import (
 	"iter"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
 const (
@@ -14,8 +16,10 @@ const (
 
 // checkpointer bounds the node's disk use. A checkpoint holds every replica.
 type checkpointer struct {
-	node                   *Node
-	isRunning              bool
+	node      *Node
+	isRunning bool
+	// isRequested makes a checkpoint due whatever has been written.
+	isRequested            bool
 	writtenBytes, lastSize int64
 }
 
@@ -35,21 +39,23 @@ func (n *Node) CompleteCheckpoint(size int64) {
 func (c *checkpointer) beginIfDue(blockSize int) iter.Seq[[]byte] {
 	n := c.node
 	c.writtenBytes += int64(blockSize)
-	if c.isRunning || c.writtenBytes < max(int64(n.config.MinCheckpointBytes), checkpointGrowthFactor*c.lastSize) {
+	if c.isRunning || !c.isRequested && c.writtenBytes < max(int64(n.config.MinCheckpointBytes), checkpointGrowthFactor*c.lastSize) {
 		return nil
 	}
-	c.isRunning, c.writtenBytes = true, 0
-	entries := n.host.Capture()
+	c.isRunning, c.isRequested, c.writtenBytes = true, false, 0
+	sources := []iter.Seq[*stored.Entry]{n.host.Capture(), n.migrator.Capture()}
 	return func(yield func([]byte) bool) {
 		var block []byte
-		for entry := range entries {
-			if block = entry.AppendFrame(block); len(block) < checkpointBlockSize {
-				continue
+		for _, entries := range sources {
+			for entry := range entries {
+				if block = entry.AppendFrame(block); len(block) < checkpointBlockSize {
+					continue
+				}
+				if !yield(block) {
+					return
+				}
+				block = block[:0]
 			}
-			if !yield(block) {
-				return
-			}
-			block = block[:0]
 		}
 		if len(block) > 0 {
 			yield(block)

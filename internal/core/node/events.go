@@ -27,6 +27,8 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return n.broadcaster.HandleAck(message)
 	case wire.TypeOwner, wire.TypeLocate:
 		return n.directory.HandleMessage(message)
+	case wire.TypeMigration:
+		return n.migrator.HandleMessage(message)
 	default:
 		return n.host.HandleMessage(message)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -45,6 +46,7 @@ type Node struct {
 	link        *link.Link
 	disk        *groupcommit.Writer
 	host        *replication.Host
+	migrator    *migration.Migrator
 	directory   *directory.Directory
 	engine      *agreement.Engine
 	broadcaster *gossip.Broadcaster
@@ -91,6 +93,7 @@ func New(config Config) *Node {
 		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		Bootstrap: config.Bootstrap, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
 	})
+	n.migrator = migration.New(migration.Options{Host: (*eventHandler)(n), Topology: local, Link: n.link, Clock: &n.clock, Disk: n.disk, Logger: config.Logger})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{
 		Store: n.store, Link: n.link, Clock: &n.clock, Directory: n.directory, Random: n.random, ProbeInterval: config.ProbeInterval,
@@ -115,12 +118,18 @@ func (n *Node) Replay(block []byte) error {
 		if err := entry.Decode(frame); err != nil {
 			return err
 		}
+		if entry.Type == stored.EntryFormat1 {
+			return n.migrator.Replay(&entry)
+		}
 		return n.host.Replay(&entry)
 	})
 }
 
 // Start looks for the owners of the node's tiles. It fails if the topology would drop stored data.
 func (n *Node) Start() error {
+	if err := n.migrator.Start(); err != nil {
+		return err
+	}
 	n.checkpointer.start()
 	n.auditor.start()
 	n.connectPeers()

@@ -224,9 +224,7 @@ func (e *election) planCreation() []stored.Member {
 		e.obstacle = "no replica has its log, and the preferred node creates it only once all replicas answer with the same placement"
 		return nil
 	}
-	var isReady bool
-	if e.seed, isReady = h.Application.GetSeed(l.definition); !isReady {
-		e.obstacle = "its data of stored format 1 is being migrated"
+	if e.seed, e.obstacle = h.Application.GetSeed(l.definition); e.obstacle != "" {
 		return nil
 	}
 	if !h.Bootstrap && !h.wasInitialized && !e.seed.IsMigrated {

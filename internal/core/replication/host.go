@@ -48,8 +48,9 @@ type Seed struct {
 // Application is the node as replication sees it.
 type Application interface {
 	NewStateMachine(*topology.LocalTile) StateMachine
-	// GetSeed runs at a tile's preferred node while no replica has a log. It is repeated until isReady.
-	GetSeed(*topology.LocalTile) (seed Seed, isReady bool)
+	// GetSeed runs at a tile's preferred node while no replica has a log. It is repeated until
+	// obstacle, which says what it waits for, is empty.
+	GetSeed(*topology.LocalTile) (seed Seed, obstacle string)
 	// ObserveOwner reports another node that serves a tile.
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
 	// Fail reports that the node cannot run with its topology.

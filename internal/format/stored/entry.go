@@ -25,6 +25,9 @@ const (
 	// EntryInitialized belongs to no tile. It states that the disk has been part of a working cluster, so a
 	// tile of which no replica has a log is new.
 	EntryInitialized
+	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Package
+	// migration defines it.
+	EntryFormat1
 )
 
 // Entry is one frame of a disk block.
@@ -35,6 +38,7 @@ const (
 //	| EntryTrim: 1        | Tile: 8 | Retention |
 //	| EntryFloor: 1       | Tile: 8 | Floor: v |
 //	| EntryInitialized: 1 | 0: 8 |
+//	| EntryFormat1: 1     | node: 8 | Data ...
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
@@ -78,7 +82,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.Retention = ReadRetention(&d)
 	case EntryFloor:
 		e.Floor = d.ReadVarint()
-	case EntryInitialized:
+	case EntryInitialized, EntryFormat1:
 	default:
 		d.Fail()
 	}

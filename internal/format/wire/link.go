@@ -33,6 +33,8 @@ const (
 	TypeRelease
 	TypeLocate
 	TypeOwner
+	// TypeMigration is followed by a message of package migration.
+	TypeMigration
 )
 
 // Header begins every datagram. One frame for each message follows it.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
@@ -39,7 +40,8 @@ type diskWrite struct {
 
 func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (*diskWriter, error) {
 	local, logger := config.Node.Topology, config.Node.Logger
-	store, recovery, err := storage.Open(config.DataDirectory, storage.Identity{ClusterID: local.ClusterID, NodeName: local.Self.Name}, replay)
+	store, recovery, err := storage.Open(config.DataDirectory, storage.Identity{ClusterID: local.ClusterID, NodeName: local.Self.Name},
+		storage.Options{ConvertFormat1: migration.Convert}, replay)
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +53,9 @@ func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (
 	if recovery.Damage != nil {
 		logger.Error("the data directory is damaged; its files were set aside and the node recovers from its backups",
 			"data_directory", config.DataDirectory, "file_prefix", recovery.SetAsidePrefix, "error", recovery.Damage)
+	}
+	if recovery.IsConverted {
+		logger.Info("converted the data directory from format 1; earlier releases refuse it from now on", "data_directory", config.DataDirectory)
 	}
 	if recovery.TornBytes > 0 {
 		logger.Info("dropped an incomplete block from the end of the log", "byte_count", recovery.TornBytes)

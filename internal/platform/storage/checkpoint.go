@@ -27,11 +27,7 @@ func (s *Store) WriteCheckpoint(position Position, blocks iter.Seq[[]byte]) (int
 	}
 
 	number := previous.checkpointNumber + 1
-	var size uint64
-	err := s.createFile(formatFileName(checkpointPrefix, number), func(file File) (err error) {
-		size, err = s.fillCheckpoint(file, number, blocks)
-		return err
-	})
+	size, err := s.createCheckpoint(number, blocks)
 	if err == nil {
 		err = s.installCheckpoint(number, size, position)
 	}
@@ -42,6 +38,14 @@ func (s *Store) WriteCheckpoint(position Position, blocks iter.Seq[[]byte]) (int
 		return 0, s.recordFailure(fmt.Errorf("write checkpoint: %w", err))
 	}
 	return int64(size), nil
+}
+
+func (s *Store) createCheckpoint(number uint64, blocks iter.Seq[[]byte]) (size uint64, err error) {
+	err = s.createFile(formatFileName(checkpointPrefix, number), func(file File) (err error) {
+		size, err = s.fillCheckpoint(file, number, blocks)
+		return err
+	})
+	return size, err
 }
 
 func (s *Store) fillCheckpoint(file File, number uint64, blocks iter.Seq[[]byte]) (uint64, error) {

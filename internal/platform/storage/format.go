@@ -34,8 +34,10 @@ import (
 //	| checkpoint number | checkpoint size | start: segment, offset, sequence | last segment |
 //	|         8         |        8        |            8 + 8 + 8             |      8       |
 const (
-	magic         = "SHEAFLOG"
-	formatVersion = 1
+	magic = "SHEAFLOG"
+	// formatVersion also covers the content of the blocks. The files of format 1 have the same layout.
+	formatVersion         = 2
+	previousFormatVersion = 1
 
 	headerPrefixSize = len(magic) + 4 + 4
 	checksumSize     = 8
@@ -54,12 +56,13 @@ func formatFileName(prefix string, number uint64) string {
 }
 
 type fileHeader struct {
+	version            uint32
 	identity           Identity
 	salt, number, size uint64
 }
 
 func (h fileHeader) encode() []byte {
-	data := byteOrder.AppendUint32([]byte(magic), formatVersion)
+	data := byteOrder.AppendUint32([]byte(magic), h.version)
 	data = byteOrder.AppendUint32(data, 0)
 	for _, value := range []uint64{h.salt, h.number, h.size} {
 		data = byteOrder.AppendUint64(data, value)
@@ -81,8 +84,8 @@ func decodeFileHeader(name string, data []byte) (header fileHeader, offset int, 
 		xxh3.Hash(data[:length]) != byteOrder.Uint64(data[length:]) {
 		return header, 0, newDamage(name, "the header checksum is wrong")
 	}
-	if version := byteOrder.Uint32(data[len(magic):]); version != formatVersion {
-		return header, 0, fmt.Errorf("%w: file %s has version %d, expected %d", ErrUnsupportedFormat, name, version, formatVersion)
+	if header.version = byteOrder.Uint32(data[len(magic):]); header.version != formatVersion && header.version != previousFormatVersion {
+		return header, 0, fmt.Errorf("%w: file %s has version %d, expected %d", ErrUnsupportedFormat, name, header.version, formatVersion)
 	}
 	fields := data[headerPrefixSize:length]
 	for _, value := range []*uint64{&header.salt, &header.number, &header.size} {

@@ -10,8 +10,11 @@ import (
 	"strings"
 )
 
-// Options adapts a store to a simulator. The zero value suits a real disk.
+// Options holds the settings of a store. The zero value suits a real disk.
 type Options struct {
+	// ConvertFormat1 returns the blocks that replace those of a format 1 directory. Without it, such a
+	// directory is ErrUnsupportedFormat.
+	ConvertFormat1 func(blocks [][]byte) ([][]byte, error)
 	// MinSegmentBytes is the size of the first segments; 0 selects 64 KiB.
 	MinSegmentBytes uint64
 	// IsSynchronous makes Append allocate the next segment itself, so the store has no goroutine.
@@ -26,13 +29,15 @@ type Recovery struct {
 	SetAsidePrefix string
 	// TornBytes is the size of the incomplete block that was dropped from the end of the log.
 	TornBytes uint64
+	// IsConverted reports that the directory had format 1.
+	IsConverted bool
 }
 
 // Open opens or creates the store at path, and calls replay for each block of its checkpoint and
 // its log, in order. replay must not retain the block; its error ends Open.
 //
 // Every block is verified and durable before the first call. A damaged store replays nothing.
-func Open(path string, identity Identity, replay func(block []byte) error) (*Store, Recovery, error) {
+func Open(path string, identity Identity, options Options, replay func(block []byte) error) (*Store, Recovery, error) {
 	if err := makeDirectory(filepath.Clean(path)); err != nil {
 		return nil, Recovery{}, classifyError(fmt.Errorf("create data directory: %w", err))
 	}
@@ -40,7 +45,7 @@ func Open(path string, identity Identity, replay func(block []byte) error) (*Sto
 	if err != nil {
 		return nil, Recovery{}, err
 	}
-	store, recovery, err := OpenDirectory(directory, identity, Options{}, replay)
+	store, recovery, err := OpenDirectory(directory, identity, options, replay)
 	if err != nil {
 		err = fmt.Errorf("open %s: %w", path, err)
 	}
@@ -91,6 +96,12 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 			return recovery, err
 		}
 	}
+	if found.version == previousFormatVersion {
+		if found, err = s.convertFormat(found); err != nil {
+			return recovery, fmt.Errorf("convert from format %d: %w", previousFormatVersion, err)
+		}
+		recovery.IsConverted = true
+	}
 	if recovery.TornBytes, err = s.resume(found); err != nil {
 		return recovery, err
 	}
@@ -118,7 +129,7 @@ func isStoreFile(name string) bool {
 func (s *Store) createEmpty() (*content, error) {
 	s.salt = rand.Uint64()
 	start := Position{segment: 1, offset: s.headerSize, sequence: 1}
-	empty := &content{salt: s.salt, manifest: manifest{start: start}, end: start}
+	empty := &content{version: formatVersion, salt: s.salt, manifest: manifest{start: start}, end: start}
 	return empty, s.replaceManifest(empty.manifest)
 }
 

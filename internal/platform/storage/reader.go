@@ -10,6 +10,7 @@ import (
 // content is a data directory that was read and verified in full. Holding it in memory costs about
 // as much as the node's state, and guarantees that the bytes replayed are the bytes verified.
 type content struct {
+	version  uint32
 	salt     uint64
 	manifest manifest
 	blocks   [][]byte
@@ -40,7 +41,7 @@ func readContent(directory Directory, identity Identity) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.salt = header.salt
+	r.version, r.salt = header.version, header.salt
 	if r.manifest, err = decodeManifest(data[offset:], r.salt); err != nil {
 		return nil, err
 	}
@@ -76,7 +77,7 @@ func (r *reader) readFile(name string) (header fileHeader, data []byte, offset i
 
 func (r *reader) readNumberedFile(name string, number uint64) (fileHeader, []byte, int, error) {
 	header, data, offset, err := r.readFile(name)
-	if err == nil && (header.salt != r.salt || header.number != number) {
+	if err == nil && (header.version != r.version || header.salt != r.salt || header.number != number) {
 		err = newDamage(name, "the file does not belong to the manifest")
 	}
 	return header, data, offset, err

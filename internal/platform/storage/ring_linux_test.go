@@ -13,7 +13,7 @@ func TestBlocksAppendedThroughRingAreReplayed(t *testing.T) {
 	path, identity := t.TempDir(), Identity{ClusterID: "cluster", NodeName: "n0"}
 	var expected, actual [][]byte
 	replay := func(block []byte) error { actual = append(actual, bytes.Clone(block)); return nil }
-	store, _, err := Open(path, identity, replay)
+	store, _, err := Open(path, identity, Options{}, replay)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +29,7 @@ func TestBlocksAppendedThroughRingAreReplayed(t *testing.T) {
 	if err := store.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if store, _, err = Open(path, identity, replay); err != nil {
+	if store, _, err = Open(path, identity, Options{}, replay); err != nil {
 		t.Fatal(err)
 	}
 	defer store.Close()

@@ -113,7 +113,7 @@ func (s *Store) allocateSegment(isSparse bool) error {
 }
 
 func (s *Store) makeHeader(number, size uint64) fileHeader {
-	return fileHeader{identity: s.identity, salt: s.salt, number: number, size: size}
+	return fileHeader{version: formatVersion, identity: s.identity, salt: s.salt, number: number, size: size}
 }
 
 // createFile creates, fills and syncs a file that the manifest does not name. It removes the file

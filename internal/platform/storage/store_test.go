@@ -234,9 +234,9 @@ func TestFailedCheckpointLeavesNoFile(t *testing.T) {
 
 func TestRealDirectory(t *testing.T) {
 	path, random := filepath.Join(t.TempDir(), "machine", "n0"), rand.New(rand.NewPCG(2, 2))
-	store, _, err := storage.Open(path, identity, nil)
+	store, _, err := storage.Open(path, identity, storage.Options{}, nil)
 	requireNoError(t, err)
-	if _, _, err := storage.Open(path, identity, nil); !errors.Is(err, storage.ErrLocked) {
+	if _, _, err := storage.Open(path, identity, storage.Options{}, nil); !errors.Is(err, storage.ErrLocked) {
 		t.Fatalf("the second Open returned %v, expected ErrLocked", err)
 	}
 	var expected, replayed blocks
@@ -271,7 +271,7 @@ func TestRealDirectory(t *testing.T) {
 	if totalSize > 3<<20 {
 		t.Errorf("the files hold %d bytes after 6 MB of appends, expected checkpoints to free half", totalSize)
 	}
-	store, _, err = storage.Open(path, identity, replayed.replay)
+	store, _, err = storage.Open(path, identity, storage.Options{}, replayed.replay)
 	requireNoError(t, err)
 	requireNoError(t, store.Close())
 	if !replayed.equal(expected) {
@@ -311,7 +311,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 func BenchmarkAppend(b *testing.B) {
-	store, _, err := storage.Open(b.TempDir(), identity, nil)
+	store, _, err := storage.Open(b.TempDir(), identity, storage.Options{}, nil)
 	requireNoError(b, err)
 	block := make([]byte, 1000)
 	for b.Loop() {

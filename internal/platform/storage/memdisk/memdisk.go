@@ -32,6 +32,23 @@ type Disk struct {
 // New returns an empty disk.
 func New() *Disk { return &Disk{files: map[string]*file{}, syncedFiles: map[string]*file{}} }
 
+// Load returns a disk with a durable copy of the files in source, which has no subdirectory.
+func Load(source fs.FS) (*Disk, error) {
+	entries, err := fs.ReadDir(source, ".")
+	if err != nil {
+		return nil, err
+	}
+	disk := New()
+	for _, entry := range entries {
+		data, err := fs.ReadFile(source, entry.Name())
+		if err != nil {
+			return nil, err
+		}
+		disk.SetFile(entry.Name(), data)
+	}
+	return disk, nil
+}
+
 // SetFull makes the creation and growth of files fail with ENOSPC.
 func (d *Disk) SetFull(isFull bool) {
 	d.mutex.Lock()

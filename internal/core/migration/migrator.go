@@ -1,0 +1,204 @@
+package migration
+
+import (
+	"bytes"
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// releaseInterval is how often the holder of a frozen replica asks whether it is still needed.
+const releaseInterval = time.Second
+
+// The second byte of a wire.TypeMigration message.
+//
+//	| kindQuery: 1 |
+//	| kindFetch: 1 | offset: v |
+//	| kindReply: 1 | summary | offset: v | log bytes ...
+//	| kindReleaseRequest: 1 |
+//	| kindRelease: 1 |
+const (
+	kindQuery = iota + 1
+	kindFetch
+	kindReply
+	kindReleaseRequest
+	kindRelease
+)
+
+// Host is the node as its migration sees it.
+type Host interface {
+	// ArePreferredTilesRedundant reports that each tile that prefers this node is on all its replicas.
+	ArePreferredTilesRedundant() bool
+	// RequestCheckpoint makes the next disk write begin a checkpoint, which deletes the dropped replicas.
+	RequestCheckpoint()
+	Fail(err error)
+}
+
+// Options holds what a Migrator works with.
+type Options struct {
+	Host     Host
+	Topology *topology.Local
+	Link     *link.Link
+	Clock    *timer.Clock
+	Disk     *groupcommit.Writer
+	Logger   *slog.Logger
+}
+
+// Migrator holds a node's frozen replicas, serves them to their owners, and recovers the node's own log.
+type Migrator struct {
+	Options
+
+	replicas     map[topology.NodeID]*replica
+	transfers    map[topology.NodeID]*link.Transfer
+	releaseTimer timer.Timer
+	// recovery is nil until the node needs its own log.
+	recovery *recovery
+}
+
+// New returns a migrator without replicas.
+func New(options Options) *Migrator {
+	m := &Migrator{Options: options, replicas: map[topology.NodeID]*replica{}, transfers: map[topology.NodeID]*link.Transfer{}}
+	m.Clock.Init(&m.releaseTimer, m.requestReleases)
+	return m
+}
+
+// Replay loads a stored.EntryFormat1. It does not retain entry.
+func (m *Migrator) Replay(entry *stored.Entry) error {
+	d := &codec.Decoder{Input: entry.Data}
+	r := &replica{readSummary(d), bytes.Clone(d.ReadRest())}
+	switch owner := topology.NodeID(entry.Tile); {
+	case d.Err != nil || r.start+uint64(len(r.log)) != r.end:
+		return codec.ErrMalformed
+	case r.incarnation != 0 || r.end != 0:
+		m.replicas[owner] = r
+	default:
+		m.forgetReplica(owner)
+	}
+	return nil
+}
+
+// Start fails if the topology does not fit the node's own frozen log.
+func (m *Migrator) Start() error {
+	if len(m.replicas) == 0 {
+		return nil
+	}
+	m.releaseTimer.SetAfter(releaseInterval)
+	_, err := m.splitLog(m.getReplica(m.Topology.Self.ID))
+	return err
+}
+
+// Capture returns the entries that a checkpoint must repeat. Any goroutine may iterate over them later.
+func (m *Migrator) Capture() iter.Seq[*stored.Entry] {
+	replicas := maps.Clone(m.replicas)
+	return func(yield func(*stored.Entry) bool) {
+		for _, owner := range slices.Sorted(maps.Keys(replicas)) {
+			if !yield(replicas[owner].makeEntry(owner)) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Migrator) getReplica(owner topology.NodeID) *replica {
+	if r := m.replicas[owner]; r != nil {
+		return r
+	}
+	return &replica{}
+}
+
+func newMessage(kind byte) []byte { return []byte{byte(wire.TypeMigration), kind} }
+
+func (m *Migrator) send(node topology.NodeID, message []byte) {
+	m.Link.Send(m.Link.GetPeer(node), wire.ClassCommit, message)
+}
+
+// HandleMessage handles a wire.TypeMigration. Every answer is a fact that no restart changes, so a
+// message counts whichever processes it was composed for.
+func (m *Migrator) HandleMessage(message link.Message) error {
+	d, sender := &codec.Decoder{Input: message.Body}, message.Peer.ID
+	switch d.ReadUint8() {
+	case kindQuery:
+		m.send(sender, append(m.getReplica(sender).appendSummary(newMessage(kindReply)), 0))
+	case kindFetch:
+		if offset := d.ReadVarint(); d.Err == nil {
+			m.sendLogPart(message.Peer, offset)
+		}
+	case kindReply:
+		if reported, offset, data := readSummary(d), d.ReadVarint(), d.ReadRest(); d.Err == nil && m.recovery != nil {
+			m.recovery.handleReply(sender, &reported, offset, data)
+		}
+	case kindReleaseRequest:
+		if m.isComplete() {
+			m.send(sender, newMessage(kindRelease))
+		}
+	case kindRelease:
+		m.dropReplica(sender)
+	default:
+		return codec.ErrMalformed
+	}
+	return d.Err
+}
+
+// sendLogPart ignores a request while the previous part is under way, since the owner asks again.
+func (m *Migrator) sendLogPart(owner *link.Peer, offset uint64) {
+	if m.transfers[owner.ID].IsActive() {
+		return
+	}
+	r := m.getReplica(owner.ID)
+	reply := codec.AppendVarints(r.appendSummary(newMessage(kindReply)), offset)
+	if r.start <= offset && offset < r.end {
+		data := r.log[offset-r.start:]
+		reply = append(reply, data[:min(len(data), m.Link.GetCatchUpSize())]...)
+	}
+	m.transfers[owner.ID] = m.Link.SendCatchUp(owner, reply)
+}
+
+// isComplete reports that no replica of this node's format 1 log is needed. The recovery runs even if
+// no tile asked for it, because it refuses a topology that has taken a tile away from the log.
+func (m *Migrator) isComplete() bool {
+	if !m.Host.ArePreferredTilesRedundant() {
+		return false
+	}
+	return m.startRecovery().finish()
+}
+
+func (m *Migrator) requestReleases() {
+	for _, owner := range slices.Sorted(maps.Keys(m.replicas)) {
+		if owner != learnedCellsOwner && owner != m.Topology.Self.ID {
+			if m.Topology.NodesByID[owner] != nil {
+				m.send(owner, newMessage(kindReleaseRequest))
+			}
+		} else if m.isComplete() {
+			m.dropReplica(owner)
+		}
+	}
+	if len(m.replicas) > 0 {
+		m.releaseTimer.SetAfter(releaseInterval)
+	}
+}
+
+func (m *Migrator) dropReplica(owner topology.NodeID) {
+	if m.replicas[owner] == nil {
+		return
+	}
+	m.Disk.Append(new(replica).makeEntry(owner))
+	if m.forgetReplica(owner); len(m.replicas) == 0 {
+		m.Logger.Info("migration complete; deleting the data of format 1")
+	}
+}
+
+func (m *Migrator) forgetReplica(owner topology.NodeID) {
+	if delete(m.replicas, owner); len(m.replicas) == 0 {
+		m.Host.RequestCheckpoint()
+	}
+}

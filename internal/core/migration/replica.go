@@ -1,0 +1,62 @@
+package migration
+
+import (
+	"cmp"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// learnedCellsOwner is the owner of the pseudo-replica that holds the cells which a node had learned
+// from neighbours and stored outside its log. No node has this ID.
+const learnedCellsOwner topology.NodeID = 0
+
+// summary describes a replica of a format 1 log. The zero value means that there is none.
+//
+//	| incarnation: v | epochCount: v | generation: v | start: v | end: v | count: v | backup: 8 ... |
+type summary struct {
+	incarnation, epochCount, generation uint64
+	// start and end delimit the retained bytes, as offsets since the log was created.
+	start, end uint64
+	backups    []topology.NodeID
+}
+
+// compare orders replicas by (epoch, length).
+func (s *summary) compare(other *summary) int {
+	return cmp.Or(cmp.Compare(s.incarnation, other.incarnation), cmp.Compare(s.epochCount, other.epochCount), cmp.Compare(s.end, other.end))
+}
+
+func (s *summary) appendSummary(buffer []byte) []byte {
+	buffer = codec.AppendVarints(buffer, s.incarnation, s.epochCount, s.generation, s.start, s.end, uint64(len(s.backups)))
+	for _, backup := range s.backups {
+		buffer = codec.AppendFixed(buffer, backup)
+	}
+	return buffer
+}
+
+func readSummary(d *codec.Decoder) summary {
+	return summary{d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readNodeIDs(d)}
+}
+
+func readNodeIDs(d *codec.Decoder) (ids []topology.NodeID) {
+	for range d.ReadCount(8) {
+		ids = append(ids, topology.NodeID(d.ReadFixed()))
+	}
+	return ids
+}
+
+// replica is one copy of a format 1 log. It is immutable once it has been converted.
+type replica struct {
+	summary
+	log []byte
+}
+
+// makeEntry returns the stored form of r, whose Tile field holds the owner. The entry of the zero replica
+// drops an earlier one.
+//
+//	| summary | log ...
+func (r *replica) makeEntry(owner topology.NodeID) *stored.Entry {
+	return &stored.Entry{Type: stored.EntryFormat1, Tile: cell.TileID(owner), Data: append(r.appendSummary(nil), r.log...)}
+}

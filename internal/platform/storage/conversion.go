@@ -1,0 +1,27 @@
+package storage
+
+import "slices"
+
+// convertFormat replaces a store of the previous format with one checkpoint of the converted blocks.
+// The rename of the manifest is the only step that counts: before it the previous release can still
+// open the directory, and after it that release refuses the manifest's version.
+func (s *Store) convertFormat(previous *content) (*content, error) {
+	if s.options.ConvertFormat1 == nil {
+		return nil, ErrUnsupportedFormat
+	}
+	blocks, err := s.options.ConvertFormat1(previous.blocks)
+	if err != nil {
+		return nil, err
+	}
+	s.salt = previous.salt
+	start := Position{segment: previous.manifest.lastSegment + 1, offset: s.headerSize, sequence: previous.end.sequence}
+	next := manifest{checkpointNumber: previous.manifest.checkpointNumber + 1, start: start, lastSegment: previous.manifest.lastSegment}
+	if next.checkpointSize, err = s.createCheckpoint(next.checkpointNumber, slices.Values(blocks)); err != nil {
+		return nil, err
+	}
+	if err := s.installFile(formatFileName(checkpointPrefix, next.checkpointNumber), next); err != nil {
+		return nil, err
+	}
+	converted := &content{version: formatVersion, salt: s.salt, manifest: next, blocks: blocks, end: start}
+	return converted, s.removeReplacedFiles(previous.manifest, start)
+}

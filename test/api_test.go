@@ -154,7 +154,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 	longText := formatWrite("west-tunnel", "note", "k", `"value": {"text": "`+strings.Repeat("x", 64<<10)+`"}`)
 	for _, test := range []struct{ name, body, code, messagePart string }{
 		{"unknown tile", `{"tile": "nowhere", "writes": [` + validWrite + `]}`, "not_found", "nowhere"},
-		{"tile of another node", `{"tile": "east", "writes": [` + validWrite + `]}`, "failed_precondition", f.Node("n2").ClientAddress()},
+		{"forwarded to a tile without the strip", `{"tile": "east", "writes": [` + validWrite + `]}`, "not_found", "west-tunnel"},
 		{"unknown strip", formatRequest(formatWrite("nowhere", "position", "k", `"delete": true`)), "not_found", "nowhere"},
 		{"strip of other tiles", formatRequest(formatWrite("east-bridge", "position", "k", `"delete": true`)), "not_found", "east-bridge"},
 		{"unknown field", formatValue("speed", `{"integer": "1"}`), "not_found", "speed"},
@@ -230,7 +230,9 @@ func TestProducerSequencesSurviveRestartAndWipe(t *testing.T) {
 		f.waitUntilRedundant()
 		injectFault()
 		for _, sequence := range []uint64{6, 100, 260} {
-			checkEqual(t, responses[sequence], must(send(sequence, int64(sequence)))(t))
+			repeated := must(send(sequence, int64(sequence)))(t)
+			checkEqual(t, responses[sequence].Results, repeated.Results)
+			checkEqual(t, true, repeated.Session >= responses[sequence].Session)
 			_, err := send(sequence, -1)
 			checkCode(t, err, connect.CodeAlreadyExists)
 		}
@@ -272,7 +274,7 @@ func TestPagedReadListsEachKeyOnceWhileKeysAreAdded(t *testing.T) {
 	}
 }
 
-func TestAnotherNodesTileIsRefusedWithItsOwner(t *testing.T) {
+func TestAnotherNodesTileIsAnsweredWithItsOwner(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	response, err := http.Post(f.Node("n0").URL()+"/sheaf.v1.SheafService/ReadTile", "application/json", strings.NewReader(`{"tile": "east"}`))
 	checkNoError(t, err)

@@ -83,8 +83,9 @@ func TestCLIWatchPrintsChangesUntilInterrupted(t *testing.T) {
 	waitForLine("west-tunnel position train-7 50000")
 	f.selectNodes("n1").Kill()
 	waitForLine("west-central unsettled (node unreachable)")
-	f.restart("n1")
-	waitForLine("snapshot of 1 cell")
+	waitForLine("west-central agreed")
+	f.write("west", newPositionWrite("west-tunnel", "train-7", 3000))
+	waitForLine("west-tunnel position train-7 49000")
 	checkNoError(t, command.Process.Signal(os.Interrupt))
 	checkNoError(t, command.Wait())
 }

@@ -80,8 +80,11 @@ func (f *fixture) startWatch(tile, overlap string) (waitForEvent func(isExpected
 
 func isAgreedEvent(event *sheafv1.WatchEvent) bool { return event.Status == agreed }
 
+// withoutFailover holds the flags with which a silent node keeps its tiles for the length of a test.
+var withoutFailover = []string{"--failure-timeout", "1m"}
+
 func TestPausedNeighbourUnsettlesReadsAndWatches(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
+	f := startFixture(t, localcluster.Options{NodeFlags: withoutFailover})
 	f.write("west", newPositionWrite("west-tunnel", "train-7", 2000))
 	waitAtWest, waitAtCentral := f.startWatch("west", "west-central"), f.startWatch("central", "west-central")
 	waitAtWest(isAgreedEvent)
@@ -120,7 +123,7 @@ func TestPausedNeighbourUnsettlesReadsAndWatches(t *testing.T) {
 func TestWritesWithoutBackupFailAndNeverAppear(t *testing.T) {
 	f := startFixture(t, localcluster.Options{RelayNetwork: true})
 	store := f.connect(client.Config{DisableRetries: true, ResponseTimeout: hangTimeout})
-	f.Network().Isolate([]string{"n0"})
+	f.Network().Partition([]string{"n0"}, []string{"n1"}, []string{"n2"})
 	waitUntil(t, func() error {
 		_, err := store.Write(f.ctx, "west", newPositionWrite("west-tunnel", "failed", 1))
 		checkCode(t, err, connect.CodeUnavailable)

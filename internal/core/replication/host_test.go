@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestComplaintStartsFailoverAndTileReturns(t *testing.T) {
+	c := newTestCluster(t)
+	c.check(c.a.write("first"))
+	tenure := c.a.owner.Tenure()
+	c.a.crash()
+	c.runFor(20 * time.Millisecond)
+	c.b.getLog().Suspect()
+	c.c.getLog().Suspect()
+	owner, duration := c.waitForOwner(c.b, c.c)
+	if duration < failureTimeout || duration > failureTimeout+30*time.Millisecond || owner.owner.Tenure() <= tenure || owner.host.FailoverCount != 1 {
+		t.Errorf("failover %d took %v to tenure %d; expected one, just after %v, above tenure %d", owner.host.FailoverCount, duration, owner.owner.Tenure(), failureTimeout, tenure)
+	}
+	c.check(owner.write("second"))
+	c.a.start(false)
+	c.waitForOwner(c.a)
+	c.a.expectRecords("first", "second")
+	if c.a.host.HandoverCount != 1 {
+		t.Errorf("the tile returned by %d handovers, expected 1", c.a.host.HandoverCount)
+	}
+}
+
+func TestWrongSuspicionDeposesNobody(t *testing.T) {
+	c := newTestCluster(t)
+	tenure := c.a.owner.Tenure()
+	c.b.isCut = true
+	c.runFor(time.Second)
+	c.b.isCut = false
+	c.waitUntil("redundancy returns", c.isRedundant)
+	if c.a.owner == nil || c.a.owner.Tenure() != tenure || c.c.getLog().fence.Number != tenure {
+		t.Errorf("fence is %d after one backup was cut off, expected the unchanged tenure %d", c.c.getLog().fence.Number, tenure)
+	}
+}
+
+func TestDeposedOwnerHasNoLeaseConfirmationOrCommit(t *testing.T) {
+	c := newTestCluster(t)
+	if !c.a.confirm() || !c.a.owner.IsLeasedAt(c.now) {
+		t.Fatal("a healthy owner is not confirmed, or has no lease afterwards")
+	}
+	c.a.isCut = true
+	deposed := c.a.owner
+	c.b.getLog().loseLeader()
+	c.c.getLog().loseLeader()
+	owner, _ := c.waitForOwner(c.b, c.c)
+	if deposed.IsLeasedAt(c.now) {
+		t.Error("the successor serves during its predecessor's lease")
+	}
+	if err := c.a.write("lost"); !errors.Is(err, ErrCommitTimeout) || c.a.confirm() || !errors.Is(c.a.write("refused"), ErrNoBackup) {
+		t.Errorf("write error is %v; expected a commit timeout, no confirmation and then a refusal", err)
+	}
+	c.check(owner.write("kept"))
+	c.a.isCut = false
+	c.waitUntil("the deposed owner steps down", func() bool { return c.a.owner == nil })
+	c.waitForOwner(c.a)
+	c.a.expectRecords("kept")
+}
+
+func TestSilentVoterIsExcludedSoThatTheOthersCanRestart(t *testing.T) {
+	c := newTestCluster(t)
+	c.c.crash()
+	c.waitUntil("two voters remain", func() bool { return len(c.a.getLog().header.Members) == 2 })
+	c.check(c.a.write("first"))
+	c.a.start(false)
+	c.b.start(false)
+	c.waitForOwner(c.a)
+	c.a.expectRecords("first")
+	c.c.start(false)
+	c.waitUntil("the returning voter is included", c.isRedundant)
+}
+
+func TestColdStartWaitsForEveryVoterOrADeclaration(t *testing.T) {
+	c := newTestCluster(t)
+	c.check(c.a.write("first"))
+	c.a.crash()
+	c.b.start(false)
+	c.c.start(false)
+	c.b.host.DeclareLost("a")
+	c.runFor(5 * time.Second)
+	if detail := c.c.getLog().DescribeWait(); c.b.owner != nil || c.c.owner != nil || !strings.Contains(detail, `replica "a"`) {
+		t.Fatalf("detail is %q, expected no owner and a wait for a", detail)
+	}
+	c.c.host.DeclareLost("a")
+	owner, _ := c.waitForOwner(c.b, c.c)
+	owner.expectRecords("first")
+}
+
+func TestWipedOwnerFetchesItsLog(t *testing.T) {
+	c := newTestCluster(t)
+	large := strings.Repeat("0123456789", 100_000)
+	c.check(c.a.write(large))
+	c.a.blocks = nil
+	c.a.start(false)
+	c.waitForOwner(c.a)
+	c.a.expectRecords(large)
+}
+
+func TestEmptyReplicasNeedPermissionToBootstrap(t *testing.T) {
+	c := newTestCluster(t)
+	for _, n := range c.listRunning() {
+		n.blocks = nil
+		n.start(false)
+	}
+	c.runFor(5 * time.Second)
+	if detail := c.a.getLog().DescribeWait(); c.a.owner != nil || !strings.Contains(detail, "--bootstrap") {
+		t.Errorf("detail is %q, expected no owner and advice about --bootstrap", detail)
+	}
+}
+
+func TestLeavingOwnerHandsOverAndIsExcluded(t *testing.T) {
+	c := newTestCluster(t)
+	c.check(c.a.write("first"))
+	c.a.host.BeginLeave()
+	owner, duration := c.waitForOwner(c.b, c.c)
+	owner.expectRecords("first")
+	duration += c.waitUntil("the node may exit", c.a.host.HasLeft)
+	if header := &owner.getLog().header; len(header.Members) != 2 || duration > failureTimeout/3 {
+		t.Errorf("leaving took %v and left %d members, expected no wait for a timeout and 2", duration, len(header.Members))
+	}
+}
+
+func TestWholeClusterLeavesWithoutWaiting(t *testing.T) {
+	c := newTestCluster(t)
+	for _, n := range c.listRunning() {
+		n.host.BeginLeave()
+	}
+	duration := c.waitUntil("all may exit", func() bool { return c.a.host.HasLeft() && c.b.host.HasLeft() && c.c.host.HasLeft() })
+	if duration > 2*handoverSlotDuration {
+		t.Errorf("leaving took %v, expected at most %v", duration, 2*handoverSlotDuration)
+	}
+}

@@ -1,0 +1,147 @@
+package replication
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// In these tests a node is a letter. A header is written as its members: "A" is a voter, "a" a previous voter
+// that the change removes, "+D" a voter that it adds, and "B?" an awaited one. Each is listed with nonce 1.
+func parseHeader(number uint64, members string) stored.Header {
+	header := stored.Header{Epoch: stored.Epoch{Number: number}, Generation: 1}
+	for field := range strings.FieldsSeq(members) {
+		name := strings.Trim(field, "+?")
+		header.Members = append(header.Members, stored.Member{
+			Process: stored.Process{Node: topology.NodeID(strings.ToUpper(name)[0]), Nonce: 1}, IsVoter: name == strings.ToUpper(name),
+			WasVoter: strings.Contains(members, "?") && field[0] != '+', IsAwaited: strings.HasSuffix(field, "?"),
+		})
+	}
+	return header
+}
+
+func formatMembers(members []stored.Member) string {
+	var fields []string
+	for _, member := range members {
+		field := string(rune(member.Node))
+		switch {
+		case !member.IsVoter:
+			field = strings.ToLower(field)
+		case member.IsAwaited:
+			field += "?"
+		case !member.WasVoter && (&stored.Header{Members: members}).IsChanging():
+			field = "+" + field
+		}
+		fields = append(fields, field)
+	}
+	return strings.Join(fields, " ")
+}
+
+var placement = []topology.NodeID{'A', 'B', 'C'}
+
+// makeBallot gives each voter the log of header. A prime marks a process that has restarted since.
+func makeBallot(header stored.Header, voters string, lost topology.NodeID) *ballot {
+	b := new(ballot)
+	for field := range strings.FieldsSeq(voters) {
+		answer := &wire.Answer{Log: wire.LogState{Header: header}, Lost: lost, Generation: 1, Placement: placement, CanOwn: true}
+		b.setVote(vote{Process: stored.Process{Node: topology.NodeID(field[0]), Nonce: uint64(len(field))}, Answer: answer})
+	}
+	return b
+}
+
+func TestQuorumAndNextVoters(t *testing.T) {
+	for _, test := range []struct {
+		name, header, voters string
+		lost                 topology.NodeID
+		change               voterChange
+		// expected is empty if no epoch may start.
+		expected string
+	}{
+		{name: "verified majority", header: "A B C", voters: "B C", expected: "A B C"},
+		{name: "majority with a restarted voter", header: "A B C", voters: "B C'"},
+		{name: "all voters after a power cut", header: "A B C", voters: "A' B' C'", expected: "A B C"},
+		{name: "one of two voters", header: "A B", voters: "B C"},
+		{name: "exclusion awaits the other common voter", header: "A B C", voters: "A B", change: voterChange{removed: 'C'}, expected: "A B? c"},
+		{name: "inclusion awaits the other common voter", header: "A B", voters: "A B C'", change: voterChange{added: 'C'}, expected: "A B? +C"},
+		{name: "no inclusion of a node that did not answer", header: "A B", voters: "A B", change: voterChange{added: 'C'}, expected: "A B"},
+		{name: "no exclusion from two voters", header: "A B", voters: "A B", change: voterChange{removed: 'B'}, expected: "A B"},
+		{name: "incomplete exclusion needs the previous set", header: "A B? c", voters: "A' B'"},
+		{name: "incomplete inclusion needs the previous set", header: "A B? +C", voters: "A C"},
+		{name: "incomplete change is inherited", header: "A B? c", voters: "A B", change: voterChange{added: 'C'}, expected: "A B? c"},
+		{name: "awaited candidate completes the change", header: "A B? c", voters: "B A", expected: "A B"},
+		{name: "declaration completes a cold start", header: "A B C", voters: "A' B'", lost: 'C', expected: "A B C"},
+		{name: "declaration adds the third replica", header: "A B", voters: "A' C'", lost: 'B', expected: "A B C"},
+		{name: "declaration without a third replica", header: "A B", voters: "A", lost: 'B'},
+		{name: "declaration undoes an incomplete exclusion", header: "A B? c", voters: "A' C'", lost: 'B', expected: "A B C"},
+		{name: "declaration excludes no other voter", header: "A B C", voters: "A B", lost: 'C', change: voterChange{removed: 'B'}, expected: "A B C"},
+	} {
+		header := parseHeader(5, test.header)
+		b, actual := makeBallot(header, test.voters, test.lost), ""
+		if len(b.listMissing(&header)) == 0 {
+			actual = formatMembers(b.planMembers(&header, test.change, placement))
+		}
+		if actual != test.expected {
+			t.Errorf("%s: members are %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestDeclarationNeedsEveryAnsweringProcess(t *testing.T) {
+	header := parseHeader(5, "A B C")
+	b := makeBallot(header, "A' B'", 'C')
+	b.findVote('B').Lost = 0
+	if missing := b.listMissing(&header); !slices.Equal(missing, []topology.NodeID{'C'}) {
+		t.Errorf("missing nodes are %c, expected C", missing)
+	}
+}
+
+func TestEpochListsTheNoncesThatAnswered(t *testing.T) {
+	header := parseHeader(5, "A B C")
+	next := stored.Header{Members: makeBallot(header, "A B' C", 0).planMembers(&header, voterChange{}, placement)}
+	if a, b := next.GetMember('A').Nonce, next.GetMember('B').Nonce; a != 1 || b != 2 {
+		t.Errorf("nonces of A and B are %d and %d, expected 1 and 2", a, b)
+	}
+}
+
+func TestGreatestLogIsByEpochThenLength(t *testing.T) {
+	b := makeBallot(parseHeader(5, "A B? c"), "A B C", 0)
+	b.votes[0].Log.End, b.votes[1].Log.End, b.votes[2].Log.End = 20, 10, 900
+	b.votes[1].Log.Header, b.votes[2].Log.Header = parseHeader(5, "A B"), parseHeader(4, "A B C")
+	if greatest, header := b.findGreatest(); greatest.Node != 'A' || formatMembers(header.Members) != "A B" {
+		t.Errorf("adopts the log of %c with members %q, expected that of A with the proof of B", greatest.Node, formatMembers(header.Members))
+	}
+}
+
+func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
+	header := parseHeader(5, "A X")
+	b := makeBallot(header, "A' X'", 0)
+	former := b.findVote('X')
+	former.Log = wire.LogState{}
+	if missing := b.listMissing(&header); !slices.Equal(missing, []topology.NodeID{'B', 'C'}) {
+		t.Errorf("with a wiped former replica the missing nodes are %c, expected B and C", missing)
+	}
+	if former.Floor = 6; !b.isBelowFloor(&header) || b.getNextNumber() != 7 {
+		t.Errorf("with floor 6 the log is below it: %t, and the next number is %d; expected true and 7", b.isBelowFloor(&header), b.getNextNumber())
+	}
+}
+
+func TestCandidatesAgreeOnTheirOrder(t *testing.T) {
+	header := parseHeader(5, "A B C")
+	for tile := range cell.TileID(64) {
+		if first, second := makeBallot(header, "B C", 0).rankCandidate(tile<<3, 0, 'A'), makeBallot(header, "C B", 0).rankCandidate(tile<<3, 0, 'A'); first+second != 1 {
+			t.Fatalf("tile %d: ranks are %d and %d, expected 0 and 1 in either order", tile, first, second)
+		}
+	}
+	b := makeBallot(header, "A B C", 0)
+	if preferred, superseded := b.rankCandidate(1, 0, 'A'), b.rankCandidate(1, 'B', 'A'); preferred != 0 || superseded != 1 {
+		t.Errorf("the preferred node has rank %d, and %d beside a successor; expected 0 and 1", preferred, superseded)
+	}
+	if b.votes[1].Log.End, b.votes[2].Log.End = 1<<20, 1<<20; b.rankCandidate(1, 0, 'A') != 2 {
+		t.Error("a preferred node that lags by 1 MiB does not rank last")
+	}
+}

@@ -14,20 +14,16 @@ import (
 
 type recorder struct {
 	bodies       [][]byte
-	boundCount   int
 	restartCount int
 }
 
 func (r *recorder) HandleMessage(message Message) error {
 	r.bodies = append(r.bodies, bytes.Clone(message.Body))
-	if message.IsBound {
-		r.boundCount++
-	}
 	return nil
 }
 
 func (r *recorder) HandleRestart(*Peer) { r.restartCount++ }
-func (r *recorder) HandleReady(*Peer)   {}
+func (r *recorder) HandleReturn(*Peer)  {}
 
 // pair is two links joined by a network with a delay of 1 ms.
 type pair struct {
@@ -44,10 +40,9 @@ type pair struct {
 func newPair(t *testing.T) *pair {
 	p := &pair{t: t, random: rand.New(rand.NewPCG(1, 2))}
 	for index := range p.links {
-		p.links[index] = New(topology.NodeID(index), &p.clock, &p.recorders[index], 0)
-		p.links[index].SetIncarnation(1)
+		p.links[index] = New(topology.NodeID(index), &p.clock, &p.recorders[index], 1)
 	}
-	p.links[0].GetPeer(1).Connect()
+	p.links[0].Send(p.links[0].GetPeer(1), wire.ClassCommit, []byte{byte(wire.TypePing)})
 	p.runFor(time.Second)
 	p.sentBytes = 0
 	return p
@@ -140,19 +135,15 @@ func TestMessageLargerThanASecondOfBudgetIsPaced(t *testing.T) {
 	p.expectOnly(body)
 }
 
-func TestMessageForAnEarlierIncarnationIsNotBound(t *testing.T) {
+func TestNewNonceIsReportedAsRestart(t *testing.T) {
 	p := newPair(t)
-	p.links[1].SetIncarnation(2)
-	p.send(wire.ClassAgreement, 10)
-	p.links[1].SendPong(p.links[1].GetPeer(0))
-	p.runFor(10 * time.Millisecond)
-	if p.recorders[1].boundCount != 0 || p.recorders[0].restartCount != 2 {
-		t.Fatalf("%d bound messages and %d restarts, expected 0 and 2", p.recorders[1].boundCount, p.recorders[0].restartCount)
+	p.links[1] = New(1, &p.clock, &p.recorders[1], 2)
+	for range 2 {
+		p.links[1].SendPong(p.links[1].GetPeer(0))
+		p.runFor(10 * time.Millisecond)
 	}
-	p.send(wire.ClassAgreement, 10)
-	p.runFor(10 * time.Millisecond)
-	if p.recorders[1].boundCount != 1 {
-		t.Errorf("%d bound messages after the restart was seen, expected 1", p.recorders[1].boundCount)
+	if p.recorders[0].restartCount != 1 {
+		t.Errorf("%d restarts, expected 1", p.recorders[0].restartCount)
 	}
 }
 
@@ -190,7 +181,7 @@ func FuzzReceive(f *testing.F) {
 		sender.Send(sender.GetPeer(1), wire.ClassCommit, message)
 		f.Add(bytes.Clone(sender.TakeDatagrams()[0].Payload))
 	}
-	f.Add(codec.AppendBytes(wire.Header{Sender: 1, Receiver: 1}.Append(nil), (&wire.Fragment{TotalSize: 1, RequestsAck: true, Data: []byte{byte(wire.TypePing)}}).Append(nil)))
+	f.Add(codec.AppendBytes(wire.Header{Nonce: 1}.Append(nil), (&wire.Fragment{TotalSize: 1, RequestsAck: true, Data: []byte{byte(wire.TypePing)}}).Append(nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		p := newPair(t)
 		_ = p.links[1].Receive(0, payload) // An error is a valid answer; the link must keep working.

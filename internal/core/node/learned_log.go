@@ -26,10 +26,12 @@ const (
 	maxLogStepBytes = 16 << 10
 	// maxSealBytes bounds what a handover waits for. With more, the strips stay open.
 	maxSealBytes = 256 << 10
-	// logInterval is how long learned cells wait at a tile that nobody writes, and how often strips are sealed.
-	logInterval = time.Second
+	// sealInterval is how often a tile that is written looks for strips to seal. One that is not waits for
+	// logInterval, and then spends a commit on that and on its learned cells.
+	sealInterval = 500 * time.Millisecond
+	logInterval  = 1500 * time.Millisecond
 	// A strip is sealed after sealIdleDuration without a learned cell, or sealFailureDuration without an answer.
-	sealIdleDuration    = 10 * time.Second
+	sealIdleDuration    = 30 * time.Second
 	sealFailureDuration = time.Second
 )
 
@@ -55,10 +57,10 @@ type stripLogging struct {
 
 type learnedLog struct {
 	// unlogged lists the cells with IsUnlogged.
-	unlogged      []*section.Cell
-	loggedAt      time.Duration
-	isHandingOver bool
-	logTimer      timer.Timer
+	unlogged           []*section.Cell
+	loggedAt, sealedAt time.Duration
+	isHandingOver      bool
+	logTimer           timer.Timer
 }
 
 func (t *ownedTile) startLearnedLog() {
@@ -79,7 +81,9 @@ func (t *ownedTile) markUnlogged(c *section.Cell) {
 
 // addLearnedCells runs when other records are about to leave.
 func (t *ownedTile) addLearnedCells() {
-	if len(t.unlogged) > 0 && !t.node.config.HasColdBackups && t.node.clock.Now-t.loggedAt >= minLogInterval {
+	if now := t.node.clock.Now; t.logTimer.IsArmed() && now-t.sealedAt >= sealInterval {
+		t.sealStrips()
+	} else if !t.node.config.HasColdBackups && now-t.loggedAt >= minLogInterval {
 		t.logLearnedCells(maxAddedBytes, false)
 	}
 }
@@ -128,7 +132,7 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 
 // sealStrips logs the learned cells, and seals the strips that should not stay open.
 func (t *ownedTile) sealStrips() {
-	if t.isClosing() {
+	if t.sealedAt = t.node.clock.Now; t.isClosing() {
 		t.logLearnedCells(maxSealBytes, true)
 	} else if !t.node.config.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
 		t.logLearnedCells(maxLogStepBytes, true)

@@ -20,7 +20,7 @@ type pendingRead struct {
 }
 
 func (c Consistency) accepts(position uint64) bool {
-	return c.AllowsStale || c.MinPosition != 0 && c.MinPosition <= position
+	return (c.AllowsStale || c.MinPosition != 0) && c.MinPosition <= position
 }
 
 // begin waits beyond timeout for the confirmation, unless the read may do without it.
@@ -66,9 +66,9 @@ func (r *pendingRead) checkAnswerable() error {
 // describeRound withdraws an agreement that cannot be reported, and gives an unsettled outcome the present cells.
 func (r *pendingRead) describeRound(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {
 	switch {
-	case !r.isConfirmed && (outcome.Version != 0 || outcome.Reason == agreement.ReasonTimeout):
+	case !r.isConfirmed:
 		*outcome = agreement.Outcome{Reason: agreement.ReasonOwnerUnconfirmed}
-	case outcome.Version != 0 && !outcome.View.IsReadable():
+	case outcome.Reason == agreement.ReasonOwnerUnconfirmed || outcome.Version != 0 && !outcome.View.IsReadable():
 		*outcome = agreement.Outcome{Reason: agreement.ReasonTimeout}
 	}
 	if outcome.Version == 0 {

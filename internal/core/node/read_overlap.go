@@ -30,7 +30,7 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 			request.Done(OverlapResult{describeUnconfirmed(overlap), n.listCells(overlap, &view)}, nil)
 		})
 	case request.AtVersion != 0:
-		n.readVersion(t.edges.Edges[overlap.Index], request)
+		t.readVersion(request)
 	default:
 		r := &overlapRead{request: request}
 		r.begin(t, request.Consistency, request.Timeout, r.finish)
@@ -50,15 +50,15 @@ func (r *overlapRead) finish() {
 	r.request.Done(OverlapResult{state, r.tile.node.listCells(edge.Overlap, &r.outcome.View)}, nil)
 }
 
-func (n *Node) readVersion(edge *agreement.Edge, request *ReadOverlapRequest) {
-	view, isFound := edge.FindVersion(request.AtVersion)
+func (t *ownedTile) readVersion(request *ReadOverlapRequest) {
+	view, isFound := t.edges.Edges[request.Overlap.Index].FindVersion(request.AtVersion)
 	if !isFound {
-		request.Done(OverlapResult{}, newRefusal(CodeNotFound, "overlap %q: version %d was not agreed in the last 5 s, or is no longer in memory",
-			request.Overlap.Name, request.AtVersion))
+		t.refuseIfConfirmed(newRefusal(CodeNotFound, "overlap %q: version %d was not agreed in the last 5 s, or is no longer in memory", request.Overlap.Name, request.AtVersion),
+			func(err error) { request.Done(OverlapResult{}, err) })
 		return
 	}
 	state := OverlapState{Overlap: request.Overlap, Status: StatusHistorical, Version: request.AtVersion}
-	request.Done(OverlapResult{state, n.listCells(request.Overlap, &view)}, nil)
+	request.Done(OverlapResult{state, t.node.listCells(request.Overlap, &view)}, nil)
 }
 
 func describeOutcome(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {

@@ -90,7 +90,7 @@ type OverlapResult struct {
 type Consistency struct {
 	// MinPosition, unless 0, accepts a state that includes the write with this WriteRequest.Position.
 	MinPosition uint64
-	// AllowsStale accepts any state.
+	// AllowsStale accepts any state that MinPosition does not rule out.
 	AllowsStale bool
 	// IsReplicaRead lets a node that is not the owner answer from its replica.
 	IsReplicaRead bool

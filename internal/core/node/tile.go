@@ -77,6 +77,17 @@ func (t *ownedTile) Deactivate() {
 // HandleExhaustion implements agreement.Owner.
 func (t *ownedTile) HandleExhaustion() { t.resignTimer.SetAfter(0) }
 
+// refuseIfConfirmed passes done a refusal that is true only of the tile's present owner: at a successor, the
+// precondition may hold or the version exist.
+func (t *ownedTile) refuseIfConfirmed(refusal *Error, done func(error)) {
+	t.Confirm(func(isConfirmed bool) {
+		if !isConfirmed {
+			refusal = t.newUnconfirmedError()
+		}
+		done(refusal)
+	})
+}
+
 // newUnconfirmedError refuses an answer that only the tile's present owner may give.
 func (t *ownedTile) newUnconfirmedError() *Error {
 	if !t.isActive {

@@ -70,13 +70,7 @@ func (t *ownedTile) write(request *WriteRequest) {
 		request.Done("", err)
 		return
 	}
-	// A deposed owner could fail a precondition that holds at its successor.
-	t.Confirm(func(isConfirmed bool) {
-		if !isConfirmed {
-			err = t.newUnconfirmedError()
-		}
-		request.Done("", err)
-	})
+	t.refuseIfConfirmed(err, func(err error) { request.Done("", err) })
 }
 
 func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {

@@ -44,8 +44,8 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	if f.summarize() != before {
 		o.isReviewDue = true
 	}
-	if f.isReliable() && f.received > o.primary.received && f.received > o.commitEnd {
-		o.primary = f
+	if f != o.primary && f.isBetterPrimary() {
+		o.setPrimary(f)
 	}
 	o.choosePrimary()
 	l.markDirty()

@@ -34,6 +34,8 @@ const (
 	// maxBatchesInFlight lets one batch of appends travel while the replica syncs another. Records that arrive
 	// beyond that share a datagram, whatever their tiles, so packets and fsyncs per write fall as the load rises.
 	maxBatchesInFlight = 2
+	// minProbeInterval lets the confirmations of a busy node share probes, and ride on its appends.
+	minProbeInterval = time.Millisecond
 	// A replica that no commit waits for gets its records after lazyDelay, or after busyLazyDelay once
 	// busyLazyCount tiles have some.
 	lazyDelay     = 800 * time.Millisecond
@@ -83,9 +85,12 @@ type contact struct {
 	// confirmingStamp is that of the grant which they have last seen.
 	confirmingStamp uint64
 	isDirty         bool
+	flushTimer      timer.Timer
 
 	// followers lists its replicas of the tiles that this node owns.
-	followers []*follower
+	// It is the primary of primaryCount of them.
+	followers    []*follower
+	primaryCount int
 	// batches holds the first stamp of each Flush whose appends are unanswered. blocked waits for room there.
 	batches         []uint64
 	batchFlushCount uint64
@@ -119,6 +124,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	h.Clock.Init(&c.probeTimer, c.handleProbeTimeout)
 	h.Clock.Init(&c.idleTimer, c.checkIdle)
 	h.Clock.Init(&c.batchTimer, func() { c.endBatches(math.MaxUint64) })
+	h.Clock.Init(&c.flushTimer, c.markDirty)
 	h.Clock.Init(&c.lazyTimer, c.sendLazyRecords)
 	// An earlier process of this node may have granted a lease until just before this one started.
 	c.grantedAt = h.startedAt
@@ -328,7 +334,12 @@ func (c *contact) markDirty() {
 // flush sends a probe for the confirmations that no append has served. One probe is in flight at a time.
 func (c *contact) flush() {
 	c.isDirty = false
-	if c.neededStamp >= c.requestStamp && c.neededStamp != 0 && c.probeStamp <= c.grant.Stamp {
+	switch readyAt := time.Duration(c.probeStamp) + minProbeInterval; {
+	case c.neededStamp < c.requestStamp || c.neededStamp == 0 || c.probeStamp > c.grant.Stamp:
+		c.flushTimer.Stop()
+	case c.host.Clock.Now < readyAt && c.primaryCount > 1:
+		c.flushTimer.Set(readyAt)
+	default:
 		c.sendProbe()
 	}
 }

@@ -98,7 +98,7 @@ func (o *Owner) updateFollowers() {
 		o.followers = append(o.followers, previous[index])
 	}
 	if !slices.Contains(o.followers, o.primary) {
-		o.primary = o.followers[0]
+		o.setPrimary(o.followers[0])
 	}
 }
 
@@ -197,11 +197,26 @@ func (f *follower) isReliable() bool {
 	return f.canCommit() && f.timeoutCount == 0 && f.missCount == 0
 }
 
+func (o *Owner) setPrimary(f *follower) {
+	if o.primary != nil {
+		o.primary.primaryCount--
+	}
+	o.primary = f
+	f.primaryCount++
+}
+
+// isBetterPrimary reports that f has overtaken the primary, or has caught up with it on the node that more tiles
+// use. The tiles of a node thereby return to one primary, and share its datagrams and fsyncs.
+func (f *follower) isBetterPrimary() bool {
+	o := f.owner
+	return f.isReliable() && (f.received > max(o.primary.received, o.commitEnd) || f.received >= o.primary.next && f.primaryCount >= o.primary.primaryCount)
+}
+
 // choosePrimary replaces a primary that is late or cannot commit.
 func (o *Owner) choosePrimary() {
 	for _, f := range o.followers {
 		if f.isReliable() && !o.primary.isReliable() || f.canCommit() && !o.primary.canCommit() {
-			o.primary = f
+			o.setPrimary(f)
 		}
 	}
 }

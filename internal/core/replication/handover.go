@@ -40,7 +40,7 @@ func (o *Owner) chooseSuccessor() (successor *follower) {
 		if f.canSucceed() && f.node == l.route.Node {
 			return f
 		}
-		if f.canSucceed() && (successor == nil || uint64(f.node.ID)^uint64(l.tile) > uint64(successor.node.ID)^uint64(l.tile)) {
+		if f.canSucceed() && (successor == nil || getSpreadScore(f.node.ID, l.tile) > getSpreadScore(successor.node.ID, l.tile)) {
 			successor = f
 		}
 	}

@@ -304,6 +304,7 @@ func (o *Owner) stop(cause error) {
 	for _, t := range []*timer.Timer{&o.commitTimer, &o.abortTimer, &o.hedgeTimer, &o.reviewTimer, &o.confirmTimer} {
 		t.Stop()
 	}
+	o.primary.primaryCount--
 	for _, f := range o.followers {
 		f.remove()
 	}

@@ -185,6 +185,11 @@ func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored
 	return members
 }
 
+// getSpreadScore orders nodes differently for each tile. It is below 2^61.
+func getSpreadScore(node topology.NodeID, tile cell.TileID) uint64 {
+	return (uint64(node) ^ uint64(tile)) % (1 << 61)
+}
+
 // maxCandidateLag is the part of the greatest log that a candidate may lack and still be as good as any. It
 // is about one fetch.
 const maxCandidateLag = 128 << 10
@@ -195,7 +200,7 @@ const maxCandidateLag = 128 << 10
 func (b *ballot) rankCandidate(tile cell.TileID, successor, preferred topology.NodeID) (rank int) {
 	greatest, header := b.findGreatest()
 	getScore := func(v *vote) uint64 {
-		score := (uint64(v.Node) ^ uint64(tile)) >> 3
+		score := getSpreadScore(v.Node, tile)
 		isNear := getCommonLength(&header, v.Log.Header.Epoch, v.Log.End)+maxCandidateLag >= greatest.Log.End
 		for bit, isSet := range []bool{v.Node == preferred, v.Node == successor, isNear} {
 			if isSet {

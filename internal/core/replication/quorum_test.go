@@ -133,7 +133,7 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 func TestCandidatesAgreeOnTheirOrder(t *testing.T) {
 	header := parseHeader(5, "A B C")
 	for tile := range cell.TileID(64) {
-		if first, second := makeBallot(header, "B C", 0).rankCandidate(tile<<3, 0, 'A'), makeBallot(header, "C B", 0).rankCandidate(tile<<3, 0, 'A'); first+second != 1 {
+		if first, second := makeBallot(header, "B C", 0).rankCandidate(tile, 0, 'A'), makeBallot(header, "C B", 0).rankCandidate(tile, 0, 'A'); first+second != 1 {
 			t.Fatalf("tile %d: ranks are %d and %d, expected 0 and 1 in either order", tile, first, second)
 		}
 	}

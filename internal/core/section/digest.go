@@ -13,7 +13,7 @@ func (c *Cell) computeDigest(register cell.Register) cell.Digest {
 		return cell.Digest{}
 	}
 	hash := xxh3.HashString128Seed(string(register), c.KeyHash)
-	return cell.Digest{hash.Hi, hash.Lo}
+	return cell.Digest{High: hash.Hi, Low: hash.Lo}
 }
 
 // ContinueAudit recomputes the digests of up to maxCellCount further cells, and returns how many it

@@ -1,30 +1,30 @@
 package wire
 
 import (
-	"errors"
-	"math"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// codec pairs a sample value with its encoder, whose output is the input of Decode.
-type codec struct {
+// encoding pairs a sample value with its encoder, whose output is the input of Decode.
+type encoding struct {
 	sample any
 	encode func(value any) []byte
 	decode func(input []byte) (any, error)
 }
 
-func newCodec[T any, P interface {
+func newEncoding[T any, P interface {
 	*T
 	Decode([]byte) error
-}](sample T, encode func(P) []byte) codec {
-	return codec{P(&sample), func(value any) []byte { return encode(value.(P)) }, func(input []byte) (any, error) {
+}](sample T, encode func(P) []byte) encoding {
+	return encoding{P(&sample), func(value any) []byte { return encode(value.(P)) }, func(input []byte) (any, error) {
 		value := P(new(T))
 		return value, value.Decode(input)
 	}}
@@ -34,32 +34,44 @@ func encodeBody[P interface{ Append([]byte) []byte }](message P) []byte {
 	return message.Append(nil)[1:]
 }
 
-func encodeEntry(entry *DiskEntry) []byte {
-	frame, _, _ := SplitFrame(entry.AppendFrame(nil))
+func encodeEntry(entry *stored.Entry) []byte {
+	frame, _, _ := codec.SplitFrame(entry.AppendFrame(nil))
 	return frame
 }
 
-func listCodecs() []codec {
-	epoch, retention, data := Epoch{Fence{3, 1 << 60}, 2}, Retention{10, 300}, []byte("data")
-	header := LogHeader{epoch, 7, 400, []topology.NodeID{5, 6}, []Ancestor{{Epoch{Fence{2, 9}, 0}, 350}}}
-	ranges := &Ranges{Depth: 2, Requests: []uint64{17}, Summaries: []RangeSummary{{Prefix: 18}}}
-	return []codec{
-		newCodec(Fragment{1, 5000, 4, true, data}, encodeBody),
-		newCodec(FragmentAck{1, FragmentWindow{3, [4]uint64{48, 0, 1, 0}}}, encodeBody),
-		newCodec(Query{epoch.Fence}, encodeBody),
-		newCodec(QueryReply{Fence{0, 4}, epoch.Fence, LogState{header, retention, 500}}, encodeBody),
-		newCodec(Fetch{epoch.Fence, epoch, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
-		newCodec(Append{true, false, header, 99, retention, 400, data}, encodeBody),
-		newCodec(AppendAck{false, true, true, epoch, 99, 404}, encodeBody),
-		newCodec(Exchange{Side{8, true}, true, false, true, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 900, 2.5, ranges, data}, encodeBody),
-		newCodec(Mismatch{Side{8, true}}, encodeBody),
-		newCodec(Broadcast{BroadcastID{1, 2, 3, 4}, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
-		newCodec(Record{7, "gateway", []Receipt{{1, "results"}}, data}, func(r *Record) []byte { return r.Append(nil) }),
-		newCodec(DiskEntry{Type: EntryInstall, Owner: 5, Header: header, Retention: retention, Offset: 20, Data: data}, encodeEntry),
+func listEncodings() []encoding {
+	epoch, retention, data := stored.Epoch{Number: 3, AbortCount: 2}, stored.Retention{Start: 10, SnapshotEnd: 300}, []byte("data")
+	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, 99, 2, 120 * time.Millisecond}
+	header := stored.Header{
+		Epoch: epoch, Tenure: 2, Generation: 7, Definition: 1 << 63, BaseLength: 400,
+		Members: []stored.Member{{Process: fence.Candidate, IsVoter: true, IsAwaited: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},
+	}
+	ranges, envelope := &Ranges{Depth: 2, Requests: []uint64{17}, Summaries: []RangeSummary{{Prefix: 18}}}, Envelope{Side{8, true}, 3, 4}
+	encodeRecord := func(r *stored.Record) []byte { return r.Append(nil) }
+	return []encoding{
+		newEncoding(Fragment{1, 5000, 4, true, data}, encodeBody),
+		newEncoding(FragmentAck{1, FragmentWindow{3, [4]uint64{48, 0, 1, 0}}}, encodeBody),
+		newEncoding(Probe{true, false, 99}, encodeBody),
+		newEncoding(ProbeReply{6, grant}, encodeBody),
+		newEncoding(Query{7, true, 1 << 62, 4, 5, Resignation{3, 6}}, encodeBody),
+		newEncoding(Answer{7, true, false, true, false, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 8, []topology.NodeID{5, 6}}, encodeBody),
+		newEncoding(Fetch{7, 9, 4, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
+		newEncoding(Append{7, true, false, true, header, 99, retention, 380, 400, data}, encodeBody),
+		newEncoding(AppendAck{7, false, true, true, false, true, epoch, 404, grant}, encodeBody),
+		newEncoding(Release{7, 3}, encodeBody),
+		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
+		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, data}, encodeBody),
+		newEncoding(Mismatch{envelope, true}, encodeBody),
+		newEncoding(Broadcast{BroadcastID{1, 2, 3, 4}, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
+		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),
+		newEncoding(stored.Record{Type: stored.RecordSeal, Strip: 9}, encodeRecord),
+		newEncoding(stored.Entry{Type: stored.EntryInstall, Tile: 5, Header: header, Retention: retention, Offset: 20, Data: data}, encodeEntry),
+		newEncoding(stored.Entry{Type: stored.EntryAppend, Tile: 5, Offset: 20, CommitEnd: 10, Data: data}, encodeEntry),
+		newEncoding(stored.Entry{Type: stored.EntryFence, Tile: 5, Fence: fence}, encodeEntry),
 	}
 }
 
-func checkRoundTrip(t *testing.T, c codec, expected any) {
+func checkRoundTrip(t *testing.T, c encoding, expected any) {
 	t.Helper()
 	actual, err := c.decode(c.encode(expected))
 	if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); err != nil || difference != "" {
@@ -68,47 +80,20 @@ func checkRoundTrip(t *testing.T, c codec, expected any) {
 }
 
 func TestEncodingsRoundTrip(t *testing.T) {
-	for _, c := range listCodecs() {
+	for _, c := range listEncodings() {
 		checkRoundTrip(t, c, c.sample)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	codecs := listCodecs()
-	for index, c := range codecs {
+	encodings := listEncodings()
+	for index, c := range encodings {
 		f.Add(uint8(index), c.encode(c.sample))
 	}
 	f.Fuzz(func(t *testing.T, index uint8, input []byte) {
-		c := codecs[int(index)%len(codecs)]
+		c := encodings[int(index)%len(encodings)]
 		if value, err := c.decode(input); err == nil {
 			checkRoundTrip(t, c, value)
-		}
-	})
-}
-
-func TestCellsThatTheTopologyLacksAreRejected(t *testing.T) {
-	side := sectiontest.NewSide(t, "west")
-	foreign, _ := cell.Register("").Write(99, 1, cell.NewInteger(1))
-	text, _ := cell.Register("").Write(side.Tile.ID, 1, cell.NewText("x"))
-	for name, register := range map[string]cell.Register{"origin outside the strip": foreign, "wrong type": text} {
-		if _, err := DecodeCells(nil, side.Store.Local, side.Tile, AppendCell(nil, side.GetCell("key"), register)); !errors.Is(err, ErrUndefined) {
-			t.Errorf("%s: error is %v, expected ErrUndefined", name, err)
-		}
-	}
-}
-
-func FuzzDecodeCells(f *testing.F) {
-	update := sectiontest.NewSide(f, "central").Write("key", 1)
-	f.Add(AppendCell(nil, update.Cell, update.Register))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		side := sectiontest.NewSide(t, "west")
-		updates, _ := DecodeCells(nil, side.Store.Local, side.Tile, input)
-		for _, update := range updates {
-			side.Store.Join(update)
-			side.Strip.AppendSiblings(nil, update.Cell.Field, update.Cell.Current().Register)
-		}
-		if _, err := side.Strip.ContinueAudit(math.MaxInt32); err != nil {
-			t.Error(err)
 		}
 	})
 }

@@ -35,3 +35,9 @@ The cluster ID and the generation are not enough: every `sheaf dev` is "dev", ge
 and tiles. A node does not know the other nodes' overlaps, so the page compares those itself.
 
 The browser tests run on a fake clock against a scripted cluster, so the 3 s limit is asserted exactly on a busy machine.
+
+## Owners
+
+With failover, a silent node no longer implies that its overlaps are unsettled, so the rule looks at tiles: a probe that finds a tile
+without an owner counts as a failure of its overlaps. A change of owner does not, or every handover would show as unsettled until the
+next survey. It brings that survey forward instead.

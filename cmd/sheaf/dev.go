@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -53,6 +54,26 @@ func newDevCommand() *cobra.Command {
 			defer stop()
 		}
 		return dev.Run(ctx, options, command.OutOrStdout())
+	}
+	command.AddCommand(
+		newMachineFaultCommand("kill", "Kill every node of one machine of a running 'sheaf dev', and keep it down"),
+		newMachineFaultCommand("start", "Start a machine that 'sheaf dev kill' has killed"),
+	)
+	return command
+}
+
+func newMachineFaultCommand(action, description string) *cobra.Command {
+	command := &cobra.Command{Use: action + " MACHINE", Short: description, Args: cobra.ExactArgs(1)}
+	address := command.Flags().String("dashboard-address", dev.DefaultDashboardAddress, "`address` of the dashboard of 'sheaf dev'")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if arguments[0] == "" {
+			return errors.New("MACHINE is empty, expected the name of a machine")
+		}
+		message, err := dev.SendFault(command.Context(), *address, credentialsDirectory, dev.Fault{Action: action, Machine: arguments[0]})
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), message)
+		}
+		return err
 	}
 	return command
 }

@@ -1,6 +1,6 @@
-// Calls to the node that served the page.
+// Calls to the node that served the page. It forwards reads to the owner of the tile.
 
-import { Code, ConnectError, createClient, type Client } from "@connectrpc/connect";
+import { Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { SheafService } from "./gen/sheaf/v1/sheaf_pb";
 
@@ -8,11 +8,7 @@ export function createHeaders(token: string): Record<string, string> {
   return token === "" ? {} : { Authorization: `Bearer ${token}` };
 }
 
-/** Returns a client of the page's own node, or of another node through the own node's forwarding. */
-export function createSheafClient(nodeName?: string): Client<typeof SheafService> {
-  const baseUrl = nodeName === undefined ? "/" : `/forward/${encodeURIComponent(nodeName)}`;
-  return createClient(SheafService, createConnectTransport({ baseUrl, useBinaryFormat: true }));
-}
+export const client = createClient(SheafService, createConnectTransport({ baseUrl: "/", useBinaryFormat: true }));
 
 /** A failed call, in a form that can cross a worker boundary. */
 export interface Failure {

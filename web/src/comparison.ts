@@ -13,7 +13,7 @@ export interface Row {
 }
 
 export function formatValue(value: Value | undefined): string {
-  return String(value?.kind.value ?? "deleted");
+  return Object.is(value?.kind.value, -0) ? "-0" : String(value?.kind.value ?? "deleted");
 }
 
 /** Tile coordinates differ by design, so the sides are compared in the overlap's coordinates. */

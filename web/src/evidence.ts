@@ -5,13 +5,14 @@
 // is dated by its request, and a failure by its arrival. An overlap is agreed if
 //
 //   1. a probe or survey was requested within maxProbeAgeMs, and a survey within its own maximum age, and
-//   2. the overlap's latest agreement is later than every failure of the overlap and of its two tiles.
+//   2. the overlap's latest agreement is later than every failure of the overlap, and than every probe
+//      that found one of its two tiles without an owner.
 //
 // Without 1 there is no state at all, and everything is unknown. Without 2 the overlap is unsettled.
 
 import type { Timing } from "./clock";
 import { UnsettledReason } from "./gen/sheaf/v1/sheaf_pb";
-import { NodeCondition, OverlapCondition, type ClusterState, type Graph, type Probe, type Survey } from "./model";
+import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph, type Probe, type Survey, type TileReport } from "./model";
 
 /** With the interval of the page's check, a frozen node shows within 3 s. */
 export const maxProbeAgeMs = 2500;
@@ -77,9 +78,21 @@ export class Evidence {
       return;
     }
     if (requestMs > this.probeRequestMs) [this.probe, this.probeRequestMs] = [probe, requestMs];
-    this.graph.tiles.forEach(({ nodeIndex }, tile) => {
-      const condition = probe.failingNodes.get(this.graph.nodes[nodeIndex].name)?.condition;
-      if (condition === NodeCondition.Unreachable || condition === NodeCondition.Recovering) this.tileFailedMs[tile] = responseMs;
+    this.describeTiles(probe).forEach(({ owner }, tile) => {
+      if (owner === undefined) this.tileFailedMs[tile] = responseMs;
+    });
+  }
+
+  private describeTiles({ owners, failingNodes, failingTiles }: Probe): TileReport[] {
+    const { tiles, nodes } = this.graph;
+    const nodeIndexes = new Map(nodes.map(({ name }, index) => [name, index]));
+    return tiles.map(({ name, nodeIndex }) => {
+      const ownerName = owners.get(name) ?? nodes[nodeIndex].name;
+      const owner = failingNodes.get(ownerName)?.condition === NodeCondition.Unreachable ? undefined : nodeIndexes.get(ownerName);
+      const { isReadOnly = false, detail = "" } = failingTiles.get(name) ?? {};
+      const isMoved = owner !== undefined && owner !== nodeIndex;
+      const servingCondition = isReadOnly ? TileCondition.ReadOnly : isMoved ? TileCondition.Moved : TileCondition.OnPreferredNode;
+      return { condition: owner === undefined ? TileCondition.Ownerless : servingCondition, owner, isMoved, detail };
     });
   }
 
@@ -121,6 +134,6 @@ export class Evidence {
       if (conditions[overlap] === OverlapCondition.Agreed) agreedCount++;
     });
     const nodes = graph.nodes.map(({ name }) => probe.failingNodes.get(name) ?? { condition: NodeCondition.Ready, detail: "" });
-    return { ...survey, probe, conditions, reasons, residuals, nodes, agreedCount, overlapCount: Math.max(probe.overlapCount, size) };
+    return { ...survey, probe, conditions, reasons, residuals, nodes, tiles: this.describeTiles(probe), agreedCount, overlapCount: Math.max(probe.overlapCount, size) };
   }
 }

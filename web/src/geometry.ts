@@ -24,6 +24,8 @@ export interface Curve {
 /** The sideways distance between the control points of parallel overlaps, as a share of their length. */
 const parallelSpread = 0.22;
 const hitTestSegmentCount = 6;
+/** The extent of a single tile, in the units of positions. */
+const minExtent = 0.01;
 
 export function locateTile({ positions }: Geometry, view: View, tile: number): Point {
   return { x: positions[2 * tile] * view.scale + view.offsetX, y: positions[2 * tile + 1] * view.scale + view.offsetY };
@@ -95,12 +97,19 @@ export function findOverlap(geometry: Geometry, view: View, point: Point, radius
   });
 }
 
+/** Returns the distance, in the units of positions, from tile to the rank-th nearest tile at another position. */
+export function measureNeighbourDistance({ positions }: Geometry, tile: number, rank: number): number {
+  const measureDistance = (_: unknown, other: number) => Math.hypot(positions[2 * other] - positions[2 * tile], positions[2 * other + 1] - positions[2 * tile + 1]);
+  const distances = Float32Array.from({ length: positions.length / 2 }, measureDistance).filter((distance) => distance > 0);
+  return distances.sort()[Math.min(rank, distances.length) - 1] ?? Infinity;
+}
+
 /** Returns the view that shows the given tiles in the middle of width by height pixels, padding apart from the edges. */
 export function fitView({ positions }: Geometry, tiles: number[], width: number, height: number, padding: number): View {
   const [left, right, top, bottom] = [0, 1].flatMap((axis) => {
     const coordinates = tiles.map((tile) => positions[2 * tile + axis]);
     return [Math.min(...coordinates), Math.max(...coordinates)];
   });
-  const scale = Math.max(1e-3, Math.min((width - 2 * padding) / (right - left || 1), (height - 2 * padding) / (bottom - top || 1)));
+  const scale = Math.max(1e-3, Math.min((width - 2 * padding) / (right - left || minExtent), (height - 2 * padding) / (bottom - top || minExtent)));
   return { scale, offsetX: (width - scale * (left + right)) / 2, offsetY: (height - scale * (top + bottom)) / 2 };
 }

@@ -1,18 +1,18 @@
 // Shows both sides of the selected overlap, each read from the node that owns it.
 
-import { createHeaders, createSheafClient, describeFailure } from "./api";
+import { client, createHeaders, describeFailure } from "./api";
 import { readClockMs, type Timing } from "./clock";
 import { compareSides, formatValue, type Row } from "./comparison";
 import { createElement, type Child } from "./dom";
 import { maxProbeAgeMs, type Observation } from "./evidence";
 import { formatCount, formatReason } from "./format";
 import { OverlapStatus, UnsettledReason, type Cell, type Conflict, type ReadOverlapResponse } from "./gen/sheaf/v1/sheaf_pb";
-import { OverlapCondition, type ClusterState } from "./model";
-
-export interface Side {
-  tile: string;
-  node: string;
-}
+import { selectPage } from "./list";
+import { OverlapCondition, type ClusterState, type Graph } from "./model";
+import { foldText } from "./search";
+import { formatFragment, getTitle, listOverlapTiles } from "./selection";
+import { renderText } from "./text";
+import { getToken } from "./token";
 
 /** A response, or the message of the error. */
 export type SideResult = ReadOverlapResponse | string;
@@ -24,16 +24,16 @@ export interface InspectionListener {
 }
 
 const refreshIntervalMs = 1000;
-/** These limits keep a refresh within a few frames. */
-const maxRowCount = 100;
-const maxConflictCount = 8;
-const maxValueLength = 200;
 
 /** Reads both sides until signal is aborted. A failure is reported at once, and an agreement when both sides have confirmed it. */
-export async function inspectOverlap(overlap: string, sides: Side[], getToken: () => string, listener: InspectionListener, signal: AbortSignal): Promise<void> {
-  const readSide = ({ tile, node }: Side, atVersion = 0n): Promise<SideResult> =>
-    createSheafClient(node)
-      .readOverlap({ tile, overlap, atVersion }, { headers: createHeaders(getToken()), timeoutMs: maxProbeAgeMs, signal })
+export async function inspectOverlap(graph: Graph, overlap: number, listener: InspectionListener, signal: AbortSignal): Promise<void> {
+  const sides = listOverlapTiles(graph, overlap).map((tile) => graph.tiles[tile].name);
+  const readSide = (tile: string, atVersion = 0n): Promise<SideResult> =>
+    client
+      .readOverlap(
+        { tile, overlap: graph.overlapNames[overlap], atVersion, allowStale: true, passive: true },
+        { headers: createHeaders(getToken()), timeoutMs: maxProbeAgeMs, signal },
+      )
       .catch((cause) => describeFailure(cause).message);
 
   async function readBothSides(): Promise<SideResult[]> {
@@ -70,33 +70,41 @@ function isAgreed(result: SideResult): result is ReadOverlapResponse & { version
   return typeof result !== "string" && (result.status === OverlapStatus.AGREED || result.status === OverlapStatus.HISTORICAL);
 }
 
-export function renderComparison(state: ClusterState | undefined, overlap: number, sides: Side[], results: SideResult[] | undefined): Child[] {
+/** Shows the rows whose key, field or strip contains filter. */
+export function renderComparison(graph: Graph, state: ClusterState | undefined, overlap: number, results: SideResult[] | undefined, filter: string): Child[] {
   if (state === undefined || results === undefined) return [createElement("p", "note", "Reading both sides…")];
   const rows = compareSides(results.map((result) => (typeof result === "string" ? undefined : result.cells)));
-  const headings = sides.map(({ tile, node }, index) =>
-    createElement("th", "", createElement("b", "", tile), createElement("small", "", `on ${node}`), ...renderStatus(state, overlap, results[index])),
-  );
-  const differenceCount = rows.filter((row) => row.differs).length;
+  const headings = listOverlapTiles(graph, overlap).map((index, side) => {
+    const [tile, { owner }] = [{ kind: "tile", index } as const, state.tiles[index]];
+    const link = createElement("a", "", renderText(getTitle(graph, tile)));
+    link.href = link.dataset.key = formatFragment(graph, tile);
+    return createElement("th", "", link, createElement("small", "", owner === undefined ? "no owner" : `on ${graph.nodes[owner].name}`), ...renderStatus(state, overlap, results[side]));
+  });
+  const folded = foldText(filter);
+  const isMatch = (text: string) => (folded === "" ? text.includes(filter) : foldText(text).includes(folded));
+  const matches = rows.filter(({ identity: { key, field, strip } }) => [key, field, strip].some(isMatch));
   const summary = [
     `${formatCount(rows.length)} keys`,
-    results.some((result) => typeof result === "string") ? "differences unknown" : `${formatCount(differenceCount)} differ`,
+    results.some((result) => typeof result === "string") ? "differences unknown" : `${formatCount(rows.filter((row) => row.differs).length)} differ`,
     `${formatCount(rows.filter((row) => row.hasConflict).length)} with conflicts`,
-    ...(rows.length > maxRowCount ? [`first ${maxRowCount} shown`] : []),
+    ...(filter === "" ? [] : [`${formatCount(matches.length)} match the filter`]),
   ];
+  const { items, pager } = selectPage("selection", matches);
   return [
     createElement("p", "note", summary.join(" · ")),
+    ...pager,
     createElement(
       "table",
       "sides",
       createElement("thead", "", createElement("tr", "", createElement("th", "", "Key"), ...headings)),
-      createElement("tbody", "", ...rows.slice(0, maxRowCount).map((row) => renderRow(row, results))),
+      createElement("tbody", "", ...items.map((row) => renderRow(row, results))),
     ),
   ];
 }
 
 /** A side is agreed only while the whole overlap is. */
 function renderStatus(state: ClusterState, overlap: number, result: SideResult): Child[] {
-  if (typeof result === "string") return [createElement("span", "badge unknown", "unknown"), createElement("small", "", result)];
+  if (typeof result === "string") return [createElement("span", "badge failure", "no answer"), createElement("small", "", result)];
   const { version, reason } = result;
   if (isAgreed(result) && state.conditions[overlap] === OverlapCondition.Agreed) {
     return [createElement("span", "badge agreed", "agreed"), createElement("small", "", `version ${version}`)];
@@ -108,29 +116,18 @@ function renderRow({ identity, cells, differs }: Row, results: SideResult[]): HT
   return createElement(
     "tr",
     differs ? "differs" : "",
-    createElement("th", "", `${differs ? "≠ " : ""}${identity.key}`, ...[identity.field, identity.strip].map(renderName)),
+    createElement("th", "", renderText(identity.key), createElement("small", "", identity.field), createElement("small", "", identity.strip)),
     ...cells.map((cell, side) => {
       if (cell === undefined) return createElement("td", "note", typeof results[side] === "string" ? "unknown" : "absent");
-      const omittedCount = cell.conflicts.length - maxConflictCount;
-      return createElement(
-        "td",
-        "",
-        renderSibling(cell, ""),
-        ...cell.conflicts.slice(0, maxConflictCount).map((conflict) => renderSibling(conflict, "conflict")),
-        omittedCount > 0 ? createElement("small", "", `${omittedCount} more conflicts`) : "",
-      );
+      return createElement("td", "", renderSibling(cell, ""), ...cell.conflicts.map((conflict) => renderSibling(conflict, "conflict")));
     }),
   );
 }
 
-/** A long name is cut off, so it also gets a tooltip. */
-function renderName(name: string): HTMLElement {
-  return Object.assign(createElement("small", "", name), { title: name });
-}
-
+/** Text is quoted, which shows an empty one and tells "deleted" from a deletion. */
 function renderSibling({ value, overlapValue, version }: Cell | Conflict, className: string): HTMLElement {
   const [text, overlapText] = [formatValue(value), formatValue(overlapValue)];
   const note = `${text === overlapText ? "" : `overlap ${overlapText} · `}from ${version?.origin ?? "unknown"}`;
-  const shownText = text.length > maxValueLength ? `${text.slice(0, maxValueLength)}…` : text;
-  return createElement("div", className, createElement("span", value === undefined ? "note" : "value", shownText), createElement("small", "", note));
+  const content = value?.kind.case === "text" ? ["“", renderText(text), "”"] : [text];
+  return createElement("div", className, createElement("span", value === undefined ? "note" : "value", ...content), createElement("small", "", note));
 }

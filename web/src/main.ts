@@ -1,80 +1,83 @@
 // Connects the poller, the map, the charts and the panels.
 
-import { Chart } from "./chart";
 import { readClockMs, type Timing } from "./clock";
-import { findElement, updateChildren } from "./dom";
+import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { Evidence } from "./evidence";
 import { FaultControls } from "./faults";
-import { formatAge, formatCount, formatNumber, formatPercent, formatSeconds } from "./format";
-import { inspectOverlap, renderComparison, type InspectionListener, type Side, type SideResult } from "./inspector";
-import { MapView, type Selection } from "./map";
+import { formatAge, formatCount } from "./format";
+import { addToHistory, clearHistory } from "./history";
+import { inspectOverlap, renderComparison, type InspectionListener, type SideResult } from "./inspector";
+import { listenToPagers, resetPage } from "./list";
+import { MapView } from "./map";
 import type { ClusterState, Graph, SurveyResult } from "./model";
-import { colours } from "./palette";
-import { describeSelection, getSelectionName, renderFailingNodes, renderSummary, renderTileOverlaps, renderWorstOverlaps } from "./panels";
+import { OwnerLog } from "./owner_log";
+import { Panels, renderSummary } from "./panels";
 import { Poller } from "./poller";
+import { SearchBox } from "./search_box";
+import { formatFragment, getTitle, listTiles, parseFragment, type Selection } from "./selection";
+import { escapeText, renderText } from "./text";
+import { TokenDialog } from "./token";
 
 const freshnessCheckIntervalMs = 100;
-const tokenStorageKey = "sheaf-token";
 
 let graph: Graph | undefined;
 let evidence: Evidence | undefined;
 /** Everything on the page is rendered from this. It is undefined while the page is stale. */
 let state: ClusterState | undefined;
+let ownerLog = new OwnerLog();
 let failureMessage = "";
+/** What the URL names, or undefined if the graph lacks it. */
 let selection: Selection | undefined;
 let inspection = new AbortController();
 let sideResults: SideResult[] | undefined;
 
-const getToken = () => sessionStorage.getItem(tokenStorageKey) ?? "";
-const poller = new Poller(getToken, {
+const createPanels = () => new Panels(graph!, state);
+const tokenDialog = new TokenDialog(() => poller.pollSoon());
+const poller = new Poller({
   onSurvey: handleSurvey,
   onProbe(probe, timing) {
     evidence?.addProbe(probe, timing);
     refreshState();
   },
-  onFailure({ message, needsToken }) {
+  onFailure({ message, needsToken }, token) {
     failureMessage = message;
-    if (needsToken) promptForToken();
+    if (needsToken) tokenDialog.handleRejection(token);
   },
 });
-const map = new MapView(setSelection, (target) => `${getSelectionName(graph!, target)}\n${describeSelection(graph!, state, target)}`);
-const faultControls = new FaultControls(getToken, () => poller.pollSoon());
-const tokenDialog = findElement<HTMLDialogElement>("token-dialog");
-
-function createChart(title: string, series: Record<string, string>, formatValue: (value: number) => string, minTop: number): Chart {
-  const entries = Object.entries(series).map(([label, colour]) => ({ label, colour }));
-  return new Chart(findElement("charts"), title, entries, formatValue, minTop);
-}
-
-const charts: [Chart, (state: ClusterState) => number[]][] = [
-  [createChart("Energy", { "sum of known residuals²": colours.warning }, formatNumber, 10), ({ metrics }) => [metrics.energy]],
-  [createChart("Overlaps not agreed", { unsettled: colours.warning }, formatNumber, 5), ({ agreedCount, overlapCount }) => [overlapCount - agreedCount]],
-  [
-    createChart("Budget use, busiest node", { gossip: colours.accent, agreement: colours.text }, formatPercent, 0.01),
-    ({ metrics }) => [metrics.gossipBudgetUse, metrics.agreementBudgetUse],
-  ],
-  [
-    createChart("Latency, p99", { write: colours.accent, read: colours.text }, formatSeconds, 0.01),
-    ({ metrics }) => [metrics.writeP99Seconds, metrics.readP99Seconds],
-  ],
-  [createChart("Throughput", { "writes/s": colours.accent }, formatNumber, 10), ({ metrics }) => [metrics.writesPerSecond]],
-];
+const map = new MapView(
+  (target) => navigateTo(target && formatFragment(graph!, target), false),
+  (target) => `${escapeText(getTitle(graph!, target))}\n${createPanels().describeSelection(target)}`,
+);
+const faultControls = new FaultControls(
+  () => poller.pollSoon(),
+  (token) => tokenDialog.handleRejection(token),
+);
+const searchBox = new SearchBox(
+  (match) => createPanels().renderEntry(match, true),
+  (match) => navigateTo(formatFragment(graph!, match), true),
+);
+const keyFilter = findElement<HTMLInputElement>("key-filter");
 
 function handleSurvey(result: SurveyResult, timing: Timing): void {
+  const previous = graph;
   graph = result.graph ?? graph!;
   if (evidence === undefined || result.isNewCluster) {
-    [evidence, state] = [new Evidence(graph, result.survey, timing), undefined];
-    for (const [chart] of charts) chart.clear();
-    map.clear();
-    setSelection(undefined);
-    renderCluster();
+    [evidence, state, ownerLog, selection] = [new Evidence(graph, result.survey, timing), undefined, new OwnerLog(), undefined];
+    const isNextGeneration = graph.clusterId === previous?.clusterId && graph.generation !== previous.generation;
+    clearHistory();
+    map.replaceGraph(graph, isNextGeneration);
+    applyFragment(!isNextGeneration);
   } else {
     evidence.graph = graph;
     evidence.addSurvey(result.survey, timing);
   }
   failureMessage = "";
   refreshState();
-  if (state !== undefined) for (const [chart, selectValues] of charts) chart.addSample(selectValues(state), poller.intervalMs);
+  if (state !== undefined) addToHistory(state, poller.intervalMs);
+  if (graph === previous) return;
+  renderCluster();
+  if (selection === undefined && location.hash !== "") applyFragment(true);
+  searchBox.setGraph(graph);
 }
 
 function refreshState(): void {
@@ -82,12 +85,14 @@ function refreshState(): void {
   state = evidence?.getState(nowMs);
   const age = formatAge(nowMs - (evidence?.surveyRequestMs ?? nowMs));
   document.body.classList.toggle("stale", state === undefined);
-  updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${age} ago · every ${formatAge(poller.intervalMs)}`]);
+  updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${age} ago`]);
   const banner = findElement("banner");
   banner.hidden = state !== undefined;
   const text = evidence === undefined ? "Waiting for the first survey." : `Stale: no overlap is known to be agreed. The last survey was requested ${age} ago.`;
   updateChildren(banner, [failureMessage === "" ? text : `${text} The request failed: ${failureMessage}`]);
-  if (state !== previous) renderCluster();
+  if (state === previous) return;
+  if (state !== undefined) ownerLog.addState(state);
+  renderCluster();
 }
 
 function renderCluster(): void {
@@ -95,37 +100,55 @@ function renderCluster(): void {
   document.title = `${graph.clusterId} · Sheafstore`;
   findElement("cluster").textContent = `${graph.clusterId} · generation ${graph.generation} · ${formatCount(graph.tiles.length)} tiles`;
   updateChildren(findElement("summary"), renderSummary(state));
-  updateChildren(findElement("worst-overlaps"), renderWorstOverlaps(graph, state));
-  updateChildren(findElement("failing-nodes"), renderFailingNodes(graph, state));
   map.setData(graph, state);
+  renderLists();
+}
+
+function renderLists(): void {
+  if (graph === undefined) return;
+  const panels = createPanels();
+  updateChildren(findElement("failing-nodes"), panels.renderFailingNodes());
+  updateChildren(findElement("failing-tiles"), panels.renderFailingTiles());
+  updateChildren(findElement("owner-changes"), panels.renderOwnerChanges(ownerLog.changes));
+  updateChildren(findElement("worst-overlaps"), panels.renderWorstOverlaps());
+  searchBox.renderMatches();
   renderSelection();
 }
 
 function renderSelection(): void {
-  findElement("selection").hidden = selection === undefined;
-  findElement("overview").hidden = selection !== undefined;
   if (graph === undefined) return;
-  const tile = selection?.kind === "overlap" ? graph.endpoints[2 * selection.index] : selection?.index;
-  faultControls.setTarget(graph.hasFaultControls, tile === undefined ? undefined : graph.tiles[tile].name);
-  if (selection === undefined) return;
-  findElement("selection-kind").textContent = selection.kind;
-  updateChildren(findElement("selection-name"), [getSelectionName(graph, selection)]);
-  updateChildren(findElement("selection-state"), [describeSelection(graph, state, selection)]);
-  const { kind, index } = selection;
-  const body = kind === "tile" ? renderTileOverlaps(graph, state, index) : renderComparison(state, index, listSides(graph, index), sideResults);
+  const hasFragment = location.hash !== "";
+  findElement("selection").hidden = !hasFragment;
+  findElement("overview").hidden = hasFragment;
+  keyFilter.hidden = selection?.kind !== "overlap";
+  const tile = selection && listTiles(graph, selection).at(0);
+  const node = selection?.kind === "node" ? selection.index : tile === undefined ? undefined : (state?.tiles[tile].owner ?? graph.tiles[tile].nodeIndex);
+  faultControls.setTarget({ tile: tile === undefined ? undefined : graph.tiles[tile].name, node: node === undefined ? undefined : graph.nodes[node].name });
+  const panels = createPanels();
+  let body: Child[] = [createElement("p", "note", "This cluster has nothing with the name in the URL.")];
+  if (selection?.kind === "overlap") body = renderComparison(graph, state, selection.index, sideResults, keyFilter.value);
+  else if (selection !== undefined) body = panels.renderMembers(selection);
+  updateChildren(findElement("selection-kind"), [selection?.kind ?? "Not found"]);
+  updateChildren(findElement("selection-name"), selection ? [renderText(getTitle(graph, selection))] : []);
+  updateChildren(findElement("selection-state"), selection ? [panels.describeSelection(selection)] : []);
   updateChildren(findElement("selection-body"), body);
 }
 
-function listSides({ tiles, nodes, endpoints }: Graph, overlap: number): Side[] {
-  return [0, 1].map((side) => tiles[endpoints[2 * overlap + side]]).map((tile) => ({ tile: tile.name, node: nodes[tile.nodeIndex].name }));
+function navigateTo(fragment: string | undefined, revealsSelection: boolean): void {
+  if ((fragment ?? "") !== location.hash) history.pushState(null, "", fragment ?? location.pathname + location.search);
+  searchBox.closeMatches();
+  applyFragment(revealsSelection);
 }
 
-function setSelection(target: Selection | undefined): void {
-  [selection, sideResults] = [target, undefined];
+function applyFragment(revealsSelection: boolean): void {
+  if (graph === undefined) return;
+  const target = parseFragment(graph, location.hash);
+  [selection, sideResults, keyFilter.value] = [target, undefined, ""];
   inspection.abort();
-  map.setSelection(target);
+  resetPage("selection");
+  map.setSelection(target, revealsSelection);
   renderSelection();
-  if (graph === undefined || target?.kind !== "overlap") return;
+  if (target?.kind !== "overlap") return;
   inspection = new AbortController();
   const listener: InspectionListener = {
     onObservation(observation, timing) {
@@ -137,54 +160,31 @@ function setSelection(target: Selection | undefined): void {
       renderSelection();
     },
   };
-  void inspectOverlap(graph.overlapNames[target.index], listSides(graph, target.index), getToken, listener, inspection.signal);
+  void inspectOverlap(graph, target.index, listener, inspection.signal);
 }
 
-function selectAndReveal(target: Selection): void {
-  setSelection(target);
-  map.revealSelection(target);
+/** Returns the focus to the list entry of the selection, or to the map if there is none. */
+function closeSelection(): void {
+  const fragment = location.hash;
+  navigateTo(undefined, false);
+  (document.querySelector<HTMLElement>(`#sidebar [data-key="${CSS.escape(fragment)}"]:not(#selection *)`) ?? findElement("map-overlay")).focus();
 }
 
-/** Prefers an exact name to a part of one, and a tile to an overlap. */
-function searchGraph({ tiles, overlapNames }: Graph, query: string): Selection | undefined {
-  for (const isMatch of [(name: string) => name === query, (name: string) => name.toLowerCase().includes(query.toLowerCase())]) {
-    const tile = tiles.findIndex(({ name }) => isMatch(name));
-    if (tile >= 0) return { kind: "tile", index: tile };
-    const overlap = overlapNames.findIndex(isMatch);
-    if (overlap >= 0) return { kind: "overlap", index: overlap };
-  }
-  return undefined;
-}
-
-function promptForToken(): void {
-  findElement("token-error").hidden = getToken() === "";
-  sessionStorage.removeItem(tokenStorageKey);
-  if (!tokenDialog.open) tokenDialog.showModal();
-}
-
-tokenDialog.onclose = () => {
-  const input = findElement<HTMLInputElement>("token");
-  sessionStorage.setItem(tokenStorageKey, input.value.trim());
-  input.value = "";
-  poller.pollSoon();
-};
-
-const searchInput = findElement<HTMLInputElement>("search");
-searchInput.oninput = () => searchInput.setCustomValidity("");
-findElement("search-form").onsubmit = (event) => {
+document.addEventListener("click", (event) => {
+  const link = (event.target as HTMLElement).closest("a");
+  if (link === null || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
-  const target = graph && searchGraph(graph, searchInput.value.trim());
-  if (target !== undefined) return selectAndReveal(target);
-  searchInput.setCustomValidity("No tile or overlap has this in its name.");
-  searchInput.reportValidity();
+  navigateTo(link.hash, true);
+  findElement("selection-name").focus();
+});
+findElement("selection-close").onclick = closeSelection;
+findElement("selection").onkeydown = (event) => void (event.key === "Escape" && event.target !== keyFilter && closeSelection());
+keyFilter.oninput = () => {
+  resetPage("selection");
+  renderSelection();
 };
-
-findElement("sidebar").onclick = (event) => {
-  const { kind, index } = (event.target as HTMLElement).closest<HTMLElement>(".entry")?.dataset ?? {};
-  if (kind === "tile" || kind === "overlap") selectAndReveal({ kind, index: Number(index) });
-};
-findElement("selection-close").onclick = () => setSelection(undefined);
-
-setInterval(refreshState, freshnessCheckIntervalMs);
+listenToPagers(renderLists);
+addEventListener("hashchange", () => applyFragment(true));
 document.addEventListener("visibilitychange", refreshState);
+setInterval(refreshState, freshnessCheckIntervalMs);
 poller.pollSoon();

@@ -2,22 +2,25 @@
 // animation of gossip.
 
 import { findElement } from "./dom";
-import { findOverlap, findTile, fitView, interpolateCurve, locateOverlap, locateTile, traceCurve, type Point, type View } from "./geometry";
+import { findOverlap, findTile, fitView, interpolateCurve, locateOverlap, locateTile, measureNeighbourDistance, traceCurve, type Point, type View } from "./geometry";
 import { OverlapCondition, type ClusterState, type Graph } from "./model";
 import { colours, getOverlapColour } from "./palette";
 import type { RasterRequest } from "./raster.worker";
-
-export interface Selection {
-  kind: "tile" | "overlap";
-  index: number;
-}
+import { getTitle, listTiles, type Selection } from "./selection";
+import { escapeText } from "./text";
 
 /** Only the busiest overlaps are animated, which bounds the cost of a frame. */
 const maxPulseCount = 250;
 /** Each survey exchanges a few messages on an overlap itself; those are not worth animating. */
 const minPulseMessageRate = 3;
-const hitRadius = 7;
-const clickTolerance = 4;
+const mouseHitRadius = 7;
+const touchHitRadius = 16;
+const clickTolerance = 6;
+/** A selection is zoomed until the neighbour of this rank lies labelSpacing pixels away, which leaves room for their labels. */
+const labelledNeighbourRank = 4;
+const labelSpacing = 100;
+/** A selection of more tiles than this is marked and not labelled. */
+const maxSelectionLabelCount = 2;
 const maxZoomFactor = 2000;
 const keyboardPanPixels = 60;
 
@@ -33,6 +36,8 @@ export class MapView {
   /** undefined while the page is stale: every overlap is then drawn as unknown. */
   private state?: ClusterState;
   private selection?: Selection;
+  private selectedTiles: number[] = [];
+  private tileTitles: string[] = [];
   private hovered?: Selection;
   private hoverPoint?: Point;
   private pulses: number[] = [];
@@ -72,26 +77,31 @@ export class MapView {
     this.setHover(this.hoverPoint);
   }
 
-  /** Removes the picture of a cluster that another has replaced. */
-  clear(): void {
-    this.isFitted = true;
+  /** Removes the picture of the previous cluster or generation. */
+  replaceGraph(graph: Graph, keepsView: boolean): void {
     this.base.getContext("bitmaprenderer")!.transferFromImageBitmap(null);
+    this.tileTitles = graph.tiles.map((_, index) => escapeText(getTitle(graph, { kind: "tile", index })));
+    [this.selection, this.selectedTiles] = [undefined, []];
+    this.isFitted ||= !keepsView;
+    this.setData(graph, undefined);
   }
 
-  setSelection(selection: Selection | undefined): void {
-    this.selection = selection;
-    this.requestFrame();
+  setSelection(selection: Selection | undefined, revealsSelection: boolean): void {
+    [this.selection, this.selectedTiles] = [selection, selection === undefined ? [] : listTiles(this.graph!, selection)];
+    if (revealsSelection && this.selectedTiles.length > 0) this.revealTiles(this.graph!, this.selectedTiles);
+    else this.setView(this.view, this.isFitted);
   }
 
-  /** Moves a selection to the centre, zoomed in far enough to tell its tiles from their neighbours. */
-  revealSelection(selection: Selection): void {
-    if (this.graph === undefined) return;
-    const tiles = selection.kind === "tile" ? [selection.index] : [...this.graph.endpoints.subarray(2 * selection.index, 2 * selection.index + 2)];
-    const scale = this.fittedScale * Math.sqrt(this.graph.tiles.length / 60);
-    if (scale <= this.fittedScale) return this.fitAll();
+  /** Moves tiles to the centre and zooms in until labels are legible. It never zooms out. */
+  private revealTiles(graph: Graph, tiles: number[]): void {
     const { width, height } = this.size;
-    this.view = fitView(this.graph, tiles, width, height, Math.min(width, height) / 4);
-    this.zoomAtCentre(Math.min(1, scale / this.view.scale));
+    const fitTiles = (subset: number[]) => fitView(graph, subset, width, height, Math.min(width, height) / 5);
+    const legibleScale = labelSpacing / measureNeighbourDistance(graph, tiles[0], labelledNeighbourRank);
+    const fitted = fitTiles(tiles);
+    const scale = Math.max(this.view.scale, Math.min(legibleScale, fitted.scale));
+    if (this.isFitted && scale === this.view.scale) return this.fitAll();
+    this.view = scale <= fitted.scale ? fitted : fitTiles([tiles[0]]);
+    this.zoomAtCentre(scale / this.view.scale);
   }
 
   private fitAll(): void {
@@ -122,11 +132,12 @@ export class MapView {
   }
 
   private resizeCanvas(): void {
+    const previous = this.size;
     this.size = { width: this.container.clientWidth, height: this.container.clientHeight };
     this.overlay.width = this.size.width * devicePixelRatio;
     this.overlay.height = this.size.height * devicePixelRatio;
     if (this.isFitted) this.fitAll();
-    else this.setView(this.view);
+    else this.panBy((this.size.width - previous.width) / 2, (this.size.height - previous.height) / 2);
   }
 
   /** At most one request is in flight; changes meanwhile are merged into the next. */
@@ -138,8 +149,8 @@ export class MapView {
     const zeros = new Float32Array(graph.overlapNames.length);
     this.worker.postMessage({
       geometry: { positions: graph.positions, endpoints: graph.endpoints, parallelIndexes: graph.parallelIndexes },
-      tileNames: graph.tiles.map((tile) => tile.name),
-      tileConditions: state && Uint8Array.from(graph.tiles, (tile) => state.nodes[tile.nodeIndex].condition),
+      tileNames: this.tileTitles.map((title, tile) => (this.labelledTiles.includes(tile) ? "" : title)),
+      tileConditions: state && Uint8Array.from(state.tiles, (tile) => tile.condition),
       conditions: state?.conditions ?? new Uint8Array(zeros.length).fill(OverlapCondition.Unknown),
       residuals: state?.residuals ?? zeros,
       messageRates: state?.messageRates ?? zeros,
@@ -180,22 +191,9 @@ export class MapView {
     const context = this.overlay.getContext("2d")!;
     context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
     context.clearRect(0, 0, this.size.width, this.size.height);
-    for (const selection of [this.hovered, this.selection]) {
-      if (selection === undefined) continue;
-      context.beginPath();
-      context.strokeStyle = colours.accent;
-      context.globalAlpha = selection === this.selection ? 0.55 : 0.3;
-      context.lineCap = "round";
-      context.lineWidth = selection.kind === "tile" ? 4 : 10;
-      if (selection.kind === "tile") {
-        const { x, y } = locateTile(graph, view, selection.index);
-        context.arc(x, y, 11, 0, 2 * Math.PI);
-      } else {
-        traceCurve(context, locateOverlap(graph, view, selection.index));
-      }
-      context.stroke();
-    }
-    context.globalAlpha = 1;
+    if (this.hovered !== undefined) this.drawHighlight(context, graph, this.hovered, this.hovered.kind === "tile" ? [this.hovered.index] : [], 0.3);
+    if (this.selection !== undefined) this.drawHighlight(context, graph, this.selection, this.selectedTiles, 0.55);
+    this.drawSelectionLabels(context, graph);
     if (state === undefined || this.pulses.length === 0 || this.reducedMotion.matches) return;
     for (const overlap of this.pulses) {
       // Speeds are whole multiples, so that a small change of rate does not make a pulse jump.
@@ -210,7 +208,36 @@ export class MapView {
     this.requestFrame();
   }
 
-  private findSelection(point: Point): Selection | undefined {
+  private drawHighlight(context: CanvasRenderingContext2D, graph: Graph, { kind, index }: Selection, tiles: number[], alpha: number): void {
+    Object.assign(context, { strokeStyle: colours.accent, globalAlpha: alpha, lineCap: "round", lineWidth: kind === "overlap" ? 10 : 4 });
+    context.beginPath();
+    if (kind === "overlap") traceCurve(context, locateOverlap(graph, this.view, index));
+    const radius = tiles.length > maxSelectionLabelCount ? 7 : 11;
+    for (const tile of kind === "overlap" ? [] : tiles) {
+      const { x, y } = locateTile(graph, this.view, tile);
+      context.moveTo(x + radius, y);
+      context.arc(x, y, radius, 0, 2 * Math.PI);
+    }
+    context.stroke();
+    context.globalAlpha = 1;
+  }
+
+  private get labelledTiles(): number[] {
+    return this.selectedTiles.length > maxSelectionLabelCount ? [] : this.selectedTiles;
+  }
+
+  /** The upper tile is labelled above and the lower one below, so that two labels never collide. */
+  private drawSelectionLabels(context: CanvasRenderingContext2D, graph: Graph): void {
+    Object.assign(context, { font: "600 13px system-ui, sans-serif", textAlign: "center", lineJoin: "round", lineWidth: 6, strokeStyle: colours.background, fillStyle: colours.text });
+    const labels = this.labelledTiles.map((tile) => ({ title: this.tileTitles[tile], ...locateTile(graph, this.view, tile) }));
+    for (const [index, { title, x, y }] of labels.sort((left, right) => left.y - right.y).entries()) {
+      const baseline = y + (index === 0 ? -18 : 27);
+      context.strokeText(title, x, baseline);
+      context.fillText(title, x, baseline);
+    }
+  }
+
+  private findSelection(point: Point, hitRadius = mouseHitRadius): Selection | undefined {
     if (this.graph === undefined) return undefined;
     const tile = findTile(this.graph, this.view, point, hitRadius);
     if (tile !== undefined) return { kind: "tile", index: tile };
@@ -232,30 +259,38 @@ export class MapView {
 
   private listenToPointer(): void {
     const locateEvent = (event: MouseEvent) => ({ x: event.offsetX, y: event.offsetY });
-    let drag: { last: Point; distance: number } | undefined;
+    const pointers = new Map<number, Point>();
+    let dragDistance = 0;
     this.overlay.onpointerdown = (event) => {
       this.overlay.setPointerCapture(event.pointerId);
-      drag = { last: locateEvent(event), distance: 0 };
+      pointers.set(event.pointerId, locateEvent(event));
+      dragDistance = pointers.size === 1 ? 0 : Infinity;
       this.setHover(undefined);
     };
     this.overlay.onpointermove = (event) => {
-      const point = locateEvent(event);
-      if (drag === undefined) return this.setHover(point);
-      const [dx, dy] = [point.x - drag.last.x, point.y - drag.last.y];
-      drag = { last: point, distance: drag.distance + Math.hypot(dx, dy) };
-      if (drag.distance > clickTolerance) this.panBy(dx, dy);
+      const [point, last] = [locateEvent(event), pointers.get(event.pointerId)];
+      if (last === undefined) return this.setHover(point);
+      pointers.set(event.pointerId, point);
+      const [dx, dy] = [point.x - last.x, point.y - last.y];
+      dragDistance += Math.hypot(dx, dy);
+      if (dragDistance > clickTolerance) this.panBy(dx / pointers.size, dy / pointers.size);
+      const other = [...pointers.values()].find((candidate) => candidate !== point);
+      if (other === undefined) return;
+      const measureSpan = ({ x, y }: Point) => Math.max(1, Math.hypot(x - other.x, y - other.y));
+      this.zoomAt({ x: (point.x + other.x) / 2, y: (point.y + other.y) / 2 }, measureSpan(point) / measureSpan(last));
     };
     this.overlay.onpointerup = (event) => {
-      if (drag !== undefined && drag.distance <= clickTolerance) this.onSelect(this.findSelection(locateEvent(event)));
-      drag = undefined;
+      if (!pointers.delete(event.pointerId) || dragDistance > clickTolerance) return;
+      this.onSelect(this.findSelection(locateEvent(event), event.pointerType === "touch" ? touchHitRadius : mouseHitRadius));
     };
-    this.overlay.onpointercancel = () => (drag = undefined);
+    this.overlay.onpointercancel = (event) => pointers.delete(event.pointerId);
     this.overlay.onpointerleave = () => this.setHover(undefined);
     this.overlay.onwheel = (event) => {
       event.preventDefault();
       this.setHover(undefined);
       const pixels = event.deltaY * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : 16);
-      this.zoomAt(locateEvent(event), Math.exp(-pixels / 400));
+      // A pinch on a touchpad arrives as small wheel events with ctrlKey.
+      this.zoomAt(locateEvent(event), Math.exp(-pixels / (event.ctrlKey ? 100 : 400)));
     };
   }
 

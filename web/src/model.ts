@@ -17,6 +17,14 @@ export enum NodeCondition {
   ReadOnly,
 }
 
+/** The worst comes first. */
+export enum TileCondition {
+  Ownerless,
+  ReadOnly,
+  Moved,
+  OnPreferredNode,
+}
+
 /** Tile positions and overlap endpoints: all that drawing and hit testing need. */
 export interface Geometry {
   /** x and y of each tile, y pointing down. */
@@ -32,11 +40,12 @@ export interface Graph extends Geometry {
   clusterId: string;
   generation: bigint;
   topologyDigest: bigint;
-  tiles: { name: string; nodeIndex: number }[];
+  /** nodeIndex is the preferred node. */
+  tiles: { name: string; nodeIndex: number; replicas: string[]; labels: Record<string, string> }[];
   nodes: { name: string; machine: string }[];
   overlapNames: string[];
-  /** The page was served by `sheaf dev`. */
-  hasFaultControls: boolean;
+  /** The strips that overlaps carry. */
+  strips: { name: string; overlaps: number[] }[];
 }
 
 export interface NodeReport {
@@ -44,7 +53,15 @@ export interface NodeReport {
   detail: string;
 }
 
-/** What one cluster status said about the nodes. */
+export interface TileReport {
+  condition: TileCondition;
+  /** A node index; undefined if no node that answered owns the tile. */
+  owner: number | undefined;
+  isMoved: boolean;
+  detail: string;
+}
+
+/** What one cluster status said about the nodes and tiles. */
 export interface Probe {
   topologyDigest: bigint;
   overlapCount: number;
@@ -52,7 +69,12 @@ export interface Probe {
   isRedundancyRestored: boolean;
   /** By name, the nodes that are not ready. */
   failingNodes: Map<string, NodeReport>;
-  /** Differs between two probes if a node's condition or redundancy does. */
+  failingTiles: Map<string, { isReadOnly: boolean; detail: string }>;
+  /** By tile, the owners that are not the preferred node; "" is no owner. */
+  owners: Map<string, string>;
+  failoverCount: number;
+  handoverCount: number;
+  /** Differs between two probes if an owner, or a node's condition or redundancy, does. */
   signature: string;
 }
 
@@ -73,6 +95,8 @@ export interface Survey {
 export interface ClusterState extends Survey {
   /** Parallel to Graph.nodes. */
   nodes: NodeReport[];
+  /** Parallel to Graph.tiles. */
+  tiles: TileReport[];
   overlapCount: number;
   agreedCount: number;
 }
@@ -83,7 +107,7 @@ export interface SurveyRequest {
 }
 
 export interface SurveyResult {
-  /** Set only if it differs from the last one. Unless isNewCluster is set, it only appends overlaps. */
+  /** Set only if it differs from the last one. Unless isNewCluster is set, it only appends overlaps and strips. */
   graph: Graph | undefined;
   isNewCluster: boolean;
   survey: Survey;

@@ -1,108 +1,156 @@
-// The header and the lists next to the map. A state is undefined while the page is stale.
+// The header and the lists next to the map. The state is undefined while the page is stale.
 
 import { createElement, type Child } from "./dom";
 import { formatCount, formatNumber, formatReason } from "./format";
-import type { Selection } from "./map";
-import { NodeCondition, OverlapCondition, type ClusterState, type Graph } from "./model";
+import { renderList } from "./list";
+import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph } from "./model";
+import type { OwnerChange } from "./owner_log";
+import { formatFragment, getName, getTitle, type Selection } from "./selection";
+import { escapeText, renderText } from "./text";
 
-/** A list shows at most this many entries and counts the rest. */
-const maxListLength = 40;
-const overlapConditionNames = ["unknown", "agreed", "unsettled"];
-const nodeConditionNames = ["unreachable", "ready", "recovering", "read-only"];
-const nodeBadgeClasses = ["failure", "neutral", "unsettled", "unsettled"];
+/** The text and the CSS class of a badge. */
+type Badge = readonly [string, string];
+
+const unknownBadge: Badge = ["unknown", "unknown"];
+const overlapBadges: Badge[] = [unknownBadge, ["agreed", "agreed"], ["unsettled", "unsettled"]];
+const nodeBadges: Badge[] = [["unreachable", "failure"], ["ready", ""], ["recovering", "unsettled"], ["read-only", "unsettled"]];
+const tileBadges: Badge[] = [["no owner", "failure"], ["read-only", "unsettled"], ["moved", "moved"], ["on preferred node", ""]];
+
+const renderNote = (text: string) => [createElement("p", "note", text)];
+const joinParts = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join(" · ");
+const formatAmount = (count: number, noun: string) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 export function renderSummary(state: ClusterState | undefined): Child[] {
-  const renderFigure = (className: string, value: string, label: string) =>
-    createElement("div", `figure ${className}`, createElement("b", "", value), label);
+  const renderFigure = (className: string, value: string, label: string) => createElement("div", `figure ${className}`, createElement("b", "", value), label);
+  const renderCount = (className: string, count: number, label: string) => renderFigure(count > 0 ? className : "", formatCount(count), label);
   if (state === undefined) return [renderFigure("unknown", "–", "state unknown")];
-  const unsettledCount = state.overlapCount - state.agreedCount;
-  const readyCount = state.nodes.filter((node) => node.condition === NodeCondition.Ready).length;
+  const { agreedCount, overlapCount, nodes, tiles, probe } = state;
+  const readyCount = nodes.filter((node) => node.condition === NodeCondition.Ready).length;
   return [
-    renderFigure(state.agreedCount > 0 ? "agreed" : "", formatCount(state.agreedCount), `of ${formatCount(state.overlapCount)} overlaps agreed`),
-    renderFigure(unsettledCount > 0 ? "unsettled" : "", formatCount(unsettledCount), "unsettled"),
-    renderFigure(readyCount < state.nodes.length ? "failure" : "", `${formatCount(readyCount)}/${formatCount(state.nodes.length)}`, "nodes ready"),
-    renderFigure(state.probe.isRedundancyRestored ? "" : "unsettled", state.probe.isRedundancyRestored ? "Full" : "Reduced", "redundancy"),
+    renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed`),
+    renderCount("unsettled", overlapCount - agreedCount, "unsettled"),
+    renderFigure(readyCount < nodes.length ? "failure" : "", `${formatCount(readyCount)}/${formatCount(nodes.length)}`, "nodes ready"),
+    renderFigure(probe.isRedundancyRestored ? "" : "unsettled", probe.isRedundancyRestored ? "Full" : "Reduced", "redundancy"),
+    renderCount("failure", tiles.filter((tile) => tile.owner === undefined).length, "without owner"),
+    renderCount("moved", tiles.filter((tile) => tile.isMoved).length, "moved"),
+    Object.assign(renderCount("", probe.failoverCount, "failovers"), {
+      title: `Tiles taken over by the nodes that answered, since each started. Besides these, ${formatAmount(probe.handoverCount, "handover")}.`,
+    }),
   ];
 }
 
-function describeOverlap(state: ClusterState | undefined, overlap: number): string {
-  if (state === undefined) return "no current survey";
-  const residual = state.residuals[overlap];
-  return [
-    ...(state.conditions[overlap] === OverlapCondition.Agreed ? [] : [formatReason(state.reasons[overlap])]),
-    `residual ${Number.isNaN(residual) ? "unknown" : formatNumber(residual)}`,
-    ...(Number.isNaN(state.messageRates[overlap]) ? [] : [formatNumber(state.messageRates[overlap], " messages/s")]),
-  ].join(" · ");
-}
+/** Renders what one state says about the parts of one graph. */
+export class Panels {
+  constructor(
+    private readonly graph: Graph,
+    private readonly state: ClusterState | undefined,
+  ) {}
 
-function describeTile(graph: Graph, state: ClusterState | undefined, tile: number): string {
-  const { nodeIndex } = graph.tiles[tile];
-  const node = state?.nodes[nodeIndex];
-  const conditionName = node === undefined ? "state unknown" : nodeConditionNames[node.condition];
-  return [`node ${graph.nodes[nodeIndex].name}`, `machine ${graph.nodes[nodeIndex].machine}`, conditionName, node?.detail].filter(Boolean).join(" · ");
-}
+  describeSelection(selection: Selection): string {
+    return joinParts(this.getBadge(selection)[0], this.describeDetails(selection));
+  }
 
-function getConditionName(state: ClusterState | undefined, overlap: number): string {
-  return overlapConditionNames[state?.conditions[overlap] ?? OverlapCondition.Unknown];
-}
+  /** main.ts handles a click on the link. */
+  renderEntry(selection: Selection, showsKind = false): HTMLElement {
+    const [text, className] = this.getBadge(selection);
+    const entry = createElement(
+      "a",
+      "entry",
+      createElement("span", "name", showsKind ? createElement("span", "kind", selection.kind) : "", renderText(getTitle(this.graph, selection))),
+      text === "" ? "" : createElement("span", `badge ${className}`, text),
+      createElement("small", "", this.describeDetails(selection)),
+    );
+    entry.href = entry.dataset.key = formatFragment(this.graph, selection);
+    return entry;
+  }
 
-export function getSelectionName(graph: Graph, { kind, index }: Selection): string {
-  return kind === "tile" ? graph.tiles[index].name : graph.overlapNames[index];
-}
+  renderFailingNodes(): Child[] {
+    const nodes = this.state?.nodes.flatMap(({ condition }, index) => (condition === NodeCondition.Ready ? [] : [index]));
+    return nodes === undefined ? renderNote("Unknown.") : this.renderEntries("failing nodes", "node", nodes, "Every node answered and is ready.");
+  }
 
-export function describeSelection(graph: Graph, state: ClusterState | undefined, { kind, index }: Selection): string {
-  return kind === "tile" ? describeTile(graph, state, index) : `${getConditionName(state, index)} · ${describeOverlap(state, index)}`;
-}
+  renderFailingTiles(): Child[] {
+    const tiles = this.state?.tiles.flatMap(({ condition }, index) => (condition === TileCondition.OnPreferredNode ? [] : [index]));
+    return tiles === undefined ? renderNote("Unknown.") : this.renderTiles("failing tiles", tiles, "Every tile is on its preferred node and writable.");
+  }
 
-/** main.ts selects what the data attributes name when the entry is clicked. */
-function renderEntry(selection: Selection | undefined, name: string, badge: Child, note: string): HTMLElement {
-  const entry = createElement("button", "entry", createElement("span", "name", name), badge, createElement("small", "", note));
-  if (selection === undefined) entry.disabled = true;
-  else Object.assign(entry.dataset, selection);
-  return entry;
-}
+  renderWorstOverlaps(): Child[] {
+    const { graph, state } = this;
+    if (state === undefined) return renderNote("Unknown.");
+    const overlaps = [...state.conditions.keys()].filter((overlap) => state.conditions[overlap] !== OverlapCondition.Agreed || state.residuals[overlap] > 0);
+    const missingCount = state.overlapCount - graph.overlapNames.length;
+    return this.renderOverlaps("worst overlaps", overlaps, missingCount > 0 ? `No node has reported ${formatAmount(missingCount, "overlap")}.` : "Every overlap is agreed.");
+  }
 
-function renderList(indexes: number[], emptyText: string, renderItem: (index: number) => HTMLElement): Child[] {
-  if (indexes.length === 0) return [createElement("p", "note", emptyText)];
-  const omittedCount = indexes.length - maxListLength;
-  const entries = indexes.slice(0, maxListLength).map(renderItem);
-  return omittedCount > 0 ? [...entries, createElement("p", "note", `and ${formatCount(omittedCount)} more`)] : entries;
-}
+  renderOwnerChanges(changes: OwnerChange[]): Child[] {
+    const { graph } = this;
+    return renderList("owner changes", changes, "None since this page was opened.", ({ time, from, to, tiles }) => {
+      const subject = tiles.length === 1 ? escapeText(getTitle(graph, { kind: "tile", index: tiles[0] })) : formatAmount(tiles.length, "tile");
+      return createElement("p", "", createElement("time", "note", time.toLocaleTimeString("en-GB")), ` ${subject} from ${graph.nodes[from].name} to ${graph.nodes[to].name}`);
+    });
+  }
 
-function renderOverlapList(graph: Graph, state: ClusterState | undefined, overlaps: number[], emptyText: string): Child[] {
-  return renderList(overlaps, emptyText, (index) => {
-    const condition = getConditionName(state, index);
-    return renderEntry({ kind: "overlap", index }, graph.overlapNames[index], createElement("span", `badge ${condition}`, condition), describeOverlap(state, index));
-  });
-}
+  /** Lists the overlaps of a tile or a strip, or the tiles of a node. */
+  renderMembers({ kind, index }: Selection): Child[] {
+    const { graph, state } = this;
+    if (kind === "strip") return this.renderOverlaps("selection", [...graph.strips[index].overlaps], "");
+    if (kind === "node") {
+      const tiles = [...graph.tiles.keys()].filter((tile) => graph.tiles[tile].nodeIndex === index || state?.tiles[tile].owner === index);
+      return this.renderTiles("selection", tiles, "This node owns no tile, and no tile prefers it.");
+    }
+    const { labels, replicas } = graph.tiles[index];
+    const properties = [...Object.entries(labels).filter(([name]) => name !== "name").sort(), ["replicas", replicas.join(", ")]];
+    const overlaps = [...graph.overlapNames.keys()].filter((overlap) => graph.endpoints[2 * overlap] === index || graph.endpoints[2 * overlap + 1] === index);
+    return [
+      createElement("dl", "", ...properties.flatMap(([name, value]) => [createElement("dt", "note", renderText(name)), createElement("dd", "", renderText(value))])),
+      ...this.renderOverlaps("selection", overlaps, "No overlap of this tile has been reported."),
+    ];
+  }
 
-/** Orders overlaps as unsettled before agreed, and then by falling residual. */
-function sortWorstFirst(state: ClusterState | undefined, overlaps: number[]): number[] {
-  if (state === undefined) return overlaps;
-  return overlaps.sort((left, right) => state.conditions[right] - state.conditions[left] || (state.residuals[right] || 0) - (state.residuals[left] || 0));
-}
+  private renderEntries(listName: string, kind: Selection["kind"], indexes: number[], emptyText: string): Child[] {
+    return renderList(listName, indexes, emptyText, (index) => this.renderEntry({ kind, index }));
+  }
 
-export function renderWorstOverlaps(graph: Graph, state: ClusterState | undefined): Child[] {
-  if (state === undefined) return [createElement("p", "note", "Unknown.")];
-  const overlaps = [...state.conditions.keys()].filter((overlap) => state.conditions[overlap] !== OverlapCondition.Agreed || state.residuals[overlap] > 0);
-  const missingCount = state.overlapCount - graph.overlapNames.length;
-  const emptyText = missingCount > 0 ? `${formatCount(missingCount)} overlaps have not been reported.` : "Every overlap was agreed at the last survey.";
-  return renderOverlapList(graph, state, sortWorstFirst(state, overlaps), emptyText);
-}
+  /** Orders overlaps as unsettled before agreed, and then by falling residual. */
+  private renderOverlaps(listName: string, overlaps: number[], emptyText: string): Child[] {
+    const { state } = this;
+    if (state !== undefined) overlaps.sort((left, right) => state.conditions[right] - state.conditions[left] || (state.residuals[right] || 0) - (state.residuals[left] || 0));
+    return this.renderEntries(listName, "overlap", overlaps, emptyText);
+  }
 
-export function renderTileOverlaps(graph: Graph, state: ClusterState | undefined, tile: number): Child[] {
-  const overlaps = [...graph.overlapNames.keys()].filter((overlap) => graph.endpoints[2 * overlap] === tile || graph.endpoints[2 * overlap + 1] === tile);
-  return renderOverlapList(graph, state, sortWorstFirst(state, overlaps), "No overlap of this tile has been reported.");
-}
+  private renderTiles(listName: string, tiles: number[], emptyText: string): Child[] {
+    const { state } = this;
+    if (state !== undefined) tiles.sort((left, right) => state.tiles[left].condition - state.tiles[right].condition);
+    return this.renderEntries(listName, "tile", tiles, emptyText);
+  }
 
-export function renderFailingNodes(graph: Graph, state: ClusterState | undefined): Child[] {
-  if (state === undefined) return [createElement("p", "note", "Unknown.")];
-  const nodes = [...state.nodes.keys()].filter((node) => state.nodes[node].condition !== NodeCondition.Ready);
-  return renderList(nodes, "Every node answered and is ready.", (node) => {
-    const { condition, detail } = state.nodes[node];
-    const tile = graph.tiles.findIndex(({ nodeIndex }) => nodeIndex === node);
-    const badge = createElement("span", `badge ${nodeBadgeClasses[condition]}`, nodeConditionNames[condition]);
-    const note = [`machine ${graph.nodes[node].machine}`, detail].filter(Boolean).join(" · ");
-    return renderEntry(tile < 0 ? undefined : { kind: "tile", index: tile }, graph.nodes[node].name, badge, note);
-  });
+  private getBadge({ kind, index }: Selection): Badge {
+    const { state } = this;
+    if (kind === "strip") return ["", ""];
+    if (state === undefined) return unknownBadge;
+    if (kind === "overlap") return overlapBadges[state.conditions[index]];
+    return kind === "tile" ? tileBadges[state.tiles[index].condition] : nodeBadges[state.nodes[index].condition];
+  }
+
+  private describeDetails(selection: Selection): string {
+    const { graph, state } = this;
+    const { kind, index } = selection;
+    if (kind === "strip") return formatAmount(graph.strips[index].overlaps.length, "overlap");
+    if (kind === "node") return joinParts(`machine ${graph.nodes[index].machine}`, state?.nodes[index].detail);
+    if (kind === "tile") {
+      const [{ name, nodeIndex }, { owner, detail } = { owner: undefined, detail: "" }] = [graph.tiles[index], state?.tiles[index]];
+      return joinParts(
+        getTitle(graph, selection) !== getName(graph, selection) && name,
+        owner !== undefined && `owner ${graph.nodes[owner].name} on machine ${graph.nodes[owner].machine}`,
+        owner !== nodeIndex && `prefers ${graph.nodes[nodeIndex].name}`,
+        detail,
+      );
+    }
+    if (state === undefined) return "no current survey";
+    return joinParts(
+      state.conditions[index] !== OverlapCondition.Agreed && formatReason(state.reasons[index]),
+      `residual ${Number.isNaN(state.residuals[index]) ? "unknown" : formatNumber(state.residuals[index])}`,
+      !Number.isNaN(state.messageRates[index]) && formatNumber(state.messageRates[index], " messages/s"),
+    );
+  }
 }

@@ -1,10 +1,11 @@
 // Decides when to probe the nodes and when to survey the overlaps. A hidden page does neither.
 
-import { createHeaders, createSheafClient, describeFailure, type Failure } from "./api";
+import { client, createHeaders, describeFailure, type Failure } from "./api";
 import { readClockMs, type Timing } from "./clock";
 import { computeMaxSurveyAgeMs, computeSurveyIntervalMs, maxProbeAgeMs } from "./evidence";
 import type { Probe, SurveyRequest, SurveyResult } from "./model";
 import { createProbe } from "./probe";
+import { getToken } from "./token";
 
 const probeIntervalMs = 1000;
 /** A change brings the next survey forward, which multiplies the cost of surveys by at most this factor. */
@@ -13,12 +14,12 @@ const maxSurveySpeedup = 4;
 export interface PollListener {
   onProbe(probe: Probe, timing: Timing): void;
   onSurvey(result: SurveyResult, timing: Timing): void;
-  onFailure(failure: Failure): void;
+  /** token is the one that the failed request had. */
+  onFailure(failure: Failure, token: string): void;
 }
 
 export class Poller {
   intervalMs = probeIntervalMs;
-  private readonly client = createSheafClient();
   private readonly worker = new Worker("status.worker.js", { type: "module" });
   private probe?: Probe;
   private surveyRequestMs = -Infinity;
@@ -26,18 +27,16 @@ export class Poller {
   private hasChanged = false;
   private needsToken = false;
   private surveyTimer = 0;
+  private surveyToken = "";
 
-  constructor(
-    private readonly getToken: () => string,
-    private readonly listener: PollListener,
-  ) {
+  constructor(private readonly listener: PollListener) {
     this.worker.onmessage = ({ data: result }: MessageEvent<SurveyResult | Failure>) => {
       this.isSurveyInFlight = false;
       if ("survey" in result) {
         listener.onSurvey(result, { requestMs: this.surveyRequestMs, responseMs: readClockMs() });
       } else {
         this.hasChanged = true;
-        this.handleFailure(result);
+        this.handleFailure(result, this.surveyToken);
       }
       this.scheduleSurvey();
     };
@@ -53,13 +52,13 @@ export class Poller {
 
   private async probeNodes(): Promise<void> {
     if (document.hidden || this.needsToken) return;
-    const [requestMs, token] = [readClockMs(), this.getToken()];
+    const [requestMs, token] = [readClockMs(), getToken()];
     let probe: Probe;
     try {
-      probe = createProbe(await this.client.getClusterStatus({ passive: true, nodesOnly: true }, { headers: createHeaders(token), timeoutMs: maxProbeAgeMs }));
+      probe = createProbe(await client.getClusterStatus({ passive: true, nodesOnly: true }, { headers: createHeaders(token), timeoutMs: maxProbeAgeMs }));
     } catch (cause) {
       this.hasChanged = true;
-      if (token === this.getToken()) this.handleFailure(describeFailure(cause));
+      this.handleFailure(describeFailure(cause), token);
       return;
     }
     this.hasChanged ||= this.probe !== undefined && probe.signature !== this.probe.signature;
@@ -68,9 +67,10 @@ export class Poller {
     this.scheduleSurvey();
   }
 
-  private handleFailure(failure: Failure): void {
+  private handleFailure(failure: Failure, token: string): void {
+    if (token !== getToken()) return;
     this.needsToken = failure.needsToken;
-    this.listener.onFailure(failure);
+    this.listener.onFailure(failure, token);
   }
 
   private scheduleSurvey(): void {
@@ -80,8 +80,8 @@ export class Poller {
     const intervalMs = this.hasChanged ? Math.max(probeIntervalMs, this.intervalMs / maxSurveySpeedup) : this.intervalMs;
     this.surveyTimer = window.setTimeout(
       () => {
-        [this.surveyRequestMs, this.isSurveyInFlight, this.hasChanged] = [readClockMs(), true, false];
-        this.worker.postMessage({ token: this.getToken(), timeoutMs: Math.ceil(computeMaxSurveyAgeMs(probe)) } satisfies SurveyRequest);
+        [this.surveyRequestMs, this.isSurveyInFlight, this.hasChanged, this.surveyToken] = [readClockMs(), true, false, getToken()];
+        this.worker.postMessage({ token: this.surveyToken, timeoutMs: Math.ceil(computeMaxSurveyAgeMs(probe)) } satisfies SurveyRequest);
       },
       Math.max(0, this.surveyRequestMs + intervalMs - readClockMs()),
     );

@@ -1,17 +1,30 @@
-// Reduces a cluster status to the state of the nodes.
+// Reduces a cluster status to the state of the nodes and the owners of the tiles.
 
 import { NodeState, type GetClusterStatusResponse } from "./gen/sheaf/v1/sheaf_pb";
 import { NodeCondition, type Probe } from "./model";
 
 export function createProbe(status: GetClusterStatusResponse): Probe {
   const { topologyDigest, overlapCount, nodeCount, redundancyRestored } = status;
+  const owners: Probe["owners"] = new Map(status.movedTiles.map(({ tile, node }) => [tile, node]));
+  for (const tile of status.ownerlessTiles) owners.set(tile, "");
   const failingNodes: Probe["failingNodes"] = new Map();
+  const failingTiles: Probe["failingTiles"] = new Map();
   for (const name of status.unreachableNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: "" });
-  for (const { node, state, detail } of status.nodes) {
+  for (const { node, state, detail, tiles } of status.nodes) {
     if (state !== NodeState.READY) failingNodes.set(node, { condition: state === NodeState.READ_ONLY ? NodeCondition.ReadOnly : NodeCondition.Recovering, detail });
+    // The report of a tile's owner replaces those of its backups, and that of a deposed owner does not.
+    for (const { tile, owned, writable, detail } of tiles) {
+      const isOwner = owned && (owners.get(tile) ?? node) === node;
+      if (isOwner || !failingTiles.has(tile)) failingTiles.set(tile, { isReadOnly: isOwner && !writable, detail });
+    }
   }
-  const conditions = [...failingNodes].map(([name, { condition }]) => [name, condition]);
-  const reducedNodes = status.nodes.filter((node) => !node.redundancyRestored).map(({ node }) => node);
-  const signature = JSON.stringify([`${topologyDigest}`, conditions, reducedNodes]);
-  return { topologyDigest, overlapCount, nodeCount, isRedundancyRestored: redundancyRestored, failingNodes, signature };
+  const [failoverCount, handoverCount] = [Number(status.failoverCount), Number(status.handoverCount)];
+  const signature = JSON.stringify([
+    `${topologyDigest}`,
+    [...failingNodes].map(([name, { condition }]) => [name, condition]),
+    status.nodes.filter((node) => !node.redundancyRestored).map(({ node }) => node),
+    [...owners].sort(),
+    failoverCount,
+  ]);
+  return { topologyDigest, overlapCount, nodeCount, isRedundancyRestored: redundancyRestored, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
 }

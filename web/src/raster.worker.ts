@@ -2,13 +2,14 @@
 // here while the page moves and scales the previous bitmap.
 
 import { isCurveNear, locateOverlap, locateTile, traceCurve, type Curve, type View } from "./geometry";
-import { NodeCondition, OverlapCondition, type Geometry, type Survey } from "./model";
+import { OverlapCondition, TileCondition, type Geometry, type Survey } from "./model";
 import { colours, getOverlapColour } from "./palette";
 
 export interface RasterRequest extends Pick<Survey, "conditions" | "residuals" | "messageRates"> {
   geometry: Geometry;
+  /** Empty for a tile that the overlay labels. */
   tileNames: string[];
-  /** A NodeCondition for each tile; undefined if unknown. */
+  /** A TileCondition for each tile; undefined if unknown. */
   tileConditions: Uint8Array | undefined;
   view: View;
   width: number;
@@ -18,7 +19,7 @@ export interface RasterRequest extends Pick<Survey, "conditions" | "residuals" |
 
 /** With more tiles than this in view, labels would hide the map. */
 const maxLabelCount = 120;
-/** With more tiles than this in view, only those whose node is not ready get a marker. */
+/** With more tiles than this in view, only those that are not on their preferred node get a marker. */
 const maxReadyMarkerCount = 1200;
 /** Line width grows with each power of four of the message rate, up to this many steps. */
 const maxRateLevel = 4;
@@ -42,7 +43,7 @@ function drawOverlaps(context: Context, request: RasterRequest): void {
       // The first overlap of a pair of tiles is stronger, so that a lone corridor stays visible.
       const restingAlpha = request.geometry.parallelIndexes[overlap] === 0 ? 0.5 : 0.5 * sparseness;
       context.globalAlpha = isAgreed ? Math.min(1, restingAlpha + 0.14 * rateLevel) : 0.95;
-      context.lineWidth = Math.max(1 / request.pixelRatio, sparseness * (1 + 0.6 * rateLevel)) + (condition === OverlapCondition.Unsettled ? 1.5 : 0);
+      context.lineWidth = Math.max(1 / request.pixelRatio, sparseness * (1.5 + 0.5 * rateLevel)) + (condition === OverlapCondition.Unsettled ? 1.5 : 0);
       context.beginPath();
       traceCurve(context, curve);
       context.stroke();
@@ -58,18 +59,27 @@ function drawTiles(context: Context, request: RasterRequest): void {
     .filter(({ x, y }) => x >= 0 && x <= request.width && y >= 0 && y <= request.height);
   const radius = Math.min(5.5, Math.max(1.3, 45 / Math.sqrt(visibleTiles.length)));
   for (const { x, y, condition } of visibleTiles) {
-    if (condition === NodeCondition.Ready && visibleTiles.length > maxReadyMarkerCount) continue;
+    if (condition === TileCondition.OnPreferredNode && visibleTiles.length > maxReadyMarkerCount) continue;
     context.beginPath();
     context.lineWidth = Math.max(1, radius / 2.5);
     context.fillStyle = colours.background;
-    if (condition === NodeCondition.Unreachable) {
+    if (condition === TileCondition.Ownerless) {
       const arm = radius + 1;
       context.strokeStyle = colours.failure;
       for (const direction of [-1, 1]) {
         context.moveTo(x - arm, y - direction * arm);
         context.lineTo(x + arm, y + direction * arm);
       }
-    } else if (condition === NodeCondition.Ready || condition === undefined) {
+    } else if (condition === TileCondition.Moved) {
+      const arm = radius + 1.5;
+      context.fillStyle = colours.accent;
+      context.strokeStyle = colours.background;
+      for (const [dx, dy] of [[0, -arm], [arm, 0], [0, arm], [-arm, 0]]) context.lineTo(x + dx, y + dy);
+      context.closePath();
+      context.stroke();
+      context.fill();
+      continue;
+    } else if (condition === TileCondition.OnPreferredNode || condition === undefined) {
       context.strokeStyle = condition === undefined ? colours.unknown : radius > 3 ? colours.text : colours.label;
       context.arc(x, y, radius, 0, 2 * Math.PI);
     } else {
@@ -79,7 +89,7 @@ function drawTiles(context: Context, request: RasterRequest): void {
     context.fill();
     context.stroke();
   }
-  if (visibleTiles.length <= maxLabelCount) drawLabels(context, visibleTiles, radius);
+  if (visibleTiles.length <= maxLabelCount) drawLabels(context, visibleTiles.filter(({ name }) => name !== ""), radius);
 }
 
 /** Skips a label that would cover an earlier one. */

@@ -1,21 +1,20 @@
 // Surveys the cluster once for each message. Decoding 40,000 overlaps takes many frames, so it runs here.
 
-import { createHeaders, createSheafClient, describeFailure } from "./api";
+import { client, createHeaders, describeFailure } from "./api";
 import type { SurveyRequest, SurveyResult } from "./model";
 import { Surveyor } from "./surveyor";
 
-const client = createSheafClient();
 let surveyor: Surveyor | undefined;
 
 async function surveyCluster({ token, timeoutMs }: SurveyRequest): Promise<SurveyResult> {
   const options = { headers: createHeaders(token), timeoutMs };
-  const status = await client.getClusterStatus({ passive: true, includeOverlaps: true, includeNodes: true }, options);
+  const includeStrips = surveyor?.needsStrips ?? true;
+  const status = await client.getClusterStatus({ passive: true, includeOverlaps: true, includeNodes: true, includeStrips }, options);
   const timeMs = performance.now();
   if (surveyor === undefined || !surveyor.isSameCluster(status)) {
-    let hasFaultControls = false;
-    const topology = await client.getTopology({}, { ...options, onHeader: (headers) => (hasFaultControls = headers.has("Sheaf-Dev")) });
+    const topology = await client.getTopology({}, options);
     if (topology.topologyDigest !== status.topologyDigest) throw new Error("the topology changed during the survey");
-    surveyor = new Surveyor(topology, hasFaultControls);
+    surveyor = new Surveyor(topology);
   }
   return surveyor.addStatus(status, timeMs);
 }

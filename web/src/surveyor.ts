@@ -14,14 +14,19 @@ export class Surveyor {
   private readonly tileIndexes: Map<string, number>;
   private readonly overlapIndexes = new Map<string, number>();
   private readonly endpoints: number[] = [];
-  private graphOverlapCount = -1;
+  private readonly stripOverlaps = new Map<string, number[]>();
+  private readonly overlapsWithoutStrips = new Set<number>();
+  private positions?: Float32Array;
+  private isGraphCurrent = false;
   private previous?: { status: GetClusterStatusResponse; timeMs: number; messageCounts: Float64Array };
 
-  constructor(
-    private readonly topology: GetTopologyResponse,
-    private readonly hasFaultControls: boolean,
-  ) {
+  constructor(private readonly topology: GetTopologyResponse) {
     this.tileIndexes = new Map(topology.tiles.map((tile, index) => [tile.name, index]));
+  }
+
+  /** The names of the strips would double a survey, so they are requested only for new overlaps. */
+  get needsStrips(): boolean {
+    return this.overlapsWithoutStrips.size > 0;
   }
 
   /** The digest covers only the number of overlaps, so their names and tiles are compared here. */
@@ -62,15 +67,25 @@ export class Surveyor {
     }
     const isNewCluster = this.previous === undefined;
     this.previous = { status, timeMs, messageCounts };
-    return { graph: size === this.graphOverlapCount ? undefined : this.buildGraph(), isNewCluster, survey };
+    return { graph: this.isGraphCurrent ? undefined : this.buildGraph(), isNewCluster, survey };
   }
 
-  private registerOverlap(overlap: OverlapState): void {
-    if (this.overlapIndexes.has(overlap.overlap)) return;
-    const endpoints = overlap.tiles.flatMap((tile) => this.tileIndexes.get(tile) ?? []);
-    if (endpoints.length !== 2) return; // A node of a later generation reported it.
-    this.overlapIndexes.set(overlap.overlap, this.overlapIndexes.size);
-    this.endpoints.push(...endpoints);
+  private registerOverlap({ overlap, tiles, strips }: OverlapState): void {
+    const index = this.overlapIndexes.get(overlap) ?? this.overlapIndexes.size;
+    if (index === this.overlapIndexes.size) {
+      const endpoints = tiles.flatMap((tile) => this.tileIndexes.get(tile) ?? []);
+      if (endpoints.length !== 2) return; // A node of a later generation reported it.
+      this.overlapIndexes.set(overlap, index);
+      this.endpoints.push(...endpoints);
+      this.overlapsWithoutStrips.add(index);
+      [this.positions, this.isGraphCurrent] = [undefined, false];
+    }
+    if (strips.length === 0 || !this.overlapsWithoutStrips.delete(index)) return;
+    for (const strip of strips) {
+      if (!this.stripOverlaps.has(strip)) this.stripOverlaps.set(strip, []);
+      this.stripOverlaps.get(strip)!.push(index);
+    }
+    this.isGraphCurrent = false;
   }
 
   private buildGraph(): Graph {
@@ -78,18 +93,19 @@ export class Surveyor {
     const endpoints = Uint32Array.from(this.endpoints);
     const nodeIndexes = new Map(nodes.map((node, index) => [node.name, index]));
     const pairCounts = new Map<number, number>();
-    this.graphOverlapCount = this.overlapIndexes.size;
+    this.positions ??= computePositions(tiles.map((tile) => tile.location), endpoints);
+    this.isGraphCurrent = true;
     return {
       clusterId,
       generation,
       topologyDigest,
-      hasFaultControls: this.hasFaultControls,
-      tiles: tiles.map((tile) => ({ name: tile.name, nodeIndex: nodeIndexes.get(tile.node) ?? 0 })),
+      tiles: tiles.map(({ name, node, replicas, labels }) => ({ name, replicas, labels, nodeIndex: nodeIndexes.get(node) ?? 0 })),
       nodes: nodes.map(({ name, machine }) => ({ name, machine })),
       overlapNames: [...this.overlapIndexes.keys()],
       endpoints,
-      positions: computePositions(tiles.map((tile) => tile.location), endpoints),
-      parallelIndexes: Uint16Array.from({ length: this.graphOverlapCount }, (_, overlap) => {
+      strips: Array.from(this.stripOverlaps, ([name, overlaps]) => ({ name, overlaps })),
+      positions: this.positions,
+      parallelIndexes: Uint16Array.from({ length: this.overlapIndexes.size }, (_, overlap) => {
         const [first, second] = endpoints.subarray(2 * overlap);
         const pair = Math.min(first, second) * tiles.length + Math.max(first, second);
         const count = pairCounts.get(pair) ?? 0;

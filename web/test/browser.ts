@@ -16,7 +16,7 @@ page.on("console", (message) => /Content.Security.Policy/i.test(message.text()) 
 page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" || problems.push(request.url()));
 
 const waitForText = (selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor();
-const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*3\/3nodes readyFull/);
+const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*3\/3nodes readyFullredundancy0without owner0moved/);
 const putValue = (...words: string[]) => execFileSync(SHEAF_PATH, ["put", ...words, "--address", API_ADDRESS]);
 
 const waitForAgreedPixels = (isExpected: boolean) => waitUntil(`the map has agreed pixels: ${isExpected}`, async () => (await hasAgreedPixel(page)) === isExpected);
@@ -40,25 +40,43 @@ test("an overlap shows both sides in their own coordinates, and text stays text"
   await waitForText(".sides thead", /agreed.*agreed/);
 });
 
-test("a cut shows the difference, and healing removes it", async () => {
-  putValue("central", "west-tunnel", "note", "signal", "before");
-  await waitForText(".sides tr", /signal.*before.*before/);
-  await page.click("text=Cut off district");
-  await waitForText("#fault-message", "Cut off the district around west: n0");
-  putValue("central", "west-tunnel", "note", "signal", "after");
-  await waitForText(".sides .differs", /signal.*before.*after/);
-  assert.equal(await page.locator(".sides .badge.agreed").count(), 0);
-  await waitForText("#summary", /^1of 2/);
-  await page.click("button[value=heal]");
-  await waitUntilAgreed();
-  await waitForText(".sides tr:not(.differs)", /signal.*after.*after/);
+test("the page's own reads stay out of the latency chart", async () => {
+  const response = await page.request.post(`https://${API_ADDRESS}/sheaf.v1.SheafService/GetClusterStatus`, { headers: { Authorization: `Bearer ${SHEAF_TOKEN}` }, data: {} });
+  assert.equal(Math.max(...(await response.json()).readLatency.counts.map(Number)), 0);
 });
 
-test("a paused node is listed, and its side is unknown", async () => {
-  await page.click("text=Pause node");
-  await page.locator(".sides .badge.unknown").waitFor();
-  await page.click("#selection-close");
-  await waitForText("#failing-nodes", /n0unreachable/);
+test("a killed machine's tile fails over, stays agreed, and returns", async () => {
+  await page.click("text=Kill machine");
+  await waitForText("#failing-nodes", "n0unreachable");
+  await waitForText("#summary", /^2of 2.*2\/3nodes ready.*0without owner1moved[1-9]\d*failovers/);
+  await waitForText(".sides thead", /weston n[12]agreed/);
+  await waitForText(".sides tr", /train-7.*2000.*50000/);
+  await page.click("text=Start m0");
+  await waitUntilAgreed();
+  await waitForText(".sides thead", /weston n0agreed/);
+});
+
+test("a double click injects one fault, and a reloaded page lists it", async () => {
+  let faultCount = 0;
+  page.on("request", (request) => request.method() === "POST" && request.url().endsWith("/dev/faults") && faultCount++);
+  await page.dblclick("text=Cut off district", { delay: 50 });
+  await waitForText("#active-faults", "Cut off: n0");
+  assert.equal(faultCount, 1);
+  await page.reload();
+  await waitForText("#active-faults", "Cut off: n0");
+  await page.click("button[value=heal]");
+  await waitUntilAgreed();
+});
+
+test("healing works on a page that is opened while every node is paused", async () => {
+  for (const node of ["n0", "n1", "n2"]) {
+    await page.request.post(`${DASHBOARD_URL}dev/faults`, { headers: { Authorization: `Bearer ${SHEAF_TOKEN}` }, data: { action: "pause", node } });
+  }
+  await page.evaluate(() => sessionStorage.clear());
+  await page.reload();
+  await submitInput(page, "#token", SHEAF_TOKEN);
+  await waitForText("#banner", "every node is paused or killed");
+  await waitForText("#active-faults", "Paused: n0, n1, n2");
   await page.click("button[value=heal]");
   await waitUntilAgreed();
 });
@@ -67,7 +85,7 @@ test("a wiped node recovers its values", async () => {
   await submitInput(page, "#search", "west");
   await page.click("text=Wipe node");
   await waitForText("#fault-message", "deleted its data");
-  await page.click(".entry:visible");
+  await page.click("#selection .entry");
   await waitForText(".sides tr", /train-7.*2000.*50000/);
   await page.click("#selection-close");
   await waitUntilAgreed();

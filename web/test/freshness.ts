@@ -96,10 +96,8 @@ test("another cluster of the same ID and generation replaces the first entirely"
   await waitForText("#summary", "state unknown");
   await assertSelectionNotAgreed(page);
 
-  cluster.heldKinds = [];
-  for (const send of cluster.heldResponses) send();
+  cluster.releaseResponses();
   await page.clock.runFor(1000);
   await waitForText("#summary", "1of 1");
-  await submitInput(page, "#search", "o0");
   await waitForText(".sides thead", /other0.*other1/);
 });

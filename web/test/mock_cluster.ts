@@ -12,11 +12,19 @@ import { createPage, waitUntil } from "./page";
 type CallKind = "probe" | "survey" | "read";
 const contentTypes: Record<string, string> = { html: "text/html", js: "text/javascript", css: "text/css", svg: "image/svg+xml" };
 
-/** Tile i is PREFIXi on node n(i mod nodeCount). Overlap oi joins tile i mod tileCount to a later one. */
+/** Tile i is PREFIXi on node n(i mod nodeCount). Overlap oi joins tile i mod tileCount to a later one, and carries strip si. */
 export class MockCluster {
   prefix = "t";
   topologyDigest = 1n;
+  token = "";
+  /** The label "name" of the first tiles. */
+  labels: string[] = [];
+  /** The cells of both sides of every overlap. */
+  cells: MessageInitShape<typeof api.CellSchema>[] = [];
   unreachableNodes: string[] = [];
+  ownerlessTiles: string[] = [];
+  movedTiles: { tile: string; node: string }[] = [];
+  failoverCount = 0n;
   /** The overlaps that surveys and reads report as unsettled. */
   cutOverlaps = new Set<string>();
   /** The responses to calls of these kinds are queued in heldResponses. */
@@ -29,24 +37,34 @@ export class MockCluster {
     readonly nodeCount = 2,
   ) {}
 
+  releaseResponses(): void {
+    this.heldKinds = [];
+    for (const send of this.heldResponses.splice(0)) send();
+  }
+
   async handleRequest(request: IncomingMessage, response: ServerResponse): Promise<void> {
     const name = request.url!.split("/").at(-1) || "index.html";
+    if (name === "faults") return void response.writeHead(404).end();
     if (request.method === "GET") return void response.setHeader("Content-Type", contentTypes[name.split(".").at(-1)!]).end(await readFile(`static/${name}`));
     const respond = <Schema extends DescMessage>(schema: Schema, message: MessageInitShape<Schema>, kind?: CallKind) => {
       const send = () => void response.setHeader("Content-Type", "application/proto").end(toBinary(schema, create(schema, message)));
       if (kind !== undefined && this.heldKinds.includes(kind)) this.heldResponses.push(send);
       else send();
     };
+    if (this.token !== "" && request.headers.authorization !== `Bearer ${this.token}`) return void response.writeHead(401).end();
     const body = await buffer(request);
     if (name === "GetTopology") return respond(api.GetTopologyResponseSchema, this.describeTopology());
-    if (name === "ReadOverlap") return respond(api.ReadOverlapResponseSchema, this.describeOverlap(fromBinary(api.ReadOverlapRequestSchema, body).overlap), "read");
-    const { nodesOnly } = fromBinary(api.GetClusterStatusRequestSchema, body);
-    const { topologyDigest, overlapCount, nodeCount, unreachableNodes } = this;
+    if (name === "ReadOverlap") {
+      return respond(api.ReadOverlapResponseSchema, { cells: this.cells, ...this.describeOverlap(fromBinary(api.ReadOverlapRequestSchema, body).overlap) }, "read");
+    }
+    const { nodesOnly, includeStrips } = fromBinary(api.GetClusterStatusRequestSchema, body);
+    const { topologyDigest, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount } = this;
     const overlaps = Array.from({ length: nodesOnly ? 0 : overlapCount }, (_, index) => {
       const tiles = [index, index + 1 + Math.floor(index / this.tileCount)].map((tile) => `${this.prefix}${tile % this.tileCount}`);
-      return { overlap: `o${index}`, tiles, ...this.describeOverlap(`o${index}`) };
+      return { overlap: `o${index}`, tiles, strips: includeStrips ? [`s${index}`] : [], ...this.describeOverlap(`o${index}`) };
     });
-    respond(api.GetClusterStatusResponseSchema, { topologyDigest, overlapCount, nodeCount, unreachableNodes, overlaps }, nodesOnly ? "probe" : "survey");
+    const status = { topologyDigest, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount, overlaps };
+    respond(api.GetClusterStatusResponseSchema, status, nodesOnly ? "probe" : "survey");
   }
 
   private describeTopology(): MessageInitShape<typeof api.GetTopologyResponseSchema> {
@@ -59,6 +77,7 @@ export class MockCluster {
       tiles: Array.from({ length: this.tileCount }, (_, index) => ({
         name: `${this.prefix}${index}`,
         node: `n${index % this.nodeCount}`,
+        labels: { name: this.labels[index] ?? "" },
         location: [(index % columnCount) / 100, Math.floor(index / columnCount) / 100],
       })),
     };
@@ -71,13 +90,20 @@ export class MockCluster {
 }
 
 /** Opens the dashboard of cluster. Its clock advances only in page.clock.runFor, and by 1 ms in each check of waitForText. */
-export async function openDashboard(context: TestContext, cluster: MockCluster) {
+export async function openDashboard(context: TestContext, cluster: MockCluster, options?: Parameters<typeof createPage>[0]) {
   const server = createServer((request, response) => void cluster.handleRequest(request, response).catch(() => response.destroy()));
   await new Promise<void>((resolve) => server.listen(0, "127.0.0.1", resolve));
-  const page = await createPage();
+  const page = await createPage(options);
   context.after(async () => {
     await page.close();
     server.close().closeAllConnections();
+  });
+  await page.addInitScript(() => {
+    const { postMessage } = Worker.prototype;
+    Worker.prototype.postMessage = function (message) {
+      if ("view" in message) Object.assign(window, { lastRasterRequest: message });
+      postMessage.call(this, message);
+    };
   });
   await page.clock.install({ time: 0 });
   await page.clock.pauseAt(3_600_000);

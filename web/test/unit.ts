@@ -7,9 +7,11 @@ import { CellSchema, GetClusterStatusResponseSchema, GetTopologyResponseSchema, 
 import { computePositions } from "../src/layout";
 import { computePercentile } from "../src/metrics";
 import { OverlapCondition } from "../src/model";
+import { SearchIndex } from "../src/search";
+import { escapeText } from "../src/text";
 import { Surveyor } from "../src/surveyor";
 
-const createSurveyor = () => new Surveyor(create(GetTopologyResponseSchema, { nodes: [{ name: "n0" }], tiles: [{ name: "a" }, { name: "b" }] }), false);
+const createSurveyor = () => new Surveyor(create(GetTopologyResponseSchema, { nodes: [{ name: "n0" }], tiles: [{ name: "a" }, { name: "b" }] }));
 
 test("an overlap that is no longer reported is not agreed", () => {
   const surveyor = createSurveyor();
@@ -45,6 +47,19 @@ test("clusters that differ only in their overlaps are told apart", () => {
   surveyor.addStatus(createStatus("a-b", "a", "b"), 0);
   const statuses = [createStatus("a-b", "a", "b"), createStatus("a-b", "b", "a"), createStatus("renamed", "a", "b")];
   assert.deepEqual(statuses.map((status) => surveyor.isSameCluster(status)), [true, false, false]);
+});
+
+test("a search ignores case, accents, punctuation and the order of words, and ranks equality first", () => {
+  const labels = ["Aeri de Montserrat", "Montserrat-Aeri", "Montserrat", "Plaça Straße"];
+  const topology = create(GetTopologyResponseSchema, { tiles: labels.map((name, index) => ({ name: `t${index}`, labels: { name } })) });
+  const index = new SearchIndex(new Surveyor(topology).addStatus(create(GetClusterStatusResponseSchema), 0).graph!);
+  const actual = ["MONTSERRAT", "aeri montserrat", "placa strasse", "?", "t3"].map((query) => index.findMatches(query).map((match) => match.index));
+  assert.deepEqual(actual, [[2, 1, 0], [0, 1], [3], [], [3]]);
+});
+
+test("invisible characters are escaped, and nothing else is", () => {
+  const texts = ["a b", " a ", "a\u00a0b", "a\n b", "\u200fa\u200b", "\u00e9", "e\u0301", "שלום 駅"];
+  assert.deepEqual(texts.map(escapeText), ["a b", "␣a␣", "a\\u{A0}b", "a\\n␣b", "\\u{200F}a\\u{200B}", "\u00e9", "e\\u{301}", "שלום 駅"]);
 });
 
 test("sides are compared in the overlap's coordinates, conflicts included", () => {

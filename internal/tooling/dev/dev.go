@@ -144,25 +144,32 @@ func serveCluster(ctx context.Context, options Options, compiled *topology.Topol
 	}
 	defer store.Close()
 	network := newRailNetwork(compiled)
-	handler, err := newHandler(newFaultInjector(cluster, network, store), options.CredentialsDirectory)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodeSupervisor := supervisor.New(slog.New(slog.NewTextHandler(output, nil)))
+	faults := &faultInjector{cluster: cluster, network: network, store: store, setSupervised: func(nodes localcluster.Group, isSupervised bool) {
+		if isSupervised {
+			nodeSupervisor.Supervise(ctx, nodes.Processes())
+		} else {
+			nodeSupervisor.Release(nodes.Processes())
+		}
+	}}
+	handler, err := newHandler(faults, options.CredentialsDirectory)
 	if err != nil {
 		return err
 	}
-
-	nodeSupervisor := supervisor.New(slog.New(slog.NewTextHandler(output, nil)))
-	nodeSupervisor.Supervise(ctx, cluster.Nodes().Processes())
-	defer nodeSupervisor.Release(cluster.Nodes().Processes())
+	faults.setSupervised(cluster.Nodes(), true)
+	defer faults.setSupervised(cluster.Nodes(), false)
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	trainCount := network.chooseTrainCount(options.TrainCount)
 	for number := 1; number <= trainCount; number++ {
 		tasks.Go(func() { newTrain(network, store, number).run(ctx) })
 	}
 
-	printGuide(output, options, network, "http://"+listener.Addr().String()+"/", trainCount)
+	printGuide(output, options, network, listener.Addr().String(), trainCount)
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: headerTimeout}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

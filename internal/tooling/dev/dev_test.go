@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -119,6 +120,29 @@ func TestPrintedCommandsWorkAndDataIsReused(t *testing.T) {
 	}
 }
 
+func TestPrintedCommandsKillAndStartAMachine(t *testing.T) {
+	t.Parallel()
+	options := newExampleOptions(t)
+	addCredentials(t, &options)
+	run := startDev(t, options)
+	getCommand, killCommand, putCommand, startCommand := run.commands[1], run.commands[4], run.commands[5], run.commands[6]
+	store, err := client.Connect(t.Context(), client.Config{Seeds: []string{run.apiAddress}, CredentialsDirectory: options.CredentialsDirectory})
+	requireNoError(t, err)
+	defer store.Close()
+	waitUntilMoved := func(expectedCount int) {
+		clustertest.WaitUntil(t, fmt.Sprintf("%d nodes are down and as many tiles have moved", expectedCount), func() bool {
+			status, err := store.Service(run.apiAddress).GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{NodesOnly: true})
+			return err == nil && len(status.UnreachableNodes) == expectedCount && len(status.MovedTiles) == expectedCount && len(status.OwnerlessTiles) == 0
+		})
+	}
+	runShellCommand(t, killCommand)
+	runShellCommand(t, putCommand)
+	waitUntilMoved(1)
+	clustertest.WaitUntil(t, "the other tile shows my-train", func() bool { return strings.Contains(runShellCommand(t, getCommand), "my-train") })
+	runShellCommand(t, startCommand)
+	waitUntilMoved(0)
+}
+
 func TestDefaultCityReportsATakenPort(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -144,6 +168,9 @@ func TestFaultEndpointChecksItsRequests(t *testing.T) {
 		{name: "malformed body", body: `{`, expectedStatus: http.StatusBadRequest},
 		{name: "unknown action", body: `{"action":"reboot"}`, expectedStatus: http.StatusUnprocessableEntity},
 		{name: "unknown tile", body: `{"action":"pause","tile":"north"}`, expectedStatus: http.StatusUnprocessableEntity},
+		{name: "unknown node", body: `{"action":"pause","node":"n9"}`, expectedStatus: http.StatusUnprocessableEntity},
+		{name: "unknown machine", body: `{"action":"kill","machine":"m9"}`, expectedStatus: http.StatusUnprocessableEntity},
+		{name: "start of a running machine", body: `{"action":"start","tile":"west"}`, expectedStatus: http.StatusUnprocessableEntity},
 		{name: "pause", body: `{"action":"pause","tile":"west"}`, expectedStatus: http.StatusOK},
 		{name: "wipe without redundancy", body: `{"action":"wipe","tile":"east"}`, expectedStatus: http.StatusUnprocessableEntity},
 		{name: "heal", body: `{"action":"heal"}`, expectedStatus: http.StatusOK},
@@ -164,32 +191,6 @@ func TestFaultEndpointChecksItsRequests(t *testing.T) {
 	}
 }
 
-func TestForwardingNeedsATokenAndAKnownNode(t *testing.T) {
-	t.Parallel()
-	options := newExampleOptions(t)
-	token := addCredentials(t, &options)
-	run := startDev(t, options)
-	for _, testCase := range []struct {
-		path, token    string
-		expectedStatus int
-	}{
-		{"n1/sheaf.v1.SheafService/ReadOverlap", token, http.StatusOK},
-		{"n1/sheaf.v1.SheafService/ReadOverlap", "", http.StatusUnauthorized},
-		{"n9/sheaf.v1.SheafService/ReadOverlap", token, http.StatusNotFound},
-		{"n1/sheaf.v1.SheafService/Write", token, http.StatusMethodNotAllowed},
-	} {
-		request, err := http.NewRequest(http.MethodPost, run.dashboardURL+"forward/"+testCase.path, strings.NewReader(`{"tile":"central","overlap":"west-central"}`))
-		requireNoError(t, err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + testCase.token}}
-		response, err := http.DefaultClient.Do(request)
-		requireNoError(t, err)
-		response.Body.Close()
-		if response.StatusCode != testCase.expectedStatus {
-			t.Errorf("%s: status is %d, expected %d", testCase.path, response.StatusCode, testCase.expectedStatus)
-		}
-	}
-}
-
 func TestFaultsNeedTheWriteTokenEvenIfTheDirectoryLacksIt(t *testing.T) {
 	t.Parallel()
 	options := newExampleOptions(t)
@@ -198,15 +199,21 @@ func TestFaultsNeedTheWriteTokenEvenIfTheDirectoryLacksIt(t *testing.T) {
 	reader, err := credentials.LoadClient(options.CredentialsDirectory)
 	requireNoError(t, err)
 	run := startDev(t, options)
-	for token, expectedStatus := range map[string]int{"": http.StatusForbidden, reader.Token: http.StatusForbidden, writeToken: http.StatusOK} {
-		request, err := http.NewRequest(http.MethodPost, run.dashboardURL+"dev/faults", strings.NewReader(`{"action":"heal"}`))
-		requireNoError(t, err)
-		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := http.DefaultClient.Do(request)
-		requireNoError(t, err)
-		response.Body.Close()
-		if response.StatusCode != expectedStatus {
-			t.Errorf("token %.12q: status is %d, expected %d", token, response.StatusCode, expectedStatus)
+	for token, expected := range map[string][2]int{
+		"":           {http.StatusUnauthorized, http.StatusForbidden},
+		reader.Token: {http.StatusOK, http.StatusForbidden},
+		writeToken:   {http.StatusOK, http.StatusOK},
+	} {
+		for index, method := range []string{http.MethodGet, http.MethodPost} {
+			request, err := http.NewRequest(method, run.dashboardURL+"dev/faults", strings.NewReader(`{"action":"heal"}`))
+			requireNoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+token)
+			response, err := http.DefaultClient.Do(request)
+			requireNoError(t, err)
+			response.Body.Close()
+			if response.StatusCode != expected[index] {
+				t.Errorf("%s with token %.12q: status is %d, expected %d", method, token, response.StatusCode, expected[index])
+			}
 		}
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -19,106 +21,191 @@ const (
 	nodesPerDistrictNode = 3
 	// maxListedNodeCount keeps a message about a large district short.
 	maxListedNodeCount = 8
+	// redundancyCheckTimeout bounds how long a wipe can delay other faults.
+	redundancyCheckTimeout = 20 * time.Second
 )
+
+var errNoObserver = errors.New("every node is paused or killed")
+
+// Fault is the body of a POST to faultsPath.
+type Fault struct {
+	// Action is "kill", "start", "cut", "pause", "wipe" or "heal".
+	Action string `json:"action"`
+	// The first of Machine, Node and Tile that is set selects the node: the machine's first, or the tile's
+	// preferred one. With none, it is a random one. Kill and start act on the node's whole machine.
+	Machine string `json:"machine,omitempty"`
+	Node    string `json:"node,omitempty"`
+	Tile    string `json:"tile,omitempty"`
+}
+
+// activeFaults is the response to a GET of faultsPath.
+type activeFaults struct {
+	CutNodes       []string `json:"cutNodes,omitempty"`
+	PausedNodes    []string `json:"pausedNodes,omitempty"`
+	KilledMachines []string `json:"killedMachines,omitempty"`
+}
 
 // faultInjector applies the dashboard's faults, and knows which node can still survey the cluster.
 type faultInjector struct {
 	cluster *localcluster.Cluster
 	network *railNetwork
 	store   *client.Client
+	// setSupervised starts nodes and keeps them running, or stops doing so.
+	setSupervised func(nodes localcluster.Group, isSupervised bool)
 
 	// faultMutex admits one fault at a time, so that two wipes cannot both pass the redundancy check.
 	faultMutex sync.Mutex
 
-	mutex    sync.Mutex
-	observer *localcluster.Node
+	mutex                    sync.Mutex
+	observer                 *localcluster.Node
+	cutNodes, killedMachines []string
 }
 
-func newFaultInjector(cluster *localcluster.Cluster, network *railNetwork, store *client.Client) *faultInjector {
-	return &faultInjector{cluster: cluster, network: network, store: store, observer: cluster.Nodes()[0]}
-}
+func isResponsive(node *localcluster.Node) bool { return node.IsRunning() && !node.IsPaused() }
 
-// selectObserver returns the node that answers the dashboard. It changes only when it is paused or
-// down. A cut does not matter: surveys use the client ports, so the page sees both sides of it.
-func (f *faultInjector) selectObserver() *localcluster.Node {
+// selectObserver returns the node that answers the dashboard, or nil if none can. It changes only if it is
+// paused, down or in excluded. A cut does not matter: surveys use the client ports, so the page sees both sides.
+func (f *faultInjector) selectObserver(excluded ...*localcluster.Node) *localcluster.Node {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.replaceObserver(nil)
+	isEligible := func(node *localcluster.Node) bool { return isResponsive(node) && !slices.Contains(excluded, node) }
+	if f.observer == nil || !isEligible(f.observer) {
+		f.observer = nil
+		nodes := f.cluster.Nodes()
+		if index := slices.IndexFunc(nodes, isEligible); index >= 0 {
+			f.observer = nodes[index]
+		}
+	}
 	return f.observer
 }
 
-// replaceObserver moves the observer to a healthy node other than excluded, if it needs to and can.
-// The caller holds mutex.
-func (f *faultInjector) replaceObserver(excluded *localcluster.Node) {
-	isHealthy := func(node *localcluster.Node) bool {
-		return node != excluded && node.IsRunning() && !node.IsPaused()
-	}
-	if isHealthy(f.observer) {
-		return
-	}
-	nodes := f.cluster.Nodes()
-	if index := slices.IndexFunc(nodes, isHealthy); index >= 0 {
-		f.observer = nodes[index]
-	}
+func (f *faultInjector) listActiveFaults() activeFaults {
+	pausedNodes := slices.DeleteFunc(f.cluster.Nodes(), func(node *localcluster.Node) bool { return !node.IsPaused() })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return activeFaults{CutNodes: f.cutNodes, PausedNodes: pausedNodes.Names(), KilledMachines: f.killedMachines}
 }
 
-// applyFault performs action at tile, or at a random tile if that is empty, and says what it did.
-func (f *faultInjector) applyFault(ctx context.Context, action, tile string) (string, error) {
+// applyFault performs fault and says what it did.
+func (f *faultInjector) applyFault(ctx context.Context, fault Fault) (string, error) {
 	f.faultMutex.Lock()
 	defer f.faultMutex.Unlock()
-	if action == "heal" {
+	if fault.Action == "heal" {
 		return f.healCluster(), nil
 	}
-	if tile == "" && len(f.network.Routes) > 0 {
-		tile = f.network.Routes[rand.IntN(len(f.network.Routes))].Tile
+	node, err := f.resolveTarget(fault)
+	if err != nil {
+		return "", err
 	}
-	route := f.network.RoutesByTile[tile]
-	if route == nil {
-		return "", fmt.Errorf("tile %q is not in the topology", tile)
-	}
-	node := f.cluster.Node(route.Node.Name)
-	switch action {
+	switch fault.Action {
+	case "kill":
+		f.setKilled(node.Machine(), true)
+		return fmt.Sprintf("Killed machine %s: %s.", node.Machine(), formatNames(f.cluster.Machine(node.Machine()).Names())), nil
+	case "start":
+		if !slices.Contains(f.listActiveFaults().KilledMachines, node.Machine()) {
+			return "", fmt.Errorf("machine %s has not been killed", node.Machine())
+		}
+		f.setKilled(node.Machine(), false)
+		return fmt.Sprintf("Started machine %s. Its tiles return once it has caught up.", node.Machine()), nil
 	case "cut":
-		return f.cutOffDistrict(tile)
+		return f.cutOffDistrict(node.Name(), fault.Tile)
 	case "pause":
+		if err := node.CheckRunning(); err != nil {
+			return "", fmt.Errorf("node %s is not running", node.Name())
+		}
+		f.selectObserver(node)
 		localcluster.Group{node}.Pause()
-		return fmt.Sprintf("Paused node %s, which owns %s.", node.Name(), tile), nil
+		return fmt.Sprintf("Paused node %s.", node.Name()), nil
 	case "wipe":
 		return f.wipeNode(ctx, node)
 	default:
-		return "", fmt.Errorf(`action is %q, expected "cut", "pause", "wipe" or "heal"`, action)
+		return "", fmt.Errorf(`action is %q, expected "kill", "start", "cut", "pause", "wipe" or "heal"`, fault.Action)
 	}
 }
 
-func (f *faultInjector) cutOffDistrict(tile string) (string, error) {
+func (f *faultInjector) resolveTarget(fault Fault) (*localcluster.Node, error) {
+	route := f.network.RoutesByTile[fault.Tile]
+	switch {
+	case fault.Tile != "" && route == nil:
+		return nil, fmt.Errorf("tile %q is not in the topology", fault.Tile)
+	case fault.Machine != "":
+		if nodes := f.cluster.Machine(fault.Machine); len(nodes) > 0 {
+			return nodes[0], nil
+		}
+		return nil, fmt.Errorf("machine is %q, expected one of %s", fault.Machine, formatNames(f.cluster.MachineNames()))
+	case fault.Node != "":
+		if f.network.NodesByName[fault.Node] == nil {
+			return nil, fmt.Errorf("node %q is not in the topology", fault.Node)
+		}
+		return f.cluster.Node(fault.Node), nil
+	case route != nil:
+		return f.cluster.Node(route.Node.Name), nil
+	}
+	nodes := slices.DeleteFunc(f.cluster.Nodes(), func(node *localcluster.Node) bool { return !isResponsive(node) })
+	if len(nodes) == 0 {
+		return nil, errNoObserver
+	}
+	return nodes[rand.IntN(len(nodes))], nil
+}
+
+func formatNames(names []string) string {
+	if len(names) > maxListedNodeCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNodeCount], ", "), len(names)-maxListedNodeCount)
+	}
+	return strings.Join(names, ", ")
+}
+
+// setKilled sends SIGKILL to the nodes of a machine and keeps them down, or starts them again.
+func (f *faultInjector) setKilled(machine string, isKilled bool) {
+	nodes := f.cluster.Machine(machine)
+	f.setSupervised(nodes, !isKilled)
+	if isKilled {
+		f.selectObserver(nodes...)
+		nodes.Kill()
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.killedMachines = slices.DeleteFunc(slices.Clone(f.killedMachines), func(name string) bool { return name == machine })
+	if isKilled {
+		f.killedMachines = append(f.killedMachines, machine)
+	}
+}
+
+// cutOffDistrict isolates node and the nodes around tile, which defaults to the node's first.
+func (f *faultInjector) cutOffDistrict(node, tile string) (string, error) {
 	if f.cluster.Network() == nil {
 		return "", errors.New("cutting off needs the relay, which is off because the topology has too many nodes or peer addresses other than IPv4 loopback")
 	}
-	names := f.network.listNearestNodes(tile, max(1, len(f.network.Nodes)/nodesPerDistrictNode))
-	f.cluster.Network().Isolate(names)
-	list := strings.Join(names[:min(len(names), maxListedNodeCount)], ", ")
-	if len(names) > maxListedNodeCount {
-		list += fmt.Sprintf(" and %d more", len(names)-maxListedNodeCount)
+	if index := slices.IndexFunc(f.network.Routes, func(route topology.Route) bool { return route.Node.Name == node }); tile == "" && index >= 0 {
+		tile = f.network.Routes[index].Tile
 	}
-	return fmt.Sprintf("Cut off the district around %s: %s.", tile, list), nil
+	names := f.network.listNearestNodes(node, tile, len(f.network.Nodes)/nodesPerDistrictNode)
+	f.cluster.Network().Isolate(names)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.cutNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.cutNodes, names))))
+	return fmt.Sprintf("Cut off the district of %s.", formatNames(names)), nil
 }
 
 // wipeNode refuses unless redundancy is restored, because a second lost disk can lose acknowledged writes.
 func (f *faultInjector) wipeNode(ctx context.Context, node *localcluster.Node) (string, error) {
-	status, err := f.store.Service(f.selectObserver().ClientAddress()).GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{})
+	observer := f.selectObserver(node)
+	if observer == nil {
+		return "", fmt.Errorf("node %s was not wiped: no other node is running", node.Name())
+	}
+	ctx, cancel := context.WithTimeout(ctx, redundancyCheckTimeout)
+	defer cancel()
+	status, err := f.store.Service(observer.ClientAddress()).GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{})
 	if err != nil {
 		return "", fmt.Errorf("check redundancy before wiping node %s: %w", node.Name(), err)
 	}
 	if !status.RedundancyRestored {
 		return "", fmt.Errorf("node %s was not wiped: redundancy is reduced, so that could lose acknowledged writes; heal first", node.Name())
 	}
-	f.mutex.Lock()
-	f.replaceObserver(node)
-	f.mutex.Unlock()
 	if err := (localcluster.Group{node}).Wipe(); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("Killed node %s and deleted its data. It restarts and recovers from its backups.", node.Name()), nil
+	return fmt.Sprintf("Killed node %s and deleted its data. It restarts and recovers from the other replicas.", node.Name()), nil
 }
 
 func (f *faultInjector) healCluster() string {
@@ -126,5 +213,11 @@ func (f *faultInjector) healCluster() string {
 		network.Heal()
 	}
 	f.cluster.Nodes().Resume()
-	return "Reconnected and resumed every node."
+	for _, machine := range f.listActiveFaults().KilledMachines {
+		f.setKilled(machine, false)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.cutNodes = nil
+	return "Reconnected, resumed and started every node."
 }

@@ -17,46 +17,54 @@ import (
 	"github.com/sarnhold-transit/sheafstore/web"
 )
 
-// maxFaultRequestBytes is ample for an action and a tile name.
-const maxFaultRequestBytes = 4096
+const (
+	faultsPath = "/dev/faults"
+	// maxFaultMessageBytes is ample for a Fault and for its response.
+	maxFaultMessageBytes = 4096
+)
 
 // newHandler serves the dashboard, passes its API calls to a healthy node, and takes its faults.
 func newHandler(faults *faultInjector, credentialsDirectory string) (http.Handler, error) {
-	var faultHandler http.Handler = http.HandlerFunc(faults.handleFault)
+	authorizer := new(credentials.Node) // The zero value permits everything.
 	if credentialsDirectory != "" {
 		// The nodes' token hashes decide, because the directory need not hold write.token.
-		loaded, err := credentials.LoadNode(credentialsDirectory, faults.network.File.ClusterID, faults.network.Nodes[0].Name)
-		if err != nil {
+		var err error
+		if authorizer, err = credentials.LoadNode(credentialsDirectory, faults.network.File.ClusterID, faults.network.Nodes[0].Name); err != nil {
 			return nil, err
 		}
-		faultHandler = requireWriteToken(loaded, faultHandler)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", web.NewHandler())
-	mux.Handle("POST /dev/faults", faultHandler)
-	proxy := newProxy(faults)
-	for _, path := range []string{sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetClusterStatusProcedure, "/forward/"} {
-		mux.Handle("POST "+path, proxy)
+	mux.Handle("GET "+faultsPath, requireAccess(authorizer, credentials.AccessRead, faults.handleActiveFaults))
+	mux.Handle("POST "+faultsPath, requireAccess(authorizer, credentials.AccessWrite, faults.handleFault))
+	for _, path := range []string{
+		sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetClusterStatusProcedure, sheafv1connect.SheafServiceReadOverlapProcedure,
+	} {
+		mux.HandleFunc("POST "+path, faults.handleCall)
 	}
 	return requireLoopbackHost(http.NewCrossOriginProtection().Handler(mux)), nil
 }
 
-func newProxy(faults *faultInjector) http.Handler {
-	return &httputil.ReverseProxy{
-		Transport: faults.cluster.Transport(),
+// handleCall passes an API call to the observer.
+func (f *faultInjector) handleCall(writer http.ResponseWriter, request *http.Request) {
+	writeError := func(writer http.ResponseWriter, request *http.Request, err error) {
+		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, err))
+	}
+	observer := f.selectObserver()
+	if observer == nil {
+		writeError(writer, request, errNoObserver)
+		return
+	}
+	target, _ := url.Parse(observer.URL()) // The address passed validation.
+	proxy := &httputil.ReverseProxy{
+		Transport:    f.cluster.Transport(),
+		ErrorHandler: writeError,
 		Rewrite: func(request *httputil.ProxyRequest) {
-			target, _ := url.Parse(faults.selectObserver().URL()) // The address passed validation.
 			request.SetURL(target)
 			request.Out.Header.Del("Origin") // Checked here, and foreign to the node.
 		},
-		ModifyResponse: func(response *http.Response) error {
-			response.Header.Set("Sheaf-Dev", "1") // Tells the page to show the fault controls.
-			return nil
-		},
-		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
-			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, err))
-		},
 	}
+	proxy.ServeHTTP(writer, request)
 }
 
 // requireLoopbackHost stops DNS rebinding, in which another site's page becomes same-origin.
@@ -70,23 +78,33 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 	})
 }
 
-func requireWriteToken(authorizer *credentials.Node, next http.Handler) http.Handler {
+func requireAccess(authorizer *credentials.Node, required credentials.Access, next http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if authorizer.Authorize(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")) < credentials.AccessWrite {
-			http.Error(writer, "faults need the write token: open the dashboard in a new tab and enter write.token", http.StatusForbidden)
-			return
+		switch access := authorizer.Authorize(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")); {
+		case access >= required:
+			next(writer, request)
+		case required == credentials.AccessRead:
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(writer, "expected the read or write token", http.StatusUnauthorized)
+		default:
+			http.Error(writer, "faults need write.token: pass it in --credentials, or with the dashboard's Token button", http.StatusForbidden)
 		}
-		next.ServeHTTP(writer, request)
 	})
 }
 
+func (f *faultInjector) handleActiveFaults(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(writer).Encode(f.listActiveFaults())
+}
+
 func (f *faultInjector) handleFault(writer http.ResponseWriter, request *http.Request) {
-	var fault struct{ Action, Tile string }
-	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxFaultRequestBytes)).Decode(&fault); err != nil {
+	var fault Fault
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxFaultMessageBytes)).Decode(&fault); err != nil {
 		http.Error(writer, fmt.Sprintf(`expected {"action": ..., "tile": ...}: %v`, err), http.StatusBadRequest)
 		return
 	}
-	message, err := f.applyFault(request.Context(), fault.Action, fault.Tile)
+	message, err := f.applyFault(request.Context(), fault)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		return

@@ -80,13 +80,13 @@ func (r *railNetwork) chooseTrainCount(requested *int) int {
 	}
 }
 
-// listNearestNodes returns the owners of the tiles nearest to tile, in overlaps crossed, up to nodeCount.
-func (r *railNetwork) listNearestNodes(tile string, nodeCount int) []string {
-	var nodes []string
+// listNearestNodes returns first, and the preferred nodes of the tiles nearest to tile in overlaps crossed, up to nodeCount.
+func (r *railNetwork) listNearestNodes(first, tile string, nodeCount int) []string {
+	nodes := []string{first}
 	queue, isQueued := []string{tile}, map[string]bool{tile: true}
-	for ; len(queue) > 0 && len(nodes) < nodeCount; queue = queue[1:] {
-		if owner := r.RoutesByTile[queue[0]].Node.Name; !slices.Contains(nodes, owner) {
-			nodes = append(nodes, owner)
+	for ; tile != "" && len(queue) > 0 && len(nodes) < nodeCount; queue = queue[1:] {
+		if node := r.RoutesByTile[queue[0]].Node.Name; !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
 		}
 		for _, exit := range r.crossings[queue[0]] {
 			if neighbour := exit.getDestination(); !isQueued[neighbour] {

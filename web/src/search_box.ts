@@ -1,0 +1,78 @@
+// The search field and its list of matches.
+
+import { createElement, findElement, updateChildren, type Child } from "./dom";
+import { renderList, resetPage } from "./list";
+import type { Graph } from "./model";
+import { SearchIndex } from "./search";
+import type { Selection } from "./selection";
+
+export class SearchBox {
+  private readonly form = findElement("search-form");
+  private readonly input = findElement<HTMLInputElement>("search");
+  private readonly list = findElement("matches");
+  private graph?: Graph;
+  private index?: SearchIndex;
+  private matches: Selection[] = [];
+  /** Enter was pressed before the graph had arrived. */
+  private isSubmitPending = false;
+
+  constructor(
+    private readonly renderMatch: (match: Selection) => Child,
+    private readonly onSelect: (match: Selection) => void,
+  ) {
+    this.input.oninput = this.input.onclick = () => {
+      this.isSubmitPending = false;
+      this.openMatches();
+    };
+    this.form.onsubmit = (event) => {
+      event.preventDefault();
+      this.isSubmitPending = true;
+      this.openMatches();
+    };
+    this.form.onkeydown = (event) => this.handleKey(event);
+    document.addEventListener("pointerdown", (event) => this.form.contains(event.target as Node) || this.closeMatches());
+    document.addEventListener("focusin", (event) => this.form.contains(event.target as Node) || this.closeMatches());
+  }
+
+  setGraph(graph: Graph): void {
+    if (graph === this.graph) return;
+    this.graph = graph;
+    if (!this.list.hidden || this.isSubmitPending) this.openMatches();
+  }
+
+  closeMatches(): void {
+    this.list.hidden = true;
+  }
+
+  renderMatches(): void {
+    if (this.list.hidden) return;
+    const children = this.graph === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, "Nothing has this name or label.", this.renderMatch);
+    updateChildren(this.list, children);
+  }
+
+  private openMatches(): void {
+    const query = this.input.value.trim();
+    this.list.hidden = query === "";
+    if (this.graph !== undefined && this.index?.graph !== this.graph) this.index = new SearchIndex(this.graph);
+    this.matches = this.index?.findMatches(query) ?? [];
+    resetPage("matches");
+    this.renderMatches();
+    if (!this.isSubmitPending || this.graph === undefined) return;
+    this.isSubmitPending = false;
+    if (this.matches.length > 0) this.onSelect(this.matches[0]);
+  }
+
+  private handleKey(event: KeyboardEvent): void {
+    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    if (step !== undefined) {
+      event.preventDefault();
+      if (this.list.hidden) this.openMatches();
+      const targets = [this.input, ...this.list.querySelectorAll("a")];
+      targets.at((targets.findIndex((target) => target === document.activeElement) + step) % targets.length)!.focus();
+    } else if (event.key === "Escape" && !this.list.hidden) {
+      event.preventDefault();
+      this.input.focus();
+      this.closeMatches();
+    }
+  }
+}

@@ -189,7 +189,7 @@ func (c *Cluster) WaitUntilReady(timeout time.Duration) bool {
 }
 
 // IsTracing lets a frequent event skip the arguments of Tracef.
-func (c *Cluster) IsTracing() bool { return c.Options.Trace != nil }
+func (c *Cluster) IsTracing() bool { return c.Options.Trace != nil && c.err == nil }
 
 // Tracef writes one line of the trace.
 func (c *Cluster) Tracef(subject, format string, arguments ...any) {

@@ -62,6 +62,9 @@ const MaxSlew = 0.1
 
 // SetClockRate makes the monotonic clock advance at rate times the true time. A rate of 0 freezes it.
 func (m *Machine) SetClockRate(rate float64) {
+	if rate == m.clockRate {
+		return
+	}
 	m.cluster.Tracef(m.Name, "monotonic clock runs at rate %g", rate)
 	if !m.IsSlewBoundedSince(m.cluster.now) {
 		m.unboundedUntil = m.cluster.now

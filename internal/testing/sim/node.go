@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -133,7 +134,7 @@ func (n *Node) Start() {
 	p.machine = node.New(config)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
-		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true}
+		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, ConvertFormat1: migration.Convert}
 		if p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, p.machine.Replay); err != nil {
 			n.Disk.EndProcess()
 			n.handleStop(err)
@@ -222,18 +223,28 @@ func (n *Node) Crash() {
 // Leave hands the node's tiles over and then stops it, as SIGTERM does. done, unless nil, runs afterwards,
 // also if the process ends in another way.
 func (n *Node) Leave(done func()) {
-	if done == nil {
-		done = func() {}
+	if p := n.process; p != nil && !p.isLeaving {
+		n.cluster.Tracef(n.Name, "begins to leave")
+		p.isLeaving = true
+		p.submit((*node.Node).BeginLeave)
+		n.cluster.Schedule(leaveTimeout, func() {
+			if !p.hasEnded() {
+				n.Stop()
+			}
+		})
 	}
-	p := n.process
-	if p == nil || p.onLeft != nil {
-		n.cluster.Schedule(leaveTimeout, done)
-		return
+	if done != nil {
+		n.AfterLeave(done)
 	}
-	n.cluster.Tracef(n.Name, "begins to leave")
-	p.onLeft = done
-	p.submit((*node.Node).BeginLeave)
-	n.cluster.Schedule(leaveTimeout, p.finishLeave)
+}
+
+// AfterLeave runs action as the next event or, if the process is leaving, once it has ended.
+func (n *Node) AfterLeave(action func()) {
+	if p := n.process; p != nil && p.isLeaving {
+		p.endActions = append(p.endActions, action)
+	} else {
+		n.cluster.Schedule(0, action)
+	}
 }
 
 // Stop shuts the process down without a handover, so that its open requests fail.
@@ -249,6 +260,9 @@ var errShutdown = errors.New("the node is shutting down")
 func (n *Node) endProcess() {
 	if n.cluster.OnProcessEnd != nil {
 		n.cluster.OnProcessEnd(n)
+	}
+	for _, action := range n.process.endActions {
+		n.cluster.Schedule(0, action)
 	}
 	n.process = nil
 	n.Disk.EndProcess()
@@ -288,6 +302,8 @@ func (n *Node) Resume() {
 
 // StallDisk lets no disk write complete for duration, which replaces that of an earlier stall.
 func (n *Node) StallDisk(duration time.Duration) {
-	n.cluster.Tracef(n.Name, "disk stalls for %v", duration)
+	if duration > 0 {
+		n.cluster.Tracef(n.Name, "disk stalls for %v", duration)
+	}
 	n.DiskBlockedUntil = n.cluster.now + duration
 }

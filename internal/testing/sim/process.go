@@ -30,11 +30,11 @@ type process struct {
 	startTime time.Duration
 	// tenures holds the tenure of each tile that the process serves.
 	tenures map[string]uint64
-	// onLeft is set while the process hands its tiles over.
-	onLeft func()
+	// endActions wait for the end of a process that is leaving.
+	endActions []func()
 
-	isPaused, isFlushScheduled bool
-	queuedInputs               []func(*node.Node)
+	isPaused, isLeaving, isFlushScheduled bool
+	queuedInputs                          []func(*node.Node)
 	// deadline is the node time of the next Flush, and timerTime is the earliest scheduled timer event.
 	deadline, timerTime time.Duration
 	lastState           node.State
@@ -122,18 +122,8 @@ func (p *process) flush() {
 	}
 	p.deadline = output.Deadline
 	p.scheduleTimer()
-	if p.onLeft != nil && p.machine.HasLeft() {
-		p.finishLeave()
-	}
-}
-
-func (p *process) finishLeave() {
-	if !p.hasEnded() {
+	if p.isLeaving && p.machine.HasLeft() {
 		p.node.Stop()
-	}
-	if onLeft := p.onLeft; onLeft != nil {
-		p.onLeft = nil
-		onLeft()
 	}
 }
 

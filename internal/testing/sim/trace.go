@@ -30,7 +30,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case *wire.Broadcast:
 		return fmt.Sprintf("broadcast %04x to member %d, %d cell bytes%s", uint16(m.Serial), m.Member, len(m.Cells), describeFlag(messageType == wire.TypeBroadcastAck, "ack"))
 	case nil:
-		return map[wire.MessageType]string{wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed"}[messageType]
+		return map[wire.MessageType]string{wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration"}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)
 }

@@ -41,8 +41,8 @@ func (c *Checker) checkBudget(from *sim.Node, datagram wire.Datagram) {
 		b.packets[wire.ClassGossip].ratePerSecond = float64(config.GossipPacketsPerSecond)
 		b.bytes[wire.ClassAgreement].ratePerSecond = float64(config.AgreementBytesPerSecond)
 	}
-	// A datagram leaves up to one batch later than the node charged it. A pause stretches that batch.
-	if c.cluster.Now()-from.RunningSince <= c.cluster.Options.BatchLatency.Max {
+	// A datagram leaves up to one batch later than the node charged it. A pause or a fast clock stretches that batch.
+	if c.cluster.Now()-from.RunningSince <= c.cluster.Options.BatchLatency.Max || !from.Machine.IsSlewBoundedSince(c.cluster.Now()-burstDuration) {
 		return
 	}
 	burst := burstDuration + time.Duration(float64(c.cluster.Options.BatchLatency.Max)*(1+sim.MaxSlew))

@@ -43,8 +43,7 @@ func (r *run) trustLocalDisk() {
 	}
 	n := r.pickNode()
 	n.Machine.LosePower()
-	if n.Local != nil {
-		backup := r.cluster.GetNodeByID(pick(r.random, n.Local.Self.Backups...).ID)
+	if backup := r.pickNode(); backup.Machine != n.Machine {
 		backup.Crash()
 		r.scheduleWhileActive(sim.Latency{Max: 3 * time.Second}.Draw(r.random), backup.Start)
 	}
@@ -59,7 +58,7 @@ func (r *run) trustLocalDisk() {
 // excludeMachine stops a machine for long enough to exclude its nodes as backups. It returns into
 // a series of operations and faults, and images of the exclusion are there to roll back to.
 func (r *run) excludeMachine() {
-	const outage = 7 * time.Second
+	const outage = 3500 * time.Millisecond
 	excluded := r.pickMachine()
 	excluded.LosePower()
 	r.scheduleWhileActive(outage, func() {

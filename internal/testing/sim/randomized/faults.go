@@ -15,10 +15,12 @@ func (r *run) drawFaults() []func() {
 		r.isolateMachine, r.blockLinks, r.degradeNetwork, r.jumpClock,
 		r.holdMessages, r.holdMessages, r.holdMessages, r.replayMessages, r.armTrigger, r.armTrigger,
 		r.failDisk, r.fillDisk, r.stallDisk, r.loseDisk, r.loseDisk, r.loseDisk, r.changeTopology, r.changeTopology, r.trustLocalDisk,
+		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.provokeDuel, r.partitionMachines,
+		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine,
 	}
 	r.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	// Most rules of the protocols matter only after a disk loss.
-	return append(all[:pick(r.random, 2, 4, 8, len(all))], pick(r.random, r.loseDisk, r.loseDisk, r.crashNode))
+	return append(all[:pick(r.random, 2, 4, 8, len(all))], pick(r.random, r.loseDisk, r.loseDisk, r.crashNode, r.deposeOwner))
 }
 
 // drawFaultDuration straddles the protocol's timeouts: retransmission, commit and exclusion.

@@ -67,8 +67,16 @@ func (r *run) restartInTurn(nodeIndexes []int, done func()) {
 		return
 	}
 	r.cluster.Schedule(sim.Latency{Max: pick(r.random, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)}.Draw(r.random), func() {
-		restartOnLatestTopology(r.cluster.Nodes[nodeIndexes[0]])
-		r.restartInTurn(nodeIndexes[1:], done)
+		n := r.cluster.Nodes[nodeIndexes[0]]
+		restart := func() {
+			restartOnLatestTopology(n)
+			r.restartInTurn(nodeIndexes[1:], done)
+		}
+		if r.random.IntN(2) == 0 {
+			n.Leave(restart)
+		} else {
+			restart()
+		}
 	})
 }
 
@@ -95,7 +103,7 @@ func (r *run) runBackupChanges() {
 }
 
 func (r *run) changeBackups() {
-	const exclusionTime = 6 * time.Second
+	const exclusionTime = 3 * time.Second
 	owner, delay := r.cluster.Nodes[0], sim.Latency{Max: time.Second}.Draw(r.random)
 	backup := r.cluster.GetNode(pick(r.random, r.layout.nodes[0].Backups...))
 	if !r.isRollingOut && r.isRedundant {

@@ -7,9 +7,8 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 const (
@@ -32,6 +31,9 @@ func (r *run) waitUntilNone(expectation string, findObstacle func() string) {
 // checkProgress ends the faults and requires a full recovery. Half of the runs then wipe one more
 // machine, which tests the redundancy that the cluster has just reported.
 func (r *run) checkProgress() {
+	if r.isRedundant && !r.isRollingOut && len(r.cluster.ListReplicas("t0")) == 3 && r.random.IntN(4) == 0 {
+		r.checkLossOfMachine()
+	}
 	r.repairAll()
 	r.checkRecovery()
 	if r.random.IntN(2) == 0 && r.cluster.Err() == nil {
@@ -67,13 +69,17 @@ func (r *run) checkQuiescence() {
 // acknowledged a growing log more than once in it, which a lazy backup's one batch a second does not.
 func (r *run) measureIdleSecond() (packetCount uint64, isCatchingUp bool) {
 	r.cluster.RunFor(3 * time.Second)
+	type replicaID struct {
+		holder *sim.Node
+		tile   cell.TileID
+	}
 	type progress struct{ next, stepCount uint64 }
-	before, onSend, backups := r.countPackets(), r.cluster.OnSend, map[[2]topology.NodeID]progress{}
+	before, onSend, backups := r.countPackets(), r.cluster.OnSend, map[replicaID]progress{}
 	r.cluster.OnSend = func(from *sim.Node, datagram wire.Datagram) {
 		onSend(from, datagram)
 		for _, packet := range (&sim.Packet{Payload: datagram.Payload}).Split() {
 			if ack, isAck := packet.DecodeMessage().(*wire.AppendAck); isAck {
-				key := [2]topology.NodeID{from.Local.Self.ID, datagram.Peer}
+				key := replicaID{from, ack.Tile}
 				if last, exists := backups[key]; !exists {
 					backups[key] = progress{next: ack.Next}
 				} else if ack.Next > last.next {
@@ -91,11 +97,14 @@ func (r *run) repairAll() {
 	r.cluster.Tracef("operator", "FAULTS END")
 	r.cluster.Network.Heal()
 	r.cluster.Network.Conditions = r.cluster.Options.Network
+	for _, machine := range r.cluster.Machines {
+		machine.SetClockRate(1)
+	}
 	for _, n := range r.cluster.Nodes {
 		n.Disk.CancelFaults()
 		n.StallDisk(0)
 		n.Resume()
-		n.Start()
+		n.AfterLeave(n.Start)
 	}
 	for _, watch := range r.watches {
 		watch.Stop()
@@ -117,12 +126,16 @@ func (r *run) checkRecovery() {
 	}
 	r.checker.CheckConvergedState()
 	r.isQuiet = false
-	r.checkService()
+	r.checkService(service{timeout: progressTimeout})
+	r.requireRedundancy()
+}
+
+func (r *run) requireRedundancy() {
 	r.waitUntilNone("progress: expected redundancy", func() string {
 		if r.isRedundant && !r.isRollingOut {
 			return ""
 		}
-		return "a node does not report it"
+		return "a node does not report it; " + r.describeNodes()
 	})
 }
 
@@ -142,42 +155,4 @@ func (r *run) findUnreadyNode() string {
 		}
 	}
 	return ""
-}
-
-// checkService requires that every tile acknowledges a write, and then agrees each of its overlaps.
-func (r *run) checkService() {
-	outstanding := make([]string, len(r.layout.tiles))
-	for index := range r.layout.tiles {
-		r.exerciseTile(&r.layout.tiles[index], &outstanding[index])
-	}
-	r.waitUntilNone("progress: expected writes and agreed reads", func() string { return strings.Join(outstanding, "") })
-}
-
-// exerciseTile retries each step until it succeeds, and describes the current one in outstanding.
-func (r *run) exerciseTile(tile *tileLayout, outstanding *string) {
-	*outstanding = tile.name + " acknowledges no write; "
-	request := &promise.Request{Tile: tile.name, Writes: []*promise.Write{{Key: r.drawKey(tile)}}}
-	r.checker.SubmitWrite(request, func(*promise.Attempt) {
-		if request.IsAcknowledged() {
-			r.agreeOverlaps(tile, tile.overlapIndexes, outstanding)
-		} else {
-			r.cluster.Schedule(pollInterval, func() { r.exerciseTile(tile, outstanding) })
-		}
-	})
-}
-
-func (r *run) agreeOverlaps(tile *tileLayout, overlapIndexes []int, outstanding *string) {
-	if len(overlapIndexes) == 0 {
-		*outstanding = ""
-		return
-	}
-	query := promise.OverlapQuery{Tile: tile.name, Overlap: r.layout.overlaps[overlapIndexes[0]].name, Timeout: time.Second}
-	*outstanding = query.Tile + " does not agree " + query.Overlap + "; "
-	r.checker.ReadOverlap(query, func(read *promise.Read) {
-		if read.Status == node.StatusAgreed {
-			r.agreeOverlaps(tile, overlapIndexes[1:], outstanding)
-		} else {
-			r.cluster.Schedule(pollInterval, func() { r.agreeOverlaps(tile, overlapIndexes, outstanding) })
-		}
-	})
 }

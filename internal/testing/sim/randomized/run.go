@@ -19,9 +19,9 @@ import (
 // Result summarizes a run.
 type Result struct {
 	promise.Statistics
-	DiskLossCount, GenerationCount, StartCount int
-	PacketCount                                uint64
-	SimulatedTime                              time.Duration
+	DiskLossCount, GenerationCount, StartCount, DeclarationCount, TimedFaultCount int
+	PacketCount                                                                   uint64
+	SimulatedTime                                                                 time.Duration
 }
 
 type run struct {
@@ -32,6 +32,10 @@ type run struct {
 	layout  *layout
 	cluster *sim.Cluster
 	checker *promise.Checker
+
+	failureTimeout time.Duration
+	// hasDefaultLimits keeps the default budgets and failure timeout, to which the time limits apply.
+	hasDefaultLimits bool
 
 	// duration is the length of the phase with clients and faults, during which isActive is set.
 	duration time.Duration
@@ -54,9 +58,12 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		}
 	}()
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true}
-	runFaults, machineCount := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4)
-	if r.random.IntN(16) == 0 {
+	runFaults, machineCount := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4, 4, 5)
+	switch r.random.IntN(16) {
+	case 0:
 		runFaults, machineCount = r.runBackupChanges, pick(r.random, 4, 5)
+	case 1, 2:
+		runFaults, machineCount, r.hasDefaultLimits = r.runTimedFaults, pick(r.random, 3, 4, 5), true
 	}
 	r.layout = drawLayout(r.random, machineCount)
 	compiled, err := r.layout.compileGeneration()
@@ -86,12 +93,18 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	snapshotBytes, checkpointBytes := pick(r.random, 1, 300, 3000, 1<<20), pick(r.random, 1, 1000, 10_000, 1<<20)
 	historyBytes := pick(r.random, 500, 64<<20, 64<<20)
 	probeInterval := pick(r.random, time.Second, 10*time.Second)
-	hasSmallBudgets, alwaysBootstraps := r.random.IntN(4) == 0, r.random.IntN(4) == 0
+	r.failureTimeout = 150 * time.Millisecond
+	if !r.hasDefaultLimits && r.random.IntN(4) == 0 {
+		r.failureTimeout = 20 * time.Millisecond
+	}
+	hasColdBackups := r.random.IntN(8) == 0
+	hasSmallBudgets, alwaysBootstraps := !r.hasDefaultLimits && r.random.IntN(4) == 0, r.random.IntN(4) == 0
 	sendsToBoth, disablesShortcuts := r.random.IntN(4) == 0, r.random.IntN(8) == 0
 	options.Configure = func(config *node.Config) {
 		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
+		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, hasColdBackups
 		config.Bootstrap, config.TrustLocalDisk = config.Bootstrap || alwaysBootstraps, r.isTrustingDisk
 		if hasSmallBudgets {
 			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000
@@ -126,11 +139,11 @@ func (r *run) startActivePhase() {
 
 func (r *run) runMixedFaults() {
 	// Only the longest runs keep a backup away for long enough to exclude it.
-	r.duration = pick(r.random, time.Second, 3*time.Second, 3*time.Second, 14*time.Second)
+	r.duration = pick(r.random, time.Second, 3*time.Second, 3*time.Second, 8*time.Second)
 	if r.random.IntN(2) == 0 {
 		r.degradeNetwork()
 	}
-	if r.duration > 10*time.Second && r.random.IntN(2) == 0 {
+	if r.duration > 5*time.Second && r.random.IntN(2) == 0 {
 		r.cluster.Schedule(sim.Latency{Max: 2 * time.Second}.Draw(r.random), r.excludeMachine)
 		r.scheduleBursts(20, r.duration, 0.1)
 	} else {

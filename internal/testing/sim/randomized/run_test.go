@@ -79,6 +79,8 @@ func addResult(totals map[string]int, result Result) {
 		"acknowledged": result.AcknowledgedCount, "refused": result.RefusedCount, "aborted": result.AbortedCount,
 		"unknown": result.UnknownCount, "duplicates": result.DuplicateCount, "agreed": result.AgreedCount,
 		"unsettled": result.UnsettledCount, "historical": result.HistoricalCount, "settled_cells": result.SettledCellCount,
+		"takeovers": result.TakeoverCount, "deposed_calls": result.DeposedCallCount, "replica_reads": result.ReplicaReadCount,
+		"resumed_watches": result.ResumedWatchCount, "declarations": result.DeclarationCount, "timed_faults": result.TimedFaultCount,
 	} {
 		totals[name] += count
 	}

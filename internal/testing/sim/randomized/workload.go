@@ -2,6 +2,7 @@ package randomized
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -20,6 +21,8 @@ type workload struct {
 	readShare, watchShare int
 
 	sequences map[string]uint64
+	// sessions lists the acknowledged requests of each tile.
+	sessions map[string][]*promise.Request
 	// retryingCount is the number of producers' requests that have no final outcome yet.
 	retryingCount int
 	watches       []*promise.Watch
@@ -31,8 +34,9 @@ func (r *run) drawWorkload() {
 		fieldNames:       []string{pick(r.random, fields...).Name, pick(r.random, fields...).Name},
 		largeProbability: pick(r.random, 0, 0, 0, 0.03),
 		readShare:        pick(r.random, 0, 5, 20),
-		watchShare:       pick(r.random, 0, 0, 1),
+		watchShare:       pick(r.random, 0, 1, 2),
 		sequences:        map[string]uint64{},
+		sessions:         map[string][]*promise.Request{},
 	}
 }
 
@@ -50,10 +54,48 @@ func (r *run) submitBurst() {
 }
 
 func (r *run) submitOperation() {
-	if !r.isActive {
-		return
+	if r.isActive {
+		r.submitOperationAt(r.pickTile())
 	}
-	tile := &r.layout.tiles[r.random.IntN(len(r.layout.tiles))]
+}
+
+// pickServer returns the node that gets a request. It favours those that believe that they own the tile.
+func (r *run) pickServer(tile string) *sim.Node {
+	servers := slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *sim.Node) bool { return n.GetTenure(tile) == 0 })
+	if len(servers) == 0 || r.random.IntN(10) == 0 {
+		servers = r.cluster.ListReplicas(tile)
+	}
+	return pick(r.random, servers...)
+}
+
+func (r *run) drawTarget(tile string) promise.Target {
+	target := promise.Target{Node: r.pickServer(tile), AllowsStale: r.random.IntN(6) == 0}
+	if sessions := r.sessions[tile]; len(sessions) > 0 && r.random.IntN(3) == 0 {
+		target.Session = pick(r.random, sessions[len(sessions)-1], pick(r.random, sessions...))
+	}
+	if r.random.IntN(6) == 0 {
+		target.Node, target.IsReplicaRead = pick(r.random, r.cluster.ListReplicas(tile)...), true
+	}
+	return target
+}
+
+// submitAttempt keeps the session of an acknowledgement. done may be nil.
+func (r *run) submitAttempt(request *promise.Request, done func(*promise.Attempt)) {
+	request.Node = r.pickServer(request.Tile)
+	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
+		if attempt.Outcome == promise.OutcomeAcknowledged {
+			r.sessions[request.Tile] = append(r.sessions[request.Tile], request)
+		}
+		if done != nil {
+			done(attempt)
+		}
+	})
+}
+
+func (r *run) submitOperationAt(tile *tileLayout) {
+	if r.random.IntN(20) == 0 {
+		suspectOwner(r.pickNode(), tile)
+	}
 	switch draw := r.random.IntN(10 + r.readShare + r.watchShare); {
 	case draw < 10:
 		r.submitWrite(tile)
@@ -100,7 +142,7 @@ func (r *run) drawRequest(tile *tileLayout) *promise.Request {
 func (r *run) submitWrite(tile *tileLayout) {
 	request := r.drawRequest(tile)
 	if r.random.IntN(4) == 0 {
-		r.checker.SubmitWrite(request, nil)
+		r.submitAttempt(request, nil)
 		return
 	}
 	request.Producer = tile.name + pick(r.random, "-p", "-q")
@@ -112,18 +154,18 @@ func (r *run) submitWrite(tile *tileLayout) {
 		// A restarted producer reuses the sequence. The checker tells the two requests apart by a value.
 		reused := r.drawRequest(tile)
 		reused.Producer, reused.Sequence, reused.Writes[0].IsDelete = request.Producer, request.Sequence, false
-		r.scheduleWhileActive(r.drawFaultDuration(), func() { r.checker.SubmitWrite(reused, nil) })
+		r.scheduleWhileActive(r.drawFaultDuration(), func() { r.submitAttempt(reused, nil) })
 	}
 	if r.random.IntN(6) == 0 {
 		// A duplicate arrives while the request is pending, or long after it.
 		delay := sim.Latency{Max: pick(r.random, 3*time.Millisecond, 3*time.Second)}.Draw(r.random)
-		r.scheduleWhileActive(delay, func() { r.checker.SubmitWrite(request, nil) })
+		r.scheduleWhileActive(delay, func() { r.submitAttempt(request, nil) })
 	}
 }
 
 // submitWithRetries retries for as long as an attempt may have taken effect unseen.
 func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
-	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
+	r.submitAttempt(request, func(attempt *promise.Attempt) {
 		isInDoubt = isInDoubt || attempt.Outcome != promise.OutcomeRefused
 		isFinal := attempt.Err != nil && attempt.Err.Code != node.CodeUnavailable && attempt.Err.Code != node.CodeResourceExhausted
 		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt {
@@ -141,19 +183,19 @@ func (r *run) drawReadTimeout() time.Duration {
 
 func (r *run) readOverlap(tile *tileLayout) {
 	overlap := r.layout.overlaps[pick(r.random, tile.overlapIndexes...)]
-	r.checker.ReadOverlap(promise.OverlapQuery{Tile: tile.name, Overlap: overlap.name, Timeout: r.drawReadTimeout()}, func(read *promise.Read) {
+	r.checker.ReadOverlap(promise.OverlapQuery{Target: r.drawTarget(tile.name), Tile: tile.name, Overlap: overlap.name, Timeout: r.drawReadTimeout()}, func(read *promise.Read) {
 		if read.Status != node.StatusAgreed || r.random.IntN(3) != 0 {
 			return
 		}
 		side := r.layout.tiles[pick(r.random, overlap.tiles[:]...)].name
 		r.scheduleWhileActive(sim.Latency{Max: pick(r.random, 0, time.Second, 5*time.Second)}.Draw(r.random), func() {
-			r.checker.ReadOverlap(promise.OverlapQuery{Tile: side, Overlap: overlap.name, Timeout: r.drawReadTimeout(), AtVersion: read.Version}, nil)
+			r.checker.ReadOverlap(promise.OverlapQuery{Target: r.drawTarget(side), Tile: side, Overlap: overlap.name, AtVersion: read.Version}, nil)
 		})
 	})
 }
 
 func (r *run) readTile(tile *tileLayout) {
-	query := promise.TileQuery{Tile: tile.name, Timeout: r.drawReadTimeout(), IsLocal: r.random.IntN(4) == 0}
+	query := promise.TileQuery{Target: r.drawTarget(tile.name), Tile: tile.name, Timeout: r.drawReadTimeout(), IsLocal: r.random.IntN(4) == 0}
 	switch key := r.drawKey(tile); r.random.IntN(3) {
 	case 0:
 		query.Strips = []string{key.Strip}
@@ -168,10 +210,17 @@ func (r *run) changeWatch(tile *tileLayout) {
 	const maxWatchCount = 3
 	if len(r.watches) > 0 && r.random.IntN(3) == 0 {
 		pick(r.random, r.watches...).Stall(r.drawFaultDuration())
-	} else if watch := r.checker.StartWatch(tile.name); watch != nil {
-		if r.watches = append(r.watches, watch); len(r.watches) > maxWatchCount {
-			r.watches[0].Stop()
-			r.watches = r.watches[1:]
-		}
+		return
+	}
+	var previous *promise.Watch
+	if index := slices.IndexFunc(r.watches, func(watch *promise.Watch) bool { return watch.Tile == tile.name }); index >= 0 && r.random.IntN(2) == 0 {
+		previous = r.watches[index]
+	}
+	if watch := r.checker.StartWatchAt(r.pickServer(tile.name), tile.name, previous); watch != nil {
+		r.watches = append(slices.DeleteFunc(r.watches, func(other *promise.Watch) bool { return other == previous }), watch)
+	}
+	if len(r.watches) > maxWatchCount {
+		r.watches[0].Stop()
+		r.watches = r.watches[1:]
 	}
 }

@@ -1,0 +1,260 @@
+package randomized
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// The time limits of runTimedFaults, to each of which it adds slackRoundTripCount round trips with an fsync.
+const (
+	maxFailoverOutage = 250 * time.Millisecond
+	maxHandoverOutage = 30 * time.Millisecond
+	// A disk counts as stalled only after a write's commit timeout.
+	maxStallOutage      = 1500 * time.Millisecond
+	maxConvergenceTime  = time.Second
+	slackRoundTripCount = 20
+	// retryDelay is a client's pause between two attempts.
+	retryDelay = 2 * time.Millisecond
+)
+
+// service describes what clients require of the cluster (P8).
+type service struct {
+	timeout time.Duration
+	// failed, unless nil, is a machine that the clients cannot reach.
+	failed *sim.Machine
+	// isExempt, unless nil, selects the tiles that may be unavailable.
+	isExempt func(tile string) bool
+}
+
+// probe is a client that writes to one tile and then reads its overlaps. It repeats each step until it succeeds.
+type probe struct {
+	*run
+	service
+	tile *tileLayout
+	// obstacle describes the present step, and is "" after the last.
+	obstacle string
+}
+
+// checkService requires that every tile acknowledges a write, and then agrees each of its overlaps.
+func (r *run) checkService(required service) {
+	var probes []*probe
+	if required.isExempt == nil {
+		required.isExempt = func(string) bool { return false }
+	}
+	for index := range r.layout.tiles {
+		if p := (&probe{run: r, service: required, tile: &r.layout.tiles[index]}); !required.isExempt(p.tile.name) {
+			probes = append(probes, p)
+			p.write()
+			r.cluster.Schedule(complaintInterval, p.complain)
+		}
+	}
+	start := r.cluster.Now()
+	if !r.cluster.PollUntil(required.timeout, retryDelay, func() bool {
+		probes = slices.DeleteFunc(probes, func(p *probe) bool { return p.obstacle == "" })
+		return len(probes) == 0
+	}) && r.cluster.Err() == nil {
+		r.cluster.Failf("P8: %v after %v, %s %s; %s", required.timeout, start, probes[0].tile.name, probes[0].obstacle, r.describeNodes())
+	}
+}
+
+func (r *run) describeNodes() string {
+	var descriptions []string
+	for _, n := range r.cluster.Nodes {
+		if n.IsRunning() && !n.IsReady() {
+			_, detail := n.StateMachine().State()
+			descriptions = append(descriptions, n.Name+" reports: "+detail)
+		}
+	}
+	return strings.Join(descriptions, "; ")
+}
+
+func (p *probe) complain() {
+	if p.obstacle == "" {
+		return
+	}
+	for _, n := range p.cluster.ListReplicas(p.tile.name) {
+		if n.Machine != p.failed {
+			suspectOwner(n, p.tile)
+		}
+	}
+	p.cluster.Schedule(complaintInterval, p.complain)
+}
+
+// findOwner returns the reachable node that serves the tile with the highest tenure, or nil.
+func (p *probe) findOwner() *sim.Node {
+	if owner := p.cluster.GetOwner(p.tile.name); owner.Machine != p.failed && owner.GetTenure(p.tile.name) != 0 {
+		return owner
+	}
+	return nil
+}
+
+// write leaves out the strips of exempt tiles, on which P4 may require a refusal.
+func (p *probe) write() {
+	p.obstacle = "acknowledges no write"
+	key, owner := p.drawKey(p.tile), p.findOwner()
+	if owner == nil {
+		p.cluster.Schedule(retryDelay, p.write)
+		return
+	}
+	for _, member := range p.cluster.Topology.GetStrip(key.Strip).Members {
+		if p.isExempt(member.Name) {
+			p.readOverlaps(p.tile.overlapIndexes)
+			return
+		}
+	}
+	request := &promise.Request{Tile: p.tile.name, Node: owner, Writes: []*promise.Write{{Key: key}}}
+	p.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
+		if request.IsAcknowledged() {
+			p.readOverlaps(p.tile.overlapIndexes)
+		} else {
+			p.obstacle = fmt.Sprint("acknowledges no write: ", attempt.Err)
+			p.cluster.Schedule(retryDelay+p.timeout/1000, p.write)
+		}
+	})
+}
+
+func (p *probe) readOverlaps(indexes []int) {
+	if len(indexes) == 0 {
+		p.obstacle = ""
+		return
+	}
+	overlap := p.layout.overlaps[indexes[0]]
+	if p.isExempt(p.layout.tiles[overlap.tiles[0]].name) || p.isExempt(p.layout.tiles[overlap.tiles[1]].name) {
+		p.readOverlaps(indexes[1:])
+		return
+	}
+	p.obstacle = "does not agree " + overlap.name
+	query := promise.OverlapQuery{Target: promise.Target{Node: p.findOwner()}, Tile: p.tile.name, Overlap: overlap.name, Timeout: time.Second}
+	if query.Node == nil {
+		p.cluster.Schedule(retryDelay, func() { p.readOverlaps(indexes) })
+		return
+	}
+	p.checker.ReadOverlap(query, func(read *promise.Read) {
+		if read.Status == node.StatusAgreed {
+			p.readOverlaps(indexes[1:])
+		} else {
+			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(indexes) })
+		}
+	})
+}
+
+// checkLossOfMachine ends every fault but the loss of one machine, in whatever state the faults have left
+// the tiles. Those with a verified majority must serve, and after declare-lost all must.
+func (r *run) checkLossOfMachine() {
+	lost := r.pickMachine()
+	lost.IsDisabled, r.isRedundant = true, false
+	lost.Wipe()
+	r.repairAll()
+	// A process that was leaving or had a disk error stops within this time, and is started again.
+	r.cluster.RunFor(3 * time.Second)
+	r.cluster.StartAll()
+	r.cluster.RunFor(time.Second)
+	var exempt []string
+	for _, tile := range r.layout.tiles {
+		if !r.checker.HasVerifiedMajority(tile.name) {
+			exempt = append(exempt, tile.name)
+		}
+	}
+	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return slices.Contains(exempt, tile) }})
+	r.declareLost(lost)
+	// Only all of its replicas together create a tile.
+	exempt = slices.DeleteFunc(exempt, func(tile string) bool { return r.checker.GetLatestTenure(tile) != 0 })
+	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return slices.Contains(exempt, tile) }})
+	lost.IsDisabled = false
+	r.awaitRedundancy()
+}
+
+// runTimedFaults injects one fault at a time into a healthy cluster, and times the outage and the convergence.
+func (r *run) runTimedFaults() {
+	r.isActive, r.largeProbability = false, 0
+	r.waitUntilRedundant()
+	for range 3 {
+		r.TimedFaultCount++
+		r.runClients(sim.Latency{Max: 3 * time.Second}.Draw(r.random))
+		required, losesDisk := r.injectTimedFault()
+		for _, duration := range []time.Duration{r.drawOutageDuration(), 0} {
+			if required.timeout != 0 {
+				r.checkService(service{timeout: required.timeout + slackRoundTripCount*r.getRoundTrip(), failed: required.failed})
+			}
+			r.runClients(duration)
+		}
+		r.checkTimedConvergence()
+		if losesDisk || r.random.IntN(2) == 0 {
+			r.waitUntilRedundant()
+		} else {
+			// A machine that has returned must be able to stand in for the next within a second.
+			r.cluster.RunFor(time.Second + slackRoundTripCount*r.getRoundTrip())
+		}
+	}
+}
+
+func (r *run) drawOutageDuration() time.Duration {
+	return sim.Latency{Max: pick(r.random, 100*time.Millisecond, 3*time.Second, 6*time.Second)}.Draw(r.random)
+}
+
+func (r *run) runClients(duration time.Duration) {
+	r.isActive = true
+	r.scheduleBursts(8, duration, 0)
+	r.submitBurst()
+	r.cluster.RunFor(duration + sim.Latency{Max: 3 * r.getRoundTrip()}.Draw(r.random))
+	r.isActive = false
+}
+
+func (r *run) waitUntilRedundant() {
+	r.awaitRedundancy()
+	r.requireRedundancy()
+}
+
+// injectTimedFault returns a service without a timeout if the fault is beyond P8.
+func (r *run) injectTimedFault() (required service, losesDisk bool) {
+	machine, network := r.pickMachine(), &r.cluster.Network
+	required = service{timeout: maxFailoverOutage, failed: machine}
+	fault := r.random.IntN(10)
+	for _, n := range machine.Nodes {
+		switch fault {
+		case 0:
+			n.Pause()
+		case 1:
+			n.Leave(nil)
+			required = service{timeout: maxHandoverOutage}
+		case 2:
+			n.StallDisk(time.Hour)
+			required = service{timeout: maxStallOutage}
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *sim.Node) bool { return n.Machine == machine })
+	switch fault {
+	case 3:
+		machine.LosePower()
+	case 4:
+		machine.Wipe()
+	case 5:
+		network.Isolate(machine.Nodes...)
+	case 6:
+		network.Block(machine.Nodes, others)
+	case 7:
+		network.Block(others, machine.Nodes)
+	case 8:
+		network.Isolate(slices.Concat(machine.Nodes, r.pickMachine().Nodes)...)
+		required = service{}
+	case 9:
+		network.Block(machine.Nodes, r.pickMachine().Nodes)
+		required = service{}
+	}
+	return required, fault == 4
+}
+
+// checkTimedConvergence ends the fault, and requires that every strip becomes identical with no reader.
+func (r *run) checkTimedConvergence() {
+	r.repairAll()
+	timeout := maxConvergenceTime + slackRoundTripCount*r.getRoundTrip()
+	if !r.cluster.PollUntil(timeout, pollInterval, func() bool { return r.checker.FindDivergence() == "" }) {
+		r.cluster.Failf("P2: %v after the fault ended, %s", timeout, r.checker.FindDivergence())
+	}
+}

@@ -16,7 +16,7 @@ func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, target Target, s
 		for write != nil && target.Session != nil && write.request.position > target.Session.position {
 			write = history.findLastAcknowledged(tile.ID, write.request.acknowledgedAt)
 		}
-		if write == nil || target.AllowsStale {
+		if write == nil || target.AllowsStale && target.Session == nil {
 			continue
 		}
 		if !write.isIncludedIn(cells[history.Key]) {

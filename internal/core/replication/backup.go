@@ -120,7 +120,8 @@ func (l *Log) restage(request *wire.Append) {
 // handleQuery answers a query or a request for a fence, even for a tile of which the node has no record.
 func (h *Host) handleQuery(from sender, body []byte) error {
 	var query wire.Query
-	if err := query.Decode(body); err != nil || query.Number != 0 && h.Disk.IsFull() {
+	// A node that could not store a fence stays out of the first round too, or a candidate would rely on it.
+	if err := query.Decode(body); err != nil || h.Disk.IsStalled() || query.Number != 0 && h.Disk.IsFull() {
 		return err
 	}
 	l := h.GetLog(query.Tile)

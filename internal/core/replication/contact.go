@@ -101,9 +101,11 @@ type contact struct {
 
 	// followedCount is the number of this node's replicas that follow it. ownChangeCount and grantedAt
 	// describe the grants that it has been given.
-	followedCount  int
-	ownChangeCount uint64
-	grantedAt      time.Duration
+	followedCount int
+	// followsOtherProcess reports that one of them may follow another process than the one with grantNonce.
+	followsOtherProcess bool
+	ownChangeCount      uint64
+	grantedAt           time.Duration
 }
 
 // sender is the process from which a message came.
@@ -182,10 +184,11 @@ func (c *contact) handleProbeTimeout() {
 		return
 	case c.state == contactSuspected:
 		c.becomeSilent()
-	case len(c.followers) == 0 && now > c.probeUntil:
+	case len(c.followers)+c.followedCount == 0 && now > c.probeUntil:
 		c.state, c.missCount = contactAlive, 0
 		return
 	}
+	c.endFollowing(0)
 	c.sendProbe()
 	c.probeTimer.SetAfter(silentProbeInterval)
 	if lostAt := c.getAnsweredAt() + reachTimeout; c.state == contactSilent && now < lostAt {
@@ -207,7 +210,6 @@ func (c *contact) becomeSilent() {
 		c.returnBackoff = 0
 	}
 	c.state, c.changedAt = contactSilent, h.Clock.Now
-	c.endFollowing(0)
 	for _, f := range c.followers {
 		f.owner.reviewSoon()
 	}
@@ -215,10 +217,23 @@ func (c *contact) becomeSilent() {
 
 // endFollowing makes the replicas campaign that follow another process of the node than the one with nonce.
 func (c *contact) endFollowing(nonce uint64) {
+	if c.followsOtherProcess = false; c.followedCount == 0 {
+		return
+	}
 	for _, l := range c.host.logs {
 		if l.leader.contact == c && l.leader.nonce != nonce {
 			l.loseLeader()
 		}
+	}
+}
+
+// checkLeader runs when a replica begins to follow s. The message may have been delayed beyond the verdict
+// on its node, or beyond a restart, so the next probe must confirm the process.
+func (s sender) checkLeader() {
+	s.followsOtherProcess = s.followsOtherProcess || s.nonce != s.grantNonce
+	if s.isSilent() {
+		s.beginProbing()
+		s.probeTimer.SetNoLaterThan(s.host.Clock.Now + silenceProbeCount*s.getProbeInterval())
 	}
 }
 
@@ -315,6 +330,8 @@ func (s sender) observeGrant(grant wire.Grant) {
 	}
 	if wasSilent || hasRestarted {
 		c.changedAt = now
+	}
+	if wasSilent || hasRestarted || c.followsOtherProcess {
 		c.endFollowing(s.nonce)
 	}
 	for index := 0; mustAskAgain && index < len(c.followers); index++ {

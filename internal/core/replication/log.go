@@ -14,8 +14,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// releaseCheckInterval is how often a replica that the topology no longer places asks to be released.
-const releaseCheckInterval = time.Second
+const (
+	// releaseCheckInterval is how often a replica that the topology no longer places asks to be released.
+	releaseCheckInterval = time.Second
+	// releaseCheckRound is the round of that query. No election draws it.
+	releaseCheckRound = 1
+)
 
 // ErrNotOwner refuses a record at a node that does not own the tile, or is handing it over.
 var ErrNotOwner = errors.New("the node does not own the tile")
@@ -164,6 +168,7 @@ func (l *Log) setLeader(leader sender) {
 	if l.leader = leader; leader.contact != nil {
 		leader.followedCount++
 		leader.armIdleTimer()
+		leader.checkLeader()
 	}
 }
 
@@ -187,7 +192,7 @@ func (l *Log) campaign() {
 		return
 	}
 	if l.definition == nil && l.leader.contact != nil && l.leader.state == contactAlive {
-		l.leader.send((&wire.Query{Tile: l.tile, Round: 1}).Append(nil))
+		l.leader.send((&wire.Query{Tile: l.tile, Round: releaseCheckRound}).Append(nil))
 		l.electionTimer.SetAfter(releaseCheckInterval)
 		return
 	}

@@ -154,7 +154,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 	longText := formatWrite("west-tunnel", "note", "k", `"value": {"text": "`+strings.Repeat("x", 64<<10)+`"}`)
 	for _, test := range []struct{ name, body, code, messagePart string }{
 		{"unknown tile", `{"tile": "nowhere", "writes": [` + validWrite + `]}`, "not_found", "nowhere"},
-		{"forwarded to a tile without the strip", `{"tile": "east", "writes": [` + validWrite + `]}`, "not_found", "west-tunnel"},
+		{"forwarded to a tile without the strip", `{"tile": "east", "writes": [` + validWrite + `]}`, "not_found", "west-depot"},
 		{"unknown strip", formatRequest(formatWrite("nowhere", "position", "k", `"delete": true`)), "not_found", "nowhere"},
 		{"strip of other tiles", formatRequest(formatWrite("east-bridge", "position", "k", `"delete": true`)), "not_found", "east-bridge"},
 		{"unknown field", formatValue("speed", `{"integer": "1"}`), "not_found", "speed"},

@@ -1,7 +1,10 @@
 package test
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,45 +21,123 @@ import (
 )
 
 const (
-	format1Directory = "testdata/format-1"
-	// format1Checksum covers the files of the three nodes. See the README beside them.
-	format1Checksum = "172fbe0217cfdd29db3f6d611309124fb15580a5c33a4f489f5bf99f248dde86"
+	format1Directory       = "testdata/format-1"
+	killedFormat1Directory = "testdata/format-1-killed"
 )
 
 func TestFormat1FilesAreUnchanged(t *testing.T) {
-	hash := sha256.New()
-	for _, path := range must(filepath.Glob(filepath.Join(format1Directory, "nodes/*/*")))(t) {
-		fmt.Fprintln(hash, path)
-		hash.Write(must(os.ReadFile(path))(t))
+	// Each checksum covers the files of the nodes. See the README beside them.
+	for directory, checksum := range map[string]string{
+		format1Directory:       "172fbe0217cfdd29db3f6d611309124fb15580a5c33a4f489f5bf99f248dde86",
+		killedFormat1Directory: "32f7cd0116cddd3ddc9738956515962924600bb651deb8475746e34c144c89a0",
+	} {
+		hash := sha256.New()
+		for _, path := range must(filepath.Glob(filepath.Join(directory, "nodes/*/*")))(t) {
+			fmt.Fprintln(hash, path)
+			hash.Write(must(os.ReadFile(path))(t))
+		}
+		checkEqual(t, checksum, fmt.Sprintf("%x", hash.Sum(nil)))
 	}
-	checkEqual(t, format1Checksum, fmt.Sprintf("%x", hash.Sum(nil)))
+}
+
+// startFormat1Fixture migrates a copy of the data directories in directory, of which wipedNode's is left
+// out. It returns once format 1 has been deleted.
+func startFormat1Fixture(t *testing.T, directory, wipedNode string) *fixture {
+	f := newFixture(t, localcluster.Options{TopologyPath: filepath.Join(directory, "topology.json")})
+	for _, node := range f.Nodes() {
+		if node.Name() != wipedNode {
+			copyFormat1Directory(t, directory, node)
+		}
+	}
+	f.restart(f.Nodes().Names()...)
+	f.store = f.connect(client.Config{})
+	f.waitUntilRedundant()
+	for _, node := range f.Nodes() {
+		// A node sets aside the files that it cannot read, and its backups would hide that.
+		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
+		if node.Name() != wipedNode {
+			f.waitForLogText(node.Name(), "migration complete")
+		}
+	}
+	return f
+}
+
+func copyFormat1Directory(t *testing.T, directory string, node *localcluster.Node) {
+	t.Helper()
+	checkNoError(t, os.CopyFS(node.DataDirectory(), os.DirFS(filepath.Join(directory, "nodes", node.Name()))))
 }
 
 func TestFormat1DataDirectoriesOpen(t *testing.T) {
 	// With one directory left out, that node's log comes from the replicas of its backups.
 	for _, wipedNode := range []string{"none", "n0", "n1", "n2"} {
 		t.Run("wiped="+wipedNode, func(t *testing.T) {
-			f := newFixture(t, localcluster.Options{TopologyPath: filepath.Join(format1Directory, "topology.json")})
-			for _, node := range f.Nodes() {
-				if node.Name() != wipedNode {
-					checkNoError(t, os.CopyFS(node.DataDirectory(), os.DirFS(filepath.Join(format1Directory, "nodes", node.Name()))))
-				}
-			}
-			f.restart(f.Nodes().Names()...)
-			f.store = f.connect(client.Config{})
-			f.waitUntilRedundant()
-			for _, node := range f.Nodes() {
-				// A node sets aside the files that it cannot read, and its backups would hide that.
-				checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
-			}
+			f := startFormat1Fixture(t, format1Directory, wipedNode)
 			f.checkFormat1Retries()
 			for _, tile := range f.topology.Tiles {
 				expected := readFormat1Message(t, tile.Name, new(sheafv1.ReadTileResponse))
+				// A wiped tile gets its learned cells back in its first rounds.
+				must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, TimeoutMs: readTimeoutMs}))(t)
 				actual := must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true}))(t)
 				checkEqual(t, expected.Cells, actual.Cells)
 			}
 		})
 	}
+}
+
+func TestFormat1ClusterThatWasKilledKeepsItsAcknowledgedWrites(t *testing.T) {
+	for _, wipedNode := range []string{"none", "n0", "n1", "n2", "n3"} {
+		t.Run("wiped="+wipedNode, func(t *testing.T) {
+			f := startFormat1Fixture(t, killedFormat1Directory, wipedNode)
+			var versions map[string]uint64
+			checkNoError(t, json.Unmarshal(must(os.ReadFile(filepath.Join(killedFormat1Directory, "versions.json")))(t), &versions))
+			for _, overlap := range f.topology.Overlaps {
+				if actual := f.readAgreed(overlap.Tiles[1], overlap.Name).Version; actual <= versions[overlap.Name] {
+					t.Errorf("overlap %s has version %d, expected more than %d", overlap.Name, actual, versions[overlap.Name])
+				}
+			}
+			for line := range bytes.Lines(must(os.ReadFile(filepath.Join(killedFormat1Directory, "writes.jsonl")))(t)) {
+				f.checkRecordedWrite(line)
+			}
+		})
+	}
+}
+
+// checkRecordedWrite repeats one request of writes.jsonl. An acknowledged one must have its cells and its
+// receipt. Any other must have all of these or none.
+func (f *fixture) checkRecordedWrite(line []byte) {
+	f.t.Helper()
+	var record struct{ Request, Response json.RawMessage }
+	var request sheafv1.WriteRequest
+	checkNoError(f.t, errors.Join(json.Unmarshal(line, &record), protojson.Unmarshal(record.Request, &request)))
+	cells := f.readLocalCells(request.Tile)
+	repeated := must(f.getService("n0").Write(f.ctx, &request))(f.t)
+	getCell := func(write *sheafv1.Write) *sheafv1.Cell { return cells[write.Strip+"/"+write.Field+"/"+write.Key] }
+	if record.Response != nil {
+		var expected sheafv1.WriteResponse
+		checkNoError(f.t, protojson.Unmarshal(record.Response, &expected))
+		checkEqual(f.t, expected.Results, repeated.Results)
+	}
+	for index, write := range request.Writes {
+		if record.Response == nil && getCell(request.Writes[0]) == nil {
+			checkEqual(f.t, true, getCell(write) == nil)
+			continue
+		}
+		checkEqual(f.t, write.Value, getCell(write).GetValue())
+		checkEqual(f.t, repeated.Results[index].Version, getCell(write).GetVersion())
+	}
+}
+
+func TestFormat1DirectoryThatReturnsAfterTheMigrationIsOutranked(t *testing.T) {
+	f := startFormat1Fixture(t, format1Directory, "none")
+	f.writeKeys("west", "west-depot", 100)
+	expected := f.readLocalCells("west")
+	f.Nodes().Kill()
+	checkNoError(t, f.selectNodes("n0").Wipe())
+	copyFormat1Directory(t, format1Directory, f.Node("n0"))
+	checkNoError(t, os.Remove(f.Node("n0").LogPath()))
+	f.restart(f.Nodes().Names()...)
+	f.waitForLogText("n0", "migration complete")
+	checkEqual(t, expected, f.readLocalCells("west"))
 }
 
 // checkFormat1Retries repeats requests of the producer "gateway", whose sequences 1, 3 and 4 committed.

@@ -1,9 +1,12 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -84,6 +87,7 @@ func TestRecalibrationIsMismatchUntilBothSidesRestart(t *testing.T) {
 	f.publishGeneration(func(file *topology.File) { file.Overlaps[0].Strips[0].Maps["position"][1].Offset = 52100 })
 
 	f.restartInTurn("n0")
+	f.waitUntilOwner("west", "n0")
 	for _, tile := range []string{"west", "central"} {
 		waitUntil(t, func() error {
 			response := must(f.store.ReadOverlap(f.ctx, &sheafv1.ReadOverlapRequest{Tile: tile, Overlap: "west-central"}))(t)
@@ -94,12 +98,13 @@ func TestRecalibrationIsMismatchUntilBothSidesRestart(t *testing.T) {
 			return nil
 		})
 	}
-	// n1 may hold the only copy of what the two tiles agreed, so it must keep its disk.
-	f.runClientCommand("status", "--can-stop", "m1").checkFailure("must not stop")
 	f.readAgreed("east", "central-east")
 	f.write("west", newPositionWrite("west-tunnel", "train-8", 3000))
 
-	f.restartInTurn("n1", "n2")
+	// No disk holds the only copy of anything, so n1 may even lose its own during the mismatch.
+	f.runClientCommand("status", "--wait", "--can-stop", "m1").checkSuccess()
+	f.wipeAndRestart("n1")
+	f.restartInTurn("n2")
 	stopAndCheck()
 	cells := indexCells(f.readAgreed("central", "west-central").Cells)
 	checkInteger(t, cells, "west-tunnel/position/train-7", 50100)
@@ -116,6 +121,7 @@ func TestAddingFieldAndRemovingOverlapUnderLoad(t *testing.T) {
 		file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: "east-central", Tiles: []string{"east", "central"}, Strips: file.Overlaps[1].Strips})
 	})
 	f.restartInTurn("n2")
+	f.waitUntilOwner("east", "n2")
 	f.write("east", client.Put("line-a", "acceleration", "train-7", client.Number(0.5)))
 	f.restartInTurn("n0", "n1")
 	f.waitUntilRedundant()
@@ -177,25 +183,64 @@ func TestUnsafeTopologyIsRefusedByNode(t *testing.T) {
 	runNode := func(path string) commandResult {
 		return f.runCommand("node", "--topology", path, "--name", "n0", "--data-dir", f.Node("n0").DataDirectory())
 	}
-	// A wiped node must refuse the same files, from what its backups hold.
-	for _, stop := range []func(localcluster.Group) error{localcluster.Group.Stop, localcluster.Group.Wipe} {
-		checkNoError(t, stop(f.selectNodes("n0")))
-		runNode(firstGeneration).checkFailure("generation")
-		for changedName, change := range map[string]func(*topology.File){
-			"west-depot": func(file *topology.File) { file.Tiles[0].PrivateStrips = nil },
-			"west":       func(file *topology.File) { file.Tiles[0].Node = "n1" },
-			"note":       func(file *topology.File) { file.Fields[3].Type = "number" },
-		} {
-			file := f.cloneTopology()
-			file.Generation++
-			change(file)
-			path := writeTopologyFile(f.t, file)
-			f.runCommand("topology", "diff", f.TopologyPath(), path).checkFailure(changedName)
-			runNode(path).checkFailure("would drop stored data")
-		}
-		// The refused generation has left no trace that rejects the current one.
+	writeUnsafeFile := func(change func(*topology.File)) string {
+		file := f.cloneTopology()
+		file.Generation++
+		change(file)
+		return writeTopologyFile(f.t, file)
+	}
+	unsafeFiles := map[string]string{
+		"west-depot": writeUnsafeFile(func(file *topology.File) { file.Tiles[0].PrivateStrips = nil }),
+		"note":       writeUnsafeFile(func(file *topology.File) { file.Fields[3].Type = "number" }),
+		"west":       writeUnsafeFile(func(file *topology.File) { file.Tiles[0].Node = "n1" }),
+	}
+	// A refused generation must leave no trace that rejects the current one.
+	restartAndCheck := func() {
 		f.restart("n0")
+		f.waitUntilOwner("west", "n0")
 		f.checkKeys("west", "west-depot", 10)
 		f.waitUntilRedundant()
 	}
+	checkNoError(t, f.selectNodes("n0").Stop())
+	runNode(firstGeneration).checkFailure("generation")
+	for changedName, path := range unsafeFiles {
+		f.runCommand("topology", "diff", f.TopologyPath(), path).checkFailure(changedName)
+		runNode(path).checkFailure("would drop stored data", changedName)
+	}
+	restartAndCheck()
+
+	// A wiped node refuses a file that drops data, from what the other replicas hold.
+	for _, changedName := range []string{"west-depot", "note"} {
+		checkNoError(t, f.selectNodes("n0").Wipe())
+		runNode(unsafeFiles[changedName]).checkFailure("would drop stored data")
+		restartAndCheck()
+	}
+}
+
+// A wiped node has no previous file to compare with, so it starts with one that gives it another node's tiles.
+func TestWipedNodeDoesNotCreateTilesThatItsFileMovesToIt(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.addSouth()
+	f.write("west", newPositionWrite("yard-gate", "train-7", 5))
+	f.readAgreed("yard", "west-yard")
+	current, moved := f.TopologyPath(), f.cloneTopology()
+	moved.Generation++
+	moved.Tiles[0].Node, moved.Tiles[4].Node = "n3", "n3"
+	checkNoError(t, errors.Join(f.selectNodes("n3").Wipe(), f.SetTopology(writeTopologyFile(t, moved))))
+	checkNoError(t, f.selectNodes("n3").Start(f.ctx, "--bootstrap"))
+
+	// South returns to n3 only after the delay for a preferred node, so n3 has had time for the other two.
+	f.waitUntilOwner("south", "n3")
+	checkEqual(t, uint32(1), must(f.store.GetNodeStatus(f.ctx, f.Node("n3").ClientAddress()))(t).OwnedTileCount)
+	response, err := f.getService("n3").ReadOverlap(f.ctx, &sheafv1.ReadOverlapRequest{Tile: "yard", Overlap: "west-yard"})
+	if err == nil {
+		checkInteger(t, indexCells(response.Cells), "yard-gate/position/train-7", 5)
+	} else {
+		checkCode(t, err, connect.CodeUnavailable)
+	}
+
+	checkNoError(t, f.SetTopology(current))
+	f.restart("n3")
+	f.waitUntilRedundant()
+	checkInteger(t, indexCells(f.readAgreed("yard", "west-yard").Cells), "yard-gate/position/train-7", 5)
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -70,4 +71,18 @@ func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 		f.checkKeys(tile, strip, keyCount)
 	}
 	checkInteger(t, indexCells(f.readAgreed("east", "central-east").Cells), "east-bridge/position/train", 7)
+
+	checkNoError(t, f.Nodes().Stop())
+	directory := f.Node("n0").DataDirectory()
+	readFiles := func() map[string]string {
+		files := map[string]string{}
+		for _, entry := range must(os.ReadDir(directory))(t) {
+			files[entry.Name()] = fmt.Sprintf("%x", sha256.Sum256(must(os.ReadFile(filepath.Join(directory, entry.Name())))(t)))
+		}
+		return files
+	}
+	expected := readFiles()
+	runProgram(t, previousPath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
+		checkFailure("unsupported format", "version 2")
+	checkEqual(t, expected, readFiles())
 }

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
-	"sync"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -117,16 +116,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 
+	defer d.startStoringGeneration(ctx)()
 	go d.loop.run(newRuntimeTuner(local.PreferredTileCount))
 	defer d.loop.close()
-	if unstored := config.Generation.unstored; unstored != nil {
-		d.config.Generation.unstored = nil
-		var storing sync.WaitGroup
-		defer storing.Wait()
-		storingCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		storing.Go(func() { d.storeGeneration(storingCtx, unstored) })
-	}
 	serveResult := make(chan error, 1)
 	go func() { serveResult <- d.server.Serve(rawListener{listener.(*net.TCPListener)}) }()
 	err = d.supervise(ctx, serveResult)

@@ -155,8 +155,8 @@ func TestDamagedDirectoryIsRestoredFromBackups(t *testing.T) {
 	clustertest.RequireNoError(t, checkLog(owner, "damaged"))
 }
 
-// TestSupersededNodeReloads resumes a node after a replacement on other ports has committed a write.
-func TestSupersededNodeReloads(t *testing.T) {
+// TestSupersededNodeStepsDown resumes a node after a replacement on other ports has committed a write.
+func TestSupersededNodeStepsDown(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	original := cluster.Node("n0")
 	clustertest.RequireNoError(t, writeNote(original, "first"))
@@ -180,7 +180,7 @@ func TestSupersededNodeReloads(t *testing.T) {
 
 	localcluster.Group{original}.Resume()
 	waitUntil(t, func() error { return writeNote(original, "third") })
-	clustertest.RequireNoError(t, errors.Join(readNote(original, "first"), readNote(original, "second"), checkLog(original, "reloading")))
+	clustertest.RequireNoError(t, errors.Join(readNote(original, "first"), readNote(original, "second"), checkLog(original, "no longer owns")))
 }
 
 func TestInvalidStartIsRefused(t *testing.T) {
@@ -195,6 +195,7 @@ func TestInvalidStartIsRefused(t *testing.T) {
 		"listen on peer_address":          nil,
 		`"n9"`:                            {"--name", "n9"},
 		"--gossip-bytes-per-second is -1": {"--gossip-bytes-per-second", "-1"},
+		"--failure-timeout is 1ms":        {"--failure-timeout", "1ms"},
 		"--log-format":                    {"--log-format", "xml"},
 		"expected a loopback host":        {"--pprof-address", ":0"},
 	} {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -40,9 +39,6 @@ type eventLoop struct {
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
-	// becameReady is closed, and hasBeenReady is set, when the node is first ready.
-	becameReady  chan struct{}
-	hasBeenReady atomic.Bool
 
 	mutex sync.Mutex
 	// The queues are bounded by their producers: the server limits the requests in flight, and the
@@ -57,12 +53,13 @@ type eventLoop struct {
 	running, spareCompletions []func(*node.Node)
 	runCount                  int
 	now                       time.Time
-	isClosed                  bool
+	// observe, unless nil, runs after each flush until it returns true.
+	observe  func(*node.Node) (isDone bool)
+	isClosed bool
 }
 
 func newEventLoop() *eventLoop {
-	return &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{}),
-		becameReady: make(chan struct{})}
+	return &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
 }
 
 // Now returns the node time.
@@ -163,11 +160,8 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.stopNode(output.Err)
 		return l.now
 	}
-	if !l.hasBeenReady.Load() {
-		if state, _ := l.node.State(); state == node.StateReady {
-			l.hasBeenReady.Store(true)
-			close(l.becameReady)
-		}
+	if l.observe != nil && l.observe(l.node) {
+		l.observe = nil
 	}
 	if len(output.DiskWrite) > 0 {
 		l.disk.startWrite(output.DiskWrite, output.Checkpoint)

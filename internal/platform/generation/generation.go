@@ -68,8 +68,8 @@ func (c *Candidate) CheckStepFrom(previousContent []byte) error {
 		c.path, previous.File.Generation, strings.Join(refusals, "; "))
 }
 
-// CheckAgainstStored is CheckStepFrom for the topology in a node's data directory, if there is one.
-// isStored reports whether that is c itself.
+// CheckAgainstStored is CheckStepFrom for the topology in a node's data directory. isStored reports
+// whether that is c itself. If there is none, the error matches fs.ErrNotExist.
 func (c *Candidate) CheckAgainstStored(nodeDirectory string) (isStored bool, err error) {
 	path := filepath.Join(nodeDirectory, AcceptedFileName)
 	var content bytes.Buffer
@@ -78,9 +78,7 @@ func (c *Candidate) CheckAgainstStored(nodeDirectory string) (isStored bool, err
 		_, err := content.ReadFrom(io.LimitReader(reader, topology.MaxFileBytes+1))
 		return err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
+	if err != nil {
 		return false, err
 	}
 	if err := c.CheckStepFrom(content.Bytes()); err != nil {

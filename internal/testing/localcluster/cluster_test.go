@@ -114,10 +114,13 @@ func TestNodeOutlivesTheThreadThatStartedIt(t *testing.T) {
 
 func TestNetworkFaultsUnsettleAnOverlap(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{RelayNetwork: true})
+	cluster := clustertest.Start(t, clustertest.ReadExampleTopology(t), localcluster.Options{
+		// A failover would move west to the side of central and settle the overlap.
+		RelayNetwork: true, NodeFlags: []string{"--failure-timeout=1m"},
+	})
 	store, network := connectTo(t, cluster.Node("n0").ClientAddress()), cluster.Network()
 	isAgreed := func(overlap string) bool {
-		response, err := store.ReadOverlap(context.Background(), &sheafv1.ReadOverlapRequest{Tile: "central", Overlap: overlap})
+		response, err := store.ReadOverlap(context.Background(), &sheafv1.ReadOverlapRequest{Tile: "central", Overlap: overlap, AllowStale: true})
 		clustertest.RequireNoError(t, err)
 		return response.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	}

@@ -20,12 +20,9 @@ const (
 	MinWideStripSize = 3
 	// maxAttemptCount is the number of unacknowledged sends after which a relay is bypassed.
 	maxAttemptCount = 3
-	// maxBroadcastBytes is the largest batch that is broadcast; the overlaps carry larger ones.
-	maxBroadcastBytes = 8 * wire.FragmentSize
-	// maxContextBytes is how much a whole cell may exceed a write's delta and still be sent instead. A
-	// delta names only direct predecessors, so a tile that misses one shows an older write as a conflict
-	// until it arrives. The whole cell prevents that for every key with up to 16 writing tiles.
-	maxContextBytes = 16 * 17
+	// maxBroadcastBytes is the largest batch that is broadcast; the overlaps carry larger ones. It holds a key
+	// that 1,500 tiles have written.
+	maxBroadcastBytes = 24 * wire.FragmentSize
 	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
 	maxSharedBytes = wire.MaxMessageSize / 3
 	// A delivery whose acknowledgement waits for the receiver's commit gets a second timeout, of
@@ -124,11 +121,8 @@ func (b *Broadcaster) Flush() {
 		root, updates := uint32(strip.MemberIndex), b.unsent[strip]
 		message := wire.Broadcast{BroadcastID: wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}}
 		for _, update := range updates {
-			register := update.Register
-			if whole := update.Cell.Current().Register; len(whole) <= len(register)+maxContextBytes {
-				register = whole
-			}
-			message.Cells = section.AppendCell(message.Cells, update.Cell, register)
+			// A write's delta names only its direct predecessors, so a tile that had missed one would show an older value.
+			message.Cells = section.AppendCell(message.Cells, update.Cell, update.Cell.Current().Register)
 		}
 		if len(message.Cells) > maxBroadcastBytes {
 			b.relay.FallBack(updates)

@@ -64,23 +64,23 @@ func (p *producer) addReceipt(receipt stored.Receipt) {
 
 // answerRetry handles a request whose sequence is not above all that the producer has used, and
 // reports whether it did.
-// Its answers need no confirmation, because they follow from the committed log alone.
-func (p *producer) answerRetry(request *WriteRequest, position uint64) bool {
+func (t *ownedTile) answerRetry(p *producer, request *WriteRequest) bool {
+	refuse := func(refusal *Error) { t.refuseIfConfirmed(refusal, func(err error) { request.Done("", err) }) }
 	switch index, isCommitted := p.findReceipt(request.Sequence); {
 	case isCommitted && !matchesReceipt(request, p.receipts[index]):
-		request.Done("", newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
+		refuse(newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
 			p.name, request.Sequence, p.getHighestSequence()))
 		return true
 	case isCommitted:
-		request.Position = position
+		request.Position = t.CommitEnd()
 		request.Done(WriteResults(p.receipts[index].Results), nil)
 		return true
 	case index == 0 && len(p.receipts) == receiptCount:
-		request.Done("", newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the last %d committed, which begin at %d; its outcome is no longer known; continue above its highest sequence %d",
+		refuse(newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the last %d committed, which begin at %d; its outcome is no longer known; continue above its highest sequence %d",
 			p.name, request.Sequence, receiptCount, p.receipts[0].Sequence, p.getHighestSequence()))
 		return true
 	case index < len(p.receipts):
-		request.Done("", p.newAbortedError(request))
+		refuse(p.newAbortedError(request))
 		return true
 	}
 	if count := len(p.pending); count == 0 || p.pending[count-1].request.Sequence < request.Sequence {
@@ -92,7 +92,7 @@ func (p *producer) answerRetry(request *WriteRequest, position uint64) bool {
 	return true
 }
 
-func (p *producer) newAbortedError(request *WriteRequest) error {
+func (p *producer) newAbortedError(request *WriteRequest) *Error {
 	return newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
 		p.name, request.Sequence, p.getHighestSequence())
 }

@@ -58,7 +58,7 @@ func (n *Node) Write(request *WriteRequest) {
 
 func (t *ownedTile) write(request *WriteRequest) {
 	p := t.producers.byName[request.Producer]
-	if p != nil && p.answerRetry(request, t.CommitEnd()) {
+	if p != nil && t.answerRetry(p, request) {
 		return
 	}
 	err := t.checkAcceptable(request, p)
@@ -203,6 +203,6 @@ func (w *pendingWrite) Finish(err error) {
 	w.request.Position = t.CommitEnd()
 	w.request.Done(w.results, nil)
 	for _, retry := range w.retries {
-		w.producer.answerRetry(retry, t.CommitEnd())
+		t.answerRetry(w.producer, retry)
 	}
 }

@@ -31,6 +31,8 @@ const (
 type TileOutage struct {
 	Healthy time.Duration `json:"healthy_ns"`
 	Outage  time.Duration `json:"outage_ns"`
+	// WriteOutage ends at the acknowledgement.
+	WriteOutage time.Duration `json:"write_outage_ns"`
 }
 
 // FaultResult measures one fault of the workload.
@@ -50,7 +52,8 @@ func (f *FaultResult) addTile(name string, outage TileOutage) {
 	if f.Tiles == nil {
 		f.Tiles = map[string]TileOutage{}
 	}
-	f.Tiles[name] = TileOutage{max(f.Tiles[name].Healthy, outage.Healthy), max(f.Tiles[name].Outage, outage.Outage)}
+	known := f.Tiles[name]
+	f.Tiles[name] = TileOutage{max(known.Healthy, outage.Healthy), max(known.Outage, outage.Outage), max(known.WriteOutage, outage.WriteOutage)}
 }
 
 func (f *FaultResult) merge(other FaultResult) {
@@ -136,7 +139,7 @@ func (a *analyzer) countFaultWrite(w *writeRecord, acknowledgedAt, agreedAt time
 		latency = max(latency, subtractTime(agreedAt, w.scheduledAt))
 	}
 	if index := int(w.probeNumber) - 1; index >= 0 {
-		outage := TileOutage{Outage: latency}
+		outage := TileOutage{Outage: latency, WriteOutage: subtractTime(acknowledgedAt, w.scheduledAt)}
 		if w.scheduledAt < a.getWindowStart(a.Faults[index]) {
 			outage = TileOutage{Healthy: latency}
 		}
@@ -168,15 +171,15 @@ func (r *Result) writeFaults(table io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tbefore: worst tile\tfailed writes\tslowest write")
+	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tuntil acknowledged\tbefore\tfailed writes\tslowest write")
 	for index, result := range r.Faults {
-		var healthy, outages []float64
+		var outages []float64
+		var healthy, writeOutage time.Duration
 		for _, t := range result.Tiles {
-			healthy, outages = append(healthy, float64(convertToMilliseconds(t.Healthy))), append(outages, float64(convertToMilliseconds(t.Outage)))
+			outages, healthy, writeOutage = append(outages, float64(convertToMilliseconds(t.Outage))), max(healthy, t.Healthy), max(writeOutage, t.WriteOutage)
 		}
 		median, worst := computeMedianAndMax(outages)
-		_, worstHealthy := computeMedianAndMax(healthy)
-		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%d\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
-			median, worst, worstHealthy, result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite))
+		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
+			median, worst, convertToMilliseconds(writeOutage), convertToMilliseconds(healthy), result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite))
 	}
 }

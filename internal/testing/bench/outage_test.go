@@ -46,8 +46,8 @@ func TestOutageIsTheSlowestProbeOfTheFaultsWindow(t *testing.T) {
 		writes, events, h.final, previous = append(writes, w), append(events, listSiblings(agreedAt, v)...), listSiblings(0, v), v
 	}
 	addWrite(0, 1, 1500, 1504, 1509)
-	addWrite(0, 1, 1995, 2150, 2195)
-	addWrite(0, 1, 2100, 2330, 2196) // The acknowledgement arrives after the agreed event.
+	addWrite(0, 1, 1995, 2150, 2235)
+	addWrite(0, 1, 2100, 2330, 2236) // The acknowledgement arrives after the agreed event.
 	addWrite(1, 0, 4000, 4010, 4070)
 	writes = append(writes, writeRecord{routeIndex: 1, probeNumber: 2, scheduledAt: 6000 * ms, outcome: outcomeRefused})
 	h.writes, h.events = wrapSlice(writes), wrapSlice(events)
@@ -55,8 +55,8 @@ func TestOutageIsTheSlowestProbeOfTheFaultsWindow(t *testing.T) {
 	result := newResult(p.Workload)
 	analyzeHistory(p, &h, nil, result)
 	expected := []FaultResult{
-		{Tiles: map[string]TileOutage{"a": {Healthy: 9 * ms, Outage: 230 * ms}}, SlowestWrite: 70 * ms},
-		{Tiles: map[string]TileOutage{"b": {Outage: never}}, FailedWriteCount: 1},
+		{Tiles: map[string]TileOutage{"a": {Healthy: 9 * ms, Outage: 240 * ms, WriteOutage: 230 * ms}}, SlowestWrite: 70 * ms},
+		{Tiles: map[string]TileOutage{"b": {Outage: never, WriteOutage: never}}, FailedWriteCount: 1},
 	}
 	if err := result.Err(); err != nil || !reflect.DeepEqual(result.Faults, expected) {
 		t.Errorf("faults are %+v with error %v, expected %+v", result.Faults, err, expected)

@@ -148,6 +148,7 @@ func (i *injector) changeTopology(ctx context.Context, current *injection) error
 	if err := i.spendRedundancy(ctx, current); err != nil {
 		return err
 	}
+	current.ChangesTopology = true
 	i.topology, current.NewBackups = createNextGeneration(current.random, i.topology)
 	path, err := writeTopology(i.directory, i.topology)
 	if err != nil {

@@ -145,6 +145,18 @@ func TestAvailable(t *testing.T) {
 			})
 		})
 	}
+	readMismatch := func(fault history.Fault) func(*scenario) {
+		return whileWestIsDown(func(s *scenario) {
+			s.injectFault(fault, func() {
+				for range 30 {
+					s.now += 100 * time.Millisecond
+					record := s.readOverlap(central, 0)
+					record.NeverForward = false
+					record.Response.(*sheafv1.ReadOverlapResponse).Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TOPOLOGY_MISMATCH
+				}
+			})
+		})
+	}
 	runCases(t, []ruleCase{
 		{"a failover takes 1 s", nil, whileWestIsDown(func(s *scenario) { failReads(s, time.Second, false) })},
 		{"no failover happens", violated, whileWestIsDown(func(s *scenario) { failReads(s, 3*time.Second, false) })},
@@ -171,13 +183,8 @@ func TestAvailable(t *testing.T) {
 				failReads(s, time.Millisecond, false)
 			}
 		})},
-		{"an overlap is never agreed", violated, whileWestIsDown(func(s *scenario) {
-			for range 30 {
-				s.now += 100 * time.Millisecond
-				record := s.readOverlap(central, 0)
-				record.NeverForward = false
-			}
-		})},
+		{"an overlap is never agreed", violated, readMismatch(history.Fault{})},
+		{"an overlap is not agreed during a topology change", nil, readMismatch(history.Fault{ChangesTopology: true})},
 		{"a forwarded watch never finds the new owner", violated, whileWestIsDown(func(s *scenario) {
 			first := len(s.records)
 			s.openWatch(0).Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE

@@ -133,6 +133,8 @@ type Fault struct {
 	FrozenClocks []string `json:"frozen_clocks,omitempty"`
 	// DeclaredLost lists the nodes that all others had been told were lost by From.
 	DeclaredLost []string `json:"declared_lost,omitempty"`
+	// ChangesTopology means that the nodes ran two generations of the topology.
+	ChangesTopology bool `json:"changes_topology,omitempty"`
 	// NewBackups lists all backups of each node for which a topology change replaced one.
 	NewBackups map[string][]string `json:"new_backups,omitempty"`
 }

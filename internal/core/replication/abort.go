@@ -26,7 +26,7 @@ func (o *Owner) checkCommitTimeout() {
 		o.hasUsedGrace = true
 		o.commitTimer.SetAfter(pauseGrace)
 	case o.host.Disk.IsStalled() && o.chooseSuccessor() != nil:
-		o.resign(o.chooseSuccessor())
+		o.resign(o.chooseSuccessor().node)
 	default:
 		o.abort()
 	}

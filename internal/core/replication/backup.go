@@ -34,7 +34,12 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		l.becomeBackup(ErrNotOwner)
 		l.raiseFence(fence)
 	}
-	if l.resignation.Number != epoch.Number {
+	switch {
+	case from.isSilent():
+		// An owner that cannot hear this node still sends appends, which must not end the election.
+		from.beginProbing()
+		l.campaign()
+	case l.resignation.Number != epoch.Number:
 		l.follow(from)
 	}
 	l.mayHaveGranted, l.mayLeave = true, request.MayLeave

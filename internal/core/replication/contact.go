@@ -24,9 +24,11 @@ const (
 	silenceProbeCount = 8
 	// doubtProbeCount is the number of unanswered probes from which a node grants no lease and tells the other.
 	doubtProbeCount = 2
-	// reachTimeout is the age of the last answered request at which a silent node is lost. It keeps the
+	// reachTimeout is the age of the last answered request at which a suspected node is lost. It keeps the
 	// promise that an owner without backups refuses writes after 1 s.
 	reachTimeout = 900 * time.Millisecond
+	// minReachWait is the least time that a node is probed before it is lost, for an owner that was paused or new.
+	minReachWait = 400 * time.Millisecond
 	// silentProbeInterval is the time to notice that a silent node has returned.
 	silentProbeInterval = 250 * time.Millisecond
 	// interestDuration is how long a node is probed for the sake of a suspicion alone.
@@ -51,8 +53,6 @@ const (
 	contactSuspected
 	// contactSilent has answered no probe for the failure timeout. Its tiles fail over.
 	contactSilent
-	// contactLost has been silent for reachTimeout. No write is accepted on the strength of it.
-	contactLost
 )
 
 // contact is what all tiles of this node know about one other node.
@@ -64,6 +64,10 @@ type contact struct {
 
 	state     contactState
 	missCount int
+	// isLost is set by reachTimer, whatever the failure timeout and the round trip. No write is then accepted
+	// on the strength of the node.
+	isLost     bool
+	reachTimer timer.Timer
 	// changedAt is when the node last became silent or answered again.
 	changedAt, probeUntil time.Duration
 	// promptedAt and nextPromptAt limit the queries that its own queries cause.
@@ -124,6 +128,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	}
 	c = &contact{host: h, node: h.Topology.NodesByID[id], peer: h.Link.GetPeer(id), roundTrip: h.Link.NewRoundTrip()}
 	h.Clock.Init(&c.probeTimer, c.handleProbeTimeout)
+	h.Clock.Init(&c.reachTimer, c.handleReachTimeout)
 	h.Clock.Init(&c.idleTimer, c.checkIdle)
 	h.Clock.Init(&c.batchTimer, func() { c.endBatches(math.MaxUint64) })
 	h.Clock.Init(&c.flushTimer, c.markDirty)
@@ -138,7 +143,7 @@ func (c *contact) send(message []byte) *link.Transfer {
 	return c.host.Link.Send(c.peer, wire.ClassCommit, message)
 }
 
-func (c *contact) isSilent() bool { return c.state >= contactSilent }
+func (c *contact) isSilent() bool { return c.state == contactSilent }
 
 func (c *contact) isLeaving() bool { return c.leavingNonce != 0 && c.leavingNonce == c.grantNonce }
 
@@ -159,6 +164,7 @@ func (c *contact) beginProbing() {
 	c.probeUntil = c.host.Clock.Now + interestDuration
 	if c.state == contactAlive {
 		c.state = contactSuspected
+		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait))
 		c.probeTimer.SetAfter(c.getProbeInterval())
 	}
 	if c.missCount == 0 && c.probeStamp <= c.grant.Stamp || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.probeStamp) {
@@ -185,20 +191,29 @@ func (c *contact) handleProbeTimeout() {
 	case c.state == contactSuspected:
 		c.becomeSilent()
 	case len(c.followers)+c.followedCount == 0 && now > c.probeUntil:
-		c.state, c.missCount = contactAlive, 0
+		c.becomeAlive()
 		return
 	}
 	c.endFollowing(0)
 	c.sendProbe()
 	c.probeTimer.SetAfter(silentProbeInterval)
-	if lostAt := c.getAnsweredAt() + reachTimeout; c.state == contactSilent && now < lostAt {
-		c.probeTimer.SetNoLaterThan(lostAt)
-	} else if c.state == contactSilent {
-		c.state = contactLost
-		for _, f := range slices.Clone(c.followers) {
-			f.becomeSilent()
-		}
+}
+
+func (c *contact) handleReachTimeout() {
+	if c.reachTimer.Lateness() > pauseGrace {
+		c.reachTimer.SetAfter(minReachWait)
+		return
 	}
+	c.isLost = true
+	for _, f := range slices.Clone(c.followers) {
+		f.becomeSilent()
+	}
+}
+
+func (c *contact) becomeAlive() {
+	c.state, c.missCount, c.isLost = contactAlive, 0, false
+	c.probeTimer.Stop()
+	c.reachTimer.Stop()
 }
 
 func (c *contact) becomeSilent() {
@@ -318,13 +333,12 @@ func (s sender) observeGrant(grant wire.Grant) {
 		return
 	}
 	wasSilent, hasRestarted := c.isSilent(), s.nonce != c.grantNonce
-	mustAskAgain := wasSilent || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
+	mustAskAgain := wasSilent || c.isLost || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
 	c.grant, c.grantNonce = grant, s.nonce
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {
 		return
 	}
-	c.state, c.missCount = contactAlive, 0
-	c.probeTimer.Stop()
+	c.becomeAlive()
 	if wasSilent {
 		c.host.Logger.Info("node answers again", "peer", c.node.Name)
 	}

@@ -105,7 +105,7 @@ func (o *Owner) updateFollowers() {
 func (o *Owner) newFollower(c *contact) *follower {
 	f := &follower{contact: c, owner: o, isPlaced: slices.Contains(o.log.route.Replicas, c.node), unansweredSince: o.host.Clock.Now}
 	f.nonce, f.pacing.flow.HandleGrant = o.log.header.GetMember(c.node.ID).Nonce, o.log.markDirty
-	if c.state == contactLost {
+	if c.isLost {
 		f.progress = followerSilent
 	}
 	o.host.Clock.Init(&f.retryTimer, f.handleTimeout)
@@ -139,7 +139,7 @@ func (f *follower) isVerified() bool {
 
 // canCommit reports whether a new record may count on the replica.
 func (f *follower) canCommit() bool {
-	return f.isVerified() && f.state != contactLost && (f.progress == followerReplicating || f.progress == followerProbing)
+	return f.isVerified() && !f.isLost && (f.progress == followerReplicating || f.progress == followerProbing)
 }
 
 // isResponsive reports that the replica has answered an append, and has not fallen silent since.

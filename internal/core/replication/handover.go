@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // A handover is a planned failover. The owner stops admitting records, waits until all have committed and
@@ -53,10 +54,10 @@ func (o *Owner) beginHandoverIfDue() bool {
 		return false
 	}
 	if h.Disk.IsStalled() {
-		o.resign(successor)
+		o.resign(successor.node)
 		return true
 	}
-	isReturn := successor.node == o.log.route.Node && now-max(successor.changedAt, o.servingSince) >= successor.getReturnDelay()
+	isReturn := successor.node == o.log.route.Node && successor.isReliable() && now-max(successor.changedAt, o.servingSince) >= successor.getReturnDelay()
 	if !isReturn && !h.isLeaving || o.epoch != epochCommitted || !h.acquireHandoverSlot(o.log) {
 		return false
 	}
@@ -93,15 +94,21 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 
 func (o *Owner) continueHandover() {
 	deadline := o.log.handoverBeganAt + handoverTimeout
-	if len(o.pending) == 0 && o.successor.received == o.log.log.end || o.host.Clock.Now >= deadline {
-		o.resign(o.successor)
-	} else {
+	switch {
+	case len(o.pending) == 0 && o.successor.received == o.log.log.end:
+		o.resign(o.successor.node)
+	case o.host.Clock.Now < deadline:
 		o.reviewTimer.Set(deadline)
+	case o.successor.isReliable():
+		o.resign(o.successor.node)
+	default:
+		// The others would wait one failure timeout for a successor that has failed. They pass over a leaving node.
+		o.resign(o.host.Topology.Self)
 	}
 }
 
-func (o *Owner) resign(successor *follower) {
-	o.log.resignation = wire.Resignation{Number: o.log.header.Epoch.Number, Successor: successor.node.ID}
+func (o *Owner) resign(successor *topology.Peer) {
+	o.log.resignation = wire.Resignation{Number: o.log.header.Epoch.Number, Successor: successor.ID}
 	o.log.stepDown()
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -170,7 +171,10 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 		n.Local = local
 	}
 	config = node.NewConfig(n.Local)
-	config.Bootstrap = !n.hasRecovered
+	// An empty disk has forgotten that its node may create the tiles that a generation has added.
+	config.Bootstrap = !n.hasRecovered || n.DiskLossCount > 0 && slices.ContainsFunc(n.Local.Tiles, func(tile *topology.LocalTile) bool {
+		return tile.Route.Node == n.Local.Self && len(c.pastOwners[tile.Name]) == 0
+	})
 	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if c.IsTracing() {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))

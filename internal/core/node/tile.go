@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -80,6 +82,11 @@ func (t *ownedTile) HandleExhaustion() { t.resignTimer.SetAfter(0) }
 // refuseIfConfirmed passes done a refusal that is true only of the tile's present owner: at a successor, the
 // precondition may hold or the version exist.
 func (t *ownedTile) refuseIfConfirmed(refusal *Error, done func(error)) {
+	// A tile without a backup refuses writes at once (P5).
+	if err := t.CheckWritable(); errors.Is(err, replication.ErrNoBackup) || errors.Is(err, replication.ErrDiskStalled) {
+		done(t.newUnconfirmedError())
+		return
+	}
 	t.Confirm(func(isConfirmed bool) {
 		if !isConfirmed {
 			refusal = t.newUnconfirmedError()

@@ -259,6 +259,7 @@ func (e *election) advance() {
 		if e.attemptCount > 0 || slices.Equal(members, e.queried.planSameMembers(e)) {
 			e.beginAdoption(members)
 		}
+	case e.awaitsSlowerAnswer():
 	case e.log.owner != nil:
 		if e.log.owner.isOutranked || e.log.fence.Number > e.log.header.Epoch.Number || !slices.Equal(members, e.log.header.Members) {
 			e.change = e.approveChange()
@@ -267,6 +268,13 @@ func (e *election) advance() {
 	case !slices.ContainsFunc(e.votes[1:], func(v vote) bool { return v.HasLeader }) && !e.defersToOthers():
 		e.persistFence()
 	}
+}
+
+// awaitsSlowerAnswer gives every node that is not silent one timeout, unless a tile without an owner is in its
+// first round. Only those that answer are fenced, and the fastest may be one whose disk has just stalled.
+func (e *election) awaitsSlowerAnswer() bool {
+	return e.attemptCount == 0 && (e.missCount > 0 || e.log.owner != nil) &&
+		slices.ContainsFunc(e.targets, func(c *contact) bool { return !c.isSilent() && e.findVote(c.node.ID) == nil })
 }
 
 // planSameMembers returns the members that the epoch of e would get if all of b's processes were fenced.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // staleReadDelay is how long, beyond its own timeout, a read with AllowStale waits for the owner before it turns
@@ -15,21 +13,10 @@ const staleReadDelay = 400 * time.Millisecond
 
 // tileRequest is a read of one tile.
 type tileRequest interface {
-	proto.Message
 	GetTile() string
 	GetTimeoutMs() uint32
 	GetSession() string
 	GetAllowStale() bool
-}
-
-// addSession returns a copy of request with session, or request itself if session is "".
-func addSession[Request tileRequest](request Request, session string) Request {
-	if session != "" {
-		request = proto.CloneOf(request)
-		message := request.ProtoReflect()
-		message.Set(message.Descriptor().Fields().ByName("session"), protoreflect.ValueOfString(session))
-	}
-	return request
 }
 
 // tileCall makes one attempt of a read, with session unless that is "".

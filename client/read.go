@@ -16,7 +16,7 @@ import (
 // ReadOverlap runs an agreement round on one overlap. An unsettled result is not an error.
 // Concurrent reads of one overlap may share a call, which is always sent after each of them began.
 func (c *Client) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
-	if request.GetAtVersion() != 0 || request.GetSession() != "" {
+	if request.GetAtVersion() != 0 || request.GetSession() != "" || request.GetPassive() {
 		return c.callReadOverlap(ctx, request)
 	}
 	return c.readShared(ctx, readKey{request.GetTile(), request.GetOverlap(), request.GetTimeoutMs(), request.GetAllowStale()})
@@ -24,14 +24,24 @@ func (c *Client) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRe
 
 func (c *Client) callReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {
 	return callTile(ctx, c, request, func(ctx context.Context, destination endpoint, session string) (*sheafv1.ReadOverlapResponse, error) {
-		return readNode(ctx, c, destination, multiplex.KindReadOverlap, addSession(request, session), sheafv1connect.SheafServiceClient.ReadOverlap)
+		request := request
+		if session != "" {
+			request = proto.CloneOf(request)
+			request.Session = session
+		}
+		return readNode(ctx, c, destination, multiplex.KindReadOverlap, request, sheafv1connect.SheafServiceClient.ReadOverlap)
 	})
 }
 
 // ReadTilePage returns the page that request.PageToken selects.
 func (c *Client) ReadTilePage(ctx context.Context, request *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
 	return callTile(ctx, c, request, func(ctx context.Context, destination endpoint, session string) (*sheafv1.ReadTileResponse, error) {
-		return readNode(ctx, c, destination, multiplex.KindReadTile, addSession(request, session), sheafv1connect.SheafServiceClient.ReadTile)
+		request := request
+		if session != "" {
+			request = proto.CloneOf(request)
+			request.Session = session
+		}
+		return readNode(ctx, c, destination, multiplex.KindReadTile, request, sheafv1connect.SheafServiceClient.ReadTile)
 	})
 }
 

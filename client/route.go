@@ -24,8 +24,9 @@ type endpoint struct {
 // target is where a tile's calls go. Its ctx ends when another target replaces it or the client is closed.
 type target struct {
 	endpoint
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx      context.Context
+	cancel   context.CancelFunc
+	liveness *liveness
 }
 
 // route tracks the owner of one tile, and chooses between calling it directly and through a gateway.
@@ -63,7 +64,7 @@ func (r *route) setTarget(next endpoint) {
 	if previous != nil && previous.endpoint == next {
 		return
 	}
-	created := &target{endpoint: next}
+	created := &target{endpoint: next, liveness: r.router.getLiveness(next.address)}
 	created.ctx, created.cancel = context.WithCancel(r.router.ctx)
 	r.target.Store(created)
 	r.keepsGateway, r.needsGateway = false, false
@@ -163,7 +164,7 @@ func (r *route) endAttempt(called *target, session string, err error) {
 	}
 	r.session = max(r.session, session)
 	if called == r.target.Load() && (err == nil || connect.IsWireError(err)) {
-		r.recordAnswer()
+		r.recordAnswer(session != "")
 	}
 	if err == nil {
 		r.failingSince = time.Time{}

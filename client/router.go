@@ -59,9 +59,10 @@ type router struct {
 	client *Client
 	config Config
 
-	table        atomic.Pointer[routeTable]
-	ownerWatches sync.Map // address to *ownerWatch
-	fetches      singleflight.Group
+	table             atomic.Pointer[routeTable]
+	ownerWatches      sync.Map // address to *ownerWatch
+	livenessByAddress sync.Map // address to *liveness
+	fetches           singleflight.Group
 	// nextRefreshTime is when requestRefresh acts again, in nanoseconds since startTime.
 	nextRefreshTime atomic.Int64
 	startTime       time.Time

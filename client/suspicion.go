@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -16,11 +15,6 @@ const (
 	// suspicionDivisor, which adds to that timeout.
 	suspicionDivisor        = 6
 	defaultFailureTimeoutMs = 150
-	// Each answer from a suspected owner multiplies the delay by suspicionFactor, up to maxSuspicionDelay, and each
-	// suspicionDecayInterval divides it. A slow owner therefore causes about one report in that interval.
-	suspicionFactor        = 1.5
-	maxSuspicionDelay      = 2 * time.Second
-	suspicionDecayInterval = 5 * time.Second
 	// A LocateTile call waits as long as the owner has been silent, within these limits. It cannot be cancelled,
 	// and its node probes the owner throughout.
 	minLocateTimeout = 50 * time.Millisecond
@@ -34,38 +28,32 @@ type suspicion struct {
 	attemptCount int
 	silentSince  time.Time
 	timer        *time.Timer
-	// delay is the tolerated silence, as of delayTime.
-	delay                   time.Duration
-	delayTime               time.Time
-	isSuspected, isLocating bool
+	// suspectedAt is zero unless the silence has exceeded the delay.
+	suspectedAt time.Time
 }
 
-func (r *route) getSuspicionDelay(now time.Time) time.Duration {
-	s := &r.suspicion
-	minDelay := toDuration(cmp.Or(r.router.table.Load().topology.GetFailureTimeoutMs(), defaultFailureTimeoutMs)) / suspicionDivisor
-	for s.delay > minDelay && now.Sub(s.delayTime) >= suspicionDecayInterval {
-		s.delay, s.delayTime = time.Duration(float64(s.delay)/suspicionFactor), s.delayTime.Add(suspicionDecayInterval)
-	}
-	return max(s.delay, minDelay)
+func (r *router) getMinSuspicionDelay() time.Duration {
+	return toDuration(cmp.Or(r.table.Load().topology.GetFailureTimeoutMs(), defaultFailureTimeoutMs)) / suspicionDivisor
 }
 
 func (r *route) restartSilence() {
 	s := &r.suspicion
-	if s.isSuspected = false; s.attemptCount == 0 {
+	if s.suspectedAt = (time.Time{}); s.attemptCount == 0 {
 		return
 	}
-	if s.silentSince = time.Now(); s.timer == nil {
-		s.timer = time.AfterFunc(r.getSuspicionDelay(s.silentSince), r.checkSilence)
+	s.silentSince = time.Now()
+	if _, delay := r.target.Load().liveness.getSilenceLimit(s.silentSince, r.router.getMinSuspicionDelay()); s.timer == nil {
+		s.timer = time.AfterFunc(delay, r.checkSilence)
 	} else {
-		s.timer.Reset(r.getSuspicionDelay(s.silentSince))
+		s.timer.Reset(delay)
 	}
 }
 
-func (r *route) recordAnswer() {
+func (r *route) recordAnswer(isCommit bool) {
 	s := &r.suspicion
-	if s.silentSince = time.Now(); s.isSuspected {
-		s.delay = min(time.Duration(float64(r.getSuspicionDelay(s.silentSince))*suspicionFactor), maxSuspicionDelay)
-		s.delayTime = s.silentSince
+	s.silentSince = time.Now()
+	r.target.Load().liveness.recordAnswer(s.silentSince, isCommit, s.suspectedAt, r.router.getMinSuspicionDelay())
+	if !s.suspectedAt.IsZero() {
 		r.restartSilence()
 	}
 }
@@ -74,15 +62,16 @@ func (r *route) checkSilence() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s, now := &r.suspicion, time.Now()
-	switch silence, delay := now.Sub(s.silentSince), r.getSuspicionDelay(now); {
+	lastCommitTime, delay := r.target.Load().liveness.getSilenceLimit(now, r.router.getMinSuspicionDelay())
+	switch silence := min(now.Sub(s.silentSince), now.Sub(lastCommitTime)); {
 	case s.attemptCount == 0:
 	case silence < delay:
 		s.timer.Reset(delay - silence)
 	default:
-		s.isSuspected = true
-		if r.startLocating(min(max(silence, minLocateTimeout), maxLocateTimeout)); !s.isLocating {
-			s.timer.Reset(delay) // The topology may have arrived by then.
-		}
+		s.suspectedAt = cmp.Or(s.suspectedAt, now)
+		timeout := min(max(silence, minLocateTimeout), maxLocateTimeout)
+		r.startLocating(timeout)
+		s.timer.Reset(timeout)
 	}
 }
 
@@ -93,44 +82,37 @@ func (r *route) suspectOwner() {
 	r.startLocating(minLocateTimeout)
 }
 
-// startLocating asks the backups for timeout who owns the tile, unless they are being asked.
+// startLocating asks each backup who owns the tile, unless that is being asked about the same node. Its
+// election then covers all tiles, and its owner watch names them.
 func (r *route) startLocating(timeout time.Duration) {
 	called := r.target.Load()
-	if r.suspicion.isLocating || len(r.replicas) == 0 || called.ctx.Err() != nil {
-		return
-	}
-	r.suspicion.isLocating = true
-	go func() {
-		// A silent backup must not delay the next call to the other one.
-		ctx, cancel := context.WithTimeout(called.ctx, timeout+minLocateTimeout/2)
-		defer cancel()
-		var calls sync.WaitGroup
-		for _, address := range r.listBackups() {
-			if !called.isGateway || r.router.isConnected(address) {
-				calls.Go(func() { r.locateOwner(ctx, endpoint{address: address}, timeout) })
-			}
+	for _, address := range r.replicas {
+		isConnected := r.router.isConnected(address)
+		if address == r.owner || called.isGateway && !isConnected {
+			continue
 		}
-		sleep(ctx, timeout)
-		calls.Wait()
-		r.mutex.Lock()
-		r.suspicion.isLocating = false
-		r.mutex.Unlock()
-		r.checkSilence()
-	}()
+		key := report{backup: address}
+		if !isConnected || r.epoch == 0 {
+			key.tile = r.tile
+		}
+		if called.liveness.beginReport(key, timeout) {
+			go r.locateOwner(called, endpoint{address: address}, timeout)
+		}
+		if r.isWritten.Load() {
+			r.router.client.getWriteStream(endpoint{address: address}) // No handshake then follows an election.
+		}
+	}
 }
 
-// locateOwner also connects to the backup for writes, so that no handshake follows an election.
-func (r *route) locateOwner(ctx context.Context, backup endpoint, timeout time.Duration) {
-	c := r.router.client
-	if r.isWritten.Load() {
-		c.getWriteStream(backup)
-	}
+func (r *route) locateOwner(called *target, backup endpoint, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(called.ctx, timeout+r.router.config.ResponseTimeout)
+	defer cancel()
 	// A greater epoch of the same owner says only that the client's epoch was old.
 	for isNewer := true; isNewer && ctx.Err() == nil; {
 		r.mutex.Lock()
 		request := &sheafv1.LocateTileRequest{Tile: r.tile, SuspectedEpoch: r.epoch, TimeoutMs: uint32(timeout.Milliseconds())}
 		r.mutex.Unlock()
-		response, _ := readNode(ctx, c, backup, multiplex.KindLocateTile, request, sheafv1connect.SheafServiceClient.LocateTile)
+		response, _ := readNode(ctx, r.router.client, backup, multiplex.KindLocateTile, request, sheafv1connect.SheafServiceClient.LocateTile)
 		owner := response.GetOwner() // nil after an error
 		r.offerOwner(owner.GetClientAddress(), owner.GetEpoch())
 		isNewer = owner.GetClientAddress() != "" && owner.GetEpoch() > request.SuspectedEpoch

@@ -47,8 +47,9 @@ type route struct {
 	owner    string
 	epoch    uint64
 	replicas []string
-	// keepsGateway is set while the target is a proxy of Config.Routes that has not failed.
-	keepsGateway bool
+	// usesProxy is set while the target is a proxy of Config.Routes that has not failed. It becomes a gateway only
+	// after a refusal, since it may lead to the owner and pass upgraded connections on.
+	usesProxy bool
 	// needsGateway makes the next topology refresh choose the address that answered it.
 	needsGateway bool
 	// failingSince is zero after a successful call.
@@ -67,7 +68,7 @@ func (r *route) setTarget(next endpoint) {
 	created := &target{endpoint: next, liveness: r.router.getLiveness(next.address)}
 	created.ctx, created.cancel = context.WithCancel(r.router.ctx)
 	r.target.Store(created)
-	r.keepsGateway, r.needsGateway = false, false
+	r.usesProxy, r.needsGateway = false, false
 	r.restartSilence()
 	if previous != nil {
 		previous.cancel()
@@ -87,9 +88,10 @@ func (r *route) applyTopology(table *routeTable, owner string, epoch uint64, rep
 	}
 	configured := r.router.config.Routes[r.tile]
 	switch {
-	case isFirst && configured != "" && !slices.Contains(replicas, configured) && (len(replicas) > 0 || !table.hasNode(configured)):
+	case isFirst && configured != "" && !table.hasNode(configured):
+		r.usesProxy = true
+	case isFirst && configured != "" && len(replicas) > 0 && !slices.Contains(replicas, configured):
 		r.setTarget(endpoint{configured, true})
-		r.keepsGateway = !table.hasNode(configured)
 	case isFirst && (configured != "" || table.canReachNodes):
 		r.setTarget(endpoint{owner, false})
 	case isFirst || r.needsGateway && !r.router.isConnected(r.owner):
@@ -114,7 +116,7 @@ func (r *route) markUsed() {
 // followReplicas needs the mutex.
 func (r *route) followReplicas() {
 	r.router.followNodes(r.replicas)
-	if !r.keepsGateway && r.router.isConnected(r.owner) {
+	if !r.usesProxy && r.router.isConnected(r.owner) {
 		r.setTarget(endpoint{r.owner, false})
 	}
 }
@@ -129,11 +131,14 @@ func (r *route) offerOwner(address string, epoch uint64) {
 	}
 }
 
+// isIndirect reports whether the target is a gateway or a proxy. The caller holds the mutex.
+func (r *route) isIndirect() bool { return r.usesProxy || r.target.Load().isGateway }
+
 // setOwner needs the mutex.
 func (r *route) setOwner(address string, epoch uint64) {
 	isChanged := address != r.owner
 	r.owner, r.epoch = address, epoch
-	if isChanged && (!r.target.Load().isGateway || r.router.isConnected(address)) {
+	if isChanged && (!r.isIndirect() || r.router.isConnected(address)) {
 		r.setTarget(endpoint{address, false})
 	}
 }
@@ -142,7 +147,7 @@ func (r *route) setOwner(address string, epoch uint64) {
 func (r *route) handleConnected(address string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if address == r.owner && !r.keepsGateway {
+	if address == r.owner && !r.usesProxy {
 		r.setTarget(endpoint{address, false})
 	}
 }
@@ -202,13 +207,16 @@ func (r *route) reportFailure(called *target, err error) {
 		// The cluster may have been created anew, with lower epochs.
 		r.epoch, r.failingSince = 0, time.Now()
 	}
-	if isLasting || len(r.replicas) == 0 || called.isGateway && isUnreachable {
+	if isLasting || len(r.replicas) == 0 || r.isIndirect() && isUnreachable {
 		r.needsGateway = r.needsGateway || isUnreachable && len(r.replicas) > 0
 		r.router.requestRefresh()
 	}
 	switch {
-	case called.isGateway && (hintAddress == r.owner || isUnreachable && r.router.isConnected(r.owner)):
+	case r.isIndirect() && isUnreachable && r.router.isConnected(r.owner):
 		r.setTarget(endpoint{r.owner, false})
+	case r.usesProxy && !called.isGateway && getNotOwnerMetadata(err) != nil:
+		r.setTarget(endpoint{called.address, true})
+		r.usesProxy = true
 	case r.epoch == 0 && r.owner != "" && hintAddress != "" && hintAddress != r.owner:
 		r.setOwner(hintAddress, hintEpoch)
 	default:

@@ -88,7 +88,7 @@ func (r *route) startLocating(timeout time.Duration) {
 	called := r.target.Load()
 	for _, address := range r.replicas {
 		isConnected := r.router.isConnected(address)
-		if address == r.owner || called.isGateway && !isConnected {
+		if address == r.owner || r.isIndirect() && !isConnected {
 			continue
 		}
 		key := report{backup: address}

@@ -91,7 +91,11 @@ func callTarget[R any](ctx context.Context, route *route, called *target, timeou
 	if err = normalizeError(attemptContext, err); err != nil && called.ctx.Err() != nil && !connect.IsWireError(err) {
 		err = newReplacedError(called)
 	}
-	route.endAttempt(called, "", err)
+	if err != nil && ctx.Err() != nil {
+		route.endAttempt(called, "", context.Canceled) // The caller's deadline says nothing about the route.
+	} else {
+		route.endAttempt(called, "", err)
+	}
 	return result, err
 }
 

@@ -35,6 +35,7 @@ const (
 	faultFailAfterApply
 	faultDisconnectAfterApply
 	faultStall
+	faultReusedSequence
 )
 
 // fakeCluster is the state that the replicas of one tile share.
@@ -283,6 +284,8 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	switch injected {
 	case faultRefuse:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
+	case faultReusedSequence:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeAlreadyExists, "injected reuse")
 	case faultFailBeforeApply, faultFailAfterApply:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_UNKNOWN, connect.CodeUnavailable, "injected commit timeout")
 	}

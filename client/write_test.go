@@ -173,6 +173,33 @@ func TestWriteFollowsMovedNode(t *testing.T) {
 	checkAddress(t, store, second.address)
 }
 
+func TestConditionalWritesDoNotWaitForEachOther(t *testing.T) {
+	node := startFakeNode(t)
+	node.update(func() {
+		node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+			if len(request.AfterSequences) > 0 {
+				t.Errorf("sequence %d must follow %v, expected no predecessor", request.GetSequence(), request.AfterSequences)
+			}
+			return faultNone
+		}
+	})
+	store, write := node.connect(t, client.Config{}), newWrite("k", 1)
+	write.Precondition = &sheafv1.Precondition{}
+	var unfinished sync.WaitGroup
+	for range 50 {
+		unfinished.Add(1)
+		store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{write}, func([]*sheafv1.WriteResult, error) { unfinished.Done() })
+	}
+	unfinished.Wait()
+}
+
+func TestReusedSequenceIsNotRetried(t *testing.T) {
+	node := startFakeNode(t)
+	node.injectFaults(faultReusedSequence)
+	_, err := node.connect(t, client.Config{}).Write(t.Context(), tileName, newWrite("k", 1))
+	checkWriteError(t, err, client.ErrRefused, connect.CodeAlreadyExists)
+}
+
 func TestInvalidWritesAreRefusedLocally(t *testing.T) {
 	store := startFakeNode(t).connect(t, client.Config{})
 	_, err := store.Write(t.Context(), "nowhere", newWrite("k", 1))

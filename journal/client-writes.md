@@ -52,7 +52,7 @@ all sequences (while an outcome is unknown) or takes new ones (once all certainl
 one has overtaken on a key fails as refused. `TestPipelinedWritesApplyOnceAndInOrderUnderFaults` compares each key's
 history with the acknowledged calls.
 
-The command line sends no producer, because each run would add one permanently. It reports an unknown outcome instead.
+The command line first sent no producer, because each run adds one permanently. [Failover](client-failover.md) changed that, and ended overtaking.
 
 ## Watches
 

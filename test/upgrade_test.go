@@ -47,6 +47,9 @@ func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 	for tile, strip := range tiles {
 		f.writeKeys(tile, strip, keyCount)
 	}
+	// This adds snapshots, trimmed logs and checkpoints.
+	text := f.overwriteText(12)
+	f.waitUntilRedundant()
 	checkNoError(t, errors.Join(os.Remove(linkPath), os.Symlink(clustertest.BuildBinary(t), linkPath)))
 
 	checkNoError(t, f.selectNodes("n0").Stop())
@@ -64,13 +67,14 @@ func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 	// The previous release's nodes still acknowledge writes, which the upgrade must keep.
 	f.write("east", client.Put("east-bridge", "position", "train", client.Integer(7)))
 
-	checkNoError(t, f.Nodes().Stop())
+	checkNoError(t, errors.Join(f.Nodes().Stop(), f.selectNodes("n0").Wipe()))
 	f.restart(f.Nodes().Names()...)
 	f.waitUntilRedundant()
 	for tile, strip := range tiles {
 		f.checkKeys(tile, strip, keyCount)
 	}
 	checkInteger(t, indexCells(f.readAgreed("east", "central-east").Cells), "east-bridge/position/train", 7)
+	checkEqual(t, true, f.readLocalCells("west")["west-depot/note/15"].GetValue().GetText() == text)
 
 	checkNoError(t, f.Nodes().Stop())
 	directory := f.Node("n0").DataDirectory()

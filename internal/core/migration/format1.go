@@ -43,9 +43,9 @@ func computeFirstEpochNumber(incarnation uint64) uint64 {
 	return (incarnation + 1) << (versionCountBits - (64 - stored.EpochBits))
 }
 
-// convertRecord appends a record of format 1 to the format 2 log of its tile, and returns that tile.
+// convertRecord appends a record of format 1 to the format 2 log of its tile.
 // Cells and results have the same encoding in both formats.
-func convertRecord(logs map[cell.TileID][]byte, frame []byte) (cell.TileID, error) {
+func convertRecord(logs map[cell.TileID][]byte, frame []byte) error {
 	d := &codec.Decoder{Input: frame}
 	tile := cell.TileID(d.ReadFixed())
 	receipts := stored.Record{Type: stored.RecordReceipts, Producer: string(d.ReadBytes())}
@@ -58,7 +58,7 @@ func convertRecord(logs map[cell.TileID][]byte, frame []byte) (cell.TileID, erro
 	if cells := (stored.Record{Type: stored.RecordCells, Cells: d.ReadRest()}); len(cells.Cells) > 0 {
 		logs[tile] = codec.AppendBytes(logs[tile], cells.Append(nil))
 	}
-	return tile, d.Err
+	return d.Err
 }
 
 // Convert returns the blocks of format 2 that hold everything of a format 1 directory's blocks.

@@ -2,6 +2,8 @@ package migration
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
@@ -14,6 +16,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -41,6 +44,8 @@ type Host interface {
 	ArePreferredTilesRedundant() bool
 	// RequestCheckpoint makes the next disk write begin a checkpoint, which deletes the dropped replicas.
 	RequestCheckpoint()
+	// HandleSeeds reports that GetSeed has a result.
+	HandleSeeds()
 	Fail(err error)
 }
 
@@ -87,14 +92,33 @@ func (m *Migrator) Replay(entry *stored.Entry) error {
 	return nil
 }
 
-// Start fails if the topology does not fit the node's own frozen log.
+// Start fails if the topology does not fit a frozen replica.
 func (m *Migrator) Start() error {
-	if len(m.replicas) == 0 {
-		return nil
+	for _, owner := range slices.Sorted(maps.Keys(m.replicas)) {
+		m.releaseTimer.SetAfter(releaseInterval)
+		if err := m.checkTopology(cmp.Or(owner, m.Topology.Self.ID), m.replicas[owner]); err != nil {
+			return err
+		}
 	}
-	m.releaseTimer.SetAfter(releaseInterval)
-	_, err := m.splitLog(m.getReplica(m.Topology.Self.ID))
-	return err
+	return nil
+}
+
+// checkTopology requires that each tile in a replica of owner's log still prefers owner. Another preferred
+// node would find no data for the tile, and would create it empty.
+func (m *Migrator) checkTopology(owner topology.NodeID, r *replica) error {
+	local := m.Topology
+	if owner == local.Self.ID && r.generation > local.Generation {
+		return fmt.Errorf("the topology's generation is %d, but the format 1 log was written under generation %d; start with that file",
+			local.Generation, r.generation)
+	}
+	for frame := range r.listRecords() {
+		tile := cell.TileID((&codec.Decoder{Input: frame}).ReadFixed())
+		if route := local.RoutesByID[tile]; r.generation <= local.Generation && (route == nil || route.Node.ID != owner) {
+			return fmt.Errorf("the topology would drop stored data: node %q holds format 1 records of a tile (ID %x) "+
+				"that is removed, renamed or moved to another node; upgrade with the unchanged file", local.Self.Name, tile)
+		}
+	}
+	return nil
 }
 
 // Capture returns the entries that a checkpoint must repeat. Any goroutine may iterate over them later.

@@ -63,7 +63,7 @@ type recovery struct {
 }
 
 // GetSeed returns the content of the first epoch of a tile that prefers this node. Until obstacle is
-// empty, the caller must create no epoch, and must ask again later.
+// empty, the caller must create no epoch. Host.HandleSeeds tells it when to ask again.
 func (m *Migrator) GetSeed(tile cell.TileID) (seed Seed, obstacle string) {
 	r := m.startRecovery()
 	if r.phase == phaseSplit && (r.tileLogs == nil || m.Clock.Now >= r.absenceExpiresAt) {
@@ -186,6 +186,7 @@ func (r *recovery) advance() {
 		m.Logger.Info("adopted the log of format 1", "incarnation", r.adopted.incarnation, "log_bytes", len(r.adopted.log), "is_fetched", r.source != nil)
 	}
 	r.phase, r.tileLogs, r.absenceExpiresAt, r.adopted.log = phaseSplit, tileLogs, timer.Never, nil
+	m.Host.HandleSeeds()
 }
 
 func (r *recovery) sendRequest(node *topology.Peer, message []byte) {
@@ -205,22 +206,14 @@ func (r *recovery) chooseSource() {
 
 // splitLog converts log and the node's learned cells into a log for each tile.
 func (m *Migrator) splitLog(log *replica) (map[cell.TileID][]byte, error) {
-	local := m.Topology
-	if log.generation > local.Generation {
-		return nil, fmt.Errorf("the topology's generation is %d, but the format 1 log was written under generation %d; start with that file",
-			local.Generation, log.generation)
+	if err := m.checkTopology(m.Topology.Self.ID, log); err != nil {
+		return nil, err
 	}
 	tileLogs := map[cell.TileID][]byte{}
-	for _, frames := range [][]byte{log.log, m.getReplica(learnedCellsOwner).log} {
-		// A backup may hold only the beginning of the last record, which then cannot have committed.
-		for frame, rest, err := codec.SplitFrame(frames); err == nil; frame, rest, err = codec.SplitFrame(rest) {
-			tile, err := convertRecord(tileLogs, frame)
-			if err != nil {
+	for _, source := range []*replica{log, m.getReplica(learnedCellsOwner)} {
+		for frame := range source.listRecords() {
+			if err := convertRecord(tileLogs, frame); err != nil {
 				return nil, fmt.Errorf("a record of the format 1 log: %w", err)
-			}
-			if route := local.RoutesByID[tile]; route == nil || route.Node != local.Self {
-				return nil, fmt.Errorf("the topology would drop stored data: the format 1 log of node %q holds a tile (ID %x) "+
-					"that is removed, renamed or moved to another node; upgrade with the unchanged file", local.Self.Name, tile)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -51,6 +52,15 @@ func readNodeIDs(d *codec.Decoder) (ids []topology.NodeID) {
 type replica struct {
 	summary
 	log []byte
+}
+
+// listRecords skips a last record of which the replica holds only the beginning. It cannot have committed.
+func (r *replica) listRecords() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for frame, rest, err := codec.SplitFrame(r.log); err == nil && yield(frame); {
+			frame, rest, err = codec.SplitFrame(rest)
+		}
+	}
 }
 
 // makeEntry returns the stored form of r, whose Tile field holds the owner. The entry of the zero replica

@@ -39,3 +39,6 @@ func (n *eventHandler) ArePreferredTilesRedundant() bool {
 
 // RequestCheckpoint implements migration.Host.
 func (n *eventHandler) RequestCheckpoint() { n.checkpointer.isRequested = true }
+
+// HandleSeeds implements migration.Host.
+func (n *eventHandler) HandleSeeds() { n.host.ResumeCreations() }

@@ -160,6 +160,15 @@ func (h *Host) Start() error {
 // IsInitialized reports that MarkInitialized has run on this disk.
 func (h *Host) IsInitialized() bool { return h.isInitialized }
 
+// ResumeCreations continues the elections that may have waited for Application.GetSeed.
+func (h *Host) ResumeCreations() {
+	for _, l := range h.logs {
+		if l.election != nil && l.isEmpty() {
+			l.election.advance()
+		}
+	}
+}
+
 // MarkInitialized records that the node has been part of a working cluster.
 func (h *Host) MarkInitialized() {
 	if !h.isInitialized {

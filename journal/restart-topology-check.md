@@ -16,14 +16,16 @@ file. The first start with a new generation also loads the previous one and runs
 (`go test ./internal/platform/generation -bench CheckCity -benchmem`).
 
 The file is stored once the node has been ready. Storing it at the start would lock out the previous file after a
-start that fails, such as one on a wiped disk whose backups hold data that the file drops.
+start that fails, such as one on a wiped disk whose backups hold data that the file drops. With failover a node is ready
+as soon as its tiles have owners anywhere, before it has loaded them, so a node that had no file to compare with waits until it owns them.
 
 A refused start fails instead of falling back to the stored file. A machine restored from an old image would otherwise
 run an old generation and look healthy.
 
 **What remains.** An empty directory has nothing to compare with. Neither has one that an earlier release wrote, until
 its first start. A node that has missed generations may be refused although each step was safe; it then starts on an
-empty directory, like a replaced machine.
+empty directory, like a replaced machine. A wiped node whose file gives it other nodes' tiles does not get them, because a tile is
+created only if all of its replicas agree on its placement. A wiped node whose file takes tiles *away* from it stores that file.
 
 **The machine's copy is in memory.** Nodes inherit it as a `memfd`, so a start works on a full disk, and the code that
 rewrote the copy after a wipe is gone.

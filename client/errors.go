@@ -33,7 +33,9 @@ func newWriteError(cause error, mayHaveCommitted bool) error {
 }
 
 func newCodedError(code connect.Code, format string, arguments ...any) error {
-	return connect.NewError(code, fmt.Errorf(format, arguments...))
+	coded := connect.NewError(code, fmt.Errorf(format, arguments...))
+	coded.Meta() // The first call writes to the error, which the calls of one connection share.
+	return coded
 }
 
 // convertConnectionError gives the code unavailable to an error without a code.

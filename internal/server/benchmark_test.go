@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // The benchmarks report the CPU time of the whole process: the client, the server and three nodes
@@ -74,8 +74,7 @@ func skipCommittedResponse(b *testing.B, responses *bufio.Reader) {
 	if err == nil {
 		data, err = responses.Peek(envelopeBytes + int(binary.BigEndian.Uint32(data[1:])))
 	}
-	// The outcome is the last field of a committed response.
-	if err != nil || data[len(data)-1] != byte(sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED) {
+	if failure, _ := codec.DecodeWriteError(data[min(envelopeBytes, len(data)):]); err != nil || failure != nil {
 		b.Fatalf("response %q and error %v, expected a commit", data, err)
 	}
 	_, _ = responses.Discard(len(data))

@@ -37,8 +37,10 @@ type call struct {
 	writer  *corkedWriter
 	request *http.Request
 	body    *meteredBody
-	// responseBytes is what the call holds of limits.responseBytes.
-	responseBytes int
+	// gzipBody is nil unless it is the source of body.
+	gzipBody *gzipBody
+	// responseMemory is nil until the call holds a part of limits.responseBytes.
+	responseMemory *memoryHolder
 	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
 	authorization, forwardMode string
 }
@@ -78,10 +80,17 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		current := &call{writer: &corkedWriter{ResponseWriter: writer}}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.body = &meteredBody{source: request.Body, quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
+		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes); current.gzipBody != nil {
+			current.body.source = current.gzipBody
+		}
 		current.request = request.WithContext(context.WithValue(request.Context(), callContextKey{}, current))
 		defer func() {
 			current.body.endMessage()
-			s.limits.responseBytes.release(current.responseBytes)
+			current.gzipBody.releaseMessage()
+			current.writer.finish()
+			if current.responseMemory != nil {
+				current.responseMemory.close()
+			}
 			calls.release(1)
 		}()
 
@@ -118,7 +127,7 @@ func checkContentType(kind callKind, request *http.Request) error {
 // bufferBody reads the call's only request, within the size limit and transferTimeout.
 func (c *call) bufferBody() error {
 	limit := int64(codec.MaxRequestBytes)
-	if isGRPC(c.request) || strings.HasPrefix(c.request.Header.Get("Content-Type"), "application/connect+") {
+	if isEnveloped(c.request) {
 		limit += envelopeBytes
 	} else if c.request.URL.Path == sheafv1connect.ForwardServiceForwardWritesProcedure {
 		limit += envelopeBytes // The tag and the length of the batch's only request take as much.
@@ -130,7 +139,10 @@ func (c *call) bufferBody() error {
 	if err != nil {
 		return err
 	}
-	if int64(len(data)) > limit {
+	c.gzipBody.releaseMessage()
+	if int64(len(data)) > limit && c.gzipBody != nil {
+		return errExpandsTooFar
+	} else if int64(len(data)) > limit {
 		return codec.ErrRequestTooLarge
 	}
 	c.request.Body = io.NopCloser(bytes.NewReader(data))
@@ -142,13 +154,21 @@ func (s *Server) reserveResponse(ctx context.Context, size int) error {
 	if size < largeMessageBytes {
 		return nil
 	}
-	if err := s.limits.responseBytes.reserve(size); err != nil {
+	current := getCall(ctx)
+	if current.responseMemory == nil {
+		current.responseMemory = s.limits.responseBytes.newHolder(current.writer.progress.Load, current.writer.interrupt)
+	}
+	if err := current.responseMemory.reserve(size); err != nil {
 		return err
 	}
-	current := getCall(ctx)
-	current.responseBytes += size
+	current.writer.progress.Add(1) // A forwarded response is reserved as it arrives.
 	current.writer.setWriteDeadline(time.Now().Add(transferTimeout))
 	return nil
+}
+
+// isEnveloped reports whether each message of the request has a prefix of envelopeBytes.
+func isEnveloped(request *http.Request) bool {
+	return isGRPC(request) || strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
 }
 
 func isGRPC(request *http.Request) bool {

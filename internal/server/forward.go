@@ -189,7 +189,7 @@ func (a *remoteAttempt) run(ctx context.Context, call func(context.Context) erro
 	if a.timeout > 0 {
 		defer time.AfterFunc(a.timeout, func() { cancel(errSilent) }).Stop()
 	}
-	defer time.AfterFunc(suspicionDelay, func() {
+	defer time.AfterFunc(a.server.suspicionDelay, func() {
 		a.waitUntilSuperseded(ctx)
 		cancel(errSuperseded)
 	}).Stop()

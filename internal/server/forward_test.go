@@ -32,13 +32,9 @@ func startFailoverCluster(t *testing.T) *testCluster {
 }
 
 // freeze stops the node as a pause of its process does, except that its server still accepts calls.
-func (n *testNode) freeze(t *testing.T) (resume func()) {
+func (n *testNode) freeze(t *testing.T) {
 	n.isIsolated.Store(true)
-	resumeLoop := n.pauseEventLoop(t)
-	return func() {
-		n.isIsolated.Store(false)
-		resumeLoop()
-	}
+	n.pauseEventLoop(t)
 }
 
 func (n *testNode) kill(t *testing.T) {

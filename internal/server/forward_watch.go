@@ -64,7 +64,7 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 	})
 
 	var owner node.Ownership
-	silenceTimer, heardAt := time.NewTimer(suspicionDelay), s.backend.Now()
+	silenceTimer, heardAt := time.NewTimer(s.suspicionDelay), s.backend.Now()
 	defer silenceTimer.Stop()
 	for view := w.tile.view.Load(); w.sendError == nil; view = w.tile.view.Load() {
 		if view.isSuperseded(target) {
@@ -75,11 +75,11 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 			return context.Cause(callContext)
 		case <-view.isReplaced:
 		case <-silenceTimer.C:
-			s.suspectOwner(w.tile, suspicionInterval)
+			s.suspectOwner(w.tile, s.suspicionDelay)
 			if s.backend.Now()-heardAt >= 2*w.heartbeatInterval {
 				w.reportUnreachable(ctx)
 			}
-			silenceTimer.Reset(suspicionInterval)
+			silenceTimer.Reset(s.suspicionDelay)
 		case received := <-responses:
 			if owner.Node == nil {
 				owner = attempt.confirmOwner(parseEpochHeader(stream.ResponseHeader()))
@@ -93,7 +93,7 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 			}
 			// A watch without overlaps has no heartbeats.
 			if heardAt = s.backend.Now(); len(received.Events) > 0 {
-				silenceTimer.Reset(w.heartbeatInterval + suspicionDelay)
+				silenceTimer.Reset(w.heartbeatInterval + s.suspicionDelay)
 			} else {
 				silenceTimer.Stop()
 			}
@@ -122,7 +122,15 @@ func (w *clientWatch) sendClockReadings(ctx context.Context, send func(*sheafv1.
 // relayResponse sends the owner's events to the client, and returns those that expired on the way.
 func (w *clientWatch) relayResponse(ctx context.Context, owner node.Ownership, received *sheafv1.ForwardWatchResponse) []*sheafv1.DowngradedEvent {
 	response := &relayedResponse{events: received.Events, expiries: received.ExpiriesNs, startTime: w.startTime}
-	w.sendResponse(ctx, owner, response, proto.Size(received), len(received.Events))
+	size, memory := proto.Size(received), w.server.limits.watchEventBytes
+	if size >= minEvictedBytes {
+		writer := getCall(ctx).writer
+		holder := memory.newHolder(writer.progress.Load, writer.interrupt)
+		defer holder.close()
+		holder.add(size)
+		memory.checkExhausted()
+	}
+	w.sendResponse(ctx, owner, response, size, len(received.Events))
 	for _, event := range received.Events {
 		w.recordEvent(event.Overlap, event.Digest, event.Partial)
 	}
@@ -130,7 +138,7 @@ func (w *clientWatch) relayResponse(ctx context.Context, owner node.Ownership, r
 	if slices.ContainsFunc(received.Events, func(event *sheafv1.WatchEvent) bool {
 		return event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
 	}) {
-		w.server.suspectOwner(w.tile, suspicionInterval)
+		w.server.suspectOwner(w.tile, w.server.suspicionDelay)
 	}
 	return response.downgraded
 }

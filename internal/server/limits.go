@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 )
 
@@ -18,7 +16,7 @@ const (
 	// maxReceivingBytes admits 16 requests of the largest size that are still arriving.
 	maxReceivingBytes = 64 << 20
 	// maxResponseBytes limits large read responses that clients have not received yet. Watches have
-	// an allowance of the same size, and wait for it.
+	// an allowance of the same size for their events, and wait for it.
 	maxResponseBytes = 256 << 20
 	// largeMessageBytes is the size from which a message counts against the two limits above and
 	// must travel within transferTimeout. Smaller ones are bounded by the number of calls.
@@ -62,36 +60,39 @@ const (
 
 // limits holds the state of the node-wide limits.
 type limits struct {
-	pendingWriteBytes, receivingBytes, responseBytes *quota
-	nodeCalls, unaryCalls, streams                   *quota
-	forwardedCalls, forwardedTiles                   *quota
+	pendingWriteBytes, receivingBytes *quota
+	responseBytes, watchEventBytes    *responseMemory
+	nodeCalls, unaryCalls, streams    *quota
+	forwardedCalls, forwardedTiles    *quota
 	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
 	// call of WriteStream.
 	connections, streamConnections, dialedConnections *quota
-	watchResponseBytes                                *semaphore.Weighted
 }
 
 func newLimits(descriptorLimit int64) limits {
 	acceptedCount, dialedCount := divideDescriptors(descriptorLimit)
 	return limits{
-		connections:        newQuota("connections", acceptedCount),
-		streamConnections:  newQuota("stream_connections", acceptedCount-acceptedCount/8),
-		dialedConnections:  newQuota("dialed_connections", dialedCount),
-		pendingWriteBytes:  newQuota("pending_write_bytes", maxPendingWriteBytes),
-		receivingBytes:     newQuota("receiving_bytes", maxReceivingBytes),
-		responseBytes:      newQuota("response_bytes", maxResponseBytes),
-		nodeCalls:          newQuota("pending_reads", maxNodeCallCount),
-		unaryCalls:         newQuota("unary_calls", maxUnaryCallCount),
-		streams:            newQuota("streams", maxStreamCount),
-		forwardedCalls:     newQuota("forwarded_calls", maxForwardedCount),
-		forwardedTiles:     newQuota("forwarded_tiles", maxForwardedCount),
-		watchResponseBytes: semaphore.NewWeighted(maxResponseBytes),
+		connections:       newQuota("connections", acceptedCount),
+		streamConnections: newQuota("stream_connections", acceptedCount-acceptedCount/8),
+		dialedConnections: newQuota("dialed_connections", dialedCount),
+		pendingWriteBytes: newQuota("pending_write_bytes", maxPendingWriteBytes),
+		receivingBytes:    newQuota("receiving_bytes", maxReceivingBytes),
+		responseBytes:     newResponseMemory("response_bytes", maxResponseBytes),
+		nodeCalls:         newQuota("pending_reads", maxNodeCallCount),
+		unaryCalls:        newQuota("unary_calls", maxUnaryCallCount),
+		streams:           newQuota("streams", maxStreamCount),
+		forwardedCalls:    newQuota("forwarded_calls", maxForwardedCount),
+		forwardedTiles:    newQuota("forwarded_tiles", maxForwardedCount),
+		watchEventBytes:   newResponseMemory("watch_event_bytes", maxResponseBytes),
 	}
 }
 
 // listCallQuotas returns the quotas that are unused while no call is open.
 func (l *limits) listCallQuotas() []*quota {
-	return []*quota{l.pendingWriteBytes, l.receivingBytes, l.responseBytes, l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles}
+	return []*quota{
+		l.pendingWriteBytes, l.receivingBytes, l.responseBytes.quota, l.watchEventBytes.quota,
+		l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles,
+	}
 }
 
 // quota is a limit that refuses instead of waiting. It takes no lock, so the event loop may release.

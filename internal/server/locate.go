@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	// suspicionDelay is the silence of an owner after which its replicas are asked to check it. A healthy
-	// commit is faster, and a wrong suspicion costs a few datagrams.
-	suspicionDelay = 25 * time.Millisecond
-	// suspicionInterval repeats that request, whose datagrams may be lost.
-	suspicionInterval    = 20 * time.Millisecond
+	// An owner is suspected after this fraction of the failure timeout, or after maxSuspicionDelay. A wrong
+	// suspicion costs a few datagrams.
+	suspicionDivisor     = 6
+	maxSuspicionDelay    = 25 * time.Millisecond
 	defaultLocateTimeout = 100 * time.Millisecond
 )
 
@@ -43,7 +42,7 @@ func (s *Server) waitForChange(ctx context.Context, tile *tileOwner, view *owner
 			return true
 		default:
 		}
-		s.suspectOwner(tile, suspicionInterval)
+		s.suspectOwner(tile, s.suspicionDelay)
 		remaining := time.Until(deadline)
 		if remaining <= 0 {
 			return false
@@ -53,7 +52,7 @@ func (s *Server) waitForChange(ctx context.Context, tile *tileOwner, view *owner
 			return true
 		case <-ctx.Done():
 			return false
-		case <-time.After(min(remaining, suspicionInterval)):
+		case <-time.After(min(remaining, s.suspicionDelay)):
 		}
 	}
 }

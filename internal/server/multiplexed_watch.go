@@ -1,8 +1,6 @@
 package server
 
 import (
-	"context"
-
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -51,7 +49,7 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 		return err
 	}
 	m.watches[w.callID] = w
-	s.watches.add(&w.watchSink)
+	w.memory = s.limits.watchEventBytes.newHolder(func() uint64 { return m.getWatchProgress(w) }, func() { m.evictWatch(w) })
 	s.backend.Submit(func(n *node.Node) {
 		s.limits.nodeCalls.release(1)
 		if err := w.start(n, request); err != nil {
@@ -89,12 +87,34 @@ func (m *multiplexer) endWatch(callID uint64, cause error) {
 	delete(m.watches, callID)
 	w.isPaused = true
 	m.mutex.Unlock()
-	m.server.watches.remove(&w.watchSink)
+	w.memory.close()
 	m.server.submitWatchAction(&w.watchSink, (*node.Node).StopWatch)
 	m.releaseStream()
 	if cause != nil {
 		m.queueReply(m.newErrorReply(multiplex.KindWatch, callID, cause))
 	}
+}
+
+// getWatchProgress counts the progress of the connection, on which a watch may have to wait for its turn.
+func (m *multiplexer) getWatchProgress(w *multiplexedWatch) uint64 {
+	if m.isWatchPaused(w) {
+		return 0
+	}
+	return m.connection.progress.Load()
+}
+
+func (m *multiplexer) evictWatch(w *multiplexedWatch) {
+	if m.isWatchPaused(w) {
+		m.endWatch(w.callID, m.server.limits.watchEventBytes.overload)
+	} else {
+		m.disconnect() // The blocked sender refers to the events.
+	}
+}
+
+func (m *multiplexer) isWatchPaused(w *multiplexedWatch) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return w.isPaused
 }
 
 func (m *multiplexer) setWatchPaused(callID uint64, isPaused bool) {
@@ -135,10 +155,10 @@ func (m *multiplexer) takeWatchResponses(responses []multiplexedResponse) []mult
 }
 
 // sendWatchResponses writes small responses together, and a large one alone.
-func (m *multiplexer) sendWatchResponses(ctx context.Context, responses []multiplexedResponse) error {
+func (m *multiplexer) sendWatchResponses(responses []multiplexedResponse) error {
 	for len(responses) > 0 {
-		count, size := measureBatch(responses, largeMessageBytes, func(response *multiplexedResponse) int { return response.size })
-		if err := m.sendWatchBatch(ctx, responses[:count], size); err != nil {
+		count, _ := measureBatch(responses, largeMessageBytes, func(response *multiplexedResponse) int { return response.size })
+		if err := m.sendWatchBatch(responses[:count]); err != nil {
 			return err
 		}
 		responses = responses[count:]
@@ -146,13 +166,8 @@ func (m *multiplexer) sendWatchResponses(ctx context.Context, responses []multip
 	return nil
 }
 
-func (m *multiplexer) sendWatchBatch(ctx context.Context, responses []multiplexedResponse, size int) error {
+func (m *multiplexer) sendWatchBatch(responses []multiplexedResponse) error {
 	s := m.server
-	release, err := s.reserveWatchResponse(ctx, size)
-	if err != nil {
-		return err
-	}
-	defer release()
 	output := acquireResponse(nil)
 	defer releaseResponse(output)
 	// The batch is encoded again if an event has expired meanwhile.

@@ -28,6 +28,8 @@ type multiplexer struct {
 	connection  *upgradedConnection
 	hasOutput   signal // wakes the sender
 	hasCapacity signal // wakes the receiver
+	// responseMemory is what the replies hold of limits.responseBytes.
+	responseMemory *memoryHolder
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
 
@@ -54,9 +56,11 @@ func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *b
 		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
 		ownerWatches: map[uint64]context.CancelFunc{},
 	}
+	m.responseMemory = s.limits.responseBytes.newHolder(connection.progress.Load, m.disconnect)
+	defer m.responseMemory.close()
 	// The client repeats its open calls after any failure of the connection, so no cause is reported.
 	ctx, cancel := context.WithCancel(s.lifetime)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	context.AfterFunc(ctx, m.disconnect)
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		m.sendOutput(ctx)
@@ -67,6 +71,8 @@ func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *b
 	sender.Wait()
 	m.close()
 }
+
+func (m *multiplexer) disconnect() { _ = m.connection.Close() }
 
 // close releases what the open calls hold.
 func (m *multiplexer) close() {
@@ -164,7 +170,7 @@ func startMultiplexedRead[Message readMessage](m *multiplexer, frame multiplex.F
 			s.limits.nodeCalls.release(1)
 			response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
 			if size := codec.EstimateSize(result.cells); size >= largeMessageBytes {
-				response.responseBytes, err = size, s.limits.responseBytes.reserve(size)
+				response.responseBytes, err = size, m.responseMemory.reserve(size)
 			}
 			if err != nil {
 				response = m.newErrorReply(kind, callID, s.addOwner(route, err))
@@ -209,7 +215,9 @@ func (m *multiplexer) queueReply(queued reply) {
 
 func (m *multiplexer) releaseReply(sent *reply) {
 	m.server.limits.unaryCalls.release(sent.callCount)
-	m.server.limits.responseBytes.release(sent.responseBytes)
+	if sent.responseBytes > 0 {
+		m.responseMemory.add(-sent.responseBytes)
+	}
 }
 
 // sendOutput returns when the connection fails or ctx ends.
@@ -227,7 +235,7 @@ func (m *multiplexer) sendOutput(ctx context.Context) {
 		responses = m.takeWatchResponses(responses[:0])
 		m.mutex.Unlock()
 		m.hasCapacity.notify()
-		if m.sendReplies(replies) != nil || m.sendWatchResponses(ctx, responses) != nil {
+		if m.sendReplies(replies) != nil || m.sendWatchResponses(responses) != nil {
 			return
 		}
 		clear(replies)

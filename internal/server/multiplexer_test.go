@@ -191,10 +191,10 @@ func TestSlowMultiplexedWatchIsCoalescedAndBlocksNoOther(t *testing.T) {
 	if changeCount > writeCount*3/4 {
 		t.Errorf("the slow watch received %d of %d changes, expected it to be paused", changeCount, writeCount)
 	}
-	west.server.EndWatches(errors.New("the node was replaced"))
+	west.server.endLifetime(errShuttingDown)
 	for range 2 {
-		if err := <-results; connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "the node was replaced") {
-			t.Errorf("the watch ended with %v, expected unavailable and the cause", err)
+		if err := <-results; connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("the watch ended with %v, expected unavailable", err)
 		}
 	}
 	waitUntil(t, "the node has no watch", func() bool { return west.countWatches(t) == 0 })

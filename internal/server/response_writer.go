@@ -2,6 +2,8 @@ package server
 
 import (
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,11 +13,17 @@ type corkedWriter struct {
 	http.ResponseWriter
 	// held is nil unless the writer is corked.
 	held *encodedMessage
+	// progress rises while the client takes the response.
+	progress atomic.Uint64
+
+	mutex sync.Mutex
+	// isFinished is set when the handler returns or is interrupted, after which no deadline may be set.
+	isFinished bool
 }
 
 func (w *corkedWriter) Write(data []byte) (int, error) {
 	if w.held == nil {
-		return w.ResponseWriter.Write(data)
+		return writeInParts(w.ResponseWriter, data, &w.progress)
 	}
 	w.held.data = append(w.held.data, data...)
 	return len(data), nil
@@ -47,7 +55,23 @@ func (w *corkedWriter) setReadDeadline(deadline time.Time) {
 }
 
 func (w *corkedWriter) setWriteDeadline(deadline time.Time) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isFinished {
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
+	}
+}
+
+// interrupt fails the current Write and all later ones. Any goroutine may call it at any time.
+func (w *corkedWriter) interrupt() {
+	w.setWriteDeadline(time.Unix(1, 0))
+	w.finish()
+}
+
+func (w *corkedWriter) finish() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isFinished = true
 }
 
 // recycleBuffer empties buffer for reuse, unless one large message has inflated it.

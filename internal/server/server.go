@@ -2,9 +2,8 @@
 // port. It resolves names, validates and encodes on its own goroutines, and enters the node's event
 // loop only through Backend.Submit.
 //
-// A daemon calls New and runs Serve in a goroutine. When it replaces its Node, it calls Node.Stop
-// and then EndWatches. To exit, it calls Node.Stop, which fails the open requests, and then
-// Shutdown. Submit must keep running functions until Shutdown has returned.
+// A daemon calls New and runs Serve in a goroutine. To exit, it calls Shutdown, and Node.Stop to fail the
+// requests that remain. Submit must keep running functions until Shutdown has returned.
 package server
 
 import (
@@ -70,7 +69,10 @@ type Server struct {
 	softwareVersion string
 	owners          *Owners
 	// ownerTimeout is how long requests wait for a tile that has no owner in reach.
-	ownerTimeout   time.Duration
+	ownerTimeout time.Duration
+	// suspicionDelay is the silence of an owner after which its replicas are asked to check it, and the
+	// interval at which that request, whose datagrams may be lost, is repeated.
+	suspicionDelay time.Duration
 	failureTimeout time.Duration
 
 	httpServer     *http.Server
@@ -80,7 +82,6 @@ type Server struct {
 	surveyor       *survey.Surveyor
 	metrics        *metrics
 	limits         limits
-	watches        watchRegistry
 	topologyCache  topologyCache
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
@@ -100,6 +101,7 @@ func New(config Config) *Server {
 		owners:          config.Owners,
 		failureTimeout:  config.FailureTimeout,
 		ownerTimeout:    max(minOwnerTimeout, ownerTimeoutFactor*config.FailureTimeout),
+		suspicionDelay:  min(max(config.FailureTimeout/suspicionDivisor, time.Millisecond), maxSuspicionDelay),
 		errorWriter:     connect.NewErrorWriter(),
 		limits:          newLimits(getDescriptorLimit()),
 	}
@@ -151,10 +153,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	return fmt.Errorf("serve the client API on %s: %w", listener.Addr(), err)
 }
-
-// EndWatches ends every open watch with the code unavailable and cause as its message, so that
-// clients watch again. It does not block, and the event loop may call it.
-func (s *Server) EndWatches(cause error) { s.watches.endAll(cause) }
 
 // Shutdown closes the listener, ends the streams and waits for the remaining responses. When ctx
 // expires it closes every connection.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,8 @@ type upgradedConnection struct {
 	// request is the upgrade request.
 	request       *http.Request
 	deadlineSetAt time.Time
+	// progress rises while the client reads.
+	progress atomic.Uint64
 }
 
 func (c *upgradedConnection) Write(data []byte) (int, error) {
@@ -29,7 +32,7 @@ func (c *upgradedConnection) Write(data []byte) (int, error) {
 		// Setting a deadline fails only on a closed connection, which Write reports.
 		_ = c.SetWriteDeadline(c.deadlineSetAt.Add(transferTimeout))
 	}
-	return c.Conn.Write(data)
+	return writeInParts(c.Conn, data, &c.progress)
 }
 
 // newUpgradeHandler returns a handler that switches an HTTP/1.1 connection to protocol, and counts it as a

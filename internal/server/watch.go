@@ -33,9 +33,9 @@ func (s *Server) runLocalWatch(ctx context.Context, request *node.WatchRequest, 
 	defer cancel(nil)
 	hasEvents := newSignal()
 	request.Sink, sink.onEvents, sink.onEnd = sink, hasEvents.notify, cancel
-	// Registration precedes the start, so that EndWatches cannot miss a watch of the stopped node.
-	s.watches.add(sink)
-	defer s.watches.remove(sink)
+	writer := getCall(ctx).writer
+	sink.memory = s.limits.watchEventBytes.newHolder(writer.progress.Load, writer.interrupt)
+	defer sink.memory.close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
 	_, err := callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
 	if err == nil && len(request.Overlaps) == 0 {
@@ -75,11 +75,6 @@ func (s *Server) expireEvents(response expiringResponse, now time.Duration) bool
 
 // sendWatchResponse sends a response of about size bytes.
 func (s *Server) sendWatchResponse(ctx context.Context, connection connect.StreamingHandlerConn, response expiringResponse, size int) error {
-	release, err := s.reserveWatchResponse(ctx, size)
-	if err != nil {
-		return err
-	}
-	defer release()
 	writer := getCall(ctx).writer
 	if size >= largeMessageBytes {
 		writer.setWriteDeadline(time.Now().Add(transferTimeout))

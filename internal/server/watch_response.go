@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -36,18 +35,6 @@ func (w *watchSink) prepareResponse() watchResponse {
 	return watchResponse{sink: w, events: unsent[:count], size: size}
 }
 
-// reserveWatchResponse waits for the memory of a large response, until release is called.
-func (s *Server) reserveWatchResponse(ctx context.Context, size int) (release func(), _ error) {
-	if size < largeMessageBytes {
-		return func() {}, nil
-	}
-	weight := int64(min(size, maxResponseBytes))
-	if s.limits.watchResponseBytes.Acquire(ctx, weight) != nil {
-		return nil, context.Cause(ctx)
-	}
-	return func() { s.limits.watchResponseBytes.Release(weight) }, nil
-}
-
 func (r *watchResponse) expireEvents(now time.Duration) (count int) {
 	for index := range r.events {
 		if codec.ExpireWatchEvent(&r.events[index].WatchEvent, now) {
@@ -75,6 +62,7 @@ func (s *Server) finishResponse(response *watchResponse) (hasEvents bool) {
 	}
 	sink, size := response.sink, int64(response.size)
 	s.reportDowngrades(sink, listDowngrades(response.events))
+	sink.memory.add(-response.size)
 	if queued := sink.queuedBytes.Add(-size); queued < maxSinkBytes && queued+size >= maxSinkBytes {
 		s.submitWatchAction(sink, (*node.Node).ResumeWatch)
 	}
@@ -109,11 +97,10 @@ func (s *Server) reportDowngrades(sink *watchSink, downgrades []downgrade) {
 	})
 }
 
-// submitWatchAction runs action in the event loop, unless the watch did not start or its node has
-// been replaced.
+// submitWatchAction runs action in the event loop, unless the watch did not start.
 func (s *Server) submitWatchAction(sink *watchSink, action func(*node.Node, *node.Watch)) {
 	s.backend.Submit(func(n *node.Node) {
-		if sink.watch != nil && sink.owner == n {
+		if sink.watch != nil {
 			action(n, sink.watch)
 		}
 	})

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
@@ -22,12 +20,15 @@ const (
 type watchSink struct {
 	// onEvents is called in the event loop when events stops being empty. It must not block.
 	onEvents func()
-	// onEnd ends the watch with a cause. It must not block either, and any goroutine may call it.
+	// onEnd ends the watch with a cause. It must not block either.
 	onEnd func(error)
 	// queuedBytes is the size of the events that have been delivered and not sent.
 	queuedBytes atomic.Int64
-	// watch is nil unless StartWatch has succeeded on owner. Only the event loop uses the two.
-	owner *node.Node
+	// memory holds as much of limits.watchEventBytes.
+	memory *memoryHolder
+	// snapshotCount starts at the number of overlaps and falls with each event. Only the event loop uses it.
+	snapshotCount int
+	// watch is nil unless StartWatch has succeeded. Only the event loop uses it.
 	watch *node.Watch
 	// startTime is the node time at which the request arrived.
 	startTime time.Duration
@@ -49,18 +50,24 @@ type queuedEvent struct {
 
 // start runs in the event loop.
 func (w *watchSink) start(n *node.Node, request *node.WatchRequest) (err error) {
-	w.owner = n
+	w.snapshotCount = len(request.Overlaps)
 	w.watch, err = n.StartWatch(request)
 	return err
 }
 
-// IsFull implements node.WatchSink.
-func (w *watchSink) IsFull() bool { return w.queuedBytes.Load() >= maxSinkBytes }
+// IsFull implements node.WatchSink. While the node's allowance is used up, only a watch that has had its
+// snapshots and has sent everything gets further events.
+func (w *watchSink) IsFull() bool {
+	queuedBytes := w.queuedBytes.Load()
+	return queuedBytes >= maxSinkBytes || (queuedBytes > 0 || w.snapshotCount > 0) && w.memory.memory.checkExhausted()
+}
 
 // Deliver implements node.WatchSink.
 func (w *watchSink) Deliver(event node.WatchEvent) {
 	size := eventOverheadBytes + codec.EstimateSize(event.Cells)
 	w.queuedBytes.Add(int64(size))
+	w.memory.add(size)
+	w.snapshotCount = max(w.snapshotCount-1, 0)
 	w.mutex.Lock()
 	w.events = append(w.events, queuedEvent{event, size, event.Status == node.StatusAgreed})
 	isFirst := len(w.events) == 1
@@ -88,17 +95,4 @@ func (w *watchSink) discardSent(count int) (hasEvents bool) {
 	clear(w.taken[w.sentCount:][:count])
 	w.sentCount += count
 	return len(w.listUnsent()) > 0
-}
-
-// watchRegistry holds the sink of each open watch.
-type watchRegistry struct{ sinks sync.Map }
-
-func (r *watchRegistry) add(sink *watchSink) { r.sinks.Store(sink, nil) }
-
-func (r *watchRegistry) remove(sink *watchSink) { r.sinks.Delete(sink) }
-
-func (r *watchRegistry) endAll(cause error) {
-	for sink := range r.sinks.Range {
-		sink.(*watchSink).End(connect.NewError(connect.CodeUnavailable, cause))
-	}
 }

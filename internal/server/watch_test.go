@@ -117,20 +117,17 @@ func TestSlowWatcherGetsCoalescedEventsAndDelaysNoWrite(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
 	stream := west.startWatch(t, testTimeoutMs)
-	var sink *watchSink
-	for key := range west.server.watches.sinks.Range {
-		sink = key.(*watchSink)
-	}
+	queuedBytes := &west.server.limits.watchEventBytes.usage
 	// The client reads nothing, so the events fill its window and then the sink.
 	padding, writeCount := strings.Repeat("t", 16<<10), 0
 	const coalescedCount = 100
 	for fullCount := 0; fullCount < coalescedCount; writeCount++ {
 		west.commitWrites(t, newNoteWrite("k", fmt.Sprint(writeCount, padding)))
 		west.readAgreed(t)
-		if sink.IsFull() {
+		if queuedBytes.Load() >= maxSinkBytes {
 			fullCount++
 		}
-		if queued := sink.queuedBytes.Load(); queued > 2*maxSinkBytes {
+		if queued := queuedBytes.Load(); queued > 2*maxSinkBytes {
 			t.Fatalf("%d bytes are queued, expected about %d at most", queued, maxSinkBytes)
 		}
 	}

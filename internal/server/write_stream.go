@@ -22,6 +22,14 @@ import (
 // writes, which is 500,000 a second at a commit latency of 20 ms.
 const maxStreamPendingBytes = 4 << 20
 
+// While the writes of all streams exceed sharedPendingBytes, each stream stops reading at minStreamPendingBytes.
+// The node's queue then stays short enough to commit, however many streams send without pausing, and a stream
+// that sends little is not held up (journal/overload.md).
+const (
+	sharedPendingBytes    = 8 << 20
+	minStreamPendingBytes = 64 << 10
+)
+
 // Responses keep their order, so a refusal as unavailable would wait for the commit timeout of the requests
 // before it. Those that have waited for maxBlockingDuration are therefore answered with an unknown outcome.
 const (
@@ -34,7 +42,7 @@ var errAbandoned = errors.New("the outcome is unknown: the write has not committ
 // maxPooledWriteCount and maxPooledDataBytes are the largest capacities of a request's buffers that are kept for reuse.
 const (
 	maxPooledWriteCount = 256
-	maxPooledDataBytes  = 1 << 10
+	maxPooledDataBytes  = 16 << 10
 )
 
 // writeConnection carries the messages of one write stream. One goroutine receives and another sends.
@@ -164,9 +172,15 @@ func (w *writeStream) serve(ctx context.Context) error {
 	return err
 }
 
+func (w *writeStream) isFull() bool {
+	pendingBytes := w.pendingBytes.Load()
+	return pendingBytes >= maxStreamPendingBytes ||
+		pendingBytes >= minStreamPendingBytes && w.server.limits.pendingWriteBytes.usage.Load() >= sharedPendingBytes
+}
+
 func (w *writeStream) receiveRequests(ctx context.Context) error {
 	for {
-		for w.pendingBytes.Load() >= maxStreamPendingBytes {
+		for w.isFull() {
 			w.submitBatch()
 			select {
 			case <-w.hasCapacity:
@@ -328,7 +342,7 @@ func (w *writeStream) sendBatch(writes []*streamWrite) error {
 		size += write.getQueuedBytes()
 		write.release()
 	}
-	if w.pendingBytes.Add(-size)+size >= maxStreamPendingBytes {
+	if w.pendingBytes.Add(-size)+size >= minStreamPendingBytes {
 		w.hasCapacity.notify()
 	}
 	return err

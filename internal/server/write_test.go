@@ -1,11 +1,13 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -239,11 +241,45 @@ func TestWriteStreamStopsReadingAtItsLimit(t *testing.T) {
 	west.waitUntilIdle(t)
 }
 
+func TestStreamsShareOneWindowAndAreNotRefused(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	resume, limit := west.pauseEventLoop(t), west.server.limits.pendingWriteBytes
+	const streamCount, requestCount = 32, 40
+	request := encodeRequest(t, newNoteWrite("k", strings.Repeat("t", 60<<10)))
+	var streams []testWriteStream
+	for range streamCount {
+		stream := west.upgradeWriteStream(t)
+		streams = append(streams, stream)
+		go func() { _, _ = stream.Write(bytes.Repeat(request, requestCount)) }()
+	}
+	waitUntil(t, "the window is full", func() bool { return limit.usage.Load() >= sharedPendingBytes })
+	// A stream that has nothing pending is still read.
+	quiet := west.upgradeWriteStream(t)
+	quiet.sendBytes(t, encodeRequest(t))
+	quiet.checkResponse(t, "invalid_argument", 0)
+	if usage := limit.usage.Load(); usage > sharedPendingBytes+streamCount*2*minStreamPendingBytes || limit.refusalCount.Load() > 0 {
+		t.Errorf("%d bytes are pending after %d refusals, expected about %d and none", usage, limit.refusalCount.Load(), sharedPendingBytes)
+	}
+	resume()
+	var readers sync.WaitGroup
+	for _, stream := range streams {
+		readers.Go(func() {
+			for range requestCount {
+				stream.receiveResponse(t)
+			}
+		})
+	}
+	readers.Wait()
+}
+
 func TestBurstIsRefusedAtTheNodeLimitAndWritesResume(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
 	resume, limit := west.pauseEventLoop(t), west.server.limits.pendingWriteBytes
-	const requestCount = 60 // below the limit of one stream
+	// Only what each stream admits at least can exceed the limit, so this leaves room for a few streams.
+	const roomBytes, requestCount = 1 << 20, 3
+	requireNoError(t, limit.reserve(maxPendingWriteBytes-roomBytes))
 	var streams []*connect.BidiStreamForClientSimple[sheafv1.WriteRequest, sheafv1.WriteResponse]
 	for range 20 {
 		streams = append(streams, sendBurst(t, west, requestCount))
@@ -251,6 +287,7 @@ func TestBurstIsRefusedAtTheNodeLimitAndWritesResume(t *testing.T) {
 	waitUntil(t, "the limit refuses", func() bool { return limit.refusalCount.Load() > 0 })
 	_, err := west.client.Write(t.Context(), newWestRequest(newNoteWrite("k", strings.Repeat("t", 64<<10)), newNoteWrite("l", strings.Repeat("t", 64<<10))))
 	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.name)
+	limit.release(maxPendingWriteBytes - roomBytes)
 	resume()
 	for _, stream := range streams {
 		for range requestCount {

@@ -44,15 +44,22 @@ func (s testWriteStream) sendBytes(t *testing.T, data []byte) {
 	requireNoError(t, err)
 }
 
-func (s testWriteStream) checkResponse(t *testing.T, expectedCode string, expectedResultCount int) {
+func (s testWriteStream) receiveResponse(t *testing.T) *sheafv1.WriteResponse {
 	t.Helper()
 	var prefix [multiplex.MessagePrefixBytes]byte
 	_, prefixErr := io.ReadFull(s, prefix[:])
 	data := make([]byte, binary.BigEndian.Uint32(prefix[1:]))
 	_, dataErr := io.ReadFull(s, data)
 	var response sheafv1.WriteResponse
-	requireNoError(t, errors.Join(prefixErr, dataErr, proto.Unmarshal(data, &response)))
-	if response.Error.GetCode() != expectedCode || len(response.Results) != expectedResultCount {
+	if err := errors.Join(prefixErr, dataErr, proto.Unmarshal(data, &response)); err != nil {
+		t.Error(err)
+	}
+	return &response
+}
+
+func (s testWriteStream) checkResponse(t *testing.T, expectedCode string, expectedResultCount int) {
+	t.Helper()
+	if response := s.receiveResponse(t); response.Error.GetCode() != expectedCode || len(response.Results) != expectedResultCount {
 		t.Fatalf("error %v and %d results, expected the code %q and %d", response.Error, len(response.Results), expectedCode, expectedResultCount)
 	}
 }

@@ -1,3 +1,4 @@
+// Package sheafv1 holds the messages and headers of the client API.
 package sheafv1
 
 // The HTTP headers, or gRPC metadata, that SheafService adds to its messages.

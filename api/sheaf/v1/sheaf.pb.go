@@ -822,11 +822,13 @@ func (x *WriteResponse) GetSession() string {
 
 // Conflict is a concurrent write that the field's merge rule did not choose.
 type Conflict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Value         *Value                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
-	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	OverlapValue  *Value                 `protobuf:"bytes,4,opt,name=overlap_value,json=overlapValue,proto3" json:"overlap_value,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Value        *Value                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	Version      *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Deleted      bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	OverlapValue *Value                 `protobuf:"bytes,4,opt,name=overlap_value,json=overlapValue,proto3" json:"overlap_value,omitempty"`
+	// Watch and ReadTile leave out the values that follow a cell's first 256 KiB of text. ReadOverlap has them all.
+	ValueOmitted  bool `protobuf:"varint,5,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +889,13 @@ func (x *Conflict) GetOverlapValue() *Value {
 		return x.OverlapValue
 	}
 	return nil
+}
+
+func (x *Conflict) GetValueOmitted() bool {
+	if x != nil {
+		return x.ValueOmitted
+	}
+	return false
 }
 
 type Cell struct {
@@ -3634,12 +3643,13 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x15.sheaf.v1.WriteResultR\aresults\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.sheaf.v1.WriteOutcomeR\aoutcome\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x14.sheaf.v1.WriteErrorR\x05error\x12\x18\n" +
-	"\asession\x18\x04 \x01(\tR\asession\"\xae\x01\n" +
+	"\asession\x18\x04 \x01(\tR\asession\"\xd3\x01\n" +
 	"\bConflict\x12%\n" +
 	"\x05value\x18\x01 \x01(\v2\x0f.sheaf.v1.ValueR\x05value\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.sheaf.v1.VersionR\aversion\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x124\n" +
-	"\roverlap_value\x18\x04 \x01(\v2\x0f.sheaf.v1.ValueR\foverlapValue\"\xb4\x02\n" +
+	"\roverlap_value\x18\x04 \x01(\v2\x0f.sheaf.v1.ValueR\foverlapValue\x12#\n" +
+	"\rvalue_omitted\x18\x05 \x01(\bR\fvalueOmitted\"\xb4\x02\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05strip\x18\x01 \x01(\tR\x05strip\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x10\n" +

@@ -140,7 +140,6 @@ func (d *daemon) supervise(ctx context.Context, serveResult <-chan error) error 
 		case err := <-serveResult:
 			return err
 		case err := <-d.loop.stopCauses:
-			d.server.EndWatches(err)
 			return err
 		}
 	}

@@ -13,6 +13,10 @@ import (
 // cellOverheadBytes approximates the names, tags and lengths that encoding adds to a cell.
 const cellOverheadBytes = 32
 
+// maxCellTextBytes bounds the text of one cell in the responses that must stay below 4 MiB. Each of a
+// strip's tiles may contribute a conflict of 64 KiB.
+const maxCellTextBytes = 256 << 10
+
 // EstimateSize approximates the encoded size of cells. A register counts twice, because a cell of an
 // overlap holds its value in two coordinate systems.
 func EstimateSize(cells []node.Cell) int {
@@ -40,21 +44,31 @@ func sortCells(cells []node.Cell) []*node.Cell {
 }
 
 // appendCell appends a sheaf.v1.Cell as the given field, with overlap values unless overlap is nil.
-func appendCell(buffer []byte, field tag, content *node.Cell, overlap *topology.LocalOverlap) (_ []byte, hasConflicts bool) {
+// It omits the values of the conflicts beyond textLimit bytes of text.
+func appendCell(buffer []byte, field tag, content *node.Cell, overlap *topology.LocalOverlap, textLimit int) (_ []byte, hasConflicts bool) {
 	buffer, start := beginMessage(buffer, field)
 	buffer = appendString(buffer, tagCellStrip, content.Strip.Name)
 	buffer = appendString(buffer, tagCellField, content.Field.Name)
 	buffer = appendString(buffer, tagCellKey, content.Name)
 	var storage [2]cell.Sibling
 	siblings := content.Strip.AppendSiblings(storage[:0], content.Field, content.Register)
+	textBytes := 0
 	for index := range siblings {
+		if value := siblings[index].Value; value.Kind == cell.KindText {
+			textBytes += len(value.Text())
+		}
 		if index == 0 {
 			buffer = appendSibling(buffer, &cellTags, content, &siblings[0], overlap)
 			continue
 		}
 		var conflictStart int
 		buffer, conflictStart = beginMessage(buffer, tagCellConflicts)
-		buffer = endMessage(appendSibling(buffer, &conflictTags, content, &siblings[index], overlap), conflictStart)
+		if sibling := &siblings[index]; textBytes > textLimit && sibling.Value.Kind == cell.KindText {
+			buffer = appendFlag(appendVersion(buffer, conflictTags.version, sibling.Timestamp, sibling.Origin), tagConflictOmitted, true)
+		} else {
+			buffer = appendSibling(buffer, &conflictTags, content, sibling, overlap)
+		}
+		buffer = endMessage(buffer, conflictStart)
 	}
 	return endMessage(appendFlag(buffer, tagCellSettled, content.IsSettled), start), len(siblings) > 1
 }

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -240,6 +242,37 @@ func TestExpiredWatchEventIsUnsettledAndKeepsItsCells(t *testing.T) {
 	checkEncoding(t, data, new(sheafv1.WatchResponse), `{"events": [
 		{`+common+`, "status": "OVERLAP_STATUS_AGREED", "version": "18446744073709551615"},
 		{`+common+`, "status": "OVERLAP_STATUS_UNSETTLED", "reason": "UNSETTLED_REASON_TIMEOUT"}]}`)
+}
+
+func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *testing.T) {
+	local := loadCentral(t)
+	var writes []testWrite
+	for index := range 100 {
+		writes = append(writes, testWrite{fmt.Sprint("tile-", index), uint64(index + 1), cell.NewText(strings.Repeat("x", maxTextBytes))})
+	}
+	content := newCell(local, "line-a", "note", "k", writes...)
+	content.Strip.Members, content.Strip.MemberIndexes = nil, map[cell.TileID]int{}
+	for index, write := range append(writes, testWrite{origin: "central"}) {
+		id := topology.NewTileID(write.origin)
+		content.Strip.Members, content.Strip.MemberIndexes[id] = append(content.Strip.Members, topology.Member{Tile: id, Name: write.origin}), index
+	}
+	result := node.OverlapResult{OverlapState: node.OverlapState{Overlap: content.Strip.Overlaps[0]}, Cells: []node.Cell{content}}
+	event, _ := AppendWatchEvent(nil, &node.WatchEvent{OverlapResult: result})
+	read, err := AppendReadOverlapResponse(nil, &result)
+	var watched sheafv1.WatchResponse
+	var whole sheafv1.ReadOverlapResponse
+	if err := errors.Join(err, proto.Unmarshal(event, &watched), proto.Unmarshal(read, &whole)); err != nil {
+		t.Fatal(err)
+	}
+	if len(event) > 4<<20-maxEventBytes || len(whole.Cells[0].Conflicts) != len(writes)-1 {
+		t.Errorf("the event has %d bytes and the read %d conflicts, expected at most 1 MiB and %d", len(event), len(whole.Cells[0].Conflicts), len(writes)-1)
+	}
+	for index, expected := range whole.Cells[0].Conflicts {
+		actual := watched.Events[0].Cells[0].Conflicts[index]
+		if expected.Value == nil || !proto.Equal(actual.Version, expected.Version) || actual.ValueOmitted != (actual.Value == nil) {
+			t.Errorf("conflict %d is %.80v in the event and %.80v in the read", index, actual, expected)
+		}
+	}
 }
 
 func TestPageTokenFitsOnlyItsRequest(t *testing.T) {

@@ -52,7 +52,7 @@ func AppendReadOverlapResponse(buffer []byte, result *node.OverlapResult) ([]byt
 	}
 	for _, content := range sortCells(result.Cells) {
 		var hasConflicts bool
-		if buffer, hasConflicts = appendCell(buffer, tagReadOverlapCells, content, result.Overlap); hasConflicts {
+		if buffer, hasConflicts = appendCell(buffer, tagReadOverlapCells, content, result.Overlap, math.MaxInt); hasConflicts {
 			response.ConflictCount++
 		}
 	}
@@ -64,7 +64,7 @@ func AppendReadTileResponse(buffer []byte, request *node.ReadTileRequest, result
 	conflictCounts := make(map[*topology.LocalOverlap]uint32)
 	for _, content := range sortCells(result.Cells) {
 		var hasConflicts bool
-		if buffer, hasConflicts = appendCell(buffer, tagReadTileCells, content, nil); hasConflicts {
+		if buffer, hasConflicts = appendCell(buffer, tagReadTileCells, content, nil, maxCellTextBytes); hasConflicts {
 			for _, overlap := range content.Strip.Overlaps {
 				conflictCounts[overlap]++
 			}
@@ -111,7 +111,7 @@ func AppendWatchEvent(buffer []byte, event *node.WatchEvent) (_ []byte, remainin
 	buffer, start := beginMessage(buffer, tagWatchEvents)
 	buffer = appendString(buffer, tagEventOverlap, state.Overlap.Name)
 	for remaining = event.Cells; len(remaining) > 0 && len(buffer)-start < maxEventBytes; remaining = remaining[1:] {
-		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap)
+		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes)
 	}
 	if len(remaining) > 0 && state.Status == node.StatusAgreed {
 		state.Status, state.Reason = node.StatusUnsettled, agreement.ReasonBacklog

@@ -60,6 +60,8 @@ const (
 	tagCellConflicts = 7<<3 | bytesType
 	tagCellSettled   = 9<<3 | varintType
 
+	tagConflictOmitted = 5<<3 | varintType
+
 	tagReadOverlapCells = 7<<3 | bytesType
 	tagReadTileCells    = 1<<3 | bytesType
 

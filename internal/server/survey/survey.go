@@ -35,6 +35,8 @@ const (
 	// maxActiveCallCount limits the calls that run their own waves, each of which starts a round on
 	// every overlap of the cluster. Further calls wait.
 	maxActiveCallCount = 4
+	// maxShortTimeout separates the calls with long timeouts from the others, so that neither waits for the other kind.
+	maxShortTimeout = time.Second
 	// maxReportBytes admits a million overlaps.
 	maxReportBytes = 128 << 20
 )
@@ -44,10 +46,11 @@ type NodeFunction func(ctx context.Context, timeout time.Duration, readsOverlaps
 
 // Surveyor starts waves on one node, and takes part in those of others.
 type Surveyor struct {
-	local       *topology.Local
-	surveyNode  NodeFunction
-	client      sheafv1connect.SurveyServiceClient
-	activeCalls *semaphore.Weighted
+	local      *topology.Local
+	surveyNode NodeFunction
+	client     sheafv1connect.SurveyServiceClient
+	// activeCalls has a semaphore for each value of wave.isLong.
+	activeCalls map[bool]*semaphore.Weighted
 	// TopologyDigest is the topology_digest of the API.
 	TopologyDigest uint64
 
@@ -55,7 +58,7 @@ type Surveyor struct {
 	passiveWaves map[passiveKey]*passiveWave
 }
 
-type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly, includesStrips bool }
+type passiveKey struct{ includesOverlaps, includesNodes, isNodesOnly, includesStrips, isLong bool }
 
 // passiveWave is a wave that callers share. response is set when isDone is closed.
 type passiveWave struct {
@@ -72,7 +75,7 @@ func NewSurveyor(local *topology.Local, surveyNode NodeFunction, peers *peer.Cli
 		local: local, surveyNode: surveyNode,
 		client:         sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
 		TopologyDigest: computeTopologyDigest(local),
-		activeCalls:    semaphore.NewWeighted(maxActiveCallCount),
+		activeCalls:    map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
 		passiveWaves:   make(map[passiveKey]*passiveWave),
 	}
 }
@@ -110,10 +113,10 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		}
 	}
 
-	if err := s.activeCalls.Acquire(ctx, 1); err != nil {
+	if err := s.activeCalls[w.isLong()].Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.activeCalls.Release(1)
+	defer s.activeCalls[w.isLong()].Release(1)
 	result, isSettled := w.surveyCluster(ctx), false
 	if result.isAgreedEverywhere() {
 		first := result
@@ -154,7 +157,7 @@ func (w *wave) surveyCluster(ctx context.Context) *waveResult {
 // joinPassiveWave returns the pending passive wave with w's options, or schedules w as one. A caller never
 // joins a wave that has started, so nothing in its response is older than its request.
 func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
-	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes, w.options.NodesOnly, w.options.IncludeStrips}
+	key := passiveKey{w.options.IncludeOverlaps, w.options.IncludeNodes, w.options.NodesOnly, w.options.IncludeStrips, w.isLong()}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := w.passiveWaves[key]

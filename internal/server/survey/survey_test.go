@@ -294,6 +294,27 @@ func TestSlowNodesCountOnce(t *testing.T) {
 	})
 }
 
+func TestLongSurveysDoNotHoldUpShortOnes(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		cluster.nodes[2].fault = faultPaused
+		var longCalls sync.WaitGroup
+		for index := range maxActiveCallCount + 1 {
+			longCalls.Go(func() {
+				cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{TimeoutMs: 3000, Passive: index == 0})
+			})
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		for _, isPassive := range []bool{false, true} {
+			cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{Passive: isPassive})
+		}
+		if elapsed := time.Since(startTime); elapsed >= 2*time.Second {
+			t.Errorf("two short surveys took %s of fake time, expected under 2s", elapsed)
+		}
+		longCalls.Wait()
+	})
+}
+
 func TestLostSYNsListNoNode(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
 		for _, member := range cluster.nodes {

@@ -128,6 +128,8 @@ func (w *wave) getTimeout() time.Duration {
 	return timeout
 }
 
+func (w *wave) isLong() bool { return w.getTimeout() > maxShortTimeout }
+
 func (w *wave) surveySelf(ctx context.Context) *sheafv1.SubtreeReport {
 	result, err := w.surveyNode(ctx, w.getTimeout(), !w.options.GetNodesOnly())
 	if err != nil {

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"bytes"
+	"compress/flate"
+	"compress/gzip"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+)
+
+// compressedFlag marks a compressed message in the first byte of its envelope.
+const compressedFlag = 1
+
+var errExpandsTooFar = &node.Error{
+	Code: node.CodeResourceExhausted, IsRefused: true, Message: fmt.Sprintf("the request expands past the limit of %d bytes", codec.MaxRequestBytes),
+}
+
+// gzipBody is a compressed request body, expanded. Connect would expand each message outside every limit,
+// and 4 KiB of gzip can hold a request of the largest size.
+type gzipBody struct {
+	io.ReadCloser
+	quota       *quota
+	isEnveloped bool
+	// message yields the rest of the current message, for which reservedBytes of quota are held.
+	message       io.Reader
+	reservedBytes int
+}
+
+// newGzipBody returns nil unless the request declares gzip.
+func newGzipBody(request *http.Request, limit *quota) *gzipBody {
+	if request.Header.Get("Grpc-Encoding") == "gzip" && isGRPC(request) || request.Header.Get("Connect-Content-Encoding") == "gzip" && isEnveloped(request) {
+		return &gzipBody{ReadCloser: request.Body, quota: limit, isEnveloped: true}
+	}
+	if request.Header.Get("Content-Encoding") != "gzip" || isEnveloped(request) {
+		return nil
+	}
+	request.Header.Del("Content-Encoding")
+	return &gzipBody{ReadCloser: request.Body, quota: limit}
+}
+
+func (b *gzipBody) Read(destination []byte) (size int, err error) {
+	for size == 0 && err == nil && len(destination) > 0 {
+		if b.message == nil {
+			if b.message, err = b.openMessage(); err != nil {
+				break
+			}
+		}
+		if size, err = b.message.Read(destination); errors.Is(err, io.EOF) && b.isEnveloped {
+			b.releaseMessage()
+			err = nil
+		}
+	}
+	if errors.Is(err, gzip.ErrHeader) || errors.Is(err, gzip.ErrChecksum) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(flate.CorruptInputError)) {
+		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decompress the request: %w", err))
+	}
+	return size, err
+}
+
+func (b *gzipBody) openMessage() (io.Reader, error) {
+	if !b.isEnveloped {
+		return gzip.NewReader(b.ReadCloser)
+	}
+	prefix := make([]byte, envelopeBytes)
+	if _, err := io.ReadFull(b.ReadCloser, prefix); err != nil {
+		return nil, err
+	}
+	payload := io.LimitReader(b.ReadCloser, int64(binary.BigEndian.Uint32(prefix[1:])))
+	if prefix[0]&compressedFlag == 0 {
+		return io.MultiReader(bytes.NewReader(prefix), payload), nil
+	}
+	// The envelope needs the length first. One byte past the limit makes Connect refuse the message.
+	parts := net.Buffers{prefix}
+	expanded, err := gzip.NewReader(payload)
+	length := 0
+	for partBytes := 1 << 10; err == nil && length <= codec.MaxRequestBytes; partBytes = min(2*partBytes, largeMessageBytes) {
+		if length >= largeMessageBytes {
+			if err := b.quota.reserve(partBytes); err != nil {
+				return nil, err
+			}
+			b.reservedBytes += partBytes
+		}
+		var part bytes.Buffer
+		_, err = io.CopyN(&part, expanded, int64(partBytes))
+		parts, length = append(parts, part.Bytes()), length+part.Len()
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		_, err = io.Copy(io.Discard, payload)
+	}
+	prefix[0] &^= compressedFlag
+	binary.BigEndian.PutUint32(prefix[1:], uint32(length))
+	return &parts, err
+}
+
+// releaseMessage accepts a nil body.
+func (b *gzipBody) releaseMessage() {
+	if b != nil {
+		b.quota.release(b.reservedBytes)
+		b.message, b.reservedBytes = nil, 0
+	}
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+)
+
+func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		memory := newResponseMemory("test", 2*size+100)
+		var progress, evictionCount atomic.Uint64
+		var stalled *memoryHolder
+		stalled = memory.newHolder(progress.Load, func() { stalled.close() })
+		reading := memory.newHolder(func() uint64 { return uint64(time.Now().UnixNano()) }, func() { evictionCount.Add(1) })
+		small := memory.newHolder(progress.Load, func() { evictionCount.Add(1) })
+		for holder, heldBytes := range map[*memoryHolder]int{stalled: size, reading: size, small: 100} {
+			requireNoError(t, holder.reserve(heldBytes))
+		}
+		time.Sleep(time.Minute)
+		if reading.reserve(size) == nil {
+			t.Fatal("a reservation beyond the capacity succeeded")
+		}
+		time.Sleep(time.Second)
+		if err := reading.reserve(size); err != nil || evictionCount.Load() > 0 {
+			t.Errorf("error %v and %d wrong evictions, expected that the stalled holder alone made room", err, evictionCount.Load())
+		}
+	})
+}
+
+// startLargeOverlap returns a node whose overlap takes several MiB, and whose limits on responses admit it once.
+func startLargeOverlap(t *testing.T) *testNode {
+	west := startCluster(t).west
+	for index := range 100 {
+		west.commitWrites(t, newNoteWrite(fmt.Sprint(index), strings.Repeat("t", 64<<10)))
+	}
+	for _, memory := range []*responseMemory{west.server.limits.responseBytes, west.server.limits.watchEventBytes} {
+		memory.usage.Add(maxResponseBytes - 20<<20)
+	}
+	return west
+}
+
+func TestWatchersThatStopReadingGiveWay(t *testing.T) {
+	for name, startStalledWatch := range map[string]func(*testing.T, *testNode){
+		"ordinary": func(t *testing.T, west *testNode) {
+			_, err := west.client.Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west"})
+			requireNoError(t, err)
+		},
+		"multiplexed": func(t *testing.T, west *testNode) {
+			west.upgradeConnection(t).sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west"})
+		},
+		"paused": func(t *testing.T, west *testNode) {
+			connection := west.upgradeConnection(t)
+			resume := west.pauseEventLoop(t)
+			connection.sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west"})
+			connection.sendFrame(t, multiplex.KindPauseWatch, 1, nil)
+			connection.sendFrame(t, multiplex.KindPing, 0, nil)
+			connection.receiveFrame(t, multiplex.KindPing, 0, new(sheafv1.WatchResponse))
+			resume()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			west := startLargeOverlap(t)
+			memory := west.server.limits.watchEventBytes
+			for memory.usage.Load() <= memory.capacity {
+				usage := memory.usage.Load()
+				startStalledWatch(t, west)
+				waitUntil(t, "the snapshot is queued", func() bool { return memory.usage.Load() > usage })
+			}
+			west.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
+			if memory.refusalCount.Load() == 0 {
+				t.Error("the last watch had its snapshot although no other was evicted")
+			}
+		})
+	}
+}
+
+func TestReadersThatStopReadingGiveWay(t *testing.T) {
+	t.Parallel()
+	west := startLargeOverlap(t)
+	memory, request := west.server.limits.responseBytes, &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central"}
+	usage := memory.usage.Load()
+	west.upgradeConnection(t).sendFrame(t, multiplex.KindReadOverlap, 1, request)
+	waitUntil(t, "the response waits", func() bool { return memory.usage.Load() > usage })
+	startTime := time.Now()
+	waitUntil(t, "another client's read succeeds", func() bool {
+		_, err := west.client.ReadOverlap(t.Context(), request)
+		return err == nil
+	})
+	if memory.refusalCount.Load() < 2 || time.Since(startTime) >= transferTimeout {
+		t.Errorf("%d refusals and evictions, expected that the read was refused and then evicted the stalled one", memory.refusalCount.Load())
+	}
+}
+
+func TestCompressedRequestsCountAtTheirExpandedSize(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	limit := west.server.limits.receivingBytes
+	small, large := newWestRequest(newNoteWrite("k", "t")), newWestRequest()
+	for index := range 6 {
+		large.Writes = append(large.Writes, newNoteWrite(fmt.Sprint(index), strings.Repeat("t", 64<<10)))
+	}
+	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
+		client := sheafv1connect.NewSheafServiceClient(west.grpcClient, west.url, protocol, connect.WithSendGzip())
+		stream, err := client.WriteStream(t.Context())
+		requireNoError(t, err)
+		for _, request := range []*sheafv1.WriteRequest{large, small} {
+			_, err := client.Write(t.Context(), request)
+			requireNoError(t, errors.Join(err, stream.Send(request)))
+			if response, err := stream.Receive(); err != nil || len(response.Results) != len(request.Writes) {
+				t.Fatalf("response %.100v and error %v, expected %d results", response, err, len(request.Writes))
+			}
+		}
+
+		requireNoError(t, limit.reserve(maxReceivingBytes-200<<10))
+		_, err = client.Write(t.Context(), large)
+		checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.name)
+		requireNoError(t, stream.Send(large))
+		if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("the stream ended with %v, expected resource_exhausted", err)
+		}
+		requireNoError(t, stream.CloseRequest())
+		limit.release(maxReceivingBytes - 200<<10)
+		west.waitUntilIdle(t)
+	}
+	west.callJSON(t, "Write", formatRequest(validWrite), "Content-Encoding", "gzip").checkRefusal(t, connect.CodeInvalidArgument, "decompress")
+}

@@ -1,0 +1,55 @@
+# Forwarding: one hop, batches of writes, and expiries on the forwarder's clock
+
+## Problem
+
+Tiles now move, and curl or a generated gRPC client cannot follow them. Any node must take any call. That must not apply a write twice,
+reorder a stream, loop, or deliver an agreed watch event later than its timeout allows. The options below were rejected by reasoning;
+only the chosen ones were built.
+
+## Who retries
+
+Only the node that the client called. It sends every request with forwarding turned off, and a node that is not the owner refuses with the
+owner that it knows. A chain of forwarders would need a hop count, and each link would have to know whether an earlier attempt had arrived.
+
+A request waits 1 s for an owner, counted from the first request that found none. Counting it for each request would make every write to a
+tile without a quorum take 1 s, against the promise of a refusal within 100 ms.
+
+A write without a sequence is repeated only after a refusal, or if the transport never had a connection for it. The forwarder could attach a
+producer of its own and repeat everything, but producers are never forgotten, so each stream would leave state behind.
+
+## Write streams
+
+| option | why not |
+|---|---|
+| an upstream `WriteStream` for each client stream | The upstream node may refuse one request during its election and accept the next. Repeating the first would reorder them. |
+| a unary call for each request | One round trip for each write, or no order. |
+| **one batch in flight for each stream and tile** | Chosen. The owner submits a batch in one step of its event loop, so it owns the tile for all of it or for none. |
+
+The price is up to two commit latencies for a forwarded write under load, and 1,024 requests for each round trip and tile. A unary write is a
+batch of one. When the called node gains the tile, the queue is handed back to the event loop in one step, so a stream that never pauses
+returns to the direct path too. That path gained a copy of the request, if the stream may forward, and two atomic loads.
+
+## Watches
+
+An agreed event must leave the called node within `timeoutMs` of its read. The forwarder cannot compare the owner's expiry with its own clock.
+
+| option | why not |
+|---|---|
+| `elapsed_ms` against a baseline, as the Go client does | A slow clock needs reconnections, and a fast one hides a growing queue. |
+| a shorter timeout upstream | It bounds nothing if the event then waits in transit. |
+| one clock sampler for each pair of nodes | Less traffic, but it needs a process identity, and a separate path for reporting downgraded events. |
+| **readings of the forwarder's clock on the watch's own stream** | Chosen. The owner converts each expiry, with 10% for slew, and the forwarder only compares. |
+
+It costs one small frame for each timeout, ten a second by default, on each forwarded watch. The same stream tells the owner which events were
+downgraded, so that it repeats them; otherwise a watch with a heartbeat of a minute would stay unsettled for that long.
+
+## Surveys
+
+The tree used to add up agreed overlaps and a hash of their versions. With moving tiles, one tile can be reported twice and another not at
+all, and the counts still match. Each tile's sums now travel separately, and the root keeps those of the highest epoch. A report therefore
+grows with the number of tiles. `settled` still needs an answer from every node, as released.
+
+## What failed
+
+The substitute for a write that was answered early went into the pool of requests without its completion function, and the next request that
+reused it was never submitted. Each test passed alone; two hung whenever the whole package ran.

@@ -1,0 +1,24 @@
+# Overload: a shared window, and eviction of clients that stop reading
+
+Each figure is one run of a reproduction on a shared machine, before the rewrite for failover, and shows only the order of magnitude.
+
+| case | cause | change | before | after |
+|---|---|---|---|---|
+| 32 write streams instead of 4 | Each stream could queue 4 MiB, so the node's queue outgrew the commit timeout, and it spent its time on decoding and refusing. | Above 8 MiB in all, a stream stops reading at 64 KiB. | 0.12 of the throughput | 1.34 |
+| 1,500 paused watches of 30,000 keys | A queued snapshot counted against no limit until it was encoded. | Queued events count. At the limit snapshots wait, and stalled holders are evicted. | 2,365 MB | 317 MB |
+| 40 conflicts of 64 KiB in one cell | An event was split only between cells. | Conflicts beyond 256 KiB keep only their versions. | 5.2 MB | 0.5 MB |
+| four surveys with a timeout of 60 s | They held all four slots. | Long surveys have slots of their own. | 4 of 5 short ones failed | 0 of 5 |
+
+**Backpressure, not refusal.** A refusal costs the decoding and invites an immediate retry. A stream that is not read costs nothing, and a
+stream with little pending is always read, so a quiet gateway does not wait for a bulk load to end.
+
+**Eviction.** A timeout of 30 s was the only thing that freed a response, so a few stalled clients could hold a whole limit. A shorter timeout
+would break slow links. A client is now evicted only while another is being held back, and only if it has not taken 64 KiB in 500 ms. The
+others therefore still wait for that long; a share for each connection would avoid it, but clients can open more connections.
+
+**Conflicts.** Splitting one cell over several events would break every client that applies cells by key. Versions are all that a
+precondition needs, and `ReadOverlap` still returns the values.
+
+**Compressed requests.** Connect expands a message before the handler sees it, and its decompressor has no access to the call. Reserving the
+worst case of 1,032 times the compressed size would admit only a few hundred small requests. The server therefore expands the body itself,
+below the meter that counts uncompressed bodies.

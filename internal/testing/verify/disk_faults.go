@@ -16,16 +16,27 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
+// maxDisturbedWait is how long network faults continue during a wait for redundancy. A replica's catch-up after a
+// cut is paced, so it may never end in the gaps between them.
+const maxDisturbedWait = 5 * time.Second
+
 // spendRedundancy waits until one more machine may lose its disk, and notes that it is about to.
-func (i *injector) spendRedundancy(ctx context.Context, current *injection) error {
-	if i.redundancyUnknown {
-		waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
-		defer cancel()
-		if err := i.workload.WaitUntilRedundant(waitContext, false); err != nil {
-			return fmt.Errorf("redundancy was not restored within %v: %w", i.options.HealTimeout, err)
-		}
+func (i *injector) spendRedundancy(ctx context.Context, current *injection) (err error) {
+	if i.redundancyUnknown && i.waitUntilRedundant(ctx, maxDisturbedWait) != nil {
+		i.networkMutex.Lock()
+		err = i.waitUntilRedundant(ctx, i.options.HealTimeout)
+		i.networkMutex.Unlock()
 	}
 	i.redundancyUnknown, current.start = true, i.history.Now()
+	return err
+}
+
+func (i *injector) waitUntilRedundant(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	if err := i.workload.WaitUntilRedundant(ctx, false); err != nil {
+		return fmt.Errorf("redundancy was not restored within %v: %w", timeout, err)
+	}
 	return nil
 }
 

@@ -162,10 +162,10 @@ func (i *injector) stopMachine(ctx context.Context, current *injection) error {
 func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *injection) error {
 	// A tile whose voters were changing would need the lost machine, whatever is declared.
 	defer i.pauseNetworkFaults(ctx, current)()
-	i.redundancyUnknown = true
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
 		return err
 	}
+	i.redundancyUnknown, current.start = true, i.history.Now()
 	name := workload.Choose(current.random, i.cluster.MachineNames())
 	machine := i.cluster.Machine(name)
 	current.Down, current.DiskLost = machine.Names(), machine.Names()

@@ -176,3 +176,21 @@ func TestLargeSnapshotIsSplitAndFollowedByAgreement(t *testing.T) {
 		t.Errorf("snapshot, partial and agreed are %q with %d keys (error %v), expected %q with %d", actual, len(keys), stream.Err(), expected, cellCount)
 	}
 }
+
+func TestClosingAWatchLeavesTheOthersOfItsOverlap(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	var streams []*watchStream
+	for range 4 {
+		streams = append(streams, west.startWatch(t, 0))
+	}
+	for _, index := range []int{0, 2, 0} {
+		requireNoError(t, streams[index].Close())
+		streams = slices.Delete(streams, index, index+1)
+		waitUntil(t, "the watch has ended", func() bool { return west.countWatches(t) == uint64(len(streams)) })
+		west.commitWrites(t, newPositionWrite("train", 1))
+		for _, stream := range streams {
+			receiveUntil(t, stream, func(event *sheafv1.WatchEvent) bool { return len(event.Cells) > 0 })
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package agreement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -32,6 +31,8 @@ type Subscriber interface {
 // it. On a busy overlap the acknowledgement of one push has therefore already begun the round that
 // the next push completes, and the watch adds no message and no round trip.
 type Subscription struct {
+	// index is the position in edge.subscriptions.
+	index      int
 	edge       *Edge
 	subscriber Subscriber
 	timeout    time.Duration
@@ -51,17 +52,20 @@ type Subscription struct {
 
 // Subscribe starts a subscription whose reads have the given timeout.
 func (e *Edge) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscription {
-	s := &Subscription{edge: e, subscriber: subscriber, timeout: timeout, minID: e.nextID}
+	s := &Subscription{edge: e, subscriber: subscriber, timeout: timeout, minID: e.nextID, index: len(e.subscriptions)}
 	e.engine.Clock.Init(&s.deadline, s.handleDeadline)
 	e.subscriptions = append(e.subscriptions, s)
 	s.Check(true)
 	return s
 }
 
-// Cancel ends the subscription.
+// Cancel ends the subscription in constant time. It must be called only once.
 func (s *Subscription) Cancel() {
 	s.stopWaiting()
-	s.edge.subscriptions = slices.DeleteFunc(s.edge.subscriptions, func(other *Subscription) bool { return other == s })
+	subscriptions := s.edge.subscriptions
+	last := subscriptions[len(subscriptions)-1]
+	subscriptions[s.index], last.index = last, s.index
+	subscriptions[len(subscriptions)-1], s.edge.subscriptions = nil, subscriptions[:len(subscriptions)-1]
 }
 
 // RequestReport makes the next outcome be reported, even if it equals the last.

@@ -37,7 +37,7 @@ type election struct {
 	log   *Log
 	phase electionPhase
 	ballot
-	// round identifies the queries of this attempt. number is 0 in phaseQuery.
+	// round identifies the queries of this phase. number is 0 in phaseQuery.
 	round, number uint64
 	targets       []*contact
 	// queried holds the answers of phaseQuery. A fenced answer counts only from one of those processes.
@@ -69,8 +69,11 @@ func (e *election) end() {
 	e.retryTimer.Stop()
 }
 
+// drawRound returns a random value other than 0 and releaseCheckRound.
+func (h *Host) drawRound() uint64 { return h.Random.Uint64() | 2 }
+
 func (e *election) beginRound() {
-	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.Random.Uint64()|2, 0, 0
+	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.drawRound(), 0, 0
 	e.ballot, e.targets, e.adoption = ballot{}, e.log.listReplicas(), adoption{}
 	e.addOwnVote()
 	e.sendQueries()
@@ -316,6 +319,8 @@ func (e *election) persistFence() {
 		return
 	}
 	e.phase, e.queried, e.ballot, e.attemptCount, e.quorumSeenAt = phasePersistFence, e.ballot, ballot{}, 0, 0
+	// The answer to a delayed query of phaseQuery can name the fence before that is durable (invariant 4).
+	e.round = h.drawRound()
 	e.targets = slices.DeleteFunc(e.targets, func(c *contact) bool { return e.queried.findVote(c.node.ID) == nil })
 	e.retryTimer.Stop()
 	l.raiseFence(stored.Fence{Number: e.number, Candidate: h.self})

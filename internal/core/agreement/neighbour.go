@@ -21,7 +21,9 @@ type neighbour struct {
 	engine *Engine
 	entry  *directory.Entry
 	// peer is the node of entry.
-	peer  *link.Peer
+	peer *link.Peer
+	// nonce is that of the process which has sent exchanges in the tenure of entry, or 0.
+	nonce uint64
 	edges []*Edge
 
 	locateCount             int
@@ -70,6 +72,17 @@ func (n *neighbour) probeEdges() {
 	n.setProbeTimer()
 }
 
+// checkProcess reports false for a second process that uses the tenure, and makes it take a higher one. Its log
+// was created again after the loss of all replicas, so its message IDs and versions would repeat earlier ones.
+func (n *neighbour) checkProcess(nonce uint64) bool {
+	if n.nonce == 0 {
+		n.nonce = nonce
+	} else if n.nonce != nonce {
+		n.engine.Directory.Retire(n.peer, n.entry)
+	}
+	return n.nonce == nonce
+}
+
 // isReachable reports that the tile's owner is known and believed to answer.
 func (n *neighbour) isReachable() bool { return n.entry.Epoch != 0 && !n.peer.IsSilent() }
 
@@ -95,7 +108,7 @@ func (g *Engine) HandleOwnerChange(entry *directory.Entry) {
 	if n == nil {
 		return
 	}
-	n.peer = g.Link.GetPeer(entry.Node.ID)
+	n.peer, n.nonce = g.Link.GetPeer(entry.Node.ID), 0
 	n.locateTimer.Stop()
 	for _, e := range n.edges {
 		e.reset()

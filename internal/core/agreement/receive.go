@@ -13,7 +13,7 @@ func (g *Engine) HandleExchange(received link.Message) error {
 		return err
 	}
 	e := g.findEdge(received.Peer, message.Envelope)
-	if e == nil || message.ID <= e.received.ID {
+	if e == nil || !e.neighbour.checkProcess(received.Nonce) || message.ID <= e.received.ID {
 		return nil
 	}
 	if len(message.Cells) > 0 {

@@ -90,6 +90,11 @@ func (d *Directory) Correct(peer *link.Peer, tile cell.TileID, assumedTenure uin
 	return true
 }
 
+// Retire tells peer that the tenure after that of entry is used, so that it leaves its own for a higher one.
+func (d *Directory) Retire(peer *link.Peer, entry *Entry) {
+	d.send(peer, &Entry{Route: entry.Route, Ownership: Ownership{entry.Node, entry.Epoch + 1}}, wire.TypeOwner)
+}
+
 // Announce records that this node now serves tile, and tells every replica of its neighbours.
 func (d *Directory) Announce(tile *topology.LocalTile, tenure uint64) {
 	d.Observe(tile.ID, d.local.Self.ID, tenure)

@@ -24,6 +24,9 @@ const (
 	// maxAddedBytes bounds what learned cells add to a client's commit, and maxLogStepBytes a record of their own.
 	maxAddedBytes   = 4 << 10
 	maxLogStepBytes = 16 << 10
+	// stepPauseFactor is the pause after such a record, in units of its commit time. It leaves the link time for
+	// the secondary's copy and for the clients' records.
+	stepPauseFactor = 2
 	// maxSealBytes bounds what a handover waits for. With more, the strips stay open.
 	maxSealBytes = 256 << 10
 	// sealInterval is how often a tile that is written looks for strips to seal. One that is not waits for
@@ -59,8 +62,13 @@ type learnedLog struct {
 	// unlogged lists the cells with IsUnlogged.
 	unlogged           []*section.Cell
 	loggedAt, sealedAt time.Duration
-	isHandingOver      bool
-	logTimer           timer.Timer
+	// pendingCount counts the uncommitted records of such cells. Outside a handover it is at most 1, since
+	// more could fill a slow link, and make the clients' records miss the commit timeout.
+	pendingCount int
+	// isDraining reports that more cells wait for the next step.
+	isDraining    bool
+	isHandingOver bool
+	logTimer      timer.Timer
 }
 
 func (t *ownedTile) startLearnedLog() {
@@ -92,12 +100,13 @@ func (t *ownedTile) addLearnedCells() {
 type learnedRecord struct {
 	tile  *ownedTile
 	cells []*section.Cell
-	// hasNextStep is set if more cells wait only for this commit. All at once could miss the commit timeout.
-	hasNextStep bool
 }
 
 func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	if len(t.unlogged) == 0 || t.CheckWritable() != nil {
+		return
+	}
+	if t.isDraining = t.isDraining || continues; t.pendingCount > 0 && maxBytes != maxSealBytes {
 		return
 	}
 	n, count := t.node, 0
@@ -105,8 +114,9 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 		c := section.GetPrefetched(t.unlogged, count)
 		c.IsUnlogged, n.record = false, section.AppendCell(n.record, c, c.Current().Register)
 	}
-	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count], continues && count < len(t.unlogged)})
-	t.unlogged, t.loggedAt = t.unlogged[count:], n.clock.Now
+	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count]})
+	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], n.clock.Now, t.isDraining && count < len(t.unlogged)
+	t.pendingCount++
 }
 
 // Finish implements replication.Pending.
@@ -114,8 +124,9 @@ func (r *learnedRecord) Finish(err error) {
 	for index := 0; err != nil && index < len(r.cells); index++ {
 		r.tile.markUnlogged(r.cells[index])
 	}
-	if err == nil && r.hasNextStep {
-		r.tile.logLearnedCells(maxLogStepBytes, true)
+	t, now := r.tile, r.tile.node.clock.Now
+	if t.pendingCount--; err == nil && t.isDraining {
+		t.logTimer.SetNoLaterThan(now + stepPauseFactor*(now-t.loggedAt))
 	}
 }
 

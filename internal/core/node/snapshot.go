@@ -47,7 +47,7 @@ func (s *snapshotter) start(t *ownedTile) {
 	s.tile, s.lastSize = t, retention.SnapshotEnd-retention.Start
 }
 
-// advance runs whenever the tile has appended records, and after each step.
+// advance runs whenever the log or its replicas have changed, and after each step.
 func (s *snapshotter) advance() {
 	t := s.tile
 	commitEnd := t.CommitEnd()

@@ -44,8 +44,10 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 }
 
 // PrepareSend implements replication.StateMachine.
-func (t *ownedTile) PrepareSend() {
-	t.addLearnedCells()
+func (t *ownedTile) PrepareSend(hasRecords bool) {
+	if hasRecords {
+		t.addLearnedCells()
+	}
 	t.snapshotter.advance()
 }
 

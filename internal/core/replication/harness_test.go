@@ -210,5 +210,5 @@ func (n *testNode) Load(records []byte, _ int) ([]byte, error) {
 
 func (n *testNode) Activate(owner *Owner) { n.owner = owner }
 func (n *testNode) Deactivate()           { n.owner = nil }
-func (n *testNode) PrepareSend()          {}
+func (n *testNode) PrepareSend(bool)      {}
 func (n *testNode) PrepareHandover()      {}

@@ -28,8 +28,9 @@ type StateMachine interface {
 	Load(records []byte, maxBytes int) (rest []byte, err error)
 	// Activate reports that the loaded records have committed, and that the tile may be served.
 	Activate(*Owner)
-	// PrepareSend may call Append. It runs when records are about to leave anyway.
-	PrepareSend()
+	// PrepareSend may call Append. It runs after each change of the log or its replicas. hasRecords reports
+	// that records are about to leave anyway.
+	PrepareSend(hasRecords bool)
 	// PrepareHandover may call Append for the last time.
 	PrepareHandover()
 	// Deactivate follows Activate. Every pending record and confirmation then fails.

@@ -207,8 +207,8 @@ func (o *Owner) addPending(pending Pending) {
 func (o *Owner) isFenced() bool { return o.log.fence.Number > o.log.header.Epoch.Number }
 
 func (o *Owner) flush() {
-	if o.phase == ownerServing && o.queuedEnd < o.log.log.end {
-		o.machine.PrepareSend()
+	if o.phase == ownerServing {
+		o.machine.PrepareSend(o.queuedEnd < o.log.log.end)
 	}
 	if o.isReviewDue || o.phase == ownerHandingOver {
 		if o.review(); o.phase == ownerStopped {

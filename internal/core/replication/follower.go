@@ -58,10 +58,11 @@ type follower struct {
 	ack    wire.Grant
 	canOwn bool
 	// isInstalled reports that it durably holds the present epoch up to received; otherwise it has only staged that much.
-	isInstalled    bool
-	received, next uint64
-	catchUpEnd     uint64
-	pacing         pacing
+	// hasHeader reports that it has at least staged the epoch's header.
+	isInstalled, hasHeader bool
+	received, next         uint64
+	catchUpEnd             uint64
+	pacing                 pacing
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -164,7 +165,7 @@ func (f *follower) assumePosition(nonce, end uint64) {
 func (f *follower) resetForEpoch() {
 	length := f.owner.log.header.BaseLength
 	f.received, f.next, f.catchUpEnd = min(f.received, length), min(f.next, length), min(f.catchUpEnd, length)
-	f.isInstalled, f.ack, f.inFlight = false, wire.Grant{}, f.inFlight[:0]
+	f.isInstalled, f.hasHeader, f.ack, f.inFlight = false, false, wire.Grant{}, f.inFlight[:0]
 	if f.member.Nonce != 0 && f.lastAckStamp == 0 {
 		f.nonce = f.member.Nonce
 	}
@@ -273,7 +274,7 @@ func (f *follower) sendAppend(size uint64, isCatchUp bool) {
 	o, l, h := f.owner, f.owner.log, f.host
 	h.data = l.log.read(h.data[:0], f.next, f.next+size)
 	request := wire.Append{
-		Tile: l.tile, HasHeader: !f.isInstalled, Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
+		Tile: l.tile, HasHeader: !f.hasHeader, Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
 		Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: f.next, Data: h.data,
 	}
 	h.message = request.Append(h.message[:0])

@@ -159,7 +159,7 @@ func (l *Log) DescribeWait() string {
 	if header.Epoch.Number == 0 {
 		missing = slices.DeleteFunc(l.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
 	}
-	if len(missing) > 0 {
+	if len(missing) > 0 && !e.isBelowFloor(&header) {
 		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
 	}
 	return cmp.Or(e.obstacle, "an election is in progress")

@@ -5,20 +5,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
-var lineKey = promise.Key{Strip: "line", Field: "note", Name: "k"}
+var (
+	lineKey   = promise.Key{Strip: "line", Field: "note", Name: "k"}
+	borderKey = promise.Key{Strip: "border", Field: "note", Name: "k"}
+)
 
 // line is the tiles c, f and third, which share a strip through the overlaps c-f and f-third.
 // c coordinates c-f. Two further nodes are their backups.
 type line struct {
 	*scenario
-	c, f, third *sim.Node
+	c, f, third, b1, b2 *sim.Node
 }
 
 func makeLineFile(machineOfF string) *topology.File {
@@ -42,7 +47,20 @@ func startLineFile(t *testing.T, file *topology.File, minSnapshotBytes int) line
 		config.DisableShortcuts, config.MinSnapshotBytes = true, minSnapshotBytes
 	})
 	s.startAll()
-	return line{s, s.GetNode("c"), s.GetNode("f"), s.GetNode("third")}
+	return newLine(s)
+}
+
+func newLine(s *scenario) line {
+	return line{s, s.GetNode("c"), s.GetNode("f"), s.GetNode("third"), s.GetNode("b1"), s.GetNode("b2")}
+}
+
+// awaitOwners makes b1 the owner of one tile, and b2 that of another.
+func (s line) awaitOwners(tileOfB1, tileOfB2 string) {
+	s.t.Helper()
+	rivals := s.reserveElection(tileOfB2, s.b2)
+	s.electFor(tileOfB1, s.b1)
+	s.awaitOwner(s.b2, tileOfB2)
+	s.remove(rivals)
 }
 
 const noSnapshots = 1 << 30
@@ -89,25 +107,19 @@ func TestSameMachineOverlapKeepsLearnedCellsThroughWipe(t *testing.T) {
 	s.requireConvergence()
 }
 
-func TestRedundancyNeedsEachOverlapAgreed(t *testing.T) {
+// The third tile no longer gossips, and neither new owner has held the cell in memory.
+func TestFailoverOfBothSidesKeepsCellOfThirdTile(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	learned := s.agreeOnLearnedWrite()
-	s.c.Machine.Wipe()
-	cells := hold(s.scenario, s.f, s.c, hasCells)
-	s.start(s.c)
-	s.RunFor(settleTime)
-	s.require(cells.hasMatched() && !s.isRedundant(s.c), "no redundancy while only f holds the learned cell")
-
-	s.remove(cells)
-	s.require(s.PollUntil(stepTimeout, time.Millisecond, func() bool { return s.isRedundant(s.c) }), "redundancy")
-	s.f.Machine.Wipe()
-	s.start(s.f)
+	s.c.Crash()
+	s.f.Crash()
+	s.awaitOwners("c", "f")
 	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
 	s.requireConvergence()
 }
 
-// The reply is durable at the reader only after the neighbour has restarted on an empty disk.
-func TestRoundIsDiscardedIfNeighbourRestartsDuringFsync(t *testing.T) {
+// The reply commits at the reader only after the neighbour has restarted on an empty disk.
+func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	replies := hold[wire.Exchange](s.scenario, s.f, s.c)
 	s.awaitWrite(s.f, s.commit(s.third, lineKey))
@@ -122,15 +134,15 @@ func TestRoundIsDiscardedIfNeighbourRestartsDuringFsync(t *testing.T) {
 
 	s.f.Machine.Wipe()
 	hold[wire.Exchange](s.scenario, s.f, s.c)
-	s.start(s.f)
-	s.require(s.readCell(s.c, lineKey) == "" && !read.IsDone, "c to be still syncing the reply")
-	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the round with the old incarnation of f not to count")
+	s.restart(s.f)
+	s.require(s.readCell(s.c, lineKey) == "" && !read.IsDone, "c to be still committing the reply")
+	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the round with the old tenure of f not to count")
 	s.require(read.Cells[lineKey] != "", "c to have joined the reply's cell")
 	s.requireConvergence()
 }
 
-// An echo of the old incarnation's message would acknowledge whichever new message has the same ID.
-func TestMessageIsNotEchoedIfNeighbourRestartsDuringFsync(t *testing.T) {
+// An echo of the old tenure's message would acknowledge whichever new message has the same ID.
+func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	s.c.StallDisk(500 * time.Millisecond)
 	push := observe(s.scenario, s.f, s.c, hasCells)
@@ -140,22 +152,22 @@ func TestMessageIsNotEchoedIfNeighbourRestartsDuringFsync(t *testing.T) {
 
 	s.f.Crash()
 	hold[wire.Exchange](s.scenario, s.f, s.c)
-	s.start(s.f)
+	s.restart(s.f)
 	s.RunFor(50 * time.Millisecond)
-	s.require(s.readCell(s.c, lineKey) == "", "c to be still syncing the push")
+	s.require(s.readCell(s.c, lineKey) == "", "c to be still committing the push")
 	probes, echoes := observe[wire.Exchange](s.scenario, s.c, s.f), observe(s.scenario, s.c, s.f, func(m *wire.Exchange) bool { return m.Echo != 0 })
 	s.RunFor(settleTime)
 	s.require(s.readCell(s.c, lineKey) != "" && probes.hasMatched(), "c to have joined the push and to probe f")
-	s.require(!echoes.hasMatched(), "no echo before the new incarnation of f has been heard")
+	s.require(!echoes.hasMatched(), "no echo before the new tenure of f has been heard")
 	s.requireConvergence()
 }
 
-// The delayed reply matches the ID of a new round, but was composed for the reader's previous incarnation.
-func TestReplyForEarlierIncarnationIsIgnored(t *testing.T) {
+// The delayed reply matches the ID of a new round, but was composed for the reader's previous tenure.
+func TestReplyForEarlierTenureIsIgnored(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	s.f.Crash()
 	oldReplies := observe[wire.Exchange](s.scenario, s.c, s.f)
-	s.start(s.f)
+	s.restart(s.f)
 	for range 5 {
 		s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "agreement on the empty overlap")
 	}
@@ -163,7 +175,7 @@ func TestReplyForEarlierIncarnationIsIgnored(t *testing.T) {
 	hold[wire.Exchange](s.scenario, s.c, s.f)
 	s.commit(s.c, lineKey)
 	s.f.Machine.Wipe()
-	s.start(s.f)
+	s.restart(s.f)
 
 	read, round := s.beginRead(s.f, time.Second), observe(s.scenario, s.f, s.c, func(m *wire.Exchange) bool { return m.IsRound })
 	s.waitUntil("a round", round.hasMatched)
@@ -198,12 +210,12 @@ func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
 	s.f.Crash()
 	s.remove(gossip)
 	search := observe(s.scenario, nil, nil, func(m *wire.Exchange) bool { return m.Ranges != nil })
-	s.start(s.f)
+	s.restart(s.f)
 	s.requireAgreed(s.beginRead(s.c, time.Second), written)
 	s.require(search.hasMatched(), "a search for the differing cell")
 }
 
-func TestReadWaitsForItsOwnFsync(t *testing.T) {
+func TestReadWaitsForCommitOfWideCell(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	s.f.StallDisk(500 * time.Millisecond)
 	reply := observe(s.scenario, s.c, s.f, hasCells)
@@ -212,4 +224,43 @@ func TestReadWaitsForItsOwnFsync(t *testing.T) {
 	s.RunFor(400 * time.Millisecond)
 	s.require(reply.hasMatched() && !read.IsDone, "f to have the cell in memory and not to report it")
 	s.requireAgreed(read, written)
+}
+
+func TestTopologyMismatchIsReportedAndLosesNoLearnedCell(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	learned := s.agreeOnLearnedWrite()
+	file := makeLineFile("m-f")
+	file.Generation, file.Overlaps[0].Strips = 2, append(file.Overlaps[0].Strips, topology.StripSpec{Name: "added"})
+	s.SetTopology(s.compile(file))
+	s.c.Machine.Wipe()
+	s.restart(s.c)
+	s.require(s.awaitRead(s.beginRead(s.c, time.Second)).Reason == agreement.ReasonTopologyMismatch, "the read to name the mismatch")
+	s.requireLive(s.c, lineKey, learned)
+	s.f.Stop()
+	s.requireConvergence()
+}
+
+// The old follower has recorded its proposal for atVersion, so its successor must not reuse the number.
+func TestCoordinatorSkipsVersionWhenFollowerChanges(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "agreement on the empty overlap")
+	digests := map[uint64]cell.Digest{}
+	proposals := observe(s.scenario, nil, s.c, func(m *wire.Exchange) bool {
+		if digest, isUsed := digests[m.Version]; m.Version != 0 && isUsed && digest != m.Digest {
+			t.Errorf("version %d is proposed with two digests", m.Version)
+		}
+		digests[m.Version] = m.Digest
+		return m.Version%2 == 1
+	})
+	lost := hold[wire.Exchange](s.scenario, nil, s.c)
+	s.commit(s.f, borderKey)
+	s.waitUntil("f to propose a version", proposals.hasMatched)
+	s.f.Crash()
+	unanswered := hold[wire.Exchange](s.scenario, s.c, nil)
+	s.electFor("f", s.b1)
+	written := s.commit(s.f, borderKey)
+	s.remove(lost, unanswered)
+	successorProposals := observe(s.scenario, s.b1, s.c, func(m *wire.Exchange) bool { return m.Version%2 == 1 })
+	s.requireAgreed(s.beginRead(s.c, settleTime), written)
+	s.require(successorProposals.hasMatched(), "b1 to propose a version")
 }

@@ -2,9 +2,9 @@ package scenario
 
 import (
 	"testing"
-	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -13,13 +13,14 @@ import (
 func (s line) failAfterSnapshot(n *sim.Node, fail func(*sim.Machine)) {
 	s.t.Helper()
 	var end uint64
-	position := observe(s.scenario, n, nil, func(m *wire.Append) bool {
+	isOwnLog := func(m *wire.Append) bool { return m.Tile == topology.NewTileID(n.Name) }
+	position := observe(s.scenario, n, nil, isOwnLog, func(m *wire.Append) bool {
 		end = max(end, m.Offset+uint64(len(m.Data)))
 		return true
 	})
-	s.RunFor(time.Second)
+	s.startAll()
 	s.remove(position)
-	trimmed := observe(s.scenario, n, nil, func(m *wire.Append) bool { return m.Start >= end })
+	trimmed := observe(s.scenario, n, nil, isOwnLog, func(m *wire.Append) bool { return m.Start >= end })
 	for range 100 {
 		if !trimmed.hasMatched() {
 			s.commit(n, promise.Key{Strip: n.Name, Field: "note", Name: "filler"})
@@ -29,7 +30,7 @@ func (s line) failAfterSnapshot(n *sim.Node, fail func(*sim.Machine)) {
 	s.startAll()
 	hold[wire.Exchange](s.scenario, nil, n)
 	fail(n.Machine)
-	s.start(n)
+	s.restart(n)
 }
 
 // Without the superseded write, the tile would show nothing and reuse its timestamp.
@@ -93,7 +94,6 @@ func TestPendingWritesGetIncreasingTimestampsUnderFrozenClock(t *testing.T) {
 // One message carries cells of the wide strip and of the border, so both go into the replicated log.
 func TestSnapshotKeepsEveryLearnedCellOfTheLog(t *testing.T) {
 	s := startLine(t, "m-c", 1)
-	borderKey := promise.Key{Strip: "border", Field: "note", Name: "k"}
 	request := &promise.Request{Tile: "f", Writes: []*promise.Write{{Key: lineKey}, {Key: borderKey}}}
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	s.awaitWrite(s.c, request.Writes[1])

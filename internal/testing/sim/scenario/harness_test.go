@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -17,7 +18,7 @@ import (
 const (
 	// stepTimeout is the simulated time that any one step may take.
 	stepTimeout = 20 * time.Second
-	// settleTime lets everything happen that can, but is too short to exclude a backup.
+	// settleTime exceeds every timeout of an election, a commit and an exclusion.
 	settleTime = 3 * time.Second
 )
 
@@ -61,7 +62,7 @@ func newScenario(t *testing.T, file *topology.File, seed uint64, configure func(
 		if s.Err() != nil {
 			t.Error(s.Err())
 		}
-		if t.Failed() {
+		if t.Failed() && testing.Verbose() {
 			t.Log("trace:\n" + trace.String())
 		}
 	})
@@ -89,26 +90,74 @@ func (s *scenario) waitUntil(expectation string, isDone func() bool) {
 	s.require(s.RunUntil(stepTimeout, isDone), expectation)
 }
 
-// startAll starts the nodes that are down, and waits until all are ready and report redundancy.
+// isOwner reports whether n believes that it serves tile.
+func isOwner(n *sim.Node, tile string) bool {
+	return n.GetTenure(tile) != 0
+}
+
+// startAll starts the nodes that are down, and waits until each tile is at its preferred node and all report redundancy.
 func (s *scenario) startAll() {
 	s.t.Helper()
 	s.StartAll()
+	for _, route := range s.Topology.Routes {
+		s.awaitOwner(s.GetNodeByID(route.Node.ID), route.Tile)
+	}
 	for _, n := range s.Nodes {
 		s.require(s.PollUntil(stepTimeout, 50*time.Millisecond, func() bool { return s.isRedundant(n) }), n.Name+" to report redundancy")
 	}
 }
 
+func (s *scenario) awaitOwner(n *sim.Node, tile string) {
+	s.t.Helper()
+	s.waitUntil(n.Name+" to own tile "+tile, func() bool { return isOwner(n, tile) })
+}
+
+// start starts n, and waits until it owns the tile of its name.
 func (s *scenario) start(n *sim.Node) {
 	s.t.Helper()
 	n.Start()
-	s.waitUntil(n.Name+" to be ready", n.IsReady)
+	s.awaitOwner(n, n.Name)
 }
 
-// requireStaysRecovering starts n and requires that it does not serve.
-func (s *scenario) requireStaysRecovering(n *sim.Node) {
+// requireNoOwner starts the nodes that are down, and requires that none of them serves tile.
+func (s *scenario) requireNoOwner(tile string, nodes ...*sim.Node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		n.Start()
+	}
+	hasOwner := func() bool { return slices.ContainsFunc(nodes, func(n *sim.Node) bool { return isOwner(n, tile) }) }
+	s.require(!s.RunUntil(settleTime, hasOwner), fmt.Sprintf("none of %v to own tile %s", nodes, tile))
+}
+
+// reserveElection keeps all nodes but candidate from campaigning for tile, until the rule is removed.
+func (s *scenario) reserveElection(tile string, candidate *sim.Node) *rule {
+	r := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {
+		query, isQuery := packet.DecodeMessage().(*wire.Query)
+		return isQuery && query.Tile == topology.NewTileID(tile) && packet.From != candidate
+	}}
+	s.rules = append(s.rules, r)
+	return r
+}
+
+// electFor waits until winner has won the election of tile.
+func (s *scenario) electFor(tile string, winner *sim.Node) {
+	s.t.Helper()
+	rivals := s.reserveElection(tile, winner)
+	s.awaitOwner(winner, tile)
+	s.remove(rivals)
+}
+
+// restart starts n before the tile of its name has failed over, and makes it win that tile's election.
+func (s *scenario) restart(n *sim.Node) {
 	s.t.Helper()
 	n.Start()
-	s.require(!s.RunUntil(settleTime, n.IsServing), n.Name+" to keep recovering")
+	s.electFor(n.Name, n)
+}
+
+// isolate replaces every partition with one between nodes and all others.
+func (s *scenario) isolate(nodes ...*sim.Node) {
+	s.Network.Heal()
+	s.Network.Isolate(nodes...)
 }
 
 func (s *scenario) isRedundant(n *sim.Node) bool {
@@ -179,6 +228,7 @@ func (s *scenario) deliver(r *rule) {
 	}
 }
 
+// makeRequest returns a write of key at the tile that has the name of n, for its latest owner.
 func makeRequest(n *sim.Node, key promise.Key) *promise.Request {
 	return &promise.Request{Tile: n.Name, Writes: []*promise.Write{{Key: key}}}
 }
@@ -189,12 +239,18 @@ func (s *scenario) requireOutcome(attempt *promise.Attempt, expected ...promise.
 	s.require(slices.Contains(expected, attempt.Outcome), fmt.Sprintf("the write to be %v, but it is %v", expected, attempt.Outcome))
 }
 
-// commit writes key at the tile of n, and requires an acknowledgement.
+// commit writes key at the tile that has the name of n, and requires an acknowledgement.
 func (s *scenario) commit(n *sim.Node, key promise.Key) *promise.Write {
 	s.t.Helper()
 	request := makeRequest(n, key)
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	return request.Writes[0]
+}
+
+// requireFailure requires that a write is not acknowledged.
+func (s *scenario) requireFailure(attempt *promise.Attempt) {
+	s.t.Helper()
+	s.requireOutcome(attempt, promise.OutcomeRefused, promise.OutcomeAborted, promise.OutcomeUnknown)
 }
 
 func listLiveVersions(register cell.Register) (versions []cell.Version) {
@@ -232,6 +288,9 @@ func (s *scenario) requireConvergence() {
 	s.t.Helper()
 	s.rules = nil
 	s.Network.Heal()
+	for _, n := range s.Nodes {
+		n.Resume()
+	}
 	s.startAll()
 	s.require(s.PollUntil(stepTimeout, 50*time.Millisecond, func() bool { return s.checker.FindDivergence() == "" }), "convergence")
 	s.checker.CheckConvergedState()

@@ -16,6 +16,8 @@ type heartbeatCounts struct {
 
 func (h *heartbeatCounts) IsFull() bool { return false }
 
+func (h *heartbeatCounts) End(error) {}
+
 func (h *heartbeatCounts) Deliver(event node.WatchEvent) {
 	if event.Status == node.StatusAgreed && !event.IsSnapshot {
 		h.byTime[h.clock.Now()]++
@@ -26,9 +28,10 @@ func TestHeartbeatsWaitForEachOtherButNotForASilentNeighbour(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: time.Millisecond, Max: 2 * time.Millisecond}
 	counts := &heartbeatCounts{clock: &s.Clock, byTime: map[time.Duration]int{}}
+	tile := s.f.Local.TilesByName["f"]
 	s.f.Submit(func(machine *node.Node) {
 		_, err := machine.StartWatch(&node.WatchRequest{
-			Overlaps: s.f.Local.Tiles[0].Overlaps, Timeout: 100 * time.Millisecond, HeartbeatInterval: 250 * time.Millisecond, Sink: counts,
+			Tile: tile, Overlaps: tile.Overlaps, Timeout: 100 * time.Millisecond, HeartbeatInterval: 250 * time.Millisecond, Sink: counts,
 		})
 		s.require(err == nil, "the watch to start")
 	})
@@ -42,6 +45,8 @@ func TestHeartbeatsWaitForEachOtherButNotForASilentNeighbour(t *testing.T) {
 		}
 	}
 	requireHeartbeats(2)
-	s.Network.Isolate(s.third)
+	// With b1, the third tile loses the quorum that could take it over.
+	s.third.Crash()
+	s.b1.Crash()
 	requireHeartbeats(1)
 }

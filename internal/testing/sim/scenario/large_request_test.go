@@ -13,11 +13,11 @@ import (
 )
 
 func TestLargestRequestCommitsOverASlowLossyNetwork(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
+	s := startReplicaSet(t)
 	s.Network.Intercept, s.Network.LossProbability = nil, 0.02
 	s.Network.Latency = sim.Latency{Min: 8 * time.Millisecond, Max: 8 * time.Millisecond}
 	s.RunFor(settleTime)
-	tile, random, text := owner.Local.Tiles[0], rand.NewChaCha8([32]byte{}), make([]byte, 48<<10)
+	tile, random, text := s.a.Local.Tiles[0], rand.NewChaCha8([32]byte{}), make([]byte, 48<<10)
 	isDone, startedAt := false, s.Now()
 	request := &node.WriteRequest{Tile: tile, Done: func(_ node.WriteResults, err error) {
 		isDone = true
@@ -27,9 +27,9 @@ func TestLargestRequestCommitsOverASlowLossyNetwork(t *testing.T) {
 	}}
 	for index := range 64 {
 		_, _ = random.Read(text)
-		key := node.Key{Strip: tile.StripsByName[owner.Name], Field: owner.Local.FieldsByName["note"], Name: fmt.Sprint(index)}
+		key := node.Key{Strip: tile.StripsByName[s.a.Name], Field: s.a.Local.FieldsByName["note"], Name: fmt.Sprint(index)}
 		request.Writes = append(request.Writes, node.Write{Key: key, Value: cell.NewText(base64.StdEncoding.EncodeToString(text))})
 	}
-	owner.Submit(func(machine *node.Node) { machine.Write(request) })
+	s.a.Submit(func(machine *node.Node) { machine.Write(request) })
 	s.waitUntil("the request to end", func() bool { return isDone })
 }

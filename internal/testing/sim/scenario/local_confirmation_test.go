@@ -14,13 +14,12 @@ func TestReadWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
 	file := makeLineFile("m-f")
 	file.Tiles[1].Node = "c"
 	s := startLineFile(t, file, noSnapshots)
-	key := promise.Key{Strip: "border", Field: "note", Name: "k"}
 	beginRead := func(tile string) *promise.Read {
 		return s.checker.ReadOverlap(promise.OverlapQuery{Tile: tile, Overlap: "c-f", Timeout: time.Second}, nil)
 	}
 	for _, tiles := range [][2]string{{"c", "f"}, {"f", "c"}, {"f", "c"}, {"c", "f"}} {
 		writer, reader := tiles[0], tiles[1]
-		request := makeRequest(s.c, key)
+		request := makeRequest(s.c, borderKey)
 		request.Tile = writer
 		var read *promise.Read
 		s.checker.SubmitWrite(request, func(*promise.Attempt) { read = beginRead(reader) })

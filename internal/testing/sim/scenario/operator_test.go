@@ -3,6 +3,7 @@ package scenario
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -11,100 +12,127 @@ import (
 
 func (s *scenario) requireDetail(n *sim.Node, expected string) {
 	s.t.Helper()
-	_, detail := n.StateMachine().State()
+	var detail string
+	n.Submit(func(machine *node.Node) {
+		machine.Survey(&node.SurveyRequest{MaxAge: time.Second, Done: func(survey node.Survey) { detail = survey.Tiles[0].Detail }})
+	})
+	s.RunFor(time.Millisecond)
 	s.require(strings.Contains(detail, expected), "the status to mention "+expected+", but it is: "+detail)
 }
 
 func TestNodeWithoutAnyRecordNeedsBootstrap(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
+	s := startReplicaSet(t)
 	for _, machine := range s.Machines {
 		machine.Wipe()
 	}
-	s.StartAll()
-	s.requireStaysRecovering(owner)
-	s.requireDetail(owner, "--bootstrap")
+	s.requireNoOwner(soleTile, s.Nodes...)
+	s.requireDetail(s.a, "--bootstrap")
 
-	owner.Stop()
+	// The loss of all disks exceeds the fault model, and the new log reuses the first tenure.
+	s.OnTenureBegin = nil
+	s.a.Stop()
 	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
-	s.start(owner)
+	s.start(s.a)
 }
 
 func TestTrustedDiskRecoversWithOneBackup(t *testing.T) {
-	s, owner, b1, _ := startReplicaSet(t)
-	committed := s.commit(owner, ownerKey)
-	owner.Machine.LosePower()
-	b1.Machine.LosePower()
-	s.requireStaysRecovering(owner)
-	s.requireDetail(owner, `machine "m1"`)
+	s := startReplicaSet(t)
+	committed := s.commit(s.a, privateKey)
+	s.a.Machine.LosePower()
+	s.b.Machine.LosePower()
+	s.requireNoOwner(soleTile, s.a, s.c)
+	s.requireDetail(s.a, `machine "b"`)
 
-	owner.Stop()
+	s.a.Stop()
 	s.Options.Configure = func(config *node.Config) { config.TrustLocalDisk = true }
-	s.start(owner)
-	s.requireLive(owner, ownerKey, committed)
+	s.start(s.a)
+	s.requireLive(s.a, privateKey, committed)
 
 	// An empty disk cannot be current, whatever the operator declares.
-	owner.Machine.Wipe()
-	s.GetNode("b2").Crash()
-	b1.Start()
-	s.requireStaysRecovering(owner)
+	s.a.Machine.Wipe()
+	s.c.Crash()
+	s.a.Start()
+	s.Options.Configure = nil
+	s.requireNoOwner(soleTile, s.a, s.b)
 }
 
 // Each refused start leaves the log intact, so the previous file still works.
 func TestTopologyThatWouldDropDataIsRefused(t *testing.T) {
-	for name, test := range map[string]struct {
-		edit     func(*topology.File)
-		expected string
-	}{
-		"removed strip": {func(file *topology.File) { file.Tiles[0].PrivateStrips = nil }, "would drop stored data"},
-		"removed field": {func(file *topology.File) { file.Fields = file.Fields[1:] }, "would drop stored data"},
-		"changed type":  {func(file *topology.File) { file.Fields[0].Type = "number" }, "would drop stored data"},
-		"both backups":  {func(file *topology.File) { file.Nodes[0].Backups = []string{"b3", "b4"} }, "change one backup"},
-		"older file":    {func(file *topology.File) { file.Generation = 1 }, "generation is 1"},
+	for name, edit := range map[string]func(*topology.File){
+		"removed strip": func(file *topology.File) { file.Tiles[0].PrivateStrips = nil },
+		"removed field": func(file *topology.File) { file.Fields = file.Fields[1:] },
+		"changed type":  func(file *topology.File) { file.Fields[0].Type = "number" },
+		"renamed tile":  func(file *topology.File) { file.Tiles[0].Name = "renamed" },
 	} {
 		t.Run(name, func(t *testing.T) {
-			makeGeneration := func(generation uint64) *topology.File {
-				file := makeFile([]topology.NodeSpec{
-					makeNode("owner", "m0", "b1", "b2"), makeNode("b1", "m1", "b2", "b3"), makeNode("b2", "m2", "b3", "b4"),
-					makeNode("b3", "m3", "b4", "b1"), makeNode("b4", "m4", "b1", "b2"),
-				})
-				file.Generation = generation
-				return file
-			}
-			s := newScenario(t, makeGeneration(2), 1, nil)
-			s.startAll()
-			owner := s.GetNode("owner")
-			committed := s.commit(owner, ownerKey)
-			owner.Stop()
+			s := startReplicaSet(t)
+			committed := s.commit(s.a, privateKey)
+			s.a.Stop()
 
 			var refusal error
 			s.OnFatalError = func(_ *sim.Node, err error) { refusal = err }
-			edited := makeGeneration(3)
-			test.edit(edited)
+			edited := makePlacementFile(2, "abc")
+			edit(edited)
 			s.SetTopology(s.compile(edited))
-			owner.Start()
+			s.a.Start()
 			s.waitUntil("the start to fail", func() bool { return refusal != nil })
-			s.require(strings.Contains(refusal.Error(), test.expected), "the error to say "+test.expected+", but it is: "+refusal.Error())
+			s.require(strings.Contains(refusal.Error(), "would drop stored data"), "the error to name the loss, but it is: "+refusal.Error())
 
-			s.SetTopology(s.compile(makeGeneration(2)))
-			s.start(owner)
-			s.requireLive(owner, ownerKey, committed)
+			s.SetTopology(s.compile(makePlacementFile(1, "abc")))
+			s.start(s.a)
+			s.requireLive(s.a, privateKey, committed)
 		})
 	}
 }
 
+// A snapshot by a node that lacks the added strip would drop its cells.
+func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
+	s := startReplicaSet(t)
+	older, newer := s.Topology, makePlacementFile(2, "abc")
+	newer.Tiles[0].PrivateStrips = append(newer.Tiles[0].PrivateStrips, "added")
+	s.SetTopology(s.compile(newer))
+	for _, n := range s.Nodes {
+		n.Stop()
+		s.startAll()
+	}
+	addedKey := privateKey
+	addedKey.Strip = "added"
+	committed := s.commit(s.a, addedKey)
+	s.a.Stop()
+	s.a.Machine.Topology = older
+	s.requireNoOwner(soleTile, s.a)
+	s.requireLive(s.a, addedKey, committed)
+
+	s.a.Stop()
+	s.a.Machine.InstallTopology()
+	s.requireConvergence()
+}
+
+// The new log begins at the first tenure again, which the neighbour has seen, or has seen surpassed.
 func TestBootstrapAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
-	for range 10 {
-		s.commit(s.f, lineKey)
+	for name, restartCount := range map[string]int{"equal tenure": 0, "lower tenure": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startLine(t, "m-f", noSnapshots)
+			for range restartCount {
+				s.c.Crash()
+				s.startAll()
+			}
+			for range 10 {
+				s.commit(s.f, lineKey)
+			}
+			expected := s.commit(s.f, lineKey)
+			s.RunFor(settleTime)
+			lostTenure := s.c.GetTenure("c")
+			// This exceeds the fault model, so only the cells of the surviving tile are checked.
+			s.OnTenureBegin, s.OnDurable = nil, nil
+			for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
+				n.Machine.Wipe()
+			}
+			s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
+			s.StartAll()
+			s.waitUntil("c to rise above the lost tenure", func() bool { return s.c.GetTenure("c") > lostTenure })
+			s.awaitWrite(s.c, expected)
+			s.requireAgreed(s.beginRead(s.c, time.Second), expected)
+		})
 	}
-	expected := s.commit(s.f, lineKey)
-	s.RunFor(settleTime)
-	// This exceeds the fault model, so only the cells of the surviving tile are checked.
-	for _, name := range []string{"c", "b1", "b2"} {
-		s.GetNode(name).Machine.Wipe()
-	}
-	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
-	s.startAll()
-	s.require(s.c.SupersededCount > 0, "the neighbour to refuse the reused incarnation")
-	s.requireLive(s.c, lineKey, expected)
 }

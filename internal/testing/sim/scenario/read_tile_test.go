@@ -19,7 +19,7 @@ func TestTileReadShowsAllOrNoneOfItsOwnRequest(t *testing.T) {
 	s := newScenario(t, file, 1, nil)
 	s.startAll()
 	c, f := s.GetNode("c"), s.GetNode("f")
-	tile, rounds := c.Local.Tiles[0], hold[wire.Exchange](s, c, f)
+	tile, rounds := c.Local.TilesByName["c"], hold[wire.Exchange](s, c, f)
 	var result *node.TileResult
 	c.Submit(func(machine *node.Node) {
 		machine.ReadTile(&node.ReadTileRequest{
@@ -29,9 +29,11 @@ func TestTileReadShowsAllOrNoneOfItsOwnRequest(t *testing.T) {
 	})
 	s.waitUntil("the round to begin", rounds.hasMatched)
 	request := makeRequest(c, lineKey)
-	request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "border", Field: "note", Name: "k"}})
+	request.Writes = append(request.Writes, &promise.Write{Key: borderKey})
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
-	s.waitUntil("the broadcast to arrive", func() bool { return len(f.StateMachine().InspectStrip(f.Local.Tiles[0].StripsByName["line"])) == 1 })
+	s.waitUntil("the broadcast to arrive", func() bool {
+		return len(f.StateMachine().InspectStrip(f.Local.TilesByName["f"].StripsByName["line"])) == 1
+	})
 	s.Network.Deliver(rounds.packets[0])
 	s.waitUntil("the read to end", func() bool { return result != nil })
 	s.require(result.Overlaps[0].Status == node.StatusAgreed, "the first round to be agreed")

@@ -14,107 +14,109 @@ import (
 
 // Slow answers lengthen the retransmission timeout, which must not delay the refusal.
 func TestOwnerRefusesOneSecondAfterSlowBackupsVanish(t *testing.T) {
-	s, owner, b1, b2 := startReplicaSet(t)
+	s := startReplicaSet(t)
 	for range 20 {
-		b1.StallDisk(300 * time.Millisecond)
-		b2.StallDisk(300 * time.Millisecond)
-		s.commit(owner, ownerKey)
+		s.b.StallDisk(300 * time.Millisecond)
+		s.c.StallDisk(300 * time.Millisecond)
+		s.commit(s.a, privateKey)
 	}
 	s.RunFor(10 * time.Millisecond)
-	b1.Crash()
-	b2.Crash()
+	s.b.Crash()
+	s.c.Crash()
 	s.RunFor(time.Second)
-	s.requireOutcome(s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil), promise.OutcomeRefused)
+	s.requireOutcome(s.submitAt(s.a), promise.OutcomeRefused)
 	s.requireConvergence()
 }
 
+// No backup has taken the tile over meanwhile.
 func TestPausedOwnerAcceptsWritesThatQueuedUp(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
-	owner.Pause()
+	s := startReplicaSet(t)
+	s.reserveElection(soleTile, s.a)
+	s.a.Pause()
 	s.RunFor(settleTime)
-	queued := s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil)
-	owner.Resume()
+	queued := s.submitAt(s.a)
+	s.a.Resume()
 	s.RunFor(100 * time.Microsecond)
-	s.commit(owner, ownerKey)
+	s.commit(s.a, privateKey)
 	s.requireOutcome(queued, promise.OutcomeAcknowledged)
 }
 
 // A write that was told of its commit timeout must stay aborted, so that error needs a durable abort.
 func TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
-	acks := hold[wire.AppendAck](s, nil, owner)
-	attempt := s.checker.SubmitWrite(makeRequest(owner, ownerKey), nil)
+	s := startReplicaSet(t)
+	acks := hold[wire.AppendAck](s.scenario, nil, s.a)
+	attempt := s.submitAt(s.a)
 	s.RunFor(100 * time.Millisecond)
-	owner.StallDisk(settleTime)
+	s.a.StallDisk(settleTime)
 	s.requireOutcome(attempt, promise.OutcomeUnknown)
 
-	owner.Machine.LosePower()
+	s.a.Machine.LosePower()
 	s.remove(acks)
-	s.start(owner)
+	s.restart(s.a)
 	s.requireConvergence()
 }
 
 func TestRetryWindowSurvivesWipe(t *testing.T) {
 	const windowSize = 128
-	s, owner, _, _ := startReplicaSet(t)
+	s := startReplicaSet(t)
 	var requests []*promise.Request
 	for sequence := range uint64(windowSize + 1) {
-		request := makeRequest(owner, ownerKey)
+		request := makeRequest(s.a, privateKey)
 		request.Producer, request.Sequence = "gateway", 2*(sequence+1)
 		requests = append(requests, request)
 		s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	}
-	owner.Machine.Wipe()
-	s.start(owner)
+	s.a.Machine.Wipe()
+	s.restart(s.a)
 
 	s.requireOutcome(s.checker.SubmitWrite(requests[1], nil), promise.OutcomeAcknowledged)
-	skipped := makeRequest(owner, ownerKey)
+	skipped := makeRequest(s.a, privateKey)
 	skipped.Producer, skipped.Sequence = "gateway", 5
 	for code, request := range map[node.Code]*promise.Request{node.CodeOutOfRange: requests[0], node.CodeAborted: skipped} {
 		attempt := s.checker.SubmitWrite(request, nil)
 		s.requireOutcome(attempt, promise.OutcomeRefused)
 		s.require(attempt.Err.Code == code, fmt.Sprintf("code %d, but the error is: %v", code, attempt.Err))
 	}
-	s.requireLive(owner, ownerKey, requests[windowSize].Writes[0])
+	s.requireLive(s.a, privateKey, requests[windowSize].Writes[0])
 }
 
 // makeLargeRequest returns a request near the limit of 4 MiB.
-func makeLargeRequest(owner *sim.Node) *promise.Request {
-	request := &promise.Request{Tile: owner.Name}
+func makeLargeRequest() *promise.Request {
+	request := &promise.Request{Tile: soleTile}
 	for index := range 63 {
-		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: owner.Name, Field: "note", Name: fmt.Sprint(index)}, TextSize: 64 << 10})
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: soleTile, Field: "note", Name: fmt.Sprint(index)}, TextSize: 64 << 10})
 	}
 	return request
 }
 
 func TestFullQueueRefusesAndDrains(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
+	s := startReplicaSet(t)
 	var attempts []*promise.Attempt
 	for range 8 {
-		attempts = append(attempts, s.checker.SubmitWrite(makeLargeRequest(owner), nil))
+		attempts = append(attempts, s.checker.SubmitWrite(makeLargeRequest(), nil))
 	}
 	s.requireOutcome(attempts[7], promise.OutcomeRefused)
 	s.require(attempts[7].Err.Code == node.CodeResourceExhausted, "the last request to be refused as overload")
 	s.requireOutcome(attempts[0], promise.OutcomeAcknowledged)
 	s.requireConvergence()
-	s.commit(owner, ownerKey)
+	s.commit(s.a, privateKey)
 }
 
 func TestPartOfRecordOnBackupCountsNotAtAll(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
-	request := makeLargeRequest(owner)
-	firstPart := observe(s, nil, owner, func(m *wire.AppendAck) bool { return m.Next > 0 })
+	s := startReplicaSet(t)
+	request := makeLargeRequest()
+	firstPart := observe(s.scenario, nil, s.a, func(m *wire.AppendAck) bool { return m.Next > 0 })
 	s.checker.SubmitWrite(request, nil)
 	s.waitUntil("a backup to sync the first part of the record", firstPart.hasMatched)
-	owner.Machine.Wipe()
+	s.a.Machine.Wipe()
 	s.requireConvergence()
-	s.requireLive(owner, request.Writes[0].Key)
+	s.requireLive(s.a, request.Writes[0].Key)
 }
 
 func TestReusedSequenceIsRefused(t *testing.T) {
-	s, owner, _, _ := startReplicaSet(t)
+	s := startReplicaSet(t)
 	submit := func(sequence uint64) *promise.Attempt {
-		request := makeRequest(owner, ownerKey)
+		request := makeRequest(s.a, privateKey)
 		request.Producer, request.Sequence = "gateway", sequence
 		return s.checker.SubmitWrite(request, nil)
 	}
@@ -127,7 +129,7 @@ func TestReusedSequenceIsRefused(t *testing.T) {
 	pending := submit(7)
 	requireRefusal(submit(7))
 	s.requireOutcome(pending, promise.OutcomeAcknowledged)
-	for _, fault := range []func(){func() {}, owner.Crash, owner.Machine.Wipe} {
+	for _, fault := range []func(){func() {}, s.a.Crash, s.a.Machine.Wipe} {
 		fault()
 		s.startAll()
 		requireRefusal(submit(1))
@@ -137,12 +139,12 @@ func TestReusedSequenceIsRefused(t *testing.T) {
 
 // A write that is accepted just before the verdict of silence must not delay the answer to its retry.
 func TestNoWriteIsPendingOneSecondIntoOutboundPartition(t *testing.T) {
-	s, owner, b1, b2 := startReplicaSet(t)
-	s.commit(owner, ownerKey)
-	s.Network.Block([]*sim.Node{owner}, []*sim.Node{b1, b2})
+	s := startReplicaSet(t)
+	s.commit(s.a, privateKey)
+	s.Network.Block([]*sim.Node{s.a}, []*sim.Node{s.b, s.c})
 	s.RunFor(500 * time.Millisecond)
-	request := makeRequest(owner, ownerKey)
-	request.Producer, request.Sequence = "gateway", 1
+	request := makeRequest(s.a, privateKey)
+	request.Producer, request.Sequence, request.Node = "gateway", 1, s.a
 	first := s.checker.SubmitWrite(request, nil)
 	s.RunFor(500 * time.Millisecond)
 	retry := s.checker.SubmitWrite(request, nil)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -15,21 +14,26 @@ import (
 // startUncheckedLine returns a line with no checker, trace or rules, which cost too much for bulk data.
 func startUncheckedLine(t *testing.T, minSnapshotBytes int) line {
 	t.Helper()
+	return startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes = minSnapshotBytes })
+}
+
+func startConfiguredLine(t *testing.T, configure func(*node.Config)) line {
+	t.Helper()
 	options := sim.NewOptions(1)
-	options.Configure = func(config *node.Config) { config.MinSnapshotBytes = minSnapshotBytes }
+	options.Configure = configure
 	s := &scenario{t: t}
 	s.Cluster = sim.NewCluster(s.compile(makeLineFile("m-f")), options)
 	s.StartAll()
 	for _, n := range s.Nodes {
-		s.waitUntil(n.Name+" to be ready", n.IsReady)
+		s.awaitOwner(n, n.Name)
 	}
-	return line{s, s.GetNode("c"), s.GetNode("f"), s.GetNode("third")}
+	return newLine(s)
 }
 
 // writeBulk writes keyCount keys of a strip of c in one request, and returns the node's answer.
 func (s line) writeBulk(strip string, keyCount int, producer string, sequence uint64) (results node.WriteResults, err error) {
 	s.t.Helper()
-	tile, isDone := s.c.Local.Tiles[0], false
+	tile, isDone := s.c.Local.TilesByName["c"], false
 	request := &node.WriteRequest{Tile: tile, Producer: producer, Sequence: sequence, Done: func(r node.WriteResults, e error) {
 		results, err, isDone = r, e, true
 	}}
@@ -84,18 +88,22 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 	isTrimmed := func() bool { return s.c.StateMachine().Summarize().LogBytes < minSnapshotBytes }
 	for outageCount := 0; !s.PollUntil(60*time.Millisecond, time.Millisecond, isTrimmed); outageCount++ {
 		s.require(outageCount < 20, "the snapshot to end between the outages")
+		// The backups never reach each other, so the tile keeps its owner.
 		s.Network.Isolate(s.c)
+		s.Network.Block([]*sim.Node{s.b1, s.b2}, []*sim.Node{s.b1, s.b2})
 		s.RunFor(1500 * time.Millisecond)
 		s.Network.Heal()
+		s.Network.Block([]*sim.Node{s.b1, s.b2}, []*sim.Node{s.b1, s.b2})
 		s.waitUntil("c to be ready", s.c.IsReady)
 	}
 	s.require(s.c.StateMachine().Summarize().AbortCount > 1, "aborts during the snapshot")
 
-	expected := s.c.StateMachine().InspectStrip(s.c.Local.Tiles[0].StripsByName["c"])
+	expected := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
+	s.Network.Heal()
 	s.RunFor(settleTime)
 	s.c.Machine.Wipe()
 	s.start(s.c)
-	actual := s.c.StateMachine().InspectStrip(s.c.Local.Tiles[0].StripsByName["c"])
+	actual := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
 	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
 }
 
@@ -106,11 +114,13 @@ func TestConcurrentReadsShareOneCellList(t *testing.T) {
 	_, err := s.writeBulk("line", keyCount, "", 0)
 	s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
 	s.RunFor(time.Second)
-	overlaps := s.f.Local.Tiles[0].Overlaps
+	overlaps := s.f.Local.TilesByName["f"].Overlaps
 	for _, expected := range []node.Status{node.StatusAgreed, node.StatusUnsettled} {
 		if expected == node.StatusUnsettled {
+			// With b1, the two tiles lose the quorums that could take them over.
 			s.c.Crash()
 			s.third.Crash()
+			s.b1.Crash()
 		}
 		lists, doneCount := map[*node.Cell]bool{}, 0
 		s.f.Submit(func(n *node.Node) {
@@ -133,11 +143,11 @@ func TestLargeTileReadsEndInSeparateFlushes(t *testing.T) {
 	s := startUncheckedLine(t, noSnapshots)
 	_, err := s.writeBulk("c", keyCount, "", 0)
 	s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
-	endTimes, doneCount := map[time.Duration]bool{}, 0
+	endTimes, doneCount, isStopped := map[time.Duration]bool{}, 0, false
 	submitReads := func(n *node.Node) {
 		for range readCount {
-			n.ReadTile(&node.ReadTileRequest{Tile: s.c.Local.Tiles[0], Timeout: time.Second, Done: func(result node.TileResult, err error) {
-				s.require(err == nil && len(result.Cells) == keyCount, "every cell")
+			n.ReadTile(&node.ReadTileRequest{Tile: s.c.Local.TilesByName["c"], Timeout: time.Second, Done: func(result node.TileResult, err error) {
+				s.require(err == nil && len(result.Cells) == keyCount || err != nil && isStopped, "every cell, or an error after the stop")
 				endTimes[s.Now()] = true
 				doneCount++
 			}})
@@ -149,20 +159,7 @@ func TestLargeTileReadsEndInSeparateFlushes(t *testing.T) {
 
 	s.c.Submit(submitReads)
 	s.waitUntil("the first of the reads to end", func() bool { return doneCount > readCount })
+	isStopped = true
 	s.c.Stop()
 	s.require(doneCount == 2*readCount, "a stop to end the reads that wait for their page")
-}
-
-// A version holds the incarnation in 22 bits. One more would wrap, and report a lower version.
-func TestNodeStopsWhenIncarnationsAreExhausted(t *testing.T) {
-	s := startUncheckedLine(t, noSnapshots)
-	s.Options.Configure = func(config *node.Config) { config.MinIncarnation = wire.MaxIncarnation }
-	s.c.Crash()
-	s.start(s.c)
-
-	var stopCause error
-	s.OnFatalError = func(_ *sim.Node, err error) { stopCause = err }
-	s.c.Crash()
-	s.requireStaysRecovering(s.c)
-	s.require(stopCause != nil, "c to stop")
 }

@@ -18,6 +18,8 @@ type agreementGaps struct {
 
 func (g *agreementGaps) IsFull() bool { return false }
 
+func (g *agreementGaps) End(error) { g.others++ }
+
 func (g *agreementGaps) Deliver(event node.WatchEvent) {
 	if event.Status != node.StatusAgreed {
 		g.others++
@@ -36,16 +38,16 @@ func TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout(t *testing.T) {
 		s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond}
 		write := func(duration time.Duration) {
 			for range duration / (10 * time.Millisecond) {
-				s.checker.SubmitWrite(makeRequest(s.c, lineKey), nil)
-				s.checker.SubmitWrite(makeRequest(s.f, lineKey), nil)
+				s.checker.SubmitWrite(makeRequest(s.c, borderKey), nil)
+				s.checker.SubmitWrite(makeRequest(s.f, borderKey), nil)
 				s.RunFor(10 * time.Millisecond)
 			}
 		}
 		write(time.Second)
 		n, gaps := s.GetNode(watcher), &agreementGaps{clock: &s.Clock, lastAt: s.Now()}
-		overlaps := []*topology.LocalOverlap{n.Local.Tiles[0].OverlapsByName["c-f"]}
+		overlaps := []*topology.LocalOverlap{n.Local.TilesByName[watcher].OverlapsByName["c-f"]}
 		n.Submit(func(machine *node.Node) {
-			_, err := machine.StartWatch(&node.WatchRequest{Overlaps: overlaps, Timeout: timeout, HeartbeatInterval: 250 * time.Millisecond, Sink: gaps})
+			_, err := machine.StartWatch(&node.WatchRequest{Tile: overlaps[0].Tile, Overlaps: overlaps, Timeout: timeout, HeartbeatInterval: 250 * time.Millisecond, Sink: gaps})
 			s.require(err == nil, "the watch to start")
 		})
 		write(10 * time.Second)

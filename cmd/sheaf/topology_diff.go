@@ -15,7 +15,7 @@ func init() {
 }
 
 func newTopologyDiffCommand() *cobra.Command {
-	var isJSON bool
+	var isJSON, allowsDataLoss bool
 	command := &cobra.Command{
 		Use:   "diff OLD NEW",
 		Short: "List what a new generation changes, and refuse an unsafe one",
@@ -27,7 +27,7 @@ func newTopologyDiffCommand() *cobra.Command {
 			if err := errors.Join(previousErr, nextErr); err != nil {
 				return err
 			}
-			difference := topology.Diff(previous, next)
+			difference := topology.Diff(previous, next, allowsDataLoss)
 			var err error
 			if isJSON {
 				err = writeTopologyReport(command.OutOrStdout(), difference)
@@ -41,6 +41,7 @@ func newTopologyDiffCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print the changes and refusals as JSON")
+	command.Flags().BoolVar(&allowsDataLoss, "delete-data", false, "accept the removal of tiles, strips and fields, with their values")
 	return command
 }
 
@@ -55,10 +56,6 @@ func printTopologyDifference(output io.Writer, difference *topology.Difference) 
 		fmt.Fprintln(output, "unsafe:", refusal)
 	}
 	if len(difference.Refusals) == 0 {
-		order := "to one machine at a time"
-		if difference.MovesNodes {
-			order = "to the moving nodes' old machine, then to all their new machines at once, then to the rest one at a time"
-		}
-		fmt.Fprintf(output, "safe: apply it %s, and wait for restored redundancy before the next generation\n", order)
+		fmt.Fprintln(output, "safe: apply it with 'sheaf topology apply'")
 	}
 }

@@ -105,9 +105,6 @@ func (t *Topology) buildFields() {
 		t.FieldsByID[field.ID], t.FieldsByName[field.Name] = field, field
 	}
 	slices.SortFunc(t.Fields, func(a, b *Field) int { return cmp.Compare(a.Name, b.Name) })
-	for index, field := range t.Fields {
-		field.Index = index
-	}
 }
 
 func (t *Topology) buildNodes() {
@@ -118,7 +115,12 @@ func (t *Topology) buildNodes() {
 		node := &Peer{ID: NewNodeID(spec.Name), Name: spec.Name, Machine: spec.Machine, PeerAddress: spec.PeerAddress, ClientAddress: spec.ClientAddress}
 		t.Nodes[index], t.NodesByID[node.ID], t.NodesByName[node.Name] = node, node, node
 	}
-	for index, spec := range t.File.Nodes {
+	placed := *t.File
+	if slices.ContainsFunc(placed.Nodes, func(spec NodeSpec) bool { return len(spec.Backups) < BackupCount }) {
+		placed.Nodes = slices.Clone(placed.Nodes)
+		fillBackups(&placed)
+	}
+	for index, spec := range placed.Nodes {
 		for _, name := range spec.Backups {
 			t.Nodes[index].Backups = append(t.Nodes[index].Backups, t.NodesByName[name])
 		}
@@ -131,6 +133,9 @@ func (t *Topology) buildRoutes() {
 	for index, tile := range t.File.Tiles {
 		node := t.NodesByName[tile.Node]
 		t.Routes[index] = Route{ID: NewTileID(tile.Name), Tile: tile.Name, Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location, Labels: tile.Labels}
+		if tile.Pinned {
+			t.Routes[index].PinnedNode = node.ID
+		}
 	}
 	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
 	t.RoutesByTile, t.RoutesByID = make(map[string]*Route, len(t.Routes)), make(map[cell.TileID]*Route, len(t.Routes))

@@ -17,9 +17,11 @@ func (d *definition) addText(text string) {
 	*d = append(*d, text...)
 }
 
-func (d *definition) addMaps(maps FieldMaps, fields []*Field) {
-	for _, field := range fields {
-		restriction, scale := maps.Get(field), int64(1)
+func (d *definition) addMaps(maps FieldMaps) {
+	d.addNumber(uint64(len(maps)))
+	for _, restriction := range maps {
+		d.addNumber(uint64(restriction.field))
+		scale := int64(1)
 		if restriction.Reversed {
 			scale = -1
 		}
@@ -27,19 +29,12 @@ func (d *definition) addMaps(maps FieldMaps, fields []*Field) {
 	}
 }
 
-func hashStrip(strip *Strip, fields []*Field) uint64 {
+func hashStrip(strip *Strip) uint64 {
 	var encoded definition
 	encoded.addText(strip.Name)
-	encoded.addNumber(uint64(len(fields)))
-	for _, field := range fields {
-		encoded.addText(field.Name)
-		encoded.addNumber(uint64(field.Type))
-		encoded.addNumber(uint64(field.Merge))
-		encoded.addNumber(uint64(field.Modulus))
-	}
 	for _, member := range strip.Members {
 		encoded.addText(member.Name)
-		encoded.addMaps(member.ToRoot, fields)
+		encoded.addMaps(member.ToRoot)
 	}
 	return xxh3.Hash(encoded)
 }
@@ -50,23 +45,21 @@ type sharedStrip struct {
 	toOverlap [2]FieldMaps
 }
 
-func hashOverlap(tiles []string, strips []sharedStrip, fields []*Field) uint64 {
+func hashOverlap(tiles []string, strips []sharedStrip) uint64 {
 	var encoded definition
 	encoded.addText(tiles[0])
 	encoded.addText(tiles[1])
 	for _, strip := range strips {
 		encoded.addNumber(strip.Definition)
-		encoded.addMaps(strip.toOverlap[0], fields)
-		encoded.addMaps(strip.toOverlap[1], fields)
+		encoded.addMaps(strip.toOverlap[0])
+		encoded.addMaps(strip.toOverlap[1])
 	}
 	return xxh3.Hash(encoded)
 }
 
-func hashTile(tile *LocalTile) uint64 {
+func hashTile(tile *LocalTile, fieldVersion uint64) uint64 {
 	var encoded definition
-	for _, node := range tile.Route.Replicas {
-		encoded.addNumber(uint64(node.ID))
-	}
+	encoded.addNumber(fieldVersion)
 	for _, strip := range tile.Strips {
 		encoded.addNumber(strip.Definition)
 	}

@@ -8,25 +8,29 @@ import (
 
 // Difference says what one generation of a topology changes in the previous one.
 type Difference struct {
-	// Changes lists the changes that a restart of one machine at a time applies safely.
+	// Changes lists the changes that a running cluster can apply.
 	Changes []string `json:"changes"`
 	// Refusals lists the changes that could lose data or redundancy, each with its reason.
 	Refusals []string `json:"refusals"`
 	// RedefinedOverlapCount counts the existing overlaps whose definition changes. Each is unsettled
-	// while its two nodes run different generations.
+	// until the owners of both tiles have the new one.
 	RedefinedOverlapCount int `json:"redefined_overlap_count"`
-	// MovesNodes is set if a node changes machine, which needs a roll-out in a particular order.
-	MovesNodes bool `json:"moves_nodes"`
+	// DeletesData is set if a change removes a tile, a field, or a strip from a tile.
+	DeletesData bool `json:"deletes_data"`
+	// ChangesFields is set if an existing field changes or is removed, and AddsFields if one is added.
+	ChangesFields bool `json:"-"`
+	AddsFields    bool `json:"-"`
 }
 
 type differ struct {
 	Difference
 	previous, next *Topology
+	allowsDataLoss bool
 }
 
 // Diff compares two generations of a topology. The step is safe if the result has no refusal.
-func Diff(previous, next *Topology) *Difference {
-	d := &differ{previous: previous, next: next}
+func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
+	d := &differ{previous: previous, next: next, allowsDataLoss: allowsDataLoss}
 	if previous.File.ClusterID != next.File.ClusterID {
 		d.addRefusal("cluster_id changes from %q to %q: the nodes' data belongs to the old cluster", previous.File.ClusterID, next.File.ClusterID)
 	}
@@ -48,6 +52,14 @@ func (d *differ) addRefusal(format string, arguments ...any) {
 	d.Refusals = append(d.Refusals, fmt.Sprintf(format, arguments...))
 }
 
+func (d *differ) addDeletion(format string, arguments ...any) {
+	if d.DeletesData = true; d.allowsDataLoss {
+		d.addChange(format, arguments...)
+	} else {
+		d.addRefusal(format+"; pass --delete-data to allow that", arguments...)
+	}
+}
+
 // listNames returns the keys of both maps in order.
 func listNames[Value any](previous, next map[string]Value) []string {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(previous)), maps.Keys(next))
@@ -56,24 +68,16 @@ func listNames[Value any](previous, next map[string]Value) []string {
 }
 
 func (d *differ) compareNodes() {
-	hasTiles := map[string]bool{}
-	for _, route := range d.previous.Routes {
-		hasTiles[route.Node.Name] = true
-	}
-	vacatedMachines := map[string]bool{}
 	for _, name := range listNames(d.previous.NodesByName, d.next.NodesByName) {
 		previous, next := d.previous.NodesByName[name], d.next.NodesByName[name]
 		switch {
 		case previous == nil:
 			d.addChange("node %q is added on machine %q", name, next.Machine)
-		case next == nil && hasTiles[name]:
-			d.addRefusal("node %q is removed, but its log holds its tiles' data", name)
 		case next == nil:
 			d.addChange("node %q is removed", name)
 		default:
 			if previous.Machine != next.Machine {
-				vacatedMachines[previous.Machine] = true
-				d.addChange("node %q moves from machine %q to %q; stop its old process first", name, previous.Machine, next.Machine)
+				d.addRefusal("node %q moves from machine %q to %q, but its replicas are on the old one; add a node there and remove this one instead", name, previous.Machine, next.Machine)
 			}
 			if previous.PeerAddress != next.PeerAddress {
 				d.addChange("node %q: peer_address changes from %q to %q", name, previous.PeerAddress, next.PeerAddress)
@@ -81,54 +85,7 @@ func (d *differ) compareNodes() {
 			if previous.ClientAddress != next.ClientAddress {
 				d.addChange("node %q: client_address changes from %q to %q", name, previous.ClientAddress, next.ClientAddress)
 			}
-			d.compareBackups(previous, next)
 		}
-	}
-	d.MovesNodes = len(vacatedMachines) > 0
-	if len(vacatedMachines) > 1 {
-		d.addRefusal("nodes move off machines %q: only one machine at a time may lose its disk", slices.Sorted(maps.Keys(vacatedMachines)))
-	}
-}
-
-func listBackupNames(node *Peer) []string {
-	var names []string
-	for _, backup := range node.Backups {
-		names = append(names, backup.Name)
-	}
-	return names
-}
-
-// compareBackups checks what happens to the copies of one node's log. A node that moves starts with
-// an empty disk, so a move discards a copy just as the replacement of a backup does. A write may be on
-// only two nodes, so a generation may discard at most one copy.
-func (d *differ) compareBackups(previous, next *Peer) {
-	previousNames, nextNames := listBackupNames(previous), listBackupNames(next)
-	replacedCount, movedCount := 0, 0
-	if previous.Machine != next.Machine {
-		movedCount++
-	}
-	for _, backup := range previous.Backups {
-		if index := slices.Index(nextNames, backup.Name); index < 0 {
-			replacedCount++
-		} else if next.Backups[index].Machine != backup.Machine {
-			movedCount++
-		}
-	}
-	if slices.Equal(previousNames, nextNames) {
-		return
-	}
-	change := fmt.Sprintf("node %q: backups change from %q to %q", next.Name, previousNames, nextNames)
-	switch {
-	case len(nextNames) < len(previousNames):
-		d.addRefusal("%s, which loses redundancy", change)
-	case replacedCount+len(nextNames)-len(previousNames) > 1:
-		d.addRefusal("%s: a generation may change only one backup of a node", change)
-	case replacedCount == len(previousNames):
-		d.addRefusal("%s, which loses redundancy: no backup keeps the log; add a third machine first", change)
-	case replacedCount+movedCount > 1:
-		d.addRefusal("%s while the node or its other backup moves, which loses redundancy; use two generations", change)
-	default:
-		d.addChange("%s", change)
 	}
 }
 
@@ -137,14 +94,17 @@ func (d *differ) compareFields() {
 		previous, next := d.previous.FieldsByName[name], d.next.FieldsByName[name]
 		switch {
 		case previous == nil:
+			d.AddsFields = true
 			d.addChange("field %q is added", name)
 		case next == nil:
-			d.addRefusal("field %q is removed, which drops its values", name)
+			d.ChangesFields = true
+			d.addDeletion("field %q is removed, which drops its values", name)
 		case previous.Type != next.Type:
 			d.addRefusal("field %q: type changes, but stored values have the old type", name)
 		case previous.Modulus != next.Modulus:
 			d.addRefusal("field %q: modulus changes from %d to %d, but stored values use the old one", name, previous.Modulus, next.Modulus)
 		default:
+			d.ChangesFields = d.ChangesFields || *previous != *next
 			if previous.Merge != next.Merge {
 				d.addChange("field %q: merge changes, so a cell with conflicts may show another value", name)
 			}
@@ -181,11 +141,12 @@ func (d *differ) compareTiles() {
 			d.addChange("tile %q is added on node %q", name, next.Node.Name)
 			continue
 		case next == nil:
-			d.addRefusal("tile %q is removed, which drops its data", name)
+			d.addDeletion("tile %q is removed, which drops its data", name)
 			continue
-		case previous.Node.Name != next.Node.Name:
-			d.addRefusal("tile %q moves from node %q to %q, but its data stays in the old node's log; move the node to another machine instead",
-				name, previous.Node.Name, next.Node.Name)
+		case previous.PinnedNode != next.PinnedNode && next.PinnedNode != 0:
+			d.addChange("tile %q is pinned to node %q", name, next.Node.Name)
+		case previous.PinnedNode != next.PinnedNode:
+			d.addChange("tile %q is no longer pinned", name)
 		}
 		if !slices.Equal(previous.Location, next.Location) {
 			d.addChange("tile %q: location changes from %v to %v", name, previous.Location, next.Location)
@@ -197,7 +158,7 @@ func (d *differ) compareTiles() {
 			if !previousStrips[name][strip] {
 				d.addChange("tile %q gains strip %q", name, strip)
 			} else if !nextStrips[name][strip] {
-				d.addRefusal("tile %q loses strip %q, which drops its data", name, strip)
+				d.addDeletion("tile %q loses strip %q, which drops its data", name, strip)
 			}
 		}
 	}
@@ -223,8 +184,7 @@ func (d *differ) compareOverlaps() {
 		case !slices.Equal(previous.Tiles, next.Tiles):
 			d.addRefusal("overlap %q: tiles change from %q to %q, which breaks its chain of agreed versions; add an overlap with a new name instead",
 				name, previous.Tiles, next.Tiles)
-		case hashOverlap(previous.Tiles, d.previous.listSharedStrips(previous), d.previous.Fields) !=
-			hashOverlap(next.Tiles, d.next.listSharedStrips(next), d.next.Fields):
+		case hashOverlap(previous.Tiles, d.previous.listSharedStrips(previous)) != hashOverlap(next.Tiles, d.next.listSharedStrips(next)):
 			d.RedefinedOverlapCount++
 			d.compareOverlapStrips(previous, next)
 		}

@@ -29,7 +29,7 @@ type NodeSpec struct {
 	Machine       string   `json:"machine" jsonschema:"The failure domain that the node runs in."`
 	PeerAddress   string   `json:"peer_address" jsonschema:"host:port for traffic between nodes."`
 	ClientAddress string   `json:"client_address" jsonschema:"host:port of the client API."`
-	Backups       []string `json:"backups,omitempty" jsonschema:"Nodes on two other machines, or on one if there are only two machines."`
+	Backups       []string `json:"backups,omitempty" jsonschema:"The first backups of its tiles: nodes on other machines. Default nearby ones."`
 }
 
 // FieldSpec declares a kind of track state.
@@ -44,7 +44,8 @@ type FieldSpec struct {
 // TileSpec declares a tile and its owner.
 type TileSpec struct {
 	Name          string            `json:"name"`
-	Node          string            `json:"node" jsonschema:"The node that owns the tile."`
+	Node          string            `json:"node" jsonschema:"The tile's first owner."`
+	Pinned        bool              `json:"pinned,omitzero" jsonschema:"Keeps the tile on its node whenever that is healthy."`
 	Location      []float64         `json:"location,omitempty" jsonschema:"Longitude and latitude."`
 	Labels        map[string]string `json:"labels,omitempty" jsonschema:"Free text by label name, such as the station's name. It has no effect on the data."`
 	PrivateStrips []string          `json:"private_strips,omitempty" jsonschema:"Strips that no other tile shares."`

@@ -23,7 +23,14 @@ type (
 type Local struct {
 	ClusterID  string
 	Generation uint64
-	Self       *Peer
+	// Revision is that of the cluster state, or 0 if Local comes from a file.
+	Revision uint64
+	// FieldsRevision is the revision that last added a field. HasRemovals reports that a revision has deleted data.
+	FieldsRevision uint64
+	HasRemovals    bool
+	// DrainedMachines lists the machines that should own no tile.
+	DrainedMachines []string
+	Self            *Peer
 	// Nodes lists every node of the cluster, Self included.
 	Nodes       []*Peer
 	NodesByID   map[NodeID]*Peer
@@ -32,6 +39,8 @@ type Local struct {
 	Routes       []Route
 	RoutesByTile map[string]*Route
 	RoutesByID   map[cell.TileID]*Route
+	// StateRoute is the placement of the cluster state. It is in RoutesByID, but not in Routes.
+	StateRoute *Route
 	// OverlapCount is the number of overlaps in the whole cluster.
 	OverlapCount int
 
@@ -40,6 +49,7 @@ type Local struct {
 	FieldsByName map[string]*Field
 
 	// Tiles lists the tiles of which Self holds a replica. Self is the preferred owner of PreferredTileCount of them.
+	// A definition that the cluster state has changed stays, and a new one is absent, until the node has compiled it.
 	PreferredTileCount int
 	Tiles              []*LocalTile
 	TilesByID          map[cell.TileID]*LocalTile
@@ -53,7 +63,7 @@ type Peer struct {
 	Machine       string
 	PeerAddress   string
 	ClientAddress string
-	// Backups is in the order of the file.
+	// Backups is the first placement of its tiles, in the order of the file.
 	Backups []*Peer
 }
 
@@ -64,6 +74,15 @@ type Route struct {
 	// Node is the preferred owner. Replicas lists it and then its backups.
 	Node     *Peer
 	Replicas []*Peer
+	// PinnedNode, unless 0, is the node on which the controller keeps the tile.
+	PinnedNode NodeID
+	// Revision is that of the tile's last change in the cluster state, DefinitionRevision that of the last change of
+	// its definition, and CreatedRevision that which added it. Each is 0 for what the first topology said.
+	Revision, DefinitionRevision, CreatedRevision uint64
+	// Definition is the LocalTile.Definition that the cluster state prescribes, or 0 if Local comes from a file.
+	Definition uint64
+	// IsNew reports that the tile has been added, and that its log may not exist yet.
+	IsNew bool
 	// Location is longitude and latitude, or nil.
 	Location []float64
 	// Labels is free text by label name, or nil.
@@ -72,36 +91,46 @@ type Route struct {
 
 // Field is a kind of track state.
 type Field struct {
-	ID   FieldID
-	Name string
-	// Index is the field's position in Local.Fields.
-	Index        int
+	ID           FieldID
+	Name         string
 	Type         cell.Kind
 	Merge        cell.MergeRule
 	Modulus      int64
 	ResidualUnit float64
 }
 
-// FieldMaps holds one restriction map for each field, by Field.Index. nil is the identity for all.
-type FieldMaps []sheaf.Map
+// FieldMaps holds the restriction maps that are not the identity, in the order of their fields' names.
+type FieldMaps []fieldMap
+
+type fieldMap struct {
+	field FieldID
+	sheaf.Map
+}
 
 // Get returns the map of field.
 func (maps FieldMaps) Get(field *Field) sheaf.Map {
-	if maps == nil {
-		return sheaf.Map{}
+	for index := range maps {
+		if maps[index].field == field.ID {
+			return maps[index].Map
+		}
 	}
-	return maps[field.Index]
+	return sheaf.Map{}
 }
 
-// LocalTile is a tile of which the node holds a replica.
+// Add returns maps with the map of a further field.
+func (maps FieldMaps) Add(field *Field, restriction sheaf.Map) FieldMaps {
+	if restriction == (sheaf.Map{}) {
+		return maps
+	}
+	return append(maps, fieldMap{field.ID, restriction})
+}
+
+// LocalTile is the definition of a tile. It does not depend on where any tile runs.
 type LocalTile struct {
-	ID    cell.TileID
-	Name  string
-	Route *Route
-	// Definition is a hash of the tile's replicas, strips and overlaps.
-	Definition uint64
-	// Index is the tile's position in Local.Tiles.
-	Index          int
+	ID   cell.TileID
+	Name string
+	// Definition is a hash of the tile's strips and overlaps.
+	Definition     uint64
 	Strips         []*LocalStrip
 	StripsByName   map[string]*LocalStrip
 	Overlaps       []*LocalOverlap
@@ -112,8 +141,7 @@ type LocalTile struct {
 type Strip struct {
 	ID   StripID
 	Name string
-	// Definition is a hash of the strip's name, its members in order with their ToRoot maps, and
-	// every field's name, type, merge rule and modulus. It excludes where the tiles run.
+	// Definition is a hash of the strip's name, and its members in order with their ToRoot maps.
 	Definition uint64
 	// Members lists the tiles that share the strip, in an order that keeps neighbours close and does
 	// not depend on the order of the file. A private strip has one member.
@@ -151,11 +179,11 @@ type LocalOverlap struct {
 	// Index is the overlap's position in Tile.Overlaps.
 	Index int
 	// IsCoordinator is true for the side that the file lists first.
-	IsCoordinator  bool
-	Neighbour      string
-	NeighbourRoute *Route
+	IsCoordinator bool
+	Neighbour     string
+	NeighbourID   cell.TileID
 	// Definition is a hash of the overlap's two tile names in order, and of each strip's Definition
-	// and restriction maps. Both sides compute the same number from equivalent files.
+	// and restriction maps, and of the version of the fields. Both sides compute the same number from equivalent files.
 	Definition uint64
 	// Strips is in name order, like the tile's.
 	Strips []*LocalStrip

@@ -24,63 +24,94 @@ func LoadLocal(path, node string) (*Local, error) {
 
 // Localize returns the named node's part of the topology. The result refers to neither t nor t.File.
 func (t *Topology) Localize(node string) (*Local, error) {
+	local, err := t.LocalizeOutline(node)
+	if err == nil {
+		local.SetTiles(t.DefineTiles(func(tile cell.TileID) bool { return local.IsPlaced(tile) }, 0))
+	}
+	return local, err
+}
+
+// LocalizeOutline is Localize without the definitions of the tiles.
+func (t *Topology) LocalizeOutline(node string) (*Local, error) {
 	self := t.NodesByName[node]
 	if self == nil {
 		return nil, fmt.Errorf("node %q is not declared in the topology", node)
 	}
 	local := &Local{
-		ClusterID:    t.File.ClusterID,
-		Generation:   t.File.Generation,
-		Self:         self,
-		Nodes:        t.Nodes,
-		NodesByID:    t.NodesByID,
-		NodesByName:  t.NodesByName,
-		Routes:       t.Routes,
-		RoutesByTile: t.RoutesByTile,
-		RoutesByID:   t.RoutesByID,
-		OverlapCount: len(t.File.Overlaps),
-		Fields:       t.Fields,
-		FieldsByID:   t.FieldsByID,
-		FieldsByName: t.FieldsByName,
-		TilesByID:    map[cell.TileID]*LocalTile{},
-		TilesByName:  map[string]*LocalTile{},
+		ClusterID: t.File.ClusterID, Generation: t.File.Generation, OverlapCount: len(t.File.Overlaps),
+		Self: self, Nodes: t.Nodes, NodesByID: t.NodesByID, NodesByName: t.NodesByName,
+		Fields: t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName,
 	}
-	hosted := make([]*LocalTile, len(t.File.Tiles))
-	for index := range t.Routes {
-		route := &t.Routes[index]
-		if !slices.Contains(route.Replicas, self) {
-			continue
+	local.SetRoutes(t.Routes, t.PlaceState())
+	return local, nil
+}
+
+// StateTile is the ID under which the cluster state is replicated like a tile. No tile's name gives it, since
+// the IDs of names are never 0.
+const StateTile cell.TileID = 0
+
+// PlaceState returns the first placement of the cluster state: the last node by name, and its backups.
+func (t *Topology) PlaceState() *Route {
+	node := t.Nodes[len(t.Nodes)-1]
+	return &Route{ID: StateTile, Tile: "(cluster state)", Node: node, Replicas: append([]*Peer{node}, node.Backups...)}
+}
+
+// SetRoutes fills in the routes of a Local that is not yet in use.
+func (l *Local) SetRoutes(routes []Route, state *Route) {
+	l.Routes, l.StateRoute, l.PreferredTileCount = routes, state, 0
+	l.RoutesByTile, l.RoutesByID = make(map[string]*Route, len(routes)), make(map[cell.TileID]*Route, len(routes)+1)
+	l.RoutesByID[StateTile] = state
+	for index := range routes {
+		route := &routes[index]
+		if l.RoutesByTile[route.Tile], l.RoutesByID[route.ID] = route, route; route.Node == l.Self {
+			l.PreferredTileCount++
 		}
-		if route.Node == self {
-			local.PreferredTileCount++
-		}
-		tile := &LocalTile{
-			ID:             route.ID,
-			Route:          route,
-			Name:           route.Tile,
-			Index:          len(local.Tiles),
-			StripsByName:   map[string]*LocalStrip{},
-			OverlapsByName: map[string]*LocalOverlap{},
-		}
-		tileIndex, _ := t.tileIndexes.find(tile.Name)
-		for _, name := range t.File.Tiles[tileIndex].PrivateStrips {
-			tile.addStrip(t.GetStrip(name))
-		}
-		local.Tiles = append(local.Tiles, tile)
-		hosted[tileIndex], local.TilesByID[tile.ID], local.TilesByName[tile.Name] = tile, tile, tile
 	}
-	for index, tileIndexes := range t.overlapTiles {
-		for side, tileIndex := range tileIndexes {
-			if tile := hosted[tileIndex]; tile != nil {
-				t.addOverlap(tile, &t.File.Overlaps[index], side)
+}
+
+// SetTiles fills in the definitions of a Local that is not yet in use.
+func (l *Local) SetTiles(tiles []*LocalTile) {
+	slices.SortFunc(tiles, func(a, b *LocalTile) int { return cmp.Compare(a.Name, b.Name) })
+	l.Tiles, l.TilesByID, l.TilesByName = tiles, make(map[cell.TileID]*LocalTile, len(tiles)), make(map[string]*LocalTile, len(tiles))
+	for _, tile := range tiles {
+		l.TilesByID[tile.ID], l.TilesByName[tile.Name] = tile, tile
+	}
+}
+
+// IsPlaced reports whether the node should hold a replica of tile.
+func (l *Local) IsPlaced(tile cell.TileID) bool {
+	route := l.RoutesByID[tile]
+	return route != nil && slices.Contains(route.Replicas, l.Self)
+}
+
+// IsDrained reports whether node should own no tile.
+func (l *Local) IsDrained(node *Peer) bool { return slices.Contains(l.DrainedMachines, node.Machine) }
+
+// DefineTiles returns the definitions of the selected tiles. fieldVersion must change whenever an existing
+// field does, so that two tiles that would show different values do not agree.
+func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion uint64) []*LocalTile {
+	tiles := make([]*LocalTile, len(t.File.Tiles))
+	for index, spec := range t.File.Tiles {
+		if id := NewTileID(spec.Name); isSelected(id) {
+			tiles[index] = &LocalTile{ID: id, Name: spec.Name, StripsByName: map[string]*LocalStrip{}, OverlapsByName: map[string]*LocalOverlap{}}
+			for _, name := range spec.PrivateStrips {
+				tiles[index].addStrip(t.GetStrip(name))
 			}
 		}
 	}
-	for _, tile := range local.Tiles {
-		tile.buildLists()
-		tile.Definition = hashTile(tile)
+	for index, tileIndexes := range t.overlapTiles {
+		for side, tileIndex := range tileIndexes {
+			if tile := tiles[tileIndex]; tile != nil {
+				t.addOverlap(tile, &t.File.Overlaps[index], side).Definition += fieldVersion
+			}
+		}
 	}
-	return local, nil
+	tiles = slices.Clone(slices.DeleteFunc(tiles, func(tile *LocalTile) bool { return tile == nil }))
+	for _, tile := range tiles {
+		tile.buildLists()
+		tile.Definition = hashTile(tile, fieldVersion)
+	}
+	return tiles
 }
 
 // addStrip returns the tile's view of strip, which it creates at the first call.
@@ -91,23 +122,24 @@ func (t *LocalTile) addStrip(strip *Strip) *LocalStrip {
 	return t.StripsByName[strip.Name]
 }
 
-func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) {
+func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) *LocalOverlap {
 	strips := t.listSharedStrips(spec)
 	neighbour := t.RoutesByTile[spec.Tiles[1-side]]
 	overlap := &LocalOverlap{
-		ID:             NewOverlapID(spec.Name),
-		Name:           spec.Name,
-		Tile:           tile,
-		IsCoordinator:  side == 0,
-		Neighbour:      neighbour.Tile,
-		NeighbourRoute: neighbour,
-		Definition:     hashOverlap(spec.Tiles, strips, t.Fields),
+		ID:            NewOverlapID(spec.Name),
+		Name:          spec.Name,
+		Tile:          tile,
+		IsCoordinator: side == 0,
+		Neighbour:     neighbour.Tile,
+		NeighbourID:   neighbour.ID,
+		Definition:    hashOverlap(spec.Tiles, strips),
 	}
 	for _, strip := range strips {
 		overlap.Strips = append(overlap.Strips, tile.addStrip(strip.Strip))
 		overlap.ToOverlap = append(overlap.ToOverlap, strip.toOverlap[side])
 	}
 	tile.OverlapsByName[overlap.Name] = overlap
+	return overlap
 }
 
 // listSharedStrips returns the strips of an overlap in name order.
@@ -117,7 +149,7 @@ func (t *Topology) listSharedStrips(spec *OverlapSpec) []sharedStrip {
 		strips[index].Strip = t.GetStrip(spec.Strips[index].Name)
 		for _, field := range t.Fields {
 			for side, restriction := range spec.Strips[index].GetRestriction(field) {
-				t.setFieldMap(&strips[index].toOverlap[side], field, restriction)
+				strips[index].toOverlap[side] = strips[index].toOverlap[side].Add(field, restriction)
 			}
 		}
 	}

@@ -22,6 +22,12 @@ type machine struct {
 // Place fills in the missing backups of every node of file, on nearby machines and evenly spread,
 // and then validates the file. It keeps the backups that are already listed.
 func Place(file *File) error {
+	fillBackups(file)
+	_, err := Compile(file)
+	return err
+}
+
+func fillBackups(file *File) {
 	machines := orderMachines(file)
 	machinesByNode, backupCounts := map[string]*machine{}, map[string]int{}
 	maxNodeCount := 0
@@ -65,13 +71,11 @@ func Place(file *File) error {
 				backup := slices.MinFunc(best.nodes, func(a, b *NodeSpec) int {
 					return cmp.Compare(backupCounts[a.Name], backupCounts[b.Name])
 				})
-				node.Backups = append(node.Backups, backup.Name)
+				node.Backups = append(slices.Clip(node.Backups), backup.Name)
 				countBackup(backup.Name)
 			}
 		}
 	}
-	_, err := Compile(file)
-	return err
 }
 
 // orderMachines lists the machines so that consecutive ones are near each other: by the locations

@@ -56,7 +56,7 @@ func (o *LocalOverlap) Restrict(strip *LocalStrip, field *Field, value cell.Valu
 func (o *LocalOverlap) GetRestriction(stripIndex int, field *Field) sheaf.Restriction {
 	strip, own := o.Strips[stripIndex], o.ToOverlap[stripIndex].Get(field)
 	fromRoot := strip.Members[strip.MemberIndex].ToRoot.Get(field).Invert(field.Modulus)
-	neighbour := strip.Members[strip.MemberIndexes[NewTileID(o.Neighbour)]].ToRoot.Get(field).Then(fromRoot, field.Modulus).Then(own, field.Modulus)
+	neighbour := strip.Members[strip.MemberIndexes[o.NeighbourID]].ToRoot.Get(field).Then(fromRoot, field.Modulus).Then(own, field.Modulus)
 	if o.IsCoordinator {
 		return sheaf.Restriction{own, neighbour}
 	}

@@ -134,20 +134,9 @@ func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 			panic(fmt.Sprintf("strip %q passed validation, but %v", graph.Name, err))
 		}
 		for index, toRoot := range toRoots {
-			t.setFieldMap(&strip.Members[index].ToRoot, field, toRoot)
+			strip.Members[index].ToRoot = strip.Members[index].ToRoot.Add(field, toRoot)
 		}
 	}
-	strip.Definition = hashStrip(strip, t.Fields)
+	strip.Definition = hashStrip(strip)
 	return strip
-}
-
-// setFieldMap stores restriction in maps, which stays nil while it holds only identities.
-func (t *Topology) setFieldMap(maps *FieldMaps, field *Field, restriction sheaf.Map) {
-	if restriction == (sheaf.Map{}) {
-		return
-	}
-	if *maps == nil {
-		*maps = make(FieldMaps, len(t.Fields))
-	}
-	(*maps)[field.Index] = restriction
 }

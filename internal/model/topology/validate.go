@@ -84,8 +84,8 @@ func (v *validator) checkAddress(subject entry, property, address string, owners
 func (v *validator) checkBackups(nodeIndex, expectedCount int) {
 	node := &v.File.Nodes[nodeIndex]
 	subject := entry{"node", nodeIndex, node.Name}
-	if len(node.Backups) != expectedCount {
-		v.problems.add(subject, ".backups", "backup count is %d, expected %d ('sheaf topology place' fills them in)",
+	if len(node.Backups) > expectedCount {
+		v.problems.add(subject, ".backups", "backup count is %d, expected at most %d",
 			len(node.Backups), expectedCount)
 	}
 	holders := map[string]string{node.Machine: node.Name}

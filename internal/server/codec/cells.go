@@ -38,7 +38,7 @@ func sortCells(cells []node.Cell) []*node.Cell {
 		if a.Strip == b.Strip && a.Field == b.Field {
 			return strings.Compare(a.Name, b.Name)
 		}
-		return cmp.Or(a.Strip.Index-b.Strip.Index, a.Field.Index-b.Field.Index)
+		return cmp.Or(a.Strip.Index-b.Strip.Index, strings.Compare(a.Field.Name, b.Field.Name))
 	})
 	return sorted
 }

@@ -131,9 +131,9 @@ func (s *strip) computeDistances(source *tile) map[*tile]int {
 
 // listRestrictions returns the side's map of each field, as the file declares it for one strip.
 func (s side) listRestrictions(stripIndex int, fields []*topology.Field) topology.FieldMaps {
-	maps := make([]sheaf.Map, len(fields))
-	for index, field := range fields {
-		maps[index] = s.overlap.specs[stripIndex].GetRestriction(field)[s.index]
+	var maps topology.FieldMaps
+	for _, field := range fields {
+		maps = maps.Add(field, s.overlap.specs[stripIndex].GetRestriction(field)[s.index])
 	}
 	return maps
 }

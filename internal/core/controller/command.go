@@ -1,0 +1,208 @@
+package controller
+
+// Command is an operator's order. At most one kind is set, and the zero value only asks for the progress. A
+// command is idempotent, and must be repeated until it is complete.
+type Command struct {
+	Change *clusterstate.Change
+	// MoveTile counts if ToNode is set.
+	MoveTile       cell.TileID
+	ToNode         topology.NodeID
+	Drain, Undrain string
+}
+
+// Progress describes a command and the controller.
+type Progress struct {
+	Revision, Generation uint64
+	IsComplete           bool
+	// Detail says what an incomplete command waits for.
+	Detail          string
+	Activities      []Activity
+	DrainedMachines []string
+	// MoveCount is the number of moves and replacements that this controller has begun.
+	MoveCount uint64
+}
+
+// The classes of error of a command.
+var (
+	ErrUnknownName = errors.New("not in the topology")
+	ErrImpossible  = errors.New("the command cannot be carried out")
+	// ErrUnconfirmed means that this node may no longer be the controller. The command may have taken effect.
+	ErrUnconfirmed = errors.New("the controller cannot reach another replica of the cluster state")
+)
+
+type finishFunc func(error)
+
+func (f finishFunc) Finish(err error) { f(err) }
+
+// Execute takes the command's next step, and calls done once that has committed and the controller is confirmed.
+func (c *Controller) Execute(command Command, done func(Progress, error)) {
+	if c.canPropose() {
+		if next, _, err := c.examine(command); next != nil && err == nil {
+			c.propose(next)
+			c.planTimer.SetNoLaterThan(c.Clock.Now + planDelay)
+		}
+	}
+	c.owner.AfterCommit(finishFunc(func(err error) {
+		if err != nil {
+			done(Progress{}, ErrUnconfirmed)
+			return
+		}
+		c.owner.Confirm(func(isConfirmed bool) {
+			if isConfirmed {
+				done(c.describe(command))
+			} else {
+				done(Progress{}, ErrUnconfirmed)
+			}
+		})
+	}))
+}
+
+func (c *Controller) describe(command Command) (Progress, error) {
+	state := c.state
+	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: c.activities, DrainedMachines: state.Drained, MoveCount: c.moveCount}
+	next, detail, err := c.examine(command)
+	if progress.Detail = detail; next != nil {
+		progress.Detail = "waiting for the next revision of the cluster state"
+	}
+	progress.IsComplete = progress.Detail == "" && err == nil
+	return progress, err
+}
+
+// examine returns the revision that the command needs next, or else what it waits for, or nothing if it is complete.
+func (c *Controller) examine(command Command) (next *clusterstate.State, detail string, err error) {
+	local := c.Host.Topology()
+	switch {
+	case command == Command{} || command.Change != nil && command.Change.Document.HasContentOf(c.state.Document):
+		return nil, "", nil
+	case local.Revision != c.state.Revision:
+		return nil, "waiting for the controller's node to install the cluster state", nil
+	case command.Change != nil:
+		return c.examineChange(command.Change)
+	case command.ToNode != 0:
+		return c.examineMove(local.RoutesByID[command.MoveTile], local.NodesByID[command.ToNode])
+	}
+	machine := command.Drain + command.Undrain
+	index, isDrained := slices.BinarySearch(c.state.Drained, machine)
+	switch {
+	case !slices.ContainsFunc(local.Nodes, func(node *topology.Peer) bool { return node.Machine == machine }):
+		return nil, "", fmt.Errorf("machine %q is %w", machine, ErrUnknownName)
+	case command.Drain != "" && isDrained:
+		return nil, c.describeDrain(machine), nil
+	case command.Drain != "":
+		next = c.state.BeginRevision()
+		next.Drained = slices.Insert(slices.Clone(next.Drained), index, machine)
+	case isDrained:
+		next = c.state.BeginRevision()
+		next.Drained = slices.Delete(slices.Clone(next.Drained), index, index+1)
+	}
+	return next, "", nil
+}
+
+// describeDrain returns "" once every tile with a replica on machine has its owner and two ready voters elsewhere.
+func (c *Controller) describeDrain(machine string) string {
+	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
+	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
+	for _, placement := range c.state.Placements {
+		report, readyCount := c.getCurrentReport(placement.Tile), 0
+		for index := 0; report != nil && index < len(report.Voters); index++ {
+			if voter := report.Voters[index]; voter.IsReady && !isThere(voter.Node) {
+				readyCount++
+			}
+		}
+		switch {
+		case report != nil && isThere(report.owner):
+			ownedCount++
+		case readyCount < 2 && (slices.ContainsFunc(placement.Replicas, isThere) || placement.Added != 0):
+			neededCount++
+		}
+	}
+	if ownedCount+neededCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready replicas without it", machine, ownedCount, neededCount)
+}
+
+func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (next *clusterstate.State, detail string, err error) {
+	if route == nil || node == nil {
+		return nil, "", fmt.Errorf("the tile or the node is %w", ErrUnknownName)
+	}
+	p, placement, report := c.newPlan(), c.state.Find(route.ID), c.getCurrentReport(route.ID)
+	switch target := p.nodesByID[node.ID]; {
+	case report != nil && report.owner == node.ID && placement.Replicas[0] == node.ID && cmp.Or(placement.Goal, node.ID) == node.ID:
+		return nil, "", nil
+	case route.PinnedNode != 0 && route.PinnedNode != node.ID:
+		return nil, "", fmt.Errorf("%w: tile %q is pinned to node %q; change that with 'sheaf topology apply'", ErrImpossible, route.Tile, p.nodesByID[route.PinnedNode].Name)
+	case target.isAlive && !target.isEligible:
+		return nil, "", fmt.Errorf("%w: node %q is drained or is being removed", ErrImpossible, node.Name)
+	case !target.isAlive:
+		return nil, fmt.Sprintf("waiting for node %q to report to the controller", node.Name), nil
+	case placement.Goal == node.ID:
+		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
+	}
+	p.edit(route.ID).Goal = node.ID
+	c.balancer.movedAt[route.ID] = c.Clock.Now
+	return p.next, "", nil
+}
+
+// examineChange first empties the nodes that the change removes.
+func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterstate.State, detail string, err error) {
+	if change.BaseRevision != c.state.Document.Revision {
+		return nil, "", fmt.Errorf("%w: generation %d has been applied since this one was checked", ErrImpossible, c.state.Document.Generation)
+	}
+	p := c.newPlan()
+	var retiring []topology.NodeID
+	machines := map[string]bool{}
+	for _, node := range p.nodeList {
+		if machines[node.Machine] = machines[node.Machine] || change.Nodes[node.ID]; !change.Nodes[node.ID] {
+			retiring = append(retiring, node.ID)
+		}
+	}
+	next = c.state.BeginRevision()
+	switch count := c.countRetiringReplicas(change, retiring); {
+	case count > 0 && slices.Equal(retiring, c.state.Retiring):
+		return nil, fmt.Sprintf("%d tiles still have a replica on a node that is being removed", count), nil
+	case count > 0:
+		next.Retiring = retiring
+		return next, "", nil
+	}
+	next.ApplyChange(change)
+	next.Drained = slices.DeleteFunc(slices.Clone(next.Drained), func(machine string) bool { return !machines[machine] })
+	for index := range next.Placements {
+		if placement := &next.Placements[index]; placement.CreatedRevision == next.Revision {
+			p.avoidSilentNodes(placement, change)
+		}
+	}
+	return next, "", nil
+}
+
+func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring []topology.NodeID) (count int) {
+	isRetiring := func(node topology.NodeID) bool { return slices.Contains(retiring, node) }
+	for index := 0; len(retiring) > 0 && index < len(change.Placements); index++ {
+		placement := c.state.Find(change.Placements[index].Tile)
+		if placement == nil {
+			continue
+		}
+		// Without a report, a placement that changed may still have the node as a voter.
+		report := c.getCurrentReport(placement.Tile)
+		if slices.ContainsFunc(placement.Replicas, isRetiring) || report == nil && placement.Revision != 0 ||
+			report != nil && slices.ContainsFunc(report.Voters, func(voter wire.VoterReport) bool { return isRetiring(voter.Node) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// avoidSilentNodes changes the first placement of a new tile, whose log can be created only with all its replicas.
+func (p *plan) avoidSilentNodes(placement *clusterstate.Placement, change *clusterstate.Change) {
+	for index, id := range placement.Replicas {
+		if node := p.nodesByID[id]; node == nil || node.isAlive || p.getNodeRecord(id).accusedAt == 0 {
+			continue
+		}
+		known := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return p.nodesByID[id] == nil })
+		target := p.chooseReplica(known, placement.Replicas[0])
+		if target != nil && change.Nodes[target.ID] && len(known) == len(placement.Replicas) {
+			placement.Replicas = slices.Clone(placement.Replicas)
+			placement.Replicas[index] = target.ID
+		}
+	}
+}

@@ -1,0 +1,192 @@
+// Package controller decides where tiles run. It runs at the owner of the cluster state, which is replicated
+// like a tile, and acts only by committing revisions of that state. Each tile's owner then follows its placement
+// with the ordinary changes of voters and handovers, so no write, read, failover or restart waits for the controller.
+//
+// To replace the silent replica X of a tile that A owns:
+//
+//	A -> controller   Report(X is silent)             repeated only when something changes
+//	controller        commits placement [A B D]       after the repair delay; Added is D
+//	all nodes         pull the revision               A copies the log to D, and makes it a voter
+//	A -> controller   Report(A, B and D are ready)
+//	controller        commits Added = 0               which frees the slot for another copy
+//
+// Invariants:
+//
+//  1. A placement changes only on a report of its present revision, and keeps two of the voters that this names.
+//     An empty replica's placement therefore always leads a candidate to the latest log.
+//  2. The replicas of a tile are on different machines.
+//  3. At most one revision is uncommitted.
+package controller
+
+const (
+	// planDelay gathers the reports that lead to one revision, since each costs every node a delta.
+	planDelay = 250 * time.Millisecond
+	// idlePlanInterval is how often delays are checked and load is compared when no report has changed.
+	idlePlanInterval = time.Second
+	// snapshotGrowthFactor is the length of the log, in whole states, at which the next revision is written whole.
+	snapshotGrowthFactor = 3
+)
+
+// Host is the node as the controller sees it.
+type Host interface {
+	Topology() *topology.Local
+	// OfferState passes a committed state.
+	OfferState(*clusterstate.State)
+}
+
+// Options holds what a Controller works with; node.Config documents the settings.
+type Options struct {
+	Host             Host
+	Link             *link.Link
+	Clock            *timer.Clock
+	Logger           *slog.Logger
+	RepairDelay      time.Duration
+	DisableBalancing bool
+}
+
+// Controller is one tenure of the cluster state.
+type Controller struct {
+	Options
+	owner *replication.Owner
+	// state is the committed one, and proposed the revision that waits for its commit, or nil.
+	state, proposed *clusterstate.State
+	// snapshotStart is the offset of proposed if that is written whole, and stateBytes the size of the last whole state.
+	snapshotStart, stateBytes uint64
+	isSnapshot                bool
+
+	startedAt time.Duration
+	nodes     map[topology.NodeID]*nodeRecord
+	tiles     map[cell.TileID]*tileRecord
+	balancer  balancer
+	// activities is from the latest plan.
+	activities []Activity
+	moveCount  uint64
+	planTimer  timer.Timer
+}
+
+// nodeRecord is the latest report of a node.
+type nodeRecord struct {
+	wire.Report
+	nonce      uint64
+	receivedAt time.Duration
+	// accusedAt is when an owner last found the node silent.
+	accusedAt time.Duration
+}
+
+// tileRecord is the latest report of a tile's latest owner.
+type tileRecord struct {
+	wire.TileReport
+	owner topology.NodeID
+	// stamp is that of the owner's report, which no longer lists the tile if it differs.
+	stamp       uint64
+	silentSince time.Duration
+}
+
+// New returns a controller that waits for its log.
+func New(options Options) *Controller {
+	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
+	c.balancer = balancer{changedAt: map[string]time.Duration{}, movedAt: map[cell.TileID]time.Duration{}}
+	c.Clock.Init(&c.planTimer, c.plan)
+	return c
+}
+
+// Load implements part of replication.StateMachine. The log begins with a whole state.
+func (c *Controller) Load(records []byte, _ int) (rest []byte, err error) {
+	delta, rest, err := codec.SplitFrame(records)
+	if err == nil {
+		c.state, err = c.state.ApplyDelta(delta)
+	}
+	c.stateBytes = max(c.stateBytes, uint64(len(delta)))
+	return rest, err
+}
+
+// Activate begins to plan. Its first revision names the controller, which makes every node report.
+func (c *Controller) Activate(owner *replication.Owner) {
+	c.owner, c.startedAt = owner, c.Clock.Now
+	c.Host.OfferState(c.state)
+	c.planTimer.SetAfter(0)
+}
+
+// Deactivate ends the tenure.
+func (c *Controller) Deactivate() { c.planTimer.Stop() }
+
+// HandleReport records a report, and answers once the controller is confirmed.
+func (c *Controller) HandleReport(message link.Message) error {
+	var report wire.Report
+	if err := report.Decode(message.Body); err != nil {
+		return err
+	}
+	peer, now, record := message.Peer, c.Clock.Now, c.getNodeRecord(message.Peer.ID)
+	if record.nonce == message.Nonce && report.Stamp <= record.Stamp {
+		return nil
+	}
+	record.Report, record.nonce, record.receivedAt = report, message.Nonce, now
+	for _, tile := range report.Tiles {
+		if known := c.tiles[tile.Tile]; known == nil || tile.Tenure >= known.Tenure {
+			c.tiles[tile.Tile] = &tileRecord{tile, peer.ID, report.Stamp, now - tile.SilentFor}
+		}
+	}
+	record.Tiles = nil
+	c.planTimer.SetNoLaterThan(now + planDelay)
+	c.owner.Confirm(func(isConfirmed bool) {
+		if isConfirmed && c.Link.Revision == c.state.Revision {
+			c.Link.Send(peer, wire.ClassCommit, (&wire.Report{Stamp: report.Stamp}).Append(nil, wire.TypeReportAck))
+		}
+	})
+	return nil
+}
+
+func (c *Controller) getNodeRecord(node topology.NodeID) *nodeRecord {
+	if c.nodes[node] == nil {
+		c.nodes[node] = new(nodeRecord)
+	}
+	return c.nodes[node]
+}
+
+// canPropose also requires that the node has installed the committed state, whose topology planning uses.
+func (c *Controller) canPropose() bool {
+	return c.proposed == nil && c.owner.CheckWritable() == nil && c.Host.Topology().Revision == c.state.Revision
+}
+
+func (c *Controller) propose(next *clusterstate.State) {
+	next.Controller, next.ControllerTenure = c.Host.Topology().Self.ID, c.owner.Tenure()
+	from := c.state.Revision
+	c.proposed, c.snapshotStart = next, c.owner.CommitEnd()
+	if c.isSnapshot = c.snapshotStart-c.owner.GetRetention().Start > snapshotGrowthFactor*c.stateBytes; c.isSnapshot {
+		from = 0
+	}
+	c.owner.Append(next.AppendDelta(nil, from), c)
+}
+
+// Finish implements replication.Pending.
+func (c *Controller) Finish(err error) {
+	next := c.proposed
+	if c.proposed = nil; err != nil {
+		return
+	}
+	if c.isSnapshot {
+		c.stateBytes = c.owner.CommitEnd() - c.snapshotStart
+		c.owner.CompleteSnapshot(c.snapshotStart)
+	}
+	c.state = next
+	c.Host.OfferState(next)
+}
+
+func (c *Controller) plan() {
+	c.planTimer.SetAfter(idlePlanInterval)
+	if !c.canPropose() {
+		c.planTimer.SetAfter(planDelay)
+		return
+	}
+	p := c.newPlan()
+	p.advanceTiles()
+	if !c.DisableBalancing {
+		c.balancer.balance(p)
+	}
+	if c.activities = p.listActivities(); p.next == nil && c.state.ControllerTenure != c.owner.Tenure() {
+		p.next = c.state.BeginRevision()
+	}
+	if p.next != nil {
+		c.propose(p.next)
+	}
+}

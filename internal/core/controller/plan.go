@@ -1,0 +1,233 @@
+package controller
+
+const (
+	// maxReportAge is the silence after which the controller no longer counts on a node or on its reports.
+	maxReportAge = reportInterval*2 + maxReportRetryInterval
+	// newReplicaTimeout replaces the repair delay for a replica that has not been built yet.
+	newReplicaTimeout = 3 * time.Second
+	// maxNodeCopyCount and maxCopyCount bound the replicas being built on one node and in all. A packed node
+	// gets some hundred when a machine is lost, and each takes about a second.
+	maxNodeCopyCount = 96
+	maxCopyCount     = 1024
+	// More silent machines than massFailureCount and massFailureFraction of all are a partition or a power cut,
+	// which is likely to end. The controller then builds at most maxMassFailureCopyCount replicas at once.
+	massFailureCount        = 2
+	massFailureFraction     = 0.05
+	maxMassFailureCopyCount = 16
+)
+
+// machineModel and nodeModel hold what one plan knows and predicts. Loads are in cores of that machine.
+type machineModel struct {
+	name  string
+	nodes []*nodeModel
+	// speed is 1 if it is unknown.
+	load, coreCount, speed   float64
+	ownedCount, replicaCount int
+	// isSilent reports that one of its nodes is. isChanging reports that a tile is moving to or from it.
+	isSilent, isChanging bool
+}
+
+func (m *machineModel) getUtilization() float64 { return m.load / m.coreCount }
+
+type nodeModel struct {
+	*topology.Peer
+	machine *machineModel
+	load    float64
+	// owned lists the tiles that it owns and is preferred for.
+	owned                   []tileModel
+	replicaCount, copyCount int
+	// isAlive reports that it has reported since anyone found it silent. isEligible adds that it may get replicas.
+	isAlive, isEligible, isRetiring bool
+}
+
+// tileModel is a tile whose owner has reported on its present placement.
+type tileModel struct {
+	*clusterstate.Placement
+	report *tileRecord
+}
+
+// isSettled reports that the voters are exactly the placed replicas, and that all are ready.
+func (t tileModel) isSettled() bool {
+	return len(t.report.Voters) == len(t.Replicas) && !slices.ContainsFunc(t.Replicas, func(node topology.NodeID) bool { return !t.isReady(node) })
+}
+
+func (t tileModel) isReady(node topology.NodeID) bool {
+	return slices.Contains(t.report.Voters, wire.VoterReport{Node: node, IsReady: true})
+}
+
+// plan is one pass over the cluster, which yields at most one revision.
+type plan struct {
+	*Controller
+	local *topology.Local
+	// next is nil until something changes.
+	next      *clusterstate.State
+	machines  []*machineModel
+	nodeList  []*nodeModel
+	nodesByID map[topology.NodeID]*nodeModel
+	reported  []tileModel
+	// partners holds, for each node, the nodes with which it shares a tile. It is built on first use.
+	partners map[topology.NodeID]map[topology.NodeID]bool
+
+	copyCount, silentMachineCount int
+	activityLog
+}
+
+func (c *Controller) newPlan() *plan {
+	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
+	for index := range c.state.Placements {
+		placement := &c.state.Placements[index]
+		if report := c.getCurrentReport(placement.Tile); report == nil {
+			p.unreportedCount++
+		} else if report.Revision == placement.Revision {
+			if p.reported = append(p.reported, tileModel{placement, report}); report.Silent != 0 {
+				// The report repeats only on a change, so the accusation lasts until the node's own next report.
+				c.getNodeRecord(report.Silent).accusedAt = max(c.getNodeRecord(report.Silent).accusedAt, c.Clock.Now)
+			}
+		}
+	}
+	p.addNodes()
+	for index := range c.state.Placements {
+		p.addPlacement(&c.state.Placements[index])
+	}
+	for _, tile := range p.reported {
+		if owner := p.nodesByID[tile.report.owner]; owner != nil && owner.ID == tile.Replicas[0] && tile.Tile != topology.StateTile {
+			owner.owned = append(owner.owned, tile)
+		}
+	}
+	return p
+}
+
+// getCurrentReport returns nil unless the tile's latest owner still runs and still lists it.
+func (c *Controller) getCurrentReport(tile cell.TileID) *tileRecord {
+	report := c.tiles[tile]
+	if report == nil || c.nodes[report.owner].Stamp != report.stamp || c.Clock.Now-c.nodes[report.owner].receivedAt > maxReportAge {
+		return nil
+	}
+	return report
+}
+
+func (p *plan) addNodes() {
+	machinesByName := map[string]*machineModel{}
+	for _, peer := range p.local.Nodes {
+		machine, record := machinesByName[peer.Machine], p.getNodeRecord(peer.ID)
+		if machine == nil {
+			machine = &machineModel{name: peer.Machine, coreCount: 1, speed: 1}
+			p.machines, machinesByName[peer.Machine] = append(p.machines, machine), machine
+		}
+		node := &nodeModel{Peer: peer, machine: machine, load: float64(record.Load) / 1e6, isRetiring: slices.Contains(p.state.Retiring, peer.ID)}
+		node.isAlive = record.receivedAt > record.accusedAt && p.Clock.Now-record.receivedAt <= maxReportAge
+		node.isEligible = node.isAlive && !node.isRetiring && !p.local.IsDrained(peer)
+		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
+		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
+		if !node.isAlive && !machine.isSilent {
+			machine.isSilent = true
+			p.silentMachineCount++
+		}
+	}
+}
+
+func (p *plan) addPlacement(placement *clusterstate.Placement) {
+	for _, id := range placement.Replicas {
+		p.nodesByID[id].replicaCount++
+		p.nodesByID[id].machine.replicaCount++
+	}
+	if placement.Tile != topology.StateTile {
+		p.nodesByID[cmp.Or(placement.Goal, placement.Replicas[0])].machine.ownedCount++
+	}
+	if added := p.nodesByID[placement.Added]; added != nil {
+		added.copyCount++
+		p.copyCount++
+	}
+}
+
+func (p *plan) isMassFailure() bool {
+	return p.silentMachineCount > massFailureCount && float64(p.silentMachineCount) > massFailureFraction*float64(len(p.machines))
+}
+
+func (p *plan) canCopyTo(node *nodeModel) bool {
+	return node.copyCount < maxNodeCopyCount && p.copyCount < maxCopyCount && (p.copyCount < maxMassFailureCopyCount || !p.isMassFailure())
+}
+
+// edit returns the tile's placement in the next revision.
+func (p *plan) edit(tile cell.TileID) *clusterstate.Placement {
+	if p.next == nil {
+		p.next = p.state.BeginRevision()
+	}
+	placement := p.next.Find(tile)
+	placement.Revision, placement.Replicas = p.next.Revision, slices.Clone(placement.Replicas)
+	return placement
+}
+
+func (p *plan) isEdited(tile cell.TileID) bool {
+	return p.next != nil && p.next.Find(tile).Revision == p.next.Revision
+}
+
+// prefer makes one of the tile's replicas its preferred owner.
+func (p *plan) prefer(tile cell.TileID, node topology.NodeID) {
+	replicas := p.edit(tile).Replicas
+	index := slices.Index(replicas, node)
+	replicas[0], replicas[index] = node, replicas[0]
+}
+
+// replace swaps a replica, either of which may be absent, and reports whether invariant 1 and the limits permit that.
+func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel) bool {
+	keptCount := 0
+	for _, voter := range tile.report.Voters {
+		if voter.IsReady && voter.Node != removed && slices.Contains(tile.Replicas, voter.Node) {
+			keptCount++
+		}
+	}
+	if keptCount < 2 || added != nil && !p.canCopyTo(added) {
+		return false
+	}
+	placement := p.edit(tile.Tile)
+	placement.Replicas, placement.Added = slices.DeleteFunc(placement.Replicas, func(node topology.NodeID) bool { return node == removed }), 0
+	if added != nil {
+		placement.Replicas, placement.Added = append(placement.Replicas, added.ID), added.ID
+		added.copyCount, added.replicaCount, added.machine.replicaCount = added.copyCount+1, added.replicaCount+1, added.machine.replicaCount+1
+		p.copyCount++
+	}
+	if removed == tile.Replicas[0] && slices.Contains(placement.Replicas, tile.report.owner) {
+		p.prefer(tile.Tile, tile.report.owner)
+	}
+	p.moveCount++
+	return true
+}
+
+// chooseReplica returns the best node for a further replica on none of the machines of excluded, or nil. It
+// prefers few replicas, a low load, and a node that already shares tiles with near, which is usually close to it.
+func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) (best *nodeModel) {
+	if p.partners == nil {
+		p.findPartners()
+	}
+	meanCount := float64((topology.BackupCount+1)*len(p.state.Placements)) / float64(len(p.nodeList))
+	var bestCost float64
+	for _, node := range p.nodeList {
+		if !node.isEligible || slices.ContainsFunc(excluded, func(id topology.NodeID) bool { return p.nodesByID[id].machine == node.machine }) {
+			continue
+		}
+		machineCount := float64(node.machine.replicaCount) / float64(len(node.machine.nodes))
+		cost := (float64(node.replicaCount)+machineCount)/(2*meanCount) + 2*node.machine.getUtilization()
+		if p.partners[near][node.ID] {
+			cost -= 0.5
+		}
+		if best == nil || cost < bestCost {
+			best, bestCost = node, cost
+		}
+	}
+	return best
+}
+
+func (p *plan) findPartners() {
+	p.partners = map[topology.NodeID]map[topology.NodeID]bool{}
+	for _, placement := range p.state.Placements {
+		for _, node := range placement.Replicas {
+			if p.partners[node] == nil {
+				p.partners[node] = map[topology.NodeID]bool{}
+			}
+			for _, other := range placement.Replicas {
+				p.partners[node][other] = true
+			}
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package controller
+
+const (
+	// reportInterval is the longest time between two reports, and so shows the controller that a spare node runs.
+	reportInterval = 10 * time.Second
+	// A node looks for a reason to report each checkInterval, and each busyCheckInterval while a tile is changing.
+	checkInterval     = time.Second
+	busyCheckInterval = 200 * time.Millisecond
+	// maxReportRetryInterval bounds the backoff while the controller does not answer.
+	maxReportRetryInterval = 4 * time.Second
+	// A load is reported when it has changed by loadChangeFraction and by minLoadChange millionths of a core.
+	loadChangeFraction = 0.1
+	minLoadChange      = 10_000
+	// smoothingWeight is the share of one usage sample in the moving averages.
+	smoothingWeight = 0.3
+)
+
+// Usage is a sample of what a node's process has used.
+type Usage struct {
+	CPUTime time.Duration
+	// CoreCount is that of the machine. Speed is that of one core, in a unit that all nodes share, or 0.
+	CoreCount int
+	Speed     float64
+}
+
+// Source is the node as its reporter sees it.
+type Source interface {
+	// ListOwnedTiles describes each tile that the node serves. Its Load is a count of the tile's requests and messages.
+	ListOwnedTiles() []wire.TileReport
+	// CountBackupMessages returns a like count for the node's other replicas.
+	CountBackupMessages() uint64
+}
+
+// Reporter tells the controller when the node's tiles or its load have changed, so that the controller's work
+// follows the changes and not the heartbeats.
+type Reporter struct {
+	// HasCurrentState reports that a confirmed controller has answered this process, and that the node has
+	// installed the revision which it showed then.
+	HasCurrentState bool
+
+	link      *link.Link
+	clock     *timer.Clock
+	directory *directory.Directory
+	source    Source
+	random    *rand.Rand
+
+	usage       Usage
+	sampledAt   time.Duration
+	load        average
+	backupUsage activity
+	tileUsage   map[cell.TileID]*activity
+
+	// sent is the latest report, to the controller with sentTenure. firstStamp is that of the process's first.
+	sent                   wire.Report
+	sentTenure, firstStamp uint64
+	isAcknowledged         bool
+	missCount              int
+	sentAt, busyUntil time.Duration
+	timer                  timer.Timer
+}
+
+// average is an exponential moving average that begins at its first sample.
+type average struct {
+	value     float64
+	hasSample bool
+}
+
+func (a *average) add(sample float64) {
+	if a.value += smoothingWeight * (sample - a.value); !a.hasSample {
+		a.value, a.hasSample = sample, true
+	}
+}
+
+// activity turns a count into a rate.
+type activity struct {
+	average
+	tenure, count uint64
+}
+
+func (a *activity) addCount(count uint64, elapsed time.Duration) {
+	a.add(float64(count-a.count) / elapsed.Seconds())
+	a.count = count
+}
+
+// NewReporter returns a reporter that waits for CheckSoon.
+func NewReporter(l *link.Link, clock *timer.Clock, owners *directory.Directory, source Source, random *rand.Rand) *Reporter {
+	// Stamps begin at random, so that an answer to an earlier process does not pass for one to this.
+	r := &Reporter{link: l, clock: clock, directory: owners, source: source, random: random, firstStamp: random.Uint64N(1<<48) + 1}
+	r.sent.Stamp = r.firstStamp - 1
+	clock.Init(&r.timer, r.check)
+	return r
+}
+
+// CheckSoon reacts to a change. The random delay spreads the reports of many nodes.
+func (r *Reporter) CheckSoon() {
+	r.busyUntil = r.clock.Now + checkInterval
+	r.timer.SetNoLaterThan(r.clock.Now + time.Duration(r.random.Int64N(int64(busyCheckInterval))))
+}
+
+// SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages.
+func (r *Reporter) SetUsage(usage Usage) {
+	elapsed, previous := r.clock.Now-r.sampledAt, r.usage
+	if elapsed <= 0 {
+		return
+	}
+	r.usage, r.sampledAt = usage, r.clock.Now
+	tiles := map[cell.TileID]*activity{}
+	for _, tile := range r.source.ListOwnedTiles() {
+		if tiles[tile.Tile] = r.tileUsage[tile.Tile]; tiles[tile.Tile] == nil || tiles[tile.Tile].tenure != tile.Tenure {
+			tiles[tile.Tile] = &activity{tenure: tile.Tenure, count: tile.Load}
+		} else {
+			tiles[tile.Tile].addCount(tile.Load, elapsed)
+		}
+	}
+	r.tileUsage = tiles
+	r.backupUsage.addCount(r.source.CountBackupMessages(), elapsed)
+	// The first sample holds the cost of starting.
+	if previous.CoreCount != 0 {
+		r.load.add(1e6 * (usage.CPUTime - previous.CPUTime).Seconds() / elapsed.Seconds())
+	}
+}
+
+func (r *Reporter) makeReport() wire.Report {
+	report := wire.Report{Load: uint64(r.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed), Tiles: r.source.ListOwnedTiles()}
+	rates, total := make([]float64, len(report.Tiles)), r.backupUsage.value+1
+	for index, tile := range report.Tiles {
+		if usage := r.tileUsage[tile.Tile]; usage != nil {
+			rates[index], total = usage.value, total+usage.value
+		}
+	}
+	for index := range report.Tiles {
+		report.Tiles[index].Load = uint64(r.load.value * rates[index] / total)
+	}
+	return report
+}
+
+func hasLoadChanged(previous, current uint64) bool {
+	return math.Abs(float64(current)-float64(previous)) > max(loadChangeFraction*float64(previous), minLoadChange)
+}
+
+func hasChanged(previous, current *wire.Report) bool {
+	return hasLoadChanged(previous.Load, current.Load) || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
+		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
+	})
+}
+
+func (r *Reporter) check() {
+	now, controller, report := r.clock.Now, r.directory.Get(topology.StateTile), r.makeReport()
+	interval := checkInterval
+	if isChanging := func(tile wire.TileReport) bool {
+		return tile.Silent == 0 && slices.ContainsFunc(tile.Voters, func(voter wire.VoterReport) bool { return !voter.IsReady })
+	}; now < r.busyUntil || slices.ContainsFunc(report.Tiles, isChanging) {
+		interval = busyCheckInterval
+	}
+	r.timer.SetAfter(interval)
+	if controller.Epoch != r.sentTenure {
+		r.missCount, r.isAcknowledged = 0, false
+	}
+	switch age := now - r.sentAt; {
+	case r.isAcknowledged && age < reportInterval && !hasChanged(&r.sent, &report):
+		return
+	case !r.isAcknowledged && r.missCount > 0 && age < min(busyCheckInterval<<min(r.missCount-1, 8), maxReportRetryInterval):
+		return
+	case r.missCount > 0:
+		r.directory.Locate(controller, checkInterval)
+	}
+	report.Stamp = r.sent.Stamp + 1
+	r.sent, r.sentAt, r.sentTenure, r.isAcknowledged = report, now, controller.Epoch, false
+	r.missCount++
+	r.link.Send(r.link.GetPeer(controller.Node.ID), wire.ClassCommit, report.Append(nil, wire.TypeReport))
+}
+
+// HandleAck ends the repeats of a report. An answer from a later revision than the installed one does not count.
+func (r *Reporter) HandleAck(message link.Message) error {
+	var ack wire.Report
+	if err := ack.Decode(message.Body); err != nil || message.Revision > r.link.Revision {
+		return err
+	}
+	r.HasCurrentState = r.HasCurrentState || r.firstStamp <= ack.Stamp && ack.Stamp <= r.sent.Stamp
+	if ack.Stamp == r.sent.Stamp {
+		r.isAcknowledged, r.missCount = true, 0
+	}
+	return nil
+}

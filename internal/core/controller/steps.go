@@ -1,0 +1,196 @@
+package controller
+
+// advanceTiles takes each tile's next step. Repairs come first, so that they get the slots for copies.
+func (p *plan) advanceTiles() {
+	for _, tile := range p.reported {
+		p.repair(tile)
+	}
+	for _, tile := range p.reported {
+		switch {
+		case p.isEdited(tile.Tile):
+		case tile.IsNew:
+			p.edit(tile.Tile).IsNew = false
+		case tile.Added != 0 && !tile.isReady(tile.Added):
+			p.note(kindCopy, "building replicas", 0)
+		case tile.Added != 0:
+			p.edit(tile.Tile).Added = 0
+		case !p.retire(tile):
+			p.approachGoal(tile)
+		}
+	}
+}
+
+// repair replaces a replica that has been silent for too long, or adds the third that a new machine permits.
+func (p *plan) repair(tile tileModel) {
+	silent := p.nodesByID[tile.report.Silent]
+	if silent == nil || !slices.Contains(tile.Replicas, silent.ID) {
+		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) {
+			if target := p.chooseReplica(tile.Replicas, tile.report.owner); target != nil {
+				p.replace(tile, 0, target)
+			}
+		}
+		return
+	}
+	delay := p.RepairDelay
+	if silent.ID == tile.Added || silent.isRetiring {
+		delay = min(delay, newReplicaTimeout)
+	}
+	if remaining := tile.report.silentSince + delay - p.Clock.Now; remaining > 0 {
+		p.note(kindWait, fmt.Sprintf("machine %q is silent; its replicas are rebuilt elsewhere after the repair delay", silent.Machine), remaining)
+		return
+	}
+	switch target := p.chooseReplica(tile.Replicas, tile.report.owner); {
+	case target == nil && silent.isRetiring:
+	case target == nil:
+		p.note(kindBlocked, fmt.Sprintf("machine %q is silent, and no other machine is free to take its replicas; add one", silent.Machine), 0)
+	case p.replace(tile, silent.ID, target):
+		p.Logger.Info("replacing a silent replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "silent", silent.Name, "replacement", target.Name)
+		fallthrough
+	default:
+		p.note(kindRepair, fmt.Sprintf("replacing the replicas of machine %q", silent.Machine), 0)
+	}
+}
+
+// retire moves one replica off a node that the next topology removes, and reports whether the tile has one.
+func (p *plan) retire(tile tileModel) bool {
+	index := slices.IndexFunc(tile.Replicas, func(node topology.NodeID) bool { return p.nodesByID[node].isRetiring })
+	if index < 0 {
+		return false
+	}
+	// The owner's replica goes last, unless it is the only one.
+	for other, node := range tile.Replicas {
+		if p.nodesByID[node].isRetiring && (node == tile.report.Silent || tile.Replicas[index] == tile.report.owner) {
+			index = other
+		}
+	}
+	node, others := p.nodesByID[tile.Replicas[index]], slices.Delete(slices.Clone(tile.Replicas), index, index+1)
+	remainingMachineCount := 0
+	for _, machine := range p.machines {
+		if slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return !node.isRetiring }) {
+			remainingMachineCount++
+		}
+	}
+	switch target := p.chooseReplica(others, tile.report.owner); {
+	case node.ID == tile.report.owner:
+		p.preferAnother(tile)
+	case target != nil || len(others) >= remainingMachineCount:
+		p.replace(tile, node.ID, target)
+	default:
+		p.note(kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas", node.Name), 0)
+		return true
+	}
+	p.note(kindRetire, fmt.Sprintf("moving the replicas of node %q, which is being removed", node.Name), 0)
+	return true
+}
+
+// preferAnother makes the owner hand the tile over, so that its replica can be replaced.
+func (p *plan) preferAnother(tile tileModel) {
+	isSuitable := func(id topology.NodeID) bool { return id != tile.report.owner && p.nodesByID[id].isEligible && tile.isReady(id) }
+	if index := slices.IndexFunc(tile.Replicas, isSuitable); index > 0 {
+		p.prefer(tile.Tile, tile.Replicas[index])
+	}
+}
+
+// approachGoal moves a tile towards the node that it is pinned to, or that an operator or the balancer chose.
+func (p *plan) approachGoal(tile tileModel) {
+	goal, owner := p.nodesByID[cmp.Or(p.local.RoutesByID[tile.Tile].PinnedNode, tile.Goal)], p.nodesByID[tile.report.owner]
+	if goal == nil || owner == nil {
+		return
+	}
+	if !goal.isEligible || goal == owner && tile.Replicas[0] == goal.ID {
+		if tile.Goal != 0 {
+			p.edit(tile.Tile).Goal = 0
+		}
+		return
+	}
+	goal.machine.isChanging, owner.machine.isChanging = true, true
+	p.note(kindMove, "moving tiles to other nodes", 0)
+	if slices.Contains(tile.Replicas, goal.ID) {
+		if tile.Replicas[0] != goal.ID {
+			p.prefer(tile.Tile, goal.ID)
+		}
+		return
+	}
+	switch removed := p.chooseReplaced(tile, goal); {
+	case removed == owner.ID:
+		p.preferAnother(tile)
+	case p.replace(tile, removed, goal):
+		p.prefer(tile.Tile, goal.ID)
+	}
+}
+
+// chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the
+// backup with the most replicas. It returns 0 if the tile has room for another.
+func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
+	if index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].machine == goal.machine }); index >= 0 {
+		return tile.Replicas[index]
+	}
+	if len(tile.Replicas) <= topology.BackupCount {
+		return 0
+	}
+	return slices.MaxFunc(tile.Replicas, func(a, b topology.NodeID) int {
+		getCost := func(id topology.NodeID) int {
+			switch {
+			case id == tile.report.owner:
+				return -1
+			case !tile.isReady(id):
+				return math.MaxInt
+			}
+			return p.nodesByID[id].machine.replicaCount
+		}
+		return cmp.Compare(getCost(a), getCost(b))
+	})
+}
+
+// The kinds of Activity.
+const (
+	kindRepair  = "repair"
+	kindCopy    = "copy"
+	kindMove    = "move"
+	kindRetire  = "remove"
+	kindWait    = "wait"
+	kindBlocked = "blocked"
+)
+
+// Activity is something that the controller does or waits for.
+type Activity struct {
+	Kind, Detail string
+	TileCount    int
+}
+
+// activityLog counts the tiles of each activity of a plan.
+type activityLog struct {
+	noted []Activity
+	// remaining is parallel to noted, and holds the shortest time that each still waits.
+	remaining       []time.Duration
+	unreportedCount int
+}
+
+// maxActivityCount bounds the list when many machines are silent.
+const maxActivityCount = 20
+
+func (l *activityLog) note(kind, detail string, remaining time.Duration) {
+	index := slices.IndexFunc(l.noted, func(a Activity) bool { return a.Detail == detail })
+	switch {
+	case index >= 0:
+		l.noted[index].TileCount++
+		l.remaining[index] = min(l.remaining[index], remaining)
+	case len(l.noted) < maxActivityCount:
+		l.noted, l.remaining = append(l.noted, Activity{kind, detail, 1}), append(l.remaining, remaining)
+	}
+}
+
+func (p *plan) listActivities() []Activity {
+	for index, remaining := range p.remaining {
+		if remaining > 0 {
+			p.noted[index].Detail += fmt.Sprintf(", in %v", (remaining + time.Second).Truncate(time.Second))
+		}
+	}
+	if p.unreportedCount > 0 {
+		p.noted = append(p.noted, Activity{kindWait, "no owner has reported these tiles", p.unreportedCount})
+	}
+	if p.isMassFailure() {
+		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf("%d machines are silent, so repairs are slowed and balancing is paused", p.silentMachineCount)})
+	}
+	return p.noted
+}

@@ -1,0 +1,140 @@
+// Package statesync spreads the cluster state.
+//
+// Every datagram carries its sender's revision, and a node that sees a higher one asks that peer for a delta.
+// Heartbeats and gossip thus reach a node that was cut off or rolled back, with no help from the controller.
+// For speed, a node with a new revision also sends a datagram to its neighbours in a tree over all nodes.
+package statesync
+
+const (
+	treeArity = 4
+	// maxTransferCount bounds the large deltas that a node sends at once. Other peers ask again, or elsewhere.
+	maxTransferCount = treeArity + 1
+	// attemptsPerPeer lets a large delta finish before another peer is asked for it.
+	attemptsPerPeer = 5
+)
+
+// Handler receives the states that peers send.
+type Handler interface {
+	// OfferState passes a state above the last one that was offered.
+	OfferState(*clusterstate.State)
+}
+
+// Syncer is one node's part.
+type Syncer struct {
+	// SeenRevision is the highest that any peer has shown.
+	SeenRevision uint64
+
+	link    *link.Link
+	handler Handler
+	// state is the installed one, and offered the newest one known. Each may be nil.
+	state, offered *clusterstate.State
+
+	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
+	source, alternative *link.Peer
+	attemptCount        int
+	retryTimer          timer.Timer
+	transfers           []transfer
+	// reply is the latest delta sent, which began at replyFrom.
+	reply     []byte
+	replyFrom uint64
+}
+
+type transfer struct {
+	peer *link.Peer
+	*link.Transfer
+}
+
+// New returns a syncer without a state.
+func New(l *link.Link, clock *timer.Clock, handler Handler) *Syncer {
+	s := &Syncer{link: l, handler: handler}
+	clock.Init(&s.retryTimer, s.request)
+	return s
+}
+
+// SetState makes the node show and serve the state that it has installed as local.
+func (s *Syncer) SetState(state *clusterstate.State, local *topology.Local) {
+	s.state, s.reply, s.link.Revision = state, nil, state.Revision
+	if state.Revision >= s.offered.GetRevision() {
+		s.offered = state
+	}
+	self := slices.Index(local.Nodes, local.Self)
+	for offset := range treeArity + 1 {
+		index := self*treeArity + offset
+		if offset == 0 {
+			index = (self - 1) / treeArity
+		}
+		if index < len(local.Nodes) && index != self {
+			if peer := s.link.GetPeer(local.Nodes[index].ID); peer.Revision < state.Revision {
+				s.link.SendPong(peer)
+			}
+		}
+	}
+}
+
+// HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
+func (s *Syncer) HandleRevision(peer *link.Peer) {
+	s.SeenRevision = max(s.SeenRevision, peer.Revision)
+	if peer != s.source {
+		s.alternative = peer
+	}
+	if !s.retryTimer.IsArmed() && peer.Revision > s.offered.GetRevision() {
+		s.source, s.attemptCount = peer, 0
+		s.request()
+	}
+}
+
+// request ends after a few attempts without an alternative. The next datagram with a higher revision starts again.
+func (s *Syncer) request() {
+	if s.attemptCount > 0 && s.attemptCount%attemptsPerPeer == 0 || s.source.Revision <= s.offered.GetRevision() {
+		s.source, s.alternative = s.alternative, nil
+	}
+	if s.source == nil || s.source.Revision <= s.offered.GetRevision() {
+		return
+	}
+	s.link.Send(s.source, wire.ClassCommit, (&wire.StateRequest{Revision: s.offered.GetRevision()}).Append(nil))
+	s.attemptCount++
+	s.retryTimer.SetAfter(s.source.RoundTrip.GetTimeout(s.attemptCount))
+}
+
+// HandleRequest sends a delta. One that needs several datagrams waits for the gossip budget.
+func (s *Syncer) HandleRequest(message link.Message) error {
+	var request wire.StateRequest
+	if err := request.Decode(message.Body); err != nil || request.Revision >= s.state.GetRevision() {
+		return err
+	}
+	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return !t.IsActive() })
+	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == message.Peer }) {
+		return nil
+	}
+	if s.reply == nil || s.replyFrom != request.Revision {
+		s.reply, s.replyFrom = s.state.AppendDelta([]byte{byte(wire.TypeStateDelta)}, request.Revision), request.Revision
+	}
+	if len(s.reply) <= wire.MaxMessageSize {
+		s.link.Send(message.Peer, wire.ClassCommit, s.reply)
+		return nil
+	}
+	if len(s.transfers) < maxTransferCount {
+		s.transfers = append(s.transfers, transfer{message.Peer, s.link.SendCatchUp(message.Peer, s.reply)})
+	}
+	s.reply = nil
+	return nil
+}
+
+// HandleDelta offers the state that a delta leads to.
+func (s *Syncer) HandleDelta(message link.Message) error {
+	next, err := s.offered.ApplyDelta(message.Body)
+	if errors.Is(err, clusterstate.ErrGap) {
+		return nil
+	}
+	s.Offer(next)
+	return err
+}
+
+// Offer passes on a committed state, unless one as new has been offered.
+func (s *Syncer) Offer(state *clusterstate.State) {
+	if state.GetRevision() > s.offered.GetRevision() {
+		s.offered = state
+		s.retryTimer.Stop()
+		s.handler.OfferState(state)
+	}
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// StateRequest asks for the cluster state after Revision. The reply is a TypeStateDelta followed by a delta of
+// package clusterstate.
+//
+//	| type: 1 | Revision: v |
+type StateRequest struct{ Revision uint64 }
+
+// Append appends the encoding of m.
+func (m *StateRequest) Append(buffer []byte) []byte {
+	return codec.AppendVarints(append(buffer, byte(TypeStateRequest)), m.Revision)
+}
+
+// Decode reads a message without its type byte.
+func (m *StateRequest) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	m.Revision = d.ReadVarint()
+	return d.Err
+}
+
+// Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Stamp.
+//
+//	| type: 1 | Stamp: v | Load: v | CoreCount: v | Speed: v | count: v | Tiles |
+type Report struct {
+	// Stamp is as in Probe.
+	Stamp uint64
+	// Load is the node's CPU use, in millionths of a core. Speed is that of its cores, or 0.
+	Load, CoreCount, Speed uint64
+	Tiles                  []TileReport
+}
+
+// TileReport describes a tile as its owner sees it.
+//
+//	| Tile: 8 | Tenure: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | count: v | (Voter: 8, IsReady: 1) ... |
+type TileReport struct {
+	Tile cell.TileID
+	// Revision is that of the placement which the owner follows. Load is the tile's part of Report.Load.
+	Tenure, Revision, Load uint64
+	// Silent, unless 0, is the placed replica that has not answered for longest.
+	Silent    topology.NodeID
+	SilentFor time.Duration
+	// Voters includes the owner, and the previous voters during a change.
+	Voters []VoterReport
+}
+
+// VoterReport describes one voter. IsReady means that it is verified and holds the log.
+type VoterReport struct {
+	Node    topology.NodeID
+	IsReady bool
+}
+
+// Append appends the encoding of m as a TypeReport or a TypeReportAck.
+func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
+	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, uint64(len(m.Tiles)))
+	for _, tile := range m.Tiles {
+		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
+		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), uint64(len(tile.Voters)))
+		for _, voter := range tile.Voters {
+			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
+		}
+	}
+	return buffer
+}
+
+// Decode reads a message without its type byte.
+func (m *Report) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	*m = Report{Stamp: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint()}
+	for range d.ReadCount(21) {
+		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
+		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond
+		for range d.ReadCount(9) {
+			voter := VoterReport{Node: readNode(&d)}
+			d.ReadFlags(&voter.IsReady)
+			tile.Voters = append(tile.Voters, voter)
+		}
+		m.Tiles = append(m.Tiles, tile)
+	}
+	return d.Err
+}

@@ -1,0 +1,101 @@
+// Package clusterstate defines the state that the controller replicates to every node: the topology, the
+// placement of each tile, and the operator's standing orders.
+package clusterstate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// State is one revision. It is immutable once it is shared.
+type State struct {
+	Revision uint64
+	// Origin is random. It tells apart two states that were created independently.
+	Origin   uint64
+	Document *Document
+	// Placements is in order of Tile, so that of topology.StateTile is first.
+	Placements []Placement
+	// Controller and ControllerTenure name the owner of the cluster state that wrote this revision.
+	Controller       topology.NodeID
+	ControllerTenure uint64
+	// Drained lists machines in order. Retiring lists the nodes that the next topology removes.
+	Drained  []string
+	Retiring []topology.NodeID
+}
+
+// Placement says where one tile runs. topology.Route documents the fields that it shares.
+type Placement struct {
+	Tile                                          cell.TileID
+	Revision, DefinitionRevision, CreatedRevision uint64
+	Definition                                    uint64
+	// Replicas has the preferred owner first.
+	Replicas []topology.NodeID
+	// Goal, unless 0, is the node to which the tile is moving. Added, unless 0, is a replica that is being built.
+	Goal, Added topology.NodeID
+	IsNew       bool
+}
+
+// GetRevision returns 0 for nil.
+func (s *State) GetRevision() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.Revision
+}
+
+// Find returns the placement of tile, or nil.
+func (s *State) Find(tile cell.TileID) *Placement {
+	if index, isFound := slices.BinarySearchFunc(s.Placements, tile, func(p Placement, tile cell.TileID) int { return cmp.Compare(p.Tile, tile) }); isFound {
+		return &s.Placements[index]
+	}
+	return nil
+}
+
+// BeginRevision returns a copy with the next revision. A placement that changes must get that revision and a
+// new slice of replicas.
+func (s *State) BeginRevision() *State {
+	next := *s
+	next.Revision, next.Placements = s.Revision+1, slices.Clone(s.Placements)
+	return &next
+}
+
+// Localize returns a node's view of the state, without the definitions of its tiles. outline must come from
+// the state's document. Nodes and fields that previous has alike keep their identity.
+func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
+	local := *outline
+	local.Revision, local.DrainedMachines = s.Revision, s.Drained
+	local.OverlapCount, local.FieldsRevision, local.HasRemovals = int(s.Document.OverlapCount), s.Document.FieldsRevision, s.Document.HasRemovals
+	if outline != previous {
+		reuseNodes(&local, previous)
+	}
+	routes, stateRoute := slices.Clone(outline.Routes), *outline.StateRoute
+	replicas := make([]*topology.Peer, 0, (topology.BackupCount+1)*len(s.Placements))
+	place := func(route *topology.Route) {
+		p, start := s.Find(route.ID), len(replicas)
+		for _, node := range p.Replicas {
+			replicas = append(replicas, local.NodesByID[node])
+		}
+		route.Node, route.Replicas = replicas[start], slices.Clip(replicas[start:])
+		route.Revision, route.DefinitionRevision, route.CreatedRevision, route.Definition, route.IsNew = p.Revision, p.DefinitionRevision, p.CreatedRevision, p.Definition, p.IsNew
+	}
+	for index := range routes {
+		place(&routes[index])
+	}
+	place(&stateRoute)
+	local.SetRoutes(routes, &stateRoute)
+	return &local
+}
+
+func reuseNodes(local, previous *topology.Local) {
+	local.Nodes, local.NodesByID, local.NodesByName = slices.Clone(local.Nodes), maps.Clone(local.NodesByID), maps.Clone(local.NodesByName)
+	for index, node := range local.Nodes {
+		if old := previous.NodesByID[node.ID]; old != nil && old.Machine == node.Machine && old.PeerAddress == node.PeerAddress && old.ClientAddress == node.ClientAddress {
+			local.Nodes[index], local.NodesByID[node.ID], local.NodesByName[node.Name] = old, old, old
+		}
+	}
+	local.Self = local.NodesByID[local.Self.ID]
+}

@@ -41,3 +41,7 @@ The browser tests run on a fake clock against a scripted cluster, so the 3 s lim
 With failover, a silent node no longer implies that its overlaps are unsettled, so the rule looks at tiles: a probe that finds a tile
 without an owner counts as a failure of its overlaps. A change of owner does not, or every handover would show as unsettled until the
 next survey. It brings that survey forward instead.
+
+On the packed city and a machine with a load average near 70, three of eight surveys with the default round timeout of 200 ms reported
+753 to 5,244 healthy overlaps as unsettled, and none of eight with 1 s did. The page now scales that timeout with the overlaps per node.
+The throughput chart dipped after a kill, because it took a rise of `incarnation` for a restart; that is now the node's highest epoch.

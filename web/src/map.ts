@@ -12,7 +12,7 @@ import { escapeText } from "./text";
 /** Only the busiest overlaps are animated, which bounds the cost of a frame. */
 const maxPulseCount = 250;
 /** Each survey exchanges a few messages on an overlap itself; those are not worth animating. */
-const minPulseMessageRate = 3;
+const minPulseMessageRate = 7;
 const mouseHitRadius = 7;
 const touchHitRadius = 16;
 const clickTolerance = 6;

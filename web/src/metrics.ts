@@ -15,10 +15,11 @@ export interface Metrics {
 
 export function computeMetrics(previous: GetClusterStatusResponse | undefined, current: GetClusterStatusResponse, seconds: number): Metrics {
   // Counters start again with a process, so only nodes that answered both surveys in one run compare.
+  // The incarnation does not tell, since it also rises while a node runs.
   const previousNodes = new Map(previous?.nodes.map((node) => [node.node, node]));
   const pairs = current.nodes.flatMap((after) => {
     const before = previousNodes.get(after.node);
-    return before?.incarnation === after.incarnation && before.cpuSeconds <= after.cpuSeconds ? [{ before, after }] : [];
+    return before !== undefined && before.cpuSeconds <= after.cpuSeconds && before.committedWriteCount <= after.committedWriteCount ? [{ before, after }] : [];
   });
   const computeBusiestUse = (trafficClass: string) =>
     pairs.length === 0 ? NaN : Math.max(...pairs.map(({ before, after }) => computeBudgetUse(before, after, trafficClass, seconds)));

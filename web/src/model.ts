@@ -104,6 +104,7 @@ export interface ClusterState extends Survey {
 export interface SurveyRequest {
   token: string;
   timeoutMs: number;
+  roundTimeoutMs: number;
 }
 
 export interface SurveyResult {

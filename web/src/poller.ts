@@ -10,6 +10,10 @@ import { getToken } from "./token";
 const probeIntervalMs = 1000;
 /** A change brings the next survey forward, which multiplies the cost of surveys by at most this factor. */
 const maxSurveySpeedup = 4;
+/** A survey starts all of a node's rounds at once. With thousands of them, the last would miss a fixed timeout and show as unsettled. */
+const roundTimeoutMsPerOverlap = 0.3;
+const minRoundTimeoutMs = 200;
+const maxRoundTimeoutMs = 2000;
 
 export interface PollListener {
   onProbe(probe: Probe, timing: Timing): void;
@@ -81,7 +85,8 @@ export class Poller {
     this.surveyTimer = window.setTimeout(
       () => {
         [this.surveyRequestMs, this.isSurveyInFlight, this.hasChanged, this.surveyToken] = [readClockMs(), true, false, getToken()];
-        this.worker.postMessage({ token: this.surveyToken, timeoutMs: Math.ceil(computeMaxSurveyAgeMs(probe)) } satisfies SurveyRequest);
+        const roundTimeoutMs = Math.ceil(Math.min(maxRoundTimeoutMs, minRoundTimeoutMs + (roundTimeoutMsPerOverlap * probe.overlapCount) / probe.nodeCount));
+        this.worker.postMessage({ token: this.surveyToken, roundTimeoutMs, timeoutMs: Math.ceil(computeMaxSurveyAgeMs(probe)) } satisfies SurveyRequest);
       },
       Math.max(0, this.surveyRequestMs + intervalMs - readClockMs()),
     );

@@ -6,10 +6,10 @@ import { Surveyor } from "./surveyor";
 
 let surveyor: Surveyor | undefined;
 
-async function surveyCluster({ token, timeoutMs }: SurveyRequest): Promise<SurveyResult> {
+async function surveyCluster({ token, timeoutMs, roundTimeoutMs }: SurveyRequest): Promise<SurveyResult> {
   const options = { headers: createHeaders(token), timeoutMs };
   const includeStrips = surveyor?.needsStrips ?? true;
-  const status = await client.getClusterStatus({ passive: true, includeOverlaps: true, includeNodes: true, includeStrips }, options);
+  const status = await client.getClusterStatus({ passive: true, includeOverlaps: true, includeNodes: true, includeStrips, timeoutMs: roundTimeoutMs }, options);
   const timeMs = performance.now();
   if (surveyor === undefined || !surveyor.isSameCluster(status)) {
     const topology = await client.getTopology({}, options);

@@ -102,7 +102,8 @@ export async function openDashboard(context: TestContext, cluster: MockCluster, 
     const { postMessage } = Worker.prototype;
     Worker.prototype.postMessage = function (message) {
       if ("view" in message) Object.assign(window, { lastRasterRequest: message });
-      postMessage.call(this, message);
+      // The fake clock does not reach workers, so a held survey would otherwise expire in real time.
+      postMessage.call(this, "timeoutMs" in message ? { ...message, timeoutMs: 600_000 } : message);
     };
   });
   await page.clock.install({ time: 0 });

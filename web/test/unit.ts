@@ -5,7 +5,7 @@ import { compareSides } from "../src/comparison";
 import { Evidence } from "../src/evidence";
 import { CellSchema, GetClusterStatusResponseSchema, GetTopologyResponseSchema, LatencyHistogramSchema, OverlapStatus } from "../src/gen/sheaf/v1/sheaf_pb";
 import { computePositions } from "../src/layout";
-import { computePercentile } from "../src/metrics";
+import { computeMetrics, computePercentile } from "../src/metrics";
 import { OverlapCondition } from "../src/model";
 import { SearchIndex } from "../src/search";
 import { escapeText } from "../src/text";
@@ -76,6 +76,13 @@ test("sides are compared in the overlap's coordinates, conflicts included", () =
     compareSides([first, second]).map((row) => [row.identity.key, row.differs, row.hasConflict]),
     [["missing", true, false], ["one-sided-conflict", true, true], ["shared-conflict", false, true], ["equal", false, false]],
   );
+});
+
+test("throughput counts a node whose incarnation has risen, and not one that has restarted", () => {
+  const createNodeStatus = (incarnation: bigint, cpuSeconds: number, committedWriteCount: bigint) =>
+    create(GetClusterStatusResponseSchema, { nodes: [{ node: "n0", incarnation, cpuSeconds, committedWriteCount }] });
+  const statuses = [createNodeStatus(2n, 6, 120n), createNodeStatus(2n, 1, 120n), createNodeStatus(2n, 6, 3n)];
+  assert.deepEqual(statuses.map((status) => computeMetrics(createNodeStatus(1n, 5, 100n), status, 2).writesPerSecond), [10, NaN, NaN]);
 });
 
 test("a percentile covers only the operations between two surveys", () => {

@@ -16,6 +16,8 @@ const (
 	roundAttemptCount = 4
 	// maxFetchAttemptCount is the number of unanswered fetches after which the election starts again.
 	maxFetchAttemptCount = 8
+	// maxBlockedMissCount bounds the backoff while a node answers that it has a leader, which may fail at any time.
+	maxBlockedMissCount = 4
 	// trustDelay is how long Options.TrustLocalDisk still waits for the missing voter.
 	trustDelay = time.Second
 )
@@ -45,6 +47,8 @@ type election struct {
 	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
 	attemptCount, missCount int
 	retryTimer              timer.Timer
+	// sentAt is the time of the latest sendQueries.
+	sentAt time.Duration
 	// quorumSeenAt is when the candidate began to wait for a better one, or 0.
 	quorumSeenAt time.Duration
 	change       voterChange
@@ -95,6 +99,11 @@ func (e *election) sendQuery(c *contact) {
 // sendQueries asks the nodes that have not answered, or that still follow a leader.
 func (e *election) sendQueries() {
 	var timeout time.Duration
+	h, previousSentAt := e.log.host, e.sentAt
+	if e.sentAt = h.Clock.Now; e.phase == phaseQuery && e.log.owner == nil {
+		// A node that has failed in its own election must not block this one with its last answer.
+		e.votes = slices.DeleteFunc(e.votes, func(v vote) bool { return v.HasLeader && v.Process != h.self && v.receivedAt < previousSentAt })
+	}
 	for _, c := range e.targets {
 		if v := e.findVote(c.node.ID); v == nil || e.phase == phaseQuery && v.HasLeader {
 			e.sendQuery(c)
@@ -103,7 +112,7 @@ func (e *election) sendQueries() {
 			timeout = max(timeout, c.roundTrip.GetTimeout(e.missCount/2+1))
 		}
 	}
-	e.retryTimer.SetAfter(max(timeout, e.log.host.FailureTimeout/silenceProbeCount))
+	e.retryTimer.SetAfter(max(timeout, h.FailureTimeout/silenceProbeCount))
 }
 
 func (e *election) handleTimeout() {
@@ -172,7 +181,9 @@ func (e *election) handleAnswer(from sender, answer *wire.Answer) {
 		l.follow(from)
 		return
 	case e.phase == phaseQuery:
-		e.addTargets(answer)
+		if e.addTargets(answer); answer.HasLeader {
+			e.missCount = min(e.missCount, maxBlockedMissCount)
+		}
 	case e.phase != phaseFence || queried == nil || queried.Nonce != v.Nonce:
 		return
 	case answer.Fence != l.fence:

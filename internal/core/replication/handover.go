@@ -122,6 +122,10 @@ func (h *Host) BeginLeave() {
 	for _, l := range h.logs {
 		if l.mayLeave = false; l.owner != nil {
 			l.owner.reviewSoon()
+		} else if l.election != nil && l.hasHadOwner {
+			// The others may be waiting for this candidate. It withdraws, and stays as a voter of their election.
+			l.handoverBeganAt = h.Clock.Now
+			l.election.beginRound()
 		}
 	}
 }
@@ -130,6 +134,8 @@ func (h *Host) BeginLeave() {
 func (h *Host) HasLeft() bool {
 	return h.isLeaving && !slices.ContainsFunc(h.logs, func(l *Log) bool {
 		switch {
+		case l.owner != nil && l.owner.phase == ownerStarting:
+			return l.owner.canCommit()
 		case l.owner != nil:
 			return l.owner.hasAlternative(nil) && slices.ContainsFunc(l.owner.followers, func(f *follower) bool { return f.canOwn && f.isAvailable() })
 		case l.leader.contact == nil:

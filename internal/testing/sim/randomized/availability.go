@@ -162,12 +162,22 @@ func (r *run) checkLossOfMachine() {
 		}
 	}
 	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return slices.Contains(exempt, tile) }})
-	r.declareLost(lost)
+	r.declareAfterEachStart(lost, 0)
 	// Only all of its replicas together create a tile.
 	exempt = slices.DeleteFunc(exempt, func(tile string) bool { return r.checker.GetLatestTenure(tile) != 0 })
 	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return slices.Contains(exempt, tile) }})
 	lost.IsDisabled = false
 	r.awaitRedundancy()
+}
+
+// declareAfterEachStart repeats the declaration, which ends with a process. A disk error may stop one late.
+func (r *run) declareAfterEachStart(lost *sim.Machine, previousStartCount int) {
+	if startCount := r.countStarts(); lost.IsDisabled {
+		if startCount != previousStartCount {
+			r.declareLost(lost)
+		}
+		r.cluster.Schedule(time.Second, func() { r.declareAfterEachStart(lost, startCount) })
+	}
 }
 
 // runTimedFaults injects one fault at a time into a healthy cluster, and times the outage and the convergence.

@@ -175,6 +175,8 @@ func (r *run) declareLost(lost *sim.Machine) {
 // loseMachine declares a machine lost, which counts as the one disk loss. The declaration may be wrong:
 // the machine may be cut off and running, and may return with its disk.
 func (r *run) loseMachine() {
+	// The machine returns even if the faults have ended, so that must be well within progressTimeout.
+	const maxDelay = 5 * time.Second
 	if !r.isRedundant {
 		return
 	}
@@ -187,10 +189,10 @@ func (r *run) loseMachine() {
 		pick(r.random, lost.Wipe, lost.LosePower)()
 	}
 	pick(r.random, r.loseAllPower, r.crashNode, func() {})()
-	r.cluster.Schedule(r.drawFaultDuration(), func() {
+	r.cluster.Schedule(min(r.drawFaultDuration(), maxDelay), func() {
 		r.declareLost(lost)
 		r.useTiles(r.pickTile())
-		r.cluster.Schedule(r.drawFaultDuration()+r.drawFaultDuration(), func() {
+		r.cluster.Schedule(min(r.drawFaultDuration()+r.drawFaultDuration(), maxDelay), func() {
 			lost.IsDisabled = false
 			r.cluster.Network.Heal()
 			for _, n := range lost.Nodes {

@@ -174,8 +174,13 @@ func (r *run) countPackets() (count uint64) {
 
 func (r *run) summarize() Result {
 	r.Statistics, r.SimulatedTime, r.PacketCount = r.checker.Statistics, r.cluster.Now(), r.countPackets()
-	for _, n := range r.cluster.Nodes {
-		r.StartCount += n.StartCount
-	}
+	r.StartCount = r.countStarts()
 	return r.Result
+}
+
+func (r *run) countStarts() (count int) {
+	for _, n := range r.cluster.Nodes {
+		count += n.StartCount
+	}
+	return count
 }

@@ -225,6 +225,11 @@ func (c *contact) becomeSilent() {
 		c.returnBackoff = 0
 	}
 	c.state, c.changedAt = contactSilent, h.Clock.Now
+	for _, l := range h.logs {
+		if e := l.election; e != nil && slices.Contains(e.targets, c) && e.dependsOn(c) {
+			e.beginRound()
+		}
+	}
 	for _, f := range c.followers {
 		f.owner.reviewSoon()
 	}

@@ -118,6 +118,11 @@ func (e *election) sendQueries() {
 func (e *election) handleTimeout() {
 	e.attemptCount++
 	e.missCount++
+	for _, c := range e.targets {
+		if e.dependsOn(c) {
+			c.suspect()
+		}
+	}
 	switch {
 	case e.phase == phaseFetch && e.attemptCount < maxFetchAttemptCount:
 		e.continueFetch()
@@ -130,6 +135,11 @@ func (e *election) handleTimeout() {
 	default:
 		e.beginRound()
 	}
+}
+
+// dependsOn reports that the election has begun to fence, and waits for a message from c.
+func (e *election) dependsOn(c *contact) bool {
+	return e.phase == phaseFence && e.findVote(c.node.ID) == nil || e.phase == phaseFetch && e.source.Node == c.node.ID
 }
 
 // restart begins a new round after a random delay, which separates two candidates that have refused each other.
@@ -284,11 +294,10 @@ func (e *election) advance() {
 	}
 }
 
-// awaitsSlowerAnswer gives every node that is not silent one timeout, unless a tile without an owner is in its
-// first round. Only those that answer are fenced, and the fastest may be one whose disk has just stalled.
+// awaitsSlowerAnswer gives every node that is not silent one timeout. Only those that answer are fenced,
+// and the fastest may fail next, or have a disk that has just stalled.
 func (e *election) awaitsSlowerAnswer() bool {
-	return e.attemptCount == 0 && (e.missCount > 0 || e.log.owner != nil) &&
-		slices.ContainsFunc(e.targets, func(c *contact) bool { return !c.isSilent() && e.findVote(c.node.ID) == nil })
+	return e.attemptCount == 0 && slices.ContainsFunc(e.targets, func(c *contact) bool { return !c.isSilent() && e.findVote(c.node.ID) == nil })
 }
 
 // planSameMembers returns the members that the epoch of e would get if all of b's processes were fenced.
@@ -311,7 +320,8 @@ func (e *election) defersToOthers() bool {
 		successor = l.resignation.Successor
 	}
 	rank := e.rankCandidate(l.tile, successor, l.route.Node.ID)
-	if successor != 0 && e.findVote(successor) == nil {
+	if c := l.host.getContact(successor); c != nil && e.findVote(successor) == nil && !c.isSilent() {
+		c.suspect()
 		rank++
 	}
 	deadline := e.quorumSeenAt + time.Duration(rank)*l.host.FailureTimeout

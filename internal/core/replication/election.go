@@ -319,6 +319,11 @@ func (e *election) defersToOthers() bool {
 	if _, header := e.findGreatest(); l.resignation.Number == header.Epoch.Number {
 		successor = l.resignation.Successor
 	}
+	for _, v := range e.votes[1:] {
+		// The node may have begun to leave, or have failed, since it answered.
+		c := l.host.getContact(v.Node)
+		v.CanOwn = v.CanOwn && c.leavingNonce != v.Nonce && !c.isSilent()
+	}
 	rank := e.rankCandidate(l.tile, successor, l.route.Node.ID)
 	if c := l.host.getContact(successor); c != nil && e.findVote(successor) == nil && !c.isSilent() {
 		c.suspect()

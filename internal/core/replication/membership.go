@@ -38,7 +38,15 @@ func (o *Owner) review() {
 	if o.phase == ownerServing && o.epoch == epochCommitted {
 		l.noteCommitted(l.header.Epoch)
 	}
-	if o.phase == ownerStopped || o.epoch == epochWriting {
+	switch {
+	case o.phase == ownerStopped:
+		return
+	case o.epoch == epochWriting && o.host.Disk.IsStalled():
+		// No follower can hold this epoch, so none can be named as successor.
+		l.stepDown()
+		return
+	case o.epoch == epochWriting:
+		o.reviewTimer.SetNoLaterThan(now + reviewInterval)
 		return
 	}
 	o.updateMayLeave()

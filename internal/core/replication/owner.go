@@ -124,6 +124,7 @@ func (o *Owner) installEpoch(header stored.Header, plan splice) {
 	l := o.log
 	l.install(header, plan)
 	o.queuedEnd, o.epoch = header.BaseLength, epochWriting
+	o.reviewTimer.SetNoLaterThan(o.host.Clock.Now + reviewInterval)
 	o.updateFollowers()
 	for _, f := range o.followers {
 		f.resetForEpoch()

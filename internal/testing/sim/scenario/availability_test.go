@@ -1,0 +1,164 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// maxOutage is the target for the failure of one machine.
+const maxOutage = 250 * time.Millisecond
+
+// requireWrite acts as a client that cannot reach failed, and requires an acknowledgement within timeout.
+func (s replicaSet) requireWrite(timeout time.Duration, failed *sim.Node) {
+	s.t.Helper()
+	var attempts []*promise.Attempt
+	s.require(s.PollUntil(timeout, 5*time.Millisecond, func() bool {
+		for _, n := range s.Nodes {
+			if n != failed {
+				n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.RoutesByTile[soleTile]) })
+			}
+			if n != failed && isOwner(n, soleTile) {
+				attempts = append(attempts, s.submitAt(n))
+			}
+		}
+		return slices.ContainsFunc(attempts, func(attempt *promise.Attempt) bool { return attempt.Outcome == promise.OutcomeAcknowledged })
+	}), fmt.Sprint("an acknowledged write within ", timeout))
+}
+
+func (s replicaSet) blockInbound(n *sim.Node) { s.Network.Block(s.Nodes, []*sim.Node{n}) }
+
+// A node fails at each step of the handover from b back to a. The handover has already cost some time, and
+// the election may have to start again, so the limit is twice the target.
+func TestFailureDuringHandoverKeepsTileAvailable(t *testing.T) {
+	const step, stepCount = 700 * time.Microsecond, 16
+	for name, fault := range map[string]struct {
+		inject  func(replicaSet, *sim.Node)
+		timeout time.Duration
+	}{
+		"crash":       {func(_ replicaSet, n *sim.Node) { n.Crash() }, 2 * maxOutage},
+		"inbound cut": {replicaSet.blockInbound, 2 * maxOutage},
+		"leave":       {func(_ replicaSet, n *sim.Node) { n.Leave(nil) }, 100 * time.Millisecond},
+		"stall":       {func(_ replicaSet, n *sim.Node) { n.StallDisk(time.Hour) }, 1500 * time.Millisecond},
+	} {
+		for index := range 3 * stepCount {
+			t.Run(fmt.Sprintf("%s of node %d at step %d", name, index%3, index/3), func(t *testing.T) {
+				s := startReplicaSet(t)
+				s.a.Crash()
+				s.elect(s.b)
+				s.a.Start()
+				s.waitUntil("b to resign", func() bool { return !isOwner(s.b, soleTile) })
+				s.RunFor(time.Duration(index/3) * step)
+				fault.inject(s, s.Nodes[index%3])
+				if name == "stall" {
+					// A client can still reach the node, and its write is what reveals the stall.
+					s.requireWrite(fault.timeout, nil)
+				} else {
+					s.requireWrite(fault.timeout, s.Nodes[index%3])
+				}
+			})
+		}
+	}
+}
+
+func TestHandoverToFailedSuccessorIsNotAwaited(t *testing.T) {
+	s := startReplicaSet(t)
+	s.a.Crash()
+	s.elect(s.b)
+	s.a.Start()
+	s.awaitVoters(s.a, s.b, s.c)
+	// The successor lacks a record, so the handover waits for it.
+	hold(s.scenario, s.b, s.a, hasData)
+	s.requireOutcome(s.submitAt(s.b), promise.OutcomeAcknowledged)
+	s.a.Crash()
+	for range 300 {
+		s.requireWrite(maxOutage/2, s.a)
+		s.RunFor(5 * time.Millisecond)
+	}
+}
+
+// The owner still sends appends, and hears nothing.
+func TestInboundCutOfBusyOwnerFailsOverInTime(t *testing.T) {
+	s := startReplicaSet(t)
+	appends := observe(s.scenario, s.a, nil, hasData)
+	s.blockInbound(s.a)
+	s.submitAt(s.a)
+	for delay := time.Millisecond; delay < maxOutage; delay += time.Millisecond {
+		s.Schedule(delay, func() { s.deliver(appends) })
+	}
+	s.RunFor(time.Millisecond / 2)
+	s.requireWrite(maxOutage, s.a)
+}
+
+// The append arrives after the backups have found its sender silent, or after that node has restarted.
+func TestDelayedAppendOfDeadProcessDoesNotPreventElection(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := startReplicaSet(t)
+		appends := hold(s.scenario, s.a, nil, hasData)
+		s.submitAt(s.a)
+		s.RunFor(50 * time.Millisecond)
+		s.a.Crash()
+		queries := hold[wire.Query](s.scenario, nil, nil)
+		if restarts {
+			s.a.Start()
+		}
+		s.RunFor(time.Second)
+		s.deliver(appends)
+		s.remove(appends, queries)
+		hold[wire.Query](s.scenario, s.a, nil)
+		s.requireWrite(2*time.Second, s.a)
+	}
+}
+
+// c misses its release, and still follows a when b has taken the tile over.
+func TestUnplacedReplicaIsReleasedByLaterOwner(t *testing.T) {
+	s := startPlacement(t, "abcd")
+	d := s.GetNode("d")
+	releases := hold[wire.Release](s.scenario, nil, s.c)
+	s.SetTopology(s.compile(makePlacementFile(2, "abdc")))
+	for _, n := range []*sim.Node{d, s.b, s.c} {
+		n.Stop()
+		n.Start()
+		s.RunFor(time.Second)
+	}
+	s.a.Stop()
+	s.restart(s.a)
+	s.awaitVoters(s.a, s.b, d)
+	s.RunFor(settleTime)
+
+	s.a.StallDisk(time.Hour)
+	s.requireWrite(2*time.Second, nil)
+	s.a.StallDisk(0)
+	hold[wire.Release](s.scenario, s.a, s.c)
+	s.remove(releases)
+	s.require(s.RunUntil(1500*time.Millisecond, func() bool { return s.disks[s.c].floor > 0 }), "the new owner to release c")
+}
+
+// A slow network stretches the probes that find a backup silent, which must not delay the refusals.
+func TestCutOffOwnerRefusesAtOnceAfterSlowRoundTrips(t *testing.T) {
+	s := startReplicaSet(t)
+	committed := makeRequest(s.a, privateKey)
+	committed.Producer, committed.Sequence = "gateway", 2
+	s.requireOutcome(s.checker.SubmitWrite(committed, nil), promise.OutcomeAcknowledged)
+	for range 30 {
+		s.b.StallDisk(400 * time.Millisecond)
+		s.c.StallDisk(400 * time.Millisecond)
+		s.commit(s.a, privateKey)
+	}
+	s.isolate(s.a)
+	s.RunFor(time.Second + 10*time.Millisecond)
+
+	skipped := makeRequest(s.a, privateKey)
+	skipped.Node, skipped.Producer, skipped.Sequence = s.a, "gateway", 1
+	attempts := []*promise.Attempt{s.checker.SubmitWrite(skipped, nil), s.submitAt(s.a)}
+	s.RunFor(100 * time.Millisecond)
+	for _, attempt := range attempts {
+		s.require(attempt.Outcome == promise.OutcomeRefused, fmt.Sprint("a refusal, but the write is ", attempt.Outcome))
+	}
+}

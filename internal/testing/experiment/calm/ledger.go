@@ -59,11 +59,18 @@ func (l *writeLog) findLatest(key keyID, limit time.Duration) *acknowledgement {
 }
 
 // ledger holds every acknowledged write, by the strip of the tile that acknowledged it.
-type ledger map[*topology.LocalStrip]*writeLog
+type ledger map[stripAddress]*writeLog
+
+// stripAddress names a tile's strip on all of the tile's replicas.
+type stripAddress struct {
+	tile  cell.TileID
+	strip topology.StripID
+}
 
 func (l ledger) getLog(strip *topology.LocalStrip) *writeLog {
-	if l[strip] == nil {
-		l[strip] = &writeLog{latest: map[keyID]*acknowledgement{}}
+	address := stripAddress{strip.Tile.ID, strip.ID}
+	if l[address] == nil {
+		l[address] = &writeLog{latest: map[keyID]*acknowledgement{}}
 	}
-	return l[strip]
+	return l[address]
 }

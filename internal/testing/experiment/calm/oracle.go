@@ -11,6 +11,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/citysim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -19,7 +20,7 @@ import (
 // node. A claim is false unless it is:
 //
 //   - fresh: it includes every write that either tile acknowledged before the read began;
-//   - held: both tiles hold every cell of it;
+//   - held: the owners of both tiles hold every cell of it;
 //   - identical: its cells equal those of every other result with its version, on either side;
 //   - ordered: no higher version was reported before the read began.
 type oracle struct {
@@ -38,9 +39,9 @@ type overlapTruth struct {
 
 // replica is one tile's copy of a strip.
 type replica struct {
-	owner *sim.Node
-	strip *topology.LocalStrip
-	log   *writeLog
+	gateway *citysim.Gateway
+	strip   *topology.LocalStrip
+	log     *writeLog
 }
 
 type agreedVersion struct {
@@ -50,19 +51,17 @@ type agreedVersion struct {
 	contentHash uint64
 }
 
-func newOracle(cluster *sim.Cluster) *oracle {
-	o := &oracle{cluster: cluster, ledger: ledger{}, overlaps: map[topology.OverlapID]*overlapTruth{}}
-	for _, n := range cluster.Nodes {
-		for _, tile := range n.Local.Tiles {
-			for _, overlap := range tile.Overlaps {
-				o.addSide(n, overlap)
-			}
+func newOracle(city *citysim.City) *oracle {
+	o := &oracle{cluster: city.Cluster, ledger: ledger{}, overlaps: map[topology.OverlapID]*overlapTruth{}}
+	for _, gateway := range city.Gateways {
+		for _, overlap := range gateway.Tile.Overlaps {
+			o.addSide(gateway, overlap)
 		}
 	}
 	return o
 }
 
-func (o *oracle) addSide(owner *sim.Node, overlap *topology.LocalOverlap) {
+func (o *oracle) addSide(gateway *citysim.Gateway, overlap *topology.LocalOverlap) {
 	if o.overlaps[overlap.ID] == nil {
 		o.overlaps[overlap.ID] = &overlapTruth{replicas: map[topology.StripID]*[2]replica{}}
 	}
@@ -74,7 +73,7 @@ func (o *oracle) addSide(owner *sim.Node, overlap *topology.LocalOverlap) {
 		if replicas[strip.ID] == nil {
 			replicas[strip.ID] = new([2]replica)
 		}
-		replicas[strip.ID][sideIndex] = replica{owner, strip, o.ledger.getLog(strip)}
+		replicas[strip.ID][sideIndex] = replica{gateway, strip, o.ledger.getLog(strip)}
 	}
 }
 
@@ -87,8 +86,14 @@ func hashCell(key keyID, register cell.Register) uint64 {
 	return xxh3.HashStringSeed(string(register), uint64(key))
 }
 
-func (r *replica) checkHeld(shown *node.Cell) error {
-	held := r.owner.StateMachine().InspectCell(node.Key{Strip: r.strip, Field: shown.Field, Name: shown.Name})
+// checkHeld accepts any cell if the tile has changed its owner since beganAt, or has none. The owner that took
+// part in the round has then dropped its cells, and its successor may lack the learned ones until its first round.
+func (r *replica) checkHeld(shown *node.Cell, beganAt time.Duration) error {
+	owner, tile := r.gateway.GetOwner()
+	if r.gateway.OwnerChangedAt >= beganAt || !owner.StateMachine().IsServing(tile) {
+		return nil
+	}
+	held := owner.StateMachine().InspectCell(node.Key{Strip: tile.Strips[r.strip.Index], Field: shown.Field, Name: shown.Name})
 	if held != shown.Register && cell.Join(held, shown.Register) != held {
 		return fmt.Errorf("not held: tile %q lacks the reported cell of strip %q, field %q, key %q", r.strip.Tile.Name, r.strip.Name, shown.Field.Name, shown.Name)
 	}
@@ -107,7 +112,7 @@ func (t *overlapTruth) checkCell(shown *node.Cell, beganAt time.Duration) error 
 		if write := r.log.findLatest(key, beganAt); write != nil && !write.isIncludedIn(shown.Register) {
 			return r.describeMissingWrite(write, beganAt)
 		}
-		if err := r.checkHeld(shown); err != nil {
+		if err := r.checkHeld(shown, beganAt); err != nil {
 			return err
 		}
 	}

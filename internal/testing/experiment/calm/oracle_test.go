@@ -35,20 +35,20 @@ func startTestOverlap(t *testing.T) *testOverlap {
 // write writes a key at one side, to the strip that no third tile shares.
 func (o *testOverlap) write(gateway *citysim.Gateway, position int64) {
 	strip := o.overlap.Strips[slices.IndexFunc(o.overlap.Strips, func(strip *topology.LocalStrip) bool { return len(strip.Members) == 2 })]
-	field := gateway.Owner.Local.FieldsByName[generate.FieldPosition]
+	field := gateway.Node.Local.FieldsByName[generate.FieldPosition]
 	o.sendWrite(gateway, bench.Write{Strip: strip.Name, Field: field, Key: "train", Value: cell.NewInteger(position)})
 	o.RunFor(2 * citysim.ReadTimeout)
 }
 
 func (o *testOverlap) read() (result node.OverlapResult) {
 	request := &node.ReadOverlapRequest{Overlap: o.overlap, Timeout: citysim.ReadTimeout, Done: func(r node.OverlapResult, _ error) { result = r }}
-	o.reader.Owner.Submit(func(n *node.Node) { n.ReadOverlap(request) })
+	o.reader.Node.Submit(func(n *node.Node) { n.ReadOverlap(request) })
 	o.RunFor(2 * citysim.ReadTimeout)
 	return result
 }
 
 func (o *testOverlap) cutOverlap() {
-	sides := []*sim.Node{o.reader.Owner, o.neighbour.Owner}
+	sides := []*sim.Node{o.reader.Node, o.neighbour.Node}
 	o.Network.Block(sides, sides)
 }
 

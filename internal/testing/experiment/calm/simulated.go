@@ -55,7 +55,7 @@ func newSimulation(ctx context.Context, scenario Scenario) (*simulation, error) 
 		return nil, err
 	}
 	outcome := &Outcome{Scenario: scenario, Timeline: make([]Counts, scenario.Duration/time.Second)}
-	return &simulation{City: city, oracle: newOracle(city.Cluster), outcome: outcome, startedAt: city.Now()}, nil
+	return &simulation{City: city, oracle: newOracle(city), outcome: outcome, startedAt: city.Now()}, nil
 }
 
 func (s *simulation) degradeCluster(length time.Duration) {
@@ -159,7 +159,8 @@ func (s *simulation) readNaively(overlap *topology.LocalOverlap) {
 			s.updateCounts(beganAt, func(counts *Counts) { counts.NaiveFalseAgreed.record(violation != nil) })
 		}
 	}}
-	s.Gateways[overlap.Tile.Name].Owner.Submit(func(n *node.Node) { n.ReadTile(request) })
+	owner, _ := s.Gateways[overlap.Tile.Name].GetOwner()
+	owner.Submit(func(n *node.Node) { n.ReadTile(request) })
 }
 
 func (s *simulation) beginTileRead(tile *topology.LocalTile) func(node.TileResult, error) {
@@ -173,13 +174,12 @@ func (s *simulation) beginTileRead(tile *topology.LocalTile) func(node.TileResul
 // sink receives the events of one tile.
 type sink struct {
 	simulation *simulation
-	owner      *sim.Node
 	// watchers is by overlap index.
 	watchers []*watcher
 }
 
-func (s *simulation) newSink(tile *topology.LocalTile) node.WatchSink {
-	created := &sink{simulation: s, owner: s.Gateways[tile.Name].Owner}
+func (s *simulation) newSink(tile *topology.LocalTile, _ []int) citysim.Sink {
+	created := &sink{simulation: s}
 	for _, overlap := range tile.Overlaps {
 		onAgreed := func(write *acknowledgement) { s.timeWrite(overlap, write.sentAt, s.Now()-write.sentAt) }
 		created.watchers = append(created.watchers, s.oracle.newWatcher(overlap, onAgreed))
@@ -188,10 +188,14 @@ func (s *simulation) newSink(tile *topology.LocalTile) node.WatchSink {
 	return created
 }
 
-func (*sink) IsFull() bool { return false }
+func (k *sink) Interrupt() {
+	for _, w := range k.watchers {
+		w.reset()
+	}
+}
 
 // Deliver treats an expired event as unsettled, as the server does.
-func (k *sink) Deliver(event node.WatchEvent) {
-	isAgreed := event.Status == node.StatusAgreed && k.owner.NodeTime() <= event.Expiry
+func (k *sink) Deliver(owner *sim.Node, event node.WatchEvent) {
+	isAgreed := event.Status == node.StatusAgreed && owner.NodeTime() <= event.Expiry
 	k.simulation.recordResult(event.Overlap.Tile, k.simulation.Now(), isAgreed, k.watchers[event.Overlap.Index].applyEvent(&event, isAgreed))
 }

@@ -30,11 +30,13 @@ type watcher struct {
 }
 
 // cursor is the first write of a replica's log that no agreed event has included. A watcher's cells only
-// grow, so earlier writes need no further check.
+// grow under one owner, so earlier writes need no further check.
 type cursor struct {
 	*replica
-	index   int
-	isTimed bool
+	index int
+	// timedCount is the number of writes that onAgreed has received.
+	timedCount int
+	isTimed    bool
 }
 
 func (o *oracle) newWatcher(overlap *topology.LocalOverlap, onAgreed func(*acknowledgement)) *watcher {
@@ -46,6 +48,15 @@ func (o *oracle) newWatcher(overlap *topology.LocalOverlap, onAgreed func(*ackno
 		}
 	}
 	return w
+}
+
+// reset prepares for the snapshot of a new owner, whose first agreed event is checked against every write.
+func (w *watcher) reset() {
+	clear(w.registers)
+	w.contentHash, w.unchecked = 0, nil
+	for index := range w.cursors {
+		w.cursors[index].index = 0
+	}
 }
 
 // applyEvent updates the watcher's cells, and judges the event if isAgreed is set.
@@ -69,7 +80,7 @@ func (w *watcher) applyEvent(event *node.WatchEvent, isAgreed bool) error {
 	if !isAgreed {
 		return err
 	}
-	return cmp.Or(err, w.checkFresh(beganAt), w.checkHeld(), w.truth.checkVersion(agreedVersion{event.Version, now, w.contentHash}, beganAt))
+	return cmp.Or(err, w.checkFresh(beganAt), w.checkHeld(beganAt), w.truth.checkVersion(agreedVersion{event.Version, now, w.contentHash}, beganAt))
 }
 
 func (w *watcher) checkFresh(beganAt time.Duration) (err error) {
@@ -83,7 +94,8 @@ func (w *watcher) checkFresh(beganAt time.Duration) (err error) {
 				}
 				break
 			}
-			if c.isTimed {
+			if c.isTimed && c.index == c.timedCount {
+				c.timedCount++
 				w.onAgreed(write)
 			}
 		}
@@ -91,10 +103,10 @@ func (w *watcher) checkFresh(beganAt time.Duration) (err error) {
 	return err
 }
 
-func (w *watcher) checkHeld() error {
+func (w *watcher) checkHeld(beganAt time.Duration) error {
 	for index := range w.unchecked {
 		for _, r := range w.truth.replicas[w.unchecked[index].Strip.ID] {
-			if err := r.checkHeld(&w.unchecked[index]); err != nil {
+			if err := r.checkHeld(&w.unchecked[index], beganAt); err != nil {
 				return err
 			}
 		}
@@ -107,7 +119,7 @@ func (w *watcher) checkHeld() error {
 func (w *watcher) visitUnagreedWrites(visit func(*acknowledgement)) {
 	for _, c := range w.cursors {
 		if c.isTimed {
-			for _, write := range c.log.writes[c.index:] {
+			for _, write := range c.log.writes[c.timedCount:] {
 				visit(write)
 			}
 		}

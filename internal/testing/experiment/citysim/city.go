@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
@@ -38,12 +37,10 @@ func Start(ctx context.Context, shape generate.Options, settings sim.Options, wo
 	if c.Source, err = bench.NewSource(c.Topology, workload); err != nil {
 		return nil, err
 	}
-	for _, n := range c.Nodes {
-		for _, tile := range n.Local.Tiles {
-			c.Gateways[tile.Name] = &Gateway{Owner: n, Tile: tile}
-		}
+	for _, tile := range file.Tiles {
+		c.Gateways[tile.Name] = NewGateway(c.Cluster, tile.Name)
 	}
-	c.Source.VisitPreload(func(writes []bench.Write) { c.Gateways[writes[0].Tile].LoadKeys(c.Cluster, writes) })
+	c.Source.VisitPreload(func(writes []bench.Write) { c.Gateways[writes[0].Tile].LoadKeys(writes) })
 	return c, waitUntilDrained(ctx, c.Cluster)
 }
 
@@ -71,43 +68,22 @@ func (c *City) StartLoad(clients Clients) {
 	c.repeatAction(c.Workload.WriteRate, func() time.Duration { return c.Source.DrawWrites(sendWrite) })
 	c.repeatAction(c.Workload.OverlapReadRate, func() time.Duration {
 		side, interval := c.Source.DrawOverlapRead()
-		g := c.Gateways[side.Tile]
-		request := &node.ReadOverlapRequest{Overlap: g.Tile.OverlapsByName[side.Overlap], Timeout: ReadTimeout, Done: func(node.OverlapResult, error) {}}
+		owner, tile := c.Gateways[side.Tile].GetOwner()
+		request := &node.ReadOverlapRequest{Overlap: tile.OverlapsByName[side.Overlap], Timeout: ReadTimeout, Done: func(node.OverlapResult, error) {}}
 		if clients.ReadOverlap != nil {
 			request.Done = clients.ReadOverlap(request.Overlap)
 		}
-		g.Owner.Submit(func(n *node.Node) { n.ReadOverlap(request) })
+		owner.Submit(func(n *node.Node) { n.ReadOverlap(request) })
 		return interval
 	})
 	c.repeatAction(c.Workload.TileReadRate, func() time.Duration {
 		tileName, interval := c.Source.DrawTileRead()
-		g := c.Gateways[tileName]
-		request := &node.ReadTileRequest{Tile: g.Tile, Timeout: ReadTimeout, Done: func(node.TileResult, error) {}}
+		owner, tile := c.Gateways[tileName].GetOwner()
+		request := &node.ReadTileRequest{Tile: tile, Timeout: ReadTimeout, Done: func(node.TileResult, error) {}}
 		if clients.ReadTile != nil {
-			request.Done = clients.ReadTile(g.Tile)
+			request.Done = clients.ReadTile(tile)
 		}
-		g.Owner.Submit(func(n *node.Node) { n.ReadTile(request) })
+		owner.Submit(func(n *node.Node) { n.ReadTile(request) })
 		return interval
 	})
-}
-
-// StartWatches starts one watch on each tile that has watched overlaps, with the sink that newSink returns.
-func (c *City) StartWatches(newSink func(*topology.LocalTile) node.WatchSink) {
-	var gateways []*Gateway
-	requests := map[*Gateway]*node.WatchRequest{}
-	for _, side := range c.Source.ListWatches() {
-		g := c.Gateways[side.Tile]
-		if requests[g] == nil {
-			gateways = append(gateways, g)
-			requests[g] = &node.WatchRequest{Timeout: ReadTimeout, HeartbeatInterval: agreement.MaxCheckInterval, Sink: newSink(g.Tile)}
-		}
-		requests[g].Overlaps = append(requests[g].Overlaps, g.Tile.OverlapsByName[side.Overlap])
-	}
-	for _, g := range gateways {
-		g.Owner.Submit(func(n *node.Node) {
-			if _, err := n.StartWatch(requests[g]); err != nil {
-				c.Failf("start a watch: %w", err)
-			}
-		})
-	}
 }

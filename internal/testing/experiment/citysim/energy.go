@@ -8,29 +8,28 @@ import (
 )
 
 // ComputeTrueEnergy returns ‖δx‖² from the cells that the two sides of every overlap hold. It uses no
-// estimate of any node.
+// estimate of any node. A tile that is between two owners holds nothing.
 func ComputeTrueEnergy(cluster *sim.Cluster) (energy float64) {
 	unmatched := map[node.Key]cell.Register{}
-	for _, n := range cluster.Nodes {
-		for _, tile := range n.Local.Tiles {
-			for _, overlap := range tile.Overlaps {
-				if !overlap.IsCoordinator {
-					continue
+	for _, spec := range cluster.Topology.File.Tiles {
+		owner := cluster.GetOwner(spec.Name)
+		for _, overlap := range owner.Local.TilesByName[spec.Name].Overlaps {
+			if !overlap.IsCoordinator {
+				continue
+			}
+			neighbour := cluster.GetOwner(overlap.Neighbour)
+			for _, strip := range overlap.Strips {
+				clear(unmatched)
+				for _, c := range neighbour.StateMachine().InspectStrip(neighbour.Local.TilesByName[overlap.Neighbour].StripsByName[strip.Name]) {
+					unmatched[node.Key{Field: c.Field, Name: c.Name}] = c.Register
 				}
-				neighbour := cluster.GetNodeByID(overlap.NeighbourNode.ID)
-				for _, strip := range overlap.Strips {
-					clear(unmatched)
-					for _, c := range neighbour.StateMachine().InspectStrip(neighbour.Local.TilesByName[overlap.Neighbour].StripsByName[strip.Name]) {
-						unmatched[node.Key{Field: c.Field, Name: c.Name}] = c.Register
-					}
-					for _, c := range n.StateMachine().InspectStrip(strip) {
-						key := node.Key{Field: c.Field, Name: c.Name}
-						energy += reconcile.ComputeEnergy(strip, c.Field, c.Register, unmatched[key])
-						delete(unmatched, key)
-					}
-					// A key that one side lacks counts 1, whatever its value.
-					energy += float64(len(unmatched))
+				for _, c := range owner.StateMachine().InspectStrip(strip) {
+					key := node.Key{Field: c.Field, Name: c.Name}
+					energy += reconcile.ComputeEnergy(strip, c.Field, c.Register, unmatched[key])
+					delete(unmatched, key)
 				}
+				// A key that one side lacks counts 1, whatever its value.
+				energy += float64(len(unmatched))
 			}
 		}
 	}

@@ -1,7 +1,9 @@
 package citysim
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -9,33 +11,70 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// maxRequestWrites keeps a preload request within the limits of the client API.
-const maxRequestWrites = 1000
+const (
+	// maxRequestWrites keeps a preload request within the limits of the client API.
+	maxRequestWrites = 1000
+	// A request that no node accepts as the owner is repeated after retryInterval, until retryTimeout.
+	retryInterval, retryTimeout = 2 * time.Millisecond, time.Second
+)
 
-// Gateway is the client of one tile. Like the Go client, it numbers its requests.
+// Gateway is the client of one tile. Like the Go client, it numbers its requests and follows the owner.
 type Gateway struct {
-	Owner    *sim.Node
-	Tile     *topology.LocalTile
+	// Node is the tile's preferred node, and Tile the tile in that node's topology.
+	Node *sim.Node
+	Tile *topology.LocalTile
+	// OwnerChangedAt is the start of the latest tenure since City.StartWatches, or 0.
+	OwnerChangedAt time.Duration
+
+	cluster  *sim.Cluster
 	sequence uint64
 }
 
-// SendWrites sends writes as one request.
+// NewGateway returns the client of the named tile.
+func NewGateway(cluster *sim.Cluster, tileName string) *Gateway {
+	preferred := cluster.ListReplicas(tileName)[0]
+	return &Gateway{Node: preferred, Tile: preferred.Local.TilesByName[tileName], cluster: cluster}
+}
+
+// GetOwner returns the result of sim.Cluster.GetOwner, and the tile in that node's topology.
+func (g *Gateway) GetOwner() (*sim.Node, *topology.LocalTile) {
+	owner := g.cluster.GetOwner(g.Tile.Name)
+	return owner, owner.Local.TilesByID[g.Tile.ID]
+}
+
+func isNotOwner(err error) bool {
+	var refusal *node.Error
+	return errors.As(err, &refusal) && refusal.IsNotOwner
+}
+
+// SendWrites sends writes as one request, which waits for a change of owner and is not retried otherwise.
 func (g *Gateway) SendWrites(writes []bench.Write, done func(node.WriteResults, error)) {
+	g.sendAttempt(writes, g.cluster.Now()+retryTimeout, done)
+}
+
+func (g *Gateway) sendAttempt(writes []bench.Write, deadline time.Duration, done func(node.WriteResults, error)) {
 	g.sequence++
-	request := &node.WriteRequest{Tile: g.Tile, Producer: "gateway", Sequence: g.sequence, Done: done}
+	owner, tile := g.GetOwner()
+	request := &node.WriteRequest{Tile: tile, Producer: "gateway", Sequence: g.sequence, Done: func(results node.WriteResults, err error) {
+		if err != nil && isNotOwner(err) && g.cluster.Now() < deadline {
+			g.cluster.Schedule(retryInterval, func() { g.sendAttempt(writes, deadline, done) })
+		} else {
+			done(results, err)
+		}
+	}}
 	for _, write := range writes {
-		key := node.Key{Strip: g.Tile.StripsByName[write.Strip], Field: write.Field, Name: write.Key}
+		key := node.Key{Strip: tile.StripsByName[write.Strip], Field: write.Field, Name: write.Key}
 		request.Writes = append(request.Writes, node.Write{Key: key, Value: write.Value})
 	}
-	g.Owner.Submit(func(n *node.Node) { n.Write(request) })
+	owner.Submit(func(n *node.Node) { n.Write(request) })
 }
 
 // LoadKeys sends writes that must commit.
-func (g *Gateway) LoadKeys(cluster *sim.Cluster, writes []bench.Write) {
+func (g *Gateway) LoadKeys(writes []bench.Write) {
 	for batch := range slices.Chunk(writes, maxRequestWrites) {
 		g.SendWrites(batch, func(_ node.WriteResults, err error) {
 			if err != nil {
-				cluster.Failf("preload tile %q: %w", g.Tile.Name, err)
+				g.cluster.Failf("preload tile %q: %w", g.Tile.Name, err)
 			}
 		})
 	}

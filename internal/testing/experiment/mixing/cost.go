@@ -13,6 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -50,9 +51,8 @@ func (w Work) addScaled(other Work, factor float64) Work {
 type Cost struct {
 	Kind                    string
 	TileCount, OverlapCount float64
-	// Actual is net of the idle city, so a message that replaces a heartbeat is free. Minimum counts an
-	// fsync on each tile, a round on each overlap, and a commit at the origin and at each other tile
-	// that coordinates an overlap within one machine. It assumes that the rounds deliver the write.
+	// Actual is net of the idle city, so a message that replaces a heartbeat is free. Minimum counts a
+	// commit on each tile and a round on each overlap. It assumes that the rounds deliver the write.
 	Actual, Minimum Work
 	// Latencies holds, in increasing order, the time from each write until every watcher of its strip
 	// had an agreed event with it.
@@ -68,8 +68,6 @@ type cityStrip struct {
 type cityMember struct {
 	node  *sim.Node
 	strip *topology.LocalStrip
-	// isLogging reports that the tile coordinates an overlap of the strip within one machine.
-	isLogging bool
 }
 
 // watchedCity is a simulated city in the reference layout, with a watcher on one side of each overlap.
@@ -115,7 +113,7 @@ func MeasureCosts(ctx context.Context, tileCount int, seed uint64) ([]Cost, erro
 func (c *watchedCity) countDatagram(_ *sim.Node, datagram wire.Datagram) {
 	count := &c.work.Replication
 	_, frames, _ := wire.DecodeHeader(datagram.Payload)
-	_ = wire.VisitFrames(frames, func(frame []byte) error {
+	_ = codec.VisitFrames(frames, func(frame []byte) error {
 		switch messageType := wire.MessageType(frame[0]); {
 		case count == &c.work.Exchanges:
 		case messageType == wire.TypeBroadcast:
@@ -138,7 +136,7 @@ func (c *watchedCity) startWatches(file *topology.File) {
 		overlapsByTile[tile] = append(overlapsByTile[tile], c.cluster.GetOwner(tile).Local.TilesByName[tile].OverlapsByName[overlap.Name])
 	}
 	for _, tile := range slices.Sorted(maps.Keys(overlapsByTile)) {
-		request := &node.WatchRequest{Overlaps: overlapsByTile[tile], Timeout: watchTimeout, HeartbeatInterval: agreement.MaxCheckInterval, Sink: c}
+		request := &node.WatchRequest{Tile: overlapsByTile[tile][0].Tile, Overlaps: overlapsByTile[tile], Timeout: watchTimeout, HeartbeatInterval: agreement.MaxCheckInterval, Sink: c}
 		c.cluster.GetOwner(tile).Submit(func(machine *node.Node) {
 			if _, err := machine.StartWatch(request); err != nil {
 				c.cluster.Failf("watching tile %q: %w", tile, err)
@@ -149,6 +147,9 @@ func (c *watchedCity) startWatches(file *topology.File) {
 
 // IsFull implements node.WatchSink.
 func (c *watchedCity) IsFull() bool { return false }
+
+// End implements node.WatchSink.
+func (c *watchedCity) End(err error) { c.cluster.Failf("a watch of a healthy city ended: %w", err) }
 
 // Deliver implements node.WatchSink.
 func (c *watchedCity) Deliver(event node.WatchEvent) {
@@ -166,8 +167,9 @@ func (c *watchedCity) Deliver(event node.WatchEvent) {
 
 func (c *watchedCity) listStrips() (junctions, lines []*cityStrip) {
 	strips := map[topology.StripID]*cityStrip{}
-	for _, n := range c.cluster.Nodes {
-		for _, strip := range n.Local.Tiles[0].Strips {
+	for _, tile := range c.cluster.Topology.File.Tiles {
+		n := c.cluster.GetOwner(tile.Name)
+		for _, strip := range n.Local.TilesByName[tile.Name].Strips {
 			if len(strip.Members) < gossip.MinWideStripSize {
 				continue
 			}
@@ -182,7 +184,6 @@ func (c *watchedCity) listStrips() (junctions, lines []*cityStrip) {
 			for _, overlap := range strip.Overlaps {
 				if overlap.IsCoordinator {
 					s.overlapCount++
-					member.isLogging = member.isLogging || overlap.NeighbourNode.Machine == n.Machine.Name
 				}
 			}
 			s.members = append(s.members, member)
@@ -205,15 +206,9 @@ func (c *watchedCity) measureCost(ctx context.Context, kind string, strips []*ci
 		s := strips[index%len(strips)]
 		origin := s.members[c.random.IntN(len(s.members))]
 		c.cluster.Schedule(time.Duration(c.random.Int64N(int64(heartbeatPeriod))), func() { c.startWrite(s, origin, kind+strconv.Itoa(index)) })
-		commitCount := 0.0
-		for _, member := range s.members {
-			if member.isLogging || member == origin {
-				commitCount++
-			}
-		}
 		tileCount, overlapCount := float64(len(s.members)), float64(s.overlapCount)
 		cost.TileCount, cost.OverlapCount = cost.TileCount+share*tileCount, cost.OverlapCount+share*overlapCount
-		cost.Minimum = cost.Minimum.addScaled(Work{Exchanges: 2 * overlapCount, Replication: 2 * commitCount, Fsyncs: tileCount + commitCount}, share)
+		cost.Minimum = cost.Minimum.addScaled(Work{Exchanges: 2 * overlapCount, Replication: 2 * tileCount, Fsyncs: 2 * tileCount}, share)
 	}
 	c.latencies = nil
 	cost.Actual = Work{}.addScaled(c.runWindow().addScaled(idle, -1), share)

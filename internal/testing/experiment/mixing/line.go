@@ -27,8 +27,7 @@ type Layout struct {
 	TileCount int
 	// NodeCount is 0 for one node for each tile. No overlap and no shortcut stays within a node.
 	NodeCount int
-	// TilesPerMachine is 0 for one machine for each node. Otherwise consecutive tiles share a machine,
-	// and the coordinator of an overlap within a machine replicates the cells that it learns.
+	// TilesPerMachine is 0 for one machine for each node. Otherwise consecutive tiles share a machine.
 	TilesPerMachine int
 	Seed            uint64
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -74,7 +75,7 @@ func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, di
 // countDatagram counts each message of a datagram.
 func (c *simulatedCluster) countDatagram(_ *sim.Node, datagram wire.Datagram) {
 	_, frames, _ := wire.DecodeHeader(datagram.Payload)
-	_ = wire.VisitFrames(frames, func(frame []byte) error {
+	_ = codec.VisitFrames(frames, func(frame []byte) error {
 		switch messageType := wire.MessageType(frame[0]); {
 		case messageType == wire.TypeBroadcast || messageType == wire.TypeBroadcastAck:
 			c.counts.Broadcast++
@@ -130,24 +131,15 @@ func (c *simulatedCluster) observe(tracker *tracker) error {
 	return nil
 }
 
-// readCell bypasses Submit, because a local read completes at once and leaves nothing to flush.
-func (c *simulatedCluster) readCell(tile int, name string) (state cellState, err error) {
+func (c *simulatedCluster) readCell(tile int, name string) (state cellState, _ error) {
 	key := c.resolveKey(tile, name)
-	c.getOwner(tile).StateMachine().ReadTile(&node.ReadTileRequest{
-		Tile: key.Strip.Tile, Keys: []node.Key{key}, IsLocal: true,
-		Done: func(result node.TileResult, readError error) {
-			if err = readError; err != nil {
-				return
-			}
-			for index, sibling := range key.Strip.AppendSiblings(nil, key.Field, result.Cells[0].Register) {
-				if state.origins = append(state.origins, sibling.Origin); index == 0 {
-					state.position = sibling.Value.Integer()
-				}
-			}
-		},
-	})
+	for index, sibling := range key.Strip.AppendSiblings(nil, key.Field, c.getOwner(tile).StateMachine().InspectCell(key)) {
+		if state.origins = append(state.origins, sibling.Origin); index == 0 {
+			state.position = sibling.Value.Integer()
+		}
+	}
 	slices.Sort(state.origins)
-	return state, err
+	return state, nil
 }
 
 func (c *simulatedCluster) countMessages() (MessageCounts, error) { return c.counts, nil }

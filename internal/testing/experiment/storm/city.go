@@ -98,14 +98,20 @@ func (c *city) sendTimedWrite(gateway *citysim.Gateway, write bench.Write) {
 
 // watch times the watched overlaps of one tile from the heal to their next agreed event.
 type watch struct {
-	city *city
+	city           *city
+	overlapIndexes []int
 	// isWaiting holds, by overlap index, whether the overlap was unsettled at the heal and still is.
 	isWaiting []bool
 }
 
-func (*watch) IsFull() bool { return false }
+// Interrupt makes the overlaps of a tile that has no owner at the heal wait for the next one.
+func (w *watch) Interrupt() {
+	for _, index := range w.overlapIndexes {
+		w.isWaiting[index] = w.isWaiting[index] || w.city.getElapsedTime() < w.city.Workload.HealAt
+	}
+}
 
-func (w *watch) Deliver(event node.WatchEvent) {
+func (w *watch) Deliver(_ *sim.Node, event node.WatchEvent) {
 	sinceHeal, isWaiting := w.city.getElapsedTime()-w.city.Workload.HealAt, &w.isWaiting[event.Overlap.Index]
 	if isAgreed := event.Status == node.StatusAgreed; sinceHeal < 0 {
 		*isWaiting = !isAgreed
@@ -115,8 +121,8 @@ func (w *watch) Deliver(event node.WatchEvent) {
 	}
 }
 
-func (c *city) newWatch(tile *topology.LocalTile) node.WatchSink {
-	w := &watch{city: c, isWaiting: make([]bool, len(tile.Overlaps))}
+func (c *city) newWatch(tile *topology.LocalTile, overlapIndexes []int) citysim.Sink {
+	w := &watch{city: c, overlapIndexes: overlapIndexes, isWaiting: make([]bool, len(tile.Overlaps))}
 	c.watches = append(c.watches, w)
 	return w
 }

@@ -42,7 +42,7 @@ func (s *star) startTimedWrites() *bench.Histogram {
 	var latencies bench.Histogram
 	s.repeatAction(20*time.Millisecond, func() {
 		sentAt := s.Now()
-		write := bench.Write{Strip: s.leaves[0].Tile.Name, Field: s.hub.Owner.Local.FieldsByName[generate.FieldPosition], Key: "timed", Value: s.drawPosition()}
+		write := bench.Write{Strip: s.leaves[0].Tile.Name, Field: s.hub.Node.Local.FieldsByName[generate.FieldPosition], Key: "timed", Value: s.drawPosition()}
 		s.hub.SendWrites([]bench.Write{write}, func(node.WriteResults, error) { latencies.Record(s.Now() - sentAt) })
 	})
 	return &latencies
@@ -54,7 +54,7 @@ func (s *star) measureRepair(cellCount uint64) time.Duration {
 	const timeout = 30 * time.Second
 	healedAt := s.Now()
 	s.Network.Heal()
-	if !s.PollUntil(timeout, 20*time.Millisecond, func() bool { return s.hub.Owner.StateMachine().Summarize().BacklogCellCount <= cellCount }) {
+	if !s.PollUntil(timeout, 20*time.Millisecond, func() bool { return s.hub.Node.StateMachine().Summarize().BacklogCellCount <= cellCount }) {
 		s.t.Fatalf("the backlog exceeds %d cells after %v; simulator error: %v", cellCount, timeout, s.Err())
 	}
 	s.t.Logf("the repair took %v", s.Now()-healedAt)
@@ -101,8 +101,8 @@ func TestRepairIsFastWithoutCongestion(t *testing.T) {
 		{"healthy", func(*star) {}, 1500 * time.Millisecond},
 		{"loss", func(s *star) { s.Network.LossProbability = 0.02 }, 2 * time.Second},
 		{"pause", func(s *star) {
-			s.Schedule(520*time.Millisecond, s.leaves[0].Owner.Pause)
-			s.Schedule(1020*time.Millisecond, s.leaves[0].Owner.Resume)
+			s.Schedule(520*time.Millisecond, s.leaves[0].Node.Pause)
+			s.Schedule(1020*time.Millisecond, s.leaves[0].Node.Resume)
 		}, 2 * time.Second},
 		{"busy CPU", func(s *star) { s.Options.BatchLatency.Max = 8 * time.Millisecond }, 3 * time.Second},
 		{"longer route", func(s *star) { s.Network.Latency = sim.Latency{Min: 20 * time.Millisecond, Max: 22 * time.Millisecond} }, 6 * time.Second},
@@ -125,7 +125,7 @@ func TestBusyOverlapEndsItsRepairAtTheSmallestWindow(t *testing.T) {
 	s.repeatAction(5*time.Millisecond, func() { s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 200, s.drawPosition) })
 	probeCount := 0
 	s.Network.Intercept = func(packet *sim.Packet) bool {
-		isPong := packet.To == s.hub.Owner && packet.MessageType() == wire.TypePong && !s.Network.IsBlocked(packet.From, packet.To)
+		isPong := packet.To == s.hub.Node && packet.MessageType() == wire.TypePong && !s.Network.IsBlocked(packet.From, packet.To)
 		if isPong {
 			probeCount++
 		}
@@ -154,9 +154,9 @@ func TestPauseBeginsNoRepair(t *testing.T) {
 	}
 	for _, pause := range []time.Duration{500 * time.Millisecond, 2 * time.Second} {
 		s.RunFor(time.Second)
-		leaf.Owner.Pause()
+		leaf.Node.Pause()
 		s.RunFor(pause)
-		leaf.Owner.Resume()
+		leaf.Node.Resume()
 		if s.RunFor(time.Second); (probeCount > 0) != (pause > time.Second) {
 			t.Errorf("%d probes after a pause of %v, expected some only after more than 1s", probeCount, pause)
 		}

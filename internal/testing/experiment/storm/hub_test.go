@@ -51,12 +51,9 @@ func startStar(t *testing.T, leafCount int, configure func(*node.Config)) *star 
 	if err != nil {
 		t.Fatal(err)
 	}
-	newGateway := func(name string) *citysim.Gateway {
-		return &citysim.Gateway{Owner: cluster.GetNode(name), Tile: cluster.GetNode(name).Local.Tiles[0]}
-	}
-	s := &star{Cluster: cluster, t: t, hub: newGateway("hub")}
+	s := &star{Cluster: cluster, t: t, hub: citysim.NewGateway(cluster, "hub")}
 	for _, overlap := range file.Overlaps {
-		s.leaves = append(s.leaves, newGateway(overlap.Name))
+		s.leaves = append(s.leaves, citysim.NewGateway(cluster, overlap.Name))
 	}
 	return s
 }
@@ -65,16 +62,16 @@ func startStar(t *testing.T, leafCount int, configure func(*node.Config)) *star 
 func (s *star) writeKeys(writer, leaf *citysim.Gateway, fieldName string, keyCount int, drawValue func() cell.Value) {
 	writes := make([]bench.Write, keyCount)
 	for index := range writes {
-		writes[index] = bench.Write{Strip: leaf.Tile.Name, Field: writer.Owner.Local.FieldsByName[fieldName], Key: fmt.Sprint("key-", index), Value: drawValue()}
+		writes[index] = bench.Write{Strip: leaf.Tile.Name, Field: writer.Node.Local.FieldsByName[fieldName], Key: fmt.Sprint("key-", index), Value: drawValue()}
 	}
-	writer.LoadKeys(s.Cluster, writes)
+	writer.LoadKeys(writes)
 }
 
 func (s *star) drawPosition() cell.Value { return cell.NewInteger(s.Random.Int64N(100_000_000)) }
 
 func (s *star) isolateHub() {
 	for _, leaf := range s.leaves {
-		s.Network.Block([]*sim.Node{s.hub.Owner, leaf.Owner}, []*sim.Node{s.hub.Owner, leaf.Owner})
+		s.Network.Block([]*sim.Node{s.hub.Node, leaf.Node}, []*sim.Node{s.hub.Node, leaf.Node})
 	}
 }
 
@@ -88,7 +85,7 @@ func (s *star) waitUntilConverged(timeout time.Duration) {
 // countOverlapBytes returns what the hub has exchanged with its leaves.
 func (s *star) countOverlapBytes() (byteCount uint64) {
 	for _, class := range []wire.Class{wire.ClassAgreement, wire.ClassGossip} {
-		byteCount += s.hub.Owner.Sent[class].Bytes + s.hub.Owner.Received[class].Bytes
+		byteCount += s.hub.Node.Sent[class].Bytes + s.hub.Node.Received[class].Bytes
 	}
 	return byteCount
 }
@@ -120,7 +117,7 @@ func TestNothingStarvesBesideAnAbsurdValue(t *testing.T) {
 	}
 	for _, leaf := range s.leaves {
 		actual := 0
-		for _, c := range leaf.Owner.StateMachine().InspectStrip(leaf.Tile.Strips[0]) {
+		for _, c := range leaf.Node.StateMachine().InspectStrip(leaf.Tile.Strips[0]) {
 			if c.Field.Name == generate.FieldNote {
 				actual++
 			}
@@ -143,9 +140,9 @@ func TestCreditLimitsWhatBackloggedNeighboursSend(t *testing.T) {
 		s.RunFor(2 * time.Second)
 		s.Network.Heal()
 		for range 3 * time.Second / interval {
-			before := s.hub.Owner.Received[wire.ClassGossip].Bytes
+			before := s.hub.Node.Received[wire.ClassGossip].Bytes
 			s.RunFor(interval)
-			peak = max(peak, float64(s.hub.Owner.Received[wire.ClassGossip].Bytes-before)/interval.Seconds())
+			peak = max(peak, float64(s.hub.Node.Received[wire.ClassGossip].Bytes-before)/interval.Seconds())
 		}
 		s.waitUntilConverged(10 * time.Second)
 		t.Logf("policy %s: the hub received up to %.2f times its budget", policy, peak/bytesPerSecond)
@@ -165,7 +162,7 @@ func TestRepairOfTenKeysCostsUnderTwoPercent(t *testing.T) {
 	s.waitUntilConverged(10 * time.Second)
 	overlapBytes := s.countOverlapBytes()
 
-	for _, restartedNodes := range [][]*sim.Node{nil, {s.hub.Owner, leaf.Owner}} {
+	for _, restartedNodes := range [][]*sim.Node{nil, {s.hub.Node, leaf.Node}} {
 		s.isolateHub()
 		s.writeKeys(s.hub, leaf, generate.FieldPosition, 10, s.drawPosition)
 		s.RunFor(time.Second)

@@ -14,11 +14,11 @@ func TestOneWayPartitionDelaysNoOtherRepair(t *testing.T) {
 	const unreachableLeafCount, smallKeyCount, largeKeyCount = 30, 50, 25_000
 	s := startPartition(t, unreachableLeafCount+1, smallKeyCount, nil)
 	s.writeKeys(s.hub, s.leaves[unreachableLeafCount], generate.FieldPosition, largeKeyCount, s.drawPosition)
-	hub, reachable := []*sim.Node{s.hub.Owner}, []*sim.Node{s.leaves[unreachableLeafCount].Owner}
+	hub, reachable := []*sim.Node{s.hub.Node}, []*sim.Node{s.leaves[unreachableLeafCount].Node}
 	blockOutboundTraffic := func() {
 		s.Network.Heal()
 		for _, leaf := range s.leaves[:unreachableLeafCount] {
-			s.Network.Block(hub, []*sim.Node{leaf.Owner})
+			s.Network.Block(hub, []*sim.Node{leaf.Node})
 			s.writeKeys(leaf, leaf, generate.FieldPosition, 1, s.drawPosition)
 		}
 	}
@@ -29,7 +29,7 @@ func TestOneWayPartitionDelaysNoOtherRepair(t *testing.T) {
 	blockOutboundTraffic()
 	healedAt := s.Now()
 	isRepaired := s.PollUntil(30*time.Second, 20*time.Millisecond, func() bool {
-		return s.hub.Owner.StateMachine().Summarize().BacklogCellCount <= unreachableLeafCount*smallKeyCount
+		return s.hub.Node.StateMachine().Summarize().BacklogCellCount <= unreachableLeafCount*smallKeyCount
 	})
 	if elapsed := s.Now() - healedAt; !isRepaired || elapsed > 5*time.Second {
 		t.Errorf("the reachable leaf's repair is complete: %t after %v, expected it within 5s; simulator error: %v", isRepaired, elapsed, s.Err())

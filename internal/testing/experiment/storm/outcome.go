@@ -22,7 +22,7 @@ type Second struct {
 	BytesPerSecond, PacketsPerSecond float64
 	// BudgetShare is the highest share of a budget, burst included, that a node used.
 	BudgetShare float64
-	// Acknowledgement counts a refused or failed write as infinite. No write is retried.
+	// Acknowledgement counts a refused or failed write as infinite. Only a change of owner causes a retry.
 	Acknowledgement bench.Histogram
 }
 

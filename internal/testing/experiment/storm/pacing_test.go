@@ -31,7 +31,7 @@ func (s *star) requireRedundancyBetween(earliest, latest time.Duration) {
 	startedAt, isRedundant := s.Now(), false
 	request := &node.SurveyRequest{Timeout: citysim.ReadTimeout, Done: func(survey node.Survey) { isRedundant = survey.IsRedundant }}
 	s.PollUntil(latest, 2*citysim.ReadTimeout, func() bool {
-		s.hub.Owner.Submit(func(n *node.Node) { n.Survey(request) })
+		s.hub.Node.Submit(func(n *node.Node) { n.Survey(request) })
 		return isRedundant
 	})
 	if elapsed := s.Now() - startedAt; !isRedundant || elapsed < earliest {
@@ -59,7 +59,7 @@ func TestPacingEndsWhenCommitsNeedTheBackup(t *testing.T) {
 	s.RunFor(time.Second)
 	s.GetNode("backup0").Crash()
 	s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 1, s.drawPosition)
-	if s.RunFor(1100 * time.Millisecond); s.Err() != nil || !s.hub.Owner.IsReady() {
-		t.Errorf("the hub's state is %d, expected it to commit and stay ready; simulator error: %v", s.hub.Owner.State(), s.Err())
+	if s.RunFor(1100 * time.Millisecond); s.Err() != nil || !s.hub.Node.IsReady() {
+		t.Errorf("the hub's state is %d, expected it to commit and stay ready; simulator error: %v", s.hub.Node.State(), s.Err())
 	}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -176,6 +177,13 @@ func TestWatch(t *testing.T) {
 		{"heartbeats stop", []Rule{RuleWatch}, func(s *scenario) {
 			s.proveRunning(west)
 			s.openWatch(1)
+			s.now += 2 * time.Second
+			s.addWatchEvent(1)
+		}},
+		{"heartbeats do not resume after a pause", []Rule{RuleWatch}, func(s *scenario) {
+			s.openWatch(1)
+			s.proveRunning(west)
+			s.records = slices.DeleteFunc(s.records, func(r *history.Record) bool { return r.Kind == history.KindProbe && r.End < time.Second })
 			s.now += 2 * time.Second
 			s.addWatchEvent(1)
 		}},

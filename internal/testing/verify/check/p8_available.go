@@ -144,13 +144,13 @@ func (c *checker) checkWatchService(record *history.Record, w *watch, isServed b
 	if isServed || isOutageFailure(record.Failure) && record.Failure.FromNode {
 		c.checkService(record, service{tile: w.tile, operation: "watch", subject: "overlaps"}, isDue, !isServed)
 	}
-	if from := record.Start - outageDeadline; w.unservedFrom < from && !record.NeverForward && !c.environment.externalFaults &&
+	if from := record.Start - outageDeadline; w.servedAt+w.heartbeat < from && !record.NeverForward && !c.environment.externalFaults &&
 		isDue(record.Node, from, record.Start) {
 		c.addViolation(RuleAvailable, record, "the watch of tile %q at node %q had no event from the owner since %v, although two replicas ran and were connected",
-			w.tile.Name, record.Node, w.unservedFrom)
-		w.unservedFrom = record.End
+			w.tile.Name, record.Node, w.servedAt)
+		w.servedAt = record.End
 	}
-	if w.unservedFrom = min(w.unservedFrom, record.End); isServed {
-		w.unservedFrom = forever
+	if isServed {
+		w.servedAt = record.End
 	}
 }

@@ -45,9 +45,9 @@ type watch struct {
 	timeout, heartbeat time.Duration
 	// writtenAfter is the WrittenAfter of the previous response.
 	writtenAfter time.Duration
-	// unservedFrom is when the stream last lost the owner or began, or forever while it has the owner's events.
-	unservedFrom time.Duration
-	overlaps     map[*model.Overlap]*watchedOverlap
+	// servedAt is when the stream began, or last had an event from the owner.
+	servedAt time.Duration
+	overlaps map[*model.Overlap]*watchedOverlap
 }
 
 type watchedOverlap struct {
@@ -68,7 +68,7 @@ func (c *checker) openWatch(record *history.Record) {
 	request := record.Request.(*sheafv1.WatchRequest)
 	if tile := c.model.Tiles[request.GetTile()]; tile != nil {
 		c.watches[record.Stream] = &watch{
-			tile: tile, request: request, openedAt: record.Start, unservedFrom: record.Start, overlaps: map[*model.Overlap]*watchedOverlap{},
+			tile: tile, request: request, openedAt: record.Start, servedAt: record.Start, overlaps: map[*model.Overlap]*watchedOverlap{},
 			timeout:   time.Duration(cmp.Or(request.GetTimeoutMs(), defaultTimeoutMs)) * time.Millisecond,
 			heartbeat: time.Duration(cmp.Or(request.GetHeartbeatIntervalMs(), defaultHeartbeatIntervalMs)) * time.Millisecond,
 		}
@@ -217,8 +217,9 @@ func (c *checker) checkWatchDeadlines(record *history.Record, w *watch, overlap 
 	}
 	// Until record.Start the client had read all that the node had sent.
 	agreedUntil := record.Start
-	if deadline := watched.receivedAt + w.heartbeat + max(w.timeout, silenceDeadline) + timingTolerance; agreedUntil > deadline &&
-		c.wasWatchResponsive(record, w, watched.receivedAt, deadline) {
+	// A pause at one end of the gap does not excuse the other.
+	if maxGap := w.heartbeat + max(w.timeout, silenceDeadline) + timingTolerance; agreedUntil-watched.receivedAt > maxGap &&
+		(c.wasWatchResponsive(record, w, watched.receivedAt, watched.receivedAt+maxGap) || c.wasWatchResponsive(record, w, agreedUntil-maxGap, agreedUntil)) {
 		c.addViolation(RuleWatch, record, "overlap %q had no event since %v, with a heartbeat interval of %v", overlap.Name, watched.receivedAt, w.heartbeat)
 	}
 	// Every pair of possible owners must be silent, so any one of them yields the candidates.

@@ -27,6 +27,8 @@ const (
 	healTimeout = 20 * time.Second
 	// maxListedCount is the number of tests or rules that a finding names.
 	maxListedCount = 2
+
+	scenarioPackage = "./internal/testing/sim/scenario"
 )
 
 // checker runs one kind of check on a mutant. Its finding is "" if the check passed. A check that
@@ -103,8 +105,12 @@ func describeSeedFailures(output string) string {
 	return fmt.Sprintf("seed %s: %s (%d of %s)", first[1], cmp.Or(first[2], "other"), len(failures), total[1])
 }
 
+// runScenarios runs the mutation's own scenario, or all of them if it has none.
 func runScenarios(ctx context.Context, w *workspace, _ *settings) (string, error) {
-	output, err := w.runTests(ctx, "scenarios", "./internal/testing/sim/scenario")
+	output, err := w.runTests(ctx, "scenarios", scenarioPackage, "-test.run=^"+cmp.Or(w.scenario, ".*")+"$")
+	if output == "" && err == nil && w.scenario != "" {
+		err = fmt.Errorf("%s passes without the rule that it tests", w.scenario)
+	}
 	return describeTestFailures(output), err
 }
 

@@ -1,9 +1,10 @@
-// Command mutate shows that the project's checks can fail. It plants the bugs of catalog.go one at a
+// Command mutate shows that the project's checks can fail. It plants the bugs of the catalog one at a
 // time through go build -overlay, runs each check on each mutant, and prints a Markdown table.
 //
 //	go run ./tools/mutate [flags] [MUTATION...]
 //
-// It exits with status 1 if no check detects some mutation, or if a check fails on the unchanged code.
+// It exits with status 1 if no check detects some mutation, if the scenario that a mutation names passes,
+// or if a check fails on the unchanged code.
 package main
 
 import (

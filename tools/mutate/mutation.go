@@ -18,6 +18,8 @@ type mutation struct {
 	// path is relative to the module's root. It is "" for the control, which changes nothing.
 	path                  string
 	original, replacement string
+	// scenario, unless "", is the test that was written for the rule. It must fail.
+	scenario string
 }
 
 func (m mutation) getPackage() string { return "./" + path.Dir(m.path) }
@@ -51,7 +53,7 @@ func (w *workspace) writeOverlay() error {
 			return err
 		}
 		if count := strings.Count(string(source), w.original); count != 1 {
-			return fmt.Errorf("%s contains %q %d times, expected once; update tools/mutate/catalog.go", w.path, w.original, count)
+			return fmt.Errorf("%s contains %q %d times, expected once; update the catalog in tools/mutate", w.path, w.original, count)
 		}
 		if err := os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), w.original, w.replacement, 1)), 0o644); err != nil {
 			return err

@@ -91,6 +91,7 @@ type eventLog struct {
 	clock        *sim.Clock
 	lastAgreedAt time.Duration
 	isLastAgreed bool
+	cellCount    int
 	timeout      time.Duration
 }
 
@@ -99,14 +100,14 @@ func (l *eventLog) IsFull() bool { return false }
 func (l *eventLog) End(error) { l.isLastAgreed = false }
 
 func (l *eventLog) Deliver(event node.WatchEvent) {
+	l.cellCount += len(event.Cells)
 	if l.isLastAgreed = event.Status == node.StatusAgreed; l.isLastAgreed {
 		l.lastAgreedAt = l.clock.Now() + event.Expiry - l.timeout - l.node.NodeTime()
 	}
 }
 
-// watchAt watches the overlap c-f at n, with a round every 10 ms.
-func (s line) watchAt(n *sim.Node, tileName string) *eventLog {
-	s.t.Helper()
+// beginWatch watches the overlap c-f at n, with a round every 10 ms.
+func (s line) beginWatch(n *sim.Node, tileName string) *eventLog {
 	log, tile := &eventLog{node: n, clock: &s.Clock, timeout: 100 * time.Millisecond}, n.Local.TilesByName[tileName]
 	n.Submit(func(machine *node.Node) {
 		_, err := machine.StartWatch(&node.WatchRequest{
@@ -114,6 +115,13 @@ func (s line) watchAt(n *sim.Node, tileName string) *eventLog {
 		})
 		s.require(err == nil, "the watch to start")
 	})
+	return log
+}
+
+// watchAt is beginWatch, and waits for the first agreed event.
+func (s line) watchAt(n *sim.Node, tileName string) *eventLog {
+	s.t.Helper()
+	log := s.beginWatch(n, tileName)
 	s.waitUntil("an agreed event", func() bool { return log.isLastAgreed })
 	return log
 }
@@ -130,7 +138,6 @@ func (s line) requireWatchStops(log *eventLog, writer *sim.Node) {
 		s.RunFor(50 * time.Millisecond)
 	}
 	s.require(log.lastAgreedAt < deposedAt && !log.isLastAgreed, "no agreed event once a successor serves")
-	s.requireConvergence()
 }
 
 func TestWatchNeedsTheLeaseOfEachSide(t *testing.T) {
@@ -141,15 +148,14 @@ func TestWatchNeedsTheLeaseOfEachSide(t *testing.T) {
 			log := s.watchAt(s.GetNode(watcher), watcher)
 			s.deposeF()
 			s.requireWatchStops(log, s.c)
+			s.requireConvergence()
 		})
 	}
 }
 
 // The node stays the owner of c, and only its tile f is deposed. It sees both states, and needs no message.
 func TestWatchWithinOneNodeNeedsBothLeases(t *testing.T) {
-	file := makeLineFile("m-f")
-	file.Tiles[1].Node = "c"
-	s := startLineFile(t, file, noSnapshots)
+	s := startLineOnOneNode(t)
 	log := s.watchAt(s.c, "c")
 	tileF := topology.NewTileID("f")
 	hold[wire.Owner](s.scenario, nil, s.c)
@@ -164,6 +170,7 @@ func TestWatchWithinOneNodeNeedsBothLeases(t *testing.T) {
 	s.Network.Heal()
 	s.require(s.awaitRead(s.checker.ReadTile(promise.TileQuery{Tile: "c", IsLocal: true}, nil)).Err == nil, "the node to confirm tile c")
 	s.requireWatchStops(log, nil)
+	s.requireConvergence()
 }
 
 func TestTwoDeposedOwnersDoNotAgreeWithEachOther(t *testing.T) {
@@ -172,9 +179,10 @@ func TestTwoDeposedOwnersDoNotAgreeWithEachOther(t *testing.T) {
 	s.isolate(s.c, s.f)
 	s.awaitOwners("c", "f")
 	s.commit(s.f, lineKey)
+	s.requireWatchStops(log, nil)
 	query := promise.OverlapQuery{Target: promise.Target{Node: s.c, AllowsStale: true}, Tile: "c", Overlap: "c-f", Timeout: 100 * time.Millisecond}
 	s.require(s.awaitRead(s.checker.ReadOverlap(query, nil)).Status == node.StatusUnsettled, "an unsettled read")
-	s.requireWatchStops(log, nil)
+	s.requireConvergence()
 }
 
 // c grants a a lease between its answer to b's first round and b's fence.

@@ -48,9 +48,23 @@ func TestUnverifiedMajorityDoesNotElect(t *testing.T) {
 	s.remove(records)
 
 	shortLog := observe(s.scenario, s.c, s.a, func(m *wire.Answer) bool { return m.Log.End == 0 })
-	s.requireNoOwner(soleTile, s.a, s.c)
+	s.requireNoOwner(s.a, s.c)
 	s.require(shortLog.hasMatched(), "c to offer a log without the record")
 	s.require(s.readAt(s.a).Err != nil, "a node without an election to serve no read")
+	s.requireKept(committed)
+}
+
+func TestLaggingCandidateAdoptsGreatestLog(t *testing.T) {
+	s := startReplicaSet(t)
+	s.commit(s.a, privateKey)
+	s.startAll()
+	hold(s.scenario, s.a, s.c, hasData)
+	committed := s.commit(s.a, privateKey)
+	s.a.Crash()
+	fetches := observe[wire.Fetch](s.scenario, s.c, s.b)
+	s.elect(s.c)
+	s.require(fetches.hasMatched(), "c to fetch the record from b")
+	s.requireLive(s.a, privateKey, committed)
 	s.requireKept(committed)
 }
 
@@ -98,7 +112,7 @@ func TestAnswerOfProcessThatStartedDuringElectionIsIgnored(t *testing.T) {
 	s.RunFor(2 * time.Millisecond)
 	s.deliver(answer)
 	s.c.Resume()
-	s.requireNoOwner(soleTile, s.a, s.c)
+	s.requireNoOwner(s.a, s.c)
 	s.require(s.disks[s.c].Epoch.Number == number, "c to have begun the epoch of its old fence")
 	s.requireKept(committed)
 }
@@ -165,7 +179,7 @@ func TestCandidateMustBeVoterOfGreatestLog(t *testing.T) {
 	hold[wire.Query](s.scenario, s.a, nil)
 	hold[wire.Query](s.scenario, s.b, nil)
 	answers, fences := observe[wire.Answer](s.scenario, nil, s.c), observe(s.scenario, s.c, nil, isFence)
-	s.requireNoOwner(soleTile, s.a, s.b, s.c)
+	s.requireNoOwner(s.a, s.b, s.c)
 	s.require(answers.hasMatched() && !fences.hasMatched(), "c to get answers and to fence nobody")
 	s.requireKept(committed)
 }

@@ -119,16 +119,6 @@ func (s *scenario) start(n *sim.Node) {
 	s.awaitOwner(n, n.Name)
 }
 
-// requireNoOwner starts the nodes that are down, and requires that none of them serves tile.
-func (s *scenario) requireNoOwner(tile string, nodes ...*sim.Node) {
-	s.t.Helper()
-	for _, n := range nodes {
-		n.Start()
-	}
-	hasOwner := func() bool { return slices.ContainsFunc(nodes, func(n *sim.Node) bool { return isOwner(n, tile) }) }
-	s.require(!s.RunUntil(settleTime, hasOwner), fmt.Sprintf("none of %v to own tile %s", nodes, tile))
-}
-
 // reserveElection keeps all nodes but candidate from campaigning for tile, until the rule is removed.
 func (s *scenario) reserveElection(tile string, candidate *sim.Node) *rule {
 	r := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {

@@ -5,15 +5,21 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
-// A node that owns both tiles confirms an unchanged overlap without an exchange. A read that begins as
-// a write at the other tile is acknowledged must not be confirmed at the version before that write.
-func TestReadWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
+// startLineOnOneNode gives the tiles c and f to node c.
+func startLineOnOneNode(t *testing.T) line {
+	t.Helper()
 	file := makeLineFile("m-f")
 	file.Tiles[1].Node = "c"
-	s := startLineFile(t, file, noSnapshots)
+	return startLineFile(t, file, noSnapshots)
+}
+
+// A read that begins as a write at the other tile is acknowledged must not be agreed at the version before that write.
+func TestReadWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
+	s := startLineOnOneNode(t)
 	beginRead := func(tile string) *promise.Read {
 		return s.checker.ReadOverlap(promise.OverlapQuery{Tile: tile, Overlap: "c-f", Timeout: time.Second}, nil)
 	}
@@ -32,4 +38,19 @@ func TestReadWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
 		s.require(first.Version == second.Version && first.Version >= read.Version, "both sides to report the latest version")
 	}
 	s.requireConvergence()
+}
+
+// Only a watch is confirmed without an exchange. Its first event must not be the version before the write.
+func TestWatchWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
+	for writer, reader := range map[string]string{"c": "f", "f": "c"} {
+		s := startLineOnOneNode(t)
+		for _, n := range []*sim.Node{s.c, s.f} {
+			s.require(s.awaitRead(s.beginRead(n, time.Second)).Status == node.StatusAgreed, "both sides to know the latest version")
+		}
+		var log *eventLog
+		s.checker.SubmitWrite(makeRequest(s.GetNode(writer), borderKey), func(*promise.Attempt) { log = s.beginWatch(s.c, reader) })
+		s.waitUntil("an agreed event", func() bool { return log != nil && log.isLastAgreed })
+		s.require(log.cellCount == 1, "the first agreed event to include the write")
+		s.requireConvergence()
+	}
 }

@@ -13,15 +13,15 @@ func TestDeclarationCountsOnlyForProcessesThatReceivedIt(t *testing.T) {
 	for _, machine := range s.Machines {
 		machine.LosePower()
 	}
-	s.requireNoOwner(soleTile, s.b, s.c)
+	s.requireNoOwner(s.b, s.c)
 	s.requireDetail(s.b, "declare-lost")
 	declareLost(s.a, s.b)
-	s.requireNoOwner(soleTile, s.b, s.c)
+	s.requireNoOwner(s.b, s.c)
 
 	s.b.Crash()
 	s.b.Start()
 	declareLost(s.a, s.c)
-	s.requireNoOwner(soleTile, s.b, s.c)
+	s.requireNoOwner(s.b, s.c)
 
 	declareLost(s.a, s.b)
 	s.elect(s.b)
@@ -36,7 +36,7 @@ func (s replicaSet) replaceLostVoter() sim.DiskImage {
 	s.excludeC()
 	image := s.b.Machine.TakeImage()
 	s.a.Crash()
-	s.requireNoOwner(soleTile, s.b, s.c)
+	s.requireNoOwner(s.b, s.c)
 	declareLost(s.a, s.b, s.c)
 	s.elect(s.b)
 	s.awaitVoters(s.b, s.c)
@@ -50,7 +50,7 @@ func TestDeclarationDoesNotOutlastTheRepair(t *testing.T) {
 	committed := s.commit(s.a, privateKey)
 	s.b.Machine.RollBack(image)
 	s.isolate(s.b)
-	s.requireNoOwner(soleTile, s.b)
+	s.requireNoOwner(s.b)
 
 	s.Network.Heal()
 	s.elect(s.b)
@@ -72,7 +72,7 @@ func TestLostMachineIsAFaultUntilItHoldsTheLog(t *testing.T) {
 	s.b.Machine.RollBack(image)
 	s.a.Crash()
 	s.isolate(s.c)
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 	s.requireKept(committed)
 }
 
@@ -86,7 +86,7 @@ func TestDeclarationDoesNotCompleteExclusion(t *testing.T) {
 	s.isolate(s.c)
 	s.a.Crash()
 	hold[wire.Query](s.scenario, s.b, nil)
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 
 	declareLost(s.c, s.a, s.b)
 	s.waitUntil("a to begin an epoch", func() bool { return s.disks[s.a].Epoch.Number > number })

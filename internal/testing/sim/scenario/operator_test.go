@@ -25,7 +25,7 @@ func TestNodeWithoutAnyRecordNeedsBootstrap(t *testing.T) {
 	for _, machine := range s.Machines {
 		machine.Wipe()
 	}
-	s.requireNoOwner(soleTile, s.Nodes...)
+	s.requireNoOwner(s.Nodes...)
 	s.requireDetail(s.a, "--bootstrap")
 
 	// The loss of all disks exceeds the fault model, and the new log reuses the first tenure.
@@ -40,7 +40,7 @@ func TestTrustedDiskRecoversWithOneBackup(t *testing.T) {
 	committed := s.commit(s.a, privateKey)
 	s.a.Machine.LosePower()
 	s.b.Machine.LosePower()
-	s.requireNoOwner(soleTile, s.a, s.c)
+	s.requireNoOwner(s.a, s.c)
 	s.requireDetail(s.a, `machine "b"`)
 
 	s.a.Stop()
@@ -53,7 +53,7 @@ func TestTrustedDiskRecoversWithOneBackup(t *testing.T) {
 	s.c.Crash()
 	s.a.Start()
 	s.Options.Configure = nil
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 }
 
 // Each refused start leaves the log intact, so the previous file still works.
@@ -100,7 +100,7 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 	committed := s.commit(s.a, addedKey)
 	s.a.Stop()
 	s.a.Machine.Topology = older
-	s.requireNoOwner(soleTile, s.a)
+	s.requireNoOwner(s.a)
 	s.requireLive(s.a, addedKey, committed)
 
 	s.a.Stop()

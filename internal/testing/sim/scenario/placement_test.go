@@ -60,7 +60,7 @@ func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
 
 			s.a.Machine.RollBack(image)
 			s.isolate(s.a, s.b)
-			s.requireNoOwner(soleTile, s.a, s.b)
+			s.requireNoOwner(s.a, s.b)
 			s.Network.Heal()
 			s.rollOutPlacement(2, "adcb")
 			s.requireKept(committed)
@@ -110,7 +110,7 @@ func TestRedundancyNeedsTheFloor(t *testing.T) {
 	s.a.Machine.Wipe()
 	s.b.Stop()
 	s.isolate(s.a, s.b)
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 	s.Network.Heal()
 	s.rollOutPlacement(3, "abcd")
 	s.requireKept(committed)
@@ -126,7 +126,7 @@ func TestOldImageWithOldTopologyServesNoOldLog(t *testing.T) {
 	s.startAll()
 	s.a.Machine.RollBack(image)
 	s.isolate(s.a, s.b, s.c)
-	s.requireNoOwner(soleTile, s.a, s.b, s.c)
+	s.requireNoOwner(s.a, s.b, s.c)
 	s.requireDetail(s.a, "topology")
 
 	s.Network.Heal()

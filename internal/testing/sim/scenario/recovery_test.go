@@ -88,7 +88,7 @@ func TestFenceDoesNotMakeEmptyLogTheGreatest(t *testing.T) {
 
 func TestAnswersToEarlierStartAreIgnored(t *testing.T) {
 	s := newReplicaSet(t, "abc", 1, nil)
-	emptyAnswers := observe[wire.Answer](s.scenario, nil, s.a)
+	emptyAnswers := observe(s.scenario, nil, s.a, func(m *wire.Answer) bool { return !m.HasLeader })
 	s.startAll()
 	s.remove(emptyAnswers)
 	committed := s.commit(s.a, privateKey)
@@ -99,7 +99,7 @@ func TestAnswersToEarlierStartAreIgnored(t *testing.T) {
 	s.a.Start()
 	s.waitUntil("a query", queries.hasMatched)
 	s.deliver(emptyAnswers)
-	s.requireNoOwner(soleTile, s.a)
+	s.requireNoOwner(s.a)
 	s.require(!fences.hasMatched(), "the old answers not to end the query phase")
 	s.requireKept(committed)
 }
@@ -253,6 +253,6 @@ func TestNodeStopsWhenEpochsAreExhausted(t *testing.T) {
 	var stopCause error
 	s.OnFatalError = func(_ *sim.Node, err error) { stopCause = err }
 	s.a.Crash()
-	s.requireNoOwner(soleTile, s.a)
+	s.requireNoOwner(s.a)
 	s.require(stopCause != nil, "a to stop")
 }

@@ -127,6 +127,16 @@ func (s replicaSet) requireKept(writes ...*promise.Write) {
 	s.requireLive(s.a, privateKey, writes...)
 }
 
+// requireNoOwner starts the nodes that are down, and requires that none of them serves the tile.
+func (s replicaSet) requireNoOwner(nodes ...*sim.Node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		n.Start()
+	}
+	hasOwner := func() bool { return slices.ContainsFunc(nodes, func(n *sim.Node) bool { return isOwner(n, soleTile) }) }
+	s.require(!s.RunUntil(settleTime, hasOwner), fmt.Sprintf("none of %v to own the tile", nodes))
+}
+
 // elect waits until winner owns the tile, while no other node can campaign.
 func (s replicaSet) elect(winner *sim.Node) {
 	s.t.Helper()

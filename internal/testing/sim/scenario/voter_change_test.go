@@ -39,7 +39,7 @@ func TestVoterWithoutThePrefixNeverBecomesTheOnlyPartner(t *testing.T) {
 	s.remove(records)
 
 	shortLog := observe(s.scenario, s.c, s.a, func(m *wire.Answer) bool { return m.Log.End == 0 && m.Log.Header.CountVoters() == 3 })
-	s.requireNoOwner(soleTile, s.a, s.c)
+	s.requireNoOwner(s.a, s.c)
 	s.require(shortLog.hasMatched(), "c to hold neither the record nor an epoch without b")
 	s.requireKept(committed)
 }
@@ -81,7 +81,7 @@ func TestInclusionCommitsNothingUntilBothOldVotersHoldIt(t *testing.T) {
 				fail(s.a.Machine)
 				s.reserveElection(soleTile, s.a)
 				hold[wire.Append](s.scenario, s.a, s.b)
-				s.requireNoOwner(soleTile, s.a)
+				s.requireNoOwner(s.a)
 				s.require(s.disks[s.c].Epoch.Number > number, "c to acknowledge the epoch of the restarted a")
 			}
 			s.require(inclusion.hasMatched() && s.disks[s.b].CountVoters() == 2, "b to lack the inclusion")
@@ -120,7 +120,7 @@ func TestIncompleteExclusionNeedsQuorumOfOldVoters(t *testing.T) {
 			}
 			s.a.Crash()
 			s.remove(exclusion)
-			s.requireNoOwner(soleTile, s.a, s.c)
+			s.requireNoOwner(s.a, s.c)
 			s.requireKept(committed)
 		})
 	}
@@ -154,7 +154,7 @@ func TestDelayedExclusionIsIgnored(t *testing.T) {
 	s.a.Machine.Wipe()
 	s.c.Crash()
 	s.remove(records)
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 	s.requireKept(committed)
 }
 
@@ -178,7 +178,7 @@ func TestLaterEpochRefutesOldExclusion(t *testing.T) {
 	s.c.Crash()
 	oldHeader := observe(s.scenario, s.b, s.a, func(m *wire.Answer) bool { return m.Log.Header.CountVoters() == 2 })
 	fences := observe(s.scenario, nil, nil, isFence)
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 	s.require(oldHeader.hasMatched() && !fences.hasMatched(), "b to offer the old header, and no candidate to continue with it")
 	s.requireKept(committed)
 }
@@ -192,7 +192,7 @@ func TestRedundancyNeedsCurrentEpochOnOldDisk(t *testing.T) {
 
 	s.a.Machine.Wipe()
 	s.c.Crash()
-	s.requireNoOwner(soleTile, s.a, s.b)
+	s.requireNoOwner(s.a, s.b)
 	s.requireKept(committed)
 }
 

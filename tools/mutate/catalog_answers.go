@@ -1,0 +1,127 @@
+package main
+
+// answerMutations break the rules of reads, watches and agreement.
+var answerMutations = []mutation{
+	{
+		"unverified-voter-confirms", "An unverified voter confirms a read", replicationDirectory + "confirmation.go",
+		"f.ack.Stamp == 0 || !f.isVerified()", "f.ack.Stamp == 0",
+		"TestUnverifiedVoterDoesNotConfirmRead",
+	},
+	{
+		"confirm-uncommitted-abort", "A read is confirmed before an abort has committed", replicationDirectory + "confirmation.go",
+		"o.epoch != epochCommitted || o.phase == ownerStopped", "o.phase == ownerStarting || o.phase == ownerStopped",
+		"TestReadWaitsUntilAbortHasCommitted",
+	},
+	{
+		"ignore-change-count", "Any reply of a backup confirms, even if it follows another owner", replicationDirectory + "confirmation.go",
+		" && f.grant.ChangeCount == f.ack.ChangeCount", "",
+		"TestDeposedOwnerGivesNoDefinitiveAnswer",
+	},
+	{
+		"unconfirmed-read", "A read does not confirm its own tile's owner", nodeDirectory + "pending_read.go",
+		"t.Confirm(r.decide)", "r.decide(true)",
+		"TestDeposedOwnerGivesNoDefinitiveAnswer",
+	},
+	{
+		"unconfirmed-refusal", "A deposed owner fails a precondition", nodeDirectory + "write.go",
+		"t.refuseIfConfirmed(err, func(err error) { request.Done(\"\", err) })", "request.Done(\"\", err)",
+		"TestDeposedOwnerGivesNoDefinitiveAnswer",
+	},
+	{
+		"ignore-session", "A read accepts a state that lacks the writes of its session", nodeDirectory + "pending_read.go",
+		" && c.MinPosition <= position", "",
+		"TestDeposedOwnerGivesNoDefinitiveAnswer",
+	},
+	{
+		"ignore-neighbours-confirmation", "A read does not wait for the neighbour's confirmation", agreementDirectory + "read.go",
+		"min(sentID, confirmedID)", "sentID",
+		"TestReadIsNotAgreedWithDeposedNeighbour",
+	},
+	{
+		"neighbour-skips-confirmation", "A neighbour reports a confirmation that it has only begun", agreementDirectory + "confirmation.go",
+		"e.requestedID = id\n", "e.requestedID, e.confirmedID = id, id\n",
+		"TestReadIsNotAgreedWithDeposedNeighbour",
+	},
+	{
+		"ignore-own-lease", "A watch reports agreement without its tile's lease", agreementDirectory + "read.go",
+		"case e.tile.owner.IsLeasedAt(e.lastAgreed.BeganAt):", "case true:",
+		"TestWatchNeedsTheLeaseOfEachSide",
+	},
+	{
+		"ignore-neighbours-lease", "A watch reports agreement without the neighbour's lease", agreementDirectory + "read.go",
+		"if isLeased || confirmedID >= sentID {", "if true {",
+		"TestWatchNeedsTheLeaseOfEachSide",
+	},
+	{
+		"ignore-local-neighbours-lease", "A node that owns both tiles ignores the other tile's lease", agreementDirectory + "local.go",
+		" && e.opposite.tile.isLeased()", "",
+		"TestWatchWithinOneNodeNeedsBothLeases",
+	},
+	{
+		"lease-never-ends", "A lease does not expire", replicationDirectory + "confirmation.go",
+		"return moment < o.leaseEnd", "return o.leaseEnd > 0",
+		"TestTwoDeposedOwnersDoNotAgreeWithEachOther",
+	},
+	{
+		"skip-lease-wait", "A successor serves during its predecessor's lease", replicationDirectory + "membership.go",
+		"now < l.leaseEnd:", "false:",
+		"TestSuccessorWaitsUntilLeaseHasEnded",
+	},
+	{
+		"ignore-voters-lease", "A successor waits only for the lease that it granted itself", replicationDirectory + "adoption.go",
+		"if v.LeaseWait > 0 {", "if false {",
+		"TestSuccessorWaitsUntilLeaseHasEnded",
+	},
+	{
+		"unpaired-owners", "A deposed owner answers the neighbour's successor", agreementDirectory + "confirmation.go",
+		"e.isPaired || owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp)", "true",
+		"TestDeposedOwnerDoesNotPairWithNeighboursSuccessor",
+	},
+	{
+		"cells-before-pairing", "An owner sends cells to a neighbour that it has not heard", agreementDirectory + "send.go",
+		"if e.received.ID != 0 {", "if true {",
+		"TestDeposedOwnerDoesNotPairWithNeighboursSuccessor",
+	},
+	{
+		"ignore-tenures", "An exchange counts across a change of either owner", agreementDirectory + "engine.go",
+		"if e != nil && e.getEnvelope() == envelope.Reverse() && e.neighbour.peer == from {", "if e != nil && envelope.SenderTenure == e.neighbour.entry.Epoch {",
+		"TestReplyForEarlierTenureIsIgnored",
+	},
+	{
+		"ignore-change-during-commit", "A message applies although its sender's tenure ended during the commit", agreementDirectory + "receive.go",
+		"resetCount != e.resetCount", "resetCount != e.resetCount && false",
+		"TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit",
+	},
+	{
+		"reuse-followers-version", "Two owners of the follower propose the same version", agreementDirectory + "versions.go",
+		"v.latest.version += 2", "",
+		"TestCoordinatorSkipsVersionWhenFollowerChanges",
+	},
+	{
+		"reuse-tenure", "A log that was created again keeps a tenure that its neighbour has seen", agreementDirectory + "receive.go",
+		" || !e.neighbour.checkProcess(received.Nonce)", "",
+		"TestBootstrapAfterLosingEveryCopyRejoinsTheNeighbours",
+	},
+	{
+		"trust-stale-digest", "A read reuses the last agreement if the local digest is unchanged", agreementDirectory + "read.go",
+		"r := &read{", "if e.lastAgreed.Version != 0 && e.lastAgreed.View.Digest == e.TakeView().Digest { done(&e.lastAgreed); return }\nr := &read{", "",
+	},
+	{
+		"skip-digest-check", "An echo counts as agreement whatever its digest", agreementDirectory + "receive.go",
+		"return view, view.Digest == message.Digest", "return view, true", "",
+	},
+	{
+		"share-earlier-round", "A read joins a round that began before it", agreementDirectory + "read.go",
+		"&read{minID: e.nextID,", "&read{minID: e.nextID - 1,",
+		"TestReadDoesNotShareEarlierRound",
+	},
+	{
+		"confirm-one-side", "A node that owns both tiles confirms an overlap without the other side's digest", agreementDirectory + "local.go",
+		" && latest.digest == e.opposite.TakeView().Digest", "",
+		"TestWatchWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite",
+	},
+	{
+		"accept-stale-proposal", "The coordinator accepts a version below its latest", agreementDirectory + "versions.go",
+		"version == sentVersion+1 && v.latest.version == sentVersion", "version == sentVersion+1", "",
+	},
+}

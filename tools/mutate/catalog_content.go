@@ -1,0 +1,74 @@
+package main
+
+// contentMutations break the rules of cells, snapshots, storage and transport.
+var contentMutations = []mutation{
+	{
+		"show-uncommitted-wide-cell", "A third tile's cell is shown before its commit", nodeDirectory + "intake.go",
+		"state != stripOpen || isWide(strip)", "state != stripOpen && !isWide(strip)",
+		"TestCellOfWideStripIsNotShownBeforeItsCommit",
+	},
+	{
+		"show-before-open", "A learned cell is shown before the record that opens its strip commits", nodeDirectory + "intake.go",
+		"state != stripOpen ||", "state == stripSealed ||",
+		"TestCellIsNotShownBeforeItsStripIsOpen",
+	},
+	{
+		"no-stale-strips", "A new owner accepts writes to an open strip before its first round", nodeDirectory + "stale_strips.go",
+		" && len(strip.Overlaps) > 0 {", " && len(strip.Overlaps) < 0 {",
+		"TestWriteSupersedesWhatEarlierOwnerReturned",
+	},
+	{
+		"seal-without-cells", "A seal omits the learned cells", nodeDirectory + "learned_log.go",
+		"c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)", "c.IsUnlogged = true",
+		"TestSealedStripNeedsNoNeighbourAfterChangeOfOwner",
+	},
+	{
+		"never-seal", "A strip stays open when its neighbour is silent or its tile is handed over", nodeDirectory + "learned_log.go",
+		"logging.state == stripSealed || logging.isStale", "logging.state != stripUncertain || logging.isStale",
+		"TestSealedStripNeedsNoNeighbourAfterChangeOfOwner",
+	},
+	{
+		"snapshot-seals-strips", "A snapshot omits which strips are open", nodeDirectory + "snapshot.go",
+		"t.strips[cursor.strip].state != stripSealed", "false",
+		"TestSnapshotKeepsStripOpen",
+	},
+	{
+		"snapshot-live-writes-only", "A snapshot omits superseded writes", nodeDirectory + "snapshot.go",
+		"n.record = section.AppendCell(n.record, c, c.Current().Register)", "for e := range c.Current().Register.Entries() {\nif e.IsLive() { delta, _ := c.Pending[:0].Write(e.Origin, e.Timestamp, e.Value); n.record = section.AppendCell(n.record, c, delta) }\n}",
+		"TestSnapshotKeepsContextOfEarlierDeltas",
+	},
+	{
+		"forget-producers", "A snapshot omits the producers' receipts", nodeDirectory + "snapshot.go",
+		"s.cursor.producer < len(t.producers.list)", "false",
+		"TestSnapshotOfLargeReceiptsAbortsNoWrite",
+	},
+	{
+		"storage-skips-fsync", "An append does not sync its file", "internal/platform/storage/store.go",
+		"return s.current.file.Sync()", "return nil", "",
+	},
+	{
+		"drop-sibling", "A join keeps one of two concurrent registers", "internal/model/cell/join.go",
+		"buffer := make([]byte, 0, 128)", "if len(a) == len(b) { return max(a, b) }\nbuffer := make([]byte, 0, 128)", "",
+	},
+	{
+		"wrong-restriction-map", "Restriction maps are composed in the wrong order", "internal/model/topology/resolve.go",
+		"origin.ToRoot.Get(field).Then(fromRoot, field.Modulus)", "fromRoot.Then(origin.ToRoot.Get(field), field.Modulus)", "",
+	},
+	{
+		"ignore-gossip-budget", "Gossip has no byte budget", "internal/core/node/node.go",
+		"Bytes.Rate = config.GossipBytesPerSecond", "Bytes.Rate = 0", "",
+	},
+	{
+		"reuse-cipher-nonce", "Every datagram is encrypted under the same nonce", "internal/platform/transport/session.go",
+		"return aead\n}", `return fixedNonce{aead}
+}
+type fixedNonce struct{ cipher.AEAD }
+var zeroNonce [12]byte
+func (f fixedNonce) Seal(output, _, text, data []byte) []byte { return f.AEAD.Seal(output, zeroNonce[:], text, data) }
+func (f fixedNonce) Open(output, _, text, data []byte) ([]byte, error) { return f.AEAD.Open(output, zeroNonce[:], text, data) }`, "",
+	},
+	{
+		"accept-replays", "A datagram is accepted twice", "internal/platform/transport/replay.go",
+		"return isNew", "return isNew || true", "",
+	},
+}

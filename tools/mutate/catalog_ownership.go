@@ -1,0 +1,171 @@
+package main
+
+// ownershipMutations break the rules of commits, elections and changes of voters.
+var ownershipMutations = []mutation{
+	{
+		"owner-skips-fsync", "A write is acknowledged before the owner's fsync", replicationDirectory + "owner.go",
+		"min(backedEnd, o.durableEnd)", "backedEnd", "",
+	},
+	{
+		"backup-skips-fsync", "A backup acknowledges before its fsync", replicationDirectory + "backup.go",
+		"h.Disk.AfterDurable(func() {\n\t\th.message = ack.", runAtOnce + "(func() {\n\t\th.message = ack.", "",
+	},
+	{
+		"skip-backup", "A write commits on the owner alone", replicationDirectory + "owner.go",
+		"min(backedEnd, o.durableEnd)", "o.durableEnd", "",
+	},
+	{
+		"never-refuse", "An owner without a backup accepts writes", replicationDirectory + "owner.go",
+		"return ErrNoBackup", "return nil", "",
+	},
+	{
+		"abort-not-durable", "A write fails before its abort is on disk", replicationDirectory + "abort.go",
+		"h.Disk.AfterDurable(func() { o.failAborted(ErrCommitTimeout) })", "o.failAborted(ErrCommitTimeout)",
+		"TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout",
+	},
+	{
+		"adopt-own-log", "A candidate that has a log serves it without catching up", replicationDirectory + "quorum.go",
+		"greatest.Log.End)) > 0 {", "greatest.Log.End)) > 0 && b.votes[0].Log.End == 0 {",
+		"TestLaggingCandidateAdoptsGreatestLog",
+	},
+	{
+		"adopt-longest-log", "A candidate prefers the longest log to the latest epoch", replicationDirectory + "quorum.go",
+		"cmp.Or(v.Log.Header.Epoch.Compare(greatest.Log.Header.Epoch), cmp.Compare(v.Log.End, greatest.Log.End))", "cmp.Or(cmp.Compare(v.Log.End, greatest.Log.End), v.Log.Header.Epoch.Compare(greatest.Log.Header.Epoch))",
+		"TestLaterEpochWinsOverLongerLog",
+	},
+	{
+		"no-fencing", "A fenced replica accepts appends of its old epoch", replicationDirectory + "backup.go",
+		"case epoch.Number < max(l.fence.Number, l.floor):", "case epoch == l.header.Epoch && epoch.Number < l.fence.Number:\nl.fence.Number = epoch.Number\ncase epoch.Number < max(l.fence.Number, l.floor):",
+		"TestFenceRejectsDelayedAppend",
+	},
+	{
+		"fence-not-durable", "The answer to a query of the first round counts as a fence", replicationDirectory + "election.go",
+		"e.round = h.drawRound()", "",
+		"TestFenceCountsOnlyOnceDurable",
+	},
+	{
+		"reuse-round", "Every election uses the same round", replicationDirectory + "election.go",
+		"return h.Random.Uint64() | 2", "return 2",
+		"TestAnswersToEarlierStartAreIgnored",
+	},
+	{
+		"reuse-start-nonce", "Every start of a node has the same nonce", nodeDirectory + "node.go",
+		"nonce := n.random.Uint64() | 1", "nonce := uint64(1)",
+		"TestUnverifiedMajorityDoesNotElect",
+	},
+	{
+		"unverified-majority-elects", "Any two voters are a quorum", replicationDirectory + "quorum.go",
+		"case v.Nonce == member.Nonce:", "case v.Nonce != 0:",
+		"TestUnverifiedMajorityDoesNotElect",
+	},
+	{
+		"unverified-voter-commits", "An unverified voter's acknowledgement commits", replicationDirectory + "owner.go",
+		"f.isInstalled && f.isVerified() {", "f.isInstalled && f.member.IsVoter {",
+		"TestUnverifiedVoterDoesNotCommit",
+	},
+	{
+		"verify-after-catch-up", "A returning voter is verified only once it holds the header", replicationDirectory + "quorum.go",
+		"case v.Nonce == member.Nonce:", "case v.Nonce == member.Nonce && v.Log.Header.GetMember(v.Node).Nonce == v.Nonce:",
+		"TestReturningVoterIsVerifiedBeforeCatchUp",
+	},
+	{
+		"accept-late-nonce", "A candidate counts a process that started during the election", replicationDirectory + "election.go",
+		" || queried.Nonce != v.Nonce:", ":",
+		"TestAnswerOfProcessThatStartedDuringElectionIsIgnored",
+	},
+	{
+		"fence-accepts-equal-number", "A replica accepts a second candidate for its fence's number", replicationDirectory + "backup.go",
+		"query.Number > max(l.fence.Number, l.floor)", "query.Number >= max(l.fence.Number, l.floor)",
+		"TestFenceRefusesEqualNumberOfOtherCandidate",
+	},
+	{
+		"non-voter-campaigns", "A candidate need not be a voter of the adopted log", replicationDirectory + "election.go",
+		"case !header.GetMember(l.host.self.Node).IsVoter:", "case false:",
+		"TestCandidateMustBeVoterOfGreatestLog",
+	},
+	{
+		"candidate-ignores-own-fence", "A candidate goes on after its own fence has risen", replicationDirectory + "backup.go",
+		"\t\tl.follow(from)\n\t\tl.raiseFence(", "\t\tif l.election == nil || l.owner != nil { l.follow(from) }\n\t\tl.raiseFence(",
+		"TestCandidateStopsWhenItsOwnFenceRises",
+	},
+	{
+		"abort-takes-next-number", "An abort takes the next epoch number", replicationDirectory + "abort.go",
+		"header.Epoch.AbortCount++", "fence := o.log.fence\nfence.Number++\no.log.raiseFence(fence)\nheader.Epoch.Number = fence.Number",
+		"TestAbortKeepsTheEpochNumber",
+	},
+	{
+		"inclusion-awaits-nobody", "A change to three voters commits on the owner and the new voter", replicationDirectory + "quorum.go",
+		"member.IsAwaited = member.IsVoter", "member.IsAwaited = member.IsVoter && canRemove",
+		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
+	},
+	{
+		"drop-inherited-change", "A candidate takes an incomplete change of voters for complete", replicationDirectory + "quorum.go",
+		"member.IsVoter = member.IsVoter || lacksVoter", "member.IsVoter, member.IsAwaited = member.IsVoter || lacksVoter, false",
+		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
+	},
+	{
+		"trust-incomplete-change", "An incomplete change needs no quorum of the old voters", replicationDirectory + "quorum.go",
+		"len(missing) == 0 && header.IsChanging()", "false",
+		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
+	},
+	{
+		"unverified-ack-completes-change", "An unverified voter's acknowledgement completes a change", replicationDirectory + "acknowledgement.go",
+		" && f.member.Nonce == f.nonce {", " {",
+		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
+	},
+	{
+		"unverified-copy-completes-change", "An unverified voter's copy of the header completes a change", replicationDirectory + "backup.go",
+		"staged.header.GetMember(self.Node).Process == self", "true",
+		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
+	},
+	{
+		"header-before-fsync", "A header is sent before the owner's fsync", replicationDirectory + "owner.go",
+		"o.epoch != epochWriting && !o.isFenced()", "!o.isFenced()",
+		"TestHeaderLeavesOnlyAfterOwnersFsync",
+	},
+	{
+		"ignore-floor", "A candidate adopts a log below a reported floor", replicationDirectory + "quorum.go",
+		"v.Floor > header.Epoch.Number", "false",
+		"TestOldDiskAndReleasedReplicaDoNotElect",
+	},
+	{
+		"ignore-placement", "A wiped replica that was released votes for an old header", replicationDirectory + "quorum.go",
+		"case v.Log.Header.Epoch.Number == 0 && (", "case false && (",
+		"TestOldDiskAndReleasedReplicaDoNotElect",
+	},
+	{
+		"release-forgets-fence", "A released replica accepts lower epochs", replicationDirectory + "backup.go",
+		"l.write(stored.Entry{Type: stored.EntryInstall})", "l.write(stored.Entry{Type: stored.EntryInstall})\nl.fence, l.floor = stored.Fence{}, 0",
+		"TestReleasedReplicaRefusesDeposedOwner",
+	},
+	{
+		"redundant-before-floor", "A node reports redundancy before it stores its floors", replicationDirectory + "status.go",
+		"l.definition != nil || !l.isEmpty()", "l.definition != nil",
+		"TestRedundancyNeedsTheFloor",
+	},
+	{
+		"redundant-before-catch-up", "An owner reports redundancy while a backup lacks records", replicationDirectory + "status.go",
+		"backup.IsCounted && backup.IsCurrent", "backup.IsCounted",
+		"TestRedundancyNeedsUncommittedRecords",
+	},
+	{
+		"redundant-while-unverified", "An owner reports redundancy while a voter is unverified", replicationDirectory + "status.go",
+		"backup.IsCounted && backup.IsCurrent", "backup.IsCurrent",
+		"TestRedundancyNeedsVerifiedVoters",
+	},
+	{
+		"declaration-covers-any-process", "A declaration counts for processes that did not receive it", replicationDirectory + "quorum.go",
+		"return v.Lost != lost", "return false",
+		"TestDeclarationCountsOnlyForProcessesThatReceivedIt",
+	},
+	{
+		"declaration-completes-exclusion", "A waiver completes a change to two voters", replicationDirectory + "quorum.go",
+		"member.IsVoter = member.IsVoter || lacksVoter", "_ = lacksVoter",
+		"TestDeclarationDoesNotCompleteExclusion",
+	},
+	{
+		"older-definition-owns", "A node with an older definition of the tile takes it over", replicationDirectory + "log.go",
+		"header.Generation <= h.Topology.Generation ||", "true ||",
+		"TestNodeWithOlderDefinitionDoesNotOwn",
+	},
+}

@@ -16,6 +16,8 @@ const (
 	roundAttemptCount = 4
 	// maxFetchAttemptCount is the number of unanswered fetches after which the election starts again.
 	maxFetchAttemptCount = 8
+	// maxBlockedMissCount bounds the backoff while a node answers that it has a leader, which may fail at any time.
+	maxBlockedMissCount = 4
 	// trustDelay is how long Options.TrustLocalDisk still waits for the missing voter.
 	trustDelay = time.Second
 )
@@ -45,6 +47,8 @@ type election struct {
 	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
 	attemptCount, missCount int
 	retryTimer              timer.Timer
+	// sentAt is the time of the latest sendQueries.
+	sentAt time.Duration
 	// quorumSeenAt is when the candidate began to wait for a better one, or 0.
 	quorumSeenAt time.Duration
 	change       voterChange
@@ -95,6 +99,11 @@ func (e *election) sendQuery(c *contact) {
 // sendQueries asks the nodes that have not answered, or that still follow a leader.
 func (e *election) sendQueries() {
 	var timeout time.Duration
+	h, previousSentAt := e.log.host, e.sentAt
+	if e.sentAt = h.Clock.Now; e.phase == phaseQuery && e.log.owner == nil {
+		// A node that has failed in its own election must not block this one with its last answer.
+		e.votes = slices.DeleteFunc(e.votes, func(v vote) bool { return v.HasLeader && v.Process != h.self && v.receivedAt < previousSentAt })
+	}
 	for _, c := range e.targets {
 		if v := e.findVote(c.node.ID); v == nil || e.phase == phaseQuery && v.HasLeader {
 			e.sendQuery(c)
@@ -103,12 +112,17 @@ func (e *election) sendQueries() {
 			timeout = max(timeout, c.roundTrip.GetTimeout(e.missCount/2+1))
 		}
 	}
-	e.retryTimer.SetAfter(max(timeout, e.log.host.FailureTimeout/silenceProbeCount))
+	e.retryTimer.SetAfter(max(timeout, h.FailureTimeout/silenceProbeCount))
 }
 
 func (e *election) handleTimeout() {
 	e.attemptCount++
 	e.missCount++
+	for _, c := range e.targets {
+		if e.dependsOn(c) {
+			c.suspect()
+		}
+	}
 	switch {
 	case e.phase == phaseFetch && e.attemptCount < maxFetchAttemptCount:
 		e.continueFetch()
@@ -121,6 +135,11 @@ func (e *election) handleTimeout() {
 	default:
 		e.beginRound()
 	}
+}
+
+// dependsOn reports that the election has begun to fence, and waits for a message from c.
+func (e *election) dependsOn(c *contact) bool {
+	return e.phase == phaseFence && e.findVote(c.node.ID) == nil || e.phase == phaseFetch && e.source.Node == c.node.ID
 }
 
 // restart begins a new round after a random delay, which separates two candidates that have refused each other.
@@ -172,7 +191,9 @@ func (e *election) handleAnswer(from sender, answer *wire.Answer) {
 		l.follow(from)
 		return
 	case e.phase == phaseQuery:
-		e.addTargets(answer)
+		if e.addTargets(answer); answer.HasLeader {
+			e.missCount = min(e.missCount, maxBlockedMissCount)
+		}
 	case e.phase != phaseFence || queried == nil || queried.Nonce != v.Nonce:
 		return
 	case answer.Fence != l.fence:
@@ -273,11 +294,10 @@ func (e *election) advance() {
 	}
 }
 
-// awaitsSlowerAnswer gives every node that is not silent one timeout, unless a tile without an owner is in its
-// first round. Only those that answer are fenced, and the fastest may be one whose disk has just stalled.
+// awaitsSlowerAnswer gives every node that is not silent one timeout. Only those that answer are fenced,
+// and the fastest may fail next, or have a disk that has just stalled.
 func (e *election) awaitsSlowerAnswer() bool {
-	return e.attemptCount == 0 && (e.missCount > 0 || e.log.owner != nil) &&
-		slices.ContainsFunc(e.targets, func(c *contact) bool { return !c.isSilent() && e.findVote(c.node.ID) == nil })
+	return e.attemptCount == 0 && slices.ContainsFunc(e.targets, func(c *contact) bool { return !c.isSilent() && e.findVote(c.node.ID) == nil })
 }
 
 // planSameMembers returns the members that the epoch of e would get if all of b's processes were fenced.
@@ -299,8 +319,14 @@ func (e *election) defersToOthers() bool {
 	if _, header := e.findGreatest(); l.resignation.Number == header.Epoch.Number {
 		successor = l.resignation.Successor
 	}
+	for _, v := range e.votes[1:] {
+		// The node may have begun to leave, or have failed, since it answered.
+		c := l.host.getContact(v.Node)
+		v.CanOwn = v.CanOwn && c.leavingNonce != v.Nonce && !c.isSilent()
+	}
 	rank := e.rankCandidate(l.tile, successor, l.route.Node.ID)
-	if successor != 0 && e.findVote(successor) == nil {
+	if c := l.host.getContact(successor); c != nil && e.findVote(successor) == nil && !c.isSilent() {
+		c.suspect()
 		rank++
 	}
 	deadline := e.quorumSeenAt + time.Duration(rank)*l.host.FailureTimeout

@@ -53,16 +53,21 @@ type Engine struct {
 // NewEngine returns an engine without tiles.
 func NewEngine(options Options) *Engine {
 	g := &Engine{
-		Options: options, bySide: map[wire.Side]*Edge{}, hostedSides: map[wire.Side]*topology.LocalOverlap{},
+		Options: options, bySide: map[wire.Side]*Edge{},
 		neighboursByTile: map[cell.TileID]*neighbour{}, probeOffset: options.Random.Uint64(),
 	}
 	g.Clock.Init(&g.roundTimer, func() {})
-	for _, tile := range g.Store.Local.Tiles {
+	return g
+}
+
+// SetTiles replaces the definitions of the tiles of which the node has a replica.
+func (g *Engine) SetTiles(tiles []*topology.LocalTile) {
+	g.hostedSides = make(map[wire.Side]*topology.LocalOverlap, len(g.hostedSides))
+	for _, tile := range tiles {
 		for _, overlap := range tile.Overlaps {
 			g.hostedSides[getSide(overlap)] = overlap
 		}
 	}
-	return g
 }
 
 func getSide(overlap *topology.LocalOverlap) wire.Side {
@@ -77,8 +82,8 @@ func (g *Engine) findEdge(from *link.Peer, envelope wire.Envelope) *Edge {
 	}
 	overlap := g.hostedSides[envelope.Receiver]
 	if overlap != nil {
-		g.Directory.Observe(overlap.NeighbourRoute.ID, from.ID, envelope.SenderTenure)
-		g.Directory.Correct(from, overlap.NeighbourRoute.ID, envelope.SenderTenure)
+		g.Directory.Observe(overlap.NeighbourID, from.ID, envelope.SenderTenure)
+		g.Directory.Correct(from, overlap.NeighbourID, envelope.SenderTenure)
 		g.Directory.Correct(from, overlap.Tile.ID, envelope.ReceiverTenure)
 	}
 	if e = g.bySide[envelope.Receiver]; e == nil {

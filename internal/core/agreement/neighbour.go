@@ -7,7 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
 const (
@@ -30,12 +30,12 @@ type neighbour struct {
 	locateTimer, probeTimer timer.Timer
 }
 
-func (g *Engine) getNeighbour(route *topology.Route) *neighbour {
-	n := g.neighboursByTile[route.ID]
+func (g *Engine) getNeighbour(tile cell.TileID) *neighbour {
+	n := g.neighboursByTile[tile]
 	if n == nil {
-		n = &neighbour{engine: g, entry: g.Directory.Get(route.ID)}
+		n = &neighbour{engine: g, entry: g.Directory.Get(tile)}
 		n.peer = g.Link.GetPeer(n.entry.Node.ID)
-		g.neighbours, g.neighboursByTile[route.ID] = append(g.neighbours, n), n
+		g.neighbours, g.neighboursByTile[tile] = append(g.neighbours, n), n
 		g.Clock.Init(&n.probeTimer, n.probeEdges)
 		g.Clock.Init(&n.locateTimer, n.locate)
 	}

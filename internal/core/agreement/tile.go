@@ -53,7 +53,7 @@ func (g *Engine) AddTile(content *section.Tile, owner Owner) *Tile {
 func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	g := t.engine
 	e := &Edge{
-		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourRoute), side: getSide(overlap),
+		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourID), side: getSide(overlap),
 		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure),
 	}
 	e.ticket.Flow = e

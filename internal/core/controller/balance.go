@@ -1,5 +1,16 @@
 package controller
 
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 // The balancer moves tiles from the machines with the highest CPU utilization to those with the lowest. Four
 // rules keep it from oscillating: it starts above one threshold and stops at a lower one; a move must lower the
 // greater utilization of its two machines; both then rest until their reports show the effect; and a tile that
@@ -94,7 +105,9 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		if donor.getUtilization() <= stopRatio*mean || !b.canMove(donor) || load < donor.load/(10*maxMachineMoveCount) {
 			return
 		}
-		predict := func(target *machineModel) float64 { return (target.load + load*donor.speed/target.speed) / target.coreCount }
+		predict := func(target *machineModel) float64 {
+			return (target.load + load*donor.speed/target.speed) / target.coreCount
+		}
 		var best *machineModel
 		var bestCost float64
 		for _, target := range targets {

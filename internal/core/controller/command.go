@@ -1,5 +1,17 @@
 package controller
 
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 // Command is an operator's order. At most one kind is set, and the zero value only asks for the progress. A
 // command is idempotent, and must be repeated until it is complete.
 type Command struct {

@@ -18,6 +18,20 @@
 //  3. At most one revision is uncommitted.
 package controller
 
+import (
+	"log/slog"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 const (
 	// planDelay gathers the reports that lead to one revision, since each costs every node a delta.
 	planDelay = 250 * time.Millisecond

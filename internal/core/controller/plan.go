@@ -1,5 +1,16 @@
 package controller
 
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 const (
 	// maxReportAge is the silence after which the controller no longer counts on a node or on its reports.
 	maxReportAge = reportInterval*2 + maxReportRetryInterval

@@ -1,5 +1,19 @@
 package controller
 
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 const (
 	// reportInterval is the longest time between two reports, and so shows the controller that a spare node runs.
 	reportInterval = 10 * time.Second
@@ -55,7 +69,7 @@ type Reporter struct {
 	sentTenure, firstStamp uint64
 	isAcknowledged         bool
 	missCount              int
-	sentAt, busyUntil time.Duration
+	sentAt, busyUntil      time.Duration
 	timer                  timer.Timer
 }
 

@@ -1,5 +1,15 @@
 package controller
 
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 // advanceTiles takes each tile's next step. Repairs come first, so that they get the slots for copies.
 func (p *plan) advanceTiles() {
 	for _, tile := range p.reported {
@@ -85,7 +95,9 @@ func (p *plan) retire(tile tileModel) bool {
 
 // preferAnother makes the owner hand the tile over, so that its replica can be replaced.
 func (p *plan) preferAnother(tile tileModel) {
-	isSuitable := func(id topology.NodeID) bool { return id != tile.report.owner && p.nodesByID[id].isEligible && tile.isReady(id) }
+	isSuitable := func(id topology.NodeID) bool {
+		return id != tile.report.owner && p.nodesByID[id].isEligible && tile.isReady(id)
+	}
 	if index := slices.IndexFunc(tile.Replicas, isSuitable); index > 0 {
 		p.prefer(tile.Tile, tile.Replicas[index])
 	}

@@ -54,7 +54,21 @@ func New(local *topology.Local, l *link.Link, clock *timer.Clock, handler Handle
 	return &Directory{local: local, link: l, clock: clock, handler: handler, entries: map[cell.TileID]*Entry{}}
 }
 
-// Get returns the entry of a tile, or nil if the topology lacks the tile.
+// SetTopology follows a new revision. An entry whose node has been removed keeps its epoch.
+func (d *Directory) SetTopology(local *topology.Local) {
+	d.local = local
+	for tile, entry := range d.entries {
+		route := local.RoutesByID[tile]
+		if route == nil {
+			continue
+		}
+		if entry.Route, entry.Node = route, local.NodesByID[entry.Node.ID]; entry.Node == nil || entry.Epoch == 0 {
+			entry.Node = route.Node
+		}
+	}
+}
+
+// Get returns the entry of a tile, or nil if no topology of this process has had the tile.
 func (d *Directory) Get(tile cell.TileID) *Entry {
 	entry := d.entries[tile]
 	if entry != nil {
@@ -100,7 +114,7 @@ func (d *Directory) Announce(tile *topology.LocalTile, tenure uint64) {
 	d.Observe(tile.ID, d.local.Self.ID, tenure)
 	isTold := map[*topology.Peer]bool{d.local.Self: true}
 	for _, overlap := range tile.Overlaps {
-		for _, node := range overlap.NeighbourRoute.Replicas {
+		for _, node := range d.Get(overlap.NeighbourID).Route.Replicas {
 			if !isTold[node] {
 				isTold[node] = true
 				d.send(d.link.GetPeer(node.ID), d.Get(tile.ID), wire.TypeOwner)

@@ -88,21 +88,25 @@ type delivery struct {
 }
 
 // NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
-func NewBroadcaster(local *topology.Local, owners *directory.Directory, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
-	b := &Broadcaster{
+func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
+	return &Broadcaster{
 		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial,
-		strips: map[stripAddress]*topology.LocalStrip{}, unsent: map[*section.Strip][]section.Update{},
+		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
 		bypassedAt: map[topology.NodeID]time.Duration{},
 	}
-	for _, tile := range local.Tiles {
+}
+
+// SetTiles replaces the definitions of the tiles of which the node has a replica.
+func (b *Broadcaster) SetTiles(tiles []*topology.LocalTile) {
+	b.strips = map[stripAddress]*topology.LocalStrip{}
+	for _, tile := range tiles {
 		for _, strip := range tile.Strips {
 			if len(strip.Members) >= MinWideStripSize {
 				b.strips[stripAddress{strip.Definition, uint32(strip.MemberIndex)}] = strip
 			}
 		}
 	}
-	return b
 }
 
 // Add queues a committed write of a wide strip for the next Flush.
@@ -150,6 +154,11 @@ func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, upda
 // send makes the next attempt of a delivery, or bypasses its receiver.
 func (b *Broadcaster) send(d *delivery) {
 	entry := b.directory.Get(d.strip.Members[d.message.Member].Tile)
+	if entry == nil {
+		// The tile has been removed, and the strip is about to get its new definition.
+		b.relay.FallBack(d.updates)
+		return
+	}
 	peer := b.link.GetPeer(entry.Node.ID)
 	switch {
 	case len(b.deliveries) >= maxDeliveries || !b.link.Budgets[wire.ClassGossip].IsAvailable():
@@ -229,7 +238,7 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 		b.acknowledge(sender, id, false)
 		return nil
 	}
-	updates, err := section.DecodeCells(nil, strip.Section, message.Cells)
+	updates, err := section.DecodeCells(nil, strip.Section, message.Cells, false)
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
 	if err != nil || !b.relay.LearnBroadcast(strip, updates, func() {
 		if delaysAck {

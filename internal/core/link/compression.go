@@ -52,5 +52,5 @@ func (l *Link) receiveCompressed(message Message) error {
 		return codec.ErrMalformed
 	}
 	l.decompressed = retainBuffer(frame)
-	return l.dispatch(message.Peer, frame, message.Nonce)
+	return l.dispatch(message.Peer, frame, message.Header)
 }

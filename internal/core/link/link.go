@@ -20,8 +20,8 @@ type Message struct {
 	Peer *Peer
 	Type wire.MessageType
 	Body []byte
-	// Nonce identifies the process that sent the message.
-	Nonce uint64
+	// Header is that of the message's last datagram.
+	wire.Header
 }
 
 // Handler receives the link's events.
@@ -31,12 +31,16 @@ type Handler interface {
 	HandleRestart(peer *Peer)
 	// HandleReturn reports that peer.IsSilent became false.
 	HandleReturn(peer *Peer)
+	// HandleRevision reports a datagram of a peer whose Revision is above that of the link.
+	HandleRevision(peer *Peer)
 }
 
 // Link is a node's side of the network.
 type Link struct {
 	Budgets [wire.ClassCount]Budget
 	Window  Window
+	// Revision is that of the cluster state which the node has installed. Every datagram shows it.
+	Revision uint64
 
 	self    topology.NodeID
 	nonce   uint64
@@ -113,7 +117,7 @@ func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
 		if datagram.Payload == nil {
 			datagram.Payload = make([]byte, 0, wire.MaxPayloadSize)
 		}
-		header := wire.Header{Nonce: l.nonce}
+		header := wire.Header{Nonce: l.nonce, Revision: l.Revision}
 		*datagram = wire.Datagram{Peer: peer.ID, Class: class, Payload: header.Append(datagram.Payload[:0])}
 		l.Budgets[class].charge(wire.PacketOverhead+len(datagram.Payload), 1)
 		l.outbox[class], peer.open[class], l.openPeers = outbox, position, append(l.openPeers, peer)
@@ -154,7 +158,7 @@ func (l *Link) Receive(from topology.NodeID, payload []byte) error {
 	}
 	peer := l.GetPeer(from)
 	peer.observeHeader(header)
-	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, header.Nonce) })
+	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, header) })
 }
 
 // HasLoopback reports whether messages wait for DeliverLoopback.
@@ -165,17 +169,19 @@ func (l *Link) DeliverLoopback() error {
 	self, frames := l.GetPeer(l.self), l.loopback
 	self.LastHeardAt = l.clock.Now
 	l.loopback, l.spareLoopback = l.spareLoopback[:0], frames
-	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(self, frame, l.nonce) })
+	return codec.VisitFrames(frames, func(frame []byte) error {
+		return l.dispatch(self, frame, wire.Header{Nonce: l.nonce, Revision: l.Revision})
+	})
 }
 
 // SendPong sends the smallest datagram, which needs no reply.
 func (l *Link) SendPong(peer *Peer) { l.Send(peer, wire.ClassCommit, []byte{byte(wire.TypePong)}) }
 
-func (l *Link) dispatch(peer *Peer, frame []byte, nonce uint64) (err error) {
+func (l *Link) dispatch(peer *Peer, frame []byte, header wire.Header) (err error) {
 	if len(frame) == 0 {
 		return codec.ErrMalformed
 	}
-	message := Message{Peer: peer, Type: wire.MessageType(frame[0]), Body: frame[1:], Nonce: nonce}
+	message := Message{Peer: peer, Type: wire.MessageType(frame[0]), Body: frame[1:], Header: header}
 	switch message.Type {
 	case wire.TypePing:
 		l.SendPong(peer)

@@ -22,8 +22,9 @@ func (r *recorder) HandleMessage(message Message) error {
 	return nil
 }
 
-func (r *recorder) HandleRestart(*Peer) { r.restartCount++ }
-func (r *recorder) HandleReturn(*Peer)  {}
+func (r *recorder) HandleRevision(*Peer) {}
+func (r *recorder) HandleRestart(*Peer)  { r.restartCount++ }
+func (r *recorder) HandleReturn(*Peer)   {}
 
 // pair is two links joined by a network with a delay of 1 ms.
 type pair struct {

@@ -18,6 +18,8 @@ const (
 type Peer struct {
 	ID          topology.NodeID
 	LastHeardAt time.Duration
+	// Revision is that of its last datagram.
+	Revision uint64
 	// RoundTrip times exchanges, without the replies that waited for a commit.
 	RoundTrip RoundTrip
 
@@ -79,6 +81,9 @@ func (p *Peer) ping() {
 func (p *Peer) observeHeader(header wire.Header) {
 	wasSilent, hasRestarted := p.IsSilent(), p.nonce != 0 && p.nonce != header.Nonce
 	p.LastHeardAt, p.missCount, p.nonce = p.link.clock.Now, 0, header.Nonce
+	if p.Revision = header.Revision; p.Revision > p.link.Revision {
+		p.link.handler.HandleRevision(p)
+	}
 	if hasRestarted {
 		p.link.handler.HandleRestart(p)
 	}

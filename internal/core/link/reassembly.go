@@ -62,7 +62,7 @@ func (l *Link) receiveFragment(message Message) error {
 	if wire.MessageType(frame[0]) == wire.TypeFragment {
 		return codec.ErrMalformed
 	}
-	return l.dispatch(message.Peer, frame, message.Nonce)
+	return l.dispatch(message.Peer, frame, message.Header)
 }
 
 func (l *Link) getReassembly(peer *Peer, fragment *wire.Fragment) *reassembly {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -26,9 +27,9 @@ func (a *auditor) start() {
 }
 
 func (a *auditor) auditStrips() {
-	tiles, cellCount := a.node.tiles, 0
+	tiles, cellCount := slices.Collect(a.node.listOwnedTiles()), 0
 	for a.tile < len(tiles) && cellCount < auditCellCount {
-		if tiles[a.tile] == nil || a.strip == len(tiles[a.tile].section.Strips) {
+		if a.strip >= len(tiles[a.tile].section.Strips) {
 			a.tile, a.strip = a.tile+1, 0
 			continue
 		}
@@ -41,7 +42,7 @@ func (a *auditor) auditStrips() {
 			a.strip++
 		}
 	}
-	if a.tile == len(tiles) {
+	if a.tile >= len(tiles) {
 		a.tile = 0
 	}
 	a.timer.SetAfter(auditInterval)

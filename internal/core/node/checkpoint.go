@@ -43,7 +43,7 @@ func (c *checkpointer) beginIfDue(blockSize int) iter.Seq[[]byte] {
 		return nil
 	}
 	c.isRunning, c.isRequested, c.writtenBytes = true, false, 0
-	sources := []iter.Seq[*stored.Entry]{n.host.Capture(), n.migrator.Capture()}
+	sources := []iter.Seq[*stored.Entry]{captureState(n.state), n.host.Capture(), n.migrator.Capture()}
 	return func(yield func([]byte) bool) {
 		var block []byte
 		for _, entries := range sources {

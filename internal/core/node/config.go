@@ -10,8 +10,11 @@ import (
 
 // Config holds the settings of a node. Start from NewConfig.
 type Config struct {
+	// Topology is from the node's file. It counts only until the node has a cluster state.
 	Topology *topology.Local
-	Logger   *slog.Logger
+	// LoadTopology returns the whole file. Only the node that creates the cluster state calls it, in a task.
+	LoadTopology func() (*topology.Topology, error)
+	Logger       *slog.Logger
 	// Seed is the source of the start nonce and timer offsets. It must differ on every start.
 	Seed [32]byte
 	// Bootstrap permits a node with an empty disk to create the logs of which no replica has a record.
@@ -22,6 +25,16 @@ type Config struct {
 	// OnOwnerChange, unless nil, runs when the node learns of a later owner of any tile, gains a tile or loses
 	// one. It must not block or call the node.
 	OnOwnerChange func(*topology.Route, Ownership)
+	// OnTopologyChange, unless nil, runs before the node uses another topology, with the same restrictions.
+	OnTopologyChange func(*topology.Local)
+
+	// RepairDelay is how long a replica is silent before the controller rebuilds it elsewhere. A shorter delay
+	// restores redundancy sooner, and copies logs for a machine that was only restarting.
+	RepairDelay time.Duration
+	// DisableBalancing keeps the controller from moving tiles for their load. It saves the handovers, and leaves
+	// the busiest machines to decide the p99, which is why it is off (journal/controller.md). Turn it on to keep a
+	// placement that was chosen by hand.
+	DisableBalancing bool
 
 	// FailureTimeout is how long a suspected owner may leave probes unanswered before its tiles fail over. A
 	// shorter time shortens outages, makes a slow node lose its tiles sooner, and renews leases more often.
@@ -76,6 +89,7 @@ func NewConfig(local *topology.Local) Config {
 		GossipBytesPerSecond:    scale * 10_000_000,
 		GossipPacketsPerSecond:  scale * 10_000,
 		AgreementBytesPerSecond: scale * 10_000_000,
+		RepairDelay:             time.Minute,
 		FailureTimeout:          150 * time.Millisecond,
 		HeartbeatInterval:       400 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,

@@ -33,7 +33,7 @@ func (c *tileContent) Load(records []byte, maxBytes int) (rest []byte, err error
 			err = record.Decode(frame)
 		}
 		if err == nil {
-			updates, err = section.DecodeCells(updates[:0], c.section, record.Cells)
+			updates, err = section.DecodeCells(updates[:0], c.section, record.Cells, c.node.local.HasRemovals)
 		}
 		if err != nil {
 			return nil, err
@@ -69,7 +69,7 @@ func (c *tileContent) findCell(key Key) *section.Cell {
 
 // InspectCell returns the register that an owned tile holds for key now, for the simulator's measurements.
 func (n *Node) InspectCell(key Key) cell.Register {
-	if t := n.tiles[key.Strip.Tile.Index]; t != nil && t.findCell(key) != nil {
+	if t := n.tiles[key.Strip.Tile.ID]; t != nil && t.section.LocalTile == key.Strip.Tile && t.findCell(key) != nil {
 		return t.findCell(key).Current().Register
 	}
 	return ""
@@ -77,7 +77,7 @@ func (n *Node) InspectCell(key Key) cell.Register {
 
 // InspectStrip returns the cells that an owned tile holds now, for the simulator's measurements.
 func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {
-	t := n.tiles[strip.Tile.Index]
+	t := n.getTile(strip.Tile)
 	if t == nil {
 		return nil
 	}

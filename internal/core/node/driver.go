@@ -21,11 +21,16 @@ type Output struct {
 	// valid until the next is yielded. The driver installs the blocks atomically and then calls
 	// CompleteCheckpoint, with or without success. It is only ever issued together with a DiskWrite.
 	Checkpoint iter.Seq[[]byte]
+	// Tasks must each run once, on any goroutine, while the node goes on.
+	Tasks []Task
 	// Deadline is the node time at which the driver must call SetTime and Flush again.
 	Deadline time.Duration
 	// Err, unless nil, means that the node has stopped and has failed all of its requests.
 	Err error
 }
+
+// Task is work that would stall the event loop. The driver passes its result the node, as an input.
+type Task func() (finish func(*Node))
 
 // State is the phase of a node. The numbers equal those of sheaf.v1.NodeState.
 type State uint8
@@ -45,7 +50,9 @@ type Summary struct {
 	Detail string
 	// Incarnation is the highest epoch of any tile that the node holds a replica of.
 	Incarnation uint64
-	Traffic     [wire.ClassCount]Traffic
+	// Revision and Generation are those of its cluster state.
+	Revision, Generation uint64
+	Traffic              [wire.ClassCount]Traffic
 
 	CellCount, LogBytes, HistoryBytes, PendingWriteBytes, WatchCount uint64
 	// BacklogCellCount is the number of cells that neighbours have not acknowledged.

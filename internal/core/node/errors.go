@@ -39,7 +39,7 @@ func newRefusal(code Code, format string, arguments ...any) *Error {
 
 // newNotOwnerError refuses a request for a tile that the node does not serve.
 func (n *Node) newNotOwnerError(tile *topology.LocalTile) *Error {
-	name := n.config.Topology.Self.Name
+	name := n.local.Self.Name
 	err := newRefusal(CodeUnavailable, "node %q does not own tile %q", name, tile.Name)
 	if err.IsNotOwner = true; n.err != nil {
 		err.Message = fmt.Sprintf("node %q has stopped: %v", name, n.err)

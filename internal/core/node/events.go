@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -25,6 +26,14 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return n.broadcaster.HandleBroadcast(message)
 	case wire.TypeBroadcastAck:
 		return n.broadcaster.HandleAck(message)
+	case wire.TypeStateRequest:
+		return n.syncer.HandleRequest(message)
+	case wire.TypeStateDelta:
+		return n.syncer.HandleDelta(message)
+	case wire.TypeReport:
+		return (*Node)(n).handleReport(message)
+	case wire.TypeReportAck:
+		return n.reporter.HandleAck(message)
 	case wire.TypeOwner, wire.TypeLocate:
 		return n.directory.HandleMessage(message)
 	case wire.TypeMigration:
@@ -38,29 +47,45 @@ func (n *eventHandler) HandleRestart(peer *link.Peer) { n.host.HandleRestart(pee
 
 func (n *eventHandler) HandleReturn(peer *link.Peer) { n.engine.HandleReturn(peer) }
 
+func (n *eventHandler) HandleRevision(peer *link.Peer) { n.syncer.HandleRevision(peer) }
+
+func (n *eventHandler) OfferState(state *clusterstate.State) { (*Node)(n).offerState(state) }
+
 func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
-	if tile := n.config.Topology.TilesByID[entry.Route.ID]; tile != nil {
-		if t := n.tiles[tile.Index]; t == nil || t.Tenure() < entry.Epoch {
-			n.host.GetLog(tile.ID).Outrank(entry.Epoch)
-		}
+	tile := entry.Route.ID
+	if n.local.IsPlaced(tile) {
+		n.host.GetLog(tile).HandleTenure(entry.Epoch)
+	}
+	if tile == topology.StateTile {
+		n.reporter.CheckSoon()
 	}
 	n.engine.HandleOwnerChange(entry)
-	(*Node)(n).reportOwner(entry.Route)
+	(*Node)(n).reportOwner(tile)
 }
 
 func (n *eventHandler) HandleComplaint(tile cell.TileID) {
-	if n.config.Topology.TilesByID[tile] != nil && !n.config.IgnoresComplaints {
+	if n.local.IsPlaced(tile) && !n.config.IgnoresComplaints {
 		n.host.GetLog(tile).Suspect()
 	}
 }
 
-func (n *eventHandler) NewStateMachine(tile *topology.LocalTile) replication.StateMachine {
-	return &ownedTile{tileContent: (*Node)(n).newContent(tile)}
+// CanLoad is false at a node that runs on its file although a peer has a cluster state, since the file may be wrong.
+func (n *eventHandler) CanLoad(tile cell.TileID) bool {
+	if n.state == nil && n.syncer.SeenRevision > 0 {
+		return false
+	}
+	return tile == topology.StateTile || (*Node)(n).hasDefinition(tile)
+}
+
+func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachine {
+	if tile == topology.StateTile {
+		return (*Node)(n).newController()
+	}
+	return &ownedTile{tileContent: (*Node)(n).newContent(n.local.TilesByID[tile])}
 }
 
 func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64) {
 	n.directory.Observe(tile, node, tenure)
-	(*Node)(n).markInitializedIfReady()
 }
 
 func (n *eventHandler) Fail(err error) { (*Node)(n).Stop(err) }

@@ -77,14 +77,14 @@ type relay Node
 
 // getTile returns the tenure to which strip belongs, or nil if that has ended.
 func (n *relay) getTile(strip *section.Strip) *ownedTile {
-	if t := n.tiles[strip.Tile.Index]; t != nil && t.section == strip.Section {
+	if t := n.tiles[strip.Tile.ID]; t != nil && t.section == strip.Section {
 		return t
 	}
 	return nil
 }
 
 func (n *relay) GetStrip(strip *topology.LocalStrip) *section.Strip {
-	if t := n.tiles[strip.Tile.Index]; t != nil {
+	if t := (*Node)(n).getTile(strip.Tile); t != nil {
 		return t.section.Strips[strip.Index]
 	}
 	return nil

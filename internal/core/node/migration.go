@@ -1,22 +1,31 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // GetSeed implements replication.Application.
-func (n *eventHandler) GetSeed(tile *topology.LocalTile) (seed replication.Seed, obstacle string) {
+func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, obstacle string) {
+	if id == topology.StateTile {
+		return n.creation.getSeed((*Node)(n))
+	}
+	if n.local.RoutesByID[id].CreatedRevision != 0 {
+		return seed, ""
+	}
+	tile := n.local.TilesByID[id]
 	migrated, obstacle := n.migrator.GetSeed(tile.ID)
 	if migrated.MinEpochNumber == 0 {
 		return seed, obstacle
 	}
-	seed = replication.Seed{Records: migrated.Log, MinNumber: migrated.MinEpochNumber, IsMigrated: true}
+	seed = replication.Seed{Records: migrated.Log, MinNumber: migrated.MinEpochNumber, IsPermitted: true}
 	// Format 1 kept the learned cells of two-tile strips on the owner's disk alone, which may be old or lost.
 	for _, strip := range tile.Strips {
 		if len(strip.Overlaps) > 0 && len(strip.Members) < gossip.MinWideStripSize {
@@ -28,13 +37,16 @@ func (n *eventHandler) GetSeed(tile *topology.LocalTile) (seed replication.Seed,
 
 // ArePreferredTilesRedundant implements migration.Host.
 func (n *eventHandler) ArePreferredTilesRedundant() bool {
-	local, redundantCount := n.config.Topology, 0
+	isRedundant := map[cell.TileID]bool{}
 	for _, status := range n.host.ListStatuses(n.host.BeginCheck(time.Second)) {
-		if status.IsOwned && status.IsRedundant && local.RoutesByID[status.Tile].Node == local.Self {
-			redundantCount++
-		}
+		isRedundant[status.Tile] = status.IsOwned && status.IsRedundant
 	}
-	return redundantCount == local.PreferredTileCount
+	// The controller moves only a tile that two voters hold in format 2.
+	file := n.config.Topology
+	return !slices.ContainsFunc(file.Tiles, func(tile *topology.LocalTile) bool {
+		route := n.local.RoutesByID[tile.ID]
+		return file.RoutesByID[tile.ID].Node == file.Self && !isRedundant[tile.ID] && route != nil && route.Node == n.local.Self
+	})
 }
 
 // RequestCheckpoint implements migration.Host.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
@@ -23,10 +24,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -35,7 +38,9 @@ const maxLoopbackPasses = 4
 
 // Node is one node's state machine.
 type Node struct {
-	config    Config
+	config Config
+	// local is the present topology.
+	local     *topology.Local
 	random    *rand.Rand
 	clock     timer.Clock
 	wallClock uint64
@@ -51,8 +56,10 @@ type Node struct {
 	engine      *agreement.Engine
 	broadcaster *gossip.Broadcaster
 
-	// tiles is parallel to the topology's tiles, and is nil for those that the node does not serve.
-	tiles []*ownedTile
+	// tiles holds the tiles that the node serves, and controller is nil unless it serves the cluster state.
+	tiles      map[cell.TileID]*ownedTile
+	controller *ownedState
+	clusterState
 	// replicaViews holds the cells of tiles that were recently read from their replicas.
 	replicaViews []*replicaView
 
@@ -65,6 +72,10 @@ type Node struct {
 	// sharedCells holds the long results of listCells since the previous Flush.
 	sharedCells map[overlapContent][]Cell
 	isLeaving   bool
+	tasks       []Task
+	// unconnected lists the nodes that connectPeers has yet to greet.
+	unconnected  []topology.NodeID
+	connectTimer timer.Timer
 
 	// counters holds the fields of Summary that count events.
 	counters      Summary
@@ -77,7 +88,7 @@ type Node struct {
 // New returns a node with no state.
 func New(config Config) *Node {
 	local := config.Topology
-	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed)), sharedCells: map[overlapContent][]Cell{}, tiles: make([]*ownedTile, len(local.Tiles))}
+	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed)), sharedCells: map[overlapContent][]Cell{}, local: local, tiles: map[cell.TileID]*ownedTile{}}
 	n.store = section.NewStore(local, &n.clock)
 	n.store.HistoryLimit = config.HistoryBytes
 	nonce := n.random.Uint64() | 1
@@ -99,7 +110,10 @@ func New(config Config) *Node {
 		Store: n.store, Link: n.link, Clock: &n.clock, Directory: n.directory, Random: n.random, ProbeInterval: config.ProbeInterval,
 		Scheduler: gossip.NewScheduler(config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
 	})
-	n.broadcaster = gossip.NewBroadcaster(local, n.directory, n.link, &n.clock, (*relay)(n), n.random.Uint64())
+	n.broadcaster = gossip.NewBroadcaster(n.directory, n.link, &n.clock, (*relay)(n), n.random.Uint64())
+	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n))
+	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
+	n.setTiles(nil)
 	n.checkpointer.node, n.auditor.node = n, n
 	return n
 }
@@ -118,6 +132,11 @@ func (n *Node) Replay(block []byte) error {
 		if err := entry.Decode(frame); err != nil {
 			return err
 		}
+		if entry.Type == stored.EntryClusterState {
+			var err error
+			n.state, err = n.state.ApplyDelta(entry.Data)
+			return err
+		}
 		if entry.Type == stored.EntryFormat1 {
 			return n.migrator.Replay(&entry)
 		}
@@ -132,7 +151,11 @@ func (n *Node) Start() error {
 	}
 	n.checkpointer.start()
 	n.auditor.start()
+	if err := n.loadState(); err != nil {
+		return err
+	}
 	n.connectPeers()
+	n.reporter.CheckSoon()
 	return n.host.Start()
 }
 
@@ -155,7 +178,8 @@ func (n *Node) Flush() Output {
 	if n.err != nil {
 		return Output{Deadline: timer.Never, Err: n.err}
 	}
-	output := Output{Datagrams: n.link.TakeDatagrams(), DiskWrite: n.disk.TakeBlock(), Deadline: n.clock.NextDeadline()}
+	output := Output{Datagrams: n.link.TakeDatagrams(), DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks, Deadline: n.clock.NextDeadline()}
+	n.tasks = nil
 	if output.DiskWrite != nil {
 		output.Checkpoint = n.checkpointer.beginIfDue(len(output.DiskWrite))
 	}
@@ -199,7 +223,7 @@ func (n *Node) Stop(cause error) {
 
 // Receive handles an authenticated datagram. It does not retain payload.
 func (n *Node) Receive(peer topology.NodeID, payload []byte) {
-	if n.err != nil || peer == n.config.Topology.Self.ID {
+	if n.err != nil || peer == n.local.Self.ID {
 		return
 	}
 	if err := n.link.Receive(peer, payload); err != nil && n.clock.Now >= n.nextWarningAt {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
-	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -19,28 +19,48 @@ const (
 
 // GetOwner returns the latest owner of a tile that the node knows of.
 func (n *Node) GetOwner(route *topology.Route) Ownership {
-	owner, local := n.directory.Get(route.ID).Ownership, n.config.Topology
-	if owner.Node == local.Self && !n.IsServing(local.TilesByID[route.ID]) {
+	entry := n.directory.Get(route.ID)
+	if entry == nil {
+		return Ownership{}
+	}
+	owner := entry.Ownership
+	if owner.Node == n.local.Self && n.tiles[route.ID] == nil && (route.ID != topology.StateTile || n.controller == nil) {
 		owner.Node = nil
 	}
 	return owner
 }
 
 // IsServing reports whether the node believes that it owns tile, which may be nil. A deposed owner may believe so too.
-func (n *Node) IsServing(tile *topology.LocalTile) bool {
-	return tile != nil && n.tiles[tile.Index] != nil
+func (n *Node) IsServing(tile *topology.LocalTile) bool { return tile != nil && n.getTile(tile) != nil }
+
+// getTile returns nil unless the node serves the tile with this definition.
+func (n *Node) getTile(definition *topology.LocalTile) *ownedTile {
+	if t := n.tiles[definition.ID]; t != nil && t.section.LocalTile == definition {
+		return t
+	}
+	return nil
 }
 
-func (n *Node) reportOwner(route *topology.Route) {
-	if n.config.OnOwnerChange != nil {
+func (n *Node) reportOwner(tile cell.TileID) {
+	if route := n.local.RoutesByID[tile]; route != nil && n.config.OnOwnerChange != nil {
 		n.config.OnOwnerChange(route, n.GetOwner(route))
 	}
 }
 
+// claimTenure reports whether a tenure that begins is above all that the node knows of. If not, it ends it.
+func (n *Node) claimTenure(tile cell.TileID, tenure uint64) bool {
+	known := n.directory.Get(tile).Epoch
+	if known >= tenure {
+		n.host.GetLog(tile).Outrank(known)
+	}
+	n.reporter.CheckSoon()
+	return known < tenure
+}
+
 // SuspectOwner asks a tile's replicas to check its owner, and to name a later one.
 func (n *Node) SuspectOwner(route *topology.Route) {
-	if n.err == nil {
-		n.directory.Locate(n.directory.Get(route.ID), suspectInterval)
+	if entry := n.directory.Get(route.ID); entry != nil && n.err == nil {
+		n.directory.Locate(entry, suspectInterval)
 	}
 }
 
@@ -71,17 +91,11 @@ func (n *Node) DeclareLost(machine string) (tileCount int) {
 
 func (n *Node) listOwnedTiles() iter.Seq[*ownedTile] {
 	return func(yield func(*ownedTile) bool) {
-		for _, t := range n.tiles {
-			if t != nil && !yield(t) {
+		for _, tile := range n.local.Tiles {
+			if t := n.tiles[tile.ID]; t != nil && !yield(t) {
 				return
 			}
 		}
-	}
-}
-
-func (n *Node) markInitializedIfReady() {
-	if !n.host.IsInitialized() && !slices.ContainsFunc(n.config.Topology.Tiles, func(tile *topology.LocalTile) bool { return !n.host.GetLog(tile.ID).HasHadOwner() }) {
-		n.host.MarkInitialized()
 	}
 }
 
@@ -89,16 +103,19 @@ func (n *Node) markInitializedIfReady() {
 // transport open a session. Otherwise each would wait for several handshakes. Nothing is repeated: a node
 // that is down connects in the other direction when it starts.
 func (n *Node) connectPeers() {
-	local := n.config.Topology
+	local := n.local
 	var nodes []topology.NodeID
 	for _, tile := range local.Tiles {
+		if !n.hasDefinition(tile.ID) {
+			continue
+		}
 		for _, overlap := range tile.Overlaps {
-			for _, node := range overlap.NeighbourRoute.Replicas {
+			for _, node := range n.directory.Get(overlap.NeighbourID).Route.Replicas {
 				nodes = append(nodes, node.ID)
 			}
 		}
 		for _, strip := range tile.Strips {
-			if tile.Route.Node == local.Self && !n.config.DisableShortcuts {
+			if local.RoutesByID[tile.ID].Node == local.Self && !n.config.DisableShortcuts {
 				for _, member := range gossip.ListShortcuts(strip) {
 					nodes = append(nodes, local.RoutesByID[member].Node.ID)
 				}
@@ -109,18 +126,18 @@ func (n *Node) connectPeers() {
 	nodes = slices.Clone(slices.Compact(nodes))
 	// Starting after its own ID keeps nodes that start together from connecting to the same peer at once.
 	selfIndex, _ := slices.BinarySearch(nodes, local.Self.ID)
-	nodes = slices.Concat(nodes[selfIndex:], nodes[:selfIndex])
+	n.unconnected = slices.Concat(nodes[selfIndex:], nodes[:selfIndex])
+	n.clock.Init(&n.connectTimer, n.connectNextPeer)
+	n.connectTimer.SetNoLaterThan(n.clock.Now + connectInterval)
+}
 
-	connectTimer := new(timer.Timer)
-	n.clock.Init(connectTimer, func() {
-		for len(nodes) > 0 {
-			peer := n.link.GetPeer(nodes[0])
-			if nodes = nodes[1:]; !peer.IsSelf() && peer.LastHeardAt == 0 {
-				n.link.SendPong(peer)
-				connectTimer.SetAfter(connectInterval)
-				return
-			}
+func (n *Node) connectNextPeer() {
+	for len(n.unconnected) > 0 {
+		peer := n.link.GetPeer(n.unconnected[0])
+		if n.unconnected = n.unconnected[1:]; !peer.IsSelf() && peer.LastHeardAt == 0 {
+			n.link.SendPong(peer)
+			n.connectTimer.SetAfter(connectInterval)
+			return
 		}
-	})
-	connectTimer.SetAfter(connectInterval)
+	}
 }

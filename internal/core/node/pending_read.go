@@ -26,6 +26,7 @@ func (c Consistency) accepts(position uint64) bool {
 // begin waits beyond timeout for the confirmation, unless the read may do without it.
 func (r *pendingRead) begin(t *ownedTile, consistency Consistency, timeout time.Duration, done func()) {
 	r.tile, r.consistency, r.pendingCount, r.done = t, consistency, 2, done
+	t.requestCount++
 	t.Confirm(r.decide)
 	if consistency.accepts(t.CommitEnd()) {
 		t.node.clock.Init(&r.timer, func() { r.decide(false) })

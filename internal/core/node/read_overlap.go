@@ -17,7 +17,7 @@ type overlapRead struct {
 // ReadOverlap submits a read of one overlap.
 func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 	overlap := request.Overlap
-	switch t := n.tiles[overlap.Tile.Index]; {
+	switch t := n.getTile(overlap.Tile); {
 	case t == nil && request.AtVersion != 0:
 		request.Done(OverlapResult{}, n.newNotOwnerError(overlap.Tile))
 	case t == nil:

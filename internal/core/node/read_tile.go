@@ -30,7 +30,7 @@ type tileRead struct {
 
 // ReadTile submits a read of one tile.
 func (n *Node) ReadTile(request *ReadTileRequest) {
-	tile, t := request.Tile, n.tiles[request.Tile.Index]
+	tile, t := request.Tile, n.getTile(request.Tile)
 	r := &tileRead{node: n, request: request, isListed: make([]bool, len(tile.Strips)), outcomes: make([]*agreement.Outcome, len(tile.Overlaps))}
 	if t == nil {
 		n.readReplica(tile, request.Consistency, request.Page.Incarnation, func(content *tileContent, err error) {

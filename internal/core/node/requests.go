@@ -182,7 +182,8 @@ type Survey struct {
 	Tiles []TileState
 	// Backups sums the TileState.Replicas of each node.
 	Backups []BackupState
-	// IsRedundant reports that every tile is redundant, and that no replica waits for its release.
+	// IsRedundant reports that every tile is redundant, that no replica waits for its release, and that the
+	// controller has confirmed the node's cluster state since it started.
 	IsRedundant bool
 	// Overlaps holds every side that the node owns.
 	Overlaps []OverlapState

@@ -55,11 +55,11 @@ func (n *Node) advanceSurveys() {
 			return false
 		}
 		s.deadline.Stop()
-		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil}
+		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		for _, status := range n.host.ListStatuses(s.check) {
 			result.IsRedundant = result.IsRedundant && status.IsRedundant
-			if tile := n.config.Topology.TilesByID[status.Tile]; tile != nil {
-				result.addTile(tile.Route, n.GetOwner(tile.Route), &status)
+			if route := n.local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.local.IsPlaced(status.Tile) {
+				result.addTile(route, n.GetOwner(route), &status)
 			}
 		}
 		s.request.Done(result)
@@ -89,17 +89,17 @@ func (n *Node) State() (State, string) {
 	if n.err != nil {
 		return StateRecovering, n.err.Error()
 	}
-	local, state, detail := n.config.Topology, StateReady, ""
-	for _, tile := range local.Tiles {
-		if tile.Route.Node != local.Self && n.tiles[tile.Index] == nil {
+	local, state, detail := n.local, StateReady, ""
+	for _, route := range n.placed {
+		log := n.host.GetLog(route.ID)
+		if route.Node != local.Self && n.tiles[route.ID] == nil {
 			continue
 		}
-		log := n.host.GetLog(tile.ID)
-		if !log.HasHadOwner() {
-			return StateRecovering, fmt.Sprintf("tile %q: %s", tile.Name, log.DescribeWait())
+		if !log.HasHadOwner() && route.Revision <= n.startRevision {
+			return StateRecovering, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())
 		}
-		if state == StateReady && log.DescribeWait() != "" {
-			state, detail = StateReadOnly, fmt.Sprintf("tile %q: %s", tile.Name, log.DescribeWait())
+		if state == StateReady && log.HasHadOwner() && log.DescribeWait() != "" {
+			state, detail = StateReadOnly, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())
 		}
 	}
 	return state, detail
@@ -110,6 +110,7 @@ func (n *Node) Summarize() Summary {
 	summary := n.counters
 	summary.State, summary.Detail = n.State()
 	summary.Incarnation, summary.HistoryBytes = n.host.GetHighestEpoch(), uint64(n.store.HistoryBytes)
+	summary.Revision, summary.Generation = n.local.Revision, n.local.Generation
 	summary.LogBytes, summary.PendingWriteBytes = n.host.CountBytes(), n.host.CountPendingBytes()
 	summary.Counters, summary.DiskWriteCount = n.host.Counters, n.disk.WriteCount
 	summary.MaxBroadcastHopCount = uint64(n.broadcaster.MaxHopCount)

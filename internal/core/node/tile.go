@@ -24,23 +24,25 @@ type ownedTile struct {
 	snapshotter  snapshotter
 	watches      []*Watch
 	resignTimer  timer.Timer
+	// requestCount counts the requests of clients.
+	requestCount uint64
 }
 
 // Activate implements replication.StateMachine.
 func (t *ownedTile) Activate(owner *replication.Owner) {
 	n, tile := t.node, t.section.LocalTile
-	t.Owner, t.isActive, n.tiles[tile.Index] = owner, true, t
+	t.Owner, t.isActive, n.tiles[tile.ID] = owner, true, t
 	n.clock.Init(&t.resignTimer, t.Resign)
 	t.edges = n.engine.AddTile(t.section, t)
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
-	if known := n.directory.Get(tile.ID).Epoch; known >= owner.Tenure() {
-		n.host.GetLog(tile.ID).Outrank(known)
+	if !n.claimTenure(tile.ID, owner.Tenure()) {
 		return
 	}
-	n.directory.Announce(tile, owner.Tenure())
-	n.markInitializedIfReady()
+	if n.directory.Announce(tile, owner.Tenure()); tile != n.local.TilesByID[tile.ID] {
+		owner.Reload()
+	}
 }
 
 // PrepareSend implements replication.StateMachine.
@@ -60,8 +62,9 @@ func (t *ownedTile) PrepareHandover() {
 // Deactivate implements replication.StateMachine.
 func (t *ownedTile) Deactivate() {
 	n, tile := t.node, t.section.LocalTile
-	t.isActive, n.tiles[tile.Index] = false, nil
-	n.reportOwner(tile.Route)
+	t.isActive = false
+	delete(n.tiles, tile.ID)
+	n.reportOwner(tile.ID)
 	err := n.newNotOwnerError(tile)
 	for len(t.watches) > 0 {
 		watch := t.watches[len(t.watches)-1]
@@ -103,5 +106,5 @@ func (t *ownedTile) newUnconfirmedError() *Error {
 		return t.node.newNotOwnerError(t.section.LocalTile)
 	}
 	return newRefusal(CodeUnavailable, "node %q cannot confirm that it still owns tile %q, because no backup answers; a read with session or allowStale is answered unsettled",
-		t.node.config.Topology.Self.Name, t.section.Name)
+		t.node.local.Self.Name, t.section.Name)
 }

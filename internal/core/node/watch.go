@@ -51,7 +51,7 @@ type watchedOverlap struct {
 
 // StartWatch starts a watch, or returns an *Error.
 func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
-	t := n.tiles[request.Tile.Index]
+	t := n.getTile(request.Tile)
 	if t == nil {
 		return nil, n.newNotOwnerError(request.Tile)
 	}

@@ -34,7 +34,7 @@ type pendingWrite struct {
 // Write that follow faster. It has no other effect.
 func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 	for _, request := range requests {
-		t := n.tiles[request.Tile.Index]
+		t := n.getTile(request.Tile)
 		for index := 0; t != nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
 			write := &request.Writes[index]
 			n.key = section.AppendKey(n.key[:0], write.Field, write.Name)
@@ -46,7 +46,7 @@ func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 
 // Write submits a write request.
 func (n *Node) Write(request *WriteRequest) {
-	switch t := n.tiles[request.Tile.Index]; {
+	switch t := n.getTile(request.Tile); {
 	case t == nil:
 		request.Done("", n.newNotOwnerError(request.Tile))
 	case t.mustHold(request):
@@ -57,6 +57,7 @@ func (n *Node) Write(request *WriteRequest) {
 }
 
 func (t *ownedTile) write(request *WriteRequest) {
+	t.requestCount++
 	p := t.producers.byName[request.Producer]
 	if p != nil && t.answerRetry(p, request) {
 		return
@@ -74,7 +75,7 @@ func (t *ownedTile) write(request *WriteRequest) {
 }
 
 func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
-	n, name := t.node, t.node.config.Topology.Self.Name
+	n, name := t.node, t.node.local.Self.Name
 	switch err := t.CheckWritable(); {
 	case errors.Is(err, replication.ErrNotOwner):
 		return n.newNotOwnerError(request.Tile)
@@ -183,7 +184,7 @@ func (w *pendingWrite) Finish(err error) {
 		w.producer.pending[0], w.producer.pending = nil, w.producer.pending[1:]
 	}
 	if err != nil {
-		failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: the outcome is unknown: %v", n.config.Topology.Self.Name, err)}
+		failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: the outcome is unknown: %v", n.local.Self.Name, err)}
 		for _, request := range append(w.retries, w.request) {
 			request.Done("", failure)
 		}

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"fmt"
-
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -41,7 +39,7 @@ func (e *election) makeHeader(tenure, length uint64) stored.Header {
 	l := e.log
 	return stored.Header{
 		Epoch: stored.Epoch{Number: e.number}, Tenure: tenure, BaseLength: length, Members: e.members,
-		Generation: max(e.parent.Generation, l.host.Topology.Generation), Definition: l.definition.Definition,
+		Revision:  max(e.parent.Revision, l.route.Revision),
 		Ancestors: listAncestors(&e.parent, min(length, e.source.Log.End)),
 	}
 }
@@ -77,6 +75,10 @@ func (h *Host) handleFetchReply(from sender, body []byte) error {
 // beginLoad applies the log before the epoch starts, so that a topology that cannot hold it changes no replica.
 func (e *election) beginLoad() {
 	l, h, plan := e.log, e.log.host, &e.plan
+	if !l.canOwn() {
+		e.restart()
+		return
+	}
 	var records []byte
 	if plan.offset > plan.Start {
 		records = l.log.read(nil, plan.Start, plan.offset)
@@ -84,7 +86,7 @@ func (e *election) beginLoad() {
 	records = trimPartialRecord(append(records, plan.data...))
 	plan.offset = min(plan.offset, plan.Start+uint64(len(records)))
 	plan.data = records[plan.offset-plan.Start:]
-	e.phase, e.unloaded, e.machine = phaseLoad, records, h.Application.NewStateMachine(l.definition)
+	e.phase, e.unloaded, e.machine = phaseLoad, records, h.Application.NewStateMachine(l.tile)
 	e.retryTimer.Stop()
 	h.loading = append(h.loading, e)
 }
@@ -97,8 +99,9 @@ func (e *election) continueLoad(maxBytes int) int {
 	l, h := e.log, e.log.host
 	rest, err := e.machine.Load(e.unloaded, maxBytes)
 	if err != nil {
-		l.endElection()
-		h.Application.Fail(fmt.Errorf("the topology would drop stored data: %w", err))
+		h.Logger.Error("cannot own a tile, because the topology would drop stored data", "tile", l.getName(), "error", err)
+		l.loadError = err
+		e.beginRound()
 		return 0
 	}
 	byteCount := len(e.unloaded) - len(rest)

@@ -23,6 +23,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
+	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
+		// The datagram has made one of the two nodes ask for the later cluster state.
+		return nil
 	case epoch.Number < max(l.fence.Number, l.floor):
 		from.send(l.describe(&wire.Query{}).Append(nil))
 		return nil
@@ -42,6 +45,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	case l.resignation.Number != epoch.Number:
 		l.follow(from)
 	}
+	h.BackupAppendCount++
 	l.mayHaveGranted, l.mayLeave = true, request.MayLeave
 
 	ack := wire.AppendAck{Tile: l.tile, Epoch: epoch, IsEmpty: l.isEmpty(), Grant: from.makeGrant(request.Stamp)}
@@ -58,7 +62,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		l.noteCommitted(epoch)
 		h.Application.ObserveOwner(l.tile, from.node.ID, header.Tenure)
 	}
-	ack.CanOwn = l.canOwn(header)
+	ack.CanOwn = l.canOwn()
 	h.Disk.AfterDurable(func() {
 		h.message = ack.Append(h.message[:0])
 		from.send(h.message)
@@ -169,8 +173,8 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 	answer := &wire.Answer{
 		Tile: l.tile, Round: query.Round, Fence: l.fence, Floor: l.floor, Log: l.getState(), Lost: l.lost,
 		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase != phaseQuery,
-		CanOwn: l.canOwn(&l.header), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
-		Generation: h.Topology.Generation, Placement: l.listPlacement(),
+		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
+		MinRevision: l.getMinRevision(), Revision: l.getRevision(), Placement: l.listPlacement(),
 	}
 	if suspect := h.getContact(query.Suspect); suspect != nil {
 		suspect.suspect()
@@ -217,12 +221,17 @@ func (h *Host) handleRelease(body []byte) error {
 		return nil
 	}
 	h.Logger.Info("dropping a released replica", "tile", l.getName(), "floor", release.Floor)
-	if previous := h.getContact(l.fence.Candidate.Node); previous != nil {
+	l.drop()
+	return nil
+}
+
+// drop deletes the log, and keeps the fence and the floor.
+func (l *Log) drop() {
+	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil {
 		previous.ownChangeCount++
 	}
 	l.becomeBackup(ErrNotOwner)
 	l.staged = nil
 	l.write(stored.Entry{Type: stored.EntryInstall})
 	l.loseLeader()
-	return nil
 }

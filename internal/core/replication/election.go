@@ -169,7 +169,9 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 		return err
 	}
 	l := h.GetLog(answer.Tile)
-	l.noteSender(from)
+	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
+		return nil
+	}
 	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.Floor) > l.header.Epoch.Number {
 		l.stepDown()
 	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {
@@ -224,11 +226,11 @@ func (e *election) addTargets(answer *wire.Answer) {
 func (e *election) planEpoch() []stored.Member {
 	l := e.log
 	e.addOwnVote()
-	_, header := e.findGreatest()
+	greatest, header := e.findGreatest()
 	e.obstacle = ""
 	switch {
-	case e.isBelowFloor(&header):
-		e.obstacle = "its replicas have moved to nodes that this one cannot reach or does not know; start the node with the current topology"
+	case e.isBelowFloor(&header) && (header.Epoch.Number != 0 || l.route == nil || !l.route.IsNew):
+		e.obstacle = "its replicas have moved to nodes that this one cannot reach or does not know yet"
 	case header.Epoch.Number == 0:
 		return e.planCreation()
 	case len(e.listMissing(&header)) > 0:
@@ -236,8 +238,10 @@ func (e *election) planEpoch() []stored.Member {
 		return e.planMembers(&header, e.approveChange(), l.listPlacement())
 	case !header.GetMember(l.host.self.Node).IsVoter:
 		e.obstacle = "this node is not a voter"
-	case !l.canOwn(&header):
-		e.obstacle = fmt.Sprintf("this node is stopping, has a stalled disk, or has an older topology than the log's generation %d", header.Generation)
+	case l.loadError != nil:
+		e.obstacle = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
+	case !l.canOwn() || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:
+		e.obstacle = "this node is stopping, has a stalled disk, or is still fetching the cluster state"
 	default:
 		return e.planMembers(&header, voterChange{}, l.listPlacement())
 	}
@@ -247,14 +251,14 @@ func (e *election) planEpoch() []stored.Member {
 func (e *election) planCreation() []stored.Member {
 	l, h := e.log, e.log.host
 	members := e.planFirstMembers(l.listPlacement())
-	if members == nil || l.route.Node != h.Topology.Self {
+	if members == nil || l.route.Node != h.Topology.Self || !l.canOwn() {
 		e.obstacle = "no replica has its log, and the preferred node creates it only once all replicas answer with the same placement"
 		return nil
 	}
-	if e.seed, e.obstacle = h.Application.GetSeed(l.definition); e.obstacle != "" {
+	if e.seed, e.obstacle = h.Application.GetSeed(l.tile); e.obstacle != "" {
 		return nil
 	}
-	if !h.Bootstrap && !h.wasInitialized && !e.seed.IsMigrated {
+	if !h.Bootstrap && !l.route.IsNew && !e.seed.IsPermitted {
 		e.obstacle = "neither this node nor its backups have a record of its log; if the node is new, start it with --bootstrap, and otherwise check --data-dir here and on its backups"
 		return nil
 	}

@@ -95,7 +95,7 @@ func (o *Owner) updateFollowers() {
 		if index < 0 {
 			index, previous = len(previous), append(previous, o.newFollower(c))
 		}
-		previous[index].member = l.header.GetMember(c.node.ID)
+		previous[index].member, previous[index].isPlaced = l.header.GetMember(c.node.ID), slices.Contains(l.route.Replicas, c.node)
 		o.followers = append(o.followers, previous[index])
 	}
 	if !slices.Contains(o.followers, o.primary) {
@@ -104,7 +104,8 @@ func (o *Owner) updateFollowers() {
 }
 
 func (o *Owner) newFollower(c *contact) *follower {
-	f := &follower{contact: c, owner: o, isPlaced: slices.Contains(o.log.route.Replicas, c.node), unansweredSince: o.host.Clock.Now}
+	f := &follower{contact: c, owner: o, unansweredSince: o.host.Clock.Now}
+	f.markDue()
 	f.nonce, f.pacing.flow.HandleGrant = o.log.header.GetMember(c.node.ID).Nonce, o.log.markDirty
 	if c.isLost {
 		f.progress = followerSilent
@@ -276,6 +277,9 @@ func (f *follower) sendAppend(size uint64, isCatchUp bool) {
 	request := wire.Append{
 		Tile: l.tile, HasHeader: !f.hasHeader, Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
 		Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: f.next, Data: h.data,
+	}
+	if request.MinRevision = l.getMinRevision(); request.HasHeader {
+		request.MinRevision = max(request.MinRevision, l.header.Revision)
 	}
 	h.message = request.Append(h.message[:0])
 	if isCatchUp {

@@ -31,7 +31,7 @@ const (
 func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
 
 func (f *follower) canSucceed() bool {
-	return f.isVerified() && f.isCurrent() && f.canOwn && !f.isLeaving()
+	return f.isVerified() && f.isCurrent() && f.canOwn && f.isPlaced && !f.isLeaving() && !f.host.Topology.IsDrained(f.node)
 }
 
 // chooseSuccessor prefers the preferred node, and otherwise spreads the node's tiles over its followers.
@@ -50,6 +50,12 @@ func (o *Owner) chooseSuccessor() (successor *follower) {
 
 func (o *Owner) beginHandoverIfDue() bool {
 	h, now, successor := o.host, o.host.Clock.Now, o.chooseSuccessor()
+	if o.phase == ownerServing && o.needsReload {
+		o.log.handoverBeganAt = now
+		o.beginHandover(nil)
+		return true
+	}
+	o.refreshCandidates()
 	if o.phase != ownerServing || successor == nil {
 		return false
 	}
@@ -58,14 +64,34 @@ func (o *Owner) beginHandoverIfDue() bool {
 		return true
 	}
 	isReturn := successor.node == o.log.route.Node && successor.isReliable() && now-max(successor.changedAt, o.servingSince) >= successor.getReturnDelay()
-	if !isReturn && !h.isLeaving || o.epoch != epochCommitted || !h.acquireHandoverSlot(o.log) {
+	if !isReturn && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted || !h.acquireHandoverSlot(o.log) {
 		return false
 	}
+	successor.markDue()
+	o.beginHandover(successor)
+	return true
+}
+
+// refreshCandidates asks the followers again that were still waiting for the tile's definition.
+func (o *Owner) refreshCandidates() {
+	for _, f := range o.followers {
+		if !f.canOwn && f.isCurrent() && !f.isLeaving() && o.host.Clock.Now-f.sentAt >= reviewInterval {
+			f.markDue()
+		}
+	}
+}
+
+// beginHandover hands the tile to this node again if successor is nil.
+func (o *Owner) beginHandover(successor *follower) {
 	o.machine.PrepareHandover()
 	o.phase, o.successor = ownerHandingOver, successor
-	successor.markDue()
 	o.continueHandover()
-	return true
+}
+
+// Reload gives the tile a new tenure at this node, because its definition has changed.
+func (o *Owner) Reload() {
+	o.needsReload = true
+	o.reviewSoon()
 }
 
 // acquireHandoverSlot reports whether l may begin a handover. If not, its owner is reviewed when a slot is free.
@@ -95,11 +121,13 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 func (o *Owner) continueHandover() {
 	deadline := o.log.handoverBeganAt + handoverTimeout
 	switch {
+	case len(o.pending) == 0 && o.successor == nil:
+		o.resign(o.host.Topology.Self)
 	case len(o.pending) == 0 && o.successor.received == o.log.log.end:
 		o.resign(o.successor.node)
 	case o.host.Clock.Now < deadline:
 		o.reviewTimer.Set(deadline)
-	case o.successor.isReliable():
+	case o.successor != nil && o.successor.isReliable():
 		o.resign(o.successor.node)
 	default:
 		// The others would wait one failure timeout for a successor that has failed. They pass over a leaving node.
@@ -141,7 +169,7 @@ func (h *Host) HasLeft() bool {
 		case l.leader.contact == nil:
 			return h.Clock.Now-l.handoverBeganAt < handoverSlotDuration && l.handoverBeganAt != 0
 		}
-		return !l.mayLeave && l.definition != nil && l.leader.leavingNonce != l.leader.nonce
+		return !l.mayLeave && l.isPlaced && l.leader.leavingNonce != l.leader.nonce
 	})
 }
 

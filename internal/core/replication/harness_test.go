@@ -192,11 +192,13 @@ func (n *testNode) HandleMessage(message link.Message) error { return n.host.Han
 func (n *testNode) HandleRestart(peer *link.Peer)            { n.host.HandleRestart(peer.ID) }
 func (n *testNode) HandleReturn(*link.Peer)                  {}
 
-func (n *testNode) GetSeed(*topology.LocalTile) (Seed, string)        { return Seed{}, "" }
+func (n *testNode) GetSeed(cell.TileID) (Seed, string)                { return Seed{}, "" }
+func (n *testNode) CanLoad(tile cell.TileID) bool                     { return tile != topology.StateTile }
+func (n *testNode) HandleRevision(*link.Peer)                         {}
 func (n *testNode) ObserveOwner(cell.TileID, topology.NodeID, uint64) {}
 func (n *testNode) Fail(err error)                                    { n.cluster.t.Fatal(err) }
 
-func (n *testNode) NewStateMachine(*topology.LocalTile) StateMachine {
+func (n *testNode) NewStateMachine(cell.TileID) StateMachine {
 	n.records = nil
 	return n
 }

@@ -24,7 +24,8 @@ const maxFlushLoadBytes = 128 << 10
 
 // StateMachine is the state of a tile that this node is about to own, or owns.
 type StateMachine interface {
-	// Load applies about maxBytes of the adopted records, and returns the rest. An error stops the node.
+	// Load applies about maxBytes of the adopted records, and returns the rest. After an error the
+	// node leaves the tile to others until the cluster state changes.
 	Load(records []byte, maxBytes int) (rest []byte, err error)
 	// Activate reports that the loaded records have committed, and that the tile may be served.
 	Activate(*Owner)
@@ -42,19 +43,21 @@ type Seed struct {
 	Records []byte
 	// MinNumber is a lower bound for the number of the first epoch.
 	MinNumber uint64
-	// IsMigrated means that the tile existed before, so that it needs no permission to bootstrap.
-	IsMigrated bool
+	// IsPermitted means that the log needs no permission to bootstrap.
+	IsPermitted bool
 }
 
 // Application is the node as replication sees it.
 type Application interface {
-	NewStateMachine(*topology.LocalTile) StateMachine
+	// CanLoad reports whether the node has the present definition of a tile that is placed on it.
+	CanLoad(cell.TileID) bool
+	NewStateMachine(cell.TileID) StateMachine
 	// GetSeed runs at a tile's preferred node while no replica has a log. It is repeated until
 	// obstacle, which says what it waits for, is empty.
-	GetSeed(*topology.LocalTile) (seed Seed, obstacle string)
+	GetSeed(cell.TileID) (seed Seed, obstacle string)
 	// ObserveOwner reports another node that serves a tile.
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
-	// Fail reports that the node cannot run with its topology.
+	// Fail reports that the node cannot go on.
 	Fail(err error)
 }
 
@@ -77,6 +80,8 @@ type Options struct {
 type Counters struct {
 	// FailoverCount counts the tiles taken from another node without a handover, and HandoverCount those with one.
 	AbortCount, FailoverCount, HandoverCount uint64
+	// BackupAppendCount counts the appends that the node has received.
+	BackupAppendCount uint64
 }
 
 // Host holds the replicas of one node.
@@ -100,10 +105,8 @@ type Host struct {
 	flushCount uint64
 	startedAt  time.Duration
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
-	pendingBytes uint64
-	// wasInitialized is isInitialized as the start found it; see stored.EntryInitialized.
-	isInitialized, wasInitialized bool
-	isLeaving                     bool
+	pendingBytes         uint64
+	isStarted, isLeaving bool
 
 	// data and message are scratch buffers.
 	data, message []byte
@@ -129,37 +132,25 @@ func (h *Host) GetLog(tile cell.TileID) *Log {
 
 // Replay performs a stored entry.
 func (h *Host) Replay(entry *stored.Entry) error {
-	if entry.Type == stored.EntryInitialized {
-		h.isInitialized, h.wasInitialized = true, true
-		return nil
-	}
 	return h.GetLog(entry.Tile).apply(entry)
 }
 
 // Start looks for the owner of each tile. It fails if the topology would drop stored data.
 func (h *Host) Start() error {
-	h.startedAt = h.Clock.Now
-	for _, tile := range h.Topology.Tiles {
-		h.GetLog(tile.ID)
-	}
+	h.startedAt, h.isStarted = h.Clock.Now, true
+	h.addPlacedLogs()
 	for _, l := range h.logs {
 		if err := l.checkTopology(); err != nil {
 			return fmt.Errorf("the topology would drop stored data: %w", err)
 		}
 	}
-	if h.Bootstrap {
-		h.MarkInitialized()
-	}
 	for _, l := range h.logs {
 		// The previous process may have granted a lease just before it ended.
 		l.mayHaveGranted = true
-		l.campaign()
+		l.followTopology()
 	}
 	return nil
 }
-
-// IsInitialized reports that MarkInitialized has run on this disk.
-func (h *Host) IsInitialized() bool { return h.isInitialized }
 
 // ResumeCreations continues the elections that may have waited for Application.GetSeed.
 func (h *Host) ResumeCreations() {
@@ -167,14 +158,6 @@ func (h *Host) ResumeCreations() {
 		if l.election != nil && l.isEmpty() {
 			l.election.advance()
 		}
-	}
-}
-
-// MarkInitialized records that the node has been part of a working cluster.
-func (h *Host) MarkInitialized() {
-	if !h.isInitialized {
-		h.isInitialized = true
-		h.Disk.Append(&stored.Entry{Type: stored.EntryInitialized})
 	}
 }
 
@@ -260,15 +243,12 @@ func (h *Host) CountPendingBytes() uint64 { return h.pendingBytes }
 // Capture returns entries that recreate the present replicas. Any goroutine may iterate over them later.
 // Flush must have run since the last Owner.Append.
 func (h *Host) Capture() iter.Seq[*stored.Entry] {
-	tiles, clones, isInitialized := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs)), h.isInitialized
+	tiles, clones := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs))
 	for index, l := range h.logs {
 		tiles[index], clones[index] = l.tile, l.replica
 		clones[index].log = l.log.clone()
 	}
 	return func(yield func(*stored.Entry) bool) {
-		if isInitialized && !yield(&stored.Entry{Type: stored.EntryInitialized}) {
-			return
-		}
 		for index := range clones {
 			if !clones[index].visitEntries(tiles[index], yield) {
 				return

@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -33,9 +32,11 @@ type Log struct {
 	replica
 	host *Host
 	tile cell.TileID
-	// definition is nil unless the topology places the tile on this node, and route unless it has the tile.
-	definition *topology.LocalTile
-	route      *topology.Route
+	// route is nil unless the topology has the tile. isPlaced reports that it names this node.
+	route    *topology.Route
+	isPlaced bool
+	// loadError is from the last attempt to own the tile with the present topology.
+	loadError error
 
 	leader   sender
 	election *election
@@ -69,7 +70,7 @@ type Log struct {
 }
 
 func newLog(h *Host, tile cell.TileID) *Log {
-	l := &Log{host: h, tile: tile, definition: h.Topology.TilesByID[tile], route: h.Topology.RoutesByID[tile]}
+	l := &Log{host: h, tile: tile, isPlaced: h.Topology.IsPlaced(tile), route: h.Topology.RoutesByID[tile]}
 	h.Clock.Init(&l.electionTimer, l.campaign)
 	return l
 }
@@ -109,27 +110,6 @@ func (l *Log) markDirty() {
 	if !l.isDirty {
 		l.isDirty, l.host.dirtyLogs = true, append(l.host.dirtyLogs, l)
 	}
-}
-
-// checkTopology refuses a topology that is newer than the log and has no definition for some of its cells.
-func (l *Log) checkTopology() error {
-	switch h := l.host; {
-	case l.log.end == 0 || l.header.Generation > h.Topology.Generation:
-	case l.route == nil:
-		return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
-	case l.definition != nil && l.definition.Definition != l.header.Definition:
-		_, err := h.Application.NewStateMachine(l.definition).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end)), math.MaxInt)
-		return err
-	}
-	return nil
-}
-
-// canOwn reports whether the node could serve the log of header. A node with an older topology can, unless
-// the tile's definition has changed since.
-func (l *Log) canOwn(header *stored.Header) bool {
-	h := l.host
-	return l.definition != nil && !h.isLeaving && !h.Disk.IsStalled() &&
-		(header.Generation <= h.Topology.Generation || header.Definition == l.definition.Definition)
 }
 
 // raiseFence durably promises to follow fence, and records for how long the previous owner may keep its lease.
@@ -178,7 +158,7 @@ func (l *Log) follow(leader sender) {
 		l.becomeBackup(ErrNotOwner)
 		l.setLeader(leader)
 	}
-	if l.definition != nil {
+	if l.isPlaced {
 		l.electionTimer.Stop()
 	} else {
 		l.electionTimer.SetNoLaterThan(l.host.Clock.Now + releaseCheckInterval)
@@ -188,10 +168,10 @@ func (l *Log) follow(leader sender) {
 // campaign looks for the tile's owner, and takes the tile over if it has none. A replica that the topology
 // does not place keeps its leader meanwhile, and only gives that the occasion to release it.
 func (l *Log) campaign() {
-	if l.owner != nil || l.election != nil || l.definition == nil && l.isEmpty() {
+	if l.owner != nil || l.election != nil || !l.isPlaced && l.isEmpty() {
 		return
 	}
-	if l.definition == nil && l.leader.contact != nil && l.leader.state == contactAlive {
+	if !l.isPlaced && l.leader.contact != nil && l.leader.state == contactAlive {
 		l.leader.send((&wire.Query{Tile: l.tile, Round: releaseCheckRound}).Append(nil))
 		l.electionTimer.SetAfter(releaseCheckInterval)
 		return
@@ -224,6 +204,13 @@ func (l *Log) Suspect() {
 func (l *Log) Outrank(number uint64) {
 	if l.minNumber = max(l.minNumber, number+1); l.owner != nil && l.owner.tenure <= number {
 		l.stepDown()
+	}
+}
+
+// HandleTenure reacts to the news of a committed tenure, which may be this node's own.
+func (l *Log) HandleTenure(tenure uint64) {
+	if l.owner == nil || l.owner.tenure != tenure {
+		l.Outrank(tenure)
 	}
 }
 

@@ -62,7 +62,7 @@ func (o *Owner) review() {
 
 // isAsPreferred reports that the preferred node owns the tile, and that the placed nodes are its verified voters.
 func (o *Owner) isAsPreferred() bool {
-	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Disk.IsStalled() && o.epoch == epochCommitted && !o.isFenced() && !o.isOutranked &&
+	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() && o.epoch == epochCommitted && !o.isFenced() && !o.isOutranked &&
 		!slices.ContainsFunc(o.followers, func(f *follower) bool { return !f.isPlaced || !f.isVerified() || !f.isCurrent() || f.isLeaving() })
 }
 

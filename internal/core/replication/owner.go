@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // maxPendingBytes bounds the uncommitted records of a node. It holds a few of the largest requests.
@@ -80,8 +81,8 @@ type Owner struct {
 	nextRetention *stored.Retention
 
 	confirmations
-	successor   *follower
-	isReviewDue bool
+	successor                *follower
+	isReviewDue, needsReload bool
 
 	commitTimer, abortTimer, hedgeTimer, reviewTimer timer.Timer
 }
@@ -96,6 +97,7 @@ func (l *Log) becomeOwner(e *election) {
 	h.Clock.Init(&o.reviewTimer, o.review)
 	h.Clock.Init(&o.confirmTimer, o.handleConfirmTimeout)
 	switch {
+	case l.tile == topology.StateTile:
 	case l.resignation.Number != 0 && l.resignation.Number == e.parent.Epoch.Number:
 		o.takeoverCount = &h.HandoverCount
 	case e.parent.Epoch.Number != 0 && l.route.Node != h.Topology.Self || l.hasHadOwner:

@@ -104,8 +104,8 @@ func (b *ballot) listMissingOfSet(header *stored.Header, waived topology.NodeID,
 			require(member.Node)
 		case v.Nonce == member.Nonce:
 			verifiedCount++
-		case v.Log.Header.Epoch.Number == 0 && (v.Generation > header.Generation || !slices.Contains(v.Placement, v.Node)):
-			// It may have been released, and have lost its floor with its disk. Its topology names the replicas since.
+		case v.Log.Header.Epoch.Number == 0 && (v.Revision > header.Revision || !slices.Contains(v.Placement, v.Node)):
+			// It may have been released, and have lost its floor with its disk. Its cluster state names the replicas since.
 			for _, node := range v.Placement {
 				require(node)
 			}
@@ -210,7 +210,7 @@ func (b *ballot) rankCandidate(tile cell.TileID, successor, preferred topology.N
 		return score
 	}
 	for index := range b.votes {
-		if v := &b.votes[index]; v.CanOwn && header.GetMember(v.Node).IsVoter && getScore(v) > getScore(&b.votes[0]) {
+		if v := &b.votes[index]; v.CanOwn && header.GetMember(v.Node).IsVoter && (!b.votes[0].CanOwn || getScore(v) > getScore(&b.votes[0])) {
 			rank++
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // In these tests a node is a letter. A header is written as its members: "A" is a voter, "a" a previous voter
 // that the change removes, "+D" a voter that it adds, and "B?" an awaited one. Each is listed with nonce 1.
 func parseHeader(number uint64, members string) stored.Header {
-	header := stored.Header{Epoch: stored.Epoch{Number: number}, Generation: 1}
+	header := stored.Header{Epoch: stored.Epoch{Number: number}}
 	for field := range strings.FieldsSeq(members) {
 		name := strings.Trim(field, "+?")
 		header.Members = append(header.Members, stored.Member{
@@ -48,7 +48,7 @@ var placement = []topology.NodeID{'A', 'B', 'C'}
 func makeBallot(header stored.Header, voters string, lost topology.NodeID) *ballot {
 	b := new(ballot)
 	for field := range strings.FieldsSeq(voters) {
-		answer := &wire.Answer{Log: wire.LogState{Header: header}, Lost: lost, Generation: 1, Placement: placement, CanOwn: true}
+		answer := &wire.Answer{Log: wire.LogState{Header: header}, Lost: lost, Placement: placement, CanOwn: true}
 		b.setVote(vote{Process: stored.Process{Node: topology.NodeID(field[0]), Nonce: uint64(len(field))}, Answer: answer})
 	}
 	return b

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -85,7 +86,7 @@ func (f *follower) isShownCurrent(check Check) bool {
 // ListStatuses describes the tiles that the topology places on the node, and the replicas that wait for their release.
 func (h *Host) ListStatuses(check Check) (statuses []Status) {
 	for _, l := range h.logs {
-		if l.definition != nil || !l.isEmpty() {
+		if l.isPlaced || !l.isEmpty() {
 			statuses = append(statuses, l.getStatus(check))
 		}
 	}
@@ -97,7 +98,7 @@ func (l *Log) getStatus(check Check) Status {
 	status := Status{Tile: l.tile, IsOwned: o != nil && o.phase != ownerStarting, HasOwner: l.HasOwner(), Detail: l.DescribeWait()}
 	status.IsWritable = status.Detail == ""
 	placement := l.listPlacement()
-	status.IsRedundant = status.IsWritable && l.definition != nil && l.committedEpoch == header.Epoch && l.staged == nil &&
+	status.IsRedundant = status.IsWritable && l.isPlaced && l.committedEpoch == header.Epoch && l.staged == nil &&
 		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placement) &&
 		!slices.ContainsFunc(placement, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
 	for index := 0; o != nil && index < len(o.followers); index++ {
@@ -163,6 +164,29 @@ func (l *Log) DescribeWait() string {
 		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
 	}
 	return cmp.Or(e.obstacle, "an election is in progress")
+}
+
+// Describe returns the owner's report to the controller, without its load.
+func (o *Owner) Describe() wire.TileReport {
+	l, now := o.log, o.host.Clock.Now
+	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision}
+	isStable := o.epoch == epochCommitted && !o.isFenced()
+	for _, member := range l.header.Members {
+		f := o.findFollower(member.Node)
+		isReady := member.Node == o.host.self.Node || f != nil && f.isVerified() && f.isCurrent() && !f.isLeaving()
+		report.Voters = append(report.Voters, wire.VoterReport{Node: member.Node, IsReady: isStable && isReady})
+	}
+	for _, f := range o.followers {
+		// A node that answers probes is silent too if its disk is.
+		silentFor := now - f.unansweredSince
+		if f.isSilent() {
+			silentFor = now - f.changedAt
+		}
+		if f.isPlaced && f.progress == followerSilent && silentFor >= report.SilentFor {
+			report.Silent, report.SilentFor = f.node.ID, silentFor
+		}
+	}
+	return report
 }
 
 // GetHighestEpoch returns the highest epoch number of any replica.

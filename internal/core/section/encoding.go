@@ -32,8 +32,8 @@ func AppendCell(buffer []byte, c *Cell, register cell.Register) []byte {
 func EstimateCellSize(c *Cell) int { return 10 + len(c.Key) + len(c.Current().Register) }
 
 // DecodeCells appends the cells in input to updates, and creates those that the tile lacks as empty
-// cells. It checks each against the topology. The updates do not alias input.
-func DecodeCells(updates []Update, tile *Tile, input []byte) ([]Update, error) {
+// cells. It checks each against the topology, and with dropsUndefined leaves out what that lacks. The updates do not alias input.
+func DecodeCells(updates []Update, tile *Tile, input []byte, dropsUndefined bool) ([]Update, error) {
 	var strip *Strip
 	var prefetcher Prefetcher
 	updates = slices.Grow(updates, len(input)/typicalCellBytes)
@@ -45,27 +45,41 @@ func DecodeCells(updates []Update, tile *Tile, input []byte) ([]Update, error) {
 		if d.Err != nil || len(key) < FieldIDSize || register.Validate() != nil {
 			return updates, codec.ErrMalformed
 		}
-		name := key[FieldIDSize:]
 		if strip == nil || strip.ID != stripID {
-			if strip = tile.StripsByID[stripID]; strip == nil {
-				return updates, fmt.Errorf("tile %q: the strip (ID %x) of key %q: %w", tile.Name, stripID, name, ErrUndefined)
-			}
+			strip = tile.StripsByID[stripID]
 		}
-		c := strip.FindCell(key)
-		if c == nil {
-			field := tile.store.Local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
-			if field == nil {
-				return updates, fmt.Errorf("tile %q strip %q: the field of key %q: %w", tile.Name, strip.Name, name, ErrUndefined)
-			}
-			c = strip.CreateCell(field, key)
+		update, err := tile.resolveUpdate(strip, key, register)
+		if err != nil && !dropsUndefined {
+			return updates, err
 		}
-		if !fitsTopology(c, register) {
-			return updates, fmt.Errorf("tile %q strip %q field %q: the type or origin tile of a value of key %q: %w",
-				tile.Name, strip.Name, c.Field.Name, name, ErrUndefined)
+		if update.Register != "" {
+			updates = append(updates, update)
 		}
-		updates = append(updates, Update{Cell: c, Register: register})
 	}
 	return updates, nil
+}
+
+// resolveUpdate returns the part of a cell that the topology defines, and an error unless that is all of it.
+func (t *Tile) resolveUpdate(strip *Strip, key []byte, register cell.Register) (Update, error) {
+	name := key[FieldIDSize:]
+	if strip == nil {
+		return Update{}, fmt.Errorf("tile %q: the strip of key %q: %w", t.Name, name, ErrUndefined)
+	}
+	c := strip.FindCell(key)
+	if c == nil {
+		field := t.store.Local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
+		if field == nil {
+			return Update{}, fmt.Errorf("tile %q strip %q: the field of key %q: %w", t.Name, strip.Name, name, ErrUndefined)
+		}
+		c = strip.CreateCell(field, key)
+	}
+	for entry := range register.Entries() {
+		if !c.canHold(entry) {
+			return Update{c, register.Filter(c.canHold)}, fmt.Errorf("tile %q strip %q field %q: the type or origin tile of a value of key %q: %w",
+				t.Name, strip.Name, c.Field.Name, name, ErrUndefined)
+		}
+	}
+	return Update{c, register}, nil
 }
 
 // prefetchCells loads the next cells of d, which is a copy, into the processor's cache.
@@ -79,14 +93,7 @@ func prefetchCells(prefetcher *Prefetcher, tile *Tile, d codec.Decoder) {
 	prefetcher.LoadCells()
 }
 
-func fitsTopology(c *Cell, register cell.Register) bool {
-	for entry := range register.Entries() {
-		if entry.Value.Kind > cell.KindDeleted && entry.Value.Kind != c.Field.Type {
-			return false
-		}
-		if entry.Origin != c.Strip.Tile.ID && c.Strip.GetOriginName(entry.Origin) == "" {
-			return false
-		}
-	}
-	return true
+func (c *Cell) canHold(entry cell.Entry) bool {
+	return (entry.Value.Kind <= cell.KindDeleted || entry.Value.Kind == c.Field.Type) &&
+		(entry.Origin == c.Strip.Tile.ID || c.Strip.GetOriginName(entry.Origin) != "")
 }

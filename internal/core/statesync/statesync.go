@@ -5,6 +5,17 @@
 // For speed, a node with a new revision also sends a datagram to its neighbours in a tree over all nodes.
 package statesync
 
+import (
+	"errors"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
 const (
 	treeArity = 4
 	// maxTransferCount bounds the large deltas that a node sends at once. Other peers ask again, or elsewhere.

@@ -22,9 +22,8 @@ const (
 	EntryTrim
 	// EntryFloor sets the replica's Floor.
 	EntryFloor
-	// EntryInitialized belongs to no tile. It states that the disk has been part of a working cluster, so a
-	// tile of which no replica has a log is new.
-	EntryInitialized
+	// EntryClusterState belongs to no tile. Data is a delta of package clusterstate.
+	EntryClusterState
 	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Package
 	// migration defines it.
 	EntryFormat1
@@ -37,7 +36,7 @@ const (
 //	| EntryAppend: 1      | Tile: 8 | Offset: v | CommitEnd: v | Data ...
 //	| EntryTrim: 1        | Tile: 8 | Retention |
 //	| EntryFloor: 1       | Tile: 8 | Floor: v |
-//	| EntryInitialized: 1 | 0: 8 |
+//	| EntryClusterState: 1 | 0: 8 | Data ...
 //	| EntryFormat1: 1     | node: 8 | Data ...
 type Entry struct {
 	Type   EntryType
@@ -82,7 +81,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.Retention = ReadRetention(&d)
 	case EntryFloor:
 		e.Floor = d.ReadVarint()
-	case EntryInitialized, EntryFormat1:
+	case EntryClusterState, EntryFormat1:
 	default:
 		d.Fail()
 	}

@@ -65,14 +65,13 @@ type Member struct {
 
 // Header describes the epoch of a log.
 //
-//	| Epoch | Tenure: v | Generation: v | Definition: 8 | BaseLength: v | count: v | Members | count: v | Ancestors |
+//	| Epoch | Tenure: v | Revision: v | BaseLength: v | count: v | Members | count: v | Ancestors |
 type Header struct {
 	Epoch Epoch
 	// Tenure is the number of the epoch with which the owner took the tile. A change of voters keeps it.
 	Tenure uint64
-	// Generation is the highest topology generation of any owner so far, and Definition is the present
-	// owner's topology.LocalTile.Definition.
-	Generation, Definition uint64
+	// Revision is the highest topology.Route.Revision with which any owner has started an epoch.
+	Revision uint64
 	// BaseLength is the length with which the epoch began.
 	BaseLength uint64
 	Members    []Member
@@ -169,7 +168,7 @@ func ReadRetention(d *codec.Decoder) Retention {
 
 // AppendHeader appends the encoding of h.
 func AppendHeader(buffer []byte, h *Header) []byte {
-	buffer = codec.AppendFixed(codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.Tenure, h.Generation), h.Definition)
+	buffer = codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.Tenure, h.Revision)
 	buffer = codec.AppendVarints(buffer, h.BaseLength, uint64(len(h.Members)))
 	for _, member := range h.Members {
 		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, member.IsAwaited)
@@ -183,7 +182,7 @@ func AppendHeader(buffer []byte, h *Header) []byte {
 
 // ReadHeader reads what AppendHeader wrote.
 func ReadHeader(d *codec.Decoder) Header {
-	header := Header{Epoch: ReadEpoch(d), Tenure: d.ReadVarint(), Generation: d.ReadVarint(), Definition: d.ReadFixed(), BaseLength: d.ReadVarint()}
+	header := Header{Epoch: ReadEpoch(d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), BaseLength: d.ReadVarint()}
 	for range d.ReadCount(17) {
 		member := Member{Process: readProcess(d)}
 		d.ReadFlags(&member.IsVoter, &member.WasVoter, &member.IsAwaited)

@@ -64,7 +64,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | Floor: v | LogState | LeaseWait in microseconds: v |
-//	| Lost: 8 | Generation: v | count: v | Placement: 8 ... |
+//	| Lost: 8 | MinRevision: v | Revision: v | count: v | Placement: 8 ... |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -82,9 +82,11 @@ type Answer struct {
 	LeaseWait time.Duration
 	// Lost, unless 0, is the node that an operator has declared lost to this process.
 	Lost topology.NodeID
-	// Placement lists the tile's replicas in the sender's topology, which has Generation.
-	Generation uint64
-	Placement  []topology.NodeID
+	// MinRevision is the revision of the cluster state that defines every cell of its log.
+	MinRevision uint64
+	// Placement lists the tile's replicas as of Revision, its last change that the sender knows of.
+	Revision  uint64
+	Placement []topology.NodeID
 }
 
 // Append appends the encoding of m.
@@ -92,7 +94,7 @@ func (m *Answer) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.Floor)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
-	buffer = codec.AppendVarints(codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.Lost), m.Generation, uint64(len(m.Placement)))
+	buffer = codec.AppendVarints(codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.Lost), m.MinRevision, m.Revision, uint64(len(m.Placement)))
 	for _, node := range m.Placement {
 		buffer = codec.AppendFixed(buffer, node)
 	}
@@ -106,7 +108,7 @@ func (m *Answer) Decode(body []byte) error {
 	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent)
 	m.Round, m.Fence, m.Floor = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
-	m.LeaseWait, m.Lost, m.Generation = readDuration(&d), readNode(&d), d.ReadVarint()
+	m.LeaseWait, m.Lost, m.MinRevision, m.Revision = readDuration(&d), readNode(&d), d.ReadVarint(), d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.Placement = append(m.Placement, readNode(&d))
 	}

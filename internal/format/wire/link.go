@@ -33,31 +33,39 @@ const (
 	TypeRelease
 	TypeLocate
 	TypeOwner
+	TypeStateRequest
+	TypeStateDelta
+	TypeReport
+	TypeReportAck
 	// TypeMigration is followed by a message of package migration.
 	TypeMigration
 )
 
 // Header begins every datagram. One frame for each message follows it.
 //
-//	| Nonce: 8 | message: bytes | message: bytes | ...
+//	| Nonce: 8 | Revision: v | message: bytes | message: bytes | ...
 type Header struct {
 	// Nonce is random for each start of the sender.
 	Nonce uint64
+	// Revision is that of its cluster state.
+	Revision uint64
 }
 
 // Append appends the encoding of h.
-func (h Header) Append(buffer []byte) []byte { return codec.AppendFixed(buffer, h.Nonce) }
+func (h Header) Append(buffer []byte) []byte {
+	return codec.AppendVarints(codec.AppendFixed(buffer, h.Nonce), h.Revision)
+}
 
 // DecodeHeader returns the header of a datagram and its frames.
 func DecodeHeader(payload []byte) (Header, []byte, error) {
 	d := codec.Decoder{Input: payload}
-	header := Header{d.ReadFixed()}
+	header := Header{d.ReadFixed(), d.ReadVarint()}
 	return header, d.Input, d.Err
 }
 
 const (
 	// MaxMessageSize is the largest message that fits in a datagram after the header and its length.
-	MaxMessageSize = MaxPayloadSize - 10
+	MaxMessageSize = MaxPayloadSize - 16
 	// FragmentSize is the length of each Fragment.Data but the last.
 	FragmentSize = MaxMessageSize - 14
 )

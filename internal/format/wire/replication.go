@@ -93,7 +93,7 @@ func (m *ProbeReply) Decode(body []byte) error {
 
 // Append carries log bytes from a tile's owner to another replica. Without Data it asks for the position.
 //
-//	| type: 1 | Tile: 8 | flags: 1 | Header or only its Epoch | Stamp: v | Retention | CommitEnd: v | Offset: v | Data ...
+//	| type: 1 | Tile: 8 | flags: 1 | Header or only its Epoch | Stamp: v | Retention | MinRevision: v | CommitEnd: v | Offset: v | Data ...
 type Append struct {
 	Tile cell.TileID
 	// Header holds only the epoch unless HasHeader is set.
@@ -106,8 +106,9 @@ type Append struct {
 	// Stamp is as in Probe.
 	Stamp uint64
 	stored.Retention
-	CommitEnd, Offset uint64
-	Data              []byte
+	// MinRevision is the revision of the cluster state that the receiver needs before it stores anything.
+	MinRevision, CommitEnd, Offset uint64
+	Data                           []byte
 }
 
 // Append appends the encoding of m.
@@ -119,7 +120,7 @@ func (m *Append) Append(buffer []byte) []byte {
 		buffer = stored.AppendEpoch(buffer, m.Header.Epoch)
 	}
 	buffer = stored.AppendRetention(codec.AppendVarints(buffer, m.Stamp), m.Retention)
-	return append(codec.AppendVarints(buffer, m.CommitEnd, m.Offset), m.Data...)
+	return append(codec.AppendVarints(buffer, m.MinRevision, m.CommitEnd, m.Offset), m.Data...)
 }
 
 // Decode reads a message without its type byte.
@@ -132,7 +133,8 @@ func (m *Append) Decode(body []byte) error {
 	} else {
 		m.Header = stored.Header{Epoch: stored.ReadEpoch(&d)}
 	}
-	m.Stamp, m.Retention, m.CommitEnd, m.Offset, m.Data = d.ReadVarint(), stored.ReadRetention(&d), d.ReadVarint(), d.ReadVarint(), d.ReadRest()
+	m.Stamp, m.Retention = d.ReadVarint(), stored.ReadRetention(&d)
+	m.MinRevision, m.CommitEnd, m.Offset, m.Data = d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadRest()
 	return d.Err
 }
 

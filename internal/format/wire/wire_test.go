@@ -43,7 +43,7 @@ func listEncodings() []encoding {
 	epoch, retention, data := stored.Epoch{Number: 3, AbortCount: 2}, stored.Retention{Start: 10, SnapshotEnd: 300}, []byte("data")
 	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, 99, 2, 120 * time.Millisecond}
 	header := stored.Header{
-		Epoch: epoch, Tenure: 2, Generation: 7, Definition: 1 << 63, BaseLength: 400,
+		Epoch: epoch, Tenure: 2, Revision: 7, BaseLength: 400,
 		Members: []stored.Member{{Process: fence.Candidate, IsVoter: true, IsAwaited: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},
 	}
 	ranges, envelope := &Ranges{Depth: 2, Requests: []uint64{17}, Summaries: []RangeSummary{{Prefix: 18}}}, Envelope{Side{8, true}, 3, 4}
@@ -54,10 +54,12 @@ func listEncodings() []encoding {
 		newEncoding(Probe{true, false, 99}, encodeBody),
 		newEncoding(ProbeReply{6, grant}, encodeBody),
 		newEncoding(Query{7, true, 1 << 62, 4, 5, Resignation{3, 6}}, encodeBody),
-		newEncoding(Answer{7, true, false, true, false, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 8, []topology.NodeID{5, 6}}, encodeBody),
+		newEncoding(Answer{7, true, false, true, false, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 7, 8, []topology.NodeID{5, 6}}, encodeBody),
 		newEncoding(Fetch{7, 9, 4, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
-		newEncoding(Append{7, true, false, true, header, 99, retention, 380, 400, data}, encodeBody),
+		newEncoding(Append{7, true, false, true, header, 99, retention, 7, 380, 400, data}, encodeBody),
 		newEncoding(AppendAck{7, false, true, true, false, true, epoch, 404, grant}, encodeBody),
+		newEncoding(StateRequest{7}, encodeBody),
+		newEncoding(Report{1, 2, 3, 4, []TileReport{{7, 3, 2, 900, 5, time.Second, []VoterReport{{6, true}}}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
 		newEncoding(Release{7, 3}, encodeBody),
 		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
 		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, data}, encodeBody),

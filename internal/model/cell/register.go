@@ -136,6 +136,17 @@ func (r Register) Write(origin TileID, wallClock uint64, value Value) (Register,
 	return Register(buffer), written.Version
 }
 
+// Filter returns the register of the entries that are kept.
+func (r Register) Filter(isKept func(Entry) bool) Register {
+	var buffer []byte
+	for entry := range r.Entries() {
+		if isKept(entry) {
+			buffer = appendEntry(buffer, entry)
+		}
+	}
+	return Register(buffer)
+}
+
 // HasOrigin reports whether origin has written the key.
 func (r Register) HasOrigin(origin TileID) bool {
 	for ; len(r) > 0; r = r[r.firstSize():] {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 

@@ -1,0 +1,208 @@
+package node
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// ErrRemoved stops a node that the cluster's topology no longer has.
+var ErrRemoved = clusterstate.ErrRemoved
+
+// clusterState is the node's copy of the cluster state, and the work of installing it.
+//
+// A revision that only moves tiles is installed at once. A new topology first has its outline compiled in a
+// task. The definitions of tiles that are new here or have changed come from a second, slower task; until
+// then the node keeps serving a tile with its old definition, and cannot take one over.
+type clusterState struct {
+	// state is the installed one, and offered a later one that waits for its outline. Each may be nil.
+	state, offered *clusterstate.State
+	// startRevision is the one with which the process started.
+	startRevision uint64
+	// placed lists the routes of the tiles that local places on the node.
+	placed []*topology.Route
+	// isDefining is set while definitions are compiled. hasWrongFields reports that those from the file are unusable.
+	isDefining, hasWrongFields bool
+
+	syncer   *statesync.Syncer
+	reporter *controller.Reporter
+	creation stateCreation
+}
+
+// Topology returns the node's present topology.
+func (n *Node) Topology() *topology.Local { return n.local }
+
+// ClusterState returns the installed state, or nil.
+func (n *Node) ClusterState() *clusterstate.State { return n.state }
+
+func captureState(state *clusterstate.State) iter.Seq[*stored.Entry] {
+	return func(yield func(*stored.Entry) bool) {
+		if state != nil {
+			yield(&stored.Entry{Type: stored.EntryClusterState, Data: state.AppendDelta(nil, 0)})
+		}
+	}
+}
+
+// loadState installs the stored state, with all definitions, before the node starts.
+func (n *Node) loadState() error {
+	state := n.state
+	if state == nil {
+		return nil
+	}
+	outline, err := state.Document.LocalizeOutline(n.local.Self.Name)
+	if err != nil {
+		return err
+	}
+	n.startRevision, n.isDefining = state.Revision, true
+	n.installState(state, outline)
+	n.isDefining = false
+	if task := n.makeDefinitionTask(); task != nil {
+		task()(n)
+	}
+	return n.err
+}
+
+// offerState stores and installs a committed state.
+func (n *Node) offerState(state *clusterstate.State) {
+	wasWaiting := n.offered != nil
+	if n.offered = state; wasWaiting {
+		return
+	}
+	if n.state != nil && n.state.Document.Revision == state.Document.Revision {
+		n.storeOffered(n.local)
+		return
+	}
+	name := n.local.Self.Name
+	n.tasks = append(n.tasks, func() func(*Node) {
+		outline, err := state.Document.LocalizeOutline(name)
+		return func(n *Node) {
+			switch latest := n.offered; {
+			case n.err != nil:
+			case latest.Document.Revision != state.Document.Revision:
+				n.offered = nil
+				n.offerState(latest)
+			case err != nil:
+				n.Stop(err)
+			default:
+				n.storeOffered(outline)
+			}
+		}
+	})
+}
+
+// storeOffered queues the state for the disk before anything that depends on it.
+func (n *Node) storeOffered(outline *topology.Local) {
+	state := n.offered
+	n.disk.Append(&stored.Entry{Type: stored.EntryClusterState, Data: state.AppendDelta(nil, n.state.GetRevision())})
+	n.offered = nil
+	n.installState(state, outline)
+}
+
+func (n *Node) installState(state *clusterstate.State, outline *topology.Local) {
+	local := state.Localize(outline, n.local)
+	if n.local.Revision == 0 {
+		n.hasWrongFields = slices.ContainsFunc(n.local.Fields, func(field *topology.Field) bool {
+			return local.FieldsByID[field.ID] == nil || *local.FieldsByID[field.ID] != *field
+		})
+	}
+	if local.Generation != n.local.Generation {
+		n.config.Logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", n.local.Generation)
+	}
+	n.state = state
+	n.setTopology(local, nil)
+	n.syncer.SetState(state, local)
+	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerTenure)
+}
+
+// setTopology completes local with the definitions that the node has, and with those of defined that are current.
+func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile) {
+	previous, byID := n.local, maps.Clone(n.local.TilesByID)
+	for _, tile := range defined {
+		if route := local.RoutesByID[tile.ID]; route != nil && route.Definition == tile.Definition {
+			byID[tile.ID] = tile
+		}
+	}
+	maps.DeleteFunc(byID, func(tile cell.TileID, _ *topology.LocalTile) bool { return !local.IsPlaced(tile) })
+	local.SetTiles(slices.Collect(maps.Values(byID)))
+	// A tile that keeps its old definition for a while may still name a removed neighbour.
+	for index := 0; previous.Generation != local.Generation && index < len(previous.Routes); index++ {
+		if tile := previous.Routes[index].ID; local.RoutesByID[tile] == nil {
+			n.directory.Get(tile)
+		}
+	}
+	if n.local, n.store.Local = local, local; n.config.OnTopologyChange != nil {
+		n.config.OnTopologyChange(local)
+	}
+	n.directory.SetTopology(local)
+	n.host.SetTopology(local)
+	n.setTiles(previous)
+	for t := range n.listOwnedTiles() {
+		if t.section.LocalTile != local.TilesByID[t.section.ID] {
+			t.Reload()
+		}
+	}
+	if task := n.makeDefinitionTask(); task != nil {
+		n.tasks = append(n.tasks, task)
+	}
+	n.reporter.CheckSoon()
+}
+
+// setTiles updates what depends on the tiles of the node. previous is nil at first.
+func (n *Node) setTiles(previous *topology.Local) {
+	local := n.local
+	n.placed = n.placed[:0]
+	for index := range local.Routes {
+		if route := &local.Routes[index]; slices.Contains(route.Replicas, local.Self) {
+			n.placed = append(n.placed, route)
+		}
+	}
+	if previous != nil && slices.Equal(previous.Tiles, local.Tiles) {
+		return
+	}
+	n.engine.SetTiles(local.Tiles)
+	if n.broadcaster.SetTiles(local.Tiles); previous != nil {
+		n.connectPeers()
+	}
+}
+
+func (n *Node) hasDefinition(tile cell.TileID) bool {
+	definition := n.local.TilesByID[tile]
+	return definition != nil && !n.hasWrongFields && (n.local.Revision == 0 || definition.Definition == n.local.RoutesByID[tile].Definition)
+}
+
+// makeDefinitionTask returns nil if the node lacks no definition, or is already compiling some.
+func (n *Node) makeDefinitionTask() Task {
+	missing := map[cell.TileID]bool{}
+	for _, route := range n.placed {
+		if !n.hasDefinition(route.ID) {
+			missing[route.ID] = true
+		}
+	}
+	if len(missing) == 0 || n.isDefining {
+		return nil
+	}
+	n.isDefining = true
+	document := n.state.Document
+	return func() func(*Node) {
+		var tiles []*topology.LocalTile
+		compiled, err := document.Compile()
+		if err == nil {
+			tiles = compiled.DefineTiles(func(tile cell.TileID) bool { return missing[tile] }, document.FieldVersion)
+		}
+		return func(n *Node) {
+			if n.isDefining, n.hasWrongFields = false, false; err != nil {
+				n.Stop(fmt.Errorf("compile generation %d of the stored topology: %w", document.Generation, err))
+			} else if n.err == nil {
+				n.setTopology(new(*n.local), tiles)
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// ControlRequest is an operator's command for the controller.
+type ControlRequest struct {
+	Command controller.Command
+	Done    func(controller.Progress, error)
+}
+
+// ownedState is one tenure of the cluster state at this node. It implements replication.StateMachine.
+type ownedState struct {
+	*controller.Controller
+	node  *Node
+	owner *replication.Owner
+}
+
+func (n *Node) newController() *ownedState {
+	s := &ownedState{node: n}
+	s.Controller = controller.New(controller.Options{
+		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing,
+	})
+	return s
+}
+
+func (s *ownedState) Topology() *topology.Local { return s.node.local }
+
+// OfferState returns before the state is installed, because replication may be in the middle of a commit.
+func (s *ownedState) OfferState(state *clusterstate.State) {
+	n, offerTimer := s.node, new(timer.Timer)
+	n.clock.Init(offerTimer, func() { n.syncer.Offer(state) })
+	offerTimer.SetAfter(0)
+}
+
+func (s *ownedState) Activate(owner *replication.Owner) {
+	n := s.node
+	s.owner, n.controller, n.creation.first = owner, s, nil
+	s.Controller.Activate(owner)
+	if n.claimTenure(topology.StateTile, owner.Tenure()) {
+		n.directory.Observe(topology.StateTile, n.local.Self.ID, owner.Tenure())
+	}
+}
+
+func (s *ownedState) Deactivate() {
+	s.node.controller = nil
+	s.Controller.Deactivate()
+	s.node.reportOwner(topology.StateTile)
+}
+
+func (s *ownedState) PrepareSend(bool) {}
+func (s *ownedState) PrepareHandover() {}
+
+// Control submits a command.
+func (n *Node) Control(request *ControlRequest) {
+	if n.controller == nil {
+		err := newRefusal(CodeUnavailable, "node %q is not the controller", n.local.Self.Name)
+		if err.IsNotOwner = true; n.local.IsPlaced(topology.StateTile) && n.host.GetLog(topology.StateTile).DescribeWait() != "" {
+			err.Message += ": " + n.host.GetLog(topology.StateTile).DescribeWait()
+		}
+		request.Done(controller.Progress{}, err)
+		return
+	}
+	n.controller.Execute(request.Command, func(progress controller.Progress, err error) {
+		switch {
+		case errors.Is(err, controller.ErrUnknownName):
+			err = newRefusal(CodeNotFound, "%v", err)
+		case errors.Is(err, controller.ErrImpossible):
+			err = newRefusal(CodeFailedPrecondition, "%v", err)
+		case err != nil:
+			err = &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: %v", n.local.Self.Name, err)}
+		}
+		request.Done(progress, err)
+	})
+}
+
+func (n *Node) handleReport(message link.Message) error {
+	if n.controller == nil {
+		n.directory.Correct(message.Peer, topology.StateTile, 0)
+		return nil
+	}
+	return n.controller.HandleReport(message)
+}
+
+// SetUsage passes a sample of the process's CPU use, from which the controller balances the load.
+func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
+
+// reportSource implements controller.Source.
+type reportSource Node
+
+func (n *reportSource) ListOwnedTiles() (reports []wire.TileReport) {
+	if n.controller != nil {
+		reports = append(reports, n.controller.owner.Describe())
+	}
+	for t := range (*Node)(n).listOwnedTiles() {
+		report := t.Describe()
+		report.Load = t.requestCount
+		for _, edge := range t.edges.Edges {
+			report.Load += edge.MessageCount
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (n *reportSource) CountBackupMessages() uint64 { return 2 * n.host.BackupAppendCount }

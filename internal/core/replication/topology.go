@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// SetTopology follows a new revision of the cluster state, or new definitions of tiles.
+func (h *Host) SetTopology(local *topology.Local) {
+	previous := h.Topology
+	h.Topology = local
+	h.contacts = slices.DeleteFunc(h.contacts, func(c *contact) bool {
+		if node := local.NodesByID[c.node.ID]; node != nil {
+			c.node = node
+			return false
+		}
+		delete(h.contactsByNode, c.node.ID)
+		c.endFollowing(0)
+		return true
+	})
+	h.addPlacedLogs()
+	affectsAll := !slices.Equal(previous.DrainedMachines, local.DrainedMachines) || previous.Generation != local.Generation || previous.Revision == 0
+	for _, l := range h.logs {
+		old := previous.RoutesByID[l.tile]
+		l.route, l.isPlaced = local.RoutesByID[l.tile], local.IsPlaced(l.tile)
+		if affectsAll {
+			l.loadError = nil
+		}
+		if h.isStarted && (affectsAll || l.election != nil || old == nil || l.route == nil || old.Revision != l.route.Revision) {
+			l.followTopology()
+		}
+	}
+}
+
+func (h *Host) addPlacedLogs() {
+	for index := range h.Topology.Routes {
+		if route := &h.Topology.Routes[index]; slices.Contains(route.Replicas, h.Topology.Self) {
+			h.GetLog(route.ID)
+		}
+	}
+	h.GetLog(topology.StateTile)
+}
+
+func (l *Log) followTopology() {
+	h, o := l.host, l.owner
+	switch {
+	case !l.isEmpty() && l.isRemoved(l.header.Revision):
+		h.Logger.Info("dropping the replica of a removed tile", "tile", l.getName())
+		l.drop()
+	case o != nil && l.isPlaced:
+		o.updateFollowers()
+		o.reviewSoon()
+	case o != nil:
+		o.resign(h.Topology.Self)
+	case !l.isPlaced && l.isEmpty():
+		l.becomeBackup(ErrNotOwner)
+		l.setLeader(sender{})
+	case l.election != nil && (l.election.phase == phaseQuery || !l.isPlaced):
+		l.election.beginRound()
+	case l.leader.contact == nil:
+		l.campaign()
+	case !l.isPlaced:
+		l.electionTimer.SetNoLaterThan(h.Clock.Now + reviewInterval)
+	}
+}
+
+// isRemoved reports that the tile as of revision no longer exists, although a later one may have its name.
+func (l *Log) isRemoved(revision uint64) bool {
+	if l.route == nil {
+		return l.host.Topology.Revision > revision
+	}
+	return revision < l.route.CreatedRevision
+}
+
+func (l *Log) getRevision() uint64 {
+	if l.route == nil {
+		return l.host.Topology.Revision
+	}
+	return l.route.Revision
+}
+
+// getMinRevision returns the revision that defines every cell which the replica may hold.
+func (l *Log) getMinRevision() uint64 {
+	if l.route == nil {
+		return 0
+	}
+	return max(l.route.DefinitionRevision, l.host.Topology.FieldsRevision)
+}
+
+// canOwn reports whether the node could serve the tile.
+func (l *Log) canOwn() bool {
+	h := l.host
+	return l.isPlaced && !h.isLeaving && !h.Disk.IsStalled() && l.loadError == nil && h.Application.CanLoad(l.tile)
+}
+
+// checkTopology refuses a file that has no definition for some stored cells, while no cluster state overrides it.
+func (l *Log) checkTopology() error {
+	switch h := l.host; {
+	case l.log.end == 0 || h.Topology.Revision != 0 || l.tile == topology.StateTile:
+	case l.route == nil:
+		return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
+	case l.isPlaced:
+		_, err := h.Application.NewStateMachine(l.tile).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end)), math.MaxInt)
+		return err
+	}
+	return nil
+}

@@ -1923,11 +1923,15 @@ type TileRoute struct {
 	// The nodes that hold the tile's log, the preferred one first.
 	Replicas []string `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The owner and its epoch as far as the called node knows, as in TileOwner.
-	Owner         string            `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch         uint64            `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner  string            `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch  uint64            `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Labels map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The revision that last changed the tile, or 0. Of two routes of a tile, that with the greater one counts.
+	Revision uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The revision that added the tile, or 0. Epochs start again if a tile is removed and added.
+	CreatedRevision uint64 `protobuf:"varint,9,opt,name=created_revision,json=createdRevision,proto3" json:"created_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TileRoute) Reset() {
@@ -2007,6 +2011,20 @@ func (x *TileRoute) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *TileRoute) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TileRoute) GetCreatedRevision() uint64 {
+	if x != nil {
+		return x.CreatedRevision
+	}
+	return 0
 }
 
 // TileOwner names the owner of a tile.
@@ -2119,7 +2137,12 @@ func (*WatchOwnersRequest) Descriptor() ([]byte, []int) {
 type WatchOwnersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first response is sent even if this is empty. Nothing is sent while nothing changes.
-	Owners        []*TileOwner `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	Owners []*TileOwner `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	// The new placements of the tiles that the called node hosts or has just stopped hosting, without location
+	// and labels. The first response has every hosted tile whose revision is not 0.
+	Routes []*TileRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The called node's generation. A response is sent when it changes.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2182,20 @@ func (x *WatchOwnersResponse) GetOwners() []*TileOwner {
 		return x.Owners
 	}
 	return nil
+}
+
+func (x *WatchOwnersResponse) GetRoutes() []*TileRoute {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *WatchOwnersResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type LocateTileRequest struct {
@@ -2224,8 +2261,11 @@ func (x *LocateTileRequest) GetTimeoutMs() uint32 {
 }
 
 type LocateTileResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         *TileOwner             `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner *TileOwner             `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in WatchOwnersResponse. route is absent if its revision is 0.
+	Route         *TileRoute `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	Generation    uint64     `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2265,6 +2305,20 @@ func (x *LocateTileResponse) GetOwner() *TileOwner {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *LocateTileResponse) GetRoute() *TileRoute {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *LocateTileResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type DeclareLostRequest struct {
@@ -2356,6 +2410,809 @@ func (x *DeclareLostResponse) GetTileCount() uint32 {
 	return 0
 }
 
+type GetTopologyFileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTopologyFileRequest) Reset() {
+	*x = GetTopologyFileRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTopologyFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTopologyFileRequest) ProtoMessage() {}
+
+func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
+func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
+}
+
+type GetTopologyFileResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A topology file in JSON. The node of each tile is that of the applied file; GetTopology has the present placement.
+	File          []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTopologyFileResponse) Reset() {
+	*x = GetTopologyFileResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTopologyFileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTopologyFileResponse) ProtoMessage() {}
+
+func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTopologyFileResponse.ProtoReflect.Descriptor instead.
+func (*GetTopologyFileResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetTopologyFileResponse) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *GetTopologyFileResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GetTopologyFileResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// CommandProgress is sent when it changes, and at least once a second.
+type CommandProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set in the last message only.
+	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	// What the command waits for.
+	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The controller's revision of the cluster state.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandProgress) Reset() {
+	*x = CommandProgress{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandProgress) ProtoMessage() {}
+
+func (x *CommandProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandProgress.ProtoReflect.Descriptor instead.
+func (*CommandProgress) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *CommandProgress) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *CommandProgress) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *CommandProgress) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type ApplyTopologyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A topology file in JSON.
+	File []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// Only lists the changes.
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Allows the removal of a tile, a field or a tile's strip.
+	DeleteData    bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyTopologyRequest) Reset() {
+	*x = ApplyTopologyRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyTopologyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyTopologyRequest) ProtoMessage() {}
+
+func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
+func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ApplyTopologyRequest) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ApplyTopologyRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *ApplyTopologyRequest) GetDeleteData() bool {
+	if x != nil {
+		return x.DeleteData
+	}
+	return false
+}
+
+// TopologyDifference says what a file changes. It is empty for the current generation with equal content.
+type TopologyDifference struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	PreviousGeneration uint64                 `protobuf:"varint,1,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
+	Generation         uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Changes            []string               `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The changes that cannot be applied, each with its reason. With any, the call ends with failed_precondition.
+	Refusals []string `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The existing overlaps that are unsettled until both of their tiles have the new definition.
+	RedefinedOverlapCount uint32 `protobuf:"varint,5,opt,name=redefined_overlap_count,json=redefinedOverlapCount,proto3" json:"redefined_overlap_count,omitempty"`
+	DeletesData           bool   `protobuf:"varint,6,opt,name=deletes_data,json=deletesData,proto3" json:"deletes_data,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *TopologyDifference) Reset() {
+	*x = TopologyDifference{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyDifference) ProtoMessage() {}
+
+func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyDifference.ProtoReflect.Descriptor instead.
+func (*TopologyDifference) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *TopologyDifference) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
+func (x *TopologyDifference) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TopologyDifference) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *TopologyDifference) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *TopologyDifference) GetRedefinedOverlapCount() uint32 {
+	if x != nil {
+		return x.RedefinedOverlapCount
+	}
+	return 0
+}
+
+func (x *TopologyDifference) GetDeletesData() bool {
+	if x != nil {
+		return x.DeletesData
+	}
+	return false
+}
+
+type ApplyTopologyResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Progress *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Set in one message, before anything is applied.
+	Difference *TopologyDifference `protobuf:"bytes,2,opt,name=difference,proto3" json:"difference,omitempty"`
+	// In the last message: the nodes that did not answer. Each catches up when it returns.
+	UnreachableNodes []string `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ApplyTopologyResponse) Reset() {
+	*x = ApplyTopologyResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyTopologyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyTopologyResponse) ProtoMessage() {}
+
+func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
+func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ApplyTopologyResponse) GetProgress() *CommandProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *ApplyTopologyResponse) GetDifference() *TopologyDifference {
+	if x != nil {
+		return x.Difference
+	}
+	return nil
+}
+
+func (x *ApplyTopologyResponse) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+type MoveTileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tile          string                 `protobuf:"bytes,1,opt,name=tile,proto3" json:"tile,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveTileRequest) Reset() {
+	*x = MoveTileRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveTileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveTileRequest) ProtoMessage() {}
+
+func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveTileRequest.ProtoReflect.Descriptor instead.
+func (*MoveTileRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *MoveTileRequest) GetTile() string {
+	if x != nil {
+		return x.Tile
+	}
+	return ""
+}
+
+func (x *MoveTileRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type MoveTileResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveTileResponse) Reset() {
+	*x = MoveTileResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveTileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveTileResponse) ProtoMessage() {}
+
+func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveTileResponse.ProtoReflect.Descriptor instead.
+func (*MoveTileResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *MoveTileResponse) GetProgress() *CommandProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type DrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRequest) ProtoMessage() {}
+
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *DrainRequest) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+type DrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainResponse) Reset() {
+	*x = DrainResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainResponse) ProtoMessage() {}
+
+func (x *DrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
+func (*DrainResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *DrainResponse) GetProgress() *CommandProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type UndrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndrainRequest) Reset() {
+	*x = UndrainRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndrainRequest) ProtoMessage() {}
+
+func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
+func (*UndrainRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *UndrainRequest) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+type UndrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndrainResponse) Reset() {
+	*x = UndrainResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndrainResponse) ProtoMessage() {}
+
+func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
+func (*UndrainResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *UndrainResponse) GetProgress() *CommandProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// ControllerActivity is something that the controller does or waits for.
+type ControllerActivity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A single word, such as "repair" or "wait".
+	Kind   string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The tiles that it still concerns.
+	TileCount     uint32 `protobuf:"varint,3,opt,name=tile_count,json=tileCount,proto3" json:"tile_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerActivity) Reset() {
+	*x = ControllerActivity{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerActivity) ProtoMessage() {}
+
+func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerActivity.ProtoReflect.Descriptor instead.
+func (*ControllerActivity) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ControllerActivity) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *ControllerActivity) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *ControllerActivity) GetTileCount() uint32 {
+	if x != nil {
+		return x.TileCount
+	}
+	return 0
+}
+
+type ControllerStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if no controller answered. Tiles are served without one, but nothing is repaired, moved or applied.
+	Node            string                `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Revision        uint64                `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Generation      uint64                `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Activities      []*ControllerActivity `protobuf:"bytes,4,rep,name=activities,proto3" json:"activities,omitempty"`
+	DrainedMachines []string              `protobuf:"bytes,5,rep,name=drained_machines,json=drainedMachines,proto3" json:"drained_machines,omitempty"`
+	// The moves and replacements that this controller has begun.
+	MoveCount uint64 `protobuf:"varint,6,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// The nodes that hold the log of the cluster state. The controller needs two of them.
+	Replicas      []string `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerStatus) Reset() {
+	*x = ControllerStatus{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerStatus) ProtoMessage() {}
+
+func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
+func (*ControllerStatus) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ControllerStatus) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ControllerStatus) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetActivities() []*ControllerActivity {
+	if x != nil {
+		return x.Activities
+	}
+	return nil
+}
+
+func (x *ControllerStatus) GetDrainedMachines() []string {
+	if x != nil {
+		return x.DrainedMachines
+	}
+	return nil
+}
+
+func (x *ControllerStatus) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type FieldDefinition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2371,7 +3228,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +3240,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +3253,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -2447,7 +3304,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +3316,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +3329,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -2516,7 +3373,7 @@ type FieldRestriction struct {
 
 func (x *FieldRestriction) Reset() {
 	*x = FieldRestriction{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +3385,7 @@ func (x *FieldRestriction) String() string {
 func (*FieldRestriction) ProtoMessage() {}
 
 func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +3398,7 @@ func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
 func (*FieldRestriction) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FieldRestriction) GetStrip() string {
@@ -2577,7 +3434,7 @@ type RestrictionMap struct {
 
 func (x *RestrictionMap) Reset() {
 	*x = RestrictionMap{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +3446,7 @@ func (x *RestrictionMap) String() string {
 func (*RestrictionMap) ProtoMessage() {}
 
 func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +3459,7 @@ func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
 func (*RestrictionMap) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RestrictionMap) GetScale() int32 {
@@ -2631,6 +3488,8 @@ type GetTopologyResponse struct {
 	Overlaps []*OverlapRoute `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
 	// The called node's --failure-timeout. A client reports a silent owner after a fraction of it.
 	FailureTimeoutMs uint32 `protobuf:"varint,15,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
+	// The called node's revision of the cluster state, or 0 while it runs on its file. The greatest counts.
+	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
 	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps.
 	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2639,7 +3498,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +3510,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +3523,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -2723,6 +3582,13 @@ func (x *GetTopologyResponse) GetFailureTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *GetTopologyResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 func (x *GetTopologyResponse) GetTopologyDigest() uint64 {
 	if x != nil {
 		return x.TopologyDigest
@@ -2738,7 +3604,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +3616,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +3629,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
 }
 
 type BackupStatus struct {
@@ -2782,7 +3648,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +3660,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +3673,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -2874,7 +3740,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3752,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3765,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -2974,7 +3840,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3852,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3865,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -3049,7 +3915,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3927,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3940,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -3117,13 +3983,15 @@ type GetNodeStatusResponse struct {
 	// The tiles that the node has taken over since it started, without and with a handover.
 	FailoverCount uint64 `protobuf:"varint,18,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
 	HandoverCount uint64 `protobuf:"varint,19,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
+	// As in GetTopologyResponse.
+	Revision      uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +4003,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +4016,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -3284,6 +4152,13 @@ func (x *GetNodeStatusResponse) GetHandoverCount() uint64 {
 	return 0
 }
 
+func (x *GetNodeStatusResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time that each overlap's round may take. Default 200.
@@ -3305,7 +4180,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +4192,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +4205,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -3406,15 +4281,19 @@ type GetClusterStatusResponse struct {
 	// The tiles whose owner is not their preferred node.
 	MovedTiles []*TileOwner `protobuf:"bytes,19,rep,name=moved_tiles,json=movedTiles,proto3" json:"moved_tiles,omitempty"`
 	// The sums over the nodes that answered.
-	FailoverCount uint64 `protobuf:"varint,20,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
-	HandoverCount uint64 `protobuf:"varint,21,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailoverCount uint64            `protobuf:"varint,20,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	HandoverCount uint64            `protobuf:"varint,21,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
+	Controller    *ControllerStatus `protobuf:"bytes,22,opt,name=controller,proto3" json:"controller,omitempty"`
+	// The lowest among the nodes that answered. A node that still compiles its tiles counts with an earlier revision.
+	LowestRevision   uint64 `protobuf:"varint,23,opt,name=lowest_revision,json=lowestRevision,proto3" json:"lowest_revision,omitempty"`
+	LowestGeneration uint64 `protobuf:"varint,24,opt,name=lowest_generation,json=lowestGeneration,proto3" json:"lowest_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +4305,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +4318,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -3596,6 +4475,27 @@ func (x *GetClusterStatusResponse) GetHandoverCount() uint64 {
 	return 0
 }
 
+func (x *GetClusterStatusResponse) GetController() *ControllerStatus {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetLowestRevision() uint64 {
+	if x != nil {
+		return x.LowestRevision
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetLowestGeneration() uint64 {
+	if x != nil {
+		return x.LowestGeneration
+	}
+	return 0
+}
+
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_sheaf_proto_rawDesc = "" +
@@ -3747,7 +4647,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x18\n" +
-	"\abackups\x18\x04 \x03(\tR\abackups\"\x8b\x02\n" +
+	"\abackups\x18\x04 \x03(\tR\abackups\"\xd2\x02\n" +
 	"\tTileRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
@@ -3755,7 +4655,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x127\n" +
-	"\x06labels\x18\a \x03(\v2\x1f.sheaf.v1.TileRoute.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\a \x03(\v2\x1f.sheaf.v1.TileRoute.LabelsEntryR\x06labels\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\x12)\n" +
+	"\x10created_revision\x18\t \x01(\x04R\x0fcreatedRevision\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
@@ -3764,21 +4666,91 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x14\n" +
-	"\x12WatchOwnersRequest\"B\n" +
+	"\x12WatchOwnersRequest\"\x8f\x01\n" +
 	"\x13WatchOwnersResponse\x12+\n" +
-	"\x06owners\x18\x01 \x03(\v2\x13.sheaf.v1.TileOwnerR\x06owners\"o\n" +
+	"\x06owners\x18\x01 \x03(\v2\x13.sheaf.v1.TileOwnerR\x06owners\x12+\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.sheaf.v1.TileRouteR\x06routes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\"o\n" +
 	"\x11LocateTileRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12'\n" +
 	"\x0fsuspected_epoch\x18\x02 \x01(\x04R\x0esuspectedEpoch\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"?\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x8a\x01\n" +
 	"\x12LocateTileResponse\x12)\n" +
-	"\x05owner\x18\x01 \x01(\v2\x13.sheaf.v1.TileOwnerR\x05owner\".\n" +
+	"\x05owner\x18\x01 \x01(\v2\x13.sheaf.v1.TileOwnerR\x05owner\x12)\n" +
+	"\x05route\x18\x02 \x01(\v2\x13.sheaf.v1.TileRouteR\x05route\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\".\n" +
 	"\x12DeclareLostRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\"4\n" +
 	"\x13DeclareLostResponse\x12\x1d\n" +
 	"\n" +
-	"tile_count\x18\x01 \x01(\rR\ttileCount\"\x8e\x01\n" +
+	"tile_count\x18\x01 \x01(\rR\ttileCount\"\x18\n" +
+	"\x16GetTopologyFileRequest\"i\n" +
+	"\x17GetTopologyFileResponse\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"a\n" +
+	"\x0fCommandProgress\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"d\n" +
+	"\x14ApplyTopologyRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1f\n" +
+	"\vdelete_data\x18\x03 \x01(\bR\n" +
+	"deleteData\"\xf6\x01\n" +
+	"\x12TopologyDifference\x12/\n" +
+	"\x13previous_generation\x18\x01 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\achanges\x18\x03 \x03(\tR\achanges\x12\x1a\n" +
+	"\brefusals\x18\x04 \x03(\tR\brefusals\x126\n" +
+	"\x17redefined_overlap_count\x18\x05 \x01(\rR\x15redefinedOverlapCount\x12!\n" +
+	"\fdeletes_data\x18\x06 \x01(\bR\vdeletesData\"\xb9\x01\n" +
+	"\x15ApplyTopologyResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\x12<\n" +
+	"\n" +
+	"difference\x18\x02 \x01(\v2\x1c.sheaf.v1.TopologyDifferenceR\n" +
+	"difference\x12+\n" +
+	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\"9\n" +
+	"\x0fMoveTileRequest\x12\x12\n" +
+	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"I\n" +
+	"\x10MoveTileResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"(\n" +
+	"\fDrainRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\"F\n" +
+	"\rDrainResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"*\n" +
+	"\x0eUndrainRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\"H\n" +
+	"\x0fUndrainResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\"_\n" +
+	"\x12ControllerActivity\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
+	"\n" +
+	"tile_count\x18\x03 \x01(\rR\ttileCount\"\x86\x02\n" +
+	"\x10ControllerStatus\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12<\n" +
+	"\n" +
+	"activities\x18\x04 \x03(\v2\x1c.sheaf.v1.ControllerActivityR\n" +
+	"activities\x12)\n" +
+	"\x10drained_machines\x18\x05 \x03(\tR\x0fdrainedMachines\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x06 \x01(\x04R\tmoveCount\x12\x1a\n" +
+	"\breplicas\x18\a \x03(\tR\breplicas\"\x8e\x01\n" +
 	"\x0fFieldDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -3796,7 +4768,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04maps\x18\x03 \x03(\v2\x18.sheaf.v1.RestrictionMapR\x04maps\">\n" +
 	"\x0eRestrictionMap\x12\x14\n" +
 	"\x05scale\x18\x01 \x01(\x11R\x05scale\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\xfc\x02\n" +
+	"\x06offset\x18\x02 \x01(\x12R\x06offset\"\x98\x03\n" +
 	"\x13GetTopologyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -3808,7 +4780,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x06fields\x18\x05 \x03(\v2\x19.sheaf.v1.FieldDefinitionR\x06fields\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x122\n" +
 	"\boverlaps\x18\a \x03(\v2\x16.sheaf.v1.OverlapRouteR\boverlaps\x12,\n" +
-	"\x12failure_timeout_ms\x18\x0f \x01(\rR\x10failureTimeoutMs\x12'\n" +
+	"\x12failure_timeout_ms\x18\x0f \x01(\rR\x10failureTimeoutMs\x12\x1a\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xab\x01\n" +
 	"\fBackupStatus\x12\x12\n" +
@@ -3837,7 +4810,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xeb\x05\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x87\x06\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -3863,7 +4836,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05tiles\x18\x10 \x03(\v2\x14.sheaf.v1.TileStatusR\x05tiles\x12(\n" +
 	"\x10owned_tile_count\x18\x11 \x01(\rR\x0eownedTileCount\x12%\n" +
 	"\x0efailover_count\x18\x12 \x01(\x04R\rfailoverCount\x12%\n" +
-	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\"\xe8\x01\n" +
+	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\"\xe8\x01\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +
@@ -3872,7 +4846,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x83\b\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x95\t\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -3900,7 +4874,12 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\vmoved_tiles\x18\x13 \x03(\v2\x13.sheaf.v1.TileOwnerR\n" +
 	"movedTiles\x12%\n" +
 	"\x0efailover_count\x18\x14 \x01(\x04R\rfailoverCount\x12%\n" +
-	"\x0ehandover_count\x18\x15 \x01(\x04R\rhandoverCount*\x80\x01\n" +
+	"\x0ehandover_count\x18\x15 \x01(\x04R\rhandoverCount\x12:\n" +
+	"\n" +
+	"controller\x18\x16 \x01(\v2\x1a.sheaf.v1.ControllerStatusR\n" +
+	"controller\x12'\n" +
+	"\x0flowest_revision\x18\x17 \x01(\x04R\x0elowestRevision\x12+\n" +
+	"\x11lowest_generation\x18\x18 \x01(\x04R\x10lowestGeneration*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +
@@ -3925,7 +4904,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x14\n" +
 	"\x10NODE_STATE_READY\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_READ_ONLY\x10\x032\xb3\x06\n" +
+	"\x14NODE_STATE_READ_ONLY\x10\x032\xa2\t\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -3938,7 +4917,12 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\vWatchOwners\x12\x1c.sheaf.v1.WatchOwnersRequest\x1a\x1d.sheaf.v1.WatchOwnersResponse0\x01\x12G\n" +
 	"\n" +
 	"LocateTile\x12\x1b.sheaf.v1.LocateTileRequest\x1a\x1c.sheaf.v1.LocateTileResponse\x12J\n" +
-	"\vDeclareLost\x12\x1c.sheaf.v1.DeclareLostRequest\x1a\x1d.sheaf.v1.DeclareLostResponseB=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
+	"\vDeclareLost\x12\x1c.sheaf.v1.DeclareLostRequest\x1a\x1d.sheaf.v1.DeclareLostResponse\x12V\n" +
+	"\x0fGetTopologyFile\x12 .sheaf.v1.GetTopologyFileRequest\x1a!.sheaf.v1.GetTopologyFileResponse\x12R\n" +
+	"\rApplyTopology\x12\x1e.sheaf.v1.ApplyTopologyRequest\x1a\x1f.sheaf.v1.ApplyTopologyResponse0\x01\x12C\n" +
+	"\bMoveTile\x12\x19.sheaf.v1.MoveTileRequest\x1a\x1a.sheaf.v1.MoveTileResponse0\x01\x12:\n" +
+	"\x05Drain\x12\x16.sheaf.v1.DrainRequest\x1a\x17.sheaf.v1.DrainResponse0\x01\x12@\n" +
+	"\aUndrain\x12\x18.sheaf.v1.UndrainRequest\x1a\x19.sheaf.v1.UndrainResponse0\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
 var (
 	file_sheaf_v1_sheaf_proto_rawDescOnce sync.Once
@@ -3953,7 +4937,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -3988,21 +4972,35 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*LocateTileResponse)(nil),       // 30: sheaf.v1.LocateTileResponse
 	(*DeclareLostRequest)(nil),       // 31: sheaf.v1.DeclareLostRequest
 	(*DeclareLostResponse)(nil),      // 32: sheaf.v1.DeclareLostResponse
-	(*FieldDefinition)(nil),          // 33: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),             // 34: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),         // 35: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),           // 36: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),      // 37: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),     // 38: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),             // 39: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),               // 40: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),            // 41: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),         // 42: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),    // 43: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 44: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 45: sheaf.v1.GetClusterStatusResponse
-	nil,                              // 46: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                              // 47: sheaf.v1.TileRoute.LabelsEntry
+	(*GetTopologyFileRequest)(nil),   // 33: sheaf.v1.GetTopologyFileRequest
+	(*GetTopologyFileResponse)(nil),  // 34: sheaf.v1.GetTopologyFileResponse
+	(*CommandProgress)(nil),          // 35: sheaf.v1.CommandProgress
+	(*ApplyTopologyRequest)(nil),     // 36: sheaf.v1.ApplyTopologyRequest
+	(*TopologyDifference)(nil),       // 37: sheaf.v1.TopologyDifference
+	(*ApplyTopologyResponse)(nil),    // 38: sheaf.v1.ApplyTopologyResponse
+	(*MoveTileRequest)(nil),          // 39: sheaf.v1.MoveTileRequest
+	(*MoveTileResponse)(nil),         // 40: sheaf.v1.MoveTileResponse
+	(*DrainRequest)(nil),             // 41: sheaf.v1.DrainRequest
+	(*DrainResponse)(nil),            // 42: sheaf.v1.DrainResponse
+	(*UndrainRequest)(nil),           // 43: sheaf.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 44: sheaf.v1.UndrainResponse
+	(*ControllerActivity)(nil),       // 45: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),         // 46: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),          // 47: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),             // 48: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),         // 49: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),           // 50: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),      // 51: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),     // 52: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),             // 53: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),               // 54: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),            // 55: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),         // 56: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),    // 57: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),  // 58: sheaf.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 59: sheaf.v1.GetClusterStatusResponse
+	nil,                              // 60: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                              // 61: sheaf.v1.TileRoute.LabelsEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -4029,59 +5027,78 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	46, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	60, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	47, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	61, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
-	26, // 31: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
-	35, // 32: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	36, // 33: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	24, // 34: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 35: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	33, // 36: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	34, // 37: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	39, // 38: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 39: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	39, // 40: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	41, // 41: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	40, // 42: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	18, // 43: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	43, // 44: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 45: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	41, // 46: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	42, // 47: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	42, // 48: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 49: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	8,  // 50: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 51: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 52: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 53: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 54: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 55: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	38, // 56: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	44, // 57: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 58: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 59: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	31, // 60: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	11, // 61: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 62: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 63: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 64: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 65: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	37, // 66: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	43, // 67: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	45, // 68: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 69: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 70: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	32, // 71: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	61, // [61:72] is the sub-list for method output_type
-	50, // [50:61] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	25, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
+	26, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
+	25, // 33: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
+	35, // 34: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
+	37, // 35: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
+	35, // 36: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
+	35, // 37: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	35, // 38: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	45, // 39: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	49, // 40: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	50, // 41: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	24, // 42: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	25, // 43: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	47, // 44: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	48, // 45: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	53, // 46: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 47: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	53, // 48: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	55, // 49: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	54, // 50: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	18, // 51: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	57, // 52: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 53: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	55, // 54: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	56, // 55: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	56, // 56: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 57: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	46, // 58: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	8,  // 59: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 60: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 61: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 62: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 63: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 64: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	52, // 65: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	58, // 66: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 67: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 68: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	31, // 69: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	33, // 70: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	36, // 71: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	39, // 72: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	41, // 73: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	43, // 74: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	11, // 75: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 76: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 77: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 78: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 79: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	51, // 80: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	57, // 81: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	59, // 82: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 83: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 84: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	32, // 85: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	34, // 86: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	38, // 87: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	40, // 88: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	42, // 89: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	44, // 90: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	75, // [75:91] is the sub-list for method output_type
+	59, // [59:75] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -4104,7 +5121,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

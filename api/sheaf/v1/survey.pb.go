@@ -168,8 +168,13 @@ type SubtreeReport struct {
 	CpuSeconds          float64                  `protobuf:"fixed64,18,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	FailoverCount       uint64                   `protobuf:"varint,20,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
 	HandoverCount       uint64                   `protobuf:"varint,21,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the set has the controller.
+	Controller *ControllerStatus `protobuf:"bytes,22,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Absent if no node answered.
+	LowestRevision   *uint64 `protobuf:"varint,23,opt,name=lowest_revision,json=lowestRevision,proto3,oneof" json:"lowest_revision,omitempty"`
+	LowestGeneration *uint64 `protobuf:"varint,24,opt,name=lowest_generation,json=lowestGeneration,proto3,oneof" json:"lowest_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubtreeReport) Reset() {
@@ -314,6 +319,27 @@ func (x *SubtreeReport) GetHandoverCount() uint64 {
 	return 0
 }
 
+func (x *SubtreeReport) GetController() *ControllerStatus {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+func (x *SubtreeReport) GetLowestRevision() uint64 {
+	if x != nil && x.LowestRevision != nil {
+		return *x.LowestRevision
+	}
+	return 0
+}
+
+func (x *SubtreeReport) GetLowestGeneration() uint64 {
+	if x != nil && x.LowestGeneration != nil {
+		return *x.LowestGeneration
+	}
+	return 0
+}
+
 // TileReport sums the overlaps that one tile coordinates, as one of its owners sees them.
 type TileReport struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -431,7 +457,7 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\x10descendant_count\x18\x04 \x01(\rR\x0fdescendantCount\x12;\n" +
 	"\aoptions\x18\x05 \x01(\v2!.sheaf.v1.GetClusterStatusRequestR\aoptions\"H\n" +
 	"\x15SurveySubtreeResponse\x12/\n" +
-	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xa6\x06\n" +
+	"\x06report\x18\x01 \x01(\v2\x17.sheaf.v1.SubtreeReportR\x06report\"\xec\a\n" +
 	"\rSubtreeReport\x120\n" +
 	"\x14recovered_node_count\x18\x01 \x01(\rR\x12recoveredNodeCount\x120\n" +
 	"\x14redundant_node_count\x18\x02 \x01(\rR\x12redundantNodeCount\x12+\n" +
@@ -450,7 +476,14 @@ const file_sheaf_v1_survey_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\x12 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
 	"\x0efailover_count\x18\x14 \x01(\x04R\rfailoverCount\x12%\n" +
-	"\x0ehandover_count\x18\x15 \x01(\x04R\rhandoverCountJ\x04\b\x05\x10\n" +
+	"\x0ehandover_count\x18\x15 \x01(\x04R\rhandoverCount\x12:\n" +
+	"\n" +
+	"controller\x18\x16 \x01(\v2\x1a.sheaf.v1.ControllerStatusR\n" +
+	"controller\x12,\n" +
+	"\x0flowest_revision\x18\x17 \x01(\x04H\x00R\x0elowestRevision\x88\x01\x01\x120\n" +
+	"\x11lowest_generation\x18\x18 \x01(\x04H\x01R\x10lowestGeneration\x88\x01\x01B\x12\n" +
+	"\x10_lowest_revisionB\x14\n" +
+	"\x12_lowest_generationJ\x04\b\x05\x10\n" +
 	"\"\x98\x02\n" +
 	"\n" +
 	"TileReport\x12\x12\n" +
@@ -487,23 +520,25 @@ var file_sheaf_v1_survey_proto_goTypes = []any{
 	(*OverlapState)(nil),            // 5: sheaf.v1.OverlapState
 	(*GetNodeStatusResponse)(nil),   // 6: sheaf.v1.GetNodeStatusResponse
 	(*TrafficStatus)(nil),           // 7: sheaf.v1.TrafficStatus
+	(*ControllerStatus)(nil),        // 8: sheaf.v1.ControllerStatus
 }
 var file_sheaf_v1_survey_proto_depIdxs = []int32{
-	4, // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
-	2, // 1: sheaf.v1.SurveySubtreeResponse.report:type_name -> sheaf.v1.SubtreeReport
-	3, // 2: sheaf.v1.SubtreeReport.tiles:type_name -> sheaf.v1.TileReport
-	5, // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	5, // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
-	5, // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
-	6, // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	7, // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
-	0, // 8: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
-	1, // 9: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: sheaf.v1.SurveySubtreeRequest.options:type_name -> sheaf.v1.GetClusterStatusRequest
+	2,  // 1: sheaf.v1.SurveySubtreeResponse.report:type_name -> sheaf.v1.SubtreeReport
+	3,  // 2: sheaf.v1.SubtreeReport.tiles:type_name -> sheaf.v1.TileReport
+	5,  // 3: sheaf.v1.SubtreeReport.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	5,  // 4: sheaf.v1.SubtreeReport.overlaps:type_name -> sheaf.v1.OverlapState
+	5,  // 5: sheaf.v1.SubtreeReport.follower_overlaps:type_name -> sheaf.v1.OverlapState
+	6,  // 6: sheaf.v1.SubtreeReport.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	7,  // 7: sheaf.v1.SubtreeReport.traffic:type_name -> sheaf.v1.TrafficStatus
+	8,  // 8: sheaf.v1.SubtreeReport.controller:type_name -> sheaf.v1.ControllerStatus
+	0,  // 9: sheaf.v1.SurveyService.SurveySubtree:input_type -> sheaf.v1.SurveySubtreeRequest
+	1,  // 10: sheaf.v1.SurveyService.SurveySubtree:output_type -> sheaf.v1.SurveySubtreeResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_survey_proto_init() }
@@ -512,6 +547,7 @@ func file_sheaf_v1_survey_proto_init() {
 		return
 	}
 	file_sheaf_v1_sheaf_proto_init()
+	file_sheaf_v1_survey_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

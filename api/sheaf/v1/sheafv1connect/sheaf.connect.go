@@ -62,6 +62,18 @@ const (
 	// SheafServiceDeclareLostProcedure is the fully-qualified name of the SheafService's DeclareLost
 	// RPC.
 	SheafServiceDeclareLostProcedure = "/sheaf.v1.SheafService/DeclareLost"
+	// SheafServiceGetTopologyFileProcedure is the fully-qualified name of the SheafService's
+	// GetTopologyFile RPC.
+	SheafServiceGetTopologyFileProcedure = "/sheaf.v1.SheafService/GetTopologyFile"
+	// SheafServiceApplyTopologyProcedure is the fully-qualified name of the SheafService's
+	// ApplyTopology RPC.
+	SheafServiceApplyTopologyProcedure = "/sheaf.v1.SheafService/ApplyTopology"
+	// SheafServiceMoveTileProcedure is the fully-qualified name of the SheafService's MoveTile RPC.
+	SheafServiceMoveTileProcedure = "/sheaf.v1.SheafService/MoveTile"
+	// SheafServiceDrainProcedure is the fully-qualified name of the SheafService's Drain RPC.
+	SheafServiceDrainProcedure = "/sheaf.v1.SheafService/Drain"
+	// SheafServiceUndrainProcedure is the fully-qualified name of the SheafService's Undrain RPC.
+	SheafServiceUndrainProcedure = "/sheaf.v1.SheafService/Undrain"
 )
 
 // SheafServiceClient is a client for the sheaf.v1.SheafService service.
@@ -89,6 +101,16 @@ type SheafServiceClient interface {
 	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
 	// must be called on every other node, and holds until the called node restarts.
 	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
+	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
+	GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error)
+	// ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
+	ApplyTopology(context.Context, *v1.ApplyTopologyRequest) (*connect.ServerStreamForClient[v1.ApplyTopologyResponse], error)
+	// MoveTile makes a node the preferred owner of a tile, and waits until it owns it.
+	MoveTile(context.Context, *v1.MoveTileRequest) (*connect.ServerStreamForClient[v1.MoveTileResponse], error)
+	// Drain hands a machine's tiles over and keeps new ones away, and waits until the machine can stop.
+	Drain(context.Context, *v1.DrainRequest) (*connect.ServerStreamForClient[v1.DrainResponse], error)
+	// Undrain lets a machine own tiles again.
+	Undrain(context.Context, *v1.UndrainRequest) (*connect.ServerStreamForClient[v1.UndrainResponse], error)
 }
 
 // NewSheafServiceClient constructs a client for the sheaf.v1.SheafService service. By default, it
@@ -168,6 +190,36 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("DeclareLost")),
 			connect.WithClientOptions(opts...),
 		),
+		getTopologyFile: connect.NewClient[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse](
+			httpClient,
+			baseURL+SheafServiceGetTopologyFileProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("GetTopologyFile")),
+			connect.WithClientOptions(opts...),
+		),
+		applyTopology: connect.NewClient[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse](
+			httpClient,
+			baseURL+SheafServiceApplyTopologyProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("ApplyTopology")),
+			connect.WithClientOptions(opts...),
+		),
+		moveTile: connect.NewClient[v1.MoveTileRequest, v1.MoveTileResponse](
+			httpClient,
+			baseURL+SheafServiceMoveTileProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("MoveTile")),
+			connect.WithClientOptions(opts...),
+		),
+		drain: connect.NewClient[v1.DrainRequest, v1.DrainResponse](
+			httpClient,
+			baseURL+SheafServiceDrainProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("Drain")),
+			connect.WithClientOptions(opts...),
+		),
+		undrain: connect.NewClient[v1.UndrainRequest, v1.UndrainResponse](
+			httpClient,
+			baseURL+SheafServiceUndrainProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("Undrain")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -184,6 +236,11 @@ type sheafServiceClient struct {
 	watchOwners      *connect.Client[v1.WatchOwnersRequest, v1.WatchOwnersResponse]
 	locateTile       *connect.Client[v1.LocateTileRequest, v1.LocateTileResponse]
 	declareLost      *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
+	getTopologyFile  *connect.Client[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse]
+	applyTopology    *connect.Client[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse]
+	moveTile         *connect.Client[v1.MoveTileRequest, v1.MoveTileResponse]
+	drain            *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	undrain          *connect.Client[v1.UndrainRequest, v1.UndrainResponse]
 }
 
 // Write calls sheaf.v1.SheafService.Write.
@@ -273,6 +330,35 @@ func (c *sheafServiceClient) DeclareLost(ctx context.Context, req *v1.DeclareLos
 	return nil, err
 }
 
+// GetTopologyFile calls sheaf.v1.SheafService.GetTopologyFile.
+func (c *sheafServiceClient) GetTopologyFile(ctx context.Context, req *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error) {
+	response, err := c.getTopologyFile.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ApplyTopology calls sheaf.v1.SheafService.ApplyTopology.
+func (c *sheafServiceClient) ApplyTopology(ctx context.Context, req *v1.ApplyTopologyRequest) (*connect.ServerStreamForClient[v1.ApplyTopologyResponse], error) {
+	return c.applyTopology.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// MoveTile calls sheaf.v1.SheafService.MoveTile.
+func (c *sheafServiceClient) MoveTile(ctx context.Context, req *v1.MoveTileRequest) (*connect.ServerStreamForClient[v1.MoveTileResponse], error) {
+	return c.moveTile.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Drain calls sheaf.v1.SheafService.Drain.
+func (c *sheafServiceClient) Drain(ctx context.Context, req *v1.DrainRequest) (*connect.ServerStreamForClient[v1.DrainResponse], error) {
+	return c.drain.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Undrain calls sheaf.v1.SheafService.Undrain.
+func (c *sheafServiceClient) Undrain(ctx context.Context, req *v1.UndrainRequest) (*connect.ServerStreamForClient[v1.UndrainResponse], error) {
+	return c.undrain.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // SheafServiceHandler is an implementation of the sheaf.v1.SheafService service.
 type SheafServiceHandler interface {
 	// Write applies the request atomically to one tile and returns once it is durable on two machines.
@@ -298,6 +384,16 @@ type SheafServiceHandler interface {
 	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
 	// must be called on every other node, and holds until the called node restarts.
 	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
+	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
+	GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error)
+	// ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
+	ApplyTopology(context.Context, *v1.ApplyTopologyRequest, *connect.ServerStream[v1.ApplyTopologyResponse]) error
+	// MoveTile makes a node the preferred owner of a tile, and waits until it owns it.
+	MoveTile(context.Context, *v1.MoveTileRequest, *connect.ServerStream[v1.MoveTileResponse]) error
+	// Drain hands a machine's tiles over and keeps new ones away, and waits until the machine can stop.
+	Drain(context.Context, *v1.DrainRequest, *connect.ServerStream[v1.DrainResponse]) error
+	// Undrain lets a machine own tiles again.
+	Undrain(context.Context, *v1.UndrainRequest, *connect.ServerStream[v1.UndrainResponse]) error
 }
 
 // NewSheafServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -373,6 +469,36 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(sheafServiceMethods.ByName("DeclareLost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sheafServiceGetTopologyFileHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceGetTopologyFileProcedure,
+		svc.GetTopologyFile,
+		connect.WithSchema(sheafServiceMethods.ByName("GetTopologyFile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceApplyTopologyHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceApplyTopologyProcedure,
+		svc.ApplyTopology,
+		connect.WithSchema(sheafServiceMethods.ByName("ApplyTopology")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceMoveTileHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceMoveTileProcedure,
+		svc.MoveTile,
+		connect.WithSchema(sheafServiceMethods.ByName("MoveTile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceDrainHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceDrainProcedure,
+		svc.Drain,
+		connect.WithSchema(sheafServiceMethods.ByName("Drain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sheafServiceUndrainHandler := connect.NewServerStreamHandlerSimple(
+		SheafServiceUndrainProcedure,
+		svc.Undrain,
+		connect.WithSchema(sheafServiceMethods.ByName("Undrain")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sheaf.v1.SheafService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SheafServiceWriteProcedure:
@@ -397,6 +523,16 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceLocateTileHandler.ServeHTTP(w, r)
 		case SheafServiceDeclareLostProcedure:
 			sheafServiceDeclareLostHandler.ServeHTTP(w, r)
+		case SheafServiceGetTopologyFileProcedure:
+			sheafServiceGetTopologyFileHandler.ServeHTTP(w, r)
+		case SheafServiceApplyTopologyProcedure:
+			sheafServiceApplyTopologyHandler.ServeHTTP(w, r)
+		case SheafServiceMoveTileProcedure:
+			sheafServiceMoveTileHandler.ServeHTTP(w, r)
+		case SheafServiceDrainProcedure:
+			sheafServiceDrainHandler.ServeHTTP(w, r)
+		case SheafServiceUndrainProcedure:
+			sheafServiceUndrainHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -448,4 +584,24 @@ func (UnimplementedSheafServiceHandler) LocateTile(context.Context, *v1.LocateTi
 
 func (UnimplementedSheafServiceHandler) DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.DeclareLost is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.GetTopologyFile is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) ApplyTopology(context.Context, *v1.ApplyTopologyRequest, *connect.ServerStream[v1.ApplyTopologyResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.ApplyTopology is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) MoveTile(context.Context, *v1.MoveTileRequest, *connect.ServerStream[v1.MoveTileResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.MoveTile is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) Drain(context.Context, *v1.DrainRequest, *connect.ServerStream[v1.DrainResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.Drain is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) Undrain(context.Context, *v1.UndrainRequest, *connect.ServerStream[v1.UndrainResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.Undrain is not implemented"))
 }

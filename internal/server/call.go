@@ -79,7 +79,7 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		}
 		current := &call{writer: &corkedWriter{ResponseWriter: writer}}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
-		current.body = &meteredBody{source: request.Body, quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
+		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes); current.gzipBody != nil {
 			current.body.source = current.gzipBody
 		}
@@ -124,16 +124,29 @@ func checkContentType(kind callKind, request *http.Request) error {
 	}
 }
 
+var errTopologyTooLarge = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: fmt.Sprintf("the request size exceeds the limit of %d bytes", maxTopologyRequestBytes)}
+
+// getRequestLimit returns the size limit of one message of the request.
+func getRequestLimit(request *http.Request) int {
+	if request.URL.Path == sheafv1connect.SheafServiceApplyTopologyProcedure {
+		return maxTopologyRequestBytes
+	}
+	return codec.MaxRequestBytes
+}
+
 // bufferBody reads the call's only request, within the size limit and transferTimeout.
 func (c *call) bufferBody() error {
-	limit := int64(codec.MaxRequestBytes)
+	limit, errTooLarge := int64(c.body.maxBytes), codec.ErrRequestTooLarge
+	if limit == maxTopologyRequestBytes {
+		errTooLarge = errTopologyTooLarge
+	}
 	if isEnveloped(c.request) {
 		limit += envelopeBytes
 	} else if c.request.URL.Path == sheafv1connect.ForwardServiceForwardWritesProcedure {
 		limit += envelopeBytes // The tag and the length of the batch's only request take as much.
 	}
 	if c.request.ContentLength > limit {
-		return codec.ErrRequestTooLarge
+		return errTooLarge
 	}
 	data, err := io.ReadAll(io.LimitReader(c.body, limit+1))
 	if err != nil {
@@ -143,7 +156,7 @@ func (c *call) bufferBody() error {
 	if int64(len(data)) > limit && c.gzipBody != nil {
 		return errExpandsTooFar
 	} else if int64(len(data)) > limit {
-		return codec.ErrRequestTooLarge
+		return errTooLarge
 	}
 	c.request.Body = io.NopCloser(bytes.NewReader(data))
 	return nil

@@ -43,13 +43,13 @@ func (w *clientWatch) followOwner(ctx context.Context) (err error) {
 	}
 	return s.callOwner(ctx, w.tile, s.ownerTimeout, func(target *topology.Peer) (retryKind, error) {
 		var err error
-		if target == s.topology.Self {
+		if s.owners.isSelfNode(target) {
 			err = w.serveLocally(ctx)
 		} else {
 			err = w.serveRemotely(ctx, target)
 		}
 		retry := classifyRetry(err)
-		if w.sendError != nil || ctx.Err() != nil || retry == retryNever {
+		if w.sendError != nil || ctx.Err() != nil {
 			return retryNever, err
 		}
 		if w.isPartial == nil {
@@ -58,13 +58,16 @@ func (w *clientWatch) followOwner(ctx context.Context) (err error) {
 		if w.reportUnreachable(ctx); w.sendError != nil {
 			return retryNever, w.sendError
 		}
+		if retry == retryNever {
+			return retryNever, err
+		}
 		return retryForever, err
 	})
 }
 
 func (w *clientWatch) serveLocally(ctx context.Context) error {
 	s := w.server
-	request, err := codec.ResolveWatch(s.topology, w.message)
+	request, err := codec.ResolveWatch(s.owners.getTopology(), w.message)
 	if err != nil {
 		return err
 	}

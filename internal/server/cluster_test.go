@@ -66,6 +66,8 @@ func (n *testNode) Submit(function func(*node.Node)) {
 	n.hasWork.notify()
 }
 
+func (n *testNode) RunTask(task func()) { task() }
+
 func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers map[topology.NodeID]*testNode) {
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
@@ -85,6 +87,9 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		}
 		if len(output.DiskWrite) > 0 {
 			n.Submit((*node.Node).CompleteDiskWrite)
+		}
+		for _, task := range output.Tasks {
+			go func() { n.Submit(task()) }()
 		}
 		if output.Checkpoint != nil {
 			n.Submit(func(*node.Node) { machine.CompleteCheckpoint(0) })

@@ -107,7 +107,7 @@ func hideRedirection(tile *tileOwner, err error) error {
 	if !isNotOwner(err) {
 		return err
 	}
-	return &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: fmt.Sprintf("tile %q has no owner in reach: %v", tile.route.Tile, err)}
+	return &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: fmt.Sprintf("tile %q has no owner in reach: %v", tile.name, err)}
 }
 
 func isNotOwner(err error) bool {
@@ -130,12 +130,24 @@ func classifyRetry(err error) retryKind {
 }
 
 // addOwner returns err, with the owner that this node knows if err refuses a tile that it does not own.
-func (s *Server) addOwner(route *topology.Route, err error) error {
+func (s *Server) addOwner(tile string, err error) error {
+	if !isNotOwner(err) {
+		return err
+	}
+	route, removalError := codec.ResolveRoute(s.owners.getTopology(), tile)
+	if removalError != nil {
+		return removalError
+	}
+	return s.addRouteOwner(route, err)
+}
+
+// addRouteOwner is addOwner for any route, that of the cluster state included.
+func (s *Server) addRouteOwner(route *topology.Route, err error) error {
 	if !isNotOwner(err) {
 		return err
 	}
 	refusal := &codec.NotOwnerError{Route: route, Owner: s.owners.getOwnership(route), Detail: err.Error()}
-	if refusal.Owner.Node == s.topology.Self {
+	if s.owners.isSelfNode(refusal.Owner.Node) {
 		refusal.Owner.Node = nil
 	}
 	return refusal
@@ -224,7 +236,7 @@ func (a *remoteAttempt) convertError(ctx context.Context, err error) error {
 		}
 		return unansweredError{&node.Error{
 			Code: node.CodeUnavailable, IsRefused: !a.MayHaveArrived(),
-			Message: fmt.Sprintf("node %q did not answer for tile %q: %v", a.target.Name, a.tile.route.Tile, err),
+			Message: fmt.Sprintf("node %q did not answer for tile %q: %v", a.target.Name, a.tile.name, err),
 		}, errors.Is(err, errSilent)}
 	}
 	metadata := failure.Meta()
@@ -236,10 +248,12 @@ func (a *remoteAttempt) convertError(ctx context.Context, err error) error {
 
 // convertFailure returns the error that the other node answered with, and learns the owner that it names.
 func (a *remoteAttempt) convertFailure(failure *sheafv1.WriteError, isRefused bool) error {
-	// The address only selects among the tile's replicas, so that a token goes to no other host.
-	replicas := a.tile.route.Replicas
-	if index := slices.IndexFunc(replicas, func(replica *topology.Peer) bool { return replica.ClientAddress == failure.OwnerAddress }); index >= 0 {
-		a.server.owners.learn(a.tile, node.Ownership{Node: replicas[index], Epoch: failure.OwnerEpoch})
+	// The address only selects among the cluster's nodes, so that a token goes to no other host.
+	if failure.OwnerAddress != "" {
+		nodes := a.server.owners.getTopology().Nodes
+		if index := slices.IndexFunc(nodes, func(member *topology.Peer) bool { return member.ClientAddress == failure.OwnerAddress }); index >= 0 {
+			a.server.owners.learn(a.tile, node.Ownership{Node: nodes[index], Epoch: failure.OwnerEpoch})
+		}
 	}
 	code := connect.CodeUnknown
 	_ = code.UnmarshalText([]byte(failure.Code)) // An unknown name leaves CodeUnknown.

@@ -25,7 +25,7 @@ const (
 
 // forwardRead runs the read at the tile's owner. If none answers and the read allows it, a replica does.
 func (s *Server) forwardRead(ctx context.Context, read *readCall) error {
-	readTimeout, _, err := codec.ResolveReadOptions(read.tile.route, read.message)
+	readTimeout, _, err := codec.ResolveReadOptions(read.tile.route.Load(), read.message)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (s *Server) forwardRead(ctx context.Context, read *readCall) error {
 		lastTarget = target
 		err := s.attemptRead(ctx, read, target, sheafv1.ForwardNever, attemptTimeout)
 		retry := classifyRetry(err)
-		if retry == retryElsewhere && target != s.topology.Self && !isTimeout(err) {
+		if retry == retryElsewhere && !s.owners.isSelfNode(target) && !isTimeout(err) {
 			retry = retryUntilTimeout // An owner that cannot confirm its ownership is about to be replaced.
 		}
 		return retry, err
@@ -46,7 +46,7 @@ func (s *Server) forwardRead(ctx context.Context, read *readCall) error {
 	if classifyRetry(err) == retryNever || !read.acceptsReplica() {
 		return err
 	}
-	for _, replica := range s.rankReplicas(read.tile.route, lastTarget) {
+	for _, replica := range s.rankReplicas(read.tile.route.Load(), lastTarget) {
 		// A replica's failure, such as its lack of the session's write, tells less than the owner's.
 		if ctx.Err() == nil && s.attemptRead(ctx, read, replica, sheafv1.ForwardReplica, readTimeout+s.ownerTimeout) == nil {
 			return nil
@@ -58,14 +58,14 @@ func (s *Server) forwardRead(ctx context.Context, read *readCall) error {
 // rankReplicas returns the tile's replicas, this node first and the one that has just failed last.
 func (s *Server) rankReplicas(route *topology.Route, failed *topology.Peer) []*topology.Peer {
 	ranks := map[*topology.Peer]int{failed: 1}
-	ranks[s.topology.Self] = -1
+	ranks[s.owners.getTopology().Self] = -1
 	return slices.SortedStableFunc(slices.Values(route.Replicas), func(a, b *topology.Peer) int { return ranks[a] - ranks[b] })
 }
 
 // attemptRead runs the read once at target, which may be this node. A timeout of 0 means none.
 func (s *Server) attemptRead(ctx context.Context, read *readCall, target *topology.Peer, forwardMode string, timeout time.Duration) error {
 	isReplicaRead := forwardMode == sheafv1.ForwardReplica
-	if target == s.topology.Self {
+	if s.owners.isSelfNode(target) {
 		return s.readLocally(ctx, read, isReplicaRead)
 	}
 	data, err := proto.Marshal(read.message)

@@ -180,13 +180,13 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	if err != nil {
 		return err
 	}
-	route, err := codec.ResolveRoute(s.topology, first.Watch.GetTile())
+	tile, err := s.owners.resolveTile(first.Watch.GetTile())
 	if err != nil {
 		return err
 	}
-	request, err := codec.ResolveWatch(s.topology, first.Watch)
+	request, err := codec.ResolveWatch(s.owners.getTopology(), first.Watch)
 	if err != nil {
-		return s.addOwner(route, err)
+		return s.addOwner(tile.name, err)
 	}
 
 	ctx, cancel := s.withLifetime(ctx)
@@ -208,14 +208,14 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	err = s.runLocalWatch(ctx, request, sink, func(response *watchResponse) error {
 		if !hasHeaders {
 			hasHeaders = true
-			setOwnerHeaders(current.writer.Header(), s.owners.getOwnOwnership(s.owners.get(route)))
+			setOwnerHeaders(current.writer.Header(), s.owners.getOwnOwnership(tile))
 		}
 		return s.sendWatchResponse(ctx, stream.Conn(), forwardedResponse{response, clock.Load()}, response.size)
 	})
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	return s.addOwner(route, err)
+	return s.addOwner(tile.name, err)
 }
 
 // repeatStatuses makes the node report those of overlaps again whose events the forwarding node has downgraded.

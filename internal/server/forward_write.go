@@ -75,7 +75,7 @@ func (s *Server) attemptWrites(ctx context.Context, tile *tileOwner, target *top
 	}
 	var response *sheafv1.ForwardWritesResponse
 	var err error
-	if target == s.topology.Self {
+	if s.owners.isSelfNode(target) {
 		response, err = s.handleForwardWrites(ctx, request)
 	} else {
 		err = attempt.run(ctx, func(ctx context.Context) error {
@@ -107,11 +107,13 @@ func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.Forwa
 	}
 	writes, response := make([]pendingWrite, len(request.Requests)), new(sheafv1.ForwardWritesResponse)
 	var admitted []*node.WriteRequest
+	// With one snapshot, a new definition of the tile cannot refuse a request and admit a later one.
+	snapshot := s.owners.snapshot.Load()
 	// Only the event loop changes completedCount, and the response until completion is closed.
 	completion, completedCount, startTime := make(chan struct{}), 0, s.backend.Now()
 	for index, data := range request.Requests {
 		write := &writes[index]
-		if write.err = s.admitWrite(write, data, false); write.err != nil {
+		if write.err = s.admitWrite(snapshot, write, data, false); write.err != nil {
 			continue
 		}
 		write.request.Done = func(results node.WriteResults, err error) {

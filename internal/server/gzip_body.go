@@ -30,6 +30,8 @@ type gzipBody struct {
 	io.ReadCloser
 	quota       *quota
 	isEnveloped bool
+	// maxBytes limits an enveloped message.
+	maxBytes int
 	// message yields the rest of the current message, for which reservedBytes of quota are held.
 	message       io.Reader
 	reservedBytes int
@@ -38,7 +40,7 @@ type gzipBody struct {
 // newGzipBody returns nil unless the request declares gzip.
 func newGzipBody(request *http.Request, limit *quota) *gzipBody {
 	if request.Header.Get("Grpc-Encoding") == "gzip" && isGRPC(request) || request.Header.Get("Connect-Content-Encoding") == "gzip" && isEnveloped(request) {
-		return &gzipBody{ReadCloser: request.Body, quota: limit, isEnveloped: true}
+		return &gzipBody{ReadCloser: request.Body, quota: limit, isEnveloped: true, maxBytes: getRequestLimit(request)}
 	}
 	if request.Header.Get("Content-Encoding") != "gzip" || isEnveloped(request) {
 		return nil
@@ -81,7 +83,7 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 	parts := net.Buffers{prefix}
 	expanded, err := gzip.NewReader(payload)
 	length := 0
-	for partBytes := 1 << 10; err == nil && length <= codec.MaxRequestBytes; partBytes = min(2*partBytes, largeMessageBytes) {
+	for partBytes := 1 << 10; err == nil && length <= b.maxBytes; partBytes = min(2*partBytes, largeMessageBytes) {
 		if length >= largeMessageBytes {
 			if err := b.quota.reserve(partBytes); err != nil {
 				return nil, err

@@ -15,6 +15,8 @@ const (
 	maxPendingWriteBytes = 64 << 20
 	// maxReceivingBytes admits 16 requests of the largest size that are still arriving.
 	maxReceivingBytes = 64 << 20
+	// maxTopologyRequestBytes limits a request of ApplyTopology. The file of a city has 8 MB.
+	maxTopologyRequestBytes = 48 << 20
 	// maxResponseBytes limits large read responses that clients have not received yet. Watches have
 	// an allowance of the same size for their events, and wait for it.
 	maxResponseBytes = 256 << 20

@@ -29,7 +29,9 @@ func (s *Server) suspectOwner(tile *tileOwner, minInterval time.Duration) {
 	if isDue && tile.suspectedAt.CompareAndSwap(previous, int64(now)) && s.limits.nodeCalls.reserve(1) == nil {
 		s.backend.Submit(func(n *node.Node) {
 			s.limits.nodeCalls.release(1)
-			n.SuspectOwner(tile.route)
+			if route := n.Topology().RoutesByID[tile.route.Load().ID]; route != nil {
+				n.SuspectOwner(route)
+			}
 		})
 	}
 }
@@ -58,7 +60,7 @@ func (s *Server) waitForChange(ctx context.Context, tile *tileOwner, view *owner
 }
 
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
-	route, err := codec.ResolveRoute(s.topology, request.Tile)
+	tile, err := s.owners.resolveTile(request.Tile)
 	if err != nil {
 		return nil, err
 	}
@@ -68,11 +70,15 @@ func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTi
 	}
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
-	tile, deadline := s.owners.get(route), time.Now().Add(timeout)
-	for {
+	for deadline := time.Now().Add(timeout); ; {
 		view := tile.view.Load()
 		if view.Node != nil && view.Epoch > request.SuspectedEpoch || !s.waitForChange(ctx, tile, view, time.Until(deadline)) {
-			return &sheafv1.LocateTileResponse{Owner: convertOwner(route, view.Ownership)}, nil
+			response := &sheafv1.LocateTileResponse{Owner: convertOwner(tile.name, view.Ownership)}
+			if route := tile.route.Load(); route.Revision > 0 {
+				response.Route = convertPlacement(route)
+			}
+			response.Generation = s.owners.getTopology().Generation
+			return response, nil
 		}
 	}
 }
@@ -81,25 +87,43 @@ func (s *Server) handleWatchOwners(ctx context.Context, _ *sheafv1.WatchOwnersRe
 	return s.watchOwners(ctx, stream.Send)
 }
 
-// watchOwners sends the tiles that this node owns, and then those that it gains, until it fails.
+// watchOwners sends the tiles that this node owns and the placements of those that it hosts, and then their
+// changes, until it fails.
 func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwnersResponse) error) error {
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
-	sentEpochs := make([]uint64, len(s.owners.hosted))
+	type sentState struct{ epoch, revision uint64 }
+	sentStates, sentGeneration := map[*tileOwner]sentState{}, uint64(0)
 	for isFirst := true; ; isFirst = false {
-		hasGained, response := s.owners.getGainSignal(), new(sheafv1.WatchOwnersResponse)
-		for index, tile := range s.owners.hosted {
-			if owner := tile.view.Load().Ownership; s.owners.isSelf(owner) && owner.Epoch != sentEpochs[index] {
-				sentEpochs[index], response.Owners = owner.Epoch, append(response.Owners, convertOwner(tile.route, owner))
+		hasUpdate, snapshot := s.owners.getUpdateSignal(), s.owners.snapshot.Load()
+		response := &sheafv1.WatchOwnersResponse{Generation: snapshot.Generation}
+		for _, tile := range snapshot.hosted {
+			if _, isListed := sentStates[tile]; !isListed {
+				sentStates[tile] = sentState{}
 			}
 		}
-		if isFirst || len(response.Owners) > 0 {
+		for tile, sent := range sentStates {
+			route, owner := tile.route.Load(), tile.view.Load().Ownership
+			if route.Revision != sent.revision {
+				sent.revision, response.Routes = route.Revision, append(response.Routes, convertPlacement(route))
+			}
+			if !s.owners.isSelf(owner) {
+				sent.epoch = 0
+			} else if owner.Epoch != sent.epoch {
+				sent.epoch, response.Owners = owner.Epoch, append(response.Owners, convertOwner(tile.name, owner))
+			}
+			if sentStates[tile] = sent; snapshot.hosted[route.ID] == nil {
+				delete(sentStates, tile)
+			}
+		}
+		if isFirst || len(response.Owners)+len(response.Routes) > 0 || sentGeneration != snapshot.Generation {
 			if err := send(response); err != nil {
 				return err
 			}
 		}
+		sentGeneration = snapshot.Generation
 		select {
-		case <-hasGained:
+		case <-hasUpdate:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -107,11 +131,12 @@ func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwners
 }
 
 func (s *Server) handleDeclareLost(ctx context.Context, request *sheafv1.DeclareLostRequest) (*sheafv1.DeclareLostResponse, error) {
-	if !slices.ContainsFunc(s.topology.Nodes, func(peer *topology.Peer) bool { return peer.Machine == request.Machine }) {
+	local := s.owners.getTopology()
+	if !slices.ContainsFunc(local.Nodes, func(peer *topology.Peer) bool { return peer.Machine == request.Machine }) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown machine %.80q", request.Machine))
 	}
-	if request.Machine == s.topology.Self.Machine {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("machine %q is not lost: it runs the called node %q", request.Machine, s.topology.Self.Name))
+	if request.Machine == local.Self.Machine {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("machine %q is not lost: it runs the called node %q", request.Machine, local.Self.Name))
 	}
 	tileCount, err := queryNode(ctx, s, func(n *node.Node) int { return n.DeclareLost(request.Machine) })
 	if err != nil {

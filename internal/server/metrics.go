@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -106,11 +107,13 @@ type nodeCollector struct{ server *Server }
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
-	s, output := c.server, metricOutput(channel)
-	output.sendGauge("sheaf_node_info", "Identifies the node. Always 1.", 1, "cluster", s.topology.ClusterID,
-		"node", s.topology.Self.Name, "machine", s.topology.Self.Machine, "version", s.softwareVersion)
-	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology file.", float64(s.topology.Generation))
-	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(len(s.topology.Routes)))
+	s, local, output := c.server, c.server.owners.getTopology(), metricOutput(channel)
+	output.sendGauge("sheaf_node_info", "Identifies the node. Always 1.", 1, "cluster", local.ClusterID,
+		"node", local.Self.Name, "machine", local.Self.Machine, "version", s.softwareVersion)
+	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology.", float64(local.Generation))
+	output.sendGauge("sheaf_cluster_state_revision", "The node's revision of the cluster state; 0 while it runs on its file.", float64(local.Revision))
+	output.sendFlag("sheaf_node_drained", "1 if the node's machine is drained.", local.IsDrained(local.Self))
+	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(len(local.Routes)))
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")
 	output <- s.metrics.readLatency.newMetric("sheaf_read_duration_seconds", "Time that the node took for a ReadOverlap or ReadTile.")
 	for _, limit := range append(s.limits.listCallQuotas(), s.limits.connections, s.limits.dialedConnections) {
@@ -119,13 +122,15 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", limit.refusalCount.Load(), "limit", limit.name)
 	}
 
+	controller := s.queryController(context.Background(), survey.DefaultTimeout)
 	result, err := s.runSurvey(context.Background(), &node.SurveyRequest{Timeout: survey.DefaultTimeout, MaxAge: metricsSurveyMaxAge})
 	output.sendFlag("sheaf_event_loop_responsive", "1 if the event loop answered this scrape.", err == nil)
 	if err == nil {
 		output.sendSummary(&result.Summary)
 		output.sendRedundancy(&result)
-		output.sendTiles(&result, s.topology.Self)
+		output.sendTiles(&result, local.Self)
 	}
+	output.sendController(<-controller)
 }
 
 // metricOutput sends constant metrics. Labels alternate between name and value.
@@ -198,7 +203,7 @@ func (o metricOutput) sendTiles(result *node.Survey, self *topology.Peer) {
 			ownerlessCount += countIf(tile.Owner.Node == nil || tile.Owner.Epoch == 0)
 			continue
 		}
-		movedCount += countIf(tile.Route.Node != self)
+		movedCount += countIf(tile.Route.Node.ID != self.ID)
 		unwritableCount += countIf(!tile.IsWritable)
 		nonredundantCount += countIf(!tile.IsRedundant)
 	}
@@ -210,6 +215,21 @@ func (o metricOutput) sendTiles(result *node.Survey, self *topology.Peer) {
 	o.sendGauge("sheaf_ownerless_tiles", "Hosted tiles of which the node knows no owner.", ownerlessCount)
 	o.sendCounter("sheaf_failovers_total", "Tiles that the node took over without a handover.", result.FailoverCount)
 	o.sendCounter("sheaf_handovers_total", "Tiles that the node received by a handover.", result.HandoverCount)
+}
+
+// sendController takes nil at every node but the controller.
+func (o metricOutput) sendController(status *sheafv1.ControllerStatus) {
+	if o.sendFlag("sheaf_controller", "1 if the node is the controller and reaches another replica of the cluster state.", status != nil); status == nil {
+		return
+	}
+	o.sendCounter("sheaf_controller_moves_total", "Moves and replacements that this controller has begun.", status.MoveCount)
+	tileCounts := map[string]float64{}
+	for _, activity := range status.Activities {
+		tileCounts[activity.Kind] += float64(activity.TileCount)
+	}
+	for kind, tileCount := range tileCounts {
+		o.sendGauge("sheaf_controller_activity_tiles", "Tiles that the controller works on or waits for, by kind of activity.", tileCount, "kind", kind)
+	}
 }
 
 func countIf(condition bool) float64 {

@@ -25,14 +25,13 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
-	route := s.topology.RoutesByTile[message.Tile]
-	request, err := codec.ResolveWatch(s.topology, message)
+	request, err := codec.ResolveWatch(s.owners.getTopology(), message)
 	if err != nil {
-		return s.addOwner(route, err)
+		return s.addOwner(message.Tile, err)
 	}
 	w := &multiplexedWatch{callID: frame.CallID}
 	request.Sink, w.startTime, w.onEvents = &w.watchSink, s.backend.Now(), func() { m.markReady(w) }
-	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(route, cause)) }
+	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(message.Tile, cause)) }
 
 	// The mutex keeps endWatch from submitting the stop before the start.
 	m.mutex.Lock()

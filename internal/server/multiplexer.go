@@ -152,10 +152,9 @@ func startMultiplexedRead[Message readMessage](m *multiplexer, frame multiplex.F
 		return err
 	}
 	s, kind, callID := m.server, frame.Kind, frame.CallID
-	route := s.topology.RoutesByTile[message.GetTile()]
 	start, err := prepare(message, false)
 	if err != nil {
-		return s.addOwner(route, err)
+		return s.addOwner(message.GetTile(), err)
 	}
 	if err := s.limits.unaryCalls.reserve(1); err != nil {
 		return err
@@ -173,7 +172,7 @@ func startMultiplexedRead[Message readMessage](m *multiplexer, frame multiplex.F
 				response.responseBytes, err = size, m.responseMemory.reserve(size)
 			}
 			if err != nil {
-				response = m.newErrorReply(kind, callID, s.addOwner(route, err))
+				response = m.newErrorReply(kind, callID, s.addOwner(message.GetTile(), err))
 			} else {
 				s.observeRead(message, startTime)
 			}

@@ -28,7 +28,7 @@ type readMessage interface {
 }
 
 func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isReplicaRead bool) (preparedRead, error) {
-	request, err := codec.ResolveReadOverlap(s.topology, message)
+	request, err := codec.ResolveReadOverlap(s.owners.getTopology(), message)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isRepli
 }
 
 func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead bool) (preparedRead, error) {
-	request, err := codec.ResolveReadTile(s.topology, message)
+	request, err := codec.ResolveReadTile(s.owners.getTopology(), message)
 	if err != nil {
 		return nil, err
 	}
@@ -90,17 +90,15 @@ func (r *readCall) acceptsReplica() bool {
 	return r.message.GetAllowStale() || r.message.GetSession() != ""
 }
 
-func (s *Server) serveRead(ctx context.Context, read *readCall) (*encodedMessage, error) {
-	route, err := codec.ResolveRoute(s.topology, read.message.GetTile())
-	if err != nil {
+func (s *Server) serveRead(ctx context.Context, read *readCall) (_ *encodedMessage, err error) {
+	if read.tile, err = s.owners.resolveTile(read.message.GetTile()); err != nil {
 		return nil, err
 	}
-	read.tile = s.owners.get(route)
 	current := getCall(ctx)
 	if current.mayForward() {
 		err = s.forwardRead(ctx, read)
 	} else {
-		err = s.addOwner(route, s.readLocally(ctx, read, current.forwardMode == sheafv1.ForwardReplica && read.acceptsReplica()))
+		err = s.addOwner(read.tile.name, s.readLocally(ctx, read, current.forwardMode == sheafv1.ForwardReplica && read.acceptsReplica()))
 	}
 	if err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ import (
 // meteredBody is a request body whose large messages count against a quota and have a deadline.
 type meteredBody struct {
 	source io.ReadCloser
+	// maxBytes is the size limit of one message.
+	maxBytes int
 	quota  *quota
 	writer *corkedWriter
 	// beforeWait, unless nil, makes the body read ahead into buffer. It runs when that is used up.
@@ -54,8 +56,8 @@ func (b *meteredBody) Read(destination []byte) (int, error) {
 }
 
 func (b *meteredBody) readSource(destination []byte) (int, error) {
-	// The part of a message beyond MaxRequestBytes is discarded, and so needs no reservation.
-	if missing := min(b.messageBytes, codec.MaxRequestBytes) - b.reservedBytes; b.err == nil && b.messageBytes > largeMessageBytes {
+	// The part of a message beyond maxBytes is discarded, and so needs no reservation.
+	if missing := min(b.messageBytes, b.maxBytes) - b.reservedBytes; b.err == nil && b.messageBytes > largeMessageBytes {
 		b.startDeadline()
 		if b.err = b.quota.reserve(missing); b.err == nil {
 			b.reservedBytes += missing

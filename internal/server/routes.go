@@ -54,6 +54,16 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleLocateTile, options))
 	path = sheafv1connect.SheafServiceDeclareLostProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleDeclareLost, options))
+	path = sheafv1connect.SheafServiceGetTopologyFileProcedure
+	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetTopologyFile, options))
+	path = sheafv1connect.SheafServiceApplyTopologyProcedure
+	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.applyTopology, options, connect.WithReadMaxBytes(maxTopologyRequestBytes)))
+	path = sheafv1connect.SheafServiceMoveTileProcedure
+	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.moveTile, options))
+	path = sheafv1connect.SheafServiceDrainProcedure
+	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.drainMachine, options))
+	path = sheafv1connect.SheafServiceUndrainProcedure
+	handle(path, serverStreamCall, permissionWrite, newCommandHandler(s, path, s.undrainMachine, options))
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
 	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	path = sheafv1connect.ForwardServiceForwardWritesProcedure

@@ -19,6 +19,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -33,6 +34,8 @@ type Backend interface {
 	Submit(function func(*node.Node))
 	// Now returns the node time, on the clock that the daemon passes to Node.SetTime.
 	Now() time.Duration
+	// RunTask runs a slow computation outside the event loop, and returns when it has ended.
+	RunTask(task func())
 }
 
 // Security holds what a cluster with credentials needs.
@@ -45,9 +48,8 @@ type Security struct {
 
 // Config holds the settings of a server.
 type Config struct {
-	Topology *topology.Local
 	Backend  Backend
-	// Owners must receive the node's Config.OnOwnerChange.
+	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
 	Owners *Owners
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
@@ -63,7 +65,6 @@ type Config struct {
 
 // Server is the client API of one node.
 type Server struct {
-	topology        *topology.Local
 	backend         Backend
 	security        *Security
 	softwareVersion string
@@ -83,6 +84,8 @@ type Server struct {
 	metrics        *metrics
 	limits         limits
 	topologyCache  topologyCache
+	// documentSemaphore admits one call at a time to Backend.RunTask, so that calls cannot starve the node's own tasks.
+	documentSemaphore *semaphore.Weighted
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
 	lifetime    context.Context
@@ -94,7 +97,6 @@ var errShuttingDown = errors.New("the node is shutting down")
 // New returns a server. It starts no goroutine.
 func New(config Config) *Server {
 	s := &Server{
-		topology:        config.Topology,
 		backend:         config.Backend,
 		security:        config.Security,
 		softwareVersion: config.SoftwareVersion,
@@ -104,13 +106,14 @@ func New(config Config) *Server {
 		suspicionDelay:  min(max(config.FailureTimeout/suspicionDivisor, time.Millisecond), maxSuspicionDelay),
 		errorWriter:     connect.NewErrorWriter(),
 		limits:          newLimits(getDescriptorLimit()),
+
+		documentSemaphore: semaphore.NewWeighted(1),
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.metrics = newMetrics(s, config.Collectors)
 
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s.httpServer = &http.Server{
-		Handler:           s.newHandler(),
 		ConnContext:       withConnection,
 		ErrorLog:          newErrorLog(logger),
 		ReadHeaderTimeout: headerTimeout,
@@ -135,7 +138,8 @@ func New(config Config) *Server {
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
 	s.peers = peer.NewClient(s.dialNode, clientTLS)
-	s.forwardClients, s.surveyor = newForwardClients(s.peers), survey.NewSurveyor(config.Topology, s.surveyNode, s.peers)
+	s.httpServer.Handler = s.newHandler()
+	s.forwardClients, s.surveyor = newForwardClients(s.peers), survey.NewSurveyor(s.owners.getTopology, s.surveyNode, s.peers)
 	return s
 }
 

@@ -87,12 +87,16 @@ func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStat
 
 // surveyNode is this node's part of a wave.
 func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*survey.NodeResult, error) {
+	// The revision is read first, so that the survey shows the tiles of that revision or of a later one.
+	compiledRevision, controller := s.owners.snapshot.Load().compiledRevision, s.queryController(ctx, timeout)
 	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: readsOverlaps})
 	if err != nil {
 		return nil, err
 	}
 	return &survey.NodeResult{
 		Status:             s.newNodeStatus(&result),
+		CompiledRevision:   compiledRevision,
+		Controller:         <-controller,
 		Overlaps:           result.Overlaps,
 		WriteLatencyCounts: s.metrics.writeLatency.getCounts(),
 		ReadLatencyCounts:  s.metrics.readLatency.getCounts(),
@@ -100,13 +104,15 @@ func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOve
 }
 
 func (s *Server) newNodeStatus(result *node.Survey) *sheafv1.GetNodeStatusResponse {
+	local := s.owners.getTopology()
 	status := &sheafv1.GetNodeStatusResponse{
-		Node:                s.topology.Self.Name,
-		Machine:             s.topology.Self.Machine,
+		Node:                local.Self.Name,
+		Machine:             local.Self.Machine,
 		State:               sheafv1.NodeState(result.State),
 		Detail:              result.Detail,
 		Incarnation:         result.Incarnation,
-		Generation:          s.topology.Generation,
+		Generation:          local.Generation,
+		Revision:            local.Revision,
 		RedundancyRestored:  result.IsRedundant,
 		CellCount:           result.CellCount,
 		CommittedWriteCount: result.CommittedWriteCount,
@@ -119,7 +125,7 @@ func (s *Server) newNodeStatus(result *node.Survey) *sheafv1.GetNodeStatusRespon
 	}
 	status.CpuSeconds, status.ResidentBytes = measureProcess()
 	for _, tile := range result.Tiles {
-		owner := convertOwner(tile.Route, tile.Owner)
+		owner := convertOwner(tile.Route.Tile, tile.Owner)
 		status.Tiles = append(status.Tiles, &sheafv1.TileStatus{
 			Tile: owner.Tile, Owner: owner.Node, Epoch: owner.Epoch, Owned: tile.IsOwned, Writable: tile.IsWritable,
 			Redundant: tile.IsRedundant, Detail: tile.Detail, Replicas: convertBackups(tile.Replicas),

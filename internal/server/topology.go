@@ -49,21 +49,19 @@ func (s *Server) getTopologyResponse() (*encodedMessage, error) {
 }
 
 func (s *Server) encodeTopology() (*encodedMessage, error) {
-	local := s.topology
-	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Node: local.Self.Name}
-	response.TopologyDigest, response.FailureTimeoutMs = s.surveyor.TopologyDigest, uint32(s.failureTimeout.Milliseconds())
+	local := s.owners.getTopology()
+	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Revision: local.Revision, Node: local.Self.Name}
+	response.TopologyDigest, response.FailureTimeoutMs = survey.ComputeTopologyDigest(local), uint32(s.failureTimeout.Milliseconds())
 	for _, peer := range local.Nodes {
 		response.Nodes = append(response.Nodes, &sheafv1.NodeRoute{
-			Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress, Backups: listNames(peer.Backups),
+			Name: peer.Name, Machine: peer.Machine, ClientAddress: peer.ClientAddress, Backups: survey.ListNames(peer.Backups),
 		})
 	}
 	for index := range local.Routes {
 		route := &local.Routes[index]
-		owner := convertOwner(route, s.owners.getOwnership(route))
-		response.Tiles = append(response.Tiles, &sheafv1.TileRoute{
-			Name: route.Tile, Node: route.Node.Name, Location: route.Location, Labels: route.Labels,
-			Replicas: listNames(route.Replicas), Owner: owner.Node, Epoch: owner.Epoch,
-		})
+		tile, owner := convertPlacement(route), convertOwner(route.Tile, s.owners.getOwnership(route))
+		tile.Location, tile.Labels, tile.Owner, tile.Epoch = route.Location, route.Labels, owner.Node, owner.Epoch
+		response.Tiles = append(response.Tiles, tile)
 	}
 	for _, field := range local.Fields {
 		response.Fields = append(response.Fields, &sheafv1.FieldDefinition{
@@ -85,11 +83,50 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 	return &encodedMessage{(*sheafv1.GetTopologyResponse)(nil), data}, err
 }
 
-func listNames(peers []*topology.Peer) (names []string) {
-	for _, peer := range peers {
-		names = append(names, peer.Name)
+func convertPlacement(route *topology.Route) *sheafv1.TileRoute {
+	return &sheafv1.TileRoute{
+		Name: route.Tile, Node: route.Node.Name, Replicas: survey.ListNames(route.Replicas), Revision: route.Revision, CreatedRevision: route.CreatedRevision,
 	}
-	return names
+}
+
+func (s *Server) handleGetTopologyFile(ctx context.Context, _ *sheafv1.GetTopologyFileRequest) (*sheafv1.GetTopologyFileResponse, error) {
+	response := new(sheafv1.GetTopologyFileResponse)
+	err := s.runDocumentTask(ctx, func(state *clusterstate.State) error {
+		var text bytes.Buffer
+		file, err := state.Document.ReadFile()
+		if err == nil {
+			err = file.Write(&text)
+		}
+		response.File, response.Generation, response.Revision = text.Bytes(), state.Document.Generation, state.Revision
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, s.reserveResponse(ctx, len(response.File))
+}
+
+// runDocumentTask runs a task that decodes the whole topology of the node's cluster state.
+func (s *Server) runDocumentTask(ctx context.Context, task func(*clusterstate.State) error) error {
+	if err := s.documentSemaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.documentSemaphore.Release(1)
+	state, err := s.getClusterState(ctx)
+	if err == nil {
+		s.backend.RunTask(func() { err = task(state) })
+	}
+	return err
+}
+
+var errNoClusterState = errors.New("this node has no cluster state yet: it is created once a majority of the nodes run")
+
+func (s *Server) getClusterState(ctx context.Context) (*clusterstate.State, error) {
+	state, err := queryNode(ctx, s, (*node.Node).ClusterState)
+	if err == nil && state == nil {
+		err = errNoClusterState
+	}
+	return state, err
 }
 
 // listRestrictions omits each strip and field whose two maps are the identity.

@@ -13,15 +13,15 @@ import (
 )
 
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[encodedMessage]) error {
-	route, err := codec.ResolveRoute(s.topology, message.Tile)
+	tile, err := s.owners.resolveTile(message.Tile)
 	if err != nil {
 		return err
 	}
-	watch := &clientWatch{server: s, connection: stream.Conn(), message: message, tile: s.owners.get(route), startTime: s.backend.Now()}
+	watch := &clientWatch{server: s, connection: stream.Conn(), message: message, tile: tile, startTime: s.backend.Now()}
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
 	if !getCall(ctx).mayForward() {
-		return s.addOwner(route, watch.serveLocally(ctx))
+		return s.addOwner(tile.name, watch.serveLocally(ctx))
 	}
 	return watch.followOwner(ctx)
 }

@@ -20,7 +20,7 @@ const (
 
 // pendingWrite is a write request from its arrival until its response.
 type pendingWrite struct {
-	// request has only Producer and Sequence if this node hosts no replica of the tile.
+	// request has no Tile, and only Producer and Sequence count, if this node lacks the definition of the tile.
 	request node.WriteRequest
 	// firstWrite backs request.Writes for a single write, and saves an allocation.
 	firstWrite [1]node.Write
@@ -41,16 +41,16 @@ type pendingWrite struct {
 }
 
 // admitWrite decodes data into pending and reserves its memory. It returns only refusals.
-func (s *Server) admitWrite(pending *pendingWrite, data []byte, mayForward bool) error {
+func (s *Server) admitWrite(snapshot *topologySnapshot, pending *pendingWrite, data []byte, mayForward bool) error {
 	if pending.request.Writes == nil {
 		pending.request.Writes = pending.firstWrite[:0]
 	}
-	if err := codec.DecodeWriteRequest(s.topology, data, &pending.request); err == nil {
-		pending.tile = s.owners.hosted[pending.request.Tile.Index]
+	if err := codec.DecodeWriteRequest(snapshot.Local, data, &pending.request); err == nil {
+		pending.tile = snapshot.hosted[pending.request.Tile.ID]
 	} else if unhosted, isUnhosted := errors.AsType[*codec.NotOwnerError](err); !isUnhosted {
 		return err
-	} else if pending.tile = s.owners.get(unhosted.Route); !mayForward {
-		return s.addOwner(unhosted.Route, err)
+	} else if pending.tile, pending.request.Tile = s.owners.get(unhosted.Route), nil; !mayForward {
+		return s.addOwner(pending.tile.name, err)
 	}
 	size := requestOverheadBytes + len(pending.request.Writes)*writeOverheadBytes + len(data)
 	if err := s.limits.pendingWriteBytes.reserve(size); err != nil {
@@ -74,7 +74,7 @@ func (s *Server) needsForwarding(pending *pendingWrite, err error) bool {
 		return err != nil
 	}
 	_, isRefused := codec.ClassifyError(err)
-	return classifyRetry(err) != retryNever && (isRefused || pending.request.Producer != "") && pending.tile.view.Load().Node != s.topology.Self
+	return classifyRetry(err) != retryNever && (isRefused || pending.request.Producer != "") && !s.owners.isSelfNode(pending.tile.view.Load().Node)
 }
 
 // completeWrite records the final result of an admitted request.
@@ -87,7 +87,7 @@ func (s *Server) completeWrite(pending *pendingWrite, results node.WriteResults,
 	if code, _ := codec.ClassifyError(err); pending.unknownOutcome != nil && code != connect.CodeAborted && code != connect.CodeAlreadyExists {
 		pending.err = pending.unknownOutcome
 	}
-	pending.err = s.addOwner(pending.tile.route, pending.err)
+	pending.err = s.addOwner(pending.tile.name, pending.err)
 }
 
 // submitWrites runs in the event loop.
@@ -107,17 +107,17 @@ func (s *Server) appendWriteResponse(buffer []byte, write *pendingWrite, now tim
 		return append(buffer, write.response...)
 	}
 	s.metrics.writeLatency.observe(now - write.startTime)
-	return codec.AppendWriteResults(buffer, s.topology, &write.request, write.results)
+	return codec.AppendWriteResults(buffer, s.owners.getTopology(), &write.request, write.results)
 }
 
 func (s *Server) handleWrite(ctx context.Context, message *encodedWriteRequest) (*encodedMessage, error) {
 	current, pending := getCall(ctx), &pendingWrite{startTime: s.backend.Now(), data: message.data}
-	if err := s.admitWrite(pending, message.data, current.mayForward()); err != nil {
+	if err := s.admitWrite(s.owners.snapshot.Load(), pending, message.data, current.mayForward()); err != nil {
 		return nil, err
 	}
 	current.clearRefused()
 	var owner node.Ownership
-	isForwarded := current.mayForward() && !s.owners.isLocal(pending.tile)
+	isForwarded := current.mayForward() && !s.owners.isLocal(pending)
 	if !isForwarded {
 		completion := make(chan struct{})
 		pending.request.Done = func(results node.WriteResults, err error) {

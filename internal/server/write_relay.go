@@ -29,7 +29,7 @@ type writeRelay struct {
 
 // divert queues write, and reports so, unless it should go to this node. It runs in the event loop.
 func (r *writeRelay) divert(write *streamWrite) bool {
-	isLocal := r.stream.server.owners.isLocal(write.tile)
+	isLocal := r.stream.server.owners.isLocal(&write.pendingWrite)
 	return (!isLocal || r.queueCount.Load() > 0) && r.enqueue(write, !isLocal)
 }
 
@@ -95,7 +95,7 @@ func (r *writeRelay) forwardQueue(tile *tileOwner) {
 				write.finish("", refusal)
 			}
 			return
-		case owner.Node == s.topology.Self:
+		case s.owners.isSelfNode(owner.Node):
 			s.backend.Submit(func(n *node.Node) { r.stream.startWrites(n, r.takeWrites(tile, true)) })
 			return
 		}

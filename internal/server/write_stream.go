@@ -205,7 +205,7 @@ func (w *writeStream) receiveRequests(ctx context.Context) error {
 func (w *writeStream) acceptRequest(data []byte, refusal error) {
 	write := streamWritePool.Get().(*streamWrite)
 	if refusal == nil {
-		refusal = w.server.admitWrite(&write.pendingWrite, data, w.relay != nil)
+		refusal = w.server.admitWrite(w.server.owners.snapshot.Load(), &write.pendingWrite, data, w.relay != nil)
 	}
 	if refusal != nil {
 		write.pendingWrite = pendingWrite{err: refusal}
@@ -280,13 +280,13 @@ func (w *writeStream) abandonBlockingWrites() {
 	now := w.server.backend.Now()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	// The tiles of one preferred node have the same replicas, and so become unavailable together.
+	// The tiles of one preferred node mostly have the same replicas, and so become unavailable together.
 	isBeforeRefusal := map[*topology.Peer]bool{}
 	for index, write := range slices.Backward(w.queue) {
 		if write.tile == nil {
 			continue
 		}
-		switch preferred := write.tile.route.Node; {
+		switch preferred := write.tile.route.Load().Node; {
 		case write.isComplete.Load():
 			isBeforeRefusal[preferred] = isBeforeRefusal[preferred] || isRefusedAsUnavailable(write.err)
 		case !isBeforeRefusal[preferred]:

@@ -55,25 +55,43 @@ func resolveTile[Name name](local *topology.Local, tileName Name) (*topology.Loc
 	if err != nil {
 		return nil, err
 	}
+	if local.IsPlaced(route.ID) {
+		return nil, &NotOwnerError{Route: route, Detail: compilingDetail}
+	}
 	return nil, &NotOwnerError{Route: route, Detail: "the called node holds no replica of the tile, and knows no owner"}
 }
 
-func resolveStrip[Name name](tile *topology.LocalTile, stripName Name) (*topology.LocalStrip, error) {
+const compilingDetail = "the called node is still compiling the tile's definition"
+
+// IsOutdated reports whether the cluster state prescribes another definition than tile.
+func IsOutdated(tile *topology.LocalTile, route *topology.Route) bool {
+	return route.Definition != 0 && route.Definition != tile.Definition
+}
+
+// refuseUnknownName returns a *NotOwnerError, which causes a retry, if the tile's next definition may have the name.
+func refuseUnknownName(local *topology.Local, tile *topology.LocalTile, kind, unknownName string) error {
+	if route := local.RoutesByID[tile.ID]; IsOutdated(tile, route) {
+		return &NotOwnerError{Route: route, Detail: compilingDetail}
+	}
+	return newRefusal(node.CodeNotFound, "tile %q has no %s %.80q", tile.Name, kind, unknownName)
+}
+
+func resolveStrip[Name name](local *topology.Local, tile *topology.LocalTile, stripName Name) (*topology.LocalStrip, error) {
 	if strip := tile.StripsByName[string(stripName)]; strip != nil {
 		return strip, nil
 	}
-	return nil, newRefusal(node.CodeNotFound, "tile %q has no strip %.80q", tile.Name, string(stripName))
+	return nil, refuseUnknownName(local, tile, "strip", string(stripName))
 }
 
-func resolveOverlap(tile *topology.LocalTile, overlapName string) (*topology.LocalOverlap, error) {
+func resolveOverlap(local *topology.Local, tile *topology.LocalTile, overlapName string) (*topology.LocalOverlap, error) {
 	if overlap := tile.OverlapsByName[overlapName]; overlap != nil {
 		return overlap, nil
 	}
-	return nil, newRefusal(node.CodeNotFound, "tile %q has no overlap %.80q", tile.Name, overlapName)
+	return nil, refuseUnknownName(local, tile, "overlap", overlapName)
 }
 
 func resolveKey[Name name](local *topology.Local, tile *topology.LocalTile, stripName, fieldName, keyName Name) (node.Key, error) {
-	strip, err := resolveStrip(tile, stripName)
+	strip, err := resolveStrip(local, tile, stripName)
 	if err != nil {
 		return node.Key{}, err
 	}

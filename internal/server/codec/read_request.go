@@ -62,10 +62,10 @@ func ResolveReadOverlap(local *topology.Local, message *sheafv1.ReadOverlapReque
 		return nil, err
 	}
 	request := &node.ReadOverlapRequest{AtVersion: message.AtVersion, Consistency: node.Consistency{AllowsStale: message.AllowStale}}
-	if request.Overlap, err = resolveOverlap(tile, message.Overlap); err != nil {
+	if request.Overlap, err = resolveOverlap(local, tile, message.Overlap); err != nil {
 		return nil, err
 	}
-	if request.Timeout, request.MinPosition, err = ResolveReadOptions(tile.Route, message); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.RoutesByID[tile.ID], message); err != nil {
 		return nil, err
 	}
 	return request, nil
@@ -82,7 +82,7 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	}
 	request := &node.ReadTileRequest{Tile: tile, IsLocal: message.Local, Consistency: node.Consistency{AllowsStale: message.AllowStale}}
 	request.Strips, err = resolveDistinct("strips", message.Strips, func(stripName string) (*topology.LocalStrip, error) {
-		return resolveStrip(tile, stripName)
+		return resolveStrip(local, tile, stripName)
 	})
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if request.Timeout, request.MinPosition, err = ResolveReadOptions(tile.Route, message); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.RoutesByID[tile.ID], message); err != nil {
 		return nil, err
 	}
 	if request.Page, err = decodePageToken(request, message.PageToken); err != nil {
@@ -111,7 +111,7 @@ func ResolveWatch(local *topology.Local, message *sheafv1.WatchRequest) (*node.W
 	request := &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps}
 	if len(message.Overlaps) > 0 {
 		request.Overlaps, err = resolveDistinct("overlaps", message.Overlaps, func(overlapName string) (*topology.LocalOverlap, error) {
-			return resolveOverlap(tile, overlapName)
+			return resolveOverlap(local, tile, overlapName)
 		})
 		if err != nil {
 			return nil, err

@@ -14,10 +14,10 @@ import (
 const sessionBytes = 12
 
 // appendSession appends sheaf.v1.WriteResponse.session.
-func appendSession(buffer []byte, route *topology.Route, position uint64) []byte {
+func appendSession(buffer []byte, tile cell.TileID, position uint64) []byte {
 	var session [sessionBytes]byte
 	binary.BigEndian.PutUint64(session[:], position)
-	binary.BigEndian.PutUint32(session[8:], uint32(route.ID))
+	binary.BigEndian.PutUint32(session[8:], uint32(tile))
 	return hex.AppendEncode(append(buffer, byte(tagResponseSession), 2*sessionBytes), session[:])
 }
 

@@ -23,7 +23,7 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 		buffer = endMessage(buffer, start)
 	}
 	buffer = appendVarint(buffer, tagResponseOutcome, uint64(sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED))
-	return appendSession(buffer, request.Tile.Route, request.Position)
+	return appendSession(buffer, request.Tile.ID, request.Position)
 }
 
 func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin cell.TileID) string {
@@ -33,10 +33,8 @@ func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin ce
 	if originName := strip.GetOriginName(origin); originName != "" {
 		return originName
 	}
-	for _, route := range local.Routes {
-		if topology.NewTileID(route.Tile) == origin {
-			return route.Tile
-		}
+	if route := local.RoutesByID[origin]; route != nil {
+		return route.Tile
 	}
 	return ""
 }

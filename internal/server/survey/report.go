@@ -22,6 +22,10 @@ const worstOverlapCount = 20
 // NodeResult is what one node finds out about itself.
 type NodeResult struct {
 	Status *sheafv1.GetNodeStatusResponse
+	// CompiledRevision is the latest revision whose tile definitions the node has all compiled.
+	CompiledRevision uint64
+	// Controller is nil unless the node is the controller.
+	Controller *sheafv1.ControllerStatus
 	// Overlaps holds every side that the node owns.
 	Overlaps []node.OverlapState
 	// The counts are those of a sheaf.v1.LatencyHistogram.
@@ -39,6 +43,9 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 		CpuSeconds:          status.CpuSeconds,
 		FailoverCount:       status.FailoverCount,
 		HandoverCount:       status.HandoverCount,
+		Controller:          result.Controller,
+		LowestRevision:      &result.CompiledRevision,
+		LowestGeneration:    &status.Generation,
 	}
 	if status.State != sheafv1.NodeState_NODE_STATE_RECOVERING && status.Generation == generation {
 		report.RecoveredNodeCount = 1
@@ -120,6 +127,14 @@ func ListTiles(overlap *topology.LocalOverlap) []string {
 	return []string{overlap.Neighbour, overlap.Tile.Name}
 }
 
+// ListNames returns the names of nodes.
+func ListNames(nodes []*topology.Peer) (names []string) {
+	for _, member := range nodes {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
 // ListStrips returns the names of an overlap's strips.
 func ListStrips(overlap *topology.LocalOverlap) (names []string) {
 	for _, strip := range overlap.Strips {
@@ -147,6 +162,11 @@ func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterS
 		sum.HandoverCount += report.HandoverCount
 		sum.CommittedWriteCount += report.CommittedWriteCount
 		sum.CpuSeconds += report.CpuSeconds
+		sum.LowestRevision = selectLowest(sum.LowestRevision, report.LowestRevision)
+		sum.LowestGeneration = selectLowest(sum.LowestGeneration, report.LowestGeneration)
+		if report.Controller.GetRevision() > sum.Controller.GetRevision() {
+			sum.Controller = report.Controller
+		}
 		sum.Tiles = append(sum.Tiles, report.Tiles...)
 		sum.UnreachableNodes = append(sum.UnreachableNodes, report.UnreachableNodes...)
 		sum.WorstOverlaps = append(sum.WorstOverlaps, report.WorstOverlaps...)
@@ -159,6 +179,14 @@ func mergeReports(reports []*sheafv1.SubtreeReport, options *sheafv1.GetClusterS
 	}
 	truncateLists(sum, options)
 	return sum
+}
+
+// selectLowest returns nil only if both are nil.
+func selectLowest(a, b *uint64) *uint64 {
+	if a == nil || b != nil && *b < *a {
+		return b
+	}
+	return a
 }
 
 func addCounts(sums, counts []uint64) []uint64 {

@@ -68,6 +68,13 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		TileCount:             uint32(len(local.Routes)),
 		FailoverCount:         report.FailoverCount,
 		HandoverCount:         report.HandoverCount,
+		TopologyDigest:        ComputeTopologyDigest(local),
+		LowestRevision:        report.GetLowestRevision(),
+		LowestGeneration:      report.GetLowestGeneration(),
+		Controller:            report.Controller,
+	}
+	if response.Controller == nil {
+		response.Controller = NewControllerStatus(local)
 	}
 	for _, route := range local.Routes {
 		if owner := r.owners[route.Tile]; owner == nil {
@@ -84,6 +91,13 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		response.Overlaps = append(r.selectCurrent(report.Overlaps, 0), substitutes...)
 	}
 	return response
+}
+
+// NewControllerStatus returns what any node can tell of the controller.
+func NewControllerStatus(local *topology.Local) *sheafv1.ControllerStatus {
+	return &sheafv1.ControllerStatus{
+		Revision: local.Revision, Generation: local.Generation, DrainedMachines: local.DrainedMachines, Replicas: ListNames(local.StateRoute.Replicas),
+	}
 }
 
 // selectCurrent returns those of overlaps that the chosen owner of their tile with the index side has reported.

@@ -46,13 +46,11 @@ type NodeFunction func(ctx context.Context, timeout time.Duration, readsOverlaps
 
 // Surveyor starts waves on one node, and takes part in those of others.
 type Surveyor struct {
-	local      *topology.Local
+	getTopology func() *topology.Local
 	surveyNode NodeFunction
 	client     sheafv1connect.SurveyServiceClient
 	// activeCalls has a semaphore for each value of wave.isLong.
 	activeCalls map[bool]*semaphore.Weighted
-	// TopologyDigest is the topology_digest of the API.
-	TopologyDigest uint64
 
 	mutex        sync.Mutex
 	passiveWaves map[passiveKey]*passiveWave
@@ -70,17 +68,17 @@ type passiveWave struct {
 }
 
 // NewSurveyor returns a surveyor.
-func NewSurveyor(local *topology.Local, surveyNode NodeFunction, peers *peer.Client) *Surveyor {
+func NewSurveyor(getTopology func() *topology.Local, surveyNode NodeFunction, peers *peer.Client) *Surveyor {
 	return &Surveyor{
-		local: local, surveyNode: surveyNode,
+		getTopology: getTopology, surveyNode: surveyNode,
 		client:         sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
-		TopologyDigest: computeTopologyDigest(local),
 		activeCalls:    map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
 		passiveWaves:   make(map[passiveKey]*passiveWave),
 	}
 }
 
-func computeTopologyDigest(local *topology.Local) uint64 {
+// ComputeTopologyDigest returns the topology_digest of the API.
+func ComputeTopologyDigest(local *topology.Local) uint64 {
 	hasher := xxh3.New()
 	fmt.Fprintln(hasher, local.ClusterID, local.Generation, local.OverlapCount)
 	for _, peer := range local.Nodes {
@@ -102,7 +100,8 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 	if _, err := resolveTimeout(options); err != nil {
 		return nil, err
 	}
-	w := &wave{s, options, s.local.Generation, authorization}
+	local := s.getTopology()
+	w := &wave{s, local, options, local.Generation, authorization}
 	if options.Passive {
 		shared := w.joinPassiveWave(context.WithoutCancel(ctx))
 		select {
@@ -128,7 +127,7 @@ func (s *Surveyor) GetClusterStatus(ctx context.Context, options *sheafv1.GetClu
 		return nil, ctx.Err()
 	}
 	response := result.newResponse(options)
-	response.Settled, response.TopologyDigest = isSettled, s.TopologyDigest
+	response.Settled = isSettled
 	return response, nil
 }
 
@@ -176,7 +175,6 @@ func (w *wave) joinPassiveWave(ctx context.Context) *passiveWave {
 		w.mutex.Unlock()
 		expiry := time.After(minPassiveInterval)
 		shared.response = w.surveyCluster(ctx).newResponse(w.options)
-		shared.response.TopologyDigest = w.TopologyDigest
 		close(shared.isDone)
 		<-expiry
 		w.mutex.Lock()

@@ -41,6 +41,7 @@ var errSilent = errors.New("the node is silent")
 // wave is one pass over the tree.
 type wave struct {
 	*Surveyor
+	local *topology.Local
 	options *sheafv1.GetClusterStatusRequest
 	// generation is that of the node that started the wave.
 	generation uint64
@@ -50,25 +51,26 @@ type wave struct {
 
 // ServeSubtree implements SurveyService.SurveySubtree.
 func (s *Surveyor) ServeSubtree(ctx context.Context, request *sheafv1.SurveySubtreeRequest, authorization string, send func(*sheafv1.SurveySubtreeResponse) error) error {
-	if request.ClusterId != s.local.ClusterID || request.Node != s.local.Self.Name {
+	local := s.getTopology()
+	if request.ClusterId != local.ClusterID || request.Node != local.Self.Name {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("this is node %q of cluster %q, not node %.80q of cluster %.80q",
-			s.local.Self.Name, s.local.ClusterID, request.Node, request.ClusterId))
+			local.Self.Name, local.ClusterID, request.Node, request.ClusterId))
 	}
 	if _, err := resolveTimeout(request.Options); err != nil {
 		return err
 	}
-	index, _ := slices.BinarySearchFunc(s.local.Nodes, request.Node, func(peer *topology.Peer, name string) int {
+	index, _ := slices.BinarySearchFunc(local.Nodes, request.Node, func(peer *topology.Peer, name string) int {
 		return strings.Compare(peer.Name, name)
 	})
-	descendants := s.local.Nodes[index+1:]
-	omitsDescendants := request.Generation != s.local.Generation || int(request.DescendantCount) > len(descendants)
+	descendants := local.Nodes[index+1:]
+	omitsDescendants := request.Generation != local.Generation || int(request.DescendantCount) > len(descendants)
 	if omitsDescendants {
 		descendants = nil
 	} else {
 		descendants = descendants[:request.DescendantCount]
 	}
 
-	w := &wave{s, request.Options, request.Generation, authorization}
+	w := &wave{s, local, request.Options, request.Generation, authorization}
 	reports := make(chan *sheafv1.SubtreeReport, 1)
 	go func() { reports <- w.surveyBelow(ctx, w.surveySelf, descendants) }()
 	keepAlive := time.NewTicker(keepAliveInterval)

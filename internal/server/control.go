@@ -1,0 +1,191 @@
+package server
+
+// The operator's commands. The called node passes a command's stream on from the controller, which is the owner
+// of the cluster state. Each command is idempotent, so it starts again at the next controller.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
+)
+
+const (
+	// commandPollInterval is the delay between two steps of a command.
+	commandPollInterval = 50 * time.Millisecond
+	// progressInterval is the longest time for which unchanged progress is not sent.
+	progressInterval = time.Second
+)
+
+// newCommandHandler returns the handler of a command, whose function run is called at the controller only.
+func newCommandHandler[Request, Response any](s *Server, procedure string, run func(context.Context, *Request, func(*Response) error) error, options ...connect.HandlerOption) http.Handler {
+	client := newForwardClient[Request, Response](s.peers, procedure)
+	return connect.NewServerStreamHandlerSimple(procedure, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
+		ctx, cancel := s.withLifetime(ctx)
+		defer cancel(nil)
+		tile := s.getStateTile()
+		if !getCall(ctx).mayForward() {
+			return s.addRouteOwner(tile.route.Load(), run(ctx, request, stream.Send))
+		}
+		err := s.callOwner(ctx, tile, s.ownerTimeout, func(target *topology.Peer) (retryKind, error) {
+			var err error
+			if s.owners.isSelfNode(target) {
+				err = run(ctx, request, stream.Send)
+			} else {
+				err = relayStream(ctx, s.newRemoteAttempt(ctx, tile, target), client, request, stream.Send)
+			}
+			return classifyRetry(err), err
+		})
+		if classifyRetry(err) != retryNever && ctx.Err() == nil {
+			return fmt.Errorf("no controller answers; it needs two of the nodes %q: %w", survey.ListNames(tile.route.Load().Replicas), err)
+		}
+		return err
+	}, options...)
+}
+
+// relayStream passes on the responses of a call to another node until that ends.
+func relayStream[Request, Response any](ctx context.Context, attempt *remoteAttempt, client *connect.Client[Request, Response], request *Request, send func(*Response) error) error {
+	stream, err := client.CallServerStream(attempt.Attach(ctx), connect.NewRequest(request))
+	if err != nil {
+		return attempt.convertError(ctx, err)
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		if err := send(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return attempt.convertError(ctx, stream.Err())
+}
+
+func (s *Server) getStateTile() *tileOwner { return s.owners.get(s.owners.getTopology().StateRoute) }
+
+// stepCommand makes the controller, which must be this node, take the command's next step.
+func (s *Server) stepCommand(ctx context.Context, command controller.Command) (controller.Progress, error) {
+	progress, err := callNode(ctx, s, func(n *node.Node, done func(controller.Progress, error)) {
+		n.Control(&node.ControlRequest{Command: command, Done: done})
+	})
+	switch {
+	case errors.Is(err, controller.ErrUnknownName):
+		err = connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, controller.ErrImpossible):
+		err = connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return progress, err
+}
+
+// pollProgress repeats step, and sends its progress, until that is complete. It returns the complete progress unsent.
+func pollProgress(ctx context.Context, step func() (*sheafv1.CommandProgress, error), send func(*sheafv1.CommandProgress) error) (*sheafv1.CommandProgress, error) {
+	var sentDetail string
+	var sentAt time.Time
+	for {
+		progress, err := step()
+		if err != nil || progress.Complete {
+			return progress, err
+		}
+		if progress.Detail != sentDetail || time.Since(sentAt) >= progressInterval {
+			if err := send(progress); err != nil {
+				return nil, err
+			}
+			sentDetail, sentAt = progress.Detail, time.Now()
+		}
+		select {
+		case <-time.After(commandPollInterval):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// waitForCommand is pollProgress for a command of the controller.
+func (s *Server) waitForCommand(ctx context.Context, command controller.Command, send func(*sheafv1.CommandProgress) error) (*sheafv1.CommandProgress, error) {
+	return pollProgress(ctx, func() (*sheafv1.CommandProgress, error) {
+		progress, err := s.stepCommand(ctx, command)
+		return &sheafv1.CommandProgress{Complete: progress.IsComplete, Detail: progress.Detail, Revision: progress.Revision}, err
+	}, send)
+}
+
+// runCommand sends the progress of a command until it is complete.
+func (s *Server) runCommand(ctx context.Context, command controller.Command, send func(*sheafv1.CommandProgress) error) error {
+	progress, err := s.waitForCommand(ctx, command, send)
+	if err != nil {
+		return err
+	}
+	return send(progress)
+}
+
+func (s *Server) moveTile(ctx context.Context, request *sheafv1.MoveTileRequest, send func(*sheafv1.MoveTileResponse) error) error {
+	// Only the controller's topology shows that a name is unknown.
+	if _, err := s.stepCommand(ctx, controller.Command{}); err != nil {
+		return err
+	}
+	local := s.owners.getTopology()
+	route, err := codec.ResolveRoute(local, request.Tile)
+	if err != nil {
+		return err
+	}
+	target := local.NodesByName[request.Node]
+	if target == nil {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown node %.80q", request.Node))
+	}
+	return s.runCommand(ctx, controller.Command{MoveTile: route.ID, ToNode: target.ID}, func(progress *sheafv1.CommandProgress) error {
+		return send(&sheafv1.MoveTileResponse{Progress: progress})
+	})
+}
+
+var errEmptyMachine = &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: "machine is empty"}
+
+func (s *Server) drainMachine(ctx context.Context, request *sheafv1.DrainRequest, send func(*sheafv1.DrainResponse) error) error {
+	if request.Machine == "" {
+		return errEmptyMachine
+	}
+	return s.runCommand(ctx, controller.Command{Drain: request.Machine}, func(progress *sheafv1.CommandProgress) error {
+		return send(&sheafv1.DrainResponse{Progress: progress})
+	})
+}
+
+func (s *Server) undrainMachine(ctx context.Context, request *sheafv1.UndrainRequest, send func(*sheafv1.UndrainResponse) error) error {
+	if request.Machine == "" {
+		return errEmptyMachine
+	}
+	return s.runCommand(ctx, controller.Command{Undrain: request.Machine}, func(progress *sheafv1.CommandProgress) error {
+		return send(&sheafv1.UndrainResponse{Progress: progress})
+	})
+}
+
+// queryController returns a channel that yields the controller's status, or nil unless this node is confirmed as
+// the controller within timeout.
+func (s *Server) queryController(ctx context.Context, timeout time.Duration) <-chan *sheafv1.ControllerStatus {
+	result := make(chan *sheafv1.ControllerStatus, 1)
+	if !s.owners.isSelf(s.getStateTile().view.Load().Ownership) {
+		close(result)
+		return result
+	}
+	go func() {
+		defer close(result)
+		ctx, cancel := context.WithTimeout(ctx, timeout+eventLoopTimeout)
+		defer cancel()
+		progress, err := s.stepCommand(ctx, controller.Command{})
+		if err != nil {
+			return
+		}
+		local := s.owners.getTopology()
+		status := survey.NewControllerStatus(local)
+		status.Node, status.MoveCount = local.Self.Name, progress.MoveCount
+		for _, activity := range progress.Activities {
+			status.Activities = append(status.Activities, &sheafv1.ControllerActivity{Kind: activity.Kind, Detail: activity.Detail, TileCount: uint32(activity.TileCount)})
+		}
+		result <- status
+	}()
+	return result
+}

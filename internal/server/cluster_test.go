@@ -175,6 +175,8 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
 		config.Bootstrap, config.OnOwnerChange = true, member.owners.Update
+		config.OnTopologyChange, config.DisableBalancing = member.owners.SetTopology, true
+		config.LoadTopology = func() (*topology.Topology, error) { return compiled, nil }
 		if !options.failsOver {
 			config.FailureTimeout = time.Minute
 		}
@@ -211,7 +213,7 @@ func (n *testNode) waitUntilOwner(t testing.TB, tile string) {
 }
 
 func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsDirectory string) {
-	config := Config{Topology: n.local, Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / ownerTimeoutFactor, SoftwareVersion: "test"}
+	config := Config{Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / ownerTimeoutFactor, SoftwareVersion: "test"}
 	http1, http2 := &http.Transport{}, &http.Transport{Protocols: new(http.Protocols)}
 	if credentialsDirectory == "" {
 		n.url = "http://" + listener.Addr().String()

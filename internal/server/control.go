@@ -5,7 +5,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -72,16 +71,9 @@ func (s *Server) getStateTile() *tileOwner { return s.owners.get(s.owners.getTop
 
 // stepCommand makes the controller, which must be this node, take the command's next step.
 func (s *Server) stepCommand(ctx context.Context, command controller.Command) (controller.Progress, error) {
-	progress, err := callNode(ctx, s, func(n *node.Node, done func(controller.Progress, error)) {
+	return callNode(ctx, s, func(n *node.Node, done func(controller.Progress, error)) {
 		n.Control(&node.ControlRequest{Command: command, Done: done})
 	})
-	switch {
-	case errors.Is(err, controller.ErrUnknownName):
-		err = connect.NewError(connect.CodeNotFound, err)
-	case errors.Is(err, controller.ErrImpossible):
-		err = connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	return progress, err
 }
 
 // pollProgress repeats step, and sends its progress, until that is complete. It returns the complete progress unsent.

@@ -29,9 +29,7 @@ func (s *Server) suspectOwner(tile *tileOwner, minInterval time.Duration) {
 	if isDue && tile.suspectedAt.CompareAndSwap(previous, int64(now)) && s.limits.nodeCalls.reserve(1) == nil {
 		s.backend.Submit(func(n *node.Node) {
 			s.limits.nodeCalls.release(1)
-			if route := n.Topology().RoutesByID[tile.route.Load().ID]; route != nil {
-				n.SuspectOwner(route)
-			}
+			n.SuspectOwner(tile.route.Load())
 		})
 	}
 }

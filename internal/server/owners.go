@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,9 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // Owners holds the topology, and the owner of each tile as far as this node knows, for goroutines outside the
@@ -192,7 +195,9 @@ func (o *Owners) replaceView(tile *tileOwner, owner node.Ownership) {
 func (o *Owners) isSelfNode(peer *topology.Peer) bool { return peer != nil && peer.ID == o.selfID }
 
 // isSelf reports whether owner is this node, and not merely by the default guess.
-func (o *Owners) isSelf(owner node.Ownership) bool { return o.isSelfNode(owner.Node) && owner.Epoch > 0 }
+func (o *Owners) isSelf(owner node.Ownership) bool {
+	return o.isSelfNode(owner.Node) && owner.Epoch > 0
+}
 
 // signalUpdate needs the mutex.
 func (o *Owners) signalUpdate() {

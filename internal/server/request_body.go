@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // meteredBody is a request body whose large messages count against a quota and have a deadline.
@@ -17,8 +15,8 @@ type meteredBody struct {
 	source io.ReadCloser
 	// maxBytes is the size limit of one message.
 	maxBytes int
-	quota  *quota
-	writer *corkedWriter
+	quota    *quota
+	writer   *corkedWriter
 	// beforeWait, unless nil, makes the body read ahead into buffer. It runs when that is used up.
 	beforeWait        func()
 	buffer, readAhead []byte

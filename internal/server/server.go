@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -48,7 +47,7 @@ type Security struct {
 
 // Config holds the settings of a server.
 type Config struct {
-	Backend  Backend
+	Backend Backend
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
 	Owners *Owners
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.

@@ -1,13 +1,17 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"

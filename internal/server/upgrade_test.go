@@ -43,7 +43,7 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 		multiplex.WriteStreamPath: {multiplex.WriteStreamProtocol, make([]byte, multiplex.MessagePrefixBytes)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			server := New(Config{Topology: local, Backend: new(testNode), Owners: NewOwners(local)})
+			server := New(Config{Backend: new(testNode), Owners: NewOwners(local)})
 			clientEnd, serverEnd := net.Pipe()
 			defer clientEnd.Close()
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+path, nil)

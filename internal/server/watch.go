@@ -9,7 +9,6 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[encodedMessage]) error {

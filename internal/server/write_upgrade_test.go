@@ -154,7 +154,7 @@ func TestShutdownWaitsForAnUpgradedWriteStream(t *testing.T) {
 func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local := loadExampleTopology(t)
-		stream := newWriteStream(New(Config{Topology: local, Owners: NewOwners(local), Backend: &testNode{startTime: time.Now()}}))
+		stream := newWriteStream(New(Config{Owners: NewOwners(local), Backend: &testNode{startTime: time.Now()}}))
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
 		stream.connection = &upgradedWriteConnection{connection: serverEnd, reader: bufio.NewReader(serverEnd), beforeWait: stream.submitBatch}

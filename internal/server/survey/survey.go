@@ -47,8 +47,8 @@ type NodeFunction func(ctx context.Context, timeout time.Duration, readsOverlaps
 // Surveyor starts waves on one node, and takes part in those of others.
 type Surveyor struct {
 	getTopology func() *topology.Local
-	surveyNode NodeFunction
-	client     sheafv1connect.SurveyServiceClient
+	surveyNode  NodeFunction
+	client      sheafv1connect.SurveyServiceClient
 	// activeCalls has a semaphore for each value of wave.isLong.
 	activeCalls map[bool]*semaphore.Weighted
 
@@ -71,9 +71,9 @@ type passiveWave struct {
 func NewSurveyor(getTopology func() *topology.Local, surveyNode NodeFunction, peers *peer.Client) *Surveyor {
 	return &Surveyor{
 		getTopology: getTopology, surveyNode: surveyNode,
-		client:         sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
-		activeCalls:    map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
-		passiveWaves:   make(map[passiveKey]*passiveWave),
+		client:       sheafv1connect.NewSurveyServiceClient(peers, peer.BaseURL, connect.WithReadMaxBytes(maxReportBytes), peer.WithoutCompression),
+		activeCalls:  map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxActiveCallCount), true: semaphore.NewWeighted(maxActiveCallCount)},
+		passiveWaves: make(map[passiveKey]*passiveWave),
 	}
 }
 

@@ -44,6 +44,7 @@ const (
 // which takes in-memory connections so that tests can run on a fake clock.
 type testNode struct {
 	*Surveyor
+	local                             *topology.Local
 	cluster                           *testCluster
 	fault                             fault
 	surveyCount, dialCount, callCount atomic.Uint64
@@ -64,7 +65,7 @@ type claim struct {
 
 // takeOver makes the first backup of n's tile claim it in a higher epoch.
 func (n *testNode) takeOver() (successor *testNode) {
-	successor = n.cluster.nodesByAddress[n.tile.Route.Replicas[1].ClientAddress]
+	successor = n.cluster.nodesByAddress[n.local.RoutesByID[n.tile.ID].Replicas[1].ClientAddress]
 	successor.claims = append(successor.claims, claim{tile: successor.local.TilesByName[n.tile.Name], epoch: 2})
 	return successor
 }
@@ -100,10 +101,10 @@ func startCluster(t testing.TB, nodeCount, overlapCount int) *testCluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		member := &testNode{cluster: cluster, connections: make(chan net.Conn)}
-		member.tile = local.Tiles[slices.IndexFunc(local.Tiles, func(tile *topology.LocalTile) bool { return tile.Route.Node == self })]
+		member := &testNode{cluster: cluster, local: local, connections: make(chan net.Conn)}
+		member.tile = local.Tiles[slices.IndexFunc(local.Tiles, func(tile *topology.LocalTile) bool { return local.RoutesByID[tile.ID].Node == self })]
 		member.claims = []claim{{tile: member.tile, epoch: 1}}
-		member.Surveyor = NewSurveyor(local, member.surveyNode, peer.NewClient(cluster.dial, nil))
+		member.Surveyor = NewSurveyor(func() *topology.Local { return member.local }, member.surveyNode, peer.NewClient(cluster.dial, nil))
 		server := &http.Server{Protocols: new(http.Protocols)}
 		server.Protocols.SetUnencryptedHTTP2(true)
 		server.Handler = connect.NewServerStreamHandler(sheafv1connect.SurveyServiceSurveySubtreeProcedure, member.serveSubtree)
@@ -185,7 +186,7 @@ func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps 
 		result.Status.Tiles = append(result.Status.Tiles, &sheafv1.TileStatus{Tile: owned.tile.Name, Epoch: owned.epoch, Owned: true, Writable: true, Redundant: true})
 		for _, overlap := range owned.tile.Overlaps {
 			state := node.OverlapState{Overlap: overlap, Status: node.StatusAgreed, Version: version, HasResidual: true}
-			if owned.isDeposed || !n.cluster.isServed(overlap.NeighbourRoute) {
+			if owned.isDeposed || !n.cluster.isServed(n.local.RoutesByID[overlap.NeighbourID]) {
 				state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable}
 			}
 			if readsOverlaps {
@@ -457,8 +458,8 @@ func TestNodesOnlyWaveListsSilentNodesAndReadsNoOverlap(t *testing.T) {
 
 func TestTopologyDigestIdentifiesTheCluster(t *testing.T) {
 	cluster, other := startCluster(t, 4, 5), startCluster(t, 5, 5)
-	if first, second := cluster.nodes[0].TopologyDigest, cluster.nodes[1].TopologyDigest; first != second || first == other.nodes[0].TopologyDigest {
-		t.Errorf("digests are %d and %d in one cluster and %d in another", first, second, other.nodes[0].TopologyDigest)
+	if first, second := ComputeTopologyDigest(cluster.nodes[0].local), ComputeTopologyDigest(cluster.nodes[1].local); first != second || first == ComputeTopologyDigest(other.nodes[0].local) {
+		t.Errorf("digests are %d and %d in one cluster and %d in another", first, second, ComputeTopologyDigest(other.nodes[0].local))
 	}
 }
 
@@ -479,7 +480,7 @@ func BenchmarkCityWave(b *testing.B) {
 	cluster := startCluster(b, 2000, 40_000)
 	for name, options := range map[string]*sheafv1.GetClusterStatusRequest{"counts": {}, "overlaps": {IncludeOverlaps: true}} {
 		b.Run(name, func(b *testing.B) {
-			w := &wave{cluster.nodes[0].Surveyor, options, cluster.nodes[0].local.Generation, testAuthorization}
+			w := &wave{cluster.nodes[0].Surveyor, cluster.nodes[0].local, options, cluster.nodes[0].local.Generation, testAuthorization}
 			// The first waves open the connections.
 			for range 3 {
 				w.surveyCluster(b.Context())

@@ -41,7 +41,7 @@ var errSilent = errors.New("the node is silent")
 // wave is one pass over the tree.
 type wave struct {
 	*Surveyor
-	local *topology.Local
+	local   *topology.Local
 	options *sheafv1.GetClusterStatusRequest
 	// generation is that of the node that started the wave.
 	generation uint64

@@ -102,14 +102,13 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 	return w.sendError
 }
 
-// sendClockReadings sends the requests of a call of ForwardWatch until ctx ends or send fails.
+// sendClockReadings sends the requests of a call of ForwardWatch, and consumes downgrades, until ctx ends.
 func (w *clientWatch) sendClockReadings(ctx context.Context, send func(*sheafv1.ForwardWatchRequest) error, first *sheafv1.WatchRequest, downgrades <-chan []*sheafv1.DowngradedEvent) {
 	ticker := time.NewTicker(max(w.timeout, minClockInterval))
 	defer ticker.Stop()
 	for request := (&sheafv1.ForwardWatchRequest{Watch: first}); ctx.Err() == nil; {
-		if request.ClockNs = int64(w.server.backend.Now()); send(request) != nil {
-			return
-		}
+		request.ClockNs = int64(w.server.backend.Now())
+		_ = send(request) // Receive reports why a call failed, after the responses that it has buffered.
 		request.Reset()
 		select {
 		case request.DowngradedEvents = <-downgrades:

@@ -9,11 +9,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -38,6 +38,10 @@ type Options struct {
 	CheckpointLatency Latency
 	// BatchLatency is the time from an input until Flush, during which further inputs join it.
 	BatchLatency Latency
+	// TaskLatency is the duration of a node.Task.
+	TaskLatency Latency
+	// DatagramCost, unless 0, is the CPU time for each datagram sent or received that a node reports to the controller.
+	DatagramCost time.Duration
 	// DiscardsDiskWrites keeps the latency of the disks and stores nothing, so that every start finds
 	// an empty disk. It saves the memory of a large experiment in which no node restarts.
 	DiscardsDiskWrites bool
@@ -55,6 +59,7 @@ func NewOptions(seed uint64) Options {
 		DiskLatency:       Latency{500 * time.Microsecond, 1500 * time.Microsecond},
 		CheckpointLatency: Latency{2 * time.Millisecond, 20 * time.Millisecond},
 		BatchLatency:      Latency{10 * time.Microsecond, 50 * time.Microsecond},
+		TaskLatency:       Latency{time.Millisecond, 20 * time.Millisecond},
 	}
 }
 
@@ -68,6 +73,8 @@ type Hooks struct {
 	OnDurable func(n *Node, block []byte)
 	// OnTenureBegin runs inside the state machine when a node begins to serve a tile. It may only inspect.
 	OnTenureBegin func(n *Node, tile *topology.LocalTile, tenure uint64)
+	// OnRevision runs inside a state machine when Cluster.State has changed, and Cluster.Topology with it.
+	OnRevision func(previous *clusterstate.State)
 	// OnProcessEnd runs just before a process ends for any reason. Its open requests never complete.
 	OnProcessEnd func(n *Node)
 	// OnFatalError sees a node stop for a reason that no restart repairs. Without it the run fails.
@@ -87,6 +94,8 @@ type Cluster struct {
 	Network Network
 	// Topology is the latest generation.
 	Topology *topology.Topology
+	// State is the highest revision that any node has installed, or nil.
+	State *clusterstate.State
 	// Nodes and Machines are in order of first appearance.
 	Nodes    []*Node
 	Machines []*Machine
@@ -95,6 +104,10 @@ type Cluster struct {
 	machinesByName map[string]*Machine
 	// pastOwners lists the nodes that have ever served each tile.
 	pastOwners map[string][]*Node
+	// controller is the node that took the cluster state with the highest tenure.
+	controller       *Node
+	controllerTenure uint64
+	offered          []offeredTopology
 }
 
 // NewCluster returns a cluster with empty disks and no running node.
@@ -111,36 +124,31 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 	return c
 }
 
-// SetTopology publishes a generation and installs it on every machine. Running nodes keep theirs.
+// SetTopology makes compiled the latest generation and every machine's file, which only bootstraps a cluster. See Apply.
 func (c *Cluster) SetTopology(compiled *topology.Topology) {
-	c.PublishTopology(compiled)
+	c.Topology = compiled
+	c.AddNodes(compiled)
 	for _, machine := range c.Machines {
 		machine.InstallTopology()
 	}
 }
 
-// PublishTopology makes a generation the latest, and installs it only on the machines that gain a node.
-// A node that it moves is stopped, and finds an empty disk on its new machine.
-func (c *Cluster) PublishTopology(compiled *topology.Topology) {
-	c.Topology = compiled
+// AddNodes creates those nodes of compiled that the cluster lacks, and gives their machines that file. It starts none.
+func (c *Cluster) AddNodes(compiled *topology.Topology) (added []*Node) {
 	for _, peer := range compiled.Nodes {
+		if c.nodesByID[peer.ID] != nil {
+			continue
+		}
 		machine := c.machinesByName[peer.Machine]
 		if machine == nil {
 			machine = &Machine{cluster: c, Name: peer.Machine, clockRate: 1}
 			c.Machines, c.machinesByName[peer.Machine] = append(c.Machines, machine), machine
 		}
-		switch n := c.nodesByID[peer.ID]; {
-		case n == nil:
-			n = newNode(c, peer, machine)
-			c.Nodes, machine.Nodes, c.nodesByID[peer.ID] = append(c.Nodes, n), append(machine.Nodes, n), n
-			machine.InstallTopology()
-		case n.Machine != machine:
-			n.wipeDisk()
-			n.Machine.Nodes = slices.DeleteFunc(slices.Clone(n.Machine.Nodes), func(other *Node) bool { return other == n })
-			n.Machine, machine.Nodes = machine, append(machine.Nodes, n)
-			machine.InstallTopology()
-		}
+		n := newNode(c, peer, machine)
+		c.Nodes, machine.Nodes, c.nodesByID[peer.ID] = append(c.Nodes, n), append(machine.Nodes, n), n
+		machine.Topology, added = compiled, append(added, n)
 	}
+	return added
 }
 
 // GetNode returns the named node, or nil.
@@ -151,8 +159,7 @@ func (c *Cluster) GetNodeByID(id topology.NodeID) *Node { return c.nodesByID[id]
 
 // GetOwner returns the node that serves the named tile with the highest tenure, or else its preferred node.
 func (c *Cluster) GetOwner(tile string) *Node {
-	route := c.Topology.RoutesByTile[tile]
-	owner := c.nodesByID[route.Node.ID]
+	owner := c.ListReplicas(tile)[0]
 	for _, n := range c.pastOwners[tile] {
 		if n.GetTenure(tile) > owner.GetTenure(tile) {
 			owner = n
@@ -161,18 +168,28 @@ func (c *Cluster) GetOwner(tile string) *Node {
 	return owner
 }
 
-// ListReplicas returns the nodes on which the latest generation places the named tile, the preferred one first.
+// ListReplicas returns the nodes on which State, or else Topology, places the named tile, the preferred one first.
 func (c *Cluster) ListReplicas(tile string) (nodes []*Node) {
+	if c.State != nil {
+		if placement := c.State.Find(topology.NewTileID(tile)); placement != nil {
+			for _, id := range placement.Replicas {
+				nodes = append(nodes, c.nodesByID[id])
+			}
+			return nodes
+		}
+	}
 	for _, peer := range c.Topology.RoutesByTile[tile].Replicas {
 		nodes = append(nodes, c.nodesByID[peer.ID])
 	}
 	return nodes
 }
 
-// StartAll starts every node that is not running.
+// StartAll starts every node that is not running and has not been removed.
 func (c *Cluster) StartAll() {
 	for _, n := range c.Nodes {
-		n.Start()
+		if !n.IsRemoved {
+			n.Start()
+		}
 	}
 }
 
@@ -180,7 +197,7 @@ func (c *Cluster) StartAll() {
 func (c *Cluster) WaitUntilReady(timeout time.Duration) bool {
 	return c.PollUntil(timeout, 10*time.Millisecond, func() bool {
 		for _, n := range c.Nodes {
-			if !n.IsReady() {
+			if !n.IsReady() && !n.IsRemoved {
 				return false
 			}
 		}

@@ -3,9 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"time"
 
@@ -33,8 +31,12 @@ type Node struct {
 	Machine *Machine
 	// Disk accepts injected faults at any time.
 	Disk *memdisk.Disk
-	// Local is the topology of the latest start.
+	// Local is the topology of the latest process.
 	Local *topology.Local
+	// IsRemoved reports that a process has stopped because the cluster's topology no longer has the node.
+	IsRemoved bool
+	// CPUTime is what the node has reported under Options.DatagramCost.
+	CPUTime time.Duration
 	// Config is the configuration of the latest start.
 	Config node.Config
 	// Sent and Received count the traffic of all of the node's processes.
@@ -129,9 +131,10 @@ func (n *Node) Start() {
 		n.handleStop(err)
 		return
 	}
-	c.Tracef(n.Name, "starts on generation %d", n.Local.Generation)
-	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, tenures: map[string]uint64{}}
-	config.OnOwnerChange = p.recordOwner
+	n.IsRemoved = false
+	c.Tracef(n.Name, "starts with a file of generation %d", n.Local.Generation)
+	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, tenures: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
+	config.OnOwnerChange, config.OnTopologyChange = p.recordOwner, p.recordTopology
 	p.machine = node.New(config)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
@@ -155,26 +158,20 @@ func (n *Node) Start() {
 			machine.Stop(err)
 		}
 	})
+	if c.Options.DatagramCost > 0 {
+		p.sampleUsage()
+	}
 	c.reportReachabilityChange()
 }
 
 func (n *Node) makeConfig() (config node.Config, err error) {
 	c, file := n.cluster, n.Machine.Topology
-	if n.Local == nil || n.Local.Generation != file.File.Generation {
-		local, err := file.Localize(n.Name)
-		if err != nil {
-			return config, err
-		}
-		if local.Self.Machine != n.Machine.Name {
-			return config, fmt.Errorf("generation %d places the node on machine %q, expected %q", local.Generation, local.Self.Machine, n.Machine.Name)
-		}
-		n.Local = local
+	if n.Local, err = file.Localize(n.Name); err != nil {
+		return config, err
 	}
 	config = node.NewConfig(n.Local)
-	// An empty disk has forgotten that its node may create the tiles that a generation has added.
-	config.Bootstrap = !n.hasRecovered || n.DiskLossCount > 0 && slices.ContainsFunc(n.Local.Tiles, func(tile *topology.LocalTile) bool {
-		return tile.Route.Node == n.Local.Self && len(c.pastOwners[tile.Name]) == 0
-	})
+	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }
+	config.Bootstrap = !n.hasRecovered
 	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if c.IsTracing() {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))
@@ -207,6 +204,8 @@ func (n *Node) handleStop(cause error) {
 	switch {
 	case memdisk.IsInjected(cause):
 		c.Schedule(restartDelay, n.Start)
+	case errors.Is(cause, node.ErrRemoved):
+		n.IsRemoved = true
 	case c.OnFatalError != nil:
 		c.OnFatalError(n, cause)
 	default:

@@ -64,6 +64,10 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.Exchange)
 	case wire.TypeMismatch:
 		message = new(wire.Mismatch)
+	case wire.TypeStateRequest:
+		message = new(wire.StateRequest)
+	case wire.TypeReport, wire.TypeReportAck:
+		message = new(wire.Report)
 	case wire.TypeBroadcast, wire.TypeBroadcastAck:
 		message = new(wire.Broadcast)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
@@ -18,6 +19,8 @@ const (
 	diskRetryInterval = 20 * time.Millisecond
 	// maxQueuedInputs is the socket buffer of a paused process. Further datagrams are lost.
 	maxQueuedInputs = 2048
+	// removedNodeRetention is how long the transport accepts a node that the topology no longer has.
+	removedNodeRetention = time.Minute
 )
 
 // process drives one state machine, as the daemon does. Its events do nothing once it has ended.
@@ -30,6 +33,8 @@ type process struct {
 	startTime time.Duration
 	// tenures holds the tenure of each tile that the process serves.
 	tenures map[string]uint64
+	// The transport accepts datagrams from the nodes of the topology and, for a while, from removedNodes.
+	removedNodes map[topology.NodeID]bool
 	// endActions wait for the end of a process that is leaving.
 	endActions []func()
 
@@ -61,8 +66,7 @@ func (p *process) submit(input func(*node.Node)) {
 }
 
 func (p *process) receive(packet *Packet) {
-	// The transport drops a datagram from a node that the topology does not list.
-	if len(p.queuedInputs) >= maxQueuedInputs || p.node.Local.NodesByID[packet.From.ID] == nil {
+	if len(p.queuedInputs) >= maxQueuedInputs || p.node.Local.NodesByID[packet.From.ID] == nil && !p.removedNodes[packet.From.ID] {
 		return
 	}
 	p.submit(func(machine *node.Node) {
@@ -109,6 +113,13 @@ func (p *process) flush() {
 		p.node.handleStop(output.Err)
 		return
 	}
+	for _, task := range output.Tasks {
+		p.cluster.Schedule(p.cluster.Options.TaskLatency.Draw(p.cluster.Random), func() {
+			if !p.hasEnded() {
+				p.submit(task())
+			}
+		})
+	}
 	if state, detail := p.machine.State(); state != p.lastState {
 		p.lastState, p.node.hasRecovered = state, p.node.hasRecovered || state > node.StateRecovering
 		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
@@ -127,11 +138,47 @@ func (p *process) flush() {
 	}
 }
 
+// recordTopology implements node.Config.OnTopologyChange.
+func (p *process) recordTopology(local *topology.Local) {
+	previous := p.node.Local
+	p.cluster.recordState(p.machine.ClusterState())
+	if p.node.Local = local; local.Revision != previous.Revision {
+		p.cluster.Tracef(p.node.Name, "installs revision %d, generation %d", local.Revision, local.Generation)
+	}
+	for index := 0; local.Generation != previous.Generation && index < len(previous.Nodes); index++ {
+		if id := previous.Nodes[index].ID; local.NodesByID[id] == nil {
+			p.removedNodes[id] = true
+			p.cluster.Schedule(removedNodeRetention, func() { delete(p.removedNodes, id) })
+		}
+	}
+}
+
+// sampleUsage charges Options.DatagramCost for each datagram, once a second.
+func (p *process) sampleUsage() {
+	if p.hasEnded() {
+		return
+	}
+	n, count := p.node, 0
+	for class := range n.Sent {
+		count += int(n.Sent[class].Packets + n.Received[class].Packets)
+	}
+	n.CPUTime = time.Duration(count) * p.cluster.Options.DatagramCost
+	usage := controller.Usage{CPUTime: n.CPUTime, CoreCount: 1}
+	p.submit(func(machine *node.Node) { machine.SetUsage(usage) })
+	p.cluster.Schedule(time.Second, p.sampleUsage)
+}
+
 // recordOwner implements node.Config.OnOwnerChange.
 func (p *process) recordOwner(route *topology.Route, owner node.Ownership) {
 	c, n := p.cluster, p.node
 	tile := n.Local.TilesByID[route.ID]
-	if !p.machine.IsServing(tile) {
+	if route.ID == topology.StateTile {
+		if owner.Node == n.Local.Self && owner.Epoch > c.controllerTenure {
+			c.controller, c.controllerTenure = n, owner.Epoch
+		}
+		return
+	}
+	if tile == nil || !p.machine.IsServing(tile) {
 		delete(p.tenures, route.Tile)
 		return
 	}

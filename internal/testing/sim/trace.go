@@ -29,8 +29,14 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, describeFlag(m.IsNotOwner, "not-owner"))
 	case *wire.Broadcast:
 		return fmt.Sprintf("broadcast %04x to member %d, %d cell bytes%s", uint16(m.Serial), m.Member, len(m.Cells), describeFlag(messageType == wire.TypeBroadcastAck, "ack"))
+	case *wire.StateRequest:
+		return fmt.Sprintf("state-request after revision %d", m.Revision)
+	case *wire.Report:
+		return fmt.Sprintf("report %04x of %d tiles%s", uint16(m.Stamp), len(m.Tiles), describeFlag(messageType == wire.TypeReportAck, "ack"))
 	case nil:
-		return map[wire.MessageType]string{wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration"}[messageType]
+		return map[wire.MessageType]string{
+			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
+		}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)
 }
@@ -63,6 +69,9 @@ func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any)
 }
 
 func (c *Cluster) describeTile(id cell.TileID) string {
+	if id == topology.StateTile {
+		return "state"
+	}
 	if route := c.Topology.RoutesByID[id]; route != nil {
 		return route.Tile
 	}

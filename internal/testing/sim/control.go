@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// commandInterval is the time between two repeats of a command, and commandTimeout that after which an
+	// unanswered one is repeated.
+	commandInterval = 50 * time.Millisecond
+	commandTimeout  = time.Second
+)
+
+// GetController returns the node that has taken the cluster state with the highest tenure, running or not, or nil.
+func (c *Cluster) GetController() *Node { return c.controller }
+
+// Operation is a command that the cluster repeats, as the CLI does, until it is complete or refused.
+type Operation struct {
+	// Progress is from the latest answer.
+	Progress controller.Progress
+	IsDone   bool
+	Err      error
+	// OnDone, unless nil, runs when IsDone becomes true.
+	OnDone func()
+
+	attemptCount int
+}
+
+// Cancel stops the repeats, as when the operator interrupts the command.
+func (o *Operation) Cancel() { o.IsDone = true }
+
+// Control starts a command.
+func (c *Cluster) Control(command controller.Command) *Operation {
+	o := new(Operation)
+	c.Schedule(0, func() { c.attemptCommand(o, command) })
+	return o
+}
+
+func (c *Cluster) attemptCommand(o *Operation, command controller.Command) {
+	if o.IsDone {
+		return
+	}
+	o.attemptCount++
+	attemptCount := o.attemptCount
+	repeatAfter := func(delay time.Duration) {
+		c.Schedule(delay, func() {
+			if o.attemptCount == attemptCount {
+				c.attemptCommand(o, command)
+			}
+		})
+	}
+	request := &node.ControlRequest{Command: command, Done: func(progress controller.Progress, err error) {
+		refusal, _ := errors.AsType[*node.Error](err)
+		if err == nil {
+			o.Progress = progress
+		}
+		if !progress.IsComplete && (refusal == nil || refusal.Code == node.CodeUnavailable) {
+			repeatAfter(commandInterval)
+			return
+		}
+		c.Schedule(0, func() {
+			if !o.IsDone {
+				if o.IsDone, o.Err = true, err; o.OnDone != nil {
+					o.OnDone()
+				}
+			}
+		})
+	}}
+	if c.controller != nil && c.controller.Submit(func(machine *node.Node) { machine.Control(request) }) {
+		repeatAfter(commandTimeout)
+	} else {
+		repeatAfter(commandInterval)
+	}
+}
+
+// Apply starts to apply next, which becomes Topology as soon as a node has installed it. Call AddNodes for its new nodes.
+func (c *Cluster) Apply(next *topology.Topology, allowsDataLoss bool) (*Operation, error) {
+	if c.State == nil {
+		return nil, errors.New("the cluster has no state yet")
+	}
+	change, difference, err := clusterstate.PrepareChange(c.State, next, allowsDataLoss)
+	if change == nil {
+		return nil, fmt.Errorf("apply generation %d: %w", next.File.Generation, errors.Join(err, fmt.Errorf("%+v", difference)))
+	}
+	c.Tracef("operator", "applies generation %d", next.File.Generation)
+	c.offered = append(c.offered, offeredTopology{next, change.Document})
+	return c.Control(controller.Command{Change: change}), nil
+}
+
+type offeredTopology struct {
+	topology *topology.Topology
+	document *clusterstate.Document
+}
+
+// recordState notes a state that a node has installed.
+func (c *Cluster) recordState(state *clusterstate.State) {
+	previous := c.State
+	if state.GetRevision() <= previous.GetRevision() {
+		return
+	}
+	if c.State = state; previous != nil && previous.Document.Revision != state.Document.Revision {
+		for _, offered := range c.offered {
+			if offered.document.HasContentOf(state.Document) {
+				c.Topology = offered.topology
+			}
+		}
+	}
+	if c.OnRevision != nil {
+		c.OnRevision(previous)
+	}
+}

@@ -56,15 +56,13 @@ func (r *router) receiveOwners(address string, watch *ownerWatch) {
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		isFirst, table := !watch.isConnected.Swap(true), r.table.Load()
-		for _, owner := range stream.Msg().Owners {
+		isFirst, table, response := !watch.isConnected.Swap(true), r.table.Load(), stream.Msg()
+		r.offerPlacements(address, response.Generation, response.Routes)
+		for _, owner := range response.Owners {
 			if route := table.routesByTile[owner.Tile]; route != nil {
-				route.offerOwner(owner.ClientAddress, owner.Epoch)
-			}
-		}
-		if isFirst {
-			for _, route := range table.routesByAddress[address] {
-				route.handleConnected(address)
+				if route.offerOwner(owner.ClientAddress, owner.Epoch); isFirst {
+					route.handleConnected(address)
+				}
 			}
 		}
 	}

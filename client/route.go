@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
 // rerouteDelay is how long a tile's calls fail before the client doubts the topology, the epoch that it knows
@@ -47,6 +49,10 @@ type route struct {
 	owner    string
 	epoch    uint64
 	replicas []string
+	// revision and createdRevision are those of the TileRoute that gave replicas.
+	revision, createdRevision uint64
+	// isRemoved is set while the topology no longer lists the tile.
+	isRemoved bool
 	// usesProxy is set while the target is a proxy of Config.Routes that has not failed. It becomes a gateway only
 	// after a refusal, since it may lead to the owner and pass upgraded connections on.
 	usesProxy bool
@@ -76,21 +82,25 @@ func (r *route) setTarget(next endpoint) {
 }
 
 // applyTopology takes the tile's entry in the topology of table.
-func (r *route) applyTopology(table *routeTable, owner string, epoch uint64, replicas []string, isNewGeneration bool) {
+func (r *route) applyTopology(table *routeTable, tile *sheafv1.TileRoute) {
+	owner, epoch := table.addressesByNode[tile.Owner], tile.Epoch
+	if owner == "" {
+		owner, epoch = table.addressesByNode[tile.Node], 0
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isFirst := r.owner == ""
-	r.isFixed.Store(len(replicas) == 0)
-	if r.replicas = replicas; isFirst {
-		r.owner, r.epoch = owner, epoch
-	} else if isNewGeneration || epoch > r.epoch {
+	r.isFixed.Store(len(tile.Replicas) == 0)
+	if r.setPlacement(table, tile); isFirst {
+		r.owner, r.epoch, r.isRemoved = owner, epoch, false
+	} else if epoch > r.epoch || !table.hasNode(r.owner) {
 		r.setOwner(owner, epoch)
 	}
 	configured := r.router.config.Routes[r.tile]
 	switch {
 	case isFirst && configured != "" && !table.hasNode(configured):
 		r.usesProxy = true
-	case isFirst && configured != "" && len(replicas) > 0 && !slices.Contains(replicas, configured):
+	case isFirst && configured != "" && len(r.replicas) > 0 && !slices.Contains(r.replicas, configured):
 		r.setTarget(endpoint{configured, true})
 	case isFirst && (configured != "" || table.canReachNodes):
 		r.setTarget(endpoint{owner, false})
@@ -100,6 +110,46 @@ func (r *route) applyTopology(table *routeTable, owner string, epoch uint64, rep
 	r.needsGateway = false
 	if r.isUsed.Load() {
 		r.followReplicas()
+	}
+}
+
+// setPlacement takes the replicas of tile unless they are outdated or on nodes that table lacks. It needs the mutex.
+func (r *route) setPlacement(table *routeTable, tile *sheafv1.TileRoute) {
+	replicas := make([]string, len(tile.Replicas))
+	for index, node := range tile.Replicas {
+		replicas[index] = table.addressesByNode[node]
+	}
+	if tile.Revision < r.revision || slices.Contains(replicas, "") {
+		return
+	}
+	isRecreated := tile.CreatedRevision > r.createdRevision
+	r.replicas, r.revision, r.createdRevision = replicas, tile.Revision, tile.CreatedRevision
+	if isRecreated && r.owner != "" {
+		r.session = ""
+		r.setOwner(table.addressesByNode[tile.Node], 0)
+	}
+}
+
+// offerPlacement is setPlacement for a report of an owner watch or of LocateTile.
+func (r *route) offerPlacement(table *routeTable, tile *sheafv1.TileRoute) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.owner == "" {
+		return
+	}
+	if r.setPlacement(table, tile); r.isUsed.Load() {
+		r.router.followNodes(r.replicas)
+	}
+}
+
+// applyRemoval takes a topology that lacks the tile. If an earlier one had it, its calls go to source, which
+// refuses them as not_found, or forwards them once the tile has been added again.
+func (r *route) applyRemoval(source string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRemoved = r.isRemoved || r.owner != ""; r.isRemoved {
+		r.owner, r.epoch, r.replicas, r.session = "", 0, nil, ""
+		r.setTarget(endpoint{source, true})
 	}
 }
 
@@ -137,6 +187,9 @@ func (r *route) isIndirect() bool { return r.usesProxy || r.target.Load().isGate
 // setOwner needs the mutex.
 func (r *route) setOwner(address string, epoch uint64) {
 	isChanged := address != r.owner
+	if isChanged && r.isUsed.Load() && r.router.table.Load().hasNode(address) && len(r.replicas) > 0 {
+		r.router.followNodes([]string{address}) // It may be a new replica, whose owner watch then names the others.
+	}
 	r.owner, r.epoch = address, epoch
 	if isChanged && (!r.isIndirect() || r.router.isConnected(address)) {
 		r.setTarget(endpoint{address, false})
@@ -204,8 +257,8 @@ func (r *route) reportFailure(called *target, err error) {
 	}
 	isLasting, isUnreachable := time.Since(r.failingSince) >= rerouteDelay, !connect.IsWireError(err)
 	if isLasting {
-		// The cluster may have been created anew, with lower epochs.
-		r.epoch, r.failingSince = 0, time.Now()
+		// The cluster may have been created anew, with lower epochs and revisions.
+		r.epoch, r.revision, r.failingSince = 0, 0, time.Now()
 	}
 	if isLasting || len(r.replicas) == 0 || r.isIndirect() && isUnreachable {
 		r.needsGateway = r.needsGateway || isUnreachable && len(r.replicas) > 0

@@ -22,7 +22,7 @@ const (
 	// about 200 kB.
 	refreshInterval = 250 * time.Millisecond
 	// refreshSampleSize nodes and as many addresses of Config.Routes are asked besides the seeds, since those may
-	// be down or, during a rolling restart, on an old generation.
+	// be down or removed.
 	refreshSampleSize = 3
 	// hedgeDelay is the time after which a silent node is no longer the only one asked.
 	hedgeDelay = 100 * time.Millisecond
@@ -36,16 +36,13 @@ type routeTable struct {
 	topology *sheafv1.GetTopologyResponse
 	source   string
 	// canReachNodes is false if the first source was a proxy, and its node did not answer at its own address.
-	canReachNodes bool
-	routesByTile  map[string]*route
-	// routesByAddress has an entry for each node, with the tiles that the node hosts.
-	routesByAddress map[string][]*route
+	canReachNodes   bool
+	routesByTile    map[string]*route
+	addressesByNode map[string]string
+	nodeAddresses   map[string]bool
 }
 
-func (t *routeTable) hasNode(address string) bool {
-	_, isListed := t.routesByAddress[address]
-	return isListed
-}
+func (t *routeTable) hasNode(address string) bool { return t.nodeAddresses[address] }
 
 type topologyReply struct {
 	address  string
@@ -53,7 +50,8 @@ type topologyReply struct {
 	err      error
 }
 
-// router holds the route of each tile, following the highest topology generation that it has seen.
+// router holds the route of each tile, following the highest revision that it has seen. It fetches the topology
+// for each generation, and takes the placements in between from the owner watches.
 type router struct {
 	ctx    context.Context
 	client *Client
@@ -63,6 +61,8 @@ type router struct {
 	ownerWatches      sync.Map // address to *ownerWatch
 	livenessByAddress sync.Map // address to *liveness
 	fetches           singleflight.Group
+	// adoptMutex orders the changes of table. upgradeMutex keeps the owner watches from fetching one generation each.
+	adoptMutex, upgradeMutex sync.Mutex
 	// nextRefreshTime is when requestRefresh acts again, in nanoseconds since startTime.
 	nextRefreshTime atomic.Int64
 	startTime       time.Time
@@ -83,16 +83,17 @@ func newRouter(client *Client) *router {
 }
 
 // resolveTile returns the tile's route. It refreshes the routes for an unknown tile, which a new generation
-// may have added.
+// may have added, several times since a node may lag.
 func (r *router) resolveTile(ctx context.Context, tile string) (*route, error) {
 	route := r.table.Load().routesByTile[tile]
-	if route == nil {
+	for refreshCount := 0; route == nil; refreshCount++ {
+		if refreshCount == refreshSampleSize {
+			return nil, newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
+		}
 		if err := r.refresh(ctx); err != nil {
 			return nil, fmt.Errorf("tile %q has no route: %w", tile, err)
 		}
-		if route = r.table.Load().routesByTile[tile]; route == nil {
-			return nil, newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
-		}
+		route = r.table.Load().routesByTile[tile]
 	}
 	if !route.isUsed.Load() {
 		route.markUsed()
@@ -130,7 +131,7 @@ func sampleAddresses(addresses []string) []string {
 
 // listCandidates returns a sample of the known nodes and of Config.Routes, and the seeds.
 func (r *router) listCandidates() (candidates []string) {
-	nodes := sampleAddresses(slices.Collect(maps.Keys(r.table.Load().routesByAddress)))
+	nodes := sampleAddresses(slices.Collect(maps.Keys(r.table.Load().nodeAddresses)))
 	isListed := map[string]bool{}
 	for _, address := range slices.Concat(nodes, sampleAddresses(slices.Collect(maps.Values(r.config.Routes))), r.config.Seeds) {
 		if !isListed[address] {
@@ -173,40 +174,77 @@ func (r *router) fetchTopology() error {
 	return failures[0]
 }
 
+// isOutdated reports whether topology is of another generation than current, and precedes it.
+func isOutdated(topology, current *sheafv1.GetTopologyResponse) bool {
+	return topology.Generation != current.GetGeneration() &&
+		cmp.Or(cmp.Compare(topology.Revision, current.GetRevision()), cmp.Compare(topology.Generation, current.GetGeneration())) < 0
+}
+
 func (r *router) adoptTopology(source string, topology *sheafv1.GetTopologyResponse) {
+	r.adoptMutex.Lock()
+	defer r.adoptMutex.Unlock()
 	current := r.table.Load()
-	if topology.Generation < current.topology.GetGeneration() {
+	if isOutdated(topology, current.topology) {
 		return
 	}
-	table := &routeTable{topology: topology, source: source, routesByTile: map[string]*route{}, routesByAddress: map[string][]*route{}}
-	addressesByNode := make(map[string]string, len(topology.Nodes))
-	for _, node := range topology.Nodes {
-		addressesByNode[node.Name], table.routesByAddress[node.ClientAddress] = node.ClientAddress, nil
+	table := &routeTable{topology: topology, source: source, routesByTile: maps.Clone(current.routesByTile), addressesByNode: map[string]string{}, nodeAddresses: map[string]bool{}}
+	if topology.Revision < current.topology.GetRevision() {
+		table.topology = current.topology
 	}
-	table.canReachNodes = current.canReachNodes || table.hasNode(source) || r.probeNode(topology.Node, addressesByNode[topology.Node])
-	// A tile that the response lacks keeps its route: Config.Routes may be of a later generation, and a writer holds on to it.
-	maps.Copy(table.routesByTile, current.routesByTile)
-	replicaLists := make([][]string, len(topology.Tiles))
-	for index, tile := range topology.Tiles {
-		if table.routesByTile[tile.Name] == nil {
+	for _, node := range topology.Nodes {
+		table.addressesByNode[node.Name], table.nodeAddresses[node.ClientAddress] = node.ClientAddress, true
+	}
+	table.canReachNodes = current.canReachNodes || table.hasNode(source) || r.probeNode(topology.Node, table.addressesByNode[topology.Node])
+	isListed := make(map[string]bool, len(topology.Tiles))
+	for _, tile := range topology.Tiles {
+		if isListed[tile.Name] = true; table.routesByTile[tile.Name] == nil {
 			table.routesByTile[tile.Name] = &route{router: r, tile: tile.Name}
 			table.routesByTile[tile.Name].setTarget(endpoint{source, true})
 		}
-		for _, node := range tile.Replicas {
-			address := addressesByNode[node]
-			replicaLists[index] = append(replicaLists[index], address)
-			table.routesByAddress[address] = append(table.routesByAddress[address], table.routesByTile[tile.Name])
-		}
 	}
 	r.table.Store(table)
-	isNewGeneration := topology.Generation > current.topology.GetGeneration()
-	for index, tile := range topology.Tiles {
-		owner, epoch := addressesByNode[tile.Owner], tile.Epoch
-		if owner == "" {
-			epoch = 0
-		}
-		table.routesByTile[tile.Name].applyTopology(table, cmp.Or(owner, addressesByNode[tile.Node]), epoch, replicaLists[index], isNewGeneration)
+	for _, tile := range topology.Tiles {
+		table.routesByTile[tile.Name].applyTopology(table, tile)
 	}
+	// A tile that the response lacks keeps its route: Config.Routes may be of a later generation, and a writer holds on to it.
+	for tile, route := range table.routesByTile {
+		if !isListed[tile] {
+			route.applyRemoval(source)
+		}
+	}
+}
+
+// offerPlacements takes the placements that the node at address, which runs generation, has reported.
+func (r *router) offerPlacements(address string, generation uint64, tiles []*sheafv1.TileRoute) {
+	if table := r.table.Load(); generation > table.topology.GetGeneration() {
+		go r.fetchGeneration(address, generation, tiles)
+	} else {
+		table.applyPlacements(tiles)
+	}
+}
+
+func (t *routeTable) applyPlacements(tiles []*sheafv1.TileRoute) {
+	for _, tile := range tiles {
+		if route := t.routesByTile[tile.GetName()]; route != nil {
+			route.offerPlacement(t, tile)
+		}
+	}
+}
+
+// fetchGeneration fetches the topology from address unless generation has arrived meanwhile, and then applies tiles.
+func (r *router) fetchGeneration(address string, generation uint64, tiles []*sheafv1.TileRoute) {
+	r.upgradeMutex.Lock()
+	defer r.upgradeMutex.Unlock()
+	if generation > r.table.Load().topology.GetGeneration() {
+		ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
+		defer cancel()
+		if topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{}); err == nil {
+			r.adoptTopology(address, topology)
+		} else {
+			r.requestRefresh()
+		}
+	}
+	r.table.Load().applyPlacements(tiles)
 }
 
 // probeNode reports whether the named node answers at address.

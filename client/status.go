@@ -10,8 +10,8 @@ import (
 // surveyTimeoutFactor covers a survey's two waves, each of which waits longer at every level of its tree.
 const surveyTimeoutFactor = 8
 
-// GetTopology returns the highest generation that the client has seen, and asks a node only if it has
-// seen none. The caller must not modify the result.
+// GetTopology returns the latest topology that the client has fetched, and asks a node only if it has
+// none. Its placements and owners may have changed since. The caller must not modify the result.
 func (c *Client) GetTopology(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
 	if c.router.table.Load().topology == nil {
 		if err := c.router.refresh(ctx); err != nil {
@@ -37,7 +37,7 @@ func (c *Client) GetNodeStatus(ctx context.Context, address string) (*sheafv1.Ge
 	})
 }
 
-// GetClusterStatus has a reachable node of the highest running generation survey the cluster. A nil
+// GetClusterStatus has a reachable node survey the cluster. A nil
 // request selects the defaults.
 func (c *Client) GetClusterStatus(ctx context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
 	if request == nil {
@@ -96,8 +96,7 @@ func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) erro
 
 // CheckCanRestart returns nil only if every node is ready, every tile has an owner whose backups are all counted
 // and current, and each owner has a backup on another machine. The machine's tiles then move to those backups. It
-// requires no agreement, which overlaps lack between the restarts of a new generation, so the machine must keep
-// its disk. status must come from a request with IncludeNodes. The answer holds for one machine at a time.
+// requires no agreement, so the machine must keep its disk. status must come from a request with IncludeNodes. The answer holds for one machine at a time.
 func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) error {
 	if len(status.UnreachableNodes) > 0 {
 		return fmt.Errorf("nodes %q did not answer", status.UnreachableNodes)

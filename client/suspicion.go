@@ -114,6 +114,7 @@ func (r *route) locateOwner(called *target, backup endpoint, timeout time.Durati
 		r.mutex.Unlock()
 		response, _ := readNode(ctx, r.router.client, backup, multiplex.KindLocateTile, request, sheafv1connect.SheafServiceClient.LocateTile)
 		owner := response.GetOwner() // nil after an error
+		r.router.offerPlacements(backup.address, response.GetGeneration(), []*sheafv1.TileRoute{response.GetRoute()})
 		r.offerOwner(owner.GetClientAddress(), owner.GetEpoch())
 		isNewer = owner.GetClientAddress() != "" && owner.GetEpoch() > request.SuspectedEpoch
 	}

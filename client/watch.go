@@ -30,6 +30,9 @@ const (
 // it returns instead). The caller keeps an overlap's cells until a snapshot replaces them; none comes if
 // they are unchanged.
 //
+// A watch of all overlaps gains those that a later topology adds; a removed one stays unsettled. If the tile or
+// a named overlap is removed, Watch reports each overlap as unsettled and returns not_found.
+//
 // An agreed event that has waited for longer than a heartbeat interval, in transit or behind a slow
 // handle, is delivered as unsettled with the reason TIMEOUT. The wait is counted from the stream's fastest
 // response, so a watch that takes longer than that interval to open is unsettled for one more. Watch replaces
@@ -56,12 +59,12 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 		if stopError := cmp.Or(w.handlerError, c.checkContext(ctx)); stopError != nil {
 			return stopError
 		}
-		if !isTransient(err) {
+		if !isTransient(err) && !w.hasEvents {
 			return err
 		}
 		route.reportFailure(called, err)
-		if w.reportUnreachable(); w.handlerError != nil {
-			return w.handlerError
+		if w.reportUnreachable(); w.handlerError != nil || !isTransient(err) {
+			return cmp.Or(w.handlerError, err)
 		}
 		if c.config.DisableRetries && (!isMisrouted(err) || c.hasExpired(redirectDeadline, called)) {
 			return err
@@ -77,6 +80,7 @@ type watch struct {
 	request        *sheafv1.WatchRequest
 	handle         func(*sheafv1.WatchEvent) error
 	handlerError   error
+	hasEvents      bool
 	overlaps       map[string]*watchedOverlap
 	backoff        backoff
 	silenceTimeout time.Duration
@@ -181,7 +185,7 @@ func (w *watch) deliverEvents(events []*sheafv1.WatchEvent) {
 			event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0
 			event.Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
 		}
-		*w.getOverlap(event.Overlap) = watchedOverlap{digest: event.Digest}
+		*w.getOverlap(event.Overlap), w.hasEvents = watchedOverlap{digest: event.Digest}, true
 		if w.handlerError = w.handle(event); w.handlerError != nil {
 			return
 		}

@@ -22,7 +22,7 @@ const (
 	completionTimeout = 500 * time.Millisecond
 )
 
-// clientFlags holds the flags that put, get, delete, watch and status share.
+// clientFlags holds the flags of every command that calls a cluster.
 type clientFlags struct {
 	addresses    []string
 	topologyPath string
@@ -54,12 +54,10 @@ func (f *clientFlags) buildConfig() (client.Config, error) {
 	if credentialsDirectory == "" && !compiled.IsLoopback() {
 		return config, fmt.Errorf("%s has addresses other than loopback, so --credentials is required", f.topologyPath)
 	}
-	config.Seeds, config.Routes = nil, map[string]string{}
+	// The file may be stale, so it gives only seeds, and the cluster gives the routes.
+	config.Seeds = nil
 	for _, node := range compiled.Nodes {
 		config.Seeds = append(config.Seeds, node.ClientAddress)
-	}
-	for _, route := range compiled.Routes {
-		config.Routes[route.Tile] = route.Node.ClientAddress
 	}
 	return config, nil
 }
@@ -93,6 +91,10 @@ func listTileNames(routing *sheafv1.GetTopologyResponse) []string {
 
 func listFieldNames(routing *sheafv1.GetTopologyResponse) []string {
 	return mapToStrings(routing.Fields, (*sheafv1.FieldDefinition).GetName)
+}
+
+func listNodeNames(routing *sheafv1.GetTopologyResponse) []string {
+	return mapToStrings(routing.Nodes, (*sheafv1.NodeRoute).GetName)
 }
 
 func listMachineNames(routing *sheafv1.GetTopologyResponse) []string {

@@ -25,8 +25,12 @@ const (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cluster", Short: "Change the state of a running cluster"}
-	command.AddCommand(newDeclareLostCommand())
+	command := &cobra.Command{
+		Use: "cluster", Short: "Change the state of a running cluster",
+		// Without these two, cobra answers a mistyped subcommand with the help text and exit status 0.
+		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newMoveTileCommand(), newDrainCommand(), newUndrainCommand(), newDeclareLostCommand())
 	return command
 }
 

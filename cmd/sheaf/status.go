@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -26,8 +25,6 @@ const (
 	waitRoundTimeout = time.Second
 	// waitProgressInterval spaces the progress lines of --wait.
 	waitProgressInterval = 2 * time.Second
-	// topologyTimeout ends a request to a node that has stalled since it answered the survey.
-	topologyTimeout = 3 * time.Second
 )
 
 type statusFlags struct {
@@ -44,8 +41,8 @@ func newStatusCommand() *cobra.Command {
 	var flags statusFlags
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Survey the cluster: agreement, energy, owners, redundancy and nodes that need attention",
-		Long: "Survey the cluster: agreement, energy, owners, redundancy and nodes that need attention.\n\n" +
+		Short: "Survey the cluster: agreement, energy, owners, redundancy, the controller and nodes that need attention",
+		Long: "Survey the cluster: agreement, energy, owners, redundancy, the controller and nodes that need attention.\n\n" +
 			"Without a condition flag, the exit status is 0 whenever a node answered. A cluster is\n" +
 			"settled only while nobody writes, so under load use --wait with --can-stop or --can-restart.",
 		Example: "  sheaf status --wait\n  sheaf status --wait --can-stop m1 && ssh m1 reboot",
@@ -56,7 +53,7 @@ func newStatusCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.waits, "wait", false, "repeat until the cluster is settled with redundancy restored, or until --can-stop or --can-restart holds")
 	command.Flags().DurationVar(&flags.waitTimeout, "timeout", 5*time.Minute, "time after which --wait fails")
 	command.Flags().StringVar(&flags.machine, "can-stop", "", "exit with status 0 only if `MACHINE` can stop, and even lose its disk, while every tile stays writable")
-	command.Flags().StringVar(&flags.machine, "can-restart", "", "like --can-stop for a `MACHINE` that keeps its disk; use it to roll out a new generation")
+	command.Flags().StringVar(&flags.machine, "can-restart", "", "like --can-stop for a `MACHINE` that keeps its disk")
 	command.Flags().BoolVar(&flags.listsAllNodes, "all-nodes", false, "list healthy nodes too")
 	command.MarkFlagsMutuallyExclusive("can-stop", "can-restart")
 	for _, name := range []string{"can-stop", "can-restart"} {
@@ -169,7 +166,7 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 			return nil, fmt.Errorf("machine %q is not in generation %d of the topology", machine, routing.Generation)
 		}
 		if s.flags.keepsDisk {
-			err = client.CheckCanRestart(s.excludeAddedNodes(ctx, status, routing), machine)
+			err = client.CheckCanRestart(status, machine)
 		} else {
 			err = client.CheckCanStop(status, machine)
 		}
@@ -193,38 +190,4 @@ func checkSettled(status *sheafv1.GetClusterStatusResponse) error {
 		return unmetConditionError{fmt.Errorf("settled: %s; %d of %d overlaps unsettled; %d tiles without an owner; %d nodes did not answer; redundancy restored: %s",
 			formatYesNo(status.Settled), status.UnsettledOverlapCount, status.OverlapCount, len(status.OwnerlessTiles), len(status.UnreachableNodes), formatYesNo(status.RedundancyRestored))}
 	}
-}
-
-// excludeAddedNodes returns status without the nodes that a roll-out in progress adds and that are not ready,
-// and without the tiles that it adds. They cannot be before their backups have restarted, so they must not hold up those restarts.
-func (s *statusSurvey) excludeAddedNodes(ctx context.Context, status *sheafv1.GetClusterStatusResponse, routing *sheafv1.GetTopologyResponse) *sheafv1.GetClusterStatusResponse {
-	outdatedIndex := slices.IndexFunc(status.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool { return node.Generation < routing.Generation })
-	if outdatedIndex < 0 {
-		return status
-	}
-	ctx, cancel := context.WithTimeout(ctx, topologyTimeout)
-	defer cancel()
-	previous, err := s.store.Service(findRoute(routing, status.Nodes[outdatedIndex].Node).GetClientAddress()).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
-	if err != nil {
-		return status
-	}
-	isAdded := func(name string) bool { return findRoute(previous, name) == nil }
-	filtered := proto.CloneOf(status)
-	filtered.UnreachableNodes = slices.DeleteFunc(filtered.UnreachableNodes, isAdded)
-	filtered.Nodes = slices.DeleteFunc(filtered.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool {
-		return node.State != sheafv1.NodeState_NODE_STATE_READY && isAdded(node.Node)
-	})
-	filtered.OwnerlessTiles = slices.DeleteFunc(filtered.OwnerlessTiles, func(tile string) bool {
-		return !slices.ContainsFunc(previous.Tiles, func(route *sheafv1.TileRoute) bool { return route.Name == tile })
-	})
-	filtered.NodeCount -= uint32(len(status.Nodes) + len(status.UnreachableNodes) - len(filtered.Nodes) - len(filtered.UnreachableNodes))
-	return filtered
-}
-
-// findRoute returns nil for a node that the topology lacks.
-func findRoute(routing *sheafv1.GetTopologyResponse, name string) *sheafv1.NodeRoute {
-	if index := slices.IndexFunc(routing.Nodes, func(route *sheafv1.NodeRoute) bool { return route.Name == name }); index >= 0 {
-		return routing.Nodes[index]
-	}
-	return nil
 }

@@ -35,7 +35,11 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 		rows = append(rows, []string{"not on the preferred node", formatShortList(moves)})
 	}
 	rows = append(rows, []string{"failovers, handovers", fmt.Sprintf("%d, %d", status.FailoverCount, status.HandoverCount)})
-	if err := printRows(output, append(rows, []string{"redundancy restored", formatYesNo(status.RedundancyRestored)})); err != nil {
+	rows = append(rows, []string{"redundancy restored", formatYesNo(status.RedundancyRestored)})
+	if err := printRows(output, append(rows, listControllerRows(status)...)); err != nil {
+		return err
+	}
+	if err := printActivities(output, status.Controller.GetActivities()); err != nil {
 		return err
 	}
 	if !status.Settled && len(status.WorstOverlaps) > 0 {
@@ -51,6 +55,43 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 		return err
 	}
 	return printWaitingTiles(output, status.Nodes)
+}
+
+func listControllerRows(status *sheafv1.GetClusterStatusResponse) [][]string {
+	controller := status.Controller
+	if controller == nil {
+		return nil // The nodes are of an earlier release.
+	}
+	generation := fmt.Sprintf("generation %d, revision %d", controller.Generation, controller.Revision)
+	if status.LowestGeneration < controller.Generation {
+		generation += fmt.Sprintf("; some nodes still run generation %d", status.LowestGeneration)
+	}
+	var description string
+	switch {
+	case controller.Node == "":
+		description = fmt.Sprintf("none: it needs two of %s; tiles are still served and fail over, but nothing is repaired, moved or applied", strings.Join(controller.Replicas, ", "))
+	case len(controller.Activities) == 0:
+		description = fmt.Sprintf("%s, idle (%d moves so far)", controller.Node, controller.MoveCount)
+	default:
+		description = fmt.Sprintf("%s, active (%d moves so far)", controller.Node, controller.MoveCount)
+	}
+	rows := [][]string{{"topology", generation}, {"controller", description}}
+	if len(controller.DrainedMachines) > 0 {
+		rows = append(rows, []string{"drained machines", strings.Join(controller.DrainedMachines, ", ")})
+	}
+	return rows
+}
+
+func printActivities(output io.Writer, activities []*sheafv1.ControllerActivity) error {
+	if len(activities) == 0 {
+		return nil
+	}
+	rows := [][]string{{"ACTIVITY", "TILES LEFT", "DETAIL"}}
+	for _, activity := range activities {
+		rows = append(rows, []string{activity.Kind, fmt.Sprint(activity.TileCount), activity.Detail})
+	}
+	fmt.Fprintln(output)
+	return printRows(output, rows)
 }
 
 // maxListedTileCount keeps the status of a large cluster on one screen. --json lists every tile.

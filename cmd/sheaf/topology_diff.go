@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -37,25 +36,14 @@ func newTopologyDiffCommand() *cobra.Command {
 			if len(difference.Refusals) > 0 {
 				return fmt.Errorf("%s is not a safe successor of %s (unsafe changes: %d)", arguments[1], arguments[0], len(difference.Refusals))
 			}
+			if !isJSON {
+				_, err = fmt.Fprintln(command.OutOrStdout(), "safe: 'sheaf topology apply' applies it with no restart")
+			}
 			return err
 		},
 	}
+	addDeleteDataFlag(command, &allowsDataLoss)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the changes and refusals as JSON")
 	command.Flags().BoolVar(&allowsDataLoss, "delete-data", false, "accept the removal of tiles, strips and fields, with their values")
 	return command
-}
-
-func printTopologyDifference(output io.Writer, difference *topology.Difference) {
-	for _, change := range difference.Changes {
-		fmt.Fprintln(output, change)
-	}
-	if difference.RedefinedOverlapCount > 0 {
-		fmt.Fprintf(output, "overlaps that are unsettled until both of their nodes run the new generation: %d\n", difference.RedefinedOverlapCount)
-	}
-	for _, refusal := range difference.Refusals {
-		fmt.Fprintln(output, "unsafe:", refusal)
-	}
-	if len(difference.Refusals) == 0 {
-		fmt.Fprintln(output, "safe: apply it with 'sheaf topology apply'")
-	}
 }

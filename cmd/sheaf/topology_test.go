@@ -56,8 +56,8 @@ func TestTopologyCommandsRepairARing(t *testing.T) {
 		t.Errorf("diff gave error %v and %s, expected a refusal of the lower generation", err, output)
 	}
 	relocated := saveFile(strings.NewReplacer(`"generation": 1`, `"generation": 2`, `"machine":"m0"`, `"machine":"m3"`).Replace(ring))
-	if output, _, err := runTopologyCommand("diff", saveFile(ring), relocated); err != nil || !strings.Contains(output, "all their new machines at once") {
-		t.Errorf("diff gave error %v and %s, expected the roll-out order for moving nodes", err, output)
+	if output, _, err := runTopologyCommand("diff", saveFile(ring), relocated); err == nil || !strings.Contains(output, "add a node there") {
+		t.Errorf("diff gave error %v and %s, expected a refusal of a node that changes its machine", err, output)
 	}
 	if _, _, err := runTopologyCommand("chekc", calibrated); err == nil {
 		t.Error("an unknown subcommand succeeded")

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+)
+
+// GetTopologyFile returns the cluster's topology as a file in JSON.
+func (c *Client) GetTopologyFile(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
+	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetTopologyFileResponse, error) {
+		service, err := c.findService(ctx)
+		if err != nil {
+			return nil, err
+		}
+		response, err := service.GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{})
+		return response, normalizeError(ctx, err)
+	})
+}
+
+// ApplyOptions holds the options of ApplyTopology.
+type ApplyOptions struct {
+	// DryRun only reports the difference.
+	DryRun bool
+	// DeleteData allows the removal of a tile, a field or a tile's strip.
+	DeleteData bool
+}
+
+// ApplyTopology applies file, the next generation in JSON, and returns once every reachable node has it.
+// onProgress, unless nil, receives each response. One of them has the difference, also if that is refused.
+//
+// Like MoveTile, Drain and Undrain, it is idempotent, follows a change of controller, and fails with unavailable
+// after RetryTimeout without one. The command may then still take effect.
+func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
+	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData}, false
+	err := runCommand(ctx, c, sheafv1connect.SheafServiceClient.ApplyTopology, request, func(response *sheafv1.ApplyTopologyResponse) {
+		// A later controller compares the file again, possibly with itself.
+		if hasDifference && len(response.Difference.GetRefusals()) == 0 {
+			response.Difference = nil
+		}
+		if hasDifference = hasDifference || response.Difference != nil; onProgress != nil {
+			onProgress(response)
+		}
+	})
+	if err == nil && !options.DryRun {
+		_ = c.router.refresh(ctx) // After a failure, the owner watches or the next unknown tile cause another.
+	}
+	return err
+}
+
+// MoveTile makes node the preferred owner of tile, and returns once it owns it. onProgress may be nil.
+func (c *Client) MoveTile(ctx context.Context, tile, node string, onProgress func(*sheafv1.CommandProgress)) error {
+	return runCommand(ctx, c, sheafv1connect.SheafServiceClient.MoveTile, &sheafv1.MoveTileRequest{Tile: tile, Node: node}, adaptCallback[*sheafv1.MoveTileResponse](onProgress))
+}
+
+// Drain hands the tiles of machine over and keeps new ones away, and returns once it can stop. onProgress may be nil.
+func (c *Client) Drain(ctx context.Context, machine string, onProgress func(*sheafv1.CommandProgress)) error {
+	return runCommand(ctx, c, sheafv1connect.SheafServiceClient.Drain, &sheafv1.DrainRequest{Machine: machine}, adaptCallback[*sheafv1.DrainResponse](onProgress))
+}
+
+// Undrain lets machine own tiles again. onProgress may be nil.
+func (c *Client) Undrain(ctx context.Context, machine string, onProgress func(*sheafv1.CommandProgress)) error {
+	return runCommand(ctx, c, sheafv1connect.SheafServiceClient.Undrain, &sheafv1.UndrainRequest{Machine: machine}, adaptCallback[*sheafv1.UndrainResponse](onProgress))
+}
+
+type commandResponse interface {
+	GetProgress() *sheafv1.CommandProgress
+}
+
+func adaptCallback[Response commandResponse](onProgress func(*sheafv1.CommandProgress)) func(Response) {
+	return func(response Response) {
+		if onProgress != nil {
+			onProgress(response.GetProgress())
+		}
+	}
+}
+
+// findService returns the API of a node that has just answered.
+func (c *Client) findService(ctx context.Context) (sheafv1connect.SheafServiceClient, error) {
+	if err := c.router.refresh(ctx); err != nil {
+		return nil, err
+	}
+	return c.Service(c.router.latestReply.Load().address), nil
+}
+
+// runCommand repeats a command until its progress is complete. Each response restarts RetryTimeout.
+func runCommand[Request, Response any](ctx context.Context, c *Client, method func(sheafv1connect.SheafServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error), request *Request, handle func(*Response)) error {
+	deadline, retry := c.computeRetryDeadline(), c.newBackoff()
+	attempt := func() error {
+		service, err := c.findService(ctx)
+		if err != nil {
+			return err
+		}
+		stream, err := method(service, ctx, request)
+		if err != nil {
+			return normalizeError(ctx, err)
+		}
+		defer stream.Close()
+		for stream.Receive() {
+			deadline = c.computeRetryDeadline()
+			if handle(stream.Msg()); any(stream.Msg()).(commandResponse).GetProgress().GetComplete() {
+				return nil
+			}
+		}
+		return cmp.Or(normalizeError(ctx, stream.Err()), newCodedError(connect.CodeUnavailable, "the node ended the command before it was complete"))
+	}
+	for {
+		if err := c.checkContext(ctx); err != nil {
+			return err
+		}
+		if err := attempt(); err == nil || !c.isRetriable(err) || time.Now().After(deadline) {
+			return err
+		}
+		retry.waitForRetry(ctx, nil)
+	}
+}

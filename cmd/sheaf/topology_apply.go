@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func init() {
+	topologyCommandConstructors = append(topologyCommandConstructors, newTopologyGetCommand, newTopologyApplyCommand)
+}
+
+func newTopologyGetCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:     "get",
+		Short:   "Print the topology of a running cluster",
+		Long:    "Print the topology of a running cluster, as it was applied. A tile's node is its first placement.",
+		Example: "  sheaf topology get > city.json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			store, err := flags.connect(command.Context())
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			response, err := store.GetTopologyFile(command.Context())
+			if err == nil {
+				_, err = command.OutOrStdout().Write(response.File)
+			}
+			return err
+		},
+	}
+	flags.register(command)
+	cobra.CheckErr(command.Flags().MarkHidden("json"))
+	return command
+}
+
+func newTopologyApplyCommand() *cobra.Command {
+	var options client.ApplyOptions
+	command := newControlCommand(&cobra.Command{
+		Use:   "apply FILE",
+		Short: "Apply the next generation to a running cluster, and wait until every reachable node has it",
+		Long: "Check FILE against the cluster's topology, apply it with no restart, and wait until every reachable node has it\n" +
+			"and the new tiles are served. A node that is removed first hands its replicas over. A node that is added\n" +
+			"can be started before or after, with FILE and an empty directory. Repeating the command is safe.",
+		Example: "  sheaf topology get > city.json   # edit it, and raise its generation\n  sheaf topology apply --dry-run city.json\n  sheaf topology apply city.json",
+		Args:    checkArgumentCount(1),
+	}, nil, func(run *controlRun) (string, error) { return applyTopology(run, options) })
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the changes, and apply nothing")
+	addDeleteDataFlag(command, &options.DeleteData)
+	return command
+}
+
+func addDeleteDataFlag(command *cobra.Command, allowsDataLoss *bool) {
+	command.Flags().BoolVar(allowsDataLoss, "delete-data", false, "allow the removal of a tile, a field or a tile's strip, which deletes its data")
+}
+
+func applyTopology(run *controlRun, options client.ApplyOptions) (summary string, err error) {
+	file, err := os.ReadFile(run.arguments[0])
+	if err != nil {
+		return "", err
+	}
+	var difference *sheafv1.TopologyDifference
+	var unreachableNodes []string
+	err = run.store.ApplyTopology(run.ctx, file, options, func(response *sheafv1.ApplyTopologyResponse) {
+		if response.Difference != nil {
+			difference = response.Difference
+			if !run.printsJSON {
+				printTopologyDifference(run.output, &topology.Difference{
+					Changes: difference.Changes, Refusals: difference.Refusals, RedefinedOverlapCount: int(difference.RedefinedOverlapCount),
+				})
+			}
+		}
+		unreachableNodes = response.UnreachableNodes
+		run.printProgress(response, response.Progress)
+	})
+	switch generation := difference.GetGeneration(); {
+	case options.DryRun && generation == difference.GetPreviousGeneration():
+		return fmt.Sprintf("generation %d is applied already", generation), err
+	case options.DryRun:
+		return fmt.Sprintf("dry run: generation %d can replace generation %d; nothing was applied", generation, difference.GetPreviousGeneration()), err
+	case len(unreachableNodes) > 0:
+		return fmt.Sprintf("generation %d is applied; these nodes did not answer, and take it when they run: %s", generation, formatShortList(unreachableNodes)), err
+	default:
+		return fmt.Sprintf("generation %d is applied on every node", generation), err
+	}
+}
+
+func printTopologyDifference(output io.Writer, difference *topology.Difference) {
+	for _, change := range difference.Changes {
+		fmt.Fprintln(output, escapeText(change))
+	}
+	if difference.RedefinedOverlapCount > 0 {
+		fmt.Fprintf(output, "overlaps that are unsettled until both of their tiles have the new generation: %d\n", difference.RedefinedOverlapCount)
+	}
+	for _, refusal := range difference.Refusals {
+		fmt.Fprintln(output, "unsafe:", escapeText(refusal))
+	}
+}

@@ -1,0 +1,90 @@
+package operations
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+func TestTilesOverlapsAndFieldsAreAddedWithoutARestart(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 8), nil)
+	file := makeRingFile(2, 4, 8)
+	file.Fields = append(file.Fields, topology.FieldSpec{Name: "peak", Type: "integer", Merge: "max"})
+	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "n1", PrivateStrips: []string{"added"}})
+	addOverlap(file, "added", "t0")
+	addOverlap(file, "t2", "t5")
+	r.apply(file, false)
+	r.awaitSettled()
+	r.startClient("added")
+	attempt := r.checker.SubmitWrite(&promise.Request{Tile: "t5", Writes: []*promise.Write{{Key: promise.Key{Strip: "t2-t5", Field: "peak", Name: "k"}}}}, nil)
+	r.RunFor(time.Second)
+	r.require(attempt.Outcome == promise.OutcomeAcknowledged, "a write of the new field to commit, but it returned %v", attempt.Err)
+	r.requireAvailable(handoverGap)
+	r.require(!slices.ContainsFunc(r.Nodes, func(n *sim.Node) bool { return n.StartCount != 1 }), "no restart")
+	r.requireConvergence()
+}
+
+func TestNewMachineGetsTilesAndARemovedOneIsEmptiedFirst(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 4, 20), nil)
+	file := makeRingFile(2, 4, 20)
+	addNode(file, 4)
+	r.apply(file, false)
+	r.waitUntil("the new node to own its share", func() bool { return r.countOwned(r.Nodes[4]) >= 3 })
+	r.awaitSettled()
+
+	removed := r.GetController()
+	r.apply(removeNode(file, removed), false)
+	r.waitUntil("the removed node to stop", func() bool { return removed.IsRemoved })
+	r.awaitSettled()
+	r.requireAvailable(handoverGap)
+	r.requireConvergence()
+}
+
+// removeNode returns the generation after file, without n.
+func removeNode(file *topology.File, n *sim.Node) *topology.File {
+	next := *file
+	next.Generation, next.Tiles = file.Generation+1, slices.Clone(file.Tiles)
+	next.Nodes = slices.DeleteFunc(slices.Clone(file.Nodes), func(spec topology.NodeSpec) bool { return spec.Name == n.Name })
+	for index := range next.Tiles {
+		if next.Tiles[index].Node == n.Name {
+			next.Tiles[index].Node = next.Nodes[0].Name
+		}
+	}
+	return &next
+}
+
+func TestDeadMachineIsReplacedInOneChange(t *testing.T) {
+	file := makeRingFile(1, 3, 6)
+	r := startRing(t, file, nil)
+	dead := r.getOther()
+	dead.Machine.LosePower()
+	next := removeNode(file, dead)
+	addNode(next, 3)
+	compiled := compile(t, next)
+	r.AddNodes(compiled)[0].Start()
+	r.apply(next, false)
+	r.awaitSettled()
+	r.require(r.countReplicas(r.Nodes[3]) == 7, "the new node to hold every tile and the cluster state, but it holds %d", r.countReplicas(r.Nodes[3]))
+	r.requireAvailable(300 * time.Millisecond)
+	r.requireConvergence()
+}
+
+func TestRemovalNeedsPermissionAndANodeThatMissedItCatchesUp(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 5, 6), nil)
+	absent := r.getOther()
+	absent.Crash()
+	file := makeRingFile(2, 5, 5)
+	_, err := r.Apply(compile(t, file), false)
+	r.require(err != nil, "a removal without permission to be refused")
+	r.apply(file, true)
+	r.RunFor(time.Second)
+	absent.Start()
+	r.awaitSettled()
+	r.require(absent.Local.Generation == 2, "the node to have the new generation, although its file is the old one")
+	r.requireAvailable(300 * time.Millisecond)
+	r.requireConvergence()
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
 )
 
@@ -14,12 +15,20 @@ func init() {
 
 func newTopologyImportCommand() *cobra.Command {
 	var options gtfs.Options
+	var currentPath string
 	command := &cobra.Command{
-		Use:     "import-gtfs PATH",
-		Short:   "Print a topology built from a GTFS feed (directory or zip)",
-		Example: "  sheaf topology import-gtfs feed.zip --tiles 2000 --nodes 16 > city.json",
-		Args:    cobra.ExactArgs(1),
+		Use:   "import-gtfs PATH",
+		Short: "Print a topology built from a GTFS feed (directory or zip)",
+		Example: "  sheaf topology import-gtfs feed.zip --tiles 2000 --nodes 16 > city.json\n" +
+			"  sheaf topology import-gtfs newer-feed.zip --extend current.json > next.json",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if currentPath != "" {
+				var err error
+				if options.Current, err = topology.LoadTopology(currentPath); err != nil {
+					return err
+				}
+			}
 			file, notes, err := gtfs.ImportPath(arguments[0], options)
 			if err != nil {
 				return err
@@ -36,5 +45,9 @@ func newTopologyImportCommand() *cobra.Command {
 	flags.IntSliceVar(&options.RouteTypes, "route-types", nil, "comma-separated values of route_type to import (default the rail types, or all if the feed has no rail)")
 	flags.StringVar(&options.ClusterID, "cluster-id", "gtfs", "cluster_id of the topology")
 	addDeploymentFlags(command, &options.Deployment)
+	flags.StringVar(&currentPath, "extend", "", "topology `file`, as from 'sheaf topology get', to which the feed only adds; prints its next generation")
+	for _, name := range []string{"tiles", "cluster-id", "nodes", "machines", "hosts", "base-port"} {
+		command.MarkFlagsMutuallyExclusive("extend", name)
+	}
 	return command
 }

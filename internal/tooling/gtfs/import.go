@@ -29,6 +29,7 @@ const (
 	// minJunctionDegree is the number of neighbours from which a tile is a junction.
 	minJunctionDegree   = 3
 	centimetresPerMetre = 100
+	routeStripPrefix    = "line-"
 )
 
 // Options describes an import. Zero values select the defaults.
@@ -42,6 +43,9 @@ type Options struct {
 	// ClusterID defaults to "gtfs".
 	ClusterID string
 	generate.Deployment
+	// Current, unless nil, is an earlier import of the network, possibly edited. The result then keeps all of its
+	// entries and only adds to them. TileCount, ClusterID and Deployment must be zero.
+	Current *topology.Topology
 }
 
 // ImportPath imports the feed in the directory or zip archive at path.
@@ -91,7 +95,9 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 		return nil, nil, errors.New(strings.Join(append([]string{"no imported trip visits two different stations"}, source.notes...), "; "))
 	}
 	plan := newTiling(foldExpressTracks(tracks))
-	if tileCount := cmp.Or(options.TileCount, min(len(plan.tiles), defaultMaxTileCount)); tileCount > len(plan.tiles) {
+	if tileCount := cmp.Or(options.TileCount, min(len(plan.tiles), defaultMaxTileCount)); options.Current != nil {
+		plan.followTiles(options.Current)
+	} else if tileCount > len(plan.tiles) {
 		plan.subdivide(tileCount)
 	} else if err := plan.coarsen(tileCount); err != nil {
 		return nil, nil, err
@@ -105,7 +111,10 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 	if err := options.Deploy(file); err != nil {
 		return nil, nil, err
 	}
-	return file, source.notes, nil
+	if options.Current != nil {
+		file, err = extendTopology(options.Current, file)
+	}
+	return file, source.notes, err
 }
 
 // addTiles lists the tiles by location, so that each node gets a compact region.
@@ -138,7 +147,7 @@ func addPositionStrip(overlap *topology.OverlapSpec, name string, first, second 
 func (t *tiling) addOverlaps(file *topology.File) {
 	for _, current := range t.links {
 		tiles := []string{t.tiles[current.Tail].name, t.tiles[current.Head].name}
-		overlap := topology.OverlapSpec{Name: strings.Join(tiles, "--"), Tiles: tiles}
+		overlap := topology.OverlapSpec{Name: t.getOverlapName(current), Tiles: tiles}
 		addPositionStrip(&overlap, "border-"+overlap.Name, sheaf.Map{}, sheaf.Map{Reversed: true, Offset: current.getCentimetres()})
 		file.Overlaps = append(file.Overlaps, overlap)
 	}
@@ -197,7 +206,7 @@ func (t *tiling) addRouteStrips(file *topology.File) {
 		roots := graph.BuildForest(0).ListRoots()
 		hasSeveralParts := slices.Max(roots) > 0
 		for position, edge := range graph.Edges {
-			name := "line-" + makeName(served.name, served.id)
+			name := routeStripPrefix + makeName(served.name, served.id)
 			if hasSeveralParts {
 				// A root is the first tile of its part, and stations precede added tiles.
 				name += "." + makeKey(t.tiles[tiles[roots[edge.Tail]]].stations[0].id)

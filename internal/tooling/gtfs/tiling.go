@@ -80,6 +80,20 @@ func (t *tiling) subdivide(tileCount int) {
 		}
 		pieceCounts[longest]++
 	}
+	t.splitLinks(pieceCounts)
+}
+
+// getPiecePrefix returns how the names of the tiles that subdivide whole begin.
+func (t *tiling) getPiecePrefix(whole link) string {
+	return t.tiles[whole.Tail].name + "." + makeKey(t.tiles[whole.Head].stations[0].id)
+}
+
+func (t *tiling) getOverlapName(current link) string {
+	return t.tiles[current.Tail].name + "--" + t.tiles[current.Head].name
+}
+
+// splitLinks divides each link into equal pieces. pieceCounts is parallel to the links.
+func (t *tiling) splitLinks(pieceCounts []int) {
 	var pieces []link
 	for index, whole := range t.links {
 		piece := link{Edge: whole.Edge, length: whole.length / float64(pieceCounts[index]), routes: whole.routes}
@@ -87,7 +101,7 @@ func (t *tiling) subdivide(tileCount int) {
 			piece.Head = len(t.tiles)
 			t.tiles = append(t.tiles, tile{
 				// The piece count is part of the name, so another tile count cannot move a name along the track.
-				name:     fmt.Sprintf("%s.%s.%dof%d", t.tiles[whole.Tail].name, makeKey(t.tiles[whole.Head].stations[0].id), number, pieceCounts[index]),
+				name:     fmt.Sprintf("%s.%dof%d", t.getPiecePrefix(whole), number, pieceCounts[index]),
 				location: whole.path.findPoint(float64(number) * piece.length),
 			})
 			pieces = append(pieces, piece)
@@ -127,9 +141,10 @@ func (t *tiling) mergeTiles(absorbers map[int]int) {
 			indexes[index], merged.tiles = len(merged.tiles), append(merged.tiles, current)
 		}
 	}
-	for absorbed, absorber := range absorbers {
+	for _, absorbed := range slices.Sorted(maps.Keys(absorbers)) {
+		absorber := absorbers[absorbed]
 		indexes[absorbed] = indexes[absorber]
-		merged.tiles[indexes[absorber]].stations = slices.Concat(t.tiles[absorber].stations, t.tiles[absorbed].stations)
+		merged.tiles[indexes[absorber]].stations = slices.Concat(merged.tiles[indexes[absorber]].stations, t.tiles[absorbed].stations)
 	}
 	routesByEdge := map[sheaf.Edge]map[*route]bool{}
 	for _, current := range t.links {
@@ -138,8 +153,8 @@ func (t *tiling) mergeTiles(absorbers map[int]int) {
 			maps.Copy(routes, current.routes)
 		} else if edge.Tail != edge.Head {
 			routesByEdge[edge] = current.routes
-			length := max(current.length, merged.tiles[edge.Tail].location.computeDistance(merged.tiles[edge.Head].location))
-			merged.links = append(merged.links, link{Edge: edge, length: length, routes: current.routes})
+			path := polyline{merged.tiles[edge.Tail].location, merged.tiles[edge.Head].location}
+			merged.links = append(merged.links, link{edge, path, max(current.length, path.computeLength()), current.routes})
 		}
 	}
 	*t = merged

@@ -1,15 +1,21 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/cmd/internal/cli"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
@@ -19,7 +25,7 @@ func init() { commandConstructors = append(commandConstructors, newMachineComman
 
 // singleNodeFlagNames lists the flags of sheaf node that must not be given to several nodes or repeated
 // on every restart.
-var singleNodeFlagNames = []string{"topology", "name", "data-dir", "bootstrap", "trust-local-disk", "pprof-address"}
+var singleNodeFlagNames = []string{"topology", "name", "data-dir", "bootstrap", "trust-local-disk", "pprof-address", "machine", "peer-listen-address"}
 
 // addNodeFlags adds the other flags of sheaf node to command, and returns a function that lists those
 // that were set, as arguments of sheaf node.
@@ -42,21 +48,21 @@ func addNodeFlags(command *cobra.Command) (listArguments func() []string) {
 }
 
 func newMachineCommand() *cobra.Command {
-	var topologyPath string
-	options := supervisor.Options{Output: os.Stderr}
+	options := supervisor.MachineOptions{Options: supervisor.Options{Output: os.Stderr}}
 	command := &cobra.Command{
 		Use:   "machine --topology FILE --name MACHINE --data-dir DIR [--bootstrap]",
 		Short: "Run and supervise the nodes of one machine",
 		Long: "Run the nodes of one machine, one process each, and restart any that exits. The remaining flags are\n" +
 			"those of 'sheaf node' and apply to every node. The nodes log to standard error.\n\n" +
-			"SIGHUP reads FILE again and, if 'sheaf topology diff' accepts the step, restarts the nodes one at a time,\n" +
-			"each after the previous one is ready. SIGTERM and SIGINT stop the nodes.",
+			"The nodes are those that FILE lists and those that have data in DIR. A restart does not apply a changed FILE.\n" +
+			"SIGHUP starts the nodes that FILE adds to this machine, and submits FILE as 'sheaf topology apply' does, which\n" +
+			"needs the write token. A node that is removed exits and is not restarted. SIGTERM and SIGINT stop the nodes.",
 		Example: "  sheaf machine --topology city.json --name m0 --data-dir /var/lib/sheaf --credentials /etc/sheaf/credentials",
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&topologyPath, "topology", "", "topology `file`")
+	flags.StringVar(&options.TopologyPath, "topology", "", "topology `file`")
 	flags.StringVar(&options.Machine, "name", "", "name of this `machine` in the topology")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` that receives nodes/NODE for each node; created if missing")
 	flags.BoolVar(&options.Bootstrap, "bootstrap", false, "pass --bootstrap to each node until it has been ready once")
@@ -82,7 +88,37 @@ func newMachineCommand() *cobra.Command {
 			return err
 		}
 		options.CredentialsDirectory, options.NodeFlags = credentialsDirectory, listNodeArguments()
-		return supervisor.RunMachine(command.Context(), topologyPath, options, reloads, logger.With("machine", options.Machine))
+		options.Reloads, options.Logger = reloads, logger.With("machine", options.Machine)
+		options.Apply = func(ctx context.Context, clientAddresses []string, content []byte, isDryRun bool) error {
+			return submitTopology(ctx, options.Logger, clientAddresses, content, isDryRun)
+		}
+		return supervisor.RunMachine(command.Context(), options)
 	}
 	return command
+}
+
+// submitTopology is supervisor.MachineOptions.Apply. It logs what the change waits for.
+func submitTopology(ctx context.Context, logger *slog.Logger, clientAddresses []string, content []byte, isDryRun bool) error {
+	store, err := client.Connect(ctx, client.Config{Seeds: clientAddresses, CredentialsDirectory: credentialsDirectory})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	var refusals []string
+	var loggedDetail string
+	err = store.ApplyTopology(ctx, content, client.ApplyOptions{DryRun: isDryRun}, func(response *sheafv1.ApplyTopologyResponse) {
+		if difference := response.Difference; difference != nil {
+			if refusals = difference.Refusals; !isDryRun {
+				logger.Info("applying the topology", "generation", difference.Generation, "change_count", len(difference.Changes))
+			}
+		}
+		if detail := response.Progress.GetDetail(); detail != "" && detail != loggedDetail {
+			loggedDetail = detail
+			logger.Info("the reload is waiting", "detail", detail)
+		}
+	})
+	if len(refusals) > 0 {
+		return fmt.Errorf("%w: %s", supervisor.ErrRefused, strings.Join(refusals, "; "))
+	}
+	return err
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
 )
 
 // The bounds of --failure-timeout. Below the minimum an ordinary fsync or scheduling delay passes for a failure.
@@ -21,9 +21,13 @@ const (
 	maxFailureTimeout = time.Minute
 )
 
+// minRepairDelay rejects a value that would rebuild the replicas of a machine at its first missed heartbeat.
+const minRepairDelay = time.Second
+
 // nodeFlags holds the flags of sheaf node.
 type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
+	machine, peerListenAddress                        string
 	logFormat, logLevel                               string
 	disableIOURing                                    bool
 	settings                                          node.Config
@@ -38,6 +42,8 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 		Short: "Run one node",
 		Long: "Run one node until SIGTERM or SIGINT. Either signal first hands its tiles over to their other replicas.\n" +
 			"/readyz reports that its tiles have a writable owner.\n\n" +
+			"FILE only bootstraps the node: afterwards it runs from its stored copy of the cluster state, which\n" +
+			"'sheaf topology apply' changes. A node that is removed from the topology exits with status 0.\n\n" +
 			"The default budgets are for up to 3 tiles, and grow by that amount for every 4 tiles, up to 16 times.",
 		Example: "  sheaf node --topology examples/topology.json --name n0 --data-dir data/n0 --bootstrap",
 		Args:    cobra.NoArgs,
@@ -56,7 +62,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	}
 	flags, settings, defaults := command.Flags(), &f.settings, node.NewConfig(&topology.Local{})
 	flags.SortFlags = false
-	flags.StringVar(&f.topologyPath, "topology", "", "topology `file`")
+	flags.StringVar(&f.topologyPath, "topology", "", "topology `file`; ignored once the node has the cluster state")
 	flags.StringVar(&f.name, "name", "", "name of this `node` in the topology")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` of the node's log; created if missing")
 	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "permit a start when neither the node nor its backups have a record of its log")
@@ -64,6 +70,9 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 		"declare the local logs current and start with one replica missing; prefer 'sheaf cluster declare-lost'")
 	flags.DurationVar(&settings.FailureTimeout, "failure-timeout", defaults.FailureTimeout,
 		"how long a suspected owner may stay silent before its tiles fail over; give every node the same value")
+	flags.DurationVar(&settings.RepairDelay, "repair-delay", defaults.RepairDelay,
+		"how long a machine is silent before its replicas are rebuilt elsewhere; give every node the same value")
+	flags.BoolVar(&settings.DisableBalancing, "disable-balancing", false, "move no tile because of load; give it to every node or to none")
 	flags.Int64Var(&settings.GossipBytesPerSecond, "gossip-bytes-per-second", defaults.GossipBytesPerSecond, "byte budget of gossip and catch-up")
 	flags.Int64Var(&settings.GossipPacketsPerSecond, "gossip-packets-per-second", defaults.GossipPacketsPerSecond, "packet budget of gossip and catch-up")
 	flags.Int64Var(&settings.AgreementBytesPerSecond, "agreement-bytes-per-second", defaults.AgreementBytesPerSecond, "byte budget of agreement rounds")
@@ -71,6 +80,8 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.BoolVar(&settings.DisableShortcuts, "disable-shortcuts", false, "spread wide strips over overlaps only, one hop for each tile")
 	flags.BoolVar(&settings.SendToBothBackups, "send-to-both-backups", false, "send each record to both backups at once instead of hedging to the second")
 	flags.BoolVar(&f.disableIOURing, "disable-io-uring", false, "sync the log with fdatasync, which costs more CPU and is visible to strace")
+	flags.StringVar(&f.machine, "machine", "", "refuse to start unless the node belongs to this `machine`")
+	flags.StringVar(&f.peerListenAddress, "peer-listen-address", "", "`address` to which a port mapping forwards the node's peer_address")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 	flags.StringVar(&f.logLevel, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.profileAddress, "pprof-address", "", "loopback `address` on which to serve Go profiles at /debug/pprof/")
@@ -94,15 +105,15 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if timeout := f.settings.FailureTimeout; timeout < minFailureTimeout || timeout > maxFailureTimeout {
 		return daemon.Config{}, fmt.Errorf("--failure-timeout is %s, expected %s to %s", timeout, minFailureTimeout, maxFailureTimeout)
 	}
-	candidate, err := generation.LoadCandidate(f.topologyPath)
+	if f.settings.RepairDelay < minRepairDelay {
+		return daemon.Config{}, fmt.Errorf("--repair-delay is %s, expected at least %s", f.settings.RepairDelay, minRepairDelay)
+	}
+	file, err := daemon.ReadTopologyFile(f.topologyPath, f.name)
 	if err != nil {
 		return daemon.Config{}, err
 	}
-	local, err := candidate.Topology.Localize(f.name)
-	if err != nil {
-		return daemon.Config{}, fmt.Errorf("%s: %w", f.topologyPath, err)
-	}
-	config := node.NewConfig(local)
+	config := node.NewConfig(file.Local)
+	config.RepairDelay, config.DisableBalancing = f.settings.RepairDelay, f.settings.DisableBalancing
 	config.Logger = logger.With("node", f.name)
 	config.Bootstrap, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.TrustLocalDisk
 	config.ProbeInterval, config.FailureTimeout = f.settings.ProbeInterval, f.settings.FailureTimeout
@@ -125,7 +136,10 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	}
 	return daemon.Config{
 		Node:                 config,
-		Generation:           daemon.CheckGeneration(candidate, f.dataDirectory, config.Logger),
+		File:                 file,
+		Machine:              f.machine,
+		PeerListenAddress:    f.peerListenAddress,
+		Notifier:             notify.Open(),
 		DataDirectory:        f.dataDirectory,
 		CredentialsDirectory: command.Flag(credentialsFlagName).Value.String(),
 		ProfileAddress:       f.profileAddress,

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -89,6 +90,9 @@ func (n *Node) offerState(state *clusterstate.State) {
 			case latest.Document.Revision != state.Document.Revision:
 				n.offered = nil
 				n.offerState(latest)
+			case errors.Is(err, ErrRemoved) && n.state == nil && state.Document.Generation < n.local.Generation:
+				// The node was started before the generation that adds it was applied.
+				n.offered = nil
 			case err != nil:
 				n.Stop(err)
 			default:

@@ -1,8 +1,9 @@
 // Package daemon runs one node as a process: it connects the node's state machine to a socket, a
 // disk, a clock and the client API.
 //
-// Three kinds of goroutine take part. The event loop owns the node and the peer socket. The disk
-// writer waits for fsync, so that the loop does not. The caller of Run orders the shutdown.
+// Four kinds of goroutine take part. The event loop owns the node and the peer socket. The disk
+// writer waits for fsync, so that the loop does not. Tasks compile the topology. The caller of Run follows
+// changes of the node's addresses and orders the shutdown.
 package daemon
 
 import (
@@ -11,12 +12,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
 	"github.com/sarnhold-transit/sheafstore/internal/server"
 )
@@ -39,11 +43,15 @@ var errShuttingDown = errors.New("the node is shutting down")
 
 // Config holds the settings of a node process.
 type Config struct {
-	// Node configures the state machine. Run sets its Seed and OnOwnerChange.
+	// Node configures the state machine. Its Topology is File.Local. Run sets its Seed and its functions.
 	Node node.Config
-	// Generation comes from CheckGeneration.
-	Generation    Generation
+	File TopologyFile
+	// Machine, unless empty, is the machine to which the node must belong.
+	Machine       string
 	DataDirectory string
+	// PeerListenAddress, unless empty, is where the datagrams for the node's peer_address arrive.
+	PeerListenAddress string
+	Notifier          notify.Notifier
 	// CredentialsDirectory may be empty only if every address of the topology is a loopback address.
 	CredentialsDirectory string
 	// ProfileAddress, unless empty, is a loopback address on which to serve /debug/pprof/.
@@ -56,59 +64,83 @@ type Config struct {
 }
 
 type daemon struct {
-	config Config
-	logger *slog.Logger
-	loop   *eventLoop
-	server *server.Server
+	config  Config
+	logger  *slog.Logger
+	loop    *eventLoop
+	server  *server.Server
+	owners  *server.Owners
+	sockets sockets
+	// topology is the node's latest. topologyChanges receives a value after it has changed.
+	topology        atomic.Pointer[topology.Local]
+	topologyChanges chan struct{}
+	serveErrors     chan error
 	// loggedWait is the detail that logWait last saw. Only the event loop uses it.
 	loggedWait string
 }
 
-// Run runs a node until ctx ends, which is not an error, or until the node cannot continue.
-// It adjusts the Go runtime's settings, so a process should run only one node.
-func Run(ctx context.Context, config Config) (err error) {
-	local := config.Node.Topology
-	d := &daemon{config: config, logger: config.Node.Logger, loop: newEventLoop()}
-	owners := server.NewOwners(local)
-	d.config.Node.OnOwnerChange = owners.Update
-	identity, err := loadCredentials(config.CredentialsDirectory, local)
-	if err != nil {
-		return err
+// Run runs a node until ctx ends or the cluster removes the node, which are not errors, or until the node
+// cannot continue. It adjusts the Go runtime's settings, so a process should run only one node.
+func Run(ctx context.Context, config Config) error {
+	d := &daemon{
+		config: config, logger: config.Node.Logger, loop: newEventLoop(), owners: server.NewOwners(config.File.Local),
+		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
-	if config.ProfileAddress != "" {
-		profiler, err := startProfileServer(config.ProfileAddress)
+	d.topology.Store(config.File.Local)
+	err := d.run(ctx)
+	if errors.Is(err, node.ErrRemoved) {
+		return d.retire()
+	}
+	return err
+}
+
+func (d *daemon) run(ctx context.Context) (err error) {
+	if storage.IsMarkedRemoved(d.config.DataDirectory) {
+		return node.ErrRemoved
+	}
+	if d.config.File.absence != nil && !storage.HoldsStore(d.config.DataDirectory) {
+		d.config.Notifier.NotifyRetired()
+		return d.config.File.absence
+	}
+	if d.config.ProfileAddress != "" {
+		profiler, err := startProfileServer(d.config.ProfileAddress)
 		if err != nil {
 			return err
 		}
 		defer profiler.Close()
 	}
-	d.loop.prefaulter = reserveHeap(local.PreferredTileCount)
+	d.loop.prefaulter = reserveHeap(d.config.File.Local.PreferredTileCount)
 	// The data directory is locked first, so that a second process reports it and not a busy port.
 	disk, err := d.loadNode()
+	if errors.Is(err, storage.ErrWrongIdentity) && d.config.File.absence != nil {
+		d.config.Notifier.NotifyRetired()
+	}
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
-	if err := d.startNode(); err != nil {
+	local, err := d.startNode()
+	if err != nil {
 		return err
 	}
-
-	if d.loop.transport, err = openTransport(config.Node, &identity.Peer); err != nil {
+	identity, err := loadCredentials(d.config.CredentialsDirectory, local)
+	if err != nil {
+		return err
+	}
+	if d.loop.transport, err = d.openTransport(local, &identity.Peer); err != nil {
 		return err
 	}
 	defer d.loop.transport.Close()
-	listener, err := net.Listen("tcp", getListenAddress(local.Self.ClientAddress))
+	listener, err := d.listenForClients(local)
 	if err != nil {
-		return fmt.Errorf("listen on client_address %s: %w", local.Self.ClientAddress, err)
+		return err
 	}
 	d.server = server.New(server.Config{
-		Topology:        local,
 		Backend:         d.loop,
-		Owners:          owners,
-		FailureTimeout:  config.Node.FailureTimeout,
+		Owners:          d.owners,
+		FailureTimeout:  d.config.Node.FailureTimeout,
 		Logger:          d.logger,
 		Security:        newSecurity(identity),
-		SoftwareVersion: config.SoftwareVersion,
+		SoftwareVersion: d.config.SoftwareVersion,
 		Collectors:      append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
@@ -116,28 +148,31 @@ func Run(ctx context.Context, config Config) (err error) {
 	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 
-	defer d.startStoringGeneration(ctx)()
-	go d.loop.run(newRuntimeTuner(local.PreferredTileCount))
+	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks)
+	go d.loop.run()
 	defer d.loop.close()
-	serveResult := make(chan error, 1)
-	go func() { serveResult <- d.server.Serve(rawListener{listener.(*net.TCPListener)}) }()
-	err = d.supervise(ctx, serveResult)
-	d.shutDown()
-	return err
+	d.startServing(listener)
+	defer d.shutDown()
+	return d.supervise(ctx)
 }
 
 // supervise returns when the process must end: with nil if ctx ended, and otherwise with the cause.
-func (d *daemon) supervise(ctx context.Context, serveResult <-chan error) error {
-	waitReports := time.NewTicker(waitCheckInterval)
-	defer waitReports.Stop()
+func (d *daemon) supervise(ctx context.Context) error {
+	checks := time.NewTicker(waitCheckInterval)
+	defer checks.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			d.leaveCluster()
 			return nil
-		case <-waitReports.C:
+		case <-checks.C:
 			d.loop.Submit(d.logWait)
-		case err := <-serveResult:
+			if d.sockets.loggedFailure != "" {
+				d.followAddresses()
+			}
+		case <-d.topologyChanges:
+			d.followAddresses()
+		case err := <-d.serveErrors:
 			return err
 		case err := <-d.loop.stopCauses:
 			return err
@@ -157,20 +192,25 @@ func (d *daemon) logWait(n *node.Node) {
 // loadNode builds the event loop's node from the data directory.
 func (d *daemon) loadNode() (disk *diskWriter, err error) {
 	rand.Read(d.config.Node.Seed[:]) // documented never to fail
+	d.config.Node.LoadTopology, d.config.Node.OnTopologyChange, d.config.Node.OnOwnerChange = d.config.File.Load, d.handleTopologyChange, d.owners.Update
 	d.loop.node = node.New(d.config.Node)
 	d.loop.disk, err = openDiskWriter(d.config, d.loop.node.Replay, d.loop)
 	return d.loop.disk, err
 }
 
-func (d *daemon) startNode() error {
-	if err := d.config.Generation.refusal; err != nil {
-		return err
-	}
+// startNode returns the topology of the stored cluster state, or else that of the file.
+func (d *daemon) startNode() (*topology.Local, error) {
 	d.loop.node.SetTime(d.loop.Now(), time.Now())
-	if err := d.loop.node.Start(); err != nil {
-		return fmt.Errorf("start node %q: %w", d.config.Node.Topology.Self.Name, err)
+	startErr := d.loop.node.Start()
+	local := d.loop.node.Topology()
+	if err := d.checkMembership(local); err != nil && (startErr == nil || local.Revision == 0) {
+		d.config.Notifier.NotifyRetired()
+		return nil, err
 	}
-	return nil
+	if startErr != nil {
+		return nil, fmt.Errorf("start node %q: %w", local.Self.Name, startErr)
+	}
+	return local, nil
 }
 
 // leaveCluster hands the node's tiles over and has it excluded as a voter. The server keeps answering and
@@ -201,11 +241,13 @@ func (d *daemon) shutDown() {
 	}
 }
 
-func openTransport(config node.Config, identity *credentials.PeerIdentity) (*transport.Transport, error) {
-	address := config.Topology.Self.PeerAddress
-	connection, err := net.ListenPacket("udp", getListenAddress(address))
-	if err != nil {
-		return nil, fmt.Errorf("listen on peer_address %s: %w", address, err)
+func (d *daemon) openTransport(local *topology.Local, identity *credentials.PeerIdentity) (*transport.Transport, error) {
+	if address := d.config.PeerListenAddress; address != "" && d.config.CredentialsDirectory == "" && !topology.IsLoopbackAddress(address) {
+		return nil, fmt.Errorf("--peer-listen-address is %q, expected a loopback address unless --credentials is given", address)
 	}
-	return transport.New(connection.(*net.UDPConn), transport.Config{Topology: config.Topology, Identity: identity, Logger: config.Logger})
+	connection, err := d.listenForPeers(local)
+	if err != nil {
+		return nil, err
+	}
+	return transport.New(connection, transport.Config{Topology: local, Identity: identity, Logger: d.logger})
 }

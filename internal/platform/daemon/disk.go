@@ -78,7 +78,7 @@ func (w *diskWriter) startWrite(block []byte, checkpoint iter.Seq[[]byte]) {
 }
 
 func (w *diskWriter) run() {
-	completeWrite := w.skipIfStopped((*node.Node).CompleteDiskWrite)
+	completeWrite := w.loop.skipIfStopped((*node.Node).CompleteDiskWrite)
 	for write := range w.writes {
 		w.store.SetRingBypassed(runtime.GOMAXPROCS(0) > maxRingProcessorCount)
 		if err := w.appendBlock(write.block); err != nil {
@@ -129,19 +129,11 @@ func (w *diskWriter) writeCheckpoint(position storage.Position, blocks iter.Seq[
 		w.stopNode(err)
 		return
 	}
-	w.loop.submitCompletion(w.skipIfStopped(func(n *node.Node) { n.CompleteCheckpoint(size) }))
+	w.loop.submitCompletion(w.loop.skipIfStopped(func(n *node.Node) { n.CompleteCheckpoint(size) }))
 }
 
 // stopNode ends the process. After a failed fsync the kernel may report the lost pages as written, so
 // only a restart, which verifies the log and recovers from the backups, is safe.
 func (w *diskWriter) stopNode(err error) {
-	w.loop.submitCompletion(w.skipIfStopped(func(*node.Node) { w.loop.stopNode(fmt.Errorf("disk failure: %w", err)) }))
-}
-
-func (w *diskWriter) skipIfStopped(function func(*node.Node)) func(*node.Node) {
-	return func(n *node.Node) {
-		if w.loop.disk != nil {
-			function(n)
-		}
-	}
+	w.loop.submitCompletion(w.loop.skipIfStopped(func(*node.Node) { w.loop.stopNode(fmt.Errorf("disk failure: %w", err)) }))
 }

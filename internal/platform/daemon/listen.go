@@ -29,9 +29,13 @@ func loadCredentials(directory string, local *topology.Local) (*credentials.Node
 	case local.IsLoopback():
 		return credentials.DeriveLoopbackNode(local.ClusterID, local.Self.Name)
 	default:
-		return nil, fmt.Errorf("the topology of cluster %q has addresses other than loopback, so --credentials is required; "+
-			"write them with 'sheaf credentials create --topology FILE --output-dir DIR'", local.ClusterID)
+		return nil, newCredentialsRequiredError(local)
 	}
+}
+
+func newCredentialsRequiredError(local *topology.Local) error {
+	return fmt.Errorf("the topology of cluster %q has addresses other than loopback, so --credentials is required; "+
+		"write them with 'sheaf credentials create --topology FILE --output-dir DIR'", local.ClusterID)
 }
 
 func newSecurity(identity *credentials.Node) *server.Security {

@@ -36,6 +36,7 @@ type eventLoop struct {
 	transport  *transport.Transport
 	metrics    *metrics
 	prefaulter *hugepage.Prefaulter
+	tasks      taskRunner
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
@@ -53,13 +54,16 @@ type eventLoop struct {
 	running, spareCompletions []func(*node.Node)
 	runCount                  int
 	now                       time.Time
-	// observe, unless nil, runs after each flush until it returns true.
-	observe  func(*node.Node) (isDone bool)
+	// tuner is nil until the loop runs.
+	tuner    *runtimeTuner
+	usage    *usageMeter
 	isClosed bool
 }
 
 func newEventLoop() *eventLoop {
-	return &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
+	l := &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
+	l.usage = newUsageMeter(&l.tasks)
+	return l
 }
 
 // Now returns the node time.
@@ -68,7 +72,31 @@ func (l *eventLoop) Now() time.Duration { return time.Since(l.startTime) }
 // Submit queues function for the loop. It does not block.
 func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }
 
-// submitCompletion queues a result of the disk, which runs before any function that waits in Submit's queue.
+// RunTask runs a long computation without delaying the loop, and returns when it has. The loop must not call it.
+func (l *eventLoop) RunTask(task func()) { l.tasks.run(task) }
+
+// startTask runs a task of the node.
+func (l *eventLoop) startTask(task node.Task) {
+	go l.RunTask(func() { l.submitCompletion(l.skipIfStopped(task())) })
+}
+
+func (l *eventLoop) skipIfStopped(function func(*node.Node)) func(*node.Node) {
+	return func(n *node.Node) {
+		if l.disk != nil {
+			function(n)
+		}
+	}
+}
+
+// setTopology does nothing while the node starts, which precedes the creation of the transport.
+func (l *eventLoop) setTopology(local *topology.Local) {
+	if l.transport != nil {
+		l.transport.SetTopology(l.now, local)
+		l.tuner.setTileCount(local.PreferredTileCount)
+	}
+}
+
+// submitCompletion queues a result of the disk or a task, which runs before any function that waits in Submit's queue.
 func (l *eventLoop) submitCompletion(function func(*node.Node)) {
 	l.enqueueFunction(&l.completions, function)
 }
@@ -89,7 +117,7 @@ func (l *eventLoop) close() {
 	<-l.exited
 }
 
-func (l *eventLoop) run(tuner *runtimeTuner) {
+func (l *eventLoop) run() {
 	defer close(l.exited)
 	var busySince time.Time
 	for {
@@ -103,7 +131,7 @@ func (l *eventLoop) run(tuner *runtimeTuner) {
 		}
 		deadline := l.flushNode()
 		l.metrics.iterationCount.Inc()
-		tuner.tune(l.now)
+		l.tuner.tune(l.now)
 		l.prefaulter.Advance(l.now)
 		switch hasParked := l.transport.Wait(deadline); {
 		case hasParked:
@@ -155,13 +183,16 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.transport.Send(l.now, nil)
 		return l.now.Add(maxWaitDuration)
 	}
+	if usage, isDue := l.usage.sample(l.now); isDue {
+		l.node.SetUsage(usage)
+	}
 	output := l.node.Flush()
 	if output.Err != nil {
 		l.stopNode(output.Err)
 		return l.now
 	}
-	if l.observe != nil && l.observe(l.node) {
-		l.observe = nil
+	for _, task := range output.Tasks {
+		l.startTask(task)
 	}
 	if len(output.DiskWrite) > 0 {
 		l.disk.startWrite(output.DiskWrite, output.Checkpoint)

@@ -67,6 +67,9 @@ func reserveHeap(tileCount int) *hugepage.Prefaulter {
 // keeps a small heap. A busy node gets more processors and collects garbage less often. The
 // environment variables GOMAXPROCS and GOGC each turn off their half.
 type runtimeTuner struct {
+	tasks  *taskRunner
+	filter taskFilter
+
 	minProcessorCount, maxProcessorCount, processorCount int
 	lastBusyAt                                           time.Time
 	// maxHeadroomBytes is 0 if the collector is not tuned.
@@ -77,32 +80,39 @@ type runtimeTuner struct {
 	sampledAt      time.Time
 	cpuTime        time.Duration
 	allocatedBytes uint64
-	heapSamples    [2]runtimemetrics.Sample
+	heap           *heapReader
 }
 
-func newRuntimeTuner(tileCount int) *runtimeTuner {
+func newRuntimeTuner(tileCount int, tasks *taskRunner) *runtimeTuner {
 	t := &runtimeTuner{
-		minProcessorCount: 1, maxProcessorCount: 1, processorCount: 1, collectionInterval: collectionInterval,
+		tasks: tasks, maxProcessorCount: 1, processorCount: 1, heap: newHeapReader(),
 		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(),
 	}
 	_ = affinity.AvoidDiskInterruptCore() // After a failure the node runs on every core.
-	t.heapSamples[0].Name, t.heapSamples[1].Name = "/gc/heap/allocs:bytes", "/gc/heap/live:bytes"
 	var liveBytes uint64
-	t.allocatedBytes, liveBytes = t.readHeap()
+	t.allocatedBytes, liveBytes = t.heap.read()
 	if os.Getenv("GOMAXPROCS") == "" {
 		t.maxProcessorCount = runtime.GOMAXPROCS(0)
 		if liveBytes > largeRecoveryBytes {
 			t.processorCount, t.lastBusyAt = min(packedProcessorCount, t.maxProcessorCount), t.sampledAt
 		}
-		runtime.GOMAXPROCS(t.processorCount)
+		tasks.processors.setBaseCount(t.processorCount)
+	} else {
+		tasks.processors.setBaseCount(runtime.GOMAXPROCS(0))
 	}
+	t.setTileCount(tileCount)
+	return t
+}
+
+// setTileCount takes the number of tiles that prefer the node, which the controller changes.
+func (t *runtimeTuner) setTileCount(tileCount int) {
+	t.minProcessorCount, t.collectionInterval = 1, collectionInterval
 	if tileCount >= packedTileCount {
 		t.minProcessorCount, t.collectionInterval = min(packedProcessorCount, t.maxProcessorCount), packedCollectionInterval
 	}
 	if os.Getenv("GOGC") == "" {
 		t.maxHeadroomBytes = baseHeadroomBytes + uint64(tileCount)*tileHeadroomBytes
 	}
-	return t
 }
 
 // tune is called by every iteration of the event loop, so it needs no timer.
@@ -112,16 +122,21 @@ func (t *runtimeTuner) tune(now time.Time) {
 		return
 	}
 	t.sampledAt = now
+	if !t.filter.isUndisturbed(t.tasks) {
+		t.cpuTime = readCPUTime()
+		t.allocatedBytes, _ = t.heap.read()
+		return
+	}
 	if t.maxProcessorCount > 1 {
 		cpuTime := readCPUTime()
 		if count := max(t.chooseProcessorCount(now, float64(cpuTime-t.cpuTime)/float64(elapsed)), t.minProcessorCount); count != t.processorCount {
 			t.processorCount = count
-			runtime.GOMAXPROCS(count)
+			t.tasks.processors.setBaseCount(count)
 		}
 		t.cpuTime = cpuTime
 	}
 	if t.maxHeadroomBytes > 0 {
-		allocatedBytes, liveBytes := t.readHeap()
+		allocatedBytes, liveBytes := t.heap.read()
 		if percent := t.chooseGCPercent(float64(allocatedBytes-t.allocatedBytes)/elapsed.Seconds(), liveBytes); percent != t.gcPercent {
 			t.gcPercent = percent
 			debug.SetGCPercent(percent)
@@ -161,9 +176,15 @@ func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveByte
 	}
 }
 
-func (t *runtimeTuner) readHeap() (allocatedBytes, liveBytes uint64) {
-	runtimemetrics.Read(t.heapSamples[:])
-	return t.heapSamples[0].Value.Uint64(), t.heapSamples[1].Value.Uint64()
+type heapReader [2]runtimemetrics.Sample
+
+func newHeapReader() *heapReader {
+	return &heapReader{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+}
+
+func (r *heapReader) read() (allocatedBytes, liveBytes uint64) {
+	runtimemetrics.Read(r[:])
+	return r[0].Value.Uint64(), r[1].Value.Uint64()
 }
 
 func readCPUTime() time.Duration {

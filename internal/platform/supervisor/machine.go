@@ -11,71 +11,117 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// machine supervises the nodes of one machine and applies new topology generations to them.
+// MachineOptions configures RunMachine.
+type MachineOptions struct {
+	Options
+	TopologyPath string
+	// Reloads receives a value whenever the file is to be applied.
+	Reloads <-chan os.Signal
+	// Apply does what 'sheaf topology apply' does with content, at any of the nodes with the given client addresses.
+	// If the cluster rejects the file itself, the error matches ErrRefused.
+	Apply  func(ctx context.Context, clientAddresses []string, content []byte, isDryRun bool) error
+	Logger *slog.Logger
+}
+
+// ErrRefused means that a topology file may not follow the cluster's topology.
+var ErrRefused = errors.New("the cluster refuses the file")
+
+// machine supervises the nodes of one machine.
 type machine struct {
+	MachineOptions
 	nodes        *NodeSet
 	supervisor   *Supervisor
-	logger       *slog.Logger
-	sourcePath   string
 	topologyCopy topologyCopy
 }
 
-// RunMachine runs and supervises the nodes of options.Machine until ctx ends, and then stops them.
-// Each value from reloads reads topologyPath again and restarts the nodes one at a time. RunMachine
-// fails if the topology is invalid or may not follow the one that the nodes ran, or if no node can start.
-func RunMachine(ctx context.Context, topologyPath string, options Options, reloads <-chan os.Signal, logger *slog.Logger) error {
-	m := &machine{supervisor: New(logger), logger: logger, sourcePath: topologyPath}
-	candidate, err := generation.LoadCandidate(topologyPath)
+// RunMachine runs and supervises the nodes of options.Machine until ctx ends, and then stops them. It fails if
+// the topology is invalid or no node can start.
+//
+// The file may be older or newer than the cluster's topology, so the nodes are those that it lists and those
+// that have a data directory. Each node decides from its cluster state whether it belongs here.
+func RunMachine(ctx context.Context, options MachineOptions) error {
+	m := &machine{MachineOptions: options, supervisor: New(options.Logger)}
+	content, entries, err := m.readTopology()
 	if err != nil {
 		return err
 	}
-	lock, err := lockDirectory(options.DataDirectory)
+	lock, err := lockDirectory(m.DataDirectory)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("another 'sheaf machine' uses the data directory %s", options.DataDirectory)
+		return fmt.Errorf("another 'sheaf machine' uses the data directory %s", m.DataDirectory)
 	} else if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := candidate.CheckAgainstLatest(filepath.Join(options.DataDirectory, nodesDirectoryName)); err != nil {
-		return err
-	}
-	m.topologyCopy.content.Store(new(candidate.Content))
-	options.OpenTopology = m.topologyCopy.openFile
-	if m.nodes, err = NewNodeSet(options, candidate.Topology.File.Nodes); err != nil {
+	m.topologyCopy.content.Store(&content)
+	m.OpenTopology, m.usesNotifiedAddresses = m.topologyCopy.openFile, true
+	m.NodeFlags = append(slices.Clip(m.NodeFlags), "--machine", m.Machine)
+	if m.nodes, err = NewNodeSet(m.Options, m.addStoredNodes(entries)); err != nil {
 		return err
 	}
 	defer m.nodes.Close()
-	logger.Info("starting nodes", "generation", candidate.Topology.File.Generation, "nodes", m.nodes.Nodes().Names())
+	m.Logger.Info("starting nodes", "nodes", m.nodes.Nodes().Names())
 	if err := m.startNodes(ctx); err != nil {
 		return err
 	}
 
-	// A reload cancels the previous one, which may wait indefinitely for a node to become ready.
-	var rollout sync.WaitGroup
-	cancelRollout := func() {}
+	// A reload cancels the previous one, which may wait indefinitely for the controller.
+	var reload sync.WaitGroup
+	cancelReload := func() {}
 	for {
 		select {
 		case <-ctx.Done():
-		case <-reloads:
+		case <-m.Reloads:
 		}
-		cancelRollout()
-		rollout.Wait()
+		cancelReload()
+		reload.Wait()
 		if ctx.Err() != nil {
-			logger.Info("stopping nodes")
+			m.Logger.Info("stopping nodes")
 			m.supervisor.Release(m.nodes.Nodes())
 			return m.nodes.Nodes().Stop()
 		}
-		rolloutCtx, cancel := context.WithCancel(ctx)
-		cancelRollout = cancel
-		rollout.Go(func() {
-			if err := m.applyTopology(ctx, rolloutCtx); err != nil && rolloutCtx.Err() == nil {
-				logger.Error("reload failed", "error", err)
+		reloadCtx, cancel := context.WithCancel(ctx)
+		cancelReload = cancel
+		reload.Go(func() {
+			if err := m.applyTopology(ctx, reloadCtx); err != nil && reloadCtx.Err() == nil {
+				m.Logger.Error("reload failed", "error", err)
 			}
 		})
 	}
+}
+
+// readTopology returns the operator's file, which is valid, and its nodes.
+func (m *machine) readTopology() (content []byte, entries []topology.NodeSpec, err error) {
+	if content, err = topology.ReadFile(m.TopologyPath); err != nil {
+		return nil, nil, err
+	}
+	compiled, err := topology.ParseTopology(content)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", m.TopologyPath, err)
+	}
+	return content, compiled.File.Nodes, nil
+}
+
+// addStoredNodes returns entries with each node that has a data directory here placed on this machine.
+func (m *machine) addStoredNodes(entries []topology.NodeSpec) []topology.NodeSpec {
+	entries = slices.Clone(entries)
+	// A new machine has no such directory, and each node reports any other failure.
+	directories, _ := os.ReadDir(filepath.Join(m.DataDirectory, nodesDirectoryName))
+	for _, directory := range directories {
+		name := directory.Name()
+		if !storage.HoldsStore(filepath.Join(m.DataDirectory, nodesDirectoryName, name)) {
+			continue
+		}
+		if index := slices.IndexFunc(entries, func(entry topology.NodeSpec) bool { return entry.Name == name }); index >= 0 {
+			entries[index].Machine = m.Machine
+		} else {
+			entries = append(entries, topology.NodeSpec{Name: name, Machine: m.Machine})
+		}
+	}
+	return entries
 }
 
 // startNodes starts and supervises every node. One node that cannot start must not stop the others.
@@ -83,65 +129,96 @@ func RunMachine(ctx context.Context, topologyPath string, options Options, reloa
 func (m *machine) startNodes(ctx context.Context) error {
 	nodes := m.nodes.Nodes()
 	var errs []error
+	var remaining Group
 	for _, node := range nodes {
 		if err := (Group{node}).Start(ctx); err != nil && ctx.Err() == nil {
 			errs = append(errs, err)
+		}
+		if !node.IsRetired() {
+			remaining = append(remaining, node)
 		}
 	}
 	if len(errs) == len(nodes) {
 		return errors.Join(errs...)
 	}
-	m.supervisor.Supervise(ctx, nodes)
+	m.supervisor.Supervise(ctx, remaining)
 	return nil
 }
 
-// applyTopology restarts the nodes with the operator's file. Supervision lasts as long as ctx;
-// rolloutCtx ends only the waiting.
-func (m *machine) applyTopology(ctx, rolloutCtx context.Context) error {
-	previousNodes := m.nodes.Nodes()
-	generationNumber, err := m.adoptTopology()
+// applyTopology submits the operator's file. Supervision lasts as long as ctx; reloadCtx ends only the waiting.
+func (m *machine) applyTopology(ctx, reloadCtx context.Context) error {
+	content, entries, err := m.readTopology()
 	if err != nil {
-		return fmt.Errorf("the nodes keep their topology: %w", err)
+		return err
 	}
-	nodes := m.nodes.Nodes()
-	m.logger.Info("restarting nodes one at a time", "generation", generationNumber)
-	removed := slices.DeleteFunc(slices.Clone(previousNodes), func(node *Node) bool { return slices.Contains(nodes, node) })
-	m.stopNodes(removed)
-	m.supervisor.Supervise(ctx, nodes) // Starts the added nodes, which the others may need as backups.
-	for _, node := range nodes {
-		if !slices.Contains(previousNodes, node) {
-			continue
-		}
-		m.stopNodes(Group{node})
-		err := Group{node}.Restart(rolloutCtx)
-		m.supervisor.Supervise(ctx, Group{node})
-		if err != nil {
-			return fmt.Errorf("the remaining nodes were not restarted: %w", err)
-		}
-		m.logger.Info("node is ready", "node", node.name, "generation", generationNumber)
+	addresses := m.listClientAddresses(entries)
+	checkErr := m.Apply(reloadCtx, addresses, content, true)
+	if errors.Is(checkErr, ErrRefused) {
+		return checkErr
 	}
-	m.logger.Info("reload complete", "generation", generationNumber)
+	// An added node waits until the cluster has it. So it starts even if this machine cannot submit the
+	// file, as without the write token.
+	m.startAddedNodes(ctx, content, entries)
+	if checkErr == nil {
+		checkErr = m.Apply(reloadCtx, addresses, content, false)
+	}
+	if checkErr != nil {
+		return fmt.Errorf("the added nodes were started, but the file may not have been applied: %w", checkErr)
+	}
+	if err := m.stopRemovedNodes(entries); err != nil {
+		return err
+	}
+	m.Logger.Info("reload complete")
 	return nil
+}
+
+// listClientAddresses returns those of this machine's running nodes, and then those of the file.
+func (m *machine) listClientAddresses(entries []topology.NodeSpec) (addresses []string) {
+	for _, node := range m.nodes.Nodes() {
+		if address := node.ClientAddress(); address != "" && node.IsRunning() {
+			addresses = append(addresses, address)
+		}
+	}
+	for _, entry := range entries {
+		addresses = append(addresses, entry.ClientAddress)
+	}
+	return addresses
+}
+
+// startAddedNodes makes content the file of later starts. It also tries a retired node again if the file lists it.
+func (m *machine) startAddedNodes(ctx context.Context, content []byte, entries []topology.NodeSpec) {
+	m.topologyCopy.content.Store(&content)
+	previous := m.nodes.Nodes()
+	m.nodes.SetEntries(m.addStoredNodes(entries))
+	nodes := m.nodes.Nodes()
+	m.stopNodes(slices.DeleteFunc(previous, func(node *Node) bool { return slices.Contains(nodes, node) }))
+	for _, node := range nodes {
+		if m.isListed(node, entries) {
+			if node.IsRetired() {
+				m.supervisor.Release(Group{node})
+			}
+			m.supervisor.Supervise(ctx, Group{node})
+		}
+	}
+}
+
+// stopRemovedNodes retires the nodes that the applied topology lacks, unless they have done that by themselves.
+func (m *machine) stopRemovedNodes(entries []topology.NodeSpec) (err error) {
+	removed := slices.DeleteFunc(m.nodes.Nodes(), func(node *Node) bool { return node.IsRetired() || m.isListed(node, entries) })
+	m.stopNodes(removed)
+	for _, node := range removed {
+		err = errors.Join(err, storage.MarkRemoved(node.DataDirectory()))
+	}
+	return err
+}
+
+func (m *machine) isListed(node *Node, entries []topology.NodeSpec) bool {
+	return slices.ContainsFunc(entries, func(entry topology.NodeSpec) bool { return entry.Name == node.name && entry.Machine == m.Machine })
 }
 
 func (m *machine) stopNodes(nodes Group) {
 	m.supervisor.Release(nodes)
 	if err := nodes.Stop(); err != nil {
-		m.logger.Warn("shutdown was not clean", "error", err)
+		m.Logger.Warn("shutdown was not clean", "error", err)
 	}
-}
-
-// adoptTopology makes the operator's file the topology of later starts, unless the step to it is
-// unsafe. An unchanged file is accepted, so that a reload can also roll out a new binary.
-func (m *machine) adoptTopology() (generationNumber uint64, err error) {
-	next, err := generation.LoadCandidate(m.sourcePath)
-	if err != nil {
-		return 0, err
-	}
-	if err := next.CheckStepFrom(*m.topologyCopy.content.Load()); err != nil {
-		return 0, err
-	}
-	m.topologyCopy.content.Store(new(next.Content))
-	m.nodes.SetEntries(next.Topology.File.Nodes)
-	return next.Topology.File.Generation, nil
 }

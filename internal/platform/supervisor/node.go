@@ -1,24 +1,31 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
 )
 
 // logTailBytes is how much of a node's log an error message quotes.
 const logTailBytes = 2048
 
-// inheritedTopologyPath is where a node finds the first of exec.Cmd.ExtraFiles.
-const inheritedTopologyPath = "/proc/self/fd/3"
+// These name the two entries of a node's exec.Cmd.ExtraFiles.
+const (
+	inheritedTopologyPath = "/proc/self/fd/3"
+	inheritedPipeSetting  = notify.DescriptorVariable + "=4"
+)
 
 // Node is one node across all of its runs. Group has the operations that start and stop nodes;
 // use Group{node} for a single one.
@@ -32,6 +39,10 @@ type Node struct {
 	entry          topology.NodeSpec
 	process        *Process
 	needsBootstrap bool
+	// notifiedAddress is the client_address that the latest run has reported. It overrides that of entry.
+	notifiedAddress string
+	// retirement yields, once the latest run has exited, whether the node is no part of this machine.
+	retirement     func() bool
 	earlierCPUTime time.Duration
 }
 
@@ -45,11 +56,11 @@ func (n *Node) Machine() string {
 	return n.entry.Machine
 }
 
-// ClientAddress returns the host and port of the client API as of the node's latest start.
+// ClientAddress returns the host and port of the client API that the node last reported, or else the topology file's.
 func (n *Node) ClientAddress() string {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.entry.ClientAddress
+	return cmp.Or(n.notifiedAddress, n.entry.ClientAddress)
 }
 
 // URL returns the base URL of the client API.
@@ -96,6 +107,14 @@ func (n *Node) CheckRunning() error {
 		return nil
 	}
 	return fmt.Errorf("node %s exited (%s)%s", n.name, current.ExitState(), n.quoteLogTail())
+}
+
+// IsRetired reports whether the node has exited because the cluster's topology does not place it on this machine.
+func (n *Node) IsRetired() bool {
+	n.mutex.Lock()
+	process, retirement := n.process, n.retirement
+	n.mutex.Unlock()
+	return process != nil && !process.IsRunning() && retirement()
 }
 
 // ExitedCPUTime returns the user and system time of the node's runs that have ended.
@@ -145,12 +164,12 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	if err != nil {
 		return err
 	}
+	options := &n.set.options
 	// Otherwise the other program would answer this node's readiness probes.
-	if probeListener(ctx, entry.ClientAddress) == nil {
+	if !options.usesNotifiedAddresses && probeListener(ctx, entry.ClientAddress) == nil {
 		return fmt.Errorf("node %s: client_address %s is already in use", n.name, entry.ClientAddress)
 	}
-	options := &n.set.options
-	topologyFile, err := options.OpenTopology(n)
+	topologyFile, err := options.OpenTopology()
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.name, err)
 	}
@@ -162,6 +181,14 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 		}
 		defer output.Close()
 	}
+	if options.ListFlags != nil {
+		extraFlags = slices.Concat(options.ListFlags(n.name), extraFlags)
+	}
+	messages, pipe, err := os.Pipe()
+	if err != nil {
+		return fmt.Errorf("start node %s: %w", n.name, err)
+	}
+	defer pipe.Close()
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -174,15 +201,29 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	}
 	command.Args = append(append(command.Args, options.NodeFlags...), extraFlags...)
 	// The node must use Options.CredentialsDirectory only, as the readiness check does.
-	command.Env = append(append(os.Environ(), "SHEAF_CREDENTIALS="), options.Environment...)
-	command.Stdout, command.Stderr, command.ExtraFiles = output, output, []*os.File{topologyFile}
+	command.Env = append(append(os.Environ(), "SHEAF_CREDENTIALS=", inheritedPipeSetting), options.Environment...)
+	command.Stdout, command.Stderr, command.ExtraFiles = output, output, []*os.File{topologyFile, pipe}
 	started, err := StartProcess(command)
 	if err != nil {
-		return fmt.Errorf("start node %s: %w", n.name, err)
+		return errors.Join(fmt.Errorf("start node %s: %w", n.name, err), messages.Close())
+	}
+	if options.usesNotifiedAddresses {
+		entry.ClientAddress = ""
 	}
 	n.earlierCPUTime = n.sumExitedCPUTime()
-	n.process, n.entry = started, entry
+	n.process, n.entry, n.notifiedAddress = started, entry, ""
+	n.retirement = sync.OnceValue(func() bool {
+		defer messages.Close()
+		return notify.ReadMessages(messages, n.setNotifiedAddress)
+	})
+	go n.retirement()
 	return nil
+}
+
+func (n *Node) setNotifiedAddress(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.notifiedAddress = address
 }
 
 func openLog(path string) (*os.File, error) {

@@ -41,7 +41,13 @@ type Options struct {
 	// Output, if set, receives the output of every node instead of the log files.
 	Output *os.File
 	// OpenTopology is called before each start of a node. The node inherits the file as its topology.
-	OpenTopology func(*Node) (*os.File, error)
+	OpenTopology func() (*os.File, error)
+	// ListFlags, unless nil, returns further flags for a start of the named node.
+	ListFlags func(name string) []string
+
+	// usesNotifiedAddresses probes no client_address of the file, which the cluster state may have given to another
+	// node. It needs a BinaryPath that uses package notify.
+	usesNotifiedAddresses bool
 }
 
 // NodeSet holds the nodes that the topology places on this host.
@@ -63,7 +69,7 @@ func NewNodeSet(options Options, entries []topology.NodeSpec) (*NodeSet, error) 
 	if err := s.configureHTTPClient(); err != nil {
 		return nil, err
 	}
-	s.addNodes(entries, func(string) bool { return options.Bootstrap })
+	s.addNodes(entries, options.Bootstrap)
 	if machines := s.MachineNames(); options.Machine != "" && !slices.Contains(machines, options.Machine) {
 		return nil, fmt.Errorf("the topology has no node on machine %q; its machines include %q",
 			options.Machine, machines[:min(len(machines), maxQuotedMachineCount)])
@@ -77,19 +83,19 @@ func NewNodeSet(options Options, entries []topology.NodeSpec) (*NodeSet, error) 
 }
 
 // SetEntries replaces the topology's list of nodes, and leaves running nodes as they are. Nodes that
-// entries adds appear in Nodes, not yet started, and bootstrap unless the previous list had them on
-// another machine. Nodes that it removes leave Nodes and run until they are stopped or the set is closed.
+// entries adds appear in Nodes, not yet started, and never bootstrap. Nodes that it removes leave Nodes,
+// and run until they exit or are stopped, or the set is closed.
 func (s *NodeSet) SetEntries(entries []topology.NodeSpec) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addNodes(entries, func(name string) bool { return s.findEntryIndex(name) < 0 })
+	s.addNodes(entries, false)
 	s.entries = entries
 }
 
-func (s *NodeSet) addNodes(entries []topology.NodeSpec, needsBootstrap func(name string) bool) {
+func (s *NodeSet) addNodes(entries []topology.NodeSpec, needsBootstrap bool) {
 	for _, entry := range entries {
 		if s.nodes[entry.Name] == nil && s.isLocal(entry) {
-			s.nodes[entry.Name] = &Node{set: s, name: entry.Name, entry: entry, needsBootstrap: needsBootstrap(entry.Name)}
+			s.nodes[entry.Name] = &Node{set: s, name: entry.Name, entry: entry, needsBootstrap: needsBootstrap}
 		}
 	}
 }
@@ -147,13 +153,9 @@ func (s *NodeSet) findEntry(name string) (topology.NodeSpec, error) {
 	if s.isClosed {
 		return topology.NodeSpec{}, fmt.Errorf("node %s: the node set is closed", name)
 	}
-	index := s.findEntryIndex(name)
+	index := slices.IndexFunc(s.entries, func(entry topology.NodeSpec) bool { return entry.Name == name })
 	if index < 0 {
 		return topology.NodeSpec{}, fmt.Errorf("node %s is not in the current topology", name)
 	}
 	return s.entries[index], nil
-}
-
-func (s *NodeSet) findEntryIndex(name string) int {
-	return slices.IndexFunc(s.entries, func(entry topology.NodeSpec) bool { return entry.Name == name })
 }

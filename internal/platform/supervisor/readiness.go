@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -43,6 +44,9 @@ func (n *Node) waitUntilListening(ctx context.Context) error {
 
 // probeListener returns nil if a program accepts TCP connections at address.
 func probeListener(ctx context.Context, address string) error {
+	if address == "" {
+		return errors.New("the node has not reported its client_address")
+	}
 	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err

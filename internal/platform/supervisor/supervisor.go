@@ -16,7 +16,7 @@ const (
 	stableRunDuration = 30 * time.Second
 )
 
-// Supervisor starts a node again whenever it exits, with exponential backoff.
+// Supervisor starts a node again whenever it exits, with exponential backoff, unless the node is retired.
 type Supervisor struct {
 	logger *slog.Logger
 
@@ -62,6 +62,10 @@ func (s *Supervisor) keepRunning(ctx context.Context, node *Node) {
 		startTime := time.Now()
 		err := runUntilExit(ctx, node)
 		if ctx.Err() != nil {
+			return
+		}
+		if node.IsRetired() {
+			s.logger.Info("the cluster's topology does not place the node on this machine, so it is not restarted", "node", node.name, "data_directory", node.DataDirectory())
 			return
 		}
 		if time.Since(startTime) >= stableRunDuration {

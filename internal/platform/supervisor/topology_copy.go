@@ -10,11 +10,11 @@ import (
 )
 
 // topologyCopy is the content that a machine's nodes run from, instead of the operator's file. A node
-// that crashes while the operator edits that file therefore comes back with the generation that it had.
+// that crashes while the operator edits that file therefore never reads a part of it.
 type topologyCopy struct{ content atomic.Pointer[[]byte] }
 
 // openFile returns the content as a file in memory, so a start needs no free disk space.
-func (c *topologyCopy) openFile(*Node) (*os.File, error) {
+func (c *topologyCopy) openFile() (*os.File, error) {
 	descriptor, err := unix.MemfdCreate("topology", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("memfd_create: %w", err)

@@ -55,9 +55,11 @@ type peerAddress struct {
 	// addresses is empty until the first lookup succeeds, if needsLookup is set.
 	addresses addressPair
 	// needsLookup is set for a host name, and for an IPv6 zone, whose interface index can change.
-	needsLookup  bool
-	isLookingUp  bool
-	nextLookupAt time.Time
+	needsLookup bool
+	isLookingUp bool
+	// isLookupObsolete is set if the lookup in progress is for an earlier peer_address.
+	isLookupObsolete bool
+	nextLookupAt     time.Time
 }
 
 type lookupResult struct {
@@ -105,7 +107,18 @@ func (e *endpoint) lookUpAddress(p *peer) {
 
 // completeLookup keeps the previous addresses if the lookup failed, so that a DNS outage cuts no link.
 func (e *endpoint) completeLookup(result lookupResult) {
-	p := cmp.Or(e.peers[result.peer], e.self)
+	p := e.peers[result.peer]
+	if result.peer == e.self.ID {
+		p = e.self
+	}
+	if p == nil {
+		return
+	}
+	if p.isLookupObsolete {
+		p.isLookingUp, p.isLookupObsolete = false, false
+		e.lookUpAddress(p)
+		return
+	}
 	p.isLookingUp, p.nextLookupAt = false, e.now.Add(lookupInterval)
 	if result.err == nil {
 		p.addresses = result.addresses

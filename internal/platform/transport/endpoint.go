@@ -74,6 +74,8 @@ type peer struct {
 	waitDeadline time.Time
 	// silenceDeadline is zero if the sending session's address has answered since the last packet was sent.
 	silenceDeadline time.Time
+	// expiresAt is zero unless the topology no longer has the node.
+	expiresAt time.Time
 }
 
 func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logger *slog.Logger, startLookup func(*topology.Peer)) *endpoint {
@@ -90,9 +92,9 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 	}
 }
 
-// getPeer returns nil unless id names another node of the topology.
+// getPeer returns nil unless id names another node of the topology, or one that it has just lost.
 func (e *endpoint) getPeer(id topology.NodeID) *peer {
-	if known := e.peers[id]; known != nil {
+	if known := e.peers[id]; known != nil && !e.removeIfExpired(known) {
 		return known
 	}
 	node := e.topology.NodesByID[id]

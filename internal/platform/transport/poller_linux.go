@@ -64,6 +64,14 @@ func newPoller(socket int, hasInput func() bool) (*poller, error) {
 	return p, nil
 }
 
+// addSocket also polls socket, until that is closed.
+func (p *poller) addSocket(socket int) (err error) {
+	controlErr := p.epoll.Control(func(epoll uintptr) {
+		err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN})
+	})
+	return errors.Join(err, controlErr)
+}
+
 func (p *poller) close() error {
 	return errors.Join(p.epollFile.Close(), unix.Close(p.timer))
 }

@@ -125,6 +125,17 @@ func (s *socket) readBatch() bool {
 	return s.receivedCount > 0
 }
 
+// deliverAll passes the packets that have arrived to handle.
+func (s *socket) deliverAll(handle func(packet []byte, source netip.AddrPort)) {
+	// The batch that Wait read can precede a pause, so it does not show that the socket is empty now.
+	s.deliverBatch(handle)
+	for range maxReceiveBatchCount {
+		if !s.readBatch() || !s.deliverBatch(handle) {
+			return
+		}
+	}
+}
+
 // deliverBatch passes each packet of the batch to handle, and reports whether the batch was full.
 func (s *socket) deliverBatch(handle func(packet []byte, source netip.AddrPort)) (wasFull bool) {
 	packetCount := 0

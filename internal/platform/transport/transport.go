@@ -26,6 +26,9 @@ import (
 // pause the node reads every queued acknowledgement before it runs its timeouts.
 const maxReceiveBatchCount = 1024
 
+// maxLookupResultCount bounds the results that wait for Receive. Further lookups wait for room.
+const maxLookupResultCount = 64
+
 // Config holds the settings of a Transport.
 type Config struct {
 	Topology *topology.Local
@@ -35,9 +38,12 @@ type Config struct {
 
 // Transport is a node's socket and its sessions with other nodes.
 type Transport struct {
-	socket   *socket
-	endpoint *endpoint
-	poller   *poller
+	socket *socket
+	// formerSocket, unless nil, only receives, until formerSocketDeadline.
+	formerSocket         *socket
+	formerSocketDeadline time.Time
+	endpoint             *endpoint
+	poller               *poller
 	// timerDeadline is the time of the next handshake retransmission, or zero.
 	timerDeadline time.Time
 
@@ -50,13 +56,15 @@ type Transport struct {
 // It closes connection and keeps a duplicate, which the runtime does not poll.
 func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	// A peer has at most one lookup in progress, so a result never waits for room.
-	t := &Transport{lookupResults: make(chan lookupResult, len(config.Topology.Nodes)), cancelLookups: cancel}
+	t := &Transport{lookupResults: make(chan lookupResult, maxLookupResultCount), cancelLookups: cancel}
 	t.endpoint = newEndpoint(config.Topology, config.Identity, config.Logger, func(peer *topology.Peer) {
 		t.lookups.Go(func() {
 			addresses, err := resolveAddress(ctx, peer.PeerAddress)
-			t.lookupResults <- lookupResult{peer: peer.ID, addresses: addresses, err: err}
-			t.Interrupt()
+			select {
+			case t.lookupResults <- lookupResult{peer: peer.ID, addresses: addresses, err: err}:
+				t.Interrupt()
+			case <-ctx.Done():
+			}
 		})
 	})
 	var err error
@@ -64,7 +72,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 		cancel()
 		return nil, fmt.Errorf("configure the peer socket: %w", err)
 	}
-	if t.poller, err = newPoller(int(t.socket.descriptor), t.socket.readBatch); err != nil {
+	if t.poller, err = newPoller(int(t.socket.descriptor), t.readBatch); err != nil {
 		cancel()
 		return nil, errors.Join(fmt.Errorf("poll the peer socket: %w", err), t.socket.close())
 	}
@@ -76,10 +84,43 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	return t, nil
 }
 
+// SetTopology replaces the set of peers and their addresses. The handler of Receive may call it.
+func (t *Transport) SetTopology(now time.Time, local *topology.Local) {
+	t.endpoint.now = now
+	t.endpoint.setTopology(local)
+}
+
+// ReplaceSocket takes over connection as New does, and sends from it. The sessions continue, and the present
+// socket receives until formerDeadline. The handler of Receive must not call it.
+func (t *Transport) ReplaceSocket(connection *net.UDPConn, formerDeadline time.Time) error {
+	replacement, err := newSocket(connection, &t.endpoint.counters)
+	if err != nil {
+		return fmt.Errorf("configure the peer socket: %w", err)
+	}
+	if err := t.poller.addSocket(int(replacement.descriptor)); err != nil {
+		return errors.Join(fmt.Errorf("poll the peer socket: %w", err), replacement.close())
+	}
+	t.closeFormerSocket()
+	t.socket, t.formerSocket, t.formerSocketDeadline = replacement, t.socket, formerDeadline
+	return nil
+}
+
+func (t *Transport) closeFormerSocket() {
+	if t.formerSocket != nil {
+		_ = t.formerSocket.close() // The descriptor is released whatever the result.
+		t.formerSocket = nil
+	}
+}
+
+func (t *Transport) readBatch() bool {
+	return t.socket.readBatch() || t.formerSocket != nil && t.formerSocket.readBatch()
+}
+
 // Close closes the socket. Call it once.
 func (t *Transport) Close() error {
 	t.cancelLookups()
 	t.lookups.Wait()
+	t.closeFormerSocket()
 	return errors.Join(t.poller.close(), t.socket.close())
 }
 
@@ -107,11 +148,10 @@ func (t *Transport) Receive(now time.Time, handle func(peer topology.NodeID, pay
 			handle(peer, payload)
 		}
 	}
-	// The batch that Wait read can precede a pause, so it does not show that the socket is empty now.
-	t.socket.deliverBatch(handlePacket)
-	for range maxReceiveBatchCount {
-		if !t.socket.readBatch() || !t.socket.deliverBatch(handlePacket) {
-			return
+	t.socket.deliverAll(handlePacket)
+	if t.formerSocket != nil {
+		if t.formerSocket.deliverAll(handlePacket); !now.Before(t.formerSocketDeadline) {
+			t.closeFormerSocket()
 		}
 	}
 }

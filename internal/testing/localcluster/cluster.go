@@ -19,7 +19,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 )
 
@@ -36,7 +36,7 @@ type Options struct {
 	Environment          []string
 	Output               *os.File
 	// RelayNetwork routes peer datagrams through this process so that Network can inject faults.
-	// It adds a hop to each datagram and a topology file for each node, so it is off for
+	// It adds a hop to each datagram, so it is off for
 	// measurements (journal/local-cluster.md).
 	RelayNetwork bool
 }
@@ -47,9 +47,9 @@ type Cluster struct {
 	processes *supervisor.NodeSet
 	network   *Network
 
-	mutex    sync.Mutex
-	topology *topologyFile
-	nodes    map[string]*Node
+	mutex        sync.Mutex
+	topologyPath string
+	nodes        map[string]*Node
 }
 
 // Start starts every node and waits until all are ready. On error no process is left running.
@@ -78,13 +78,15 @@ func New(options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// SetTopology makes path the topology file of every later node start. supervisor.NodeSet.SetEntries
-// says what happens to the nodes that it adds and removes.
+// SetTopology makes path the topology file of every later node start, and does not apply it. Call it before
+// applying a file that adds nodes or changes addresses. supervisor.NodeSet.SetEntries says what happens to the
+// nodes that it adds and removes.
 func (c *Cluster) SetTopology(path string) error {
-	file, err := loadTopologyFile(path, c.network != nil)
+	compiled, err := topology.LoadTopology(path)
 	if err != nil {
 		return err
 	}
+	file := compiled.File
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.network != nil {
@@ -97,7 +99,7 @@ func (c *Cluster) SetTopology(path string) error {
 	} else if c.processes, err = supervisor.NewNodeSet(supervisor.Options{
 		BinaryPath: options.BinaryPath, DataDirectory: options.DataDirectory, CredentialsDirectory: options.CredentialsDirectory,
 		Bootstrap: options.Bootstrap, Machine: options.Machine, NodeFlags: options.NodeFlags, Environment: options.Environment,
-		Output: options.Output, OpenTopology: c.openTopology,
+		Output: options.Output, OpenTopology: func() (*os.File, error) { return os.Open(c.TopologyPath()) }, ListFlags: c.network.listNodeFlags,
 	}, file.Nodes); err != nil {
 		return err
 	}
@@ -106,36 +108,15 @@ func (c *Cluster) SetTopology(path string) error {
 			c.nodes[name] = &Node{Node: process, savedDirectory: filepath.Join(c.options.DataDirectory, "saved", name)}
 		}
 	}
-	c.topology = file
+	c.topologyPath = path
 	return nil
-}
-
-// openTopology returns the current topology file, or under RelayNetwork the node's own copy of it.
-func (c *Cluster) openTopology(node *supervisor.Node) (*os.File, error) {
-	c.mutex.Lock()
-	file := c.topology
-	c.mutex.Unlock()
-	if c.network == nil {
-		return os.Open(file.path)
-	}
-	if node.Process() == nil {
-		// The relay of an earlier cluster had other ports, and a node refuses a change within a generation.
-		if err := os.RemoveAll(filepath.Join(node.DataDirectory(), generation.AcceptedFileName)); err != nil {
-			return nil, err
-		}
-	}
-	path := filepath.Join(c.options.DataDirectory, "relay", node.Name()+".json")
-	if err := c.network.writeTopology(file, node.Name(), path); err != nil {
-		return nil, err
-	}
-	return os.Open(path)
 }
 
 // TopologyPath returns the path of the current topology file.
 func (c *Cluster) TopologyPath() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.topology.path
+	return c.topologyPath
 }
 
 // Nodes returns the nodes of the current topology in the order of its file.

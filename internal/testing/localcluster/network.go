@@ -33,11 +33,14 @@ type Conditions struct {
 }
 
 // Network relays the peer datagrams of a cluster and injects faults into them. It needs no privilege
-// and no fault code in the node: each node gets a copy of the topology in which every other node's
-// peer_address is a socket of the relay. Client connections are not affected.
+// and no fault code in the node: the relay listens on each node's peer_address, and the node on its
+// --peer-listen-address. Client connections are not affected.
 type Network struct {
-	mutex            sync.RWMutex
-	endpoints        map[string]*endpoint
+	mutex     sync.RWMutex
+	endpoints map[string]*endpoint
+	ports     PortAllocator
+	// sockets holds one for each peer_address that any topology has had.
+	sockets          map[netip.AddrPort]*relaySocket
 	endpointsByPeer  map[netip.AddrPort]*endpoint
 	cuts             []cut
 	conditions       Conditions
@@ -45,18 +48,24 @@ type Network struct {
 	relays           sync.WaitGroup
 }
 
-// endpoint stands in for one node: what is sent to socket is forwarded to peerAddress.
+// endpoint stands in for one node, which listens on listenAddress. socket is that of its latest peer_address.
 type endpoint struct {
-	name        string
-	socket      *net.UDPConn
-	peerAddress netip.AddrPort
+	name          string
+	socket        *relaySocket
+	listenAddress netip.AddrPort
+}
+
+// relaySocket forwards what it receives to destination.
+type relaySocket struct {
+	*net.UDPConn
+	destination *endpoint
 }
 
 // cut reports whether datagrams from source to destination are dropped.
 type cut func(source, destination string) bool
 
 func newNetwork() *Network {
-	return &Network{endpoints: make(map[string]*endpoint), endpointsByPeer: make(map[netip.AddrPort]*endpoint)}
+	return &Network{endpoints: make(map[string]*endpoint), sockets: make(map[netip.AddrPort]*relaySocket), endpointsByPeer: make(map[netip.AddrPort]*endpoint)}
 }
 
 // Isolate drops all datagrams between the named nodes and the other nodes. Like every cut, it adds
@@ -108,7 +117,7 @@ func newNameSet(names []string) map[string]bool {
 	return set
 }
 
-// addNodes opens a relay socket for each new node and updates the address of the others.
+// addNodes opens a relay socket for each new peer_address.
 func (n *Network) addNodes(entries []topology.NodeSpec) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -119,60 +128,66 @@ func (n *Network) addNodes(entries []topology.NodeSpec) error {
 		}
 		target := n.endpoints[entry.Name]
 		if target == nil {
-			socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+			address, err := n.ports.allocateAddress()
 			if err != nil {
-				return fmt.Errorf("open the relay socket of node %s: %w", entry.Name, err)
+				return err
 			}
-			_ = socket.SetReadBuffer(relayBufferBytes) // A smaller buffer only adds loss.
-			target = &endpoint{name: entry.Name, socket: socket}
-			n.endpoints[entry.Name] = target
-			n.relays.Go(func() { n.relayTo(target) })
+			target = &endpoint{name: entry.Name, listenAddress: netip.MustParseAddrPort(address)}
+			n.endpoints[entry.Name], n.endpointsByPeer[target.listenAddress] = target, target
 		}
-		target.peerAddress = netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
-		n.endpointsByPeer[target.peerAddress] = target
+		socket := n.sockets[resolved.AddrPort()]
+		if socket == nil {
+			connection, err := net.ListenUDP("udp4", resolved)
+			if err != nil {
+				return fmt.Errorf("node %s: listen on peer_address: %w", entry.Name, err)
+			}
+			_ = connection.SetReadBuffer(relayBufferBytes) // A smaller buffer only adds loss.
+			socket = &relaySocket{UDPConn: connection}
+			n.sockets[resolved.AddrPort()] = socket
+			n.relays.Go(func() { n.relayFrom(socket) })
+		}
+		target.socket, socket.destination = socket, target
 	}
 	return nil
 }
 
-// writeTopology writes the copy of file that the node named self runs with.
-func (n *Network) writeTopology(file *topologyFile, self, path string) error {
-	nodes := slices.Clone(file.Nodes)
-	n.mutex.RLock()
-	for index := range nodes {
-		if node := &nodes[index]; node.Name != self {
-			node.PeerAddress = n.endpoints[node.Name].socket.LocalAddr().String()
-		}
+// listNodeFlags returns none for a nil Network.
+func (n *Network) listNodeFlags(name string) []string {
+	if n == nil {
+		return nil
 	}
-	n.mutex.RUnlock()
-	relayed := *file.File
-	relayed.Nodes = nodes
-	return WriteTopology(path, &relayed)
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return []string{"--peer-listen-address", n.endpoints[name].listenAddress.String()}
 }
 
-func (n *Network) relayTo(destination *endpoint) {
+func (n *Network) relayFrom(socket *relaySocket) {
 	buffer := make([]byte, maxDatagramBytes)
 	for {
-		length, sourceAddress, err := destination.socket.ReadFromUDPAddrPort(buffer)
+		length, sourceAddress, err := socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
-			n.forwardDatagram(buffer[:length], sourceAddress, destination)
+			n.forwardDatagram(buffer[:length], sourceAddress, socket)
 		}
 	}
 }
 
-func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort, destination *endpoint) {
+func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort, socket *relaySocket) {
 	n.mutex.RLock()
-	source, destinationAddress, conditions := n.endpointsByPeer[sourceAddress], destination.peerAddress, n.conditions
-	isDropped := source == nil || slices.ContainsFunc(n.cuts, func(isCut cut) bool { return isCut(source.name, destination.name) })
+	source, destination, conditions := n.endpointsByPeer[sourceAddress], socket.destination, n.conditions
+	var sourceSocket *relaySocket
+	if source != nil && !slices.ContainsFunc(n.cuts, func(isCut cut) bool { return isCut(source.name, destination.name) }) {
+		sourceSocket = source.socket
+	}
 	n.mutex.RUnlock()
-	if isDropped || rand.Float64() < conditions.LossProbability {
+	if sourceSocket == nil || rand.Float64() < conditions.LossProbability {
 		return
 	}
 	// Sending from the source's relay socket shows the receiver the address in its topology. A failed
 	// send is a lost datagram.
-	send := func(datagram []byte) { _, _ = source.socket.WriteToUDPAddrPort(datagram, destinationAddress) }
+	send := func(datagram []byte) { _, _ = sourceSocket.WriteToUDPAddrPort(datagram, destination.listenAddress) }
 	copyCount := 1
 	if rand.Float64() < conditions.DuplicateProbability {
 		copyCount = 2
@@ -194,9 +209,10 @@ func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort,
 
 func (n *Network) close() {
 	n.mutex.Lock()
-	for _, target := range n.endpoints {
-		target.socket.Close()
+	for _, socket := range n.sockets {
+		socket.Close()
 	}
 	n.mutex.Unlock()
 	n.relays.Wait()
+	n.ports.Release()
 }

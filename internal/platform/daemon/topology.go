@@ -1,0 +1,91 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+)
+
+// TopologyFile is a node's view of its --topology file. The file counts only until the node has a cluster state.
+type TopologyFile struct {
+	Local *topology.Local
+	// Load returns the whole file, which takes far more memory than a node keeps.
+	Load func() (*topology.Topology, error)
+	// absence, unless nil, says that the file lacks the node. Local.Self then has only its name.
+	absence error
+}
+
+// ReadTopologyFile reads and validates the file at path. The file need not list a node that has a cluster state.
+func ReadTopologyFile(path, nodeName string) (TopologyFile, error) {
+	content, err := topology.ReadFile(path)
+	if err != nil {
+		return TopologyFile{}, err
+	}
+	compiled, err := topology.ParseTopology(content)
+	if err != nil {
+		return TopologyFile{}, fmt.Errorf("%s: %w", path, err)
+	}
+	file := TopologyFile{Load: func() (*topology.Topology, error) { return topology.LoadTopology(path) }}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // a pipe can be read only once
+		file.Load = func() (*topology.Topology, error) { return topology.ParseTopology(content) }
+	}
+	if file.Local, err = compiled.Localize(nodeName); err == nil {
+		return file, nil
+	}
+	file.absence = fmt.Errorf("%s: %w", path, err)
+	self, extended := &topology.Peer{ID: topology.NewNodeID(nodeName), Name: nodeName}, *compiled
+	extended.Nodes = append([]*topology.Peer{self}, compiled.Nodes...)
+	extended.NodesByID, extended.NodesByName = maps.Clone(compiled.NodesByID), maps.Clone(compiled.NodesByName)
+	extended.NodesByID[self.ID], extended.NodesByName[self.Name] = self, self
+	file.Local, err = extended.Localize(nodeName)
+	return file, err
+}
+
+// checkMembership returns why the node must not run with the topology that it has after its start.
+func (d *daemon) checkMembership(local *topology.Local) error {
+	switch expected := d.config.Machine; {
+	case local.Revision == 0 && d.config.File.absence != nil:
+		return d.config.File.absence
+	case expected != "" && local.Self.Machine != expected:
+		return fmt.Errorf("node %q belongs to machine %q, expected --machine %q", local.Self.Name, local.Self.Machine, expected)
+	}
+	return nil
+}
+
+// handleTopologyChange is the node's Config.OnTopologyChange.
+func (d *daemon) handleTopologyChange(local *topology.Local) {
+	previous := d.topology.Swap(local)
+	d.owners.SetTopology(local)
+	d.loop.setTopology(local)
+	if previous.Revision == 0 && local.Revision != 0 {
+		d.logIgnoredFile(local)
+	}
+	select {
+	case d.topologyChanges <- struct{}{}:
+	default:
+	}
+}
+
+func (d *daemon) logIgnoredFile(local *topology.Local) {
+	level := slog.LevelInfo
+	if d.config.File.Local.Generation != local.Generation {
+		level = slog.LevelWarn
+	}
+	d.logger.Log(context.Background(), level, "the node runs from the cluster state and ignores its topology file; apply a changed file with 'sheaf topology apply'",
+		"generation", local.Generation, "file_generation", d.config.File.Local.Generation, "revision", local.Revision)
+}
+
+// retire ends a node that the cluster has removed. The others would not answer a later start, so the directory is marked.
+func (d *daemon) retire() error {
+	d.config.Notifier.NotifyRetired()
+	d.logger.Info("the node has been removed from the topology; delete its data directory", "data_directory", d.config.DataDirectory)
+	if d.topology.Load().Revision == 0 {
+		return nil
+	}
+	return storage.MarkRemoved(d.config.DataDirectory)
+}

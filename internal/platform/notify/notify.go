@@ -1,0 +1,56 @@
+// Package notify carries a node's messages to its supervisor over an inherited pipe. They hold what only the
+// node's cluster state says, and the supervisor's topology file may contradict.
+package notify
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// DescriptorVariable is the environment variable that names the descriptor of the pipe.
+const DescriptorVariable = "SHEAF_NOTIFY_FD"
+
+// Each message is one line.
+const (
+	listeningPrefix = "listening "
+	retiredMessage  = "retired"
+)
+
+// Notifier is the node's end. The zero value discards the messages.
+type Notifier struct{ pipe *os.File }
+
+// Open returns the zero value if the process has no supervisor.
+func Open() Notifier {
+	descriptor, err := strconv.ParseUint(os.Getenv(DescriptorVariable), 10, 31)
+	if err != nil {
+		return Notifier{}
+	}
+	return Notifier{os.NewFile(uintptr(descriptor), "supervisor")}
+}
+
+// NotifyListening reports the node's client_address.
+func (n Notifier) NotifyListening(clientAddress string) { n.send(listeningPrefix + clientAddress) }
+
+// NotifyRetired reports that the node is no part of this machine, so that a restart is pointless.
+func (n Notifier) NotifyRetired() { n.send(retiredMessage) }
+
+func (n Notifier) send(message string) {
+	if n.pipe != nil {
+		_, _ = fmt.Fprintln(n.pipe, message) // This fails only if the supervisor has exited.
+	}
+}
+
+// ReadMessages passes each client_address to onListening, and returns when the node has exited.
+func ReadMessages(pipe io.Reader, onListening func(clientAddress string)) (isRetired bool) {
+	for lines := bufio.NewScanner(pipe); lines.Scan(); {
+		if address, hasPrefix := strings.CutPrefix(lines.Text(), listeningPrefix); hasPrefix {
+			onListening(address)
+		}
+		isRetired = isRetired || lines.Text() == retiredMessage
+	}
+	return isRetired
+}

@@ -93,7 +93,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		difference := Diff(compiled, mustCompile(t, reread))
+		difference := Diff(compiled, mustCompile(t, reread), false)
 		if len(difference.Changes) > 0 || len(difference.Refusals) != 1 || !strings.HasPrefix(difference.Refusals[0], "generation") {
 			t.Fatalf("writing changed the file: %+v", difference)
 		}

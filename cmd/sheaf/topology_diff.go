@@ -44,6 +44,5 @@ func newTopologyDiffCommand() *cobra.Command {
 	}
 	addDeleteDataFlag(command, &allowsDataLoss)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the changes and refusals as JSON")
-	command.Flags().BoolVar(&allowsDataLoss, "delete-data", false, "accept the removal of tiles, strips and fields, with their values")
 	return command
 }

@@ -9,7 +9,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          description: Its tiles have moved to their backups and cannot survive a further failure. Restart the node or replace its machine.
+          description: Its tiles have moved to their backups, and get new replicas after the repair delay if a spare machine exists. Restart the node, or remove it from the topology.
 
       - alert: SheafTilesUnavailable
         expr: sum by (job) (sheaf_owned_tiles - sheaf_unwritable_tiles) < max by (job) (sheaf_topology_tiles)
@@ -110,8 +110,32 @@ groups:
 
       - alert: SheafGenerationsDiffer
         expr: max by (job) (sheaf_topology_generation) != min by (job) (sheaf_topology_generation)
-        for: 1h
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: Nodes run different topology generations
-          description: Finish the rolling restart. Until then the cluster is never reported as settled.
+          description: A node takes a new generation from any peer, so one that lags is cut off from its peers. `sheaf status` lists it.
+
+      - alert: SheafNoController
+        expr: max by (job) (sheaf_controller) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has no controller
+          description: "Tiles are still served and fail over, but no lost replica is rebuilt. `sheaf status` names the nodes that the controller needs."
+
+      - alert: SheafControllerBlocked
+        expr: sheaf_controller_activity_tiles{kind="blocked"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller cannot repair or move {{ $value }} tiles"
+          description: "`sheaf status` says why. Usually a spare machine is missing."
+
+      - alert: SheafMachineStillDrained
+        expr: sheaf_node_drained == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been drained for a day"
+          description: "Use `sheaf cluster undrain`, or remove it from the topology."

@@ -141,6 +141,10 @@ func (o *Owner) handleConfirmTimeout() {
 	for count < len(o.waiters) && now-time.Duration(o.waiters[count].stamp) >= confirmTimeout {
 		count++
 	}
+	if count < len(o.waiters) {
+		// The backoff must not postpone the failure, which P5 bounds for a write with a precondition.
+		o.confirmTimer.SetNoLaterThan(time.Duration(o.waiters[count].stamp) + confirmTimeout)
+	}
 	if o.confirmMissCount > 1 {
 		o.finishConfirmations(count, false)
 	}

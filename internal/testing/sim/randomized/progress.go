@@ -2,6 +2,7 @@ package randomized
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,6 +54,7 @@ func (r *run) checkProgress() {
 // catching up is not idle. It is measured once more, after that has ended and after new writes.
 func (r *run) checkQuiescence() {
 	const maxIdlePacketsPerSecond = 60
+	r.checkReturnToPreferredNodes()
 	limit := uint64(maxIdlePacketsPerSecond * len(r.cluster.Nodes))
 	count, isCatchingUp := r.measureIdleSecond()
 	if count > limit && isCatchingUp {
@@ -62,6 +64,17 @@ func (r *run) checkQuiescence() {
 	}
 	if count > limit {
 		r.cluster.Failf("P6: the idle cluster sent %d packets in a second, expected at most %d", count, limit)
+	}
+}
+
+func (r *run) checkReturnToPreferredNodes() {
+	// maxReturnTime covers the longest backoff of a node that has failed several times.
+	const maxReturnTime = 70 * time.Second
+	isAway := func(tile tileLayout) bool {
+		return r.cluster.GetNode(tile.node).GetTenure(tile.name) != r.checker.GetLatestTenure(tile.name)
+	}
+	if !r.cluster.PollUntil(maxReturnTime, pollInterval, func() bool { return !slices.ContainsFunc(r.layout.tiles, isAway) }) {
+		r.cluster.Failf("progress: expected every tile to return to its preferred node within %v", maxReturnTime)
 	}
 }
 

@@ -67,19 +67,20 @@ func TestFailureDuringHandoverKeepsTileAvailable(t *testing.T) {
 	}
 }
 
+// The preferred node fails just before it would get its tile back, which is 2 s after its return.
 func TestHandoverToFailedSuccessorIsNotAwaited(t *testing.T) {
-	s := startReplicaSet(t)
-	s.a.Crash()
-	s.elect(s.b)
-	s.a.Start()
-	s.awaitVoters(s.a, s.b, s.c)
-	// The successor lacks a record, so the handover waits for it.
-	hold(s.scenario, s.b, s.a, hasData)
-	s.requireOutcome(s.submitAt(s.b), promise.OutcomeAcknowledged)
-	s.a.Crash()
-	for range 300 {
-		s.requireWrite(maxOutage/2, s.a)
-		s.RunFor(5 * time.Millisecond)
+	for uptime := 1800 * time.Millisecond; uptime < 2300*time.Millisecond; uptime += 50 * time.Millisecond {
+		s := startReplicaSet(t)
+		s.a.Crash()
+		s.elect(s.b)
+		s.a.Start()
+		if s.RunUntil(uptime, func() bool { return !isOwner(s.b, soleTile) }) {
+			continue
+		}
+		s.a.Crash()
+		for range 60 {
+			s.requireWrite(maxOutage/2, s.a)
+		}
 	}
 }
 
@@ -161,4 +162,47 @@ func TestCutOffOwnerRefusesAtOnceAfterSlowRoundTrips(t *testing.T) {
 	for _, attempt := range attempts {
 		s.require(attempt.Outcome == promise.OutcomeRefused, fmt.Sprint("a refusal, but the write is ", attempt.Outcome))
 	}
+}
+
+// A write may have been held for 700 ms before its failed precondition waits for the confirmation.
+func TestFailedPreconditionEndsInTimeWithoutConfirmation(t *testing.T) {
+	s := startReplicaSet(t)
+	for range 30 {
+		s.b.StallDisk(400 * time.Millisecond)
+		s.c.StallDisk(400 * time.Millisecond)
+		s.commit(s.a, privateKey)
+	}
+	s.isolate(s.a)
+	request := makeRequest(s.a, privateKey)
+	request.Node, request.Writes[0].HasPrecondition = s.a, true
+	attempt := s.checker.SubmitWrite(request, nil)
+	s.RunFor(950 * time.Millisecond)
+	s.require(attempt.Outcome == promise.OutcomeRefused && attempt.Err.Code == node.CodeUnavailable, fmt.Sprint("unavailable, but the write is ", attempt.Outcome))
+}
+
+// The candidate has fenced itself, and fails before its answers stop saying that it has a leader.
+func TestCandidateThatFailsAfterItsFenceDoesNotBlockElection(t *testing.T) {
+	s := startReplicaSet(t)
+	s.a.Crash()
+	s.elect(s.b)
+	s.a.Start()
+	s.waitUntil("b to resign", func() bool { return !isOwner(s.b, soleTile) })
+	s.a.StallDisk(time.Hour)
+	s.RunFor(800 * time.Millisecond)
+	s.a.Crash()
+	s.requireWrite(maxOutage, s.a)
+}
+
+// The successor needs records that only the previous owner has, and that fails during the fetch.
+func TestElectionRestartsWhenItsSourceFails(t *testing.T) {
+	s := startReplicaSet(t)
+	appends := hold(s.scenario, s.a, nil, hasData)
+	s.submitAt(s.a)
+	s.RunFor(10 * time.Millisecond)
+	fetches := hold[wire.Fetch](s.scenario, nil, s.a)
+	s.a.Leave(nil)
+	s.waitUntil("a fetch from a", fetches.hasMatched)
+	s.a.Crash()
+	s.remove(appends)
+	s.requireWrite(maxOutage, s.a)
 }

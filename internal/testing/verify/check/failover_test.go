@@ -145,6 +145,16 @@ func TestAvailable(t *testing.T) {
 			})
 		})
 	}
+	timeOutRounds := func(areOthersAgreed bool) func(*scenario) {
+		return whileWestIsDown(func(s *scenario) {
+			for range 30 {
+				if s.now += 100 * time.Millisecond; areOthersAgreed {
+					s.readOverlap(central, 1)
+				}
+				s.readOverlap(central, 0).NeverForward = false
+			}
+		})
+	}
 	readMismatch := func(fault history.Fault) func(*scenario) {
 		return whileWestIsDown(func(s *scenario) {
 			s.injectFault(fault, func() {
@@ -183,6 +193,8 @@ func TestAvailable(t *testing.T) {
 				failReads(s, time.Millisecond, false)
 			}
 		})},
+		{"every round times out", violated, timeOutRounds(false)},
+		{"rounds time out between agreed ones", nil, timeOutRounds(true)},
 		{"an overlap is never agreed", violated, readMismatch(history.Fault{})},
 		{"an overlap is not agreed during a topology change", nil, readMismatch(history.Fault{ChangesTopology: true})},
 		{"a forwarded watch never finds the new owner", violated, whileWestIsDown(func(s *scenario) {

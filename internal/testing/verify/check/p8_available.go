@@ -63,7 +63,9 @@ func (c *checker) checkService(record *history.Record, served service, isDue obl
 		return
 	}
 	calledNodes := []string{""}
-	if !record.NeverForward {
+	// The called node has no part in a round, so one that timed out at the owner says nothing about it.
+	response, _ := record.Response.(*sheafv1.ReadOverlapResponse)
+	if !record.NeverForward && (!hasFailed || response.GetReason() != sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT) {
 		calledNodes = append(calledNodes, record.Node)
 	}
 	for _, served.calledNode = range calledNodes {

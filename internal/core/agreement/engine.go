@@ -27,6 +27,8 @@ type Options struct {
 	Scheduler     *gossip.Scheduler
 	Random        *rand.Rand
 	ProbeInterval time.Duration
+	// FailureTimeout sets the delay of complaints about a neighbour.
+	FailureTimeout time.Duration
 }
 
 // Engine holds the node's side of each overlap of the tiles that it owns.

@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,13 @@ import (
 )
 
 const (
-	// minLocateInterval and maxLocateInterval bound the backoff of the complaints about a neighbour's owner.
-	minLocateInterval = 10 * time.Millisecond
+	// complaintDelayDivisor gives the share of the failure timeout for which a neighbour must be quiet before the
+	// first complaint about its owner. Complaints have the highest traffic class, so on a busy link each
+	// needless one delays more rounds, which then cause more complaints.
+	complaintDelayDivisor = 6
+	// maxComplaintDelay applies to a long failure timeout, since a complaint also finds an owner that has changed.
+	maxComplaintDelay = 50 * time.Millisecond
+	// maxLocateInterval bounds the backoff of the complaints.
 	maxLocateInterval = 500 * time.Millisecond
 )
 
@@ -95,11 +101,24 @@ func (n *neighbour) beginLocating() {
 }
 
 func (n *neighbour) locate() {
-	if slices.ContainsFunc(n.edges, func(e *Edge) bool { return e.isFailing }) {
-		n.engine.Directory.Locate(n.entry, minLocateInterval)
-		n.locateCount++
-		n.locateTimer.SetAfter(min(minLocateInterval<<min(n.locateCount, 8), maxLocateInterval))
+	g, failingSince := n.engine, time.Duration(math.MaxInt64)
+	for _, e := range n.edges {
+		if e.isFailing {
+			failingSince = min(failingSince, e.failingSince)
+		}
 	}
+	if failingSince == math.MaxInt64 {
+		return
+	}
+	// A node that still sends is alive, but it may not hear this one, or may no longer own the tile.
+	delay := min(g.FailureTimeout/complaintDelayDivisor, maxComplaintDelay)
+	if dueAt := min(max(failingSince, n.peer.LastHeardAt), failingSince+2*delay) + delay; dueAt > g.Clock.Now && n.entry.Epoch != 0 {
+		n.locateTimer.Set(dueAt)
+		return
+	}
+	g.Directory.Locate(n.entry, delay)
+	n.locateTimer.SetAfter(min(delay<<min(n.locateCount, 8), maxLocateInterval))
+	n.locateCount++
 }
 
 // HandleOwnerChange forgets what was known about the previous owner of a tile.

@@ -97,7 +97,8 @@ func New(config Config) *Node {
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
 	n.engine = agreement.NewEngine(agreement.Options{
 		Store: n.store, Link: n.link, Clock: &n.clock, Directory: n.directory, Random: n.random, ProbeInterval: config.ProbeInterval,
-		Scheduler: gossip.NewScheduler(config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
+		FailureTimeout: config.FailureTimeout,
+		Scheduler:      gossip.NewScheduler(config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
 	})
 	n.broadcaster = gossip.NewBroadcaster(local, n.directory, n.link, &n.clock, (*relay)(n), n.random.Uint64())
 	n.checkpointer.node, n.auditor.node = n, n

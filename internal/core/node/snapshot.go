@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
@@ -10,10 +13,16 @@ const (
 	// bounds the log's memory and a recovery's fetch; snapshots then add half to the bytes written.
 	snapshotGrowthFactor = 3
 	// minSnapshotStep and maxSnapshotStep bound the bytes of one step. Between them a step is twice
-	// what clients wrote during the previous one, so a snapshot outruns any write rate and delays a
+	// what clients wrote since the previous one, so a snapshot outruns any write rate and delays a
 	// commit only in proportion to the load.
-	minSnapshotStep = 6 << 10
+	minSnapshotStep = 2 << 10
 	maxSnapshotStep = 1 << 20
+	// maxSnapshotPause is how long a step waits for the clients to write half of minSnapshotStep. Steps
+	// without a pause would fill a slow link in the class of the commits.
+	maxSnapshotPause = 50 * time.Millisecond
+	// A log with no other record for snapshotIdleDuration takes steps of idleSnapshotStep without a pause.
+	snapshotIdleDuration = time.Second
+	idleSnapshotStep     = 6 << 10
 )
 
 // snapshotter rewrites a tile's live state into its log, a step at a time between the writes,
@@ -29,6 +38,9 @@ type snapshotter struct {
 	lastSize                uint64
 	snapshotProgress
 	beforeStep snapshotProgress
+	// writtenAt is when the snapshot last found other records in the log.
+	writtenAt  time.Duration
+	pauseTimer timer.Timer
 }
 
 type snapshotProgress struct {
@@ -45,6 +57,7 @@ type snapshotCursor struct {
 func (s *snapshotter) start(t *ownedTile) {
 	retention := t.GetRetention()
 	s.tile, s.lastSize = t, retention.SnapshotEnd-retention.Start
+	t.node.clock.Init(&s.pauseTimer, s.advance)
 }
 
 // advance runs whenever the log or its replicas have changed, and after each step.
@@ -53,13 +66,23 @@ func (s *snapshotter) advance() {
 	commitEnd := t.CommitEnd()
 	if !s.isRunning && commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*s.lastSize) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
+		s.writtenAt = t.node.clock.Now
 	}
 	if !s.isRunning || s.isStepPending || t.CheckWritable() != nil {
 		return
 	}
 	// An abort may have moved the end of the log below stepOffset.
 	end := commitEnd + t.CountPendingBytes()
-	budget := int(min(max(2*(end-min(s.stepOffset, end)), minSnapshotStep), maxSnapshotStep))
+	earnedBytes := 2 * (end - min(s.stepOffset, end))
+	if earnedBytes < minSnapshotStep && s.pauseTimer.IsArmed() {
+		return
+	}
+	if now := t.node.clock.Now; earnedBytes > 0 {
+		s.writtenAt = now
+	} else if now-s.writtenAt >= snapshotIdleDuration {
+		earnedBytes = idleSnapshotStep
+	}
+	budget := int(min(max(earnedBytes, minSnapshotStep), maxSnapshotStep))
 	s.beforeStep = s.snapshotProgress
 	for budget > 0 && !s.isComplete() {
 		if s.cursor.producer < len(t.producers.list) {
@@ -141,7 +164,10 @@ func (s *snapshotter) Finish(err error) {
 	case s.isComplete():
 		s.isRunning, s.lastSize = false, s.size
 		s.tile.CompleteSnapshot(s.startOffset)
-	default:
+	case s.tile.isActive:
+		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < snapshotIdleDuration {
+			s.pauseTimer.SetAfter(maxSnapshotPause)
+		}
 		s.advance()
 	}
 }

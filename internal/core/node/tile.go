@@ -75,6 +75,7 @@ func (t *ownedTile) Deactivate() {
 	t.edges.Remove()
 	t.resignTimer.Stop()
 	t.logTimer.Stop()
+	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
 }
 

@@ -24,7 +24,7 @@ func TestDispatcherExampleProceedsOnlyOnAgreedBorderWithoutConflicts(t *testing.
 	if _, err := os.Stat(compiler); err != nil {
 		t.Skip("run 'npm ci' in examples/dispatcher to enable this test")
 	}
-	f := startFixture(t, localcluster.Options{RelayNetwork: true})
+	f := startFixture(t, localcluster.Options{RelayNetwork: true, NodeFlags: withoutFailover})
 	runProgram(t, compiler, "--project", sourceDirectory).checkSuccess()
 	runDispatcher := func() commandResult {
 		return runProgram(t, "node", filepath.Join(sourceDirectory, "dist", "dispatcher.js"), f.Node("n1").URL())

@@ -38,8 +38,9 @@ func TestIDsAndDefinitionsAreStable(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	overlap := local.Tiles[0].Overlaps[0]
-	actual := []uint64{uint64(local.Tiles[0].ID), uint64(local.Fields[0].ID), overlap.Strips[0].Definition, overlap.Definition}
+	tile := local.TilesByName["west"]
+	overlap := tile.Overlaps[0]
+	actual := []uint64{uint64(tile.ID), uint64(local.Fields[0].ID), overlap.Strips[0].Definition, overlap.Definition}
 	if expected := []uint64{0x8e88fd8404c52e34, 0x4d6a048e, 0xa657af3e02df2ce0, 0x7b8cd96648a4a59f}; !slices.Equal(actual, expected) {
 		t.Errorf("hashes are %#v, expected %#v", actual, expected)
 	}

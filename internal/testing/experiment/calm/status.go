@@ -76,6 +76,8 @@ func RunStatusTrials(ctx context.Context, options StatusOptions) ([]StatusTrial,
 		return nil, fmt.Errorf("--trials is %d, expected at least 1", options.TrialCount)
 	}
 	local := bench.LocalOptions{BinaryPath: options.BinaryPath, Generate: options.City, UsesTLS: true}
+	// A failover would end the disagreement that a trial needs.
+	local.NodeFlags = []string{"--failure-timeout=1m"}
 	if options.IsDegraded {
 		local.LossPercent = bench.DegradedLossPercent
 	}

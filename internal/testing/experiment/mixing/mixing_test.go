@@ -107,8 +107,8 @@ func TestRoundsMatchClosedForms(t *testing.T) {
 		gap := 2 - 2*math.Cos(angle)
 		diffusion := 3 * math.Log(2/diffusionTolerance) / gap
 		if math.Abs(actual.SpectralGap/gap-1) > 1e-6 || math.Abs(float64(actual.Diffusion)/diffusion-1) > 0.01 ||
-			actual.NeighbourJoins != eccentricity || actual.Broadcast != sheaf.ComputeBroadcastDepth(tileCount) {
-			t.Errorf("rounds are %+v, expected gap %g, diffusion %.0f, %d neighbour joins and the tree's depth", actual, gap, diffusion, eccentricity)
+			actual.NeighbourJoins != eccentricity*(1+commitRoundCount) || actual.Broadcast != sheaf.ComputeBroadcastDepth(tileCount)+commitRoundCount {
+			t.Errorf("rounds are %+v, expected gap %g, diffusion %.0f, %d neighbour joins with a commit each, and the tree's depth with one", actual, gap, diffusion, eccentricity)
 		}
 	}
 }

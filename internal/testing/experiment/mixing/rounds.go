@@ -13,7 +13,7 @@ import (
 const (
 	// roundDuration is the latency of every datagram while rounds are counted. Nothing else takes time.
 	roundDuration = time.Millisecond
-	// commitRoundCount is the round trip to a backup, which precedes the first hop.
+	// commitRoundCount is the round trip to a backup, which precedes the first hop and each tile's showing of the write.
 	commitRoundCount = 2
 	// diffusionTolerance is the relative distance from the mean within which diffusion has converged.
 	diffusionTolerance = 0.01

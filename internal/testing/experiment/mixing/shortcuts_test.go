@@ -28,6 +28,14 @@ func TestStartingNodeContactsItsShortcuts(t *testing.T) {
 		cluster.RunFor(warmUpDuration)
 		requireSuccess(t, cluster.Err())
 		ordinaryLinks, shortcutCount := l.listLinks(l.overlaps), 0
+		// A failover may need any replica of a neighbour of any tile that the node hosts.
+		for _, tile := range restarted.Local.Tiles {
+			for _, overlap := range tile.Overlaps {
+				for _, replica := range overlap.NeighbourRoute.Replicas {
+					ordinaryLinks[nodePair{restarted.Name, replica.Name}] = true
+				}
+			}
+		}
 		for link := range l.listLinks(l.shortcuts) {
 			if link[0] == restarted.Name && !ordinaryLinks[link] {
 				if shortcutCount++; isContacted[link[1]] == disablesShortcuts {

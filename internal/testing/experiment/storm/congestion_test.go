@@ -132,16 +132,19 @@ func TestBusyOverlapEndsItsRepairAtTheSmallestWindow(t *testing.T) {
 		return isPong && probeCount > 1
 	}
 	s.Network.Heal()
+	// The repair begins with that pong, whose time depends on the phase of the pings.
+	s.PollUntil(time.Second, time.Millisecond, func() bool { return probeCount > 0 })
 	s.RunFor(2 * time.Second)
 	before := probeCount
-	if s.RunFor(2 * time.Second); before < 2 || probeCount != before || s.Err() != nil {
-		t.Errorf("%d pongs in 2 s and %d in 4 s, expected some and then no more; simulator error: %v", before, probeCount, s.Err())
+	if s.RunFor(2 * time.Second); before < 2 || before > 10 || probeCount != before || s.Err() != nil {
+		t.Errorf("%d pongs in 2 s and %d in 4 s, expected 2 to 10 and then no more; simulator error: %v", before, probeCount, s.Err())
 	}
 }
 
 func TestPauseBeginsNoRepair(t *testing.T) {
 	t.Parallel()
-	s := startStar(t, 1, nil)
+	// The leaf keeps its tile through both pauses.
+	s := startStar(t, 1, func(config *node.Config) { config.FailureTimeout = 5 * time.Second })
 	leaf, probeCount := s.leaves[0], 0
 	s.repeatAction(10*time.Millisecond, func() { s.writeKeys(s.hub, leaf, generate.FieldPosition, 20, s.drawPosition) })
 	s.Network.Intercept = func(packet *sim.Packet) bool {

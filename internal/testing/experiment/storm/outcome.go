@@ -50,7 +50,8 @@ type Summary struct {
 	BytesRatio, PacketsRatio, AcknowledgementRatio float64
 	// BudgetShare is the highest of the whole run.
 	BudgetShare float64
-	// AgreedMilliseconds is the time from the heal until the last overlap was agreed.
+	// AgreedMilliseconds is the time from the heal until the last overlap was agreed. It is 0 if failovers
+	// had left none unsettled.
 	AgreedMilliseconds float64
 	// FailedWriteCount counts the writes after the heal that were refused or failed.
 	FailedWriteCount int64
@@ -86,8 +87,10 @@ func (o *Outcome) Summarize() Summary {
 		summary.FailedWriteCount += failedCount
 	}
 	latest, unsettledCount := o.HealToAgreed.SummarizeFinite(100)
-	if summary.AgreedMilliseconds = float64(latest); unsettledCount > 0 {
+	if unsettledCount > 0 {
 		summary.AgreedMilliseconds = math.Inf(1)
+	} else if !math.IsNaN(float64(latest)) {
+		summary.AgreedMilliseconds = float64(latest)
 	}
 	return summary
 }

@@ -58,6 +58,10 @@ func (n *eventHandler) NewStateMachine(tile *topology.LocalTile) replication.Sta
 	return &ownedTile{tileContent: (*Node)(n).newContent(tile)}
 }
 
+func (n *eventHandler) Complain(tile cell.TileID) {
+	n.directory.Locate(n.directory.Get(tile), 0)
+}
+
 func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64) {
 	n.directory.Observe(tile, node, tenure)
 	(*Node)(n).markInitializedIfReady()

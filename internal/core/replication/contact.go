@@ -187,6 +187,9 @@ func (c *contact) handleProbeTimeout() {
 	case c.state == contactSuspected && c.missCount < silenceProbeCount:
 		c.sendProbe()
 		c.probeTimer.SetAfter(c.getProbeInterval())
+		if c.missCount == doubtProbeCount && c.followedCount > 0 {
+			c.shareSuspicion()
+		}
 		return
 	case c.state == contactSuspected:
 		c.becomeSilent()
@@ -197,6 +200,19 @@ func (c *contact) handleProbeTimeout() {
 	c.endFollowing(0)
 	c.sendProbe()
 	c.probeTimer.SetAfter(silentProbeInterval)
+}
+
+// shareSuspicion makes the other backups of the node's tiles probe it now, and not only once this node campaigns.
+func (c *contact) shareSuspicion() {
+	isTold := map[*topology.Peer]bool{c.node: true, c.host.Topology.Self: true}
+	for _, l := range c.host.logs {
+		if l.leader.contact == c && l.route != nil && slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return !isTold[node] }) {
+			c.host.Application.Complain(l.tile)
+			for _, node := range l.route.Replicas {
+				isTold[node] = true
+			}
+		}
+	}
 }
 
 func (c *contact) handleReachTimeout() {

@@ -193,6 +193,8 @@ func (n *testNode) HandleRestart(peer *link.Peer)            { n.host.HandleRest
 func (n *testNode) HandleReturn(*link.Peer)                  {}
 
 func (n *testNode) GetSeed(*topology.LocalTile) (Seed, string)        { return Seed{}, "" }
+func (n *testNode) Complain(cell.TileID) {}
+
 func (n *testNode) ObserveOwner(cell.TileID, topology.NodeID, uint64) {}
 func (n *testNode) Fail(err error)                                    { n.cluster.t.Fatal(err) }
 

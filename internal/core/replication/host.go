@@ -54,6 +54,8 @@ type Application interface {
 	GetSeed(*topology.LocalTile) (seed Seed, obstacle string)
 	// ObserveOwner reports another node that serves a tile.
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
+	// Complain makes the other replicas of a tile check its owner.
+	Complain(cell.TileID)
 	// Fail reports that the node cannot run with its topology.
 	Fail(err error)
 }

@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -229,4 +231,19 @@ func TestOneBadLinkDoesNotDeposeOwner(t *testing.T) {
 	s.RunFor(2 * settleTime)
 	s.require(queries.hasMatched() && !fences.hasMatched() && isOwner(s.a, soleTile), "b to campaign, and a to keep the tile")
 	s.requireKept(s.commit(s.a, privateKey))
+}
+
+func TestSuspicionOfOneBackupReachesTheOther(t *testing.T) {
+	s := startReplicaSet(t)
+	s.commit(s.a, privateKey)
+	s.RunFor(time.Second)
+	s.a.Machine.LosePower()
+	s.RunFor(20 * time.Millisecond)
+	lostAt := s.Now()
+	complaint := hold[wire.Owner](s.scenario, s.b, s.c)
+	s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(s.b.Local.RoutesByTile[soleTile]) })
+	s.RunFor(20 * time.Millisecond)
+	s.remove(complaint)
+	s.waitUntil("a failover", func() bool { return isOwner(s.b, soleTile) || isOwner(s.c, soleTile) })
+	s.require(complaint.hasMatched() && s.Now()-lostAt < 250*time.Millisecond, fmt.Sprint("a failover within 250 ms, but it took ", s.Now()-lostAt))
 }

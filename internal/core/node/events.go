@@ -84,6 +84,10 @@ func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachin
 	return &ownedTile{tileContent: (*Node)(n).newContent(n.local.TilesByID[tile])}
 }
 
+func (n *eventHandler) Complain(tile cell.TileID) {
+	n.directory.Locate(n.directory.Get(tile), 0)
+}
+
 func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64) {
 	n.directory.Observe(tile, node, tenure)
 }

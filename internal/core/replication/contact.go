@@ -75,6 +75,8 @@ type contact struct {
 	probeTimer, idleTimer    timer.Timer
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
+	// hasFailed reports that it has been silent or has restarted since its first answer.
+	hasFailed bool
 
 	// grant is from its answer to the latest request, which the process with grantNonce sent.
 	grant      wire.Grant
@@ -187,6 +189,9 @@ func (c *contact) handleProbeTimeout() {
 	case c.state == contactSuspected && c.missCount < silenceProbeCount:
 		c.sendProbe()
 		c.probeTimer.SetAfter(c.getProbeInterval())
+		if c.missCount == doubtProbeCount && c.followedCount > 0 {
+			c.shareSuspicion()
+		}
 		return
 	case c.state == contactSuspected:
 		c.becomeSilent()
@@ -197,6 +202,19 @@ func (c *contact) handleProbeTimeout() {
 	c.endFollowing(0)
 	c.sendProbe()
 	c.probeTimer.SetAfter(silentProbeInterval)
+}
+
+// shareSuspicion makes the other backups of the node's tiles probe it now, and not only once this node campaigns.
+func (c *contact) shareSuspicion() {
+	isTold := map[*topology.Peer]bool{c.node: true, c.host.Topology.Self: true}
+	for _, l := range c.host.logs {
+		if l.leader.contact == c && l.route != nil && slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return !isTold[node] }) {
+			c.host.Application.Complain(l.tile)
+			for _, node := range l.route.Replicas {
+				isTold[node] = true
+			}
+		}
+	}
 }
 
 func (c *contact) handleReachTimeout() {
@@ -339,6 +357,7 @@ func (s sender) observeGrant(grant wire.Grant) {
 	}
 	wasSilent, hasRestarted := c.isSilent(), s.nonce != c.grantNonce
 	mustAskAgain := wasSilent || c.isLost || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
+	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
 	c.grant, c.grantNonce = grant, s.nonce
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {
 		return

@@ -63,13 +63,25 @@ func (o *Owner) beginHandoverIfDue() bool {
 		o.resign(successor.node)
 		return true
 	}
-	isReturn := successor.node == o.log.route.Node && successor.isReliable() && now-max(successor.changedAt, o.servingSince) >= successor.getReturnDelay()
+	isReturn := successor.node == o.log.route.Node && successor.isReliable() && now >= o.getReturnTime(successor)
 	if !isReturn && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted || !h.acquireHandoverSlot(o.log) {
 		return false
 	}
 	successor.markDue()
 	o.beginHandover(successor)
 	return true
+}
+
+// getReturnTime returns when the preferred node may get the tile. A node that the controller has chosen since the
+// tenure began has not just lost the tile, so it waits only if it has failed.
+func (o *Owner) getReturnTime(f *follower) time.Duration {
+	switch {
+	case f.node.ID == o.firstPreferred:
+		return max(f.changedAt, o.servingSince) + f.getReturnDelay()
+	case f.hasFailed:
+		return f.changedAt + f.getReturnDelay()
+	}
+	return 0
 }
 
 // refreshCandidates asks the followers again that were still waiting for the tile's definition.

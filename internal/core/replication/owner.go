@@ -64,6 +64,8 @@ type Owner struct {
 	// takeoverCount, unless nil, is the counter of Counters that this tenure raises once it serves.
 	takeoverCount *uint64
 	servingSince  time.Duration
+	// firstPreferred was the preferred node at servingSince.
+	firstPreferred topology.NodeID
 	// isOutranked reports that a replica has a higher fence, so that only a new epoch can use it again.
 	isOutranked bool
 
@@ -285,7 +287,7 @@ func (o *Owner) commitEpoch() {
 // beginServing runs once the first epoch has committed and no earlier owner can still have a lease.
 func (o *Owner) beginServing() {
 	l := o.log
-	o.phase, o.servingSince = ownerServing, o.host.Clock.Now
+	o.phase, o.servingSince, o.firstPreferred = ownerServing, o.host.Clock.Now, o.log.route.Node.ID
 	l.noteCommitted(l.header.Epoch)
 	if o.takeoverCount != nil {
 		*o.takeoverCount++

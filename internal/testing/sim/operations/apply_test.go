@@ -67,8 +67,8 @@ func TestDeadMachineIsReplacedInOneChange(t *testing.T) {
 	compiled := compile(t, next)
 	r.AddNodes(compiled)[0].Start()
 	r.apply(next, false)
+	r.waitUntil("the new node to hold every tile and the cluster state", func() bool { return r.countReplicas(r.Nodes[3]) == 7 })
 	r.awaitSettled()
-	r.require(r.countReplicas(r.Nodes[3]) == 7, "the new node to hold every tile and the cluster state, but it holds %d", r.countReplicas(r.Nodes[3]))
 	r.requireAvailable(300 * time.Millisecond)
 	r.requireConvergence()
 }

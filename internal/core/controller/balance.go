@@ -20,19 +20,21 @@ const (
 	// warmUpDuration lets a new controller collect reports whose averages have settled.
 	warmUpDuration = 10 * time.Second
 	// A machine sheds tiles from startRatio times the mean utilization, down to stopRatio times it.
-	startRatio = 1.18
+	startRatio = 1.15
 	stopRatio  = 1.05
 	// A machine sheds nothing below minDonorLoad cores or minExcessLoad cores above the mean, since no write waits there.
 	minDonorLoad  = 0.12
 	minExcessLoad = 0.04
 	// minGain is the part of the donor's load by which a move must lower the peak if it makes the target the busier one.
 	minGain = 0.1
+	// A machine with less than minReplicaShare of its share of the replicas gets backups.
+	minReplicaShare = 0.8
 	// machineRestDuration outlasts the smoothing of the reported loads.
 	machineRestDuration = 6 * time.Second
 	tileRestDuration    = time.Minute
 	// maxMachineMoveCount and maxRoundMoveCount bound the moves that one plan starts.
-	maxMachineMoveCount = 64
-	maxRoundMoveCount   = 256
+	maxMachineMoveCount = 256
+	maxRoundMoveCount   = 1024
 )
 
 type balancer struct {
@@ -47,22 +49,24 @@ type balancer struct {
 func (b *balancer) balance(p *plan) {
 	now := p.Clock.Now
 	maps.DeleteFunc(b.movedAt, func(_ cell.TileID, movedAt time.Duration) bool { return now-movedAt > tileRestDuration })
-	var usable, rested []*machineModel
+	var usable []*machineModel
 	for _, machine := range p.machines {
 		if machine.isChanging || machine.isSilent {
 			b.changedAt[machine.name] = now
 		}
-		if !slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return node.isEligible }) {
-			continue
-		}
-		if usable = append(usable, machine); now-b.changedAt[machine.name] >= machineRestDuration {
-			rested = append(rested, machine)
+		if slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return node.isEligible }) {
+			usable = append(usable, machine)
 		}
 	}
-	if now-p.startedAt < warmUpDuration || p.isMassFailure() || len(rested) < 2 {
+	if now-p.startedAt < warmUpDuration || p.isMassFailure() {
 		return
 	}
 	b.moveCounts, b.moveCount = map[*machineModel]int{}, 0
+	b.evenReplicas(p, usable)
+	rested := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return now-b.changedAt[m.name] < machineRestDuration })
+	if len(rested) < 2 {
+		return
+	}
 	var work, capacity float64
 	ownedCount := 0
 	for _, machine := range usable {
@@ -81,12 +85,15 @@ func (b *balancer) balance(p *plan) {
 	}
 }
 
+func (b *balancer) isMovable(p *plan, tile tileModel) bool {
+	return tile.Goal == 0 && tile.Added == 0 && tile.isSettled() && !p.isEdited(tile.Tile) && p.local.RoutesByID[tile.Tile].PinnedNode == 0
+}
+
 // listMovable returns the tiles of machine that may move, the busiest first.
 func (b *balancer) listMovable(p *plan, machine *machineModel) (tiles []tileModel) {
 	for _, node := range machine.nodes {
 		for _, tile := range node.owned {
-			_, hasMoved := b.movedAt[tile.Tile]
-			if !hasMoved && tile.Goal == 0 && tile.isSettled() && !p.isEdited(tile.Tile) && p.local.RoutesByID[tile.Tile].PinnedNode == 0 {
+			if _, hasMoved := b.movedAt[tile.Tile]; !hasMoved && b.isMovable(p, tile) {
 				tiles = append(tiles, tile)
 			}
 		}
@@ -100,9 +107,17 @@ func (b *balancer) canMove(machine *machineModel) bool {
 }
 
 func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineModel, mean float64) {
+	// If the tiles cause more of the load than their reports say, shedding by those would overshoot. So the donor
+	// gives up at most the share of its tiles' load that its excess is of its whole load.
+	var allowance float64
+	for _, node := range donor.nodes {
+		for _, tile := range node.owned {
+			allowance += float64(tile.report.Load) / 1e6 * (1 - mean/donor.getUtilization())
+		}
+	}
 	for _, tile := range b.listMovable(p, donor) {
 		load := float64(tile.report.Load) / 1e6
-		if donor.getUtilization() <= stopRatio*mean || !b.canMove(donor) || load < donor.load/(10*maxMachineMoveCount) {
+		if donor.getUtilization() <= stopRatio*mean || allowance <= 0 || !b.canMove(donor) || load < donor.load/(20*maxMachineMoveCount) {
 			return
 		}
 		predict := func(target *machineModel) float64 {
@@ -126,6 +141,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		before, after := donor.getUtilization(), (donor.load-load)/donor.coreCount
 		if predict(best) <= after || predict(best) <= (1-minGain)*before {
 			b.move(p, tile, donor, best)
+			allowance -= load
 		}
 	}
 }
@@ -147,27 +163,65 @@ func (b *balancer) evenCounts(p *plan, machines []*machineModel, meanCount int) 
 	}
 }
 
-// move gives the tile a goal on target: its replica there, or else the node with the least load and replicas.
-func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
-	var goal *nodeModel
-	for _, node := range target.nodes {
-		if node.isEligible && slices.Contains(tile.Replicas, node.ID) {
-			goal = node
-			break
+// evenReplicas gives a machine with far less than its share of the replicas some backups of those with more than theirs.
+func (b *balancer) evenReplicas(p *plan, usable []*machineModel) {
+	var replicaCount, coreCount float64
+	for _, machine := range usable {
+		replicaCount, coreCount = replicaCount+float64(machine.replicaCount), coreCount+machine.coreCount
+	}
+	getShare := func(m *machineModel) float64 { return replicaCount * m.coreCount / coreCount }
+	for _, target := range usable {
+		if float64(target.replicaCount+1) > minReplicaShare*getShare(target) || target.isSilent {
+			continue
 		}
-		if node.isEligible && (goal == nil || cmp.Or(cmp.Compare(math.Round(100*node.load), math.Round(100*goal.load)), node.replicaCount-goal.replicaCount) < 0) {
-			goal = node
+		for _, tile := range p.reported {
+			if float64(target.replicaCount+1) > getShare(target) || !b.canMove(target) {
+				break
+			}
+			if !b.isMovable(p, tile) || slices.ContainsFunc(tile.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].machine == target }) {
+				continue
+			}
+			getExcess := func(id topology.NodeID) float64 {
+				return float64(p.nodesByID[id].machine.replicaCount) - getShare(p.nodesByID[id].machine)
+			}
+			removed := slices.MaxFunc(tile.Replicas[1:], func(a, b topology.NodeID) int { return cmp.Compare(getExcess(a), getExcess(b)) })
+			if getExcess(removed) >= 1 && !p.nodesByID[removed].machine.isSilent && tile.report.owner == tile.Replicas[0] && p.replace(tile, removed, chooseNode(target, nil)) {
+				b.countMove(p, p.nodesByID[removed].machine, target)
+			}
 		}
 	}
+}
+
+// chooseNode returns the eligible node of machine that is among replicas, or else has the least load and replicas.
+func chooseNode(machine *machineModel, replicas []topology.NodeID) (best *nodeModel) {
+	for _, node := range machine.nodes {
+		if node.isEligible && slices.Contains(replicas, node.ID) {
+			return node
+		}
+		if node.isEligible && (best == nil || cmp.Or(cmp.Compare(math.Round(100*node.load), math.Round(100*best.load)), node.replicaCount-best.replicaCount) < 0) {
+			best = node
+		}
+	}
+	return best
+}
+
+func (b *balancer) countMove(p *plan, donor, target *machineModel) {
+	b.moveCount++
+	b.moveCounts[donor]++
+	b.moveCounts[target]++
+	b.changedAt[donor.name], b.changedAt[target.name] = p.Clock.Now, p.Clock.Now
+}
+
+// move gives the tile a goal on target.
+func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
+	goal := chooseNode(target, tile.Replicas)
 	load := float64(tile.report.Load) / 1e6
 	addedLoad := load * donor.speed / target.speed
 	donor.load, donor.ownedCount = donor.load-load, donor.ownedCount-1
 	target.load, target.ownedCount, goal.load, goal.replicaCount = target.load+addedLoad, target.ownedCount+1, goal.load+addedLoad, goal.replicaCount+1
 	p.edit(tile.Tile).Goal = goal.ID
 	p.moveCount++
-	b.moveCount++
-	b.moveCounts[donor]++
-	b.moveCounts[target]++
-	b.movedAt[tile.Tile], b.changedAt[donor.name], b.changedAt[target.name] = p.Clock.Now, p.Clock.Now, p.Clock.Now
+	b.movedAt[tile.Tile] = p.Clock.Now
+	b.countMove(p, donor, target)
 	p.Logger.Info("moving a tile to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", goal.Name, "load_cores", load)
 }

@@ -193,6 +193,10 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 	}
 	placement := p.edit(tile.Tile)
 	placement.Replicas, placement.Added = slices.DeleteFunc(placement.Replicas, func(node topology.NodeID) bool { return node == removed }), 0
+	if removed != 0 {
+		p.nodesByID[removed].replicaCount--
+		p.nodesByID[removed].machine.replicaCount--
+	}
 	if added != nil {
 		placement.Replicas, placement.Added = append(placement.Replicas, added.ID), added.ID
 		added.copyCount, added.replicaCount, added.machine.replicaCount = added.copyCount+1, added.replicaCount+1, added.machine.replicaCount+1

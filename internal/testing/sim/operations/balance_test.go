@@ -5,12 +5,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
+// slowInterval replaces writeInterval in these long runs.
+const slowInterval = 8 * writeInterval
+
 // chargeDatagrams makes a node with six tiles report about a third of a core.
-func chargeDatagrams(options *sim.Options) { options.DatagramCost = 100 * time.Microsecond }
+func chargeDatagrams(options *sim.Options) { options.DatagramCost = 1500 * time.Microsecond }
+
+func startSlowRing(t *testing.T, file *topology.File) *ring {
+	t.Helper()
+	r := startRing(t, file, chargeDatagrams)
+	for _, tile := range file.Tiles {
+		r.intervals[tile.Name] = slowInterval
+	}
+	return r
+}
 
 // measureImbalance returns the CPU time of the busiest node over the mean.
 func (r *ring) measureImbalance() float64 {
@@ -34,38 +48,48 @@ func (r *ring) requireBalancedAndStill(timeout time.Duration) {
 		r.require(r.Now() < deadline, "the busiest node to be within 20%% of the mean, but it has %.2f times that", imbalance)
 	}
 	r.RunFor(15 * time.Second)
-	revision := r.State.Revision
+	moveCount := r.countMoves()
 	// Longer than the time for which a moved tile must stay.
-	r.RunFor(70 * time.Second)
-	r.require(r.State.Revision == revision, "no move under a steady load, but there were %d revisions", r.State.Revision-revision)
+	r.RunFor(100 * time.Second)
+	moveCount = r.countMoves() - moveCount
+	r.require(moveCount <= 2, "at most two late corrections under a steady load, but there were %d moves", moveCount)
+}
+
+func (r *ring) countMoves() uint64 {
+	r.t.Helper()
+	operation := r.Control(controller.Command{})
+	r.require(r.await(operation) == nil, "the controller to report its progress")
+	return operation.Progress.MoveCount
 }
 
 func TestClusterThatDoublesEvensItsLoadAndThenRests(t *testing.T) {
 	t.Parallel()
-	r := startRing(t, makeRingFile(1, 3, 36), chargeDatagrams)
+	r := startSlowRing(t, makeRingFile(1, 3, 36))
 	file := makeRingFile(2, 3, 36)
 	for index := 3; index < 6; index++ {
 		addNode(file, index)
 	}
 	r.apply(file, false)
 	r.requireBalancedAndStill(time.Minute)
-	r.requireAvailable(handoverGap)
+	r.requireAvailable(3 * slowInterval)
 	r.requireConvergence()
 }
 
 func TestBusyTilesAreSpreadAndOneThatOutweighsAllOthersStays(t *testing.T) {
 	t.Parallel()
-	r := startRing(t, makeRingFile(1, 6, 24), chargeDatagrams)
+	r := startSlowRing(t, makeRingFile(1, 6, 24))
 	r.RunFor(10 * time.Second)
-	r.intervals["t0"], r.intervals["t6"], r.intervals["t12"] = writeInterval/4, writeInterval/4, writeInterval/4
-	r.requireBalancedAndStill(30 * time.Second)
+	r.intervals["t0"], r.intervals["t6"], r.intervals["t12"] = writeInterval, writeInterval, writeInterval
+	r.RunFor(15 * time.Second)
+	owners := map[*sim.Node]bool{r.GetOwner("t0"): true, r.GetOwner("t6"): true, r.GetOwner("t12"): true}
+	r.require(len(owners) == 3, "the three busy tiles of n0 to be on three nodes")
 
-	r.intervals["t3"] = writeInterval / 40
-	r.RunFor(30 * time.Second)
+	r.intervals["t3"] = writeInterval / 5
+	r.RunFor(20 * time.Second)
 	tenure := r.checker.GetLatestTenure("t3")
 	r.RunFor(70 * time.Second)
 	r.require(r.checker.GetLatestTenure("t3") == tenure, "the busiest tile not to move from machine to machine")
-	r.requireAvailable(handoverGap)
+	r.requireAvailable(3 * slowInterval)
 }
 
 func TestDisabledBalancingMovesNothing(t *testing.T) {

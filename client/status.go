@@ -94,17 +94,17 @@ func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) erro
 	return nil
 }
 
-// CheckCanRestart returns nil only if every node is ready, every tile has an owner whose backups are all counted
+// CheckCanRestart returns nil only if every node with a replica is ready, every tile has an owner whose backups are all counted
 // and current, and each owner has a backup on another machine. The machine's tiles then move to those backups. It
 // requires no agreement, so the machine must keep its disk. status must come from a request with IncludeNodes. The answer holds for one machine at a time.
 func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) error {
-	if len(status.UnreachableNodes) > 0 {
+	if len(status.UnreachableNodes) > len(status.VacantNodes) {
 		return fmt.Errorf("nodes %q did not answer", status.UnreachableNodes)
 	}
 	if len(status.OwnerlessTiles) > 0 {
 		return fmt.Errorf("%d tiles have no owner, among them %q", len(status.OwnerlessTiles), status.OwnerlessTiles[0])
 	}
-	if len(status.Nodes) != int(status.NodeCount) {
+	if len(status.Nodes)+len(status.VacantNodes) != int(status.NodeCount) {
 		return fmt.Errorf("the status lists %d nodes, expected %d", len(status.Nodes), status.NodeCount)
 	}
 	for _, node := range status.Nodes {

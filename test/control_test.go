@@ -44,7 +44,7 @@ func (f *fixture) waitForClusterStatus(isExpected func(*sheafv1.GetClusterStatus
 	f.t.Helper()
 	waitUntil(f.t, func() (err error) {
 		if status, err = f.store.GetClusterStatus(f.ctx, &sheafv1.GetClusterStatusRequest{NodesOnly: true}); err == nil && !isExpected(status) {
-			return fmt.Errorf("unexpected status: %v", status)
+			return fmt.Errorf("unexpected status: controller {%v}, nodes %v", status.Controller, status.Nodes)
 		}
 		return err
 	})
@@ -359,18 +359,18 @@ func TestDestroyedMachinesAreRepairedInTurnUnderLoad(t *testing.T) {
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	for _, node := range []string{"n0", "n1", "n2"} {
 		checkNoError(t, f.selectNodes(node).Wipe())
-		f.waitForClusterStatus(func(status *sheafv1.GetClusterStatusResponse) bool {
-			for tile := range loadStrips {
-				if slices.Contains(f.getReplicas("n5", tile), node) {
-					return false
-				}
-			}
-			return len(status.OwnerlessTiles) == 0 && len(status.Nodes) == 0 && status.Controller.Node != "" && len(status.Controller.Activities) == 0
-		})
+		f.waitUntilRedundant()
+		for tile := range loadStrips {
+			checkEqual(t, false, slices.Contains(f.getReplicas(f.waitForController().Node, tile), node))
+		}
 		load.reportOutage("loss of " + node)
 	}
 	stopAndCheck()
-	checkContains(t, collapseSpaces(f.runControlCommand("status").checkSuccess()), "no answer from n0, n1, n2", "tiles with an owner 3 of 3", "idle")
+	checkContains(t, collapseSpaces(f.runControlCommand("status", "--wait").checkSuccess()), "without replicas n0, n1, n2", "tiles with an owner 3 of 3")
+	f.runControlCommand("status", "--wait", "--can-stop", "m3").checkSuccess()
+	f.waitForClusterStatus(func(status *sheafv1.GetClusterStatusResponse) bool {
+		return status.Controller.Node != "" && len(status.Controller.Activities) == 0
+	})
 }
 
 func TestStatusSaysThatARepairLacksAMachine(t *testing.T) {

@@ -102,7 +102,9 @@ func (l *counterLoad) watchCounter(ctx context.Context, store *client.Client, ti
 			value = -1
 		}
 		for _, cell := range event.Cells {
-			value = int(cell.OverlapValue.GetInteger())
+			if cell.Key == "counter" {
+				value = int(cell.OverlapValue.GetInteger())
+			}
 		}
 		if event.Status != agreed {
 			return nil

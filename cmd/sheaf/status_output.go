@@ -26,6 +26,9 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	if len(status.UnreachableNodes) > 0 {
 		rows = append(rows, []string{"no answer from", strings.Join(status.UnreachableNodes, ", ")})
 	}
+	if len(status.VacantNodes) > 0 {
+		rows = append(rows, []string{"of those, without replicas", strings.Join(status.VacantNodes, ", ")})
+	}
 	rows = append(rows, []string{"tiles with an owner", fmt.Sprintf("%d of %d", int(status.TileCount)-len(status.OwnerlessTiles), status.TileCount)})
 	if len(status.OwnerlessTiles) > 0 {
 		rows = append(rows, []string{"no owner for", formatShortList(status.OwnerlessTiles)})

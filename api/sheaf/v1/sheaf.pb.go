@@ -4287,8 +4287,10 @@ type GetClusterStatusResponse struct {
 	// The lowest among the nodes that answered. A node that still compiles its tiles counts with an earlier revision.
 	LowestRevision   uint64 `protobuf:"varint,23,opt,name=lowest_revision,json=lowestRevision,proto3" json:"lowest_revision,omitempty"`
 	LowestGeneration uint64 `protobuf:"varint,24,opt,name=lowest_generation,json=lowestGeneration,proto3" json:"lowest_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of unreachable_nodes on which no replica is placed, as after a repair. settled and redundancy_restored ignore them.
+	VacantNodes   []string `protobuf:"bytes,25,rep,name=vacant_nodes,json=vacantNodes,proto3" json:"vacant_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
@@ -4494,6 +4496,13 @@ func (x *GetClusterStatusResponse) GetLowestGeneration() uint64 {
 		return x.LowestGeneration
 	}
 	return 0
+}
+
+func (x *GetClusterStatusResponse) GetVacantNodes() []string {
+	if x != nil {
+		return x.VacantNodes
+	}
+	return nil
 }
 
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
@@ -4846,7 +4855,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\x95\t\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xb8\t\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -4879,7 +4888,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"controller\x18\x16 \x01(\v2\x1a.sheaf.v1.ControllerStatusR\n" +
 	"controller\x12'\n" +
 	"\x0flowest_revision\x18\x17 \x01(\x04R\x0elowestRevision\x12+\n" +
-	"\x11lowest_generation\x18\x18 \x01(\x04R\x10lowestGeneration*\x80\x01\n" +
+	"\x11lowest_generation\x18\x18 \x01(\x04R\x10lowestGeneration\x12!\n" +
+	"\fvacant_nodes\x18\x19 \x03(\tR\vvacantNodes*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +

@@ -16,6 +16,8 @@ type waveResult struct {
 	owners map[string]*sheafv1.TileReport
 	// total is the sum of owners.
 	total *sheafv1.TileReport
+	// vacantNodes lists the unreachable nodes on which no replica is placed.
+	vacantNodes []string
 }
 
 func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveResult {
@@ -33,12 +35,26 @@ func newWaveResult(local *topology.Local, report *sheafv1.SubtreeReport) *waveRe
 			addToVersionSum(r.total, tile.VersionSumHigh, tile.VersionSumLow)
 		}
 	}
+	if len(report.UnreachableNodes) > 0 {
+		r.vacantNodes = selectVacant(local, report.UnreachableNodes)
+	}
 	return r
 }
 
-// isAgreedEverywhere reports whether every node has recovered, every tile has an owner and every overlap is agreed.
+// selectVacant returns those of nodes, in order, on which local places no replica of a tile or of the cluster state.
+func selectVacant(local *topology.Local, nodes []string) []string {
+	isNeeded := map[string]bool{}
+	for _, route := range local.RoutesByID {
+		for _, replica := range route.Replicas {
+			isNeeded[replica.Name] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(slices.Values(nodes)), func(name string) bool { return isNeeded[name] })
+}
+
+// isAgreedEverywhere reports whether every node that is not vacant has recovered, every tile has an owner and every overlap is agreed.
 func (r *waveResult) isAgreedEverywhere() bool {
-	return int(r.report.RecoveredNodeCount) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
+	return int(r.report.RecoveredNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
 		int(r.total.AgreedOverlapCount) == r.local.OverlapCount
 }
 
@@ -58,7 +74,8 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		WorstOverlaps:         selectWorst(append(r.selectCurrent(report.WorstOverlaps, 0), substitutes...)),
 		NodeCount:             uint32(len(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
-		RedundancyRestored:    int(report.RedundantNodeCount) == len(local.Nodes) && len(r.owners) == len(local.Routes),
+		VacantNodes:           r.vacantNodes,
+		RedundancyRestored:    int(report.RedundantNodeCount)+len(r.vacantNodes) == len(local.Nodes) && len(r.owners) == len(local.Routes),
 		Nodes:                 report.Nodes,
 		Traffic:               report.Traffic,
 		WriteLatency:          &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.WriteLatencyCounts},

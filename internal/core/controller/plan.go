@@ -100,6 +100,12 @@ func (c *Controller) newPlan() *plan {
 	for index := range c.state.Placements {
 		p.addPlacement(&c.state.Placements[index])
 	}
+	// A machine whose replicas have all been rebuilt elsewhere may stay silent for ever.
+	for _, machine := range p.machines {
+		if machine.isSilent && machine.replicaCount > 0 {
+			p.silentMachineCount++
+		}
+	}
 	for _, tile := range p.reported {
 		if owner := p.nodesByID[tile.report.owner]; owner != nil && owner.ID == tile.Replicas[0] && tile.Tile != topology.StateTile {
 			owner.owned = append(owner.owned, tile)
@@ -130,10 +136,7 @@ func (p *plan) addNodes() {
 		node.isEligible = node.isAlive && !node.isRetiring && !p.local.IsDrained(peer)
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
-		if !node.isAlive && !machine.isSilent {
-			machine.isSilent = true
-			p.silentMachineCount++
-		}
+		machine.isSilent = machine.isSilent || !node.isAlive
 	}
 }
 

@@ -234,7 +234,10 @@ func (h *Host) DeclareLost(machine string) (tileCount int) {
 				continue
 			}
 			l.lost, l.lostAt = node.node.ID, l.fence.Number
-			if tileCount++; l.owner != nil {
+			if l.tile != topology.StateTile {
+				tileCount++
+			}
+			if l.owner != nil {
 				l.owner.review()
 			} else if l.election != nil && l.election.phase == phaseQuery {
 				l.election.beginRound()

@@ -196,6 +196,9 @@ func TestInvalidStartIsRefused(t *testing.T) {
 		`"n9"`:                            {"--name", "n9"},
 		"--gossip-bytes-per-second is -1": {"--gossip-bytes-per-second", "-1"},
 		"--failure-timeout is 1ms":        {"--failure-timeout", "1ms"},
+		"--repair-delay is 0s":            {"--repair-delay", "0s"},
+		`belongs to machine "m0"`:         {"--machine", "m1"},
+		"--peer-listen-address is":        {"--peer-listen-address", ":0"},
 		"--log-format":                    {"--log-format", "xml"},
 		"expected a loopback host":        {"--pprof-address", ":0"},
 	} {

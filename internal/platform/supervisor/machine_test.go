@@ -1,9 +1,6 @@
 package supervisor_test
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,14 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/prometheus/procfs"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/generation"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -60,7 +55,7 @@ func (m machineProcess) stop(t *testing.T) {
 // newMachineCommand keeps the machine's data beside the topology file.
 func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
 	return exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
-		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234")
+		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234", "--disable-balancing")
 }
 
 func startMachine(t *testing.T, path, name string) machineProcess {
@@ -115,7 +110,7 @@ func waitUntilRedundant(t *testing.T, file *topology.File) (status *sheafv1.GetC
 		}
 		defer store.Close()
 		status, err = store.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{IncludeNodes: true})
-		return err == nil && status.RedundancyRestored
+		return err == nil && status.RedundancyRestored && len(status.Nodes) == len(file.Nodes)
 	})
 	return status
 }
@@ -156,90 +151,136 @@ func TestMachineRestartsANodeAndLeavesNoProcess(t *testing.T) {
 	}
 }
 
+// reload writes file to path and sends SIGHUP.
+func (m machineProcess) reload(t *testing.T, path string, file *topology.File) {
+	t.Helper()
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	clustertest.RequireNoError(t, m.Process.Signal(syscall.SIGHUP))
+}
+
+// addNode returns the next generation, in which m0 has a further node with a tile.
+func addNode(t *testing.T, file topology.File, ports *localcluster.PortAllocator) *topology.File {
+	t.Helper()
+	peerAddress, clientAddress, err := ports.AllocateNodeAddresses("added")
+	clustertest.RequireNoError(t, err)
+	file.Generation++
+	file.Tiles = append(slices.Clip(file.Tiles), topology.TileSpec{Name: "added", Node: "added", PrivateStrips: []string{"added-depot"}})
+	file.Nodes = append(slices.Clip(file.Nodes), topology.NodeSpec{Name: "added", Machine: "m0", PeerAddress: peerAddress, ClientAddress: clientAddress})
+	return &file
+}
+
+// checkPlacement waits until the cluster runs the generation of file, and each node owns the one tile that file gives it.
+func checkPlacement(t *testing.T, file *topology.File) {
+	t.Helper()
+	clustertest.WaitUntil(t, "every node has the generation and owns one tile", func() bool {
+		return !slices.ContainsFunc(waitUntilRedundant(t, file).Nodes, func(node *sheafv1.GetNodeStatusResponse) bool {
+			return node.Generation != file.Generation || node.OwnedTileCount != 1
+		})
+	})
+}
+
 func TestMachineAppliesOnlyASafeGeneration(t *testing.T) {
 	t.Parallel()
 	var ports localcluster.PortAllocator
 	machines, file, path := startMachines(t, &ports)
-	pids := machines[0].listNodePIDs(t)
-	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "added", PrivateStrips: []string{"added-depot"}})
-	peerAddress, clientAddress, err := ports.AllocateNodeAddresses("added")
-	clustertest.RequireNoError(t, err)
-	file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "added", Machine: "m0", PeerAddress: peerAddress, ClientAddress: clientAddress, Backups: []string{"n2", "n4"}})
-	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
-	clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
+	pids, file := machines[0].listNodePIDs(t), addNode(t, *file, &ports)
+	file.Generation--
+	machines[0].reload(t, path, file)
 	machines[0].waitUntilLogged(t, "generation is 1, expected more than 1")
 	if actual := machines[0].listNodePIDs(t); !slices.Equal(actual, pids) {
 		t.Errorf("processes changed from %v to %v on a refused file", pids, actual)
 	}
 
+	// The first reload applies the file, and the others find it applied.
 	file.Generation++
-	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
 	for _, machine := range machines {
-		clustertest.RequireNoError(t, machine.Process.Signal(syscall.SIGHUP))
+		machine.reload(t, path, file)
 		machine.waitUntilLogged(t, "reload complete")
 	}
-	status := waitUntilRedundant(t, file)
-	if len(status.Nodes) != 7 || slices.ContainsFunc(status.Nodes, func(node *sheafv1.GetNodeStatusResponse) bool { return node.Generation != 2 }) {
-		t.Errorf("nodes are %v, expected 7 of generation 2", status.Nodes)
+	checkPlacement(t, file)
+	added := slices.DeleteFunc(machines[0].listNodePIDs(t), func(pid int) bool { return slices.Contains(pids, pid) })
+	if len(added) != 1 || strings.Contains(clustertest.ReadCommandLine(added[0]), "--bootstrap") {
+		t.Errorf("the new processes are %v, expected one without --bootstrap", added)
 	}
 }
 
-func TestRestartRefusesWhatAReloadRefuses(t *testing.T) {
+func TestMachineDoesNotRestartARemovedNode(t *testing.T) {
 	t.Parallel()
 	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
-	directory, original := filepath.Dir(path), *file
-	waitUntilStored(t, filepath.Join(directory, "m0"), file)
-	for expected, change := range map[string]func(*topology.File){
-		"generation is 1, expected more than 1": func(file *topology.File) { file.Generation, file.Tiles[5].Location = 1, []float64{1, 2} },
-		"moves from node": func(file *topology.File) {
-			file.Tiles[2].Node, file.Tiles[3].Node = file.Nodes[0].Name, file.Nodes[0].Name
-		},
-		file.Tiles[0].PrivateStrips[0]: func(file *topology.File) { file.Tiles[0].PrivateStrips = nil },
-	} {
-		unsafe := original
-		unsafe.Generation, unsafe.Tiles = 2, slices.Clone(original.Tiles)
-		change(&unsafe)
-		clustertest.RequireNoError(t, localcluster.WriteTopology(path, &unsafe))
-		clustertest.RequireNoError(t, machines[0].Process.Signal(syscall.SIGHUP))
-		machines[0].waitUntilLogged(t, expected)
-		machines[0].stop(t)
-
-		nodeName := file.Nodes[0].Name
-		for _, arguments := range [][]string{
-			{"machine", "--name", "m0", "--data-dir", filepath.Join(directory, "m0")},
-			{"node", "--name", nodeName, "--data-dir", filepath.Join(directory, "m0", "nodes", nodeName)},
-		} {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), append(arguments, "--topology", path)...).CombinedOutput()
-			cancel()
-			if err == nil || !strings.Contains(string(output), expected) || strings.Contains(string(output), "node started") {
-				t.Fatalf("sheaf %s gave %v and %q, expected a refusal that contains %q", arguments[0], err, output, expected)
-			}
+	next := *file
+	next.Generation, next.Nodes, next.Tiles = 2, slices.Delete(slices.Clone(file.Nodes), 1, 2), slices.Clone(file.Tiles)
+	next.Tiles[1].Node = next.Nodes[0].Name
+	for index := range next.Nodes {
+		next.Nodes[index].Backups = nil
+	}
+	// Another machine applies the file, and m0 keeps the old one.
+	machines[1].reload(t, path, &next)
+	machines[1].waitUntilLogged(t, "reload complete")
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	for range 2 {
+		machines[0].waitUntilLogged(t, "so it is not restarted")
+		waitUntilRedundant(t, &next)
+		if pids := machines[0].listNodePIDs(t); len(pids) != 1 {
+			t.Errorf("processes are %v, expected 1", pids)
 		}
-
-		// The previous file is accepted in any formatting.
-		content, err := json.MarshalIndent(json.RawMessage(encodeTopology(t, &original)), "", " ")
-		clustertest.RequireNoError(t, err)
-		clustertest.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		machines[0].stop(t)
 		machines[0] = startMachine(t, path, "m0")
-		waitUntilRedundant(t, file)
 	}
 }
 
-func encodeTopology(t *testing.T, file *topology.File) []byte {
-	t.Helper()
-	var content bytes.Buffer
-	clustertest.RequireNoError(t, file.Write(&content))
-	return content.Bytes()
+func TestRestartWithAStaleFileRunsTheNodesThatHoldData(t *testing.T) {
+	t.Parallel()
+	var ports localcluster.PortAllocator
+	machines, file, path := startMachines(t, &ports)
+	next := addNode(t, *file, &ports)
+	machines[0].reload(t, path, next)
+	machines[0].waitUntilLogged(t, "reload complete")
+	checkPlacement(t, next)
+	machines[0].stop(t)
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, file))
+	startMachine(t, path, "m0").waitUntilLogged(t, "ignores its topology file")
+	checkPlacement(t, next)
 }
 
-// waitUntilStored waits until the first node has stored its topology in the machine's data directory.
-func waitUntilStored(t *testing.T, machineDirectory string, file *topology.File) {
-	t.Helper()
-	clustertest.WaitUntil(t, "the topology is stored", func() bool {
-		_, err := os.Stat(filepath.Join(machineDirectory, "nodes", file.Nodes[0].Name, generation.AcceptedFileName))
-		return err == nil
-	})
+func TestRestartDoesNotApplyAChangedFile(t *testing.T) {
+	t.Parallel()
+	var ports localcluster.PortAllocator
+	machines, file, path := startMachines(t, &ports)
+	for _, test := range []struct {
+		// refusal is empty for a file that a reload would apply.
+		refusal string
+		change  func(*topology.File)
+	}{
+		{"generation is 1, expected more than 1", func(file *topology.File) { file.Generation, file.Tiles[5].Location = 1, []float64{1, 2} }},
+		{file.Tiles[0].PrivateStrips[0], func(file *topology.File) { file.Tiles[0].PrivateStrips = nil }},
+		{"moves from machine", func(file *topology.File) { file.Nodes[1].Machine, file.Nodes[2].Machine = "m9", "m0" }},
+		{"", func(file *topology.File) {
+			file.Tiles[2].Node, file.Tiles[3].Node = file.Nodes[0].Name, file.Nodes[0].Name
+		}},
+		{"", func(file *topology.File) {
+			file.Nodes, file.Tiles[1].Node = slices.Delete(file.Nodes, 1, 2), file.Nodes[0].Name
+			file.Nodes[0].PeerAddress, file.Nodes[0].ClientAddress, _ = ports.AllocateNodeAddresses("unused")
+		}},
+	} {
+		changed := *file
+		changed.Generation, changed.Nodes, changed.Tiles = 2, slices.Clone(file.Nodes), slices.Clone(file.Tiles)
+		for index := range changed.Nodes {
+			changed.Nodes[index].Backups = nil
+		}
+		test.change(&changed)
+		clustertest.RequireNoError(t, localcluster.WriteTopology(path, &changed))
+		if test.refusal != "" {
+			machines[0].reload(t, path, &changed)
+			machines[0].waitUntilLogged(t, test.refusal)
+		}
+		machines[0].stop(t)
+		machines[0] = startMachine(t, path, "m0")
+		machines[0].waitUntilLogged(t, "ignores its topology file")
+		checkPlacement(t, file)
+		if pids := machines[0].listNodePIDs(t); len(pids) != 2 {
+			t.Errorf("processes are %v, expected 2", pids)
+		}
+	}
 }
 
 func TestMachineAndNodesSurviveTheExitOfTheLogReader(t *testing.T) {

@@ -15,9 +15,9 @@ by listening on its first port. Lock files would need a shared directory and wou
 namespaces.
 
 **Network faults.** Packet filters need root, and a switch in the node would ship fault code to
-production. Each node instead gets a copy of the topology that points at relay sockets. The relay adds a
-hop and a file for each node, so it is off by default; `sheaf dev` uses it while the copies total at most
-512 MiB. It covers peer datagrams only: client connections, and so cluster surveys, cross a cut.
+production. A relay instead listens on each node's `peer_address`, and the node on `--peer-listen-address`. (At first each
+node got its own copy of the topology that pointed at the relay. A replicated cluster state gives every node the same addresses,
+so that ended.) The relay adds a hop, so it is off by default; `sheaf dev` uses it. It covers peer datagrams only: client connections, and so cluster surveys, cross a cut.
 
 **Readiness.** A probe cannot tell which process answers it. The first version could mistake another
 cluster on the same ports for its own, so a start now fails if something already listens there.

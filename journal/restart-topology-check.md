@@ -1,5 +1,7 @@
 # A restart checks the topology as a reload does
 
+The cluster state has replaced this check ([live-topology.md](live-topology.md)); commit 3fe54e3 has its code.
+
 SIGHUP refused an unsafe file, but a restart applied it. A node compared the file only with the data in its own
 log, so a tile that the file moved *to* the node looked new: two nodes owned it, and the new one reported an
 occupied border as agreed and empty.

@@ -120,9 +120,13 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local) 
 	if local.Generation != n.local.Generation {
 		n.config.Logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", n.local.Generation)
 	}
+	previous := n.local
 	n.state = state
 	n.setTopology(local, nil)
 	n.syncer.SetState(state, local)
+	if state.Controller == local.Self.ID && previous.Revision != 0 && previous.Generation != local.Generation {
+		n.syncer.NotifyRemoved(previous, local)
+	}
 	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerTenure)
 }
 

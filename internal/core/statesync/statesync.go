@@ -82,6 +82,16 @@ func (s *Syncer) SetState(state *clusterstate.State, local *topology.Local) {
 	}
 }
 
+// NotifyRemoved shows the revision to the nodes that local no longer has, which are outside the tree. If the
+// datagram is lost, the answer to their next report shows it.
+func (s *Syncer) NotifyRemoved(previous, local *topology.Local) {
+	for _, node := range previous.Nodes {
+		if local.NodesByID[node.ID] == nil {
+			s.link.SendPong(s.link.GetPeer(node.ID))
+		}
+	}
+}
+
 // HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
 func (s *Syncer) HandleRevision(peer *link.Peer) {
 	s.SeenRevision = max(s.SeenRevision, peer.Revision)

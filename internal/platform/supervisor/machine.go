@@ -134,7 +134,7 @@ func (m *machine) startNodes(ctx context.Context) error {
 		if err := (Group{node}).Start(ctx); err != nil && ctx.Err() == nil {
 			errs = append(errs, err)
 		}
-		if !node.IsRetired() {
+		if !m.supervisor.logIfRetired(node) {
 			remaining = append(remaining, node)
 		}
 	}

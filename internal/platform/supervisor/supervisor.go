@@ -61,11 +61,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, node *Node) {
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startTime := time.Now()
 		err := runUntilExit(ctx, node)
-		if ctx.Err() != nil {
-			return
-		}
-		if node.IsRetired() {
-			s.logger.Info("the cluster's topology does not place the node on this machine, so it is not restarted", "node", node.name, "data_directory", node.DataDirectory())
+		if ctx.Err() != nil || s.logIfRetired(node) {
 			return
 		}
 		if time.Since(startTime) >= stableRunDuration {
@@ -78,6 +74,13 @@ func (s *Supervisor) keepRunning(ctx context.Context, node *Node) {
 		case <-time.After(delay):
 		}
 	}
+}
+
+func (s *Supervisor) logIfRetired(node *Node) (isRetired bool) {
+	if isRetired = node.IsRetired(); isRetired {
+		s.logger.Info("the cluster's topology does not place the node on this machine, so it is not restarted", "node", node.name, "data_directory", node.DataDirectory())
+	}
+	return isRetired
 }
 
 // runUntilExit starts the node unless it is running, and returns why it exited or could not start.

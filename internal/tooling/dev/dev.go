@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		CredentialsDirectory: options.CredentialsDirectory,
 		Bootstrap:            true,
 		NodeFlags:            options.NodeFlags,
-		RelayNetwork:         canRelay(compiled, topologyPath),
+		RelayNetwork:         canRelay(compiled),
 	})
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	defer cluster.Close()
 
 	fmt.Fprintf(output, "Starting %d nodes for %d tiles and %d overlaps...\n", len(compiled.Nodes), len(compiled.Routes), len(compiled.File.Overlaps))
-	if err = startNodes(ctx, cluster, output); err == nil {
+	if err = startNodes(ctx, cluster, compiled, output); err == nil {
 		err = serveCluster(ctx, options, compiled, cluster, listener, output)
 	}
 	if ctx.Err() == nil {
@@ -107,10 +107,16 @@ func listenForDashboard(address string) (net.Listener, error) {
 	return listener, err
 }
 
-func startNodes(ctx context.Context, cluster *localcluster.Cluster, output io.Writer) error {
+func startNodes(ctx context.Context, cluster *localcluster.Cluster, compiled *topology.Topology, output io.Writer) error {
 	nodes := cluster.Nodes()
 	result := make(chan error)
-	go func() { result <- nodes.Restart(ctx) }()
+	go func() {
+		if err := cmp.Or(nodes.Start(ctx), checkStoredAddresses(nodes, compiled)); err != nil {
+			result <- err
+		} else {
+			result <- nodes.WaitUntilReady(ctx)
+		}
+	}()
 	for {
 		select {
 		case err := <-result:
@@ -143,6 +149,9 @@ func serveCluster(ctx context.Context, options Options, compiled *topology.Topol
 		return err
 	}
 	defer store.Close()
+	if routing, err := store.GetTopology(ctx); err == nil && routing.Generation != compiled.File.Generation {
+		fmt.Fprintf(output, "The cluster keeps generation %d from its data directory. 'sheaf topology apply' applies the file's generation %d.\n", routing.Generation, compiled.File.Generation)
+	}
 	network := newRailNetwork(compiled)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -120,6 +120,21 @@ func TestPrintedCommandsWorkAndDataIsReused(t *testing.T) {
 	}
 }
 
+func TestReusedDataKeepsItsAddresses(t *testing.T) {
+	t.Parallel()
+	options := newExampleOptions(t)
+	run := startDev(t, options)
+	clustertest.WaitUntil(t, "the cluster state exists", func() bool {
+		return exec.Command(clustertest.BuildBinary(t), "topology", "get", "--address", run.apiAddress).Run() == nil
+	})
+	runShellCommand(t, run.commands[0])
+	run.stop()
+	options.BinaryPath, options.DashboardAddress, options.TopologyPath = clustertest.BuildBinary(t), "127.0.0.1:0", newExampleOptions(t).TopologyPath
+	if err := Run(t.Context(), options, io.Discard); err == nil || !strings.Contains(err.Error(), "in its data directory") {
+		t.Errorf("error of a run on other ports is %v", err)
+	}
+}
+
 func TestPrintedCommandsKillAndStartAMachine(t *testing.T) {
 	t.Parallel()
 	options := newExampleOptions(t)

@@ -174,7 +174,7 @@ func (f *faultInjector) setKilled(machine string, isKilled bool) {
 // cutOffDistrict isolates node and the nodes around tile, which defaults to the node's first.
 func (f *faultInjector) cutOffDistrict(node, tile string) (string, error) {
 	if f.cluster.Network() == nil {
-		return "", errors.New("cutting off needs the relay, which is off because the topology has too many nodes or peer addresses other than IPv4 loopback")
+		return "", errors.New("cutting off needs the relay, which is off because the topology has peer addresses other than IPv4 loopback")
 	}
 	if index := slices.IndexFunc(f.network.Routes, func(route topology.Route) bool { return route.Node.Name == node }); tile == "" && index >= 0 {
 		tile = f.network.Routes[index].Tile

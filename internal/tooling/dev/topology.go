@@ -27,12 +27,8 @@ const (
 	cityMachineCount = 12
 )
 
-const (
-	// maxRelayFileBytes bounds the copies of the topology, one for each node, that relaying needs.
-	maxRelayFileBytes = 512 << 20
-	// minNodeBytes is a lower bound of the private memory of an idle node (journal/local-cluster.md).
-	minNodeBytes = 6 << 20
-)
+// minNodeBytes is a lower bound of the private memory of an idle node (journal/local-cluster.md).
+const minNodeBytes = 6 << 20
 
 // prepareTopology returns the topology to run and its path, after checking that it can run here.
 func prepareTopology(options Options) (*topology.Topology, string, error) {
@@ -115,10 +111,19 @@ func checkMemory(nodeCount int) error {
 }
 
 // canRelay reports whether the peer traffic can pass through the relay, which cutting off needs.
-func canRelay(compiled *topology.Topology, path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Size()*int64(len(compiled.Nodes)) <= maxRelayFileBytes &&
-		!slices.ContainsFunc(compiled.Nodes, func(node *topology.Peer) bool {
-			return !topology.IsLoopbackAddress(node.PeerAddress) || strings.HasPrefix(node.PeerAddress, "[")
-		})
+func canRelay(compiled *topology.Topology) bool {
+	return !slices.ContainsFunc(compiled.Nodes, func(node *topology.Peer) bool {
+		return !topology.IsLoopbackAddress(node.PeerAddress) || strings.HasPrefix(node.PeerAddress, "[")
+	})
+}
+
+// checkStoredAddresses fails if a started node has another address in the cluster state of an earlier run.
+func checkStoredAddresses(nodes localcluster.Group, compiled *topology.Topology) error {
+	for _, node := range nodes {
+		if actual, expected := node.ClientAddress(), compiled.NodesByName[node.Name()].ClientAddress; actual != expected {
+			return fmt.Errorf("node %s has the client_address %s in its data directory, expected %s: use the --base-port or --topology of the earlier run, or another --data-dir",
+				node.Name(), actual, expected)
+		}
+	}
+	return nil
 }

@@ -67,20 +67,14 @@ func TestFailureDuringHandoverKeepsTileAvailable(t *testing.T) {
 	}
 }
 
-// The preferred node fails just before it would get its tile back, which is 2 s after its return.
+// A backup has failed unnoticed when the owner chooses its successor. The handover times out after 100 ms.
 func TestHandoverToFailedSuccessorIsNotAwaited(t *testing.T) {
-	for uptime := 1800 * time.Millisecond; uptime < 2300*time.Millisecond; uptime += 50 * time.Millisecond {
+	for _, name := range []string{"b", "c"} {
 		s := startReplicaSet(t)
-		s.a.Crash()
-		s.elect(s.b)
-		s.a.Start()
-		if s.RunUntil(uptime, func() bool { return !isOwner(s.b, soleTile) }) {
-			continue
-		}
-		s.a.Crash()
-		for range 60 {
-			s.requireWrite(maxOutage/2, s.a)
-		}
+		s.GetNode(name).Crash()
+		s.submitAt(s.a)
+		s.a.Leave(nil)
+		s.requireWrite(160*time.Millisecond, s.a)
 	}
 }
 

@@ -87,7 +87,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	case isVerified:
 		e.isVerified, e.isProbeDue, e.search = true, false, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
-		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && sent != nil && sent.sentAt < e.repair.beganAt
+		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && isFirstEcho && sent.sentAt < e.repair.beganAt
 		if e.backlog.CountCells() == 0 {
 			e.lazyTimer.Stop()
 		}

@@ -67,8 +67,9 @@ func (s *Scheduler) Add(ticket *Ticket) {
 
 // Run serves the queue until it is empty or the budget is spent.
 func (s *Scheduler) Run() {
-	for len(s.queue) > 0 {
+	for s.budget.HasWaiters = false; len(s.queue) > 0; {
 		if !s.budget.IsAvailable() {
+			s.budget.HasWaiters = true
 			s.refillTimer.Set(s.budget.ReadyAt())
 			return
 		}

@@ -38,7 +38,9 @@ func (b *Bucket) GetTokens(now time.Duration) int {
 type Budget struct {
 	Bytes, Packets         Bucket
 	SentBytes, SentPackets uint64
-	clock                  *timer.Clock
+	// HasWaiters reports that overlaps wait for the budget.
+	HasWaiters bool
+	clock      *timer.Clock
 }
 
 // ReadyAt returns the time from which the class may send.
@@ -71,15 +73,21 @@ func (l *Link) IsBudgeted() bool { return l.Budgets[wire.ClassGossip].Bytes.Rate
 // overlaps at their minimum rate while a backup is rebuilt.
 const catchUpShare = 0.9
 
+// pacedCatchUpShare applies instead while overlaps wait for the budget and no commit waits for the catch-up.
+const pacedCatchUpShare = 0.25
+
 // SendCatchUp sends a message of bulk log bytes within the gossip budget. It leaves after the
 // catch-up messages before it have had their share of that budget.
-func (l *Link) SendCatchUp(peer *Peer, message []byte) *Transfer {
-	gossip := &l.Budgets[wire.ClassGossip]
+func (l *Link) SendCatchUp(peer *Peer, message []byte, isPaced bool) *Transfer {
+	gossip, share := &l.Budgets[wire.ClassGossip], catchUpShare
+	if isPaced && gossip.HasWaiters {
+		share = pacedCatchUpShare
+	}
 	message = l.compress(peer, message)
 	transfer := l.startTransfer(peer, wire.ClassGossip, message)
 	transfer.notBefore = max(l.catchUp.ReadyAt(), l.clock.Now)
-	l.catchUp.Bytes.Rate = int64(math.Ceil(catchUpShare * float64(gossip.Bytes.Rate)))
-	l.catchUp.Packets.Rate = int64(math.Ceil(catchUpShare * float64(gossip.Packets.Rate)))
+	l.catchUp.Bytes.Rate = int64(math.Ceil(share * float64(gossip.Bytes.Rate)))
+	l.catchUp.Packets.Rate = int64(math.Ceil(share * float64(gossip.Packets.Rate)))
 	l.catchUp.charge(len(message)+int(transfer.count)*(wire.PacketOverhead+wire.MaxPayloadSize-wire.FragmentSize), int(transfer.count))
 	return transfer
 }

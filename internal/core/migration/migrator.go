@@ -184,7 +184,7 @@ func (m *Migrator) sendLogPart(owner *link.Peer, offset uint64) {
 		data := r.log[offset-r.start:]
 		reply = append(reply, data[:min(len(data), m.Link.GetCatchUpSize())]...)
 	}
-	m.transfers[owner.ID] = m.Link.SendCatchUp(owner, reply)
+	m.transfers[owner.ID] = m.Link.SendCatchUp(owner, reply, false)
 }
 
 // isComplete reports that no replica of this node's format 1 log is needed. The recovery runs even if

@@ -199,7 +199,7 @@ func (h *Host) handleFetch(from sender, body []byte) error {
 	if l.fence == (stored.Fence{Number: fetch.Number, Candidate: from.getProcess()}) && l.log.start <= fetch.Offset && fetch.Offset < l.log.end {
 		fetch.Data = l.log.read(nil, fetch.Offset, min(fetch.Offset+uint64(h.Link.GetCatchUpSize()), l.log.end))
 	}
-	l.fetchReply = fetchReply{fetch.Round, fetch.Offset, h.Link.SendCatchUp(from.peer, fetch.Append(nil, wire.TypeFetchReply))}
+	l.fetchReply = fetchReply{fetch.Round, fetch.Offset, h.Link.SendCatchUp(from.peer, fetch.Append(nil, wire.TypeFetchReply), false)}
 	return nil
 }
 

@@ -279,7 +279,7 @@ func (f *follower) sendAppend(size uint64, isCatchUp bool) {
 	}
 	h.message = request.Append(h.message[:0])
 	if isCatchUp {
-		f.transfer = h.Link.SendCatchUp(f.peer, h.message)
+		f.transfer = h.Link.SendCatchUp(f.peer, h.message, f.pacing.isActive)
 	} else {
 		f.transfer, f.requestStamp = f.send(h.message), request.Stamp
 	}

@@ -48,6 +48,42 @@ func TestDefaultPolicyMeetsTheTargets(t *testing.T) {
 	}
 }
 
+// At 24 tiles the partition takes one machine, whose tiles all fail over. These layouts cut off two
+// replicas of some tiles, so their overlaps are unsettled until the heal.
+func TestDefaultPolicyRepairsOverlapsAcrossTheCut(t *testing.T) {
+	for name, seed := range map[string]uint64{"district": 1, "scattered": 4, "one-way": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := newSmallScenario(t, name, gossip.PolicyResidual)
+			scenario.TileCount, scenario.Seed = 48, seed
+			if summary := simulateSummary(t, scenario); summary.AgreedMilliseconds == 0 || len(summary.ListMissedTargets()) > 0 {
+				t.Errorf("missed the targets %q, expected none, and overlaps that are unsettled at the heal", summary.ListMissedTargets())
+			}
+		})
+	}
+}
+
+func TestReturnOfTheTilesIsNoStorm(t *testing.T) {
+	t.Parallel()
+	scenario := newSmallScenario(t, "district", gossip.PolicyResidual)
+	scenario.CutDuration, scenario.HealedDuration = 5*time.Second, 12*time.Second
+	c, err := startCity(t.Context(), scenario, scenario.getWorkload())
+	if err == nil {
+		err = c.runPhases(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, gateway := range c.Gateways {
+		if owner, _ := gateway.GetOwner(); owner != gateway.Node || c.isCutOff[owner] != (gateway.OwnerChangedAt > 0) {
+			t.Errorf("node %s owns tile %q since %v, expected its preferred node, and changes only if that was cut off", owner, name, gateway.OwnerChangedAt)
+		}
+	}
+	if summary := c.outcome.Summarize(); summary.FailedWriteCount > 0 || len(summary.ListMissedTargets()) > 0 {
+		t.Errorf("summary is %+v, expected no failed write and no missed target", summary)
+	}
+}
+
 func TestUnbudgetedPolicyCausesAStorm(t *testing.T) {
 	t.Parallel()
 	scenario := newSmallScenario(t, "capped-fifo", gossip.PolicyUnbudgeted)

@@ -192,8 +192,8 @@ func (n *testNode) HandleMessage(message link.Message) error { return n.host.Han
 func (n *testNode) HandleRestart(peer *link.Peer)            { n.host.HandleRestart(peer.ID) }
 func (n *testNode) HandleReturn(*link.Peer)                  {}
 
-func (n *testNode) GetSeed(*topology.LocalTile) (Seed, string)        { return Seed{}, "" }
-func (n *testNode) Complain(cell.TileID) {}
+func (n *testNode) GetSeed(*topology.LocalTile) (Seed, string) { return Seed{}, "" }
+func (n *testNode) Complain(cell.TileID)                       {}
 
 func (n *testNode) ObserveOwner(cell.TileID, topology.NodeID, uint64) {}
 func (n *testNode) Fail(err error)                                    { n.cluster.t.Fatal(err) }

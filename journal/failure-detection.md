@@ -1,0 +1,21 @@
+# Detect failures on demand
+
+## Problem
+
+A failover within 250 ms needs a verdict in about 150 ms. Heartbeats at a third of that are 20 a second to each of two backups, and as many answers. For 2,000
+single-tile nodes that is 160,000 packets a second with no load at all, against 60,000 writes.
+
+## Decision
+
+Nobody watches a node until there is a reason: a late acknowledgement, a neighbour whose exchange failed, a client whose call is unanswered, or a heartbeat (400 ms) that is overdue.
+The node then gets eight probes within the failure timeout. An idle tile that nobody uses fails over late, and nobody is waiting for it.
+
+The verdict counts probes and not time, so a node that was itself paused does not declare others silent when it wakes. Eight probes at 20% loss each way all fail with a probability of 0.03%.
+
+`sheaf-experiment node --heartbeats-only` is the alternative, for comparison.
+
+## Failures on the way
+
+- With only the owner's inbound traffic cut, its appends kept ending the backups' election, and the outage doubled. An append from a node that is silent no longer counts as a sign of life.
+- If only one backup had a reason to probe, the other began when the first campaigned, so the outage took two timeouts: 313 ms in the simulator. A backup now passes its suspicion on after two missed probes.
+- A link whose queue is longer than the timeout causes false failovers, because probes wait behind bulk data. This remains; the DSCP class of commit traffic avoids it where the network honours it.

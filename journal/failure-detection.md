@@ -18,4 +18,4 @@ The verdict counts probes and not time, so a node that was itself paused does no
 
 - With only the owner's inbound traffic cut, its appends kept ending the backups' election, and the outage doubled. An append from a node that is silent no longer counts as a sign of life.
 - If only one backup had a reason to probe, the other began when the first campaigned, so the outage took two timeouts: 313 ms in the simulator. A backup now passes its suspicion on after two missed probes.
-- A link whose queue is longer than the timeout causes false failovers, because probes wait behind bulk data. This remains; the DSCP class of commit traffic avoids it where the network honours it.
+- A link whose queue is longer than the timeout causes false failovers, because probes wait behind bulk data. This remains.

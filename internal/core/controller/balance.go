@@ -20,7 +20,7 @@ const (
 	// warmUpDuration lets a new controller collect reports whose averages have settled.
 	warmUpDuration = 10 * time.Second
 	// A machine sheds tiles from startRatio times the mean utilization, down to stopRatio times it.
-	startRatio = 1.15
+	startRatio = 1.18
 	stopRatio  = 1.05
 	// A machine sheds nothing below minDonorLoad cores or minExcessLoad cores above the mean, since no write waits there.
 	minDonorLoad  = 0.12

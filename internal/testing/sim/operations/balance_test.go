@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -48,18 +47,19 @@ func (r *ring) requireBalancedAndStill(timeout time.Duration) {
 		r.require(r.Now() < deadline, "the busiest node to be within 20%% of the mean, but it has %.2f times that", imbalance)
 	}
 	r.RunFor(15 * time.Second)
-	moveCount := r.countMoves()
-	// Longer than the time for which a moved tile must stay.
-	r.RunFor(100 * time.Second)
-	moveCount = r.countMoves() - moveCount
-	r.require(moveCount <= 2, "at most two late corrections under a steady load, but there were %d moves", moveCount)
-}
-
-func (r *ring) countMoves() uint64 {
-	r.t.Helper()
-	operation := r.Control(controller.Command{})
-	r.require(r.await(operation) == nil, "the controller to report its progress")
-	return operation.Progress.MoveCount
+	formerOwners, lateMoveCount, checkTenure := map[string][]*sim.Node{}, 0, r.OnTenureBegin
+	for _, route := range r.Topology.Routes {
+		formerOwners[route.Tile] = []*sim.Node{r.GetOwner(route.Tile)}
+	}
+	r.OnTenureBegin = func(n *sim.Node, tile *topology.LocalTile, tenure uint64) {
+		checkTenure(n, tile, tenure)
+		r.require(!slices.Contains(formerOwners[tile.Name], n), "tile %s not to return to %s", tile.Name, n)
+		formerOwners[tile.Name] = append(formerOwners[tile.Name], n)
+		lateMoveCount++
+	}
+	// Three times as long as a moved tile must stay.
+	r.RunFor(3 * time.Minute)
+	r.require(lateMoveCount <= len(formerOwners)/10, "at most a tenth of the tiles to move under a steady load, but there were %d moves", lateMoveCount)
 }
 
 func TestClusterThatDoublesEvensItsLoadAndThenRests(t *testing.T) {

@@ -1,0 +1,116 @@
+package clusterstate
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func compileCity(t testing.TB, generation uint64, edit func(*topology.File)) *topology.Topology {
+	t.Helper()
+	file, err := topology.Load("../../../examples/topology.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file.Generation = generation; edit != nil {
+		edit(file)
+	}
+	compiled, err := topology.Compile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return compiled
+}
+
+func addField(file *topology.File) {
+	file.Fields = append(file.Fields, topology.FieldSpec{Name: "added", Type: "text"})
+}
+
+// makeHistory returns revision 1, then one that moves a tile, one that adds a field, and one that drains a machine.
+func makeHistory(t testing.TB) []*State {
+	t.Helper()
+	first, err := Create(compileCity(t, 1, nil), 7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	moved := first.BeginRevision()
+	placement := &moved.Placements[1]
+	placement.Revision, placement.Replicas = moved.Revision, slices.Clone(placement.Replicas)
+	slices.Reverse(placement.Replicas)
+	change, _, err := PrepareChange(moved, compileCity(t, 2, addField), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	applied := moved.BeginRevision()
+	applied.ApplyChange(change)
+	drained := applied.BeginRevision()
+	drained.Drained = []string{"m"}
+	return []*State{first, moved, applied, drained}
+}
+
+func TestDeltaLeadsFromEveryRevisionToEveryLaterOne(t *testing.T) {
+	history := makeHistory(t)
+	for index, target := range history {
+		for _, base := range append([]*State{nil}, history[:index]...) {
+			actual, err := base.ApplyDelta(target.AppendDelta(nil, base.GetRevision()))
+			if err != nil || !reflect.DeepEqual(actual, target) {
+				t.Errorf("revision %d to %d gives %+v and error %v, expected %+v", base.GetRevision(), target.Revision, actual, err, target)
+			}
+		}
+	}
+}
+
+func TestDeltaThatDoesNotFitChangesNothing(t *testing.T) {
+	history := makeHistory(t)
+	first, last := history[0], history[3]
+	if actual, err := first.ApplyDelta(last.AppendDelta(nil, 3)); actual != first || !errors.Is(err, ErrGap) {
+		t.Errorf("a delta after a gap returned %v, expected ErrGap", err)
+	}
+	if actual, err := last.ApplyDelta(first.AppendDelta(nil, 0)); actual != last || err != nil {
+		t.Errorf("an old delta returned revision %d and error %v, expected no change", actual.Revision, err)
+	}
+	foreign := *last
+	foreign.Origin++
+	if actual, err := first.ApplyDelta(foreign.AppendDelta(nil, 0)); actual != first || err == nil {
+		t.Error("a delta of another origin was accepted")
+	}
+	delta := last.AppendDelta(nil, 0)
+	for size := range delta {
+		if actual, err := first.ApplyDelta(delta[:size]); actual != first || err == nil {
+			t.Fatalf("a delta cut to %d of %d bytes was accepted", size, len(delta))
+		}
+	}
+}
+
+func TestChangeKeepsPlacementsAndAnAddedFieldKeepsDefinitions(t *testing.T) {
+	history := makeHistory(t)
+	if !reflect.DeepEqual(history[1].Placements, history[2].Placements) {
+		t.Errorf("placements are %+v after a field was added, expected %+v", history[2].Placements, history[1].Placements)
+	}
+}
+
+func TestPresentGenerationCanBeAppliedAgainOnlyWithEqualContent(t *testing.T) {
+	state := makeHistory(t)[3]
+	change, difference, err := PrepareChange(state, compileCity(t, 2, addField), false)
+	if err != nil || change == nil || len(difference.Changes) > 0 || !change.Document.HasContentOf(state.Document) {
+		t.Errorf("an equal file gives change %+v, difference %+v and error %v, expected an empty change", change, difference, err)
+	}
+	if change, _, _ = PrepareChange(state, compileCity(t, 2, nil), true); change != nil {
+		t.Error("another file of the same generation was accepted")
+	}
+}
+
+func TestDocumentReturnsItsFile(t *testing.T) {
+	var expected, actual bytes.Buffer
+	file, err := makeHistory(t)[2].Document.ReadFile()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(file.Write(&actual), compileCity(t, 2, addField).File.Write(&expected)); err != nil || actual.String() != expected.String() {
+		t.Errorf("the file is\n%s\nwith error %v, expected\n%s", &actual, err, &expected)
+	}
+}

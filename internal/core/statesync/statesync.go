@@ -135,7 +135,7 @@ func (s *Syncer) HandleRequest(message link.Message) error {
 		return nil
 	}
 	if len(s.transfers) < maxTransferCount {
-		s.transfers = append(s.transfers, transfer{message.Peer, s.link.SendCatchUp(message.Peer, s.reply)})
+		s.transfers = append(s.transfers, transfer{message.Peer, s.link.SendCatchUp(message.Peer, s.reply, false)})
 	}
 	s.reply = nil
 	return nil

@@ -48,8 +48,10 @@ type testNode struct {
 	hasWork                            signal
 	// isIsolated drops the node's datagrams in both directions.
 	isIsolated atomic.Bool
-	mutex      sync.Mutex
-	submitted  []func(*node.Node)
+	// No task completes while the node runs stalledGeneration.
+	stalledGeneration atomic.Uint64
+	mutex     sync.Mutex
+	submitted []func(*node.Node)
 }
 
 // Now is the server's clock.
@@ -89,7 +91,13 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 			n.Submit((*node.Node).CompleteDiskWrite)
 		}
 		for _, task := range output.Tasks {
-			go func() { n.Submit(task()) }()
+			go func() {
+				finish := task()
+				for ctx.Err() == nil && n.owners.getTopology().Generation == n.stalledGeneration.Load() {
+					time.Sleep(time.Millisecond)
+				}
+				n.Submit(finish)
+			}()
 		}
 		if output.Checkpoint != nil {
 			n.Submit(func(*node.Node) { machine.CompleteCheckpoint(0) })

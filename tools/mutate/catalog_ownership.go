@@ -135,7 +135,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"release-forgets-fence", "A released replica accepts lower epochs", replicationDirectory + "backup.go",
-		"l.write(stored.Entry{Type: stored.EntryInstall})", "l.write(stored.Entry{Type: stored.EntryInstall})\nl.fence, l.floor = stored.Fence{}, 0",
+		"case epoch.Number < max(l.fence.Number, l.floor):", "case l.floor > 0 && l.isEmpty() && epoch.Number < l.floor:\nl.fence, l.floor = stored.Fence{}, 0\ncase epoch.Number < max(l.fence.Number, l.floor):",
 		"TestReleasedReplicaRefusesDeposedOwner",
 	},
 	{

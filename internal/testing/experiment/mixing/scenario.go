@@ -92,9 +92,10 @@ func (r *run) timeWritesWithDeadRelays() error {
 		lacksBackup[n.Name] = !slices.ContainsFunc(n.Backups, func(backup string) bool { return !isDeadNode(backup) })
 	}
 	for tile := range r.isDead {
-		r.isDead[tile] = isDeadNode(r.line.getOwner(tile))
+		// A tile without a backup commits nothing, so it shows no write of a wide strip either.
+		r.isDead[tile] = isDeadNode(r.line.getOwner(tile)) || lacksBackup[r.line.getOwner(tile)]
 	}
-	r.origins = slices.DeleteFunc(r.origins, func(tile int) bool { return r.isDead[tile] || lacksBackup[r.line.getOwner(tile)] })
+	r.origins = slices.DeleteFunc(r.origins, func(tile int) bool { return r.isDead[tile] })
 	r.kill(deadNodes)
 	return r.timeWrites(r.options.WriteCount)
 }

@@ -37,6 +37,7 @@ func (f *stormFlags) register(command *cobra.Command, faultNames, policyNames []
 	flags.StringSliceVar(&f.faultNames, "faults", faultNames, fmt.Sprintf("`names` of the partitions to run, from %v", storm.ListFaultNames()))
 	flags.StringSliceVar(&f.policyNames, "policies", policyNames, "`names` of the gossip policies to run, from [residual uniform unbudgeted]")
 	flags.Int64Var(&s.GossipBytesPerSecond, "gossip-bytes-per-second", s.GossipBytesPerSecond, "gossip budget of each node")
+	flags.DurationVar(&s.RepairDelay, "repair-delay", s.RepairDelay, "silence after which the controller replaces a replica")
 	flags.DurationVar(&s.SteadyDuration, "steady", s.SteadyDuration, "measured time before the cut")
 	flags.DurationVar(&s.CutDuration, "cut", s.CutDuration, "length of the partition")
 	flags.DurationVar(&s.HealedDuration, "healed", s.HealedDuration, "measured time after the heal")

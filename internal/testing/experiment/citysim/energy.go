@@ -1,7 +1,6 @@
 package citysim
 
 import (
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -10,7 +9,9 @@ import (
 // ComputeTrueEnergy returns ‖δx‖² from the cells that the two sides of every overlap hold. It uses no
 // estimate of any node. A tile that is between two owners holds nothing.
 func ComputeTrueEnergy(cluster *sim.Cluster) (energy float64) {
-	unmatched := map[node.Key]cell.Register{}
+	// Each node has its own *topology.Field.
+	type cellKey struct{ field, name string }
+	unmatched := map[cellKey]cell.Register{}
 	for _, spec := range cluster.Topology.File.Tiles {
 		owner := cluster.GetOwner(spec.Name)
 		for _, overlap := range owner.Local.TilesByName[spec.Name].Overlaps {
@@ -21,10 +22,10 @@ func ComputeTrueEnergy(cluster *sim.Cluster) (energy float64) {
 			for _, strip := range overlap.Strips {
 				clear(unmatched)
 				for _, c := range neighbour.StateMachine().InspectStrip(neighbour.Local.TilesByName[overlap.Neighbour].StripsByName[strip.Name]) {
-					unmatched[node.Key{Field: c.Field, Name: c.Name}] = c.Register
+					unmatched[cellKey{c.Field.Name, c.Name}] = c.Register
 				}
 				for _, c := range owner.StateMachine().InspectStrip(strip) {
-					key := node.Key{Field: c.Field, Name: c.Name}
+					key := cellKey{c.Field.Name, c.Name}
 					energy += reconcile.ComputeEnergy(strip, c.Field, c.Register, unmatched[key])
 					delete(unmatched, key)
 				}

@@ -63,7 +63,7 @@ func (g *Gateway) sendAttempt(writes []bench.Write, deadline time.Duration, done
 		}
 	}}
 	for _, write := range writes {
-		key := node.Key{Strip: tile.StripsByName[write.Strip], Field: write.Field, Name: write.Key}
+		key := node.Key{Strip: tile.StripsByName[write.Strip], Field: owner.Local.FieldsByID[write.Field.ID], Name: write.Key}
 		request.Writes = append(request.Writes, node.Write{Key: key, Value: write.Value})
 	}
 	owner.Submit(func(n *node.Node) { n.Write(request) })

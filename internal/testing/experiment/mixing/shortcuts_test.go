@@ -9,6 +9,7 @@ import (
 )
 
 func TestStartingNodeContactsItsShortcuts(t *testing.T) {
+	const restartedTileIndex = 64
 	for _, disablesShortcuts := range []bool{false, true} {
 		l, err := newLine(Layout{Shape: generate.ShapeCorridor, TileCount: 100, Seed: 1})
 		requireSuccess(t, err)
@@ -16,8 +17,9 @@ func TestStartingNodeContactsItsShortcuts(t *testing.T) {
 		options.Configure = func(config *node.Config) { config.DisableShortcuts = disablesShortcuts }
 		cluster, err := startSimulation(l.file, options)
 		requireSuccess(t, err)
-		// An empty node recovers from its backups. Its shortcuts have long since made their own contact.
-		restarted := cluster.GetNode(l.getOwner(0))
+		// An empty node recovers from its backups. Its shortcuts have long since made their own contact. The first
+		// node would not do: it is the controller, which answers every node.
+		restarted := cluster.GetNode(l.getOwner(restartedTileIndex))
 		cluster.RunFor(warmUpDuration)
 		restarted.Crash()
 		isContacted := map[string]bool{}
@@ -31,7 +33,7 @@ func TestStartingNodeContactsItsShortcuts(t *testing.T) {
 		// A failover may need any replica of a neighbour of any tile that the node hosts.
 		for _, tile := range restarted.Local.Tiles {
 			for _, overlap := range tile.Overlaps {
-				for _, replica := range overlap.NeighbourRoute.Replicas {
+				for _, replica := range restarted.Local.RoutesByID[overlap.NeighbourID].Replicas {
 					ordinaryLinks[nodePair{restarted.Name, replica.Name}] = true
 				}
 			}
@@ -44,7 +46,7 @@ func TestStartingNodeContactsItsShortcuts(t *testing.T) {
 			}
 		}
 		if shortcutCount == 0 {
-			t.Error("tile 0 has no shortcut, expected several")
+			t.Errorf("tile %d has no shortcut, expected several", restartedTileIndex)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type city struct {
 func startCity(ctx context.Context, scenario Scenario, workload bench.Workload) (*city, error) {
 	settings := sim.NewOptions(scenario.Seed)
 	settings.Configure = func(config *node.Config) {
-		config.GossipPolicy, config.GossipBytesPerSecond = scenario.Policy, scenario.GossipBytesPerSecond
+		config.GossipPolicy, config.GossipBytesPerSecond, config.RepairDelay = scenario.Policy, scenario.GossipBytesPerSecond, scenario.RepairDelay
 	}
 	started, err := citysim.Start(ctx, scenario.getCityOptions(), settings, workload)
 	if err != nil {

@@ -29,7 +29,10 @@ func RunProcesses(ctx context.Context, scenario Scenario) (*Outcome, error) {
 	}
 	cluster, err := bench.StartLocalCluster(ctx, bench.LocalOptions{
 		BinaryPath: binaryPath, Generate: scenario.getCityOptions(),
-		NodeFlags: []string{"--gossip-policy", scenario.Policy.String(), "--gossip-bytes-per-second", strconv.FormatInt(scenario.GossipBytesPerSecond, 10)},
+		NodeFlags: []string{
+			"--gossip-policy", scenario.Policy.String(), "--gossip-bytes-per-second", strconv.FormatInt(scenario.GossipBytesPerSecond, 10),
+			"--repair-delay", scenario.RepairDelay.String(),
+		},
 	})
 	if err != nil {
 		return nil, err

@@ -86,14 +86,17 @@ type Scenario struct {
 	SteadyDuration, CutDuration, HealedDuration time.Duration
 	// GossipBytesPerSecond is the gossip budget of each node.
 	GossipBytesPerSecond int64
+	// RepairDelay is the nodes' setting. Below CutDuration, the controller moves replicas during the partition.
+	RepairDelay time.Duration
 }
 
 // NewScenario returns a partition of 60 s in a city of tileCount tiles.
 func NewScenario(tileCount int) Scenario {
+	defaults := node.NewConfig(&topology.Local{})
 	return Scenario{
 		Fault: Faults[0], TileCount: tileCount, KeysPerStrip: bench.DefaultKeysPerStrip, Seed: 1,
 		SteadyDuration: 5 * time.Second, CutDuration: time.Minute, HealedDuration: 10 * time.Second,
-		GossipBytesPerSecond: node.NewConfig(&topology.Local{}).GossipBytesPerSecond,
+		GossipBytesPerSecond: defaults.GossipBytesPerSecond, RepairDelay: defaults.RepairDelay,
 	}
 }
 
@@ -107,6 +110,9 @@ func (s Scenario) Validate() error {
 	}
 	if s.GossipBytesPerSecond < minGossipBytesPerSecond {
 		return fmt.Errorf("--gossip-bytes-per-second is %d, expected at least %d", s.GossipBytesPerSecond, minGossipBytesPerSecond)
+	}
+	if s.RepairDelay < time.Second {
+		return fmt.Errorf("--repair-delay is %v, expected at least 1s", s.RepairDelay)
 	}
 	return s.getWorkload().Validate()
 }

@@ -31,7 +31,8 @@ moves, three of them to new replicas, with the one fetch that it made to connect
 A command is a server stream, so the controller's node parses and checks a file once and then polls its own event loop. With repeated
 unary calls, the client would send 8 MB for each poll or the node would cache it. The wait for every node is in the server, so other clients
 and SIGHUP get it too. It skips a new tile with a replica on an unreachable node: otherwise a script that applies a file and then starts
-the added node would wait for ever.
+the added node would wait for ever. For the same reason, a node that is cut off from its peers but whose client port answers counts as
+unreachable once no node has taken the generation for 10 s.
 
 ## What the end-to-end tests found
 

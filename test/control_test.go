@@ -125,7 +125,7 @@ func (w *statusWatch) waitUntilAgreed(t *testing.T, code connect.Code, overlaps 
 		}
 		actual := slices.DeleteFunc(slices.Sorted(maps.Keys(w.statuses)), func(overlap string) bool { return w.statuses[overlap] != agreed })
 		if !slices.Equal(actual, overlaps) || code != 0 && w.err == nil {
-			return fmt.Errorf("the agreed overlaps are %q and the error is %v, expected %q and code %d", actual, w.err, overlaps, code)
+			return fmt.Errorf("the agreed overlaps are %q and hasEnded is %t, expected %q and code %d", actual, w.err != nil, overlaps, code)
 		}
 		return nil
 	})
@@ -189,7 +189,7 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: "m3"})
 		f.assignAddresses(&file.Nodes[3], "n3")
 		addSouthLine(file, "n3")
-	})).checkSuccess("did not answer", "n3")
+	})).checkSuccess("unreachable", "n3")
 	f.restart("n3")
 	f.write("south", newPositionWrite("line-a", "train-7", 5))
 	f.waitUntilRedundant()
@@ -224,6 +224,19 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	f.runCommand("get", "south", "line-a", "--topology", stalePath).checkSuccess("train-7")
 	f.runCommand("put", "west", "west-depot", "note", "k", "v", "--topology", stalePath).checkSuccess()
 	f.runCommand("status", "--topology", stalePath).checkSuccess("4 of 4", "generation 6")
+}
+
+func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
+	f := startControlledFixture(t, 1, localcluster.Options{RelayNetwork: true})
+	stopAndCheck := f.startLoad()
+	// Its client port still answers, so the command must tell it from a node that is merely slow.
+	f.Network().Isolate([]string{"n1"})
+	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { addSouthLine(file, "n2") })).checkSuccess("take it when they return: n1")
+	f.Network().Heal()
+	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return status.Generation == 2 })
+	f.write("south", newPositionWrite("line-a", "train-7", 5))
+	checkInteger(t, indexCells(f.readAgreed("east", "east-south").Cells), "line-a/position/train-7", 5)
+	stopAndCheck()
 }
 
 func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
@@ -366,8 +379,7 @@ func TestDestroyedMachinesAreRepairedInTurnUnderLoad(t *testing.T) {
 		load.reportOutage("loss of " + node)
 	}
 	stopAndCheck()
-	checkContains(t, collapseSpaces(f.runControlCommand("status", "--wait").checkSuccess()), "without replicas n0, n1, n2", "tiles with an owner 3 of 3")
-	f.runControlCommand("status", "--wait", "--can-stop", "m3").checkSuccess()
+	checkContains(t, collapseSpaces(f.runControlCommand("status", "--wait", "--can-stop", "m3").checkSuccess()), "without replicas n0, n1, n2", "tiles with an owner 3 of 3")
 	f.waitForClusterStatus(func(status *sheafv1.GetClusterStatusResponse) bool {
 		return status.Controller.Node != "" && len(status.Controller.Activities) == 0
 	})

@@ -15,8 +15,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// rolloutSurveyTimeout keeps a node that is busy compiling the new generation from counting as unreachable.
-const rolloutSurveyTimeout = time.Second
+const (
+	// rolloutSurveyTimeout keeps a node that is busy compiling the new generation from counting as unreachable.
+	rolloutSurveyTimeout = time.Second
+	// Once no further node has taken the generation for rolloutStallTimeout, the others count as unreachable:
+	// their client ports answer, but they are cut off from their peers.
+	rolloutStallTimeout = 10 * time.Second
+)
 
 func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopologyRequest, send func(*sheafv1.ApplyTopologyResponse) error) error {
 	// This fails unless the node is the controller, whose state is the latest.
@@ -45,25 +50,12 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	if _, err := s.waitForCommand(ctx, controller.Command{Change: change}, sendProgress); err != nil {
 		return err
 	}
-	last, options := new(sheafv1.ApplyTopologyResponse), &sheafv1.GetClusterStatusRequest{NodesOnly: true, TimeoutMs: uint32(rolloutSurveyTimeout.Milliseconds())}
-	last.Progress, err = pollProgress(ctx, func() (*sheafv1.CommandProgress, error) {
-		local := s.owners.getTopology()
-		state, err := s.getClusterState(ctx)
-		if err != nil {
-			return nil, err
-		}
-		status, err := s.surveyor.GetClusterStatus(ctx, options, getCall(ctx).authorization)
-		if err != nil {
-			return nil, err
-		}
-		detail := describeRollout(local, status, change.Document.Generation, state.Document.Revision)
-		last.UnreachableNodes = status.UnreachableNodes
-		return &sheafv1.CommandProgress{Complete: detail == "", Detail: detail, Revision: local.Revision}, nil
-	}, sendProgress)
+	r := &rollout{server: s, generation: change.Document.Generation}
+	progress, err := pollProgress(ctx, func() (*sheafv1.CommandProgress, error) { return r.check(ctx) }, sendProgress)
 	if err != nil {
 		return err
 	}
-	return send(last)
+	return send(&sheafv1.ApplyTopologyResponse{Progress: progress, UnreachableNodes: r.unreachableNodes})
 }
 
 // prepareChange returns no change if the difference has refusals.
@@ -89,19 +81,55 @@ func (s *Server) prepareChange(state *clusterstate.State, request *sheafv1.Apply
 	}, nil
 }
 
-// describeRollout returns what the generation that revision applied still waits for, or "". It does not wait for
-// a tile with a replica on an unreachable node, since an added node may be started only after the command.
-func describeRollout(local *topology.Local, status *sheafv1.GetClusterStatusResponse, generation, revision uint64) string {
-	if local.Generation < generation || status.LowestGeneration < generation || status.LowestRevision < revision {
-		return fmt.Sprintf("waiting for every reachable node to install generation %d", generation)
+// rollout follows a generation from its commit until every reachable node has it.
+type rollout struct {
+	server     *Server
+	generation uint64
+	// laggingCount nodes have answered with an earlier generation since laggingSince.
+	laggingCount     int
+	laggingSince     time.Time
+	unreachableNodes []string
+}
+
+// check surveys the nodes once. The rollout does not wait for a tile with a replica on an unreachable node, since
+// an added node may be started only after the command.
+func (r *rollout) check(ctx context.Context) (*sheafv1.CommandProgress, error) {
+	local := r.server.owners.getTopology()
+	state, err := r.server.getClusterState(ctx)
+	if err != nil || local.Generation < r.generation {
+		return &sheafv1.CommandProgress{Detail: "waiting for the controller's node to install the generation", Revision: local.Revision}, err
 	}
-	isUnreachable := func(replica *topology.Peer) bool { return slices.Contains(status.UnreachableNodes, replica.Name) }
+	options := &sheafv1.GetClusterStatusRequest{NodesOnly: true, IncludeNodes: true, TimeoutMs: uint32(rolloutSurveyTimeout.Milliseconds())}
+	status, err := r.server.surveyor.GetClusterStatus(ctx, options, getCall(ctx).authorization)
+	if err != nil {
+		return nil, err
+	}
+	var lagging []string
+	compilingCount := 0
+	for _, member := range status.Nodes {
+		if member.Generation < r.generation || member.Revision == 0 {
+			lagging = append(lagging, member.Node)
+		} else if member.CompiledRevision < state.Document.Revision {
+			compilingCount++
+		}
+	}
+	if len(lagging) != r.laggingCount {
+		r.laggingCount, r.laggingSince = len(lagging), time.Now()
+	}
+	r.unreachableNodes = slices.Sorted(slices.Values(append(lagging, status.UnreachableNodes...)))
 	awaited := slices.DeleteFunc(status.OwnerlessTiles, func(tile string) bool {
 		route := local.RoutesByTile[tile]
-		return route == nil || route.DefinitionRevision < revision || slices.ContainsFunc(route.Replicas, isUnreachable)
+		return route == nil || route.DefinitionRevision < state.Document.Revision ||
+			slices.ContainsFunc(route.Replicas, func(replica *topology.Peer) bool { return slices.Contains(r.unreachableNodes, replica.Name) })
 	})
-	if len(awaited) > 0 {
-		return fmt.Sprintf("waiting for %d new or changed tiles to be served, among them %q", len(awaited), awaited[0])
+	progress := &sheafv1.CommandProgress{Revision: local.Revision}
+	switch {
+	case compilingCount > 0 || r.laggingCount > 0 && time.Since(r.laggingSince) < rolloutStallTimeout:
+		progress.Detail = fmt.Sprintf("%d of %d nodes have generation %d", len(status.Nodes)-r.laggingCount-compilingCount, status.NodeCount, r.generation)
+	case len(awaited) > 0:
+		progress.Detail = fmt.Sprintf("waiting for %d new or changed tiles to be served, among them %q", len(awaited), awaited[0])
+	default:
+		progress.Complete = true
 	}
-	return ""
+	return progress, nil
 }

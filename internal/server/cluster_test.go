@@ -50,8 +50,8 @@ type testNode struct {
 	isIsolated atomic.Bool
 	// No task completes while the node runs stalledGeneration.
 	stalledGeneration atomic.Uint64
-	mutex     sync.Mutex
-	submitted []func(*node.Node)
+	mutex             sync.Mutex
+	submitted         []func(*node.Node)
 }
 
 // Now is the server's clock.

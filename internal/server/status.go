@@ -82,20 +82,19 @@ func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStat
 	if err != nil {
 		return nil, err
 	}
-	return s.newNodeStatus(&result), nil
+	return s.newNodeStatus(s.owners.snapshot.Load(), &result), nil
 }
 
 // surveyNode is this node's part of a wave.
 func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*survey.NodeResult, error) {
-	// The revision is read first, so that the survey shows the tiles of that revision or of a later one.
-	compiledRevision, controller := s.owners.snapshot.Load().compiledRevision, s.queryController(ctx, timeout)
+	// The snapshot is taken first, so that the survey shows the tiles of its revision or of a later one.
+	snapshot, controller := s.owners.snapshot.Load(), s.queryController(ctx, timeout)
 	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: readsOverlaps})
 	if err != nil {
 		return nil, err
 	}
 	return &survey.NodeResult{
-		Status:             s.newNodeStatus(&result),
-		CompiledRevision:   compiledRevision,
+		Status:             s.newNodeStatus(snapshot, &result),
 		Controller:         <-controller,
 		Overlaps:           result.Overlaps,
 		WriteLatencyCounts: s.metrics.writeLatency.getCounts(),
@@ -103,8 +102,7 @@ func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOve
 	}, nil
 }
 
-func (s *Server) newNodeStatus(result *node.Survey) *sheafv1.GetNodeStatusResponse {
-	local := s.owners.getTopology()
+func (s *Server) newNodeStatus(local *topologySnapshot, result *node.Survey) *sheafv1.GetNodeStatusResponse {
 	status := &sheafv1.GetNodeStatusResponse{
 		Node:                local.Self.Name,
 		Machine:             local.Self.Machine,
@@ -113,6 +111,7 @@ func (s *Server) newNodeStatus(result *node.Survey) *sheafv1.GetNodeStatusRespon
 		Incarnation:         result.Incarnation,
 		Generation:          local.Generation,
 		Revision:            local.Revision,
+		CompiledRevision:    local.compiledRevision,
 		RedundancyRestored:  result.IsRedundant,
 		CellCount:           result.CellCount,
 		CommittedWriteCount: result.CommittedWriteCount,

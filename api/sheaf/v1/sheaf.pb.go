@@ -2726,7 +2726,7 @@ type ApplyTopologyResponse struct {
 	Progress *CommandProgress       `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Set in one message, before anything is applied.
 	Difference *TopologyDifference `protobuf:"bytes,2,opt,name=difference,proto3" json:"difference,omitempty"`
-	// In the last message: the nodes that did not answer. Each catches up when it returns.
+	// In the last message: the nodes that did not answer or are cut off from their peers. Each catches up when it returns.
 	UnreachableNodes []string `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -3984,9 +3984,11 @@ type GetNodeStatusResponse struct {
 	FailoverCount uint64 `protobuf:"varint,18,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
 	HandoverCount uint64 `protobuf:"varint,19,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
 	// As in GetTopologyResponse.
-	Revision      uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The latest revision whose tile definitions the node has all compiled.
+	CompiledRevision uint64 `protobuf:"varint,21,opt,name=compiled_revision,json=compiledRevision,proto3" json:"compiled_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -4155,6 +4157,13 @@ func (x *GetNodeStatusResponse) GetHandoverCount() uint64 {
 func (x *GetNodeStatusResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetCompiledRevision() uint64 {
+	if x != nil {
+		return x.CompiledRevision
 	}
 	return 0
 }
@@ -4819,7 +4828,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x87\x06\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xb4\x06\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -4846,7 +4855,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x10owned_tile_count\x18\x11 \x01(\rR\x0eownedTileCount\x12%\n" +
 	"\x0efailover_count\x18\x12 \x01(\x04R\rfailoverCount\x12%\n" +
 	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\x12\x1a\n" +
-	"\brevision\x18\x14 \x01(\x04R\brevision\"\xe8\x01\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\x12+\n" +
+	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\"\xe8\x01\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +

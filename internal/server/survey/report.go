@@ -22,8 +22,6 @@ const worstOverlapCount = 20
 // NodeResult is what one node finds out about itself.
 type NodeResult struct {
 	Status *sheafv1.GetNodeStatusResponse
-	// CompiledRevision is the latest revision whose tile definitions the node has all compiled.
-	CompiledRevision uint64
 	// Controller is nil unless the node is the controller.
 	Controller *sheafv1.ControllerStatus
 	// Overlaps holds every side that the node owns.
@@ -44,7 +42,7 @@ func newReport(result *NodeResult, generation uint64, options *sheafv1.GetCluste
 		FailoverCount:       status.FailoverCount,
 		HandoverCount:       status.HandoverCount,
 		Controller:          result.Controller,
-		LowestRevision:      &result.CompiledRevision,
+		LowestRevision:      &status.CompiledRevision,
 		LowestGeneration:    &status.Generation,
 	}
 	if status.State != sheafv1.NodeState_NODE_STATE_RECOVERING && status.Generation == generation {

@@ -62,15 +62,6 @@ func (f *fixture) runControlCommand(arguments ...string) commandResult {
 	return f.runCommand(append(arguments, "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory)...)
 }
 
-// prepareGeneration returns the path of the next generation, which becomes the file of later node starts.
-func (f *fixture) prepareGeneration(change func(*topology.File)) string {
-	f.t.Helper()
-	f.topology.Generation++
-	change(f.topology)
-	checkNoError(f.t, f.SetTopology(writeTopologyFile(f.t, f.topology)))
-	return f.TopologyPath()
-}
-
 func (f *fixture) getReplicas(node, tile string) []string {
 	f.t.Helper()
 	tiles := must(f.getService(node).GetTopology(f.ctx, &sheafv1.GetTopologyRequest{}))(f.t).Tiles
@@ -143,7 +134,7 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 	f.readAgreed("central", "west-central")
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	watches := []*statusWatch{f.startStatusWatch("", "east"), f.startStatusWatch("n2", "east"), f.startStatusWatch("n3", "east")}
-	path := f.prepareGeneration(func(file *topology.File) {
+	path := f.editGeneration(func(file *topology.File) {
 		addSouthLine(file, "n3")
 		// The new field is the first in name order, which shifts the index of every other.
 		file.Fields = append(file.Fields, topology.FieldSpec{Name: "acceleration", Type: "number"})
@@ -167,7 +158,7 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 	checkEqual(t, string(must(os.ReadFile(path))(t)), f.runControlCommand("topology", "get").checkSuccess())
 	f.runControlCommand("topology", "apply", path).checkSuccess("generation 2 is applied")
 
-	path = f.prepareGeneration(func(file *topology.File) { file.Overlaps[0].Strips[0].Maps["position"][1].Offset = 52100 })
+	path = f.editGeneration(func(file *topology.File) { file.Overlaps[0].Strips[0].Maps["position"][1].Offset = 52100 })
 	f.runControlCommand("topology", "apply", path).checkSuccess("the map of tile")
 	load.reportOutage("calibration")
 	stopAndCheck()
@@ -185,7 +176,7 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	f := startControlledFixture(t, 0, localcluster.Options{})
 	stalePath, stopAndCheck, load := f.TopologyPath(), f.startLoad(), f.startCounterLoad(f.store)
 	// The new node starts after the command, which therefore must not wait for its tile.
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) {
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: "m3"})
 		f.assignAddresses(&file.Nodes[3], "n3")
 		addSouthLine(file, "n3")
@@ -197,7 +188,7 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	// n2 is the controller, and n0 owns the tile of the counter.
 	for _, name := range []string{"n2", "n0"} {
 		removed, added := f.Node(name), name+"-new"
-		f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) {
+		f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) {
 			file.Nodes = append(file.Nodes, topology.NodeSpec{Name: added, Machine: added})
 			f.assignAddresses(&file.Nodes[len(file.Nodes)-1], added)
 		})).checkSuccess()
@@ -231,7 +222,7 @@ func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
 	stopAndCheck := f.startLoad()
 	// Its client port still answers, so the command must tell it from a node that is merely slow.
 	f.Network().Isolate([]string{"n1"})
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { addSouthLine(file, "n2") })).checkSuccess("take it when they return: n1")
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n2") })).checkSuccess("take it when they return: n1")
 	f.Network().Heal()
 	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return status.Generation == 2 })
 	f.write("south", newPositionWrite("line-a", "train-7", 5))
@@ -242,7 +233,7 @@ func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
 func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 	f := startControlledFixture(t, 1, localcluster.Options{})
 	original := f.cloneTopology()
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { addSouthLine(file, "n3") })).checkSuccess()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n3") })).checkSuccess()
 	withSouth := f.cloneTopology()
 	f.write("south", newPositionWrite("line-a", "shared", 1))
 	f.readAgreed("east", "east-south")
@@ -256,7 +247,7 @@ func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 		watch.waitUntilAgreed(t, 0, "east-south")
 	}
 
-	path := f.prepareGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = original.Tiles, original.Overlaps })
+	path := f.editGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = original.Tiles, original.Overlaps })
 	f.runControlCommand("topology", "apply", path).checkFailure(`unsafe: tile "south" is removed`, "--delete-data")
 	f.runControlCommand("topology", "apply", "--dry-run", path).checkFailure("--delete-data")
 	f.write("south", newPositionWrite("line-a", "shared", 2))
@@ -271,7 +262,7 @@ func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 	checkCode(t, err, connect.CodeNotFound)
 
 	// The same client and the same nodes use a tile that is added again, whose epochs start anew.
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = withSouth.Tiles, withSouth.Overlaps })).checkSuccess()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = withSouth.Tiles, withSouth.Overlaps })).checkSuccess()
 	f.write("south", newPositionWrite("line-a", "again", 4))
 	checkInteger(t, indexCells(f.readAgreed("east", "east-south").Cells), "line-a/position/again", 4)
 	for _, node := range f.Nodes().Names() {
@@ -293,7 +284,7 @@ func TestControlCommandsRefuseBadInput(t *testing.T) {
 	f.runControlCommand("topology", "apply", writeTopologyFile(t, sameGeneration)).checkFailure("generation is 1, expected more than 1")
 
 	// A file may exceed the limit of other requests, also when it is forwarded.
-	padded := append(must(os.ReadFile(f.prepareGeneration(func(file *topology.File) { file.Tiles[0].Pinned = true })))(t), bytes.Repeat([]byte(" "), 9<<20)...)
+	padded := append(must(os.ReadFile(f.editGeneration(func(file *topology.File) { file.Tiles[0].Pinned = true })))(t), bytes.Repeat([]byte(" "), 9<<20)...)
 	stream := must(f.getService("n0").ApplyTopology(f.ctx, &sheafv1.ApplyTopologyRequest{File: padded}))(t)
 	for stream.Receive() {
 	}
@@ -399,7 +390,7 @@ func TestTilesDoNotNeedTheController(t *testing.T) {
 	f := startControlledFixture(t, 3, localcluster.Options{})
 	stateNodes := f.waitForController().Replicas
 	checkEqual(t, []string{"n3", "n4", "n5"}, slices.Sorted(slices.Values(stateNodes)))
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { addSouthLine(file, "n0") })).checkSuccess()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n0") })).checkSuccess()
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	f.selectNodes(stateNodes...).Kill()
 	load.reportOutage("loss of the controller")

@@ -45,10 +45,9 @@ func (f *fixture) editGeneration(change func(*topology.File)) string {
 }
 
 // applyFile runs 'sheaf topology apply' at n2.
-func (f *fixture) applyFile(path string, flags ...string) commandResult {
+func (f *fixture) applyFile(path string) commandResult {
 	f.t.Helper()
-	arguments := []string{"topology", "apply", path, "--address", f.Node("n2").ClientAddress(), "--credentials", f.options.CredentialsDirectory}
-	return f.runCommand(append(arguments, flags...)...)
+	return f.runCommand("topology", "apply", path, "--address", f.Node("n2").ClientAddress(), "--credentials", f.options.CredentialsDirectory)
 }
 
 // applyGeneration applies the next generation, and checks that this restarts no node that remains.

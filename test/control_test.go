@@ -62,15 +62,6 @@ func (f *fixture) runControlCommand(arguments ...string) commandResult {
 	return f.runCommand(append(arguments, "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory)...)
 }
 
-// prepareGeneration returns the path of the next generation, which becomes the file of later node starts.
-func (f *fixture) prepareGeneration(change func(*topology.File)) string {
-	f.t.Helper()
-	f.topology.Generation++
-	change(f.topology)
-	checkNoError(f.t, f.SetTopology(writeTopologyFile(f.t, f.topology)))
-	return f.TopologyPath()
-}
-
 func (f *fixture) getReplicas(node, tile string) []string {
 	f.t.Helper()
 	tiles := must(f.getService(node).GetTopology(f.ctx, &sheafv1.GetTopologyRequest{}))(f.t).Tiles
@@ -125,7 +116,7 @@ func (w *statusWatch) waitUntilAgreed(t *testing.T, code connect.Code, overlaps 
 		}
 		actual := slices.DeleteFunc(slices.Sorted(maps.Keys(w.statuses)), func(overlap string) bool { return w.statuses[overlap] != agreed })
 		if !slices.Equal(actual, overlaps) || code != 0 && w.err == nil {
-			return fmt.Errorf("the agreed overlaps are %q and the error is %v, expected %q and code %d", actual, w.err, overlaps, code)
+			return fmt.Errorf("the agreed overlaps are %q and hasEnded is %t, expected %q and code %d", actual, w.err != nil, overlaps, code)
 		}
 		return nil
 	})
@@ -143,7 +134,7 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 	f.readAgreed("central", "west-central")
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	watches := []*statusWatch{f.startStatusWatch("", "east"), f.startStatusWatch("n2", "east"), f.startStatusWatch("n3", "east")}
-	path := f.prepareGeneration(func(file *topology.File) {
+	path := f.editGeneration(func(file *topology.File) {
 		addSouthLine(file, "n3")
 		// The new field is the first in name order, which shifts the index of every other.
 		file.Fields = append(file.Fields, topology.FieldSpec{Name: "acceleration", Type: "number"})
@@ -167,7 +158,7 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 	checkEqual(t, string(must(os.ReadFile(path))(t)), f.runControlCommand("topology", "get").checkSuccess())
 	f.runControlCommand("topology", "apply", path).checkSuccess("generation 2 is applied")
 
-	path = f.prepareGeneration(func(file *topology.File) { file.Overlaps[0].Strips[0].Maps["position"][1].Offset = 52100 })
+	path = f.editGeneration(func(file *topology.File) { file.Overlaps[0].Strips[0].Maps["position"][1].Offset = 52100 })
 	f.runControlCommand("topology", "apply", path).checkSuccess("the map of tile")
 	load.reportOutage("calibration")
 	stopAndCheck()
@@ -185,11 +176,11 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	f := startControlledFixture(t, 0, localcluster.Options{})
 	stalePath, stopAndCheck, load := f.TopologyPath(), f.startLoad(), f.startCounterLoad(f.store)
 	// The new node starts after the command, which therefore must not wait for its tile.
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) {
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) {
 		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: "m3"})
 		f.assignAddresses(&file.Nodes[3], "n3")
 		addSouthLine(file, "n3")
-	})).checkSuccess("did not answer", "n3")
+	})).checkSuccess("unreachable", "n3")
 	f.restart("n3")
 	f.write("south", newPositionWrite("line-a", "train-7", 5))
 	f.waitUntilRedundant()
@@ -197,7 +188,7 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	// n2 is the controller, and n0 owns the tile of the counter.
 	for _, name := range []string{"n2", "n0"} {
 		removed, added := f.Node(name), name+"-new"
-		f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) {
+		f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) {
 			file.Nodes = append(file.Nodes, topology.NodeSpec{Name: added, Machine: added})
 			f.assignAddresses(&file.Nodes[len(file.Nodes)-1], added)
 		})).checkSuccess()
@@ -226,10 +217,23 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 	f.runCommand("status", "--topology", stalePath).checkSuccess("4 of 4", "generation 6")
 }
 
+func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
+	f := startControlledFixture(t, 1, localcluster.Options{RelayNetwork: true})
+	stopAndCheck := f.startLoad()
+	// Its client port still answers, so the command must tell it from a node that is merely slow.
+	f.Network().Isolate([]string{"n1"})
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n2") })).checkSuccess("take it when they return: n1")
+	f.Network().Heal()
+	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return status.Generation == 2 })
+	f.write("south", newPositionWrite("line-a", "train-7", 5))
+	checkInteger(t, indexCells(f.readAgreed("east", "east-south").Cells), "line-a/position/train-7", 5)
+	stopAndCheck()
+}
+
 func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 	f := startControlledFixture(t, 1, localcluster.Options{})
 	original := f.cloneTopology()
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { addSouthLine(file, "n3") })).checkSuccess()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n3") })).checkSuccess()
 	withSouth := f.cloneTopology()
 	f.write("south", newPositionWrite("line-a", "shared", 1))
 	f.readAgreed("east", "east-south")
@@ -243,7 +247,7 @@ func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 		watch.waitUntilAgreed(t, 0, "east-south")
 	}
 
-	path := f.prepareGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = original.Tiles, original.Overlaps })
+	path := f.editGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = original.Tiles, original.Overlaps })
 	f.runControlCommand("topology", "apply", path).checkFailure(`unsafe: tile "south" is removed`, "--delete-data")
 	f.runControlCommand("topology", "apply", "--dry-run", path).checkFailure("--delete-data")
 	f.write("south", newPositionWrite("line-a", "shared", 2))
@@ -258,7 +262,7 @@ func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 	checkCode(t, err, connect.CodeNotFound)
 
 	// The same client and the same nodes use a tile that is added again, whose epochs start anew.
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = withSouth.Tiles, withSouth.Overlaps })).checkSuccess()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { file.Tiles, file.Overlaps = withSouth.Tiles, withSouth.Overlaps })).checkSuccess()
 	f.write("south", newPositionWrite("line-a", "again", 4))
 	checkInteger(t, indexCells(f.readAgreed("east", "east-south").Cells), "line-a/position/again", 4)
 	for _, node := range f.Nodes().Names() {
@@ -280,7 +284,7 @@ func TestControlCommandsRefuseBadInput(t *testing.T) {
 	f.runControlCommand("topology", "apply", writeTopologyFile(t, sameGeneration)).checkFailure("generation is 1, expected more than 1")
 
 	// A file may exceed the limit of other requests, also when it is forwarded.
-	padded := append(must(os.ReadFile(f.prepareGeneration(func(file *topology.File) { file.Tiles[0].Pinned = true })))(t), bytes.Repeat([]byte(" "), 9<<20)...)
+	padded := append(must(os.ReadFile(f.editGeneration(func(file *topology.File) { file.Tiles[0].Pinned = true })))(t), bytes.Repeat([]byte(" "), 9<<20)...)
 	stream := must(f.getService("n0").ApplyTopology(f.ctx, &sheafv1.ApplyTopologyRequest{File: padded}))(t)
 	for stream.Receive() {
 	}
@@ -366,8 +370,7 @@ func TestDestroyedMachinesAreRepairedInTurnUnderLoad(t *testing.T) {
 		load.reportOutage("loss of " + node)
 	}
 	stopAndCheck()
-	checkContains(t, collapseSpaces(f.runControlCommand("status", "--wait").checkSuccess()), "without replicas n0, n1, n2", "tiles with an owner 3 of 3")
-	f.runControlCommand("status", "--wait", "--can-stop", "m3").checkSuccess()
+	checkContains(t, collapseSpaces(f.runControlCommand("status", "--wait", "--can-stop", "m3").checkSuccess()), "without replicas n0, n1, n2", "tiles with an owner 3 of 3")
 	f.waitForClusterStatus(func(status *sheafv1.GetClusterStatusResponse) bool {
 		return status.Controller.Node != "" && len(status.Controller.Activities) == 0
 	})
@@ -387,7 +390,7 @@ func TestTilesDoNotNeedTheController(t *testing.T) {
 	f := startControlledFixture(t, 3, localcluster.Options{})
 	stateNodes := f.waitForController().Replicas
 	checkEqual(t, []string{"n3", "n4", "n5"}, slices.Sorted(slices.Values(stateNodes)))
-	f.runControlCommand("topology", "apply", f.prepareGeneration(func(file *topology.File) { addSouthLine(file, "n0") })).checkSuccess()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n0") })).checkSuccess()
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	f.selectNodes(stateNodes...).Kill()
 	load.reportOutage("loss of the controller")

@@ -97,6 +97,7 @@ func (f *benchFlags) registerWorkloadFlags(flags *pflag.FlagSet) {
 	registerScheduleFlags(flags, w, &f.options.StartAt)
 	flags.Float64Var(&w.WriteRate, "rate", 0, "writes per second (default 30 for each tile)")
 	flags.Float64Var(&w.BusiestRate, "busiest-rate", 0, "writes per second to the busiest overlap, on top of --rate (default its Zipf share of --rate)")
+	flags.DurationSliceVar(&w.ShiftTimes, "shift-at", nil, "`times` in the measured interval at which the busiest overlap's load moves to another border")
 	flags.Float64Var(&w.WideRate, "wide-rate", w.WideRate, "writes per second, of --rate, to strips of more than 8 tiles")
 	flags.Float64Var(&w.JunctionShare, "junction-share", w.JunctionShare, "share of --rate that goes to strips of 3 to 8 tiles")
 	flags.Float64Var(&w.PrivateShare, "private-share", w.PrivateShare, "share of --rate that goes to private strips")

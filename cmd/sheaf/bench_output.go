@@ -20,6 +20,11 @@ type benchOutputFlags struct {
 func (f *benchOutputFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.printsJSON, "json", false, "print JSON instead of the table")
 	flags.BoolVar(&f.table.IncludesTimeline, "timeline", false, "add one row for each second, with the nodes' CPU and traffic")
+	flags.Func("interval", "add one row for the measured seconds `START-END`; repeatable", func(text string) error {
+		interval, err := bench.ParseInterval(text)
+		f.table.Intervals = append(f.table.Intervals, interval)
+		return err
+	})
 	flags.BoolVar(&f.table.IncludesTail, "tail", false, "add the machines and tiles that have the most writes above the p99 of write-to-agreed")
 	flags.StringVar(&f.outputPath, "output", "", "also write the JSON to this `file`")
 }

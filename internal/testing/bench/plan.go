@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -42,6 +43,8 @@ type route struct {
 	watched          side
 	isBusiestOverlap bool
 	isBusiestTile    bool
+	// border is the strip's overlap if the strip has two tiles.
+	border *overlap
 
 	// The rest is set only for the routes of this shard.
 	index        int32
@@ -68,7 +71,8 @@ type plan struct {
 	// outageRoutes holds, for each fault, the routes that the probes of all shards take.
 	outageRoutes [][]*route
 
-	busiestOverlap  *overlap
+	// busiestOverlaps holds the overlap that is the busiest at first, and the one after each shift.
+	busiestOverlaps []*overlap
 	readOverlaps    []*overlap
 	overlapSampler  sampler
 	tiles           []*tile
@@ -83,7 +87,8 @@ type cityPlan struct {
 	model  *model
 	random *rand.Rand
 	// ranked lists the overlaps from the busiest down.
-	ranked []*overlap
+	ranked          []*overlap
+	busiestOverlaps []*overlap
 	// watchedSides and readRates are by overlap index.
 	watchedSides []int
 	readRates    []float64
@@ -92,6 +97,9 @@ type cityPlan struct {
 
 func newPlan(m *model, workload Workload, shard Shard) (*plan, error) {
 	city := newCityPlan(m, workload)
+	if count := len(workload.ShiftTimes); count > 0 && len(city.busiestOverlaps) <= count {
+		return nil, fmt.Errorf("--shift-at has %d times, but the topology has only %d borders", count, len(city.busiestOverlaps))
+	}
 	shards := assignShards(m.tiles, city.computeTileLoads(), shard.Count)
 	isOwned := func(t *tile) bool { return shards[t.index] == shard.Index }
 
@@ -162,9 +170,15 @@ func (p *plan) selectLoad(city *cityPlan, isOwned func(*tile) bool) {
 		}
 	}
 	p.overlapSampler, p.routeSampler = newSampler(readRates), newSampler(writeRates)
-	if len(city.ranked) > 0 {
-		p.busiestOverlap = city.ranked[0]
-	}
+	p.busiestOverlaps = city.busiestOverlaps
+}
+
+// isIdle reports that o is the busiest overlap at another time than elapsed. The samplers give all of
+// busiestOverlaps the highest rate, and a draw of an idle one is discarded.
+func (p *plan) isIdle(o *overlap, elapsed time.Duration) bool {
+	shiftCount, _ := slices.BinarySearch(p.ShiftTimes, elapsed-p.Warmup)
+	index := slices.Index(p.busiestOverlaps, o)
+	return index >= 0 && index != shiftCount
 }
 
 func (p *plan) getKeyCount() int { return len(p.strips) * p.KeysPerStrip }
@@ -208,10 +222,17 @@ func newCityPlan(m *model, workload Workload) *cityPlan {
 		}
 	}
 	borderOverlaps := c.ranked
+	// The shifts go to the quietest borders, whose own load is negligible.
+	for index := range min(len(c.ShiftTimes)+1, len(borderOverlaps)) {
+		c.busiestOverlaps = append(c.busiestOverlaps, borderOverlaps[(len(borderOverlaps)-index)%len(borderOverlaps)])
+	}
 	c.ranked = append(c.ranked, bare...)
 	c.readRates = make([]float64, len(m.overlaps))
 	for rank, rate := range computeZipfRates(len(c.ranked), 0, c.ZipfExponent, c.OverlapReadRate) {
 		c.readRates[c.ranked[rank].index] = rate
+	}
+	for _, o := range c.busiestOverlaps {
+		c.readRates[o.index] = c.readRates[c.ranked[0].index]
 	}
 
 	// The share of a kind of strip that the topology lacks goes to the borders.
@@ -275,12 +296,15 @@ func (c *cityPlan) addBorderRoutes(ranked []*overlap, totalRate float64) {
 		rates[0] = c.BusiestRate
 	}
 	for rank, o := range ranked {
+		if slices.Contains(c.busiestOverlaps, o) {
+			rank = 0
+		}
 		strips := selectStrips(o.strips, 2, 2)
 		rate := rates[rank] / float64(len(strips))
 		for _, s := range strips {
 			routes := make([]*route, 2)
 			for index, writer := range o.tiles {
-				r := &route{strip: s, member: s.getMember(writer), rate: rate / 2, isBusiestOverlap: rank == 0}
+				r := &route{strip: s, member: s.getMember(writer), rate: rate / 2, isBusiestOverlap: rank == 0, border: o}
 				switch {
 				case c.Watch == WatchBoth:
 					r.watched = side{o, 1 - index}

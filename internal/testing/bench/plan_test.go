@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -97,6 +98,25 @@ func TestBusiestRateIsAddedToTheRate(t *testing.T) {
 	}
 	checkClose(t, "the busiest overlap's rate", busiestRate, 5000, 1e-9)
 	checkClose(t, "the total rate", p.routeSampler.getTotal(), 5600, 1e-9)
+}
+
+func TestShiftMovesTheBusiestLoadToAnotherBorder(t *testing.T) {
+	workload := NewWorkload(20)
+	workload.BusiestRate, workload.RaceShare, workload.ShiftTimes = 5000, 0, []time.Duration{5 * time.Second, 10 * time.Second}
+	p := createPlan(t, generateModel(t, generate.Options{TileCount: 20}), workload, Shard{Count: 1})
+	source := newWriteSource(p, 0)
+	for index, elapsed := range []time.Duration{-time.Second, 6 * time.Second, 11 * time.Second} {
+		rates, total := map[*overlap]float64{}, 0.0
+		for range int(p.routeSampler.getTotal()) {
+			source.drawWrites(workload.Warmup + elapsed)
+			for _, batch := range source.takeDueBatches() {
+				rates[batch[0].route.border]++
+				total++
+			}
+		}
+		checkClose(t, "the busiest overlap's rate", rates[p.busiestOverlaps[index]], 5000, 0.05)
+		checkClose(t, "the total rate", total, 5600, 0.05)
+	}
 }
 
 func TestWritesAreTimedAtTheFarthestTile(t *testing.T) {

@@ -71,6 +71,9 @@ func (f *floorProbes) sendProbes(ctx context.Context) {
 	rate := f.options.FloorRate * f.routeSampler.getTotal() / (f.WriteRate + f.BusiestRate)
 	f.paceArrivals(ctx, random, rate, func(scheduledAt time.Duration) {
 		r := f.routes[f.routeSampler.drawIndex(random)]
+		if f.isIdle(r.border, scheduledAt) {
+			return
+		}
 		f.sendProbe(r, scheduledAt)
 		if r.rival != nil && random.Float64() < f.raceProbability {
 			f.sendProbe(r.rival, scheduledAt)

@@ -63,7 +63,11 @@ func (p *plan) drawReadSide(random *rand.Rand) side {
 func (r *run) sendOverlapReads(ctx context.Context) {
 	r.sendReads(ctx, streamOverlapReads, r.overlapSampler.getTotal(), func(random *rand.Rand) func(time.Duration) {
 		read := r.drawReadSide(random)
-		return func(scheduledAt time.Duration) { r.readOverlap(ctx, read, scheduledAt) }
+		return func(scheduledAt time.Duration) {
+			if !r.isIdle(read.overlap, scheduledAt) {
+				r.readOverlap(ctx, read, scheduledAt)
+			}
+		}
 	})
 }
 
@@ -79,7 +83,7 @@ func (r *run) readOverlap(ctx context.Context, read side, scheduledAt time.Durat
 	r.result.Latencies[OverlapRead].Record(latency)
 	r.result.Timeline[second].OverlapReads.record(isAgreed)
 	r.result.Reads.Overlap.record(isAgreed)
-	if read.overlap == r.busiestOverlap {
+	if slices.Contains(r.busiestOverlaps, read.overlap) {
 		r.result.Reads.BusiestOverlap.record(isAgreed)
 	}
 	if r.pauses != nil && r.pauses.areRunning(scheduledAt, latency, read.overlap.tiles[:]...) {

@@ -109,6 +109,8 @@ func (r *Result) WriteJSON(output io.Writer) error {
 // TableOptions selects the optional parts of a report.
 type TableOptions struct {
 	IncludesTimeline, IncludesTail bool
+	// Intervals adds a row like the timeline's for each.
+	Intervals []Interval
 }
 
 // WriteTable writes the report for a terminal.
@@ -116,8 +118,12 @@ func (r *Result) WriteTable(output io.Writer, options TableOptions) error {
 	buffered := bufio.NewWriter(output)
 	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	r.writeHeader(table)
-	if options.IncludesTimeline {
-		r.writeTimeline(table)
+	intervals := slices.Clone(options.Intervals)
+	for index := 0; options.IncludesTimeline && index < len(r.Timeline); index++ {
+		intervals = append(intervals, Interval{index, index + 1})
+	}
+	if err := r.writeTimeline(table, intervals); err != nil {
+		return err
 	}
 	if options.IncludesTail {
 		r.writeTail(table)
@@ -142,17 +148,6 @@ func (r *Result) writeHeader(table io.Writer) {
 	fmt.Fprintf(table, "%s, batch %d, watch %s, seed %d, %v after %v of warm-up\n", load, w.BatchSize, w.Watch, w.Seed, w.Duration, w.Warmup)
 	if len(r.ShardIndexes) < r.ShardCount {
 		fmt.Fprintf(table, "PARTIAL: only %d of %d shards; the costs per write are not valid\n", len(r.ShardIndexes), r.ShardCount)
-	}
-}
-
-func (r *Result) writeTimeline(table io.Writer) {
-	fmt.Fprintln(table, "\nsecond\twrites\tfailed\tack p50\tack p99\tagreed p50\tagreed p99\treads agreed %\tcores\tpackets\tMB")
-	for index, second := range r.Timeline {
-		traffic := second.Usage.sumTraffic()
-		fmt.Fprintf(table, "%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.2f\t%v\t%d\t%v\n", index, second.AcknowledgedCount, second.Acknowledgement.infiniteCount,
-			second.Acknowledgement.computePercentile(50), second.Acknowledgement.computePercentile(99),
-			second.Agreed.computePercentile(50), second.Agreed.computePercentile(99), float64(second.OverlapReads.computePercent()),
-			Figure(second.Usage.CPUSeconds), traffic.PacketCount, Figure(traffic.ByteCount)/1e6)
 	}
 }
 

@@ -194,13 +194,16 @@ func (r *Result) addMeasurements(other *Result) {
 	r.Nodes = append(r.Nodes, other.Nodes...)
 	r.Tiles.merge(other.Tiles)
 	for index, second := range other.Timeline {
-		sum := &r.Timeline[index]
-		sum.AcknowledgedCount += second.AcknowledgedCount
-		sum.Acknowledgement.merge(second.Acknowledgement)
-		sum.Agreed.merge(second.Agreed)
-		sum.OverlapReads.merge(second.OverlapReads)
-		sum.Usage.add(second.Usage)
+		r.Timeline[index].merge(second)
 	}
+}
+
+func (s *Second) merge(other Second) {
+	s.AcknowledgedCount += other.AcknowledgedCount
+	s.Acknowledgement.merge(other.Acknowledgement)
+	s.Agreed.merge(other.Agreed)
+	s.OverlapReads.merge(other.OverlapReads)
+	s.Usage.add(other.Usage)
 }
 
 // Err returns an error if the run found a wrong answer.

@@ -18,4 +18,6 @@ func (s *Source) AreRunning(scheduledAt, latency time.Duration, firstTile, secon
 }
 
 // IsBusiest reports whether the named overlap takes the most writes and reads.
-func (s *Source) IsBusiest(overlapName string) bool { return s.plan.busiestOverlap.name == overlapName }
+func (s *Source) IsBusiest(overlapName string) bool {
+	return s.plan.busiestOverlaps[0].name == overlapName
+}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -75,6 +76,8 @@ type Workload struct {
 	// CutAt and HealAt, unless 0, declare a partition, as times in the measured interval.
 	CutAt  time.Duration `json:"cut_at_ns"`
 	HealAt time.Duration `json:"heal_at_ns"`
+	// ShiftTimes lists the times in the measured interval at which the busiest overlap's load moves to another.
+	ShiftTimes []time.Duration `json:"shift_times_ns,omitempty"`
 	// Faults declares the failures of machines, in the order of their starts.
 	Faults []Fault `json:"faults,omitempty"`
 }
@@ -127,6 +130,9 @@ func (w Workload) Validate() error {
 	}
 	if isOrdered := 0 < w.CutAt && w.CutAt < w.HealAt && w.HealAt < w.Duration; (w.CutAt != 0 || w.HealAt != 0) && (!isOrdered || w.CutAt%time.Second != 0 || w.HealAt%time.Second != 0) {
 		failures = append(failures, fmt.Errorf("--cut-at is %v and --heal-at is %v, expected whole seconds in that order within --duration", w.CutAt, w.HealAt))
+	}
+	if len(w.ShiftTimes) > 0 && (w.Saturate || !slices.IsSorted(w.ShiftTimes) || w.ShiftTimes[0] <= 0 || slices.Max(w.ShiftTimes) >= w.Duration) {
+		failures = append(failures, fmt.Errorf("--shift-at is %v, expected ascending times within --duration, and no --saturate", w.ShiftTimes))
 	}
 	if w.Warmup < 0 {
 		failures = append(failures, fmt.Errorf("--warmup is %v, expected 0 or more", w.Warmup))

@@ -51,6 +51,9 @@ func newWriteSource(p *plan, index int) *writeSource {
 // drawWrites adds one write, and sometimes a rival that writes the same key at another tile.
 func (s *writeSource) drawWrites(scheduledAt time.Duration) {
 	r := s.routes[s.routeSampler.drawIndex(s.random)]
+	if s.isIdle(r.border, scheduledAt) {
+		return
+	}
 	key := r.firstKey + uint32(s.keyRanks.drawIndex(s.random))
 	s.addWrite(r, key, scheduledAt)
 	if r.rival != nil && s.random.Float64() < s.raceProbability {

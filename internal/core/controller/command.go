@@ -51,7 +51,7 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 	if c.canPropose() {
 		if next, _, err := c.examine(command); next != nil && err == nil {
 			c.propose(next)
-			c.planTimer.SetNoLaterThan(c.Clock.Now + planDelay)
+			c.planSoon()
 		}
 	}
 	c.owner.AfterCommit(finishFunc(func(err error) {

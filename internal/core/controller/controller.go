@@ -33,8 +33,10 @@ import (
 )
 
 const (
-	// planDelay gathers the reports that lead to one revision, since each costs every node a delta.
-	planDelay = 250 * time.Millisecond
+	// The plan delay gathers the reports that lead to one revision. A plan, and the installation of its revision
+	// on every node, take about 2 µs for each tile, so a large cluster waits longer (journal/controller.md).
+	minPlanDelay     = 250 * time.Millisecond
+	planDelayPerTile = 50 * time.Microsecond
 	// idlePlanInterval is how often delays are checked and load is compared when no report has changed.
 	idlePlanInterval = time.Second
 	// snapshotGrowthFactor is the length of the log, in whole states, at which the next revision is written whole.
@@ -130,24 +132,37 @@ func (c *Controller) HandleReport(message link.Message) error {
 	if err := report.Decode(message.Body); err != nil {
 		return err
 	}
-	peer, now, record := message.Peer, c.Clock.Now, c.getNodeRecord(message.Peer.ID)
-	if record.nonce == message.Nonce && report.Stamp <= record.Stamp {
+	peer := message.Peer
+	if !c.recordReport(peer.ID, message.Nonce, report) {
 		return nil
 	}
-	record.Report, record.nonce, record.receivedAt = report, message.Nonce, now
-	for _, tile := range report.Tiles {
-		if known := c.tiles[tile.Tile]; known == nil || tile.Tenure >= known.Tenure {
-			c.tiles[tile.Tile] = &tileRecord{tile, peer.ID, report.Stamp, now - tile.SilentFor}
-		}
-	}
-	record.Tiles = nil
-	c.planTimer.SetNoLaterThan(now + planDelay)
 	c.owner.Confirm(func(isConfirmed bool) {
 		if isConfirmed && c.Link.Revision == c.state.Revision {
 			c.Link.Send(peer, wire.ClassCommit, (&wire.Report{Stamp: report.Stamp}).Append(nil, wire.TypeReportAck))
 		}
 	})
 	return nil
+}
+
+// recordReport returns false for a report that is older than the node's latest.
+func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wire.Report) bool {
+	now, record := c.Clock.Now, c.getNodeRecord(node)
+	if record.nonce == nonce && report.Stamp <= record.Stamp {
+		return false
+	}
+	record.Report, record.nonce, record.receivedAt = report, nonce, now
+	for _, tile := range report.Tiles {
+		if known := c.tiles[tile.Tile]; known == nil || tile.Tenure >= known.Tenure {
+			c.tiles[tile.Tile] = &tileRecord{tile, node, report.Stamp, now - tile.SilentFor}
+		}
+	}
+	record.Tiles = nil
+	c.planSoon()
+	return true
+}
+
+func (c *Controller) planSoon() {
+	c.planTimer.SetNoLaterThan(c.Clock.Now + max(minPlanDelay, planDelayPerTile*time.Duration(len(c.state.Placements))))
 }
 
 func (c *Controller) getNodeRecord(node topology.NodeID) *nodeRecord {
@@ -189,18 +204,25 @@ func (c *Controller) Finish(err error) {
 func (c *Controller) plan() {
 	c.planTimer.SetAfter(idlePlanInterval)
 	if !c.canPropose() {
-		c.planTimer.SetAfter(planDelay)
+		c.planSoon()
 		return
 	}
+	next := c.planRevision()
+	if next == nil && c.state.ControllerTenure != c.owner.Tenure() {
+		next = c.state.BeginRevision()
+	}
+	if next != nil {
+		c.propose(next)
+	}
+}
+
+// planRevision returns nil if no placement changes.
+func (c *Controller) planRevision() *clusterstate.State {
 	p := c.newPlan()
 	p.advanceTiles()
 	if !c.DisableBalancing {
 		c.balancer.balance(p)
 	}
-	if c.activities = p.listActivities(); p.next == nil && c.state.ControllerTenure != c.owner.Tenure() {
-		p.next = c.state.BeginRevision()
-	}
-	if p.next != nil {
-		c.propose(p.next)
-	}
+	c.activities = p.listActivities()
+	return p.next
 }

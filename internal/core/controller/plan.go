@@ -45,7 +45,9 @@ type nodeModel struct {
 	machine *machineModel
 	load    float64
 	// owned lists the tiles that it owns and is preferred for.
-	owned                   []tileModel
+	owned []tileModel
+	// placements lists those that name it.
+	placements              []*clusterstate.Placement
 	replicaCount, copyCount int
 	// isAlive reports that it has reported since anyone found it silent. isEligible adds that it may get replicas.
 	isAlive, isEligible, isRetiring bool
@@ -76,8 +78,6 @@ type plan struct {
 	nodeList  []*nodeModel
 	nodesByID map[topology.NodeID]*nodeModel
 	reported  []tileModel
-	// partners holds, for each node, the nodes with which it shares a tile. It is built on first use.
-	partners map[topology.NodeID]map[topology.NodeID]bool
 
 	copyCount, silentMachineCount int
 	activityLog
@@ -142,13 +142,16 @@ func (p *plan) addNodes() {
 
 func (p *plan) addPlacement(placement *clusterstate.Placement) {
 	for _, id := range placement.Replicas {
-		p.nodesByID[id].replicaCount++
-		p.nodesByID[id].machine.replicaCount++
+		node := p.nodesByID[id]
+		node.placements = append(node.placements, placement)
+		node.replicaCount++
+		node.machine.replicaCount++
 	}
 	if placement.Tile != topology.StateTile {
 		p.nodesByID[cmp.Or(placement.Goal, placement.Replicas[0])].machine.ownedCount++
 	}
-	if added := p.nodesByID[placement.Added]; added != nil {
+	// A tile without an owner copies nothing, and must not hold a slot for the length of its outage.
+	if added := p.nodesByID[placement.Added]; added != nil && p.getCurrentReport(placement.Tile) != nil {
 		added.copyCount++
 		p.copyCount++
 	}
@@ -158,8 +161,9 @@ func (p *plan) isMassFailure() bool {
 	return p.silentMachineCount > massFailureCount && float64(p.silentMachineCount) > massFailureFraction*float64(len(p.machines))
 }
 
-func (p *plan) canCopyTo(node *nodeModel) bool {
-	return node.copyCount < maxNodeCopyCount && p.copyCount < maxCopyCount && (p.copyCount < maxMassFailureCopyCount || !p.isMassFailure())
+// hasCopySlot reports whether the limits in all permit a new replica of tile. One that it is building has a slot.
+func (p *plan) hasCopySlot(tile tileModel) bool {
+	return tile.Added != 0 || p.copyCount < maxCopyCount && (p.copyCount < maxMassFailureCopyCount || !p.isMassFailure())
 }
 
 // edit returns the tile's placement in the next revision.
@@ -191,8 +195,12 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 			keptCount++
 		}
 	}
-	if keptCount < 2 || added != nil && !p.canCopyTo(added) {
+	if keptCount < 2 || added != nil && (added.copyCount >= maxNodeCopyCount || !p.hasCopySlot(tile)) {
 		return false
+	}
+	if previous := p.nodesByID[tile.Added]; previous != nil {
+		previous.copyCount--
+		p.copyCount--
 	}
 	placement := p.edit(tile.Tile)
 	placement.Replicas, placement.Added = slices.DeleteFunc(placement.Replicas, func(node topology.NodeID) bool { return node == removed }), 0
@@ -215,18 +223,20 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 // chooseReplica returns the best node for a further replica on none of the machines of excluded, or nil. It
 // prefers few replicas, a low load, and a node that already shares tiles with near, which is usually close to it.
 func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) (best *nodeModel) {
-	if p.partners == nil {
-		p.findPartners()
-	}
 	meanCount := float64((topology.BackupCount+1)*len(p.state.Placements)) / float64(len(p.nodeList))
+	var excludedMachines []*machineModel
+	for _, id := range excluded {
+		excludedMachines = append(excludedMachines, p.nodesByID[id].machine)
+	}
+	partners := p.findPartners(near)
 	var bestCost float64
 	for _, node := range p.nodeList {
-		if !node.isEligible || slices.ContainsFunc(excluded, func(id topology.NodeID) bool { return p.nodesByID[id].machine == node.machine }) {
+		if !node.isEligible || slices.Contains(excludedMachines, node.machine) {
 			continue
 		}
 		machineCount := float64(node.machine.replicaCount) / float64(len(node.machine.nodes))
 		cost := (float64(node.replicaCount)+machineCount)/(2*meanCount) + 2*node.machine.getUtilization()
-		if p.partners[near][node.ID] {
+		if partners[node] {
 			cost -= 0.5
 		}
 		if best == nil || cost < bestCost {
@@ -236,16 +246,15 @@ func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) (
 	return best
 }
 
-func (p *plan) findPartners() {
-	p.partners = map[topology.NodeID]map[topology.NodeID]bool{}
-	for _, placement := range p.state.Placements {
-		for _, node := range placement.Replicas {
-			if p.partners[node] == nil {
-				p.partners[node] = map[topology.NodeID]bool{}
-			}
+// findPartners returns the nodes that share a tile with node.
+func (p *plan) findPartners(id topology.NodeID) map[*nodeModel]bool {
+	partners := map[*nodeModel]bool{}
+	if node := p.nodesByID[id]; node != nil {
+		for _, placement := range node.placements {
 			for _, other := range placement.Replicas {
-				p.partners[node][other] = true
+				partners[p.nodesByID[other]] = true
 			}
 		}
 	}
+	return partners
 }

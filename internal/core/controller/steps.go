@@ -34,7 +34,7 @@ func (p *plan) advanceTiles() {
 func (p *plan) repair(tile tileModel) {
 	silent := p.nodesByID[tile.report.Silent]
 	if silent == nil || !slices.Contains(tile.Replicas, silent.ID) {
-		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) {
+		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
 			if target := p.chooseReplica(tile.Replicas, tile.report.owner); target != nil {
 				p.replace(tile, 0, target)
 			}
@@ -49,16 +49,18 @@ func (p *plan) repair(tile tileModel) {
 		p.note(kindWait, fmt.Sprintf("machine %q is silent; its replicas are rebuilt elsewhere after the repair delay", silent.Machine), remaining)
 		return
 	}
-	switch target := p.chooseReplica(tile.Replicas, tile.report.owner); {
-	case target == nil && silent.isRetiring:
-	case target == nil:
-		p.note(kindBlocked, fmt.Sprintf("machine %q is silent, and no other machine is free to take its replicas; add one", silent.Machine), 0)
-	case p.replace(tile, silent.ID, target):
-		p.Logger.Info("replacing a silent replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "silent", silent.Name, "replacement", target.Name)
-		fallthrough
-	default:
-		p.note(kindRepair, fmt.Sprintf("replacing the replicas of machine %q", silent.Machine), 0)
+	if p.hasCopySlot(tile) {
+		switch target := p.chooseReplica(tile.Replicas, tile.report.owner); {
+		case target == nil && silent.isRetiring:
+			return
+		case target == nil:
+			p.note(kindBlocked, fmt.Sprintf("machine %q is silent, and no other machine is free to take its replicas; add one", silent.Machine), 0)
+			return
+		case p.replace(tile, silent.ID, target):
+			p.Logger.Info("replacing a silent replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "silent", silent.Name, "replacement", target.Name)
+		}
 	}
+	p.note(kindRepair, fmt.Sprintf("replacing the replicas of machine %q", silent.Machine), 0)
 }
 
 // retire moves one replica off a node that the next topology removes, and reports whether the tile has one.

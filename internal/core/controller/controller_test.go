@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func TestMassFailureIsRepairedAlthoughEveryCopyIsToASilentMachine(t *testing.T) {
+	f := newFleet(t, 100, 100, 1000, 0.05)
+	for index := range 10 {
+		f.silenceMachine(fmt.Sprint("m", 10*index))
+	}
+	for f.moveCount == 0 && f.Clock.Now < time.Minute {
+		f.runFor(fleetStep)
+	}
+	for _, placement := range f.state.Placements {
+		if placement.Added != 0 {
+			f.silenceMachine(f.local.NodesByID[placement.Added].Machine)
+		}
+	}
+	f.runFor(time.Minute)
+	for _, route := range f.local.Routes {
+		if running := slices.DeleteFunc(slices.Clone(route.Replicas), f.isSilent); len(running) == topology.BackupCount {
+			t.Fatalf("tile %s has one silent replica after a minute, expected a replacement", route.Tile)
+		}
+	}
+}
+
+func TestLargeClusterEvensItsLoadAndThenRests(t *testing.T) {
+	f := newFleet(t, 100, 400, 1000, 0.3)
+	before := f.measureImbalance()
+	f.runFor(time.Minute)
+	if after := f.measureImbalance(); before < 1.5 || after > 1.2 {
+		t.Errorf("the busiest machine had %.2f times the mean load and now has %.2f, expected at least 1.5 and at most 1.2", before, after)
+	}
+	moveCount := f.moveCount
+	if f.runFor(3 * time.Minute); f.moveCount-moveCount > moveCount/2 {
+		t.Errorf("%d moves followed the %d of the first minute, expected at most half as many", f.moveCount-moveCount, moveCount)
+	}
+}
+
+// BenchmarkController reports the share of a core that the controller of 1,000 machines and 20,000 tiles
+// uses in the busiest 10 s of a minute, and in all of it. Run it with -cpu 1 to include garbage collection.
+func BenchmarkController(b *testing.B) {
+	scenarios := []struct {
+		name string
+		// silentCount machines fail in each of the first faultCount intervals.
+		silentCount, faultCount int
+	}{{"balancing", 0, 0}, {"repairs", 1, 6}, {"mass-failure", 150, 1}}
+	for _, nodeCount := range []int{1000, 20_000} {
+		for _, scenario := range scenarios {
+			b.Run(fmt.Sprintf("nodes=%d/%s", nodeCount, scenario.name), func(b *testing.B) {
+				const interval, intervalCount = 10 * time.Second, 6
+				var f *fleet
+				var peak time.Duration
+				for b.Loop() {
+					f = newFleet(b, 1000, nodeCount, 20_000, 0.3)
+					for index := range intervalCount {
+						for count := 0; index < scenario.faultCount && count < scenario.silentCount; count++ {
+							f.silenceMachine(fmt.Sprint("m", 7*(10*index+count+1)%1000))
+						}
+						before := f.busyTime
+						f.runFor(interval)
+						peak = max(peak, f.busyTime-before)
+					}
+				}
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(peak.Seconds()/interval.Seconds(), "peak-cores")
+				b.ReportMetric(f.busyTime.Seconds()/f.Clock.Now.Seconds(), "cores")
+				b.ReportMetric(float64(f.moveCount), "moves")
+				b.ReportMetric(f.measureImbalance(), "imbalance")
+			})
+		}
+	}
+}

@@ -145,6 +145,23 @@ func TestAddingNodesTilesAndOverlapsUnderLoad(t *testing.T) {
 	}
 }
 
+func TestDefaultBudgetsFollowTheTiles(t *testing.T) {
+	f := startFixture(t, localcluster.Options{NodeFlags: []string{"--disable-balancing", "--gossip-packets-per-second", "10000"}})
+	f.applyGeneration(func(file *topology.File) {
+		for index := range 7 {
+			file.Tiles = append(file.Tiles, topology.TileSpec{Name: fmt.Sprint("siding-", index), Node: "n0"})
+		}
+	})
+	for _, traffic := range must(f.store.GetNodeStatus(f.ctx, f.Node("n0").ClientAddress()))(t).Traffic {
+		if traffic.Class == "gossip" {
+			checkEqual(t, uint64(30_000_000), traffic.BudgetBytesPerSecond)
+			checkEqual(t, uint64(10_000), traffic.BudgetPacketsPerSecond)
+			return
+		}
+	}
+	t.Fatal("the status has no gossip class")
+}
+
 func TestRecalibrationReachesANodeThatWasDown(t *testing.T) {
 	f := startFixture(t, withoutBalancing)
 	f.write("west", newPositionWrite("west-tunnel", "train-7", 2000))

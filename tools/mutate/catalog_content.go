@@ -55,7 +55,7 @@ var contentMutations = []mutation{
 		"origin.ToRoot.Get(field).Then(fromRoot, field.Modulus)", "fromRoot.Then(origin.ToRoot.Get(field), field.Modulus)", "",
 	},
 	{
-		"ignore-gossip-budget", "Gossip has no byte budget", "internal/core/node/node.go",
+		"ignore-gossip-budget", "Gossip has no byte budget", "internal/core/node/config.go",
 		"Bytes.Rate = config.GossipBytesPerSecond", "Bytes.Rate = 0", "",
 	},
 	{

@@ -119,18 +119,19 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	config.ProbeInterval, config.FailureTimeout = f.settings.ProbeInterval, f.settings.FailureTimeout
 	config.DisableShortcuts, config.SendToBothBackups = f.settings.DisableShortcuts, f.settings.SendToBothBackups
 	for _, budget := range []struct {
-		flagName string
-		value    int64
-		setting  *int64
+		flagName  string
+		value     int64
+		setting   *int64
+		isDefault *bool
 	}{
-		{"gossip-bytes-per-second", f.settings.GossipBytesPerSecond, &config.GossipBytesPerSecond},
-		{"gossip-packets-per-second", f.settings.GossipPacketsPerSecond, &config.GossipPacketsPerSecond},
-		{"agreement-bytes-per-second", f.settings.AgreementBytesPerSecond, &config.AgreementBytesPerSecond},
+		{"gossip-bytes-per-second", f.settings.GossipBytesPerSecond, &config.GossipBytesPerSecond, &config.DefaultBudgets.GossipBytes},
+		{"gossip-packets-per-second", f.settings.GossipPacketsPerSecond, &config.GossipPacketsPerSecond, &config.DefaultBudgets.GossipPackets},
+		{"agreement-bytes-per-second", f.settings.AgreementBytesPerSecond, &config.AgreementBytesPerSecond, &config.DefaultBudgets.AgreementBytes},
 	} {
 		if budget.value < 1 {
 			return daemon.Config{}, fmt.Errorf("--%s is %d, expected at least 1", budget.flagName, budget.value)
 		}
-		if command.Flags().Changed(budget.flagName) {
+		if *budget.isDefault = !command.Flags().Changed(budget.flagName); !*budget.isDefault {
 			*budget.setting = budget.value
 		}
 	}

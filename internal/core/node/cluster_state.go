@@ -149,6 +149,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	if n.local, n.store.Local = local, local; n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)
 	}
+	n.setBudgets()
 	n.directory.SetTopology(local)
 	n.host.SetTopology(local)
 	n.setTiles(previous)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -56,6 +57,8 @@ type Config struct {
 	GossipPacketsPerSecond int64
 	// AgreementBytesPerSecond limits agreement rounds. At the limit, reads become unsettled.
 	AgreementBytesPerSecond int64
+	// DefaultBudgets marks the budgets that follow the default as the controller changes the node's tiles.
+	DefaultBudgets struct{ GossipBytes, GossipPackets, AgreementBytes bool }
 	// GossipPolicy shares the gossip budget among the overlaps.
 	GossipPolicy gossip.Policy
 	// ProbeInterval is the floor rate: the longest time between two digest comparisons of an overlap.
@@ -97,4 +100,24 @@ func NewConfig(local *topology.Local) Config {
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}
+}
+
+// setBudgets gives the link the budgets for the node's present tiles.
+func (n *Node) setBudgets() {
+	config, defaults := &n.config, NewConfig(n.local)
+	if config.GossipPolicy == gossip.PolicyUnbudgeted {
+		return
+	}
+	if config.DefaultBudgets.GossipBytes {
+		config.GossipBytesPerSecond = defaults.GossipBytesPerSecond
+	}
+	if config.DefaultBudgets.GossipPackets {
+		config.GossipPacketsPerSecond = defaults.GossipPacketsPerSecond
+	}
+	if config.DefaultBudgets.AgreementBytes {
+		config.AgreementBytesPerSecond = defaults.AgreementBytesPerSecond
+	}
+	n.link.Budgets[wire.ClassGossip].Bytes.Rate = config.GossipBytesPerSecond
+	n.link.Budgets[wire.ClassGossip].Packets.Rate = config.GossipPacketsPerSecond
+	n.link.Budgets[wire.ClassAgreement].Bytes.Rate = config.AgreementBytesPerSecond
 }

@@ -93,11 +93,7 @@ func New(config Config) *Node {
 	n.store.HistoryLimit = config.HistoryBytes
 	nonce := n.random.Uint64() | 1
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
-	if config.GossipPolicy != gossip.PolicyUnbudgeted {
-		n.link.Budgets[wire.ClassGossip].Bytes.Rate = config.GossipBytesPerSecond
-		n.link.Budgets[wire.ClassGossip].Packets.Rate = config.GossipPacketsPerSecond
-		n.link.Budgets[wire.ClassAgreement].Bytes.Rate = config.AgreementBytesPerSecond
-	}
+	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,

@@ -1,0 +1,49 @@
+# A process whose topology changes while it runs
+
+A node used to read its file once. With a replicated cluster state it compiles topologies, changes its peers and may change its own
+addresses while it serves, and its supervisor's file may contradict all of that. The runs below were on a busy shared machine, so
+only counts and memory are given.
+
+## Compiling beside the event loop
+
+A quiet node, and any node on a one-core machine, has one Go processor. A goroutine that compiles is preempted every 10 to 20 ms, and each step
+of a commit waits for that. On one core, a goroutine that slept for 2 ms in a loop was run beside one compile of the 2,000-tile city, three times each:
+
+| The compile runs | Wake-ups during it |
+|---|---|
+| in a plain goroutine | 11, 12, 16 |
+| **on an extra processor, in a thread of its own at nice +5** | 66, 80, 115 |
+
+Nice +19 was rejected by reasoning: a collection stops every thread, so the loop would wait for a thread that hardly runs.
+
+Three one-core nodes held that city, and a new overlap was applied under a light write load. Neither variant had a failover or a failed write during
+the apply (three runs each), so at that load the gain is latency only. The controller's node went from 308-689 MB to 689-991 MB in a plain goroutine, because
+the runtime tuner took the compile for load and raised the collector's target. With the tuner paused and the memory released afterwards, it went from 306-516 MB to
+261-410 MB. A node whose live heap is over twice what the task allocated skips the release, since its collection would cost more than it frees.
+
+## Usage and speed
+
+The CPU time of an interval with a task is replaced by the load before it, so that a compile moves no tile. Speed is the inverse of the thread CPU time
+of sorting 512 numbers, after a pass that warms the caches, as the median of 15 samples. A thread that was otherwise busy measured 6% less than one that was idle.
+
+## Addresses
+
+If a node closed its old socket at once, a generation that changes every address would deadlock: the controller would listen where no other
+node looks, and they could not fetch the revision that says so. The old sockets therefore stay open for 30 s, and a session continues until a
+handshake succeeds at the new address. A removed node has the same problem, so it stays a peer for a minute. It then marks its directory,
+because nobody would tell it again after a restart.
+
+## The supervisor does not know the topology
+
+`sheaf machine` could read the cluster state from its nodes' logs, but those are locked and may be gigabytes. It could ask the cluster, but that needs
+a token and a running peer. Instead it starts every node that its file lists or that has a directory, and each node decides. A node reports its real
+`client_address`, or that it does not belong here, over an inherited pipe, which works on a full disk.
+
+## Extending a GTFS import
+
+Making the import itself stable cannot work: an express run is one track only until a local line shows the stations that it skips. `--extend` therefore
+keeps the deployed entries and adds the rest. A tile that joins an existing strip gets the frame of the nearest member, shifted along the track, and the
+new maps are differences of frames, so every loop closes without a calibration.
+
+Each route in turn was left out of a first import and added by `--extend`: the 29 of the New York subway with one tile for each station, with 2,000 tiles
+and with 100, and the 20 of Barcelona's FGC. All 107 results were additions only (one was empty), and a repeated import changed none of them.

@@ -46,6 +46,7 @@ func TestUsageExcludesTasks(t *testing.T) {
 	meter := newUsageMeter(runner)
 	spin := func() {
 		for startTime := readCPUTime(); readCPUTime()-startTime < 20*time.Millisecond; {
+			timeFixedComputation()
 		}
 	}
 	meter.sample(now)

@@ -75,6 +75,9 @@ func (n *Node) InspectCell(key Key) cell.Register {
 	return ""
 }
 
+// InspectReplicas returns the tiles of which the node holds a log, for the simulator's checks.
+func (n *Node) InspectReplicas() []cell.TileID { return n.host.ListHeldTiles() }
+
 // InspectStrip returns the cells that an owned tile holds now, for the simulator's measurements.
 func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {
 	t := n.getTile(strip.Tile)

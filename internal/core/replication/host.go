@@ -239,6 +239,16 @@ func (h *Host) CountBytes() (total uint64) {
 	return total
 }
 
+// ListHeldTiles returns the tiles whose replica is not empty.
+func (h *Host) ListHeldTiles() (tiles []cell.TileID) {
+	for _, l := range h.logs {
+		if !l.isEmpty() || l.staged != nil {
+			tiles = append(tiles, l.tile)
+		}
+	}
+	return tiles
+}
+
 // CountPendingBytes returns the length of the uncommitted records of all owned tiles.
 func (h *Host) CountPendingBytes() uint64 { return h.pendingBytes }
 

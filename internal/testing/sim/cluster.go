@@ -13,6 +13,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -75,6 +76,8 @@ type Hooks struct {
 	OnTenureBegin func(n *Node, tile *topology.LocalTile, tenure uint64)
 	// OnRevision runs inside a state machine when Cluster.State has changed, and Cluster.Topology with it.
 	OnRevision func(previous *clusterstate.State)
+	// OnInstall runs after OnRevision, and also when a node installs a revision that another already has.
+	OnInstall func(n *Node, state *clusterstate.State)
 	// OnProcessEnd runs just before a process ends for any reason. Its open requests never complete.
 	OnProcessEnd func(n *Node)
 	// OnFatalError sees a node stop for a reason that no restart repairs. Without it the run fails.
@@ -104,6 +107,8 @@ type Cluster struct {
 	machinesByName map[string]*Machine
 	// pastOwners lists the nodes that have ever served each tile.
 	pastOwners map[string][]*Node
+	// placements holds the latest replicas of each tile that a cluster state has had.
+	placements map[cell.TileID][]topology.NodeID
 	// controller is the node that took the cluster state with the highest tenure.
 	controller       *Node
 	controllerTenure uint64
@@ -118,9 +123,13 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 		nodesByID:      map[topology.NodeID]*Node{},
 		machinesByName: map[string]*Machine{},
 		pastOwners:     map[string][]*Node{},
+		placements:     map[cell.TileID][]topology.NodeID{},
 	}
 	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
 	c.SetTopology(compiled)
+	for _, n := range c.Nodes {
+		n.bootstraps = true
+	}
 	return c
 }
 
@@ -169,14 +178,13 @@ func (c *Cluster) GetOwner(tile string) *Node {
 }
 
 // ListReplicas returns the nodes on which State, or else Topology, places the named tile, the preferred one first.
+// A removed tile keeps its last placement.
 func (c *Cluster) ListReplicas(tile string) (nodes []*Node) {
-	if c.State != nil {
-		if placement := c.State.Find(topology.NewTileID(tile)); placement != nil {
-			for _, id := range placement.Replicas {
-				nodes = append(nodes, c.nodesByID[id])
-			}
-			return nodes
-		}
+	for _, id := range c.placements[topology.NewTileID(tile)] {
+		nodes = append(nodes, c.nodesByID[id])
+	}
+	if nodes != nil {
+		return nodes
 	}
 	for _, peer := range c.Topology.RoutesByTile[tile].Replicas {
 		nodes = append(nodes, c.nodesByID[peer.ID])

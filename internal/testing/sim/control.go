@@ -112,6 +112,13 @@ func (c *Cluster) recordState(state *clusterstate.State) {
 			}
 		}
 	}
+	for _, placement := range state.Placements {
+		c.placements[placement.Tile] = placement.Replicas
+		if c.IsTracing() && placement.Revision > previous.GetRevision() {
+			c.Tracef("state", "revision %d %s", state.Revision, c.describePlacement(&placement))
+		}
+	}
+	c.Tracef("state", "revision %d has generation %d, drained machines %v and retiring nodes %v", state.Revision, state.Document.Generation, state.Drained, c.describeNodes(state.Retiring))
 	if c.OnRevision != nil {
 		c.OnRevision(previous)
 	}

@@ -54,8 +54,8 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
-	// hasRecovered is set once a process has left StateRecovering. Later ones start without Bootstrap.
-	hasRecovered bool
+	// bootstraps is set for a node of the first generation, until a process has left StateRecovering.
+	bootstraps bool
 }
 
 func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {
@@ -171,7 +171,7 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	}
 	config = node.NewConfig(n.Local)
 	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }
-	config.Bootstrap = !n.hasRecovered
+	config.Bootstrap = n.bootstraps
 	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if c.IsTracing() {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -121,7 +122,7 @@ func (p *process) flush() {
 		})
 	}
 	if state, detail := p.machine.State(); state != p.lastState {
-		p.lastState, p.node.hasRecovered = state, p.node.hasRecovered || state > node.StateRecovering
+		p.lastState, p.node.bootstraps = state, p.node.bootstraps && state == node.StateRecovering
 		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
 	}
 	if len(output.DiskWrite) > 0 {
@@ -144,7 +145,11 @@ func (p *process) recordTopology(local *topology.Local) {
 	p.cluster.recordState(p.machine.ClusterState())
 	if p.node.Local = local; local.Revision != previous.Revision {
 		p.cluster.Tracef(p.node.Name, "installs revision %d, generation %d", local.Revision, local.Generation)
+		if p.cluster.OnInstall != nil {
+			p.cluster.OnInstall(p.node, p.machine.ClusterState())
+		}
 	}
+	maps.DeleteFunc(p.tenures, func(tile string, _ uint64) bool { return local.RoutesByTile[tile] == nil })
 	for index := 0; local.Generation != previous.Generation && index < len(previous.Nodes); index++ {
 		if id := previous.Nodes[index].ID; local.NodesByID[id] == nil {
 			p.removedNodes[id] = true

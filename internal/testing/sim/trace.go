@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -44,31 +45,32 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any) string {
 	switch m := message.(type) {
 	case *wire.Query:
-		return fmt.Sprintf("%s query %04x, fence %d%s%s%s", c.describeTile(m.Tile), uint16(m.Round), m.Number, describeFlag(m.IsOwner, "owner"),
+		return fmt.Sprintf("%s query %04x, fence %d%s%s%s", c.DescribeTile(m.Tile), uint16(m.Round), m.Number, describeFlag(m.IsOwner, "owner"),
 			describeFlag(m.Suspect != 0, "suspects "+c.describeNode(m.Suspect)),
 			describeFlag(m.Resignation.Number != 0, fmt.Sprintf("resigned(%d to %s)", m.Resignation.Number, c.describeNode(m.Resignation.Successor))))
 	case *wire.Answer:
-		return fmt.Sprintf("%s answer %04x, fence %d of %s, floor %d, %s, log [%d,%d)%s%s%s%s", c.describeTile(m.Tile), uint16(m.Round),
+		return fmt.Sprintf("%s answer %04x, fence %d of %s, floor %d, %s, log [%d,%d)%s%s%s%s", c.DescribeTile(m.Tile), uint16(m.Round),
 			m.Fence.Number, c.describeNode(m.Fence.Candidate.Node), m.Floor, c.describeHeader(&m.Log.Header), m.Log.Start, m.Log.End,
 			describeFlag(m.IsOwner, "owner"), describeFlag(m.HasLeader, "has-leader"), describeFlag(!m.CanOwn, "cannot-own"),
 			describeFlag(m.Lost != 0, "lost "+c.describeNode(m.Lost)))
 	case *wire.Fetch:
-		return fmt.Sprintf("%s fetch for %d at %d+%d%s", c.describeTile(m.Tile), m.Number, m.Offset, len(m.Data), describeFlag(messageType == wire.TypeFetchReply, "reply"))
+		return fmt.Sprintf("%s fetch for %d at %d+%d%s", c.DescribeTile(m.Tile), m.Number, m.Offset, len(m.Data), describeFlag(messageType == wire.TypeFetchReply, "reply"))
 	case *wire.Append:
-		return fmt.Sprintf("%s append %s at %d+%d, start %d, commit %d%s%s", c.describeTile(m.Tile), c.describeHeader(&m.Header), m.Offset, len(m.Data),
+		return fmt.Sprintf("%s append %s at %d+%d, start %d, commit %d%s%s", c.DescribeTile(m.Tile), c.describeHeader(&m.Header), m.Offset, len(m.Data),
 			m.Start, m.CommitEnd, describeFlag(!m.IsCommitted, "uncommitted"), describeFlag(m.MayLeave, "may-leave"))
 	case *wire.AppendAck:
-		return fmt.Sprintf("%s append-ack %d.%d next %d%s%s%s", c.describeTile(m.Tile), m.Epoch.Number, m.Epoch.AbortCount, m.Next,
+		return fmt.Sprintf("%s append-ack %d.%d next %d%s%s%s", c.DescribeTile(m.Tile), m.Epoch.Number, m.Epoch.AbortCount, m.Next,
 			describeFlag(!m.IsInstalled, "staged"), describeFlag(m.HasGap, "gap"), describeFlag(m.NeedsHeader, "needs-header"))
 	case *wire.Release:
-		return fmt.Sprintf("%s release, floor %d", c.describeTile(m.Tile), m.Floor)
+		return fmt.Sprintf("%s release, floor %d", c.DescribeTile(m.Tile), m.Floor)
 	case *wire.Owner:
-		return fmt.Sprintf("%s owner %s, tenure %d%s", c.describeTile(m.Tile), c.describeNode(m.Node), m.Tenure, describeFlag(messageType == wire.TypeLocate, "locate"))
+		return fmt.Sprintf("%s owner %s, tenure %d%s", c.DescribeTile(m.Tile), c.describeNode(m.Node), m.Tenure, describeFlag(messageType == wire.TypeLocate, "locate"))
 	}
 	return fmt.Sprint("message of type ", messageType)
 }
 
-func (c *Cluster) describeTile(id cell.TileID) string {
+// DescribeTile returns the name of a tile for a message.
+func (c *Cluster) DescribeTile(id cell.TileID) string {
 	if id == topology.StateTile {
 		return "state"
 	}
@@ -83,6 +85,18 @@ func (c *Cluster) describeNode(id topology.NodeID) string {
 		return n.Name
 	}
 	return "none"
+}
+
+func (c *Cluster) describeNodes(ids []topology.NodeID) (names []string) {
+	for _, id := range ids {
+		names = append(names, c.describeNode(id))
+	}
+	return names
+}
+
+func (c *Cluster) describePlacement(p *clusterstate.Placement) string {
+	return fmt.Sprintf("places %s on %v%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), describeFlag(p.Goal != 0, "goal "+c.describeNode(p.Goal)),
+		describeFlag(p.Added != 0, "added "+c.describeNode(p.Added)), describeFlag(p.IsNew, "new"), describeFlag(p.DefinitionRevision == p.Revision, "redefined"))
 }
 
 // describeHeader marks a member with "?" unless it is verified, and with "+", "-" or "!" if a change adds, removes or awaits it.

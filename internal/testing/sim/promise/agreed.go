@@ -92,7 +92,7 @@ func (c *Checker) checkVersionContent(seen observation) {
 		c.cluster.Failf("P3: %s reports %s at version 0", seen.Overlap.Tile.Name, seen.Overlap.Name)
 	}
 	versions := c.getChain(seen.Overlap.Name)
-	for _, history := range seen.keys {
+	for _, history := range listUndeleted(seen.keys) {
 		register, spans := seen.cells[history.Key], versions.spans[history]
 		fail := func(promise string, version uint64, other cell.Register) {
 			c.cluster.Failf("%s: %s reports %s = %s in version %d of %s, but version %d has %s", promise, seen.Overlap.Tile.Name,
@@ -175,7 +175,7 @@ func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideSta
 // has kept its owner, no less now.
 func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 	for index, after := range c.inspectSides(seen.Overlap) {
-		for _, history := range seen.keys {
+		for _, history := range listUndeleted(seen.keys) {
 			agreed := seen.cells[history.Key]
 			if held := before[index].cells[history.Key]; !includes(agreed, held) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s held %s before the read began",

@@ -10,6 +10,7 @@
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
 //	P9 ownership.go         a tenure has one owner, inherits the log, and ends the answers of earlier ones
+//	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
 // themselves, and do not rely on the production join.
@@ -34,7 +35,7 @@ func (k Key) String() string { return k.Strip + "/" + k.Field + "/" + k.Name }
 
 func makeKey(key node.Key) Key { return Key{key.Strip.Name, key.Field.Name, key.Name} }
 
-// resolve returns a nil Strip if the tile's generation does not have it.
+// resolve returns a nil Strip or Field if the node's generation does not have it.
 func (k Key) resolve(local *topology.Local, tile *topology.LocalTile) node.Key {
 	return node.Key{Strip: tile.StripsByName[k.Strip], Field: local.FieldsByName[k.Field], Name: k.Name}
 }
@@ -58,6 +59,8 @@ type keyHistory struct {
 	verified map[cell.Register]bool
 	// returned holds, for each tile, the latest live version of each origin that a client has received from it.
 	returned map[string][]cell.Version
+	// isDeleted reports that a generation has dropped some of its values. It must then only converge.
+	isDeleted bool
 }
 
 // Statistics counts outcomes, which shows that a run exercised the checks.
@@ -67,6 +70,7 @@ type Statistics struct {
 	// TakeoverCount counts the tenures at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
+	RevisionCount                                                        int
 }
 
 // Checker submits requests to a cluster and checks what comes back.
@@ -85,6 +89,7 @@ type Checker struct {
 	unhandledCount int
 	// logTails holds the last few bytes that each replica has written.
 	logTails map[replicaID][]byte
+	stateHistory
 }
 
 // nodeRecord holds what the checks know about the running process of a node.
@@ -116,11 +121,14 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}
+	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, fieldTypes: map[string]cell.Kind{}, narrowStrips: map[string]bool{}}
+	c.recordGeneration()
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkBudget,
 		OnReceive:            c.recordReceipt,
 		OnDurable:            c.recordDurableValues,
 		OnTenureBegin:        c.checkNewTenure,
+		OnInstall:            c.checkRevision,
 		OnProcessEnd:         c.handleProcessEnd,
 		OnWipe:               c.forgetDisk,
 		OnReachabilityChange: c.updateIsolation,
@@ -201,7 +209,7 @@ func (c *Checker) ListOpenCalls() (descriptions []string) {
 // Inspect returns the cells that a tile's owner holds in strips, or false if no node serves them.
 func (c *Checker) Inspect(tileName string, strips ...string) (Cells, bool) {
 	owner, tile := c.getTile(nil, tileName)
-	if tile == nil || owner.GetTenure(tileName) == 0 {
+	if tile == nil || owner.GetTenure(tileName) == 0 || !owner.StateMachine().IsServing(tile) {
 		return nil, false
 	}
 	cells := Cells{}
@@ -242,7 +250,7 @@ func includes(upper, lower cell.Register) bool {
 // before a time, or nil.
 func (k *keyHistory) findLastAcknowledged(tile cell.TileID, before time.Duration) (last *Write) {
 	for _, write := range k.acknowledged {
-		if write.Version.Origin == tile && write.request.acknowledgedAt < before &&
+		if write.Version.Origin == tile && !k.isDeleted && write.request.acknowledgedAt < before &&
 			(last == nil || write.Version.Timestamp > last.Version.Timestamp) {
 			last = write
 		}

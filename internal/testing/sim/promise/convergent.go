@@ -70,10 +70,14 @@ func (w *Write) mayBeTombstone(version cell.Version) bool {
 	return w.IsDelete && w.getOrigin() == version.Origin && w.request.mayTakeEffect()
 }
 
+func (c *Checker) listWrittenStrips() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.keysByStrip)), func(name string) bool { return c.cluster.Topology.GetStrip(name) == nil })
+}
+
 // FindDivergence describes two tiles that hold different cells in a strip, or returns "". It reads
 // the nodes' memory, so it causes no message.
 func (c *Checker) FindDivergence() string {
-	for _, name := range slices.Sorted(maps.Keys(c.keysByStrip)) {
+	for _, name := range c.listWrittenStrips() {
 		var first Cells
 		members := c.cluster.Topology.GetStrip(name).Members
 		for _, member := range members {
@@ -98,7 +102,7 @@ func (c *Checker) FindDivergence() string {
 // CheckConvergedState requires that the cells are exactly the writes that nothing superseded. Call
 // it when no write is pending and FindDivergence returns "".
 func (c *Checker) CheckConvergedState() {
-	names, converged := slices.Sorted(maps.Keys(c.keysByStrip)), Cells{}
+	names, converged := c.listWrittenStrips(), Cells{}
 	for _, name := range names {
 		tile := c.cluster.Topology.GetStrip(name).Members[0].Name
 		cells, _ := c.Inspect(tile, name)
@@ -106,7 +110,7 @@ func (c *Checker) CheckConvergedState() {
 		maps.Copy(converged, cells)
 	}
 	for _, name := range names {
-		for _, history := range c.keysByStrip[name] {
+		for _, history := range listUndeleted(c.keysByStrip[name]) {
 			c.checkNothingLost(history, converged[history.Key])
 			c.checkNothingRevived(history, converged[history.Key])
 		}

@@ -38,7 +38,7 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 		isBroken = state.awaitsEpoch && state.fence.Candidate.Node != n.ID
 	}
 	if isBroken {
-		c.cluster.Failf("P1: %s changes its replica of %s for an epoch below its fence %d", n, c.cluster.Topology.RoutesByID[entry.Tile].Tile, state.fence.Number)
+		c.cluster.Failf("P1: %s changes its replica of %s for an epoch below its fence %d", n, c.cluster.DescribeTile(entry.Tile), state.fence.Number)
 	}
 }
 
@@ -56,7 +56,7 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 // processes as voters, and describes no incomplete change. P8 then has no exception.
 func (c *Checker) HasVerifiedMajority(tile string) bool {
 	var latest stored.Header
-	for _, n := range c.cluster.ListReplicas(tile) {
+	for _, n := range c.getTileHistory(topology.NewTileID(tile)).holders {
 		if state := c.getRecord(n).replicas[topology.NewTileID(tile)]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
 			latest = state.header
 		}

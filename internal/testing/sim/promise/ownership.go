@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -84,7 +83,7 @@ func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number u
 			c.cluster.Failf("P1: %s takes over %s with %s = %s, which lacks its acknowledged %v", n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), write)
 		}
 		// A later generation may have widened a strip whose cells were still in the neighbour's log alone.
-		if len(tile.StripsByName[key.Strip].Members) < gossip.MinWideStripSize || c.cluster.Topology.File.Generation > 1 {
+		if c.narrowStrips[key.Strip] || key.isDeleted {
 			continue
 		}
 		for _, version := range key.returned[tile.Name] {

@@ -184,7 +184,7 @@ func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRe
 	for _, key := range query.Keys {
 		request.Keys = append(request.Keys, key.resolve(owner.Local, tile))
 	}
-	if slices.Contains(request.Strips, nil) || slices.ContainsFunc(request.Keys, func(key node.Key) bool { return key.Strip == nil }) {
+	if slices.Contains(request.Strips, nil) || slices.ContainsFunc(request.Keys, func(key node.Key) bool { return key.Strip == nil || key.Field == nil }) {
 		return nil, nil
 	}
 	return owner, request

@@ -44,10 +44,10 @@ func (c *Checker) forgetDisk(n *sim.Node) {
 // wipe, each live write that the tile acknowledged before the survey began.
 func (c *Checker) checkReplicasHoldWrites(n *sim.Node, survey *node.Survey, start time.Duration) {
 	for _, state := range survey.Tiles {
-		if !state.IsOwned || state.Owner.Epoch < c.GetLatestTenure(state.Route.Tile) {
+		tile := n.Local.TilesByID[state.Route.ID]
+		if tile == nil || !state.IsOwned || state.Owner.Epoch < c.GetLatestTenure(state.Route.Tile) {
 			continue
 		}
-		tile := n.Local.TilesByID[state.Route.ID]
 		cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
 		for _, history := range c.listKeys(tile.Strips) {
 			write := history.findLastAcknowledged(tile.ID, start)

@@ -173,9 +173,10 @@ func (c *Checker) registerWrites(request *Request) {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
 		write.value, write.returnedBefore = cell.Deleted, slices.Clone(write.history.returned[request.Tile])
 		if !write.IsDelete {
-			write.value = makeValue(c.cluster.Topology.FieldsByName[write.Field].Type, write.serial, write.TextSize)
+			write.value = makeValue(c.fieldTypes[write.Field], write.serial, write.TextSize)
 		}
 		c.writes, write.history.writes = append(c.writes, write), append(write.history.writes, write)
+		c.noteDeletion(write)
 	}
 }
 
@@ -187,7 +188,7 @@ func resolveRequest(request *Request, local *topology.Local, tile *topology.Loca
 	resolved := &node.WriteRequest{Tile: tile, Producer: request.Producer, Sequence: request.Sequence}
 	for _, write := range request.Writes {
 		key := write.resolve(local, tile)
-		if key.Strip == nil {
+		if key.Strip == nil || key.Field == nil {
 			return nil
 		}
 		resolved.Writes = append(resolved.Writes, node.Write{Key: key, Value: write.value, HasPrecondition: write.HasPrecondition, Precondition: write.Precondition})

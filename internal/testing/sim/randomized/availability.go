@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -36,7 +37,7 @@ type service struct {
 type probe struct {
 	*run
 	service
-	tile *tileLayout
+	tile *topology.LocalTile
 	// obstacle describes the present step, and is "" after the last.
 	obstacle string
 }
@@ -47,8 +48,8 @@ func (r *run) checkService(required service) {
 	if required.isExempt == nil {
 		required.isExempt = func(string) bool { return false }
 	}
-	for index := range r.layout.tiles {
-		if p := (&probe{run: r, service: required, tile: &r.layout.tiles[index]}); !required.isExempt(p.tile.name) {
+	for _, tile := range r.tiles {
+		if p := (&probe{run: r, service: required, tile: tile}); !required.isExempt(tile.Name) {
 			probes = append(probes, p)
 			p.write()
 			r.cluster.Schedule(complaintInterval, p.complain)
@@ -59,13 +60,13 @@ func (r *run) checkService(required service) {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool { return p.obstacle == "" })
 		return len(probes) == 0
 	}) && r.cluster.Err() == nil {
-		r.cluster.Failf("P8: %v after %v, %s %s; %s", required.timeout, start, probes[0].tile.name, probes[0].obstacle, r.describeNodes())
+		r.cluster.Failf("P8: %v after %v, %s %s; %s", required.timeout, start, probes[0].tile.Name, probes[0].obstacle, r.describeNodes())
 	}
 }
 
 func (r *run) describeNodes() string {
 	var descriptions []string
-	for _, n := range r.cluster.Nodes {
+	for _, n := range r.listMembers() {
 		if n.IsRunning() && !n.IsReady() {
 			_, detail := n.StateMachine().State()
 			descriptions = append(descriptions, n.Name+" reports: "+detail)
@@ -78,7 +79,7 @@ func (p *probe) complain() {
 	if p.obstacle == "" {
 		return
 	}
-	for _, n := range p.cluster.ListReplicas(p.tile.name) {
+	for _, n := range p.cluster.ListReplicas(p.tile.Name) {
 		if n.Machine != p.failed {
 			suspectOwner(n, p.tile)
 		}
@@ -88,7 +89,7 @@ func (p *probe) complain() {
 
 // findOwner returns the reachable node that serves the tile with the highest tenure, or nil.
 func (p *probe) findOwner() *sim.Node {
-	if owner := p.cluster.GetOwner(p.tile.name); owner.Machine != p.failed && owner.GetTenure(p.tile.name) != 0 {
+	if owner := p.cluster.GetOwner(p.tile.Name); owner.Machine != p.failed && owner.GetTenure(p.tile.Name) != 0 {
 		return owner
 	}
 	return nil
@@ -96,7 +97,12 @@ func (p *probe) findOwner() *sim.Node {
 
 // write leaves out the strips of exempt tiles, on which P4 may require a refusal.
 func (p *probe) write() {
-	p.obstacle = "acknowledges no write"
+	tile := p.findTile(p.tile.Name)
+	if tile == nil {
+		p.obstacle = ""
+		return
+	}
+	p.tile, p.obstacle = tile, "acknowledges no write"
 	key, owner := p.drawKey(p.tile), p.findOwner()
 	if owner == nil {
 		p.cluster.Schedule(retryDelay, p.write)
@@ -104,14 +110,14 @@ func (p *probe) write() {
 	}
 	for _, member := range p.cluster.Topology.GetStrip(key.Strip).Members {
 		if p.isExempt(member.Name) {
-			p.readOverlaps(p.tile.overlapIndexes)
+			p.readOverlaps(p.tile.Overlaps)
 			return
 		}
 	}
-	request := &promise.Request{Tile: p.tile.name, Node: owner, Writes: []*promise.Write{{Key: key}}}
+	request := &promise.Request{Tile: p.tile.Name, Node: owner, Writes: []*promise.Write{{Key: key}}}
 	p.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
 		if request.IsAcknowledged() {
-			p.readOverlaps(p.tile.overlapIndexes)
+			p.readOverlaps(p.tile.Overlaps)
 		} else {
 			p.obstacle = fmt.Sprint("acknowledges no write: ", attempt.Err)
 			p.cluster.Schedule(retryDelay+p.timeout/1000, p.write)
@@ -119,53 +125,64 @@ func (p *probe) write() {
 	})
 }
 
-func (p *probe) readOverlaps(indexes []int) {
-	if len(indexes) == 0 {
+func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
+	tile := p.findTile(p.tile.Name)
+	if len(overlaps) == 0 || tile == nil {
 		p.obstacle = ""
 		return
 	}
-	overlap := p.layout.overlaps[indexes[0]]
-	if p.isExempt(p.layout.tiles[overlap.tiles[0]].name) || p.isExempt(p.layout.tiles[overlap.tiles[1]].name) {
-		p.readOverlaps(indexes[1:])
+	overlap := overlaps[0]
+	if p.isExempt(overlap.Neighbour) || tile.OverlapsByName[overlap.Name] == nil {
+		p.readOverlaps(overlaps[1:])
 		return
 	}
-	p.obstacle = "does not agree " + overlap.name
-	query := promise.OverlapQuery{Target: promise.Target{Node: p.findOwner()}, Tile: p.tile.name, Overlap: overlap.name, Timeout: time.Second}
+	p.obstacle = "does not agree " + overlap.Name
+	query := promise.OverlapQuery{Target: promise.Target{Node: p.findOwner()}, Tile: tile.Name, Overlap: overlap.Name, Timeout: time.Second}
 	if query.Node == nil {
-		p.cluster.Schedule(retryDelay, func() { p.readOverlaps(indexes) })
+		p.cluster.Schedule(retryDelay, func() { p.readOverlaps(overlaps) })
 		return
 	}
 	p.checker.ReadOverlap(query, func(read *promise.Read) {
 		if read.Status == node.StatusAgreed {
-			p.readOverlaps(indexes[1:])
+			p.readOverlaps(overlaps[1:])
 		} else {
-			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(indexes) })
+			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })
 		}
 	})
 }
 
+// checkServiceOf requires service of the present tiles that isRequired selects now.
+func (r *run) checkServiceOf(isRequired func(tile string) bool) {
+	required := map[string]bool{}
+	for _, tile := range r.tiles {
+		required[tile.Name] = isRequired(tile.Name)
+	}
+	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return !required[tile] }})
+}
+
 // checkLossOfMachine ends every fault but the loss of one machine, in whatever state the faults have left
-// the tiles. Those with a verified majority must serve, and after declare-lost all must.
+// the tiles. Those with a verified majority must serve. After declare-lost all must, and must regain three replicas.
 func (r *run) checkLossOfMachine() {
-	lost := r.pickMachine()
+	lost := pick(r.random, r.listMembers()...).Machine
 	lost.IsDisabled, r.isRedundant = true, false
 	lost.Wipe()
+	r.cancelOperations(func(*operation) bool { return true })
 	r.repairAll()
 	// A process that was leaving or had a disk error stops within this time, and is started again.
 	r.cluster.RunFor(3 * time.Second)
 	r.cluster.StartAll()
 	r.cluster.RunFor(time.Second)
-	var exempt []string
-	for _, tile := range r.layout.tiles {
-		if !r.checker.HasVerifiedMajority(tile.name) {
-			exempt = append(exempt, tile.name)
-		}
+	// The clients cannot know of a generation that only the lost machine had installed.
+	if slices.ContainsFunc(r.listMembers(), r.hasLatestGeneration) {
+		r.checkServiceOf(r.checker.HasVerifiedMajority)
 	}
-	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return slices.Contains(exempt, tile) }})
 	r.declareAfterEachStart(lost, 0)
-	// Only all of its replicas together create a tile.
-	exempt = slices.DeleteFunc(exempt, func(tile string) bool { return r.checker.GetLatestTenure(tile) != 0 })
-	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return slices.Contains(exempt, tile) }})
+	// Only all of its replicas together create a log.
+	exists := func(tile string) bool { return r.checker.GetLatestTenure(tile) != 0 }
+	r.checkServiceOf(exists)
+	if r.repairDelay < progressTimeout && r.cluster.State != nil {
+		r.waitUntilNone("P10: expected a repair", func() string { return r.findUnrepairedTile(lost, exists) })
+	}
 	lost.IsDisabled = false
 	r.awaitRedundancy()
 }
@@ -181,11 +198,13 @@ func (r *run) declareAfterEachStart(lost *sim.Machine, previousStartCount int) {
 }
 
 // runTimedFaults injects one fault at a time into a healthy cluster, and times the outage and the convergence.
+// If the cluster state has machines of its own, they are down meanwhile.
 func (r *run) runTimedFaults() {
 	r.isActive, r.largeProbability = false, 0
 	r.waitUntilRedundant()
 	for range 3 {
 		r.TimedFaultCount++
+		r.disableControllers(true)
 		r.runClients(sim.Latency{Max: 3 * time.Second}.Draw(r.random))
 		required, losesDisk := r.injectTimedFault()
 		for _, duration := range []time.Duration{r.drawOutageDuration(), 0} {
@@ -196,11 +215,25 @@ func (r *run) runTimedFaults() {
 		}
 		r.checkTimedConvergence()
 		if losesDisk || r.random.IntN(2) == 0 {
+			r.disableControllers(false)
 			r.waitUntilRedundant()
 		} else {
 			// A machine that has returned must be able to stand in for the next within a second.
 			r.cluster.RunFor(time.Second + slackRoundTripCount*r.getRoundTrip())
 		}
+	}
+	r.disableControllers(false)
+}
+
+// disableControllers stops or starts the machines that hold nothing but the cluster state.
+func (r *run) disableControllers(isDisabled bool) {
+	for _, name := range r.layout.controllerNodes {
+		n := r.cluster.GetNode(name)
+		if n.Machine.IsDisabled = isDisabled; isDisabled {
+			n.Machine.LosePower()
+			r.ControllerOutageCount++
+		}
+		n.Start()
 	}
 }
 
@@ -223,9 +256,9 @@ func (r *run) waitUntilRedundant() {
 
 // injectTimedFault returns a service without a timeout if the fault is beyond P8.
 func (r *run) injectTimedFault() (required service, losesDisk bool) {
-	machine, network := r.pickMachine(), &r.cluster.Network
+	machine, network := pick(r.random, r.listMembers()...).Machine, &r.cluster.Network
 	required = service{timeout: maxFailoverOutage, failed: machine}
-	fault := r.random.IntN(10)
+	fault := r.random.IntN(11)
 	for _, n := range machine.Nodes {
 		switch fault {
 		case 0:
@@ -255,6 +288,11 @@ func (r *run) injectTimedFault() (required service, losesDisk bool) {
 		required = service{}
 	case 9:
 		network.Block(machine.Nodes, r.pickMachine().Nodes)
+		required = service{}
+	case 10:
+		for _, n := range r.listMembers() {
+			n.Machine.LosePower()
+		}
 		required = service{}
 	}
 	return required, fault == 4

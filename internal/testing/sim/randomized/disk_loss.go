@@ -20,13 +20,13 @@ func (r *run) loseDisk() {
 	switch images := r.images[machine]; {
 	case len(images) > 0 && r.random.IntN(3) != 0:
 		machine.RollBack(pick(r.random, images...))
-		if r.random.IntN(3) == 0 {
-			machine.InstallTopology()
-		}
 	case r.random.IntN(4) == 0:
 		r.damageFile(pick(r.random, machine.Nodes...))
 	default:
 		machine.Wipe()
+	}
+	if r.random.IntN(3) == 0 {
+		r.injectFaultAt(machine.Nodes[0], r.replaceFile)
 	}
 	r.DiskLossCount++
 	r.awaitRedundancy()
@@ -99,22 +99,16 @@ func (r *run) damageFile(n *sim.Node) {
 // awaitRedundancy forbids the next disk loss until every node has reported redundancy.
 func (r *run) awaitRedundancy() {
 	r.isRedundant = false
-	r.surveyAllUntilRedundant(func() {
-		r.isRedundant = true
-		if r.isActive && r.random.IntN(3) == 0 {
-			r.loseDisk()
-		}
-	})
-}
-
-// surveyAllUntilRedundant calls done when every node has reported redundancy on the latest generation.
-func (r *run) surveyAllUntilRedundant(done func()) {
-	remainingCount := len(r.cluster.Nodes)
-	for _, n := range r.cluster.Nodes {
+	members := r.listMembers()
+	r.unconfirmed = slices.Clone(members)
+	for _, n := range members {
 		r.surveyUntilRedundant(n, func() {
-			if remainingCount--; remainingCount == 0 {
-				r.cluster.Tracef("operator", "redundancy is restored")
-				done()
+			if r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(other *sim.Node) bool { return other == n }); len(r.unconfirmed) > 0 {
+				return
+			}
+			r.cluster.Tracef("operator", "redundancy is restored")
+			if r.isRedundant = true; r.isActive && r.random.IntN(3) == 0 {
+				r.loseDisk()
 			}
 		})
 	}
@@ -122,11 +116,8 @@ func (r *run) surveyAllUntilRedundant(done func()) {
 
 func (r *run) surveyUntilRedundant(n *sim.Node, done func()) {
 	r.cluster.Schedule(sim.Latency{Max: pick(r.random, 20*time.Millisecond, 600*time.Millisecond)}.Draw(r.random), func() {
-		if n.IsRunning() && n.Local.Generation != r.layout.generation {
-			if !r.isActive || r.random.IntN(4) == 0 {
-				restartOnLatestTopology(n)
-			}
-			r.surveyUntilRedundant(n, done)
+		if !r.isMember(n) {
+			done()
 			return
 		}
 		if r.isQuiet {

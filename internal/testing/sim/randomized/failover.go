@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -14,34 +15,34 @@ import (
 // complaintInterval is how often a waiting client asks a tile's replicas to check its owner.
 const complaintInterval = 20 * time.Millisecond
 
-func (r *run) pickTile() *tileLayout { return &r.layout.tiles[r.random.IntN(len(r.layout.tiles))] }
+func (r *run) pickTile() *topology.LocalTile { return pick(r.random, r.tiles...) }
 
-func (r *run) listBackups(tile *tileLayout) []*sim.Node {
-	owner := r.cluster.GetOwner(tile.name)
-	return slices.DeleteFunc(r.cluster.ListReplicas(tile.name), func(n *sim.Node) bool { return n == owner })
+func (r *run) listBackups(tile *topology.LocalTile) []*sim.Node {
+	owner := r.cluster.GetOwner(tile.Name)
+	return slices.DeleteFunc(r.cluster.ListReplicas(tile.Name), func(n *sim.Node) bool { return n == owner })
 }
 
-func suspectOwner(n *sim.Node, tile *tileLayout) {
-	if n.IsRunning() && n.Local.RoutesByTile[tile.name] != nil {
-		route := n.Local.RoutesByTile[tile.name]
+func suspectOwner(n *sim.Node, tile *topology.LocalTile) {
+	if n.IsRunning() && n.Local.RoutesByTile[tile.Name] != nil {
+		route := n.Local.RoutesByTile[tile.Name]
 		n.Submit(func(machine *node.Node) { machine.SuspectOwner(route) })
 	}
 }
 
 // useTiles keeps clients busy on tiles, with complaints, for about the time of a failover and a lease.
-func (r *run) useTiles(tiles ...*tileLayout) {
+func (r *run) useTiles(tiles ...*topology.LocalTile) {
 	for range 40 {
 		tile := pick(r.random, tiles...)
 		r.scheduleWhileActive(sim.Latency{Max: 3*r.failureTimeout + 10*r.getRoundTrip()}.Draw(r.random), func() {
-			suspectOwner(pick(r.random, r.cluster.ListReplicas(tile.name)...), tile)
+			suspectOwner(pick(r.random, r.cluster.ListReplicas(tile.Name)...), tile)
 			r.submitOperationAt(tile)
 		})
 	}
 }
 
 // cutFromBackups leaves a tile's owner running, and in reach of the other nodes.
-func (r *run) cutFromBackups(tile *tileLayout) {
-	owner, backups, direction := []*sim.Node{r.cluster.GetOwner(tile.name)}, r.listBackups(tile), r.random.IntN(4)
+func (r *run) cutFromBackups(tile *topology.LocalTile) {
+	owner, backups, direction := []*sim.Node{r.cluster.GetOwner(tile.Name)}, r.listBackups(tile), r.random.IntN(4)
 	if direction != 0 {
 		r.cluster.Network.Block(owner, backups)
 	}
@@ -55,8 +56,8 @@ func (r *run) scheduleAfterFailover(repair func()) {
 	r.scheduleWhileActive(r.failureTimeout+max(r.drawFaultDuration(), r.drawFaultDuration()), repair)
 }
 
-func (r *run) failOwner(tile *tileLayout) {
-	switch owner := r.cluster.GetOwner(tile.name); r.random.IntN(6) {
+func (r *run) failOwner(tile *topology.LocalTile) {
+	switch owner := r.cluster.GetOwner(tile.Name); r.random.IntN(6) {
 	case 0:
 		owner.Crash()
 		r.scheduleAfterFailover(owner.Start)
@@ -73,7 +74,7 @@ func (r *run) failOwner(tile *tileLayout) {
 // deposeOwner may also strike the owner's clock, or a backup's disk or process during the election.
 func (r *run) deposeOwner() {
 	tile := r.pickTile()
-	owner, backup := r.cluster.GetOwner(tile.name), pick(r.random, r.listBackups(tile)...)
+	owner, backup := r.cluster.GetOwner(tile.Name), pick(r.random, r.listBackups(tile)...)
 	r.failOwner(tile)
 	r.useTiles(tile)
 	switch r.random.IntN(6) {
@@ -92,9 +93,9 @@ func (r *run) deposeOwner() {
 // failBorder strikes both owners of an overlap. Cut off together, they can still agree with each other.
 func (r *run) failBorder() {
 	overlap := pick(r.random, r.layout.overlaps...)
-	first, second := &r.layout.tiles[overlap.tiles[0]], &r.layout.tiles[overlap.tiles[1]]
+	first, second := r.findTile(overlap.tiles[0]), r.findTile(overlap.tiles[1])
 	if r.random.IntN(3) == 0 {
-		r.cluster.Network.Isolate(r.cluster.GetOwner(first.name), r.cluster.GetOwner(second.name))
+		r.cluster.Network.Isolate(r.cluster.GetOwner(first.Name), r.cluster.GetOwner(second.Name))
 		r.scheduleAfterFailover(r.cluster.Network.Heal)
 	} else {
 		r.failOwner(first)
@@ -107,7 +108,7 @@ func (r *run) failBorder() {
 func (r *run) provokeDuel() {
 	tile := r.pickTile()
 	r.failOwner(tile)
-	for _, n := range r.cluster.ListReplicas(tile.name) {
+	for _, n := range r.cluster.ListReplicas(tile.Name) {
 		if r.random.IntN(3) != 0 {
 			r.applyFilter(&filter{from: n, messageType: pick(r.random, wire.TypeQuery, wire.TypeAnswer, wire.TypeAppend), minSize: pick(r.random, 0, minHeaderBytes)})
 		}

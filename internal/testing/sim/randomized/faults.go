@@ -17,6 +17,7 @@ func (r *run) drawFaults() []func() {
 		r.failDisk, r.fillDisk, r.stallDisk, r.loseDisk, r.loseDisk, r.loseDisk, r.changeTopology, r.changeTopology, r.trustLocalDisk,
 		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.provokeDuel, r.partitionMachines,
 		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine,
+		r.changeTopology, r.moveRandomTile, r.moveRandomTile, r.changeDrain, r.failController, r.abandonMachine, r.replaceFile,
 	}
 	r.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	// Most rules of the protocols matter only after a disk loss.
@@ -109,6 +110,16 @@ func (r *run) loseAllPower() {
 		machine.LosePower()
 	}
 	r.scheduleStart(r.cluster.Nodes...)
+}
+
+// abandonMachine keeps a machine down until the controller has begun, or has finished, to replace its replicas.
+func (r *run) abandonMachine() {
+	machine := r.pickVictim().Machine
+	machine.LosePower()
+	r.scheduleWhileActive(r.repairDelay+sim.Latency{Max: 5 * time.Second}.Draw(r.random), func() {
+		r.injectFaultAt(machine.Nodes[0], pick(r.random, r.loseDisk, r.losePower))
+		r.scheduleStart(machine.Nodes...)
+	})
 }
 
 func (r *run) pauseNode() {

@@ -1,127 +1,166 @@
 package randomized
 
 import (
-	"time"
+	"slices"
+	"strings"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// changeTopology installs a generation with one change, and restarts the nodes one at a time.
+// maxNodeCount bounds the cost of a run.
+const maxNodeCount = 11
+
+// generations holds every topology file of a run.
+type generations struct {
+	// layout and tiles describe Cluster.Topology.
+	layout *layout
+	tiles  []*topology.LocalTile
+	// files includes those that were refused or never applied. layouts is parallel to it.
+	files   []*topology.Topology
+	layouts []*layout
+}
+
+func defineTiles(compiled *topology.Topology) []*topology.LocalTile {
+	return compiled.DefineTiles(func(cell.TileID) bool { return true }, 0)
+}
+
+// findTile returns nil if the latest generation lacks the tile.
+func (r *run) findTile(name string) *topology.LocalTile {
+	if index := slices.IndexFunc(r.tiles, func(tile *topology.LocalTile) bool { return tile.Name == name }); index >= 0 {
+		return r.tiles[index]
+	}
+	return nil
+}
+
+func (r *run) isMember(n *sim.Node) bool { return r.cluster.Topology.NodesByID[n.ID] != nil }
+
+// listMembers returns the nodes of the latest generation whose machines may run.
+func (r *run) listMembers() []*sim.Node {
+	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *sim.Node) bool { return !r.isMember(n) || n.Machine.IsDisabled })
+}
+
+func (r *run) startMembers() {
+	for _, n := range r.listMembers() {
+		n.Start()
+	}
+}
+
+// stopOtherNodes stops the nodes that were never added, and the removed ones that were out of reach at the time.
+func (r *run) stopOtherNodes() {
+	for _, n := range r.cluster.Nodes {
+		if !r.isMember(n) {
+			n.Stop()
+		}
+	}
+}
+
+func (r *run) hasLatestGeneration(n *sim.Node) bool {
+	return n.IsRunning() && n.Local.Generation == r.layout.generation && (n.Local.Revision != 0 || r.layout.generation == 1)
+}
+
+func (r *run) addFile(l *layout, compiled *topology.Topology) {
+	r.files, r.layouts = append(r.files, compiled), append(r.layouts, l)
+	if r.cluster.IsTracing() {
+		var text strings.Builder
+		_ = compiled.File.Write(&text)
+		r.cluster.Tracef("operator", "writes %s", text.String())
+	}
+}
+
+func (r *run) adoptGeneration() {
+	r.layout, r.tiles = r.layouts[slices.Index(r.files, r.cluster.Topology)], defineTiles(r.cluster.Topology)
+}
+
+// followRevision implements sim.Hooks.OnRevision.
+func (r *run) followRevision(previous *clusterstate.State) {
+	state, old := r.cluster.State, r.layout
+	if previous == nil {
+		return
+	}
+	r.countMoves(previous)
+	if previous.Document.Revision == state.Document.Revision {
+		return
+	}
+	r.adoptGeneration()
+	r.followGeneration(state.Document.HasRemovals)
+	if r.GenerationCount++; state.Document.HasRemovals && !previous.Document.HasRemovals {
+		r.DeletionCount++
+	}
+	for _, spec := range old.nodes {
+		if !r.layout.hasNode(spec.Name) {
+			r.RemovedNodeCount++
+		}
+	}
+}
+
+// drawNextFile returns a successor of the latest generation with one or more edits.
+func (r *run) drawNextFile() *topology.Topology {
+	for {
+		next := r.layout.cloneAsNext()
+		for count := pick(r.random, 1, 1, 2, 4); count > 0 && len(next.overlaps) > 0; count-- {
+			next.editRandomly()
+		}
+		// A node that was removed, or that another file would have added, joins with the disk that it has.
+		if spec := pick(r.random, pick(r.random, r.layouts...).nodes...); !next.hasNode(spec.Name) {
+			next.addNode(spec.Name, spec.Machine)
+		}
+		if compiled := next.compile(); compiled != nil && len(next.nodes) <= maxNodeCount {
+			r.addFile(next, compiled)
+			return compiled
+		}
+	}
+}
+
+// changeTopology applies a generation. Its new nodes start before or after that, and it may race with another.
 func (r *run) changeTopology() {
-	if r.isRollingOut || !r.isRedundant {
+	if r.cluster.State == nil || len(r.cluster.Nodes) > maxNodeCount+5 {
 		return
 	}
-	l, dropsCopy := r.layout, false
-	switch r.random.IntN(10) {
-	case 0:
-		l.addTile(r.random.IntN(len(l.nodes)), r.random.IntN(2) == 0)
-	case 1:
-		l.addRandomOverlap()
-	case 2:
-		l.tiles[r.random.IntN(len(l.tiles))].frame = l.drawFrame()
-	case 3:
-		added := l.declareNode()
-		l.assignBackups(added)
-		l.addTile(added, r.random.IntN(2) == 0)
-	case 4:
-		l.addField()
-	case 5:
-		l.removeOverlap()
-	case 6, 7:
-		dropsCopy = l.moveNode()
-	default:
-		owner := r.random.IntN(len(l.nodes))
-		l.replaceBackup(owner)
-		dropsCopy = len(l.nodes[owner].Backups) == 1
-	}
-	r.rollOutLayout(dropsCopy)
-}
-
-// rollOutLayout publishes the layout as the next generation, and restarts the nodes one at a time. Until
-// its turn a machine may keep the previous file. Moving a node, or replacing its only backup, drops a copy,
-// so it counts as the one disk loss.
-func (r *run) rollOutLayout(dropsCopy bool) {
-	compiled, err := r.layout.compileGeneration()
-	if err != nil {
-		r.cluster.Failf("compile generation: %w", err)
-		return
-	}
-	if dropsCopy || r.random.IntN(2) == 0 {
-		r.cluster.SetTopology(compiled)
-	} else {
-		r.cluster.PublishTopology(compiled)
-	}
-	r.traceTopology()
-	r.GenerationCount++
-	r.isRollingOut, r.isRestarting, r.isRedundant = true, true, r.isRedundant && !dropsCopy
-	r.restartInTurn(r.random.Perm(len(r.cluster.Nodes)), func() {
-		r.isRestarting = false
-		r.surveyAllUntilRedundant(func() { r.isRollingOut, r.isRedundant = false, r.isRedundant || dropsCopy })
-	})
-}
-
-func (r *run) restartInTurn(nodeIndexes []int, done func()) {
-	if len(nodeIndexes) == 0 {
-		done()
-		return
-	}
-	r.cluster.Schedule(sim.Latency{Max: pick(r.random, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)}.Draw(r.random), func() {
-		n := r.cluster.Nodes[nodeIndexes[0]]
-		restart := func() {
-			restartOnLatestTopology(n)
-			r.restartInTurn(nodeIndexes[1:], done)
+	next := r.drawNextFile()
+	r.cluster.AddNodes(next)
+	for _, peer := range next.Nodes {
+		if n := r.cluster.GetNodeByID(peer.ID); !r.isMember(n) {
+			r.scheduleStart(n)
 		}
-		if r.random.IntN(2) == 0 {
-			n.Leave(restart)
-		} else {
-			restart()
+	}
+	r.scheduleWhileActive(pick(r.random, 0, r.drawFaultDuration()), func() {
+		if next.File.Generation > r.layout.generation {
+			r.disturbOperation(r.apply(next))
 		}
 	})
 }
 
-func restartOnLatestTopology(n *sim.Node) {
-	n.Machine.InstallTopology()
-	n.Stop()
-	n.Start()
+// replaceFile gives a machine an earlier file, the present one, or one that is never applied. Until every node
+// has a cluster state, all must have the same.
+func (r *run) replaceFile() {
+	machine := r.pickVictim().Machine
+	if r.cluster.State == nil {
+		return
+	}
+	file := pick(r.random, r.cluster.Topology, pick(r.random, r.files...))
+	if r.random.IntN(3) == 0 && len(r.cluster.Nodes) < maxNodeCount {
+		file = r.drawNextFile()
+		r.cluster.AddNodes(file)
+	}
+	r.cluster.Tracef(machine.Name, "gets file %d, of generation %d", slices.Index(r.files, file), file.File.Generation)
+	machine.Topology = file
 }
 
-// replaceOldTopology is the operator's response to a node that refuses to run. Only an old file justifies that.
-func (r *run) replaceOldTopology(n *sim.Node, cause error) {
-	if n.Machine.Topology == r.cluster.Topology && n.Local != nil && n.Local.Generation == r.layout.generation {
+// replaceUnusableFile is the operator's response to a node that refuses to run. Only a wrong file justifies that.
+func (r *run) replaceUnusableFile(n *sim.Node, cause error) {
+	if n.Machine.Topology.NodesByID[n.ID] != nil && n.Local.Revision != 0 || n.Machine.Topology == r.files[0] && n.Local != nil {
 		r.cluster.Failf("%s stopped: %w", n, cause)
 	}
-	r.cluster.Schedule(r.drawFaultDuration(), func() { restartOnLatestTopology(n) })
-}
-
-// runBackupChanges replaces the backups of one node again and again, and aims its faults at that node's
-// log. Mixed runs are too short, and spread their changes too widely, to name a former backup again.
-func (r *run) runBackupChanges() {
-	r.duration = 40 * time.Second
-	r.scheduleBursts(60, r.duration, pick(r.random, 0, 0.1))
-	r.scheduleWhileActive(time.Second, r.changeBackups)
-}
-
-func (r *run) changeBackups() {
-	const exclusionTime = 3 * time.Second
-	owner, delay := r.cluster.Nodes[0], sim.Latency{Max: time.Second}.Draw(r.random)
-	backup := r.cluster.GetNode(pick(r.random, r.layout.nodes[0].Backups...))
-	if !r.isRollingOut && r.isRedundant {
-		r.images[owner.Machine] = append(r.images[owner.Machine], owner.Machine.TakeImage())
-		if r.random.IntN(3) == 0 {
-			// The roll-out restarts the backup, which has been excluded by then.
-			backup.Crash()
-			delay += exclusionTime
-		}
-		r.isRollingOut, r.isRestarting = true, true
-		r.cluster.Schedule(delay, func() {
-			r.layout.replaceBackup(0)
-			r.rollOutLayout(false)
-			r.scheduleWhileActive(r.drawFaultDuration(), func() { r.injectFaultAt(owner, pick(r.random, r.loseDisk, r.crashNode)) })
-			if r.random.IntN(2) == 0 {
-				r.applyFilter(&filter{from: owner, to: r.pickNode(), messageType: wire.TypeAppend})
+	r.cluster.Schedule(min(r.drawFaultDuration(), maxOperatorDelay), func() {
+		for _, file := range slices.Concat([]*topology.Topology{r.cluster.Topology}, r.files) {
+			if file.NodesByID[n.ID] != nil {
+				n.Machine.Topology = file
+				n.Start()
+				return
 			}
-		})
-	}
-	r.scheduleWhileActive(delay, r.changeBackups)
+		}
+	})
 }

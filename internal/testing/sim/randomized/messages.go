@@ -41,7 +41,8 @@ type filter struct {
 func (r *run) drawMessageType() wire.MessageType {
 	return pick(r.random, wire.TypeAppend, wire.TypeAppend, wire.TypeAppend, wire.TypeAppendAck, wire.TypeExchange, wire.TypeExchange,
 		wire.TypeQuery, wire.TypeAnswer, wire.TypeAnswer, wire.TypeProbe, wire.TypeProbeReply, wire.TypeRelease, wire.TypeOwner, wire.TypeLocate,
-		wire.TypeFetchReply, wire.TypeFragment, wire.TypeFragmentAck, wire.TypeBroadcast)
+		wire.TypeFetchReply, wire.TypeFragment, wire.TypeFragmentAck, wire.TypeBroadcast,
+		wire.TypeStateRequest, wire.TypeStateDelta, wire.TypeStateDelta, wire.TypeReport, wire.TypeReportAck, wire.TypePong)
 }
 
 func (r *run) keepSample(sample []*sim.Packet, packet *sim.Packet) []*sim.Packet {

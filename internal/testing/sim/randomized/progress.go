@@ -20,27 +20,32 @@ const (
 
 // waitUntilNone fails the run unless findObstacle returns "" within progressTimeout.
 func (r *run) waitUntilNone(expectation string, findObstacle func() string) {
+	r.waitFor(progressTimeout, expectation, findObstacle)
+}
+
+func (r *run) waitFor(timeout time.Duration, expectation string, findObstacle func() string) {
 	var obstacle string
-	if !r.cluster.PollUntil(progressTimeout, pollInterval, func() bool {
+	if !r.cluster.PollUntil(timeout, pollInterval, func() bool {
 		obstacle = findObstacle()
 		return obstacle == ""
 	}) {
-		r.cluster.Failf("%s within %v after the faults ended, but %s", expectation, progressTimeout, obstacle)
+		r.cluster.Failf("%s within %v, but %s", expectation, timeout, obstacle)
 	}
 }
 
 // checkProgress ends the faults and requires a full recovery. Half of the runs then wipe one more
 // machine, which tests the redundancy that the cluster has just reported.
 func (r *run) checkProgress() {
-	if r.isRedundant && !r.isRollingOut && len(r.cluster.ListReplicas("t0")) == 3 && r.random.IntN(4) == 0 {
+	if r.isRedundant && r.hasThreeReplicas() && r.random.IntN(4) == 0 {
 		r.checkLossOfMachine()
 	}
 	r.repairAll()
+	r.endOperations()
 	r.checkRecovery()
 	if r.random.IntN(2) == 0 && r.cluster.Err() == nil {
 		r.pickMachine().Wipe()
 		r.DiskLossCount++
-		r.cluster.StartAll()
+		r.startMembers()
 		r.awaitRedundancy()
 		r.checkRecovery()
 	}
@@ -54,8 +59,8 @@ func (r *run) checkProgress() {
 // catching up is not idle. It is measured once more, after that has ended and after new writes.
 func (r *run) checkQuiescence() {
 	const maxIdlePacketsPerSecond = 60
-	r.checkReturnToPreferredNodes()
-	limit := uint64(maxIdlePacketsPerSecond * len(r.cluster.Nodes))
+	r.stopOtherNodes()
+	limit := uint64(maxIdlePacketsPerSecond * len(r.listMembers()))
 	count, isCatchingUp := r.measureIdleSecond()
 	if count > limit && isCatchingUp {
 		r.awaitRedundancy()
@@ -141,26 +146,24 @@ func (r *run) checkRecovery() {
 	r.isQuiet = false
 	r.checkService(service{timeout: progressTimeout})
 	r.requireRedundancy()
+	r.checkPlacement()
 }
 
 func (r *run) requireRedundancy() {
 	r.waitUntilNone("progress: expected redundancy", func() string {
-		if r.isRedundant && !r.isRollingOut {
+		if r.isRedundant {
 			return ""
 		}
-		return "a node does not report it; " + r.describeNodes()
+		return fmt.Sprint(r.unconfirmed, " do not report it; ", r.describeNodes())
 	})
 }
 
 func (r *run) findUnreadyNode() string {
-	if r.isRestarting {
-		return "the rolling restart has not ended"
-	}
-	for _, n := range r.cluster.Nodes {
+	for _, n := range r.listMembers() {
 		if !n.IsRunning() {
 			return n.Name + " is not running"
 		}
-		if n.Local.Generation != r.layout.generation {
+		if !r.hasLatestGeneration(n) {
 			return n.Name + " runs on an old generation"
 		}
 		if state, detail := n.StateMachine().State(); state != node.StateReady {

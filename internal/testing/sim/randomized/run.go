@@ -8,10 +8,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -20,20 +20,22 @@ import (
 type Result struct {
 	promise.Statistics
 	DiskLossCount, GenerationCount, StartCount, DeclarationCount, TimedFaultCount int
-	PacketCount                                                                   uint64
-	SimulatedTime                                                                 time.Duration
+	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
+	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
+	PacketCount                                                                                        uint64
+	SimulatedTime                                                                                      time.Duration
 }
 
 type run struct {
 	Result
 	workload
 	messageFaults
+	generations
 	random  *rand.Rand
-	layout  *layout
 	cluster *sim.Cluster
 	checker *promise.Checker
 
-	failureTimeout time.Duration
+	failureTimeout, repairDelay time.Duration
 	// hasDefaultLimits keeps the default budgets and failure timeout, to which the time limits apply.
 	hasDefaultLimits bool
 
@@ -46,8 +48,10 @@ type run struct {
 	faults                      []func()
 	images                      map[*sim.Machine][]sim.DiskImage
 	isRedundant, isTrustingDisk bool
-	// A roll-out consists of a rolling restart and the wait for redundancy.
-	isRollingOut, isRestarting bool
+	// unconfirmed lists the nodes that have yet to report redundancy.
+	unconfirmed []*sim.Node
+	// operations lists the operator's commands that have not ended.
+	operations []*operation
 }
 
 // Run runs the simulation of seed, and returns the first violation or panic. trace may be nil.
@@ -58,22 +62,30 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		}
 	}()
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true}
-	runFaults, machineCount := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4, 4, 5)
+	runFaults, machineCount, hasControllerMachines := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4, 4, 5), false
+	r.repairDelay = pick(r.random, 100*time.Millisecond, time.Second, 3*time.Second, time.Minute)
 	switch r.random.IntN(16) {
 	case 0:
-		runFaults, machineCount = r.runBackupChanges, pick(r.random, 4, 5)
+		runFaults, machineCount = r.runReplicaChanges, pick(r.random, 4, 5, 6)
 	case 1, 2:
 		runFaults, machineCount, r.hasDefaultLimits = r.runTimedFaults, pick(r.random, 3, 4, 5), true
+		r.repairDelay, hasControllerMachines = time.Minute, r.random.IntN(2) == 0
+	case 3, 4, 5:
+		runFaults, machineCount = r.runOperations, pick(r.random, 2, 3, 4, 4, 5, 6)
+	case 6:
+		runFaults, machineCount, r.hasDefaultLimits = r.runTimedOperations, pick(r.random, 4, 5, 6), true
+		r.repairDelay = pick(r.random, time.Second, 3*time.Second)
 	}
-	r.layout = drawLayout(r.random, machineCount)
-	compiled, err := r.layout.compileGeneration()
+	first := drawLayout(r.random, machineCount, hasControllerMachines)
+	compiled, err := topology.Compile(first.makeFile())
 	if err != nil {
 		return result, err
 	}
 	r.cluster = sim.NewCluster(compiled, r.drawOptions(seed, trace))
 	r.checker = promise.NewChecker(r.cluster)
-	r.cluster.OnFatalError = r.replaceOldTopology
-	r.traceTopology()
+	r.cluster.OnFatalError, r.cluster.OnRevision = r.replaceUnusableFile, r.followRevision
+	r.addFile(first, compiled)
+	r.adoptGeneration()
 	r.startActivePhase()
 	runFaults()
 	r.cluster.RunFor(r.duration)
@@ -90,6 +102,14 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	options.CheckpointLatency.Max = pick(r.random, 5*time.Millisecond, 500*time.Millisecond)
 	options.BatchLatency.Max = pick(r.random, 20*time.Microsecond, time.Millisecond)
 
+	options.TaskLatency.Max = pick(r.random, 2*time.Millisecond, 50*time.Millisecond, 500*time.Millisecond)
+	// A handover for balance could coincide with a timed fault.
+	disablesBalancing := r.hasDefaultLimits || r.random.IntN(4) == 0
+	if !r.hasDefaultLimits {
+		options.TaskLatency.Max = pick(r.random, options.TaskLatency.Max, options.TaskLatency.Max, 3*time.Second)
+		options.DatagramCost = pick(r.random, 0, time.Millisecond, 5*time.Millisecond)
+	}
+
 	snapshotBytes, checkpointBytes := pick(r.random, 1, 300, 3000, 1<<20), pick(r.random, 1, 1000, 10_000, 1<<20)
 	historyBytes := pick(r.random, 500, 64<<20, 64<<20)
 	probeInterval := pick(r.random, time.Second, 10*time.Second)
@@ -105,20 +125,13 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, hasColdBackups
+		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
 		config.Bootstrap, config.TrustLocalDisk = config.Bootstrap || alwaysBootstraps, r.isTrustingDisk
 		if hasSmallBudgets {
 			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000
 		}
 	}
 	return options
-}
-
-func (r *run) traceTopology() {
-	if r.cluster.IsTracing() {
-		var text strings.Builder
-		_ = r.cluster.Topology.File.Write(&text)
-		r.cluster.Tracef("operator", "installs %s", text.String())
-	}
 }
 
 func (r *run) scheduleWhileActive(delay time.Duration, action func()) {

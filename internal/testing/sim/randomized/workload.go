@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -92,7 +93,7 @@ func (r *run) submitAttempt(request *promise.Request, done func(*promise.Attempt
 	})
 }
 
-func (r *run) submitOperationAt(tile *tileLayout) {
+func (r *run) submitOperationAt(tile *topology.LocalTile) {
 	if r.random.IntN(20) == 0 {
 		suspectOwner(r.pickNode(), tile)
 	}
@@ -108,12 +109,12 @@ func (r *run) submitOperationAt(tile *tileLayout) {
 	}
 }
 
-func (r *run) drawKey(tile *tileLayout) promise.Key {
-	return promise.Key{Strip: pick(r.random, r.layout.listStrips(tile)...), Field: pick(r.random, r.fieldNames...), Name: pick(r.random, r.keyNames...)}
+func (r *run) drawKey(tile *topology.LocalTile) promise.Key {
+	return promise.Key{Strip: pick(r.random, tile.Strips...).Name, Field: pick(r.random, r.fieldNames...), Name: pick(r.random, r.keyNames...)}
 }
 
-func (r *run) drawRequest(tile *tileLayout) *promise.Request {
-	request := &promise.Request{Tile: tile.name}
+func (r *run) drawRequest(tile *topology.LocalTile) *promise.Request {
+	request := &promise.Request{Tile: tile.Name}
 	for range pick(r.random, 1, 1, 1, 2, 4) {
 		request.Writes = append(request.Writes, &promise.Write{Key: r.drawKey(tile), IsDelete: r.random.IntN(8) == 0, TextSize: r.random.IntN(200)})
 	}
@@ -128,7 +129,7 @@ func (r *run) drawRequest(tile *tileLayout) *promise.Request {
 		}
 	}
 	if r.random.IntN(8) == 0 {
-		cells, _ := r.checker.Inspect(tile.name, first.Strip)
+		cells, _ := r.checker.Inspect(tile.Name, first.Strip)
 		first.HasPrecondition = true
 		for entry := range cells[first.Key].Entries() {
 			if entry.IsLive() {
@@ -139,13 +140,13 @@ func (r *run) drawRequest(tile *tileLayout) *promise.Request {
 	return request
 }
 
-func (r *run) submitWrite(tile *tileLayout) {
+func (r *run) submitWrite(tile *topology.LocalTile) {
 	request := r.drawRequest(tile)
 	if r.random.IntN(4) == 0 {
 		r.submitAttempt(request, nil)
 		return
 	}
-	request.Producer = tile.name + pick(r.random, "-p", "-q")
+	request.Producer = tile.Name + pick(r.random, "-p", "-q")
 	r.sequences[request.Producer] += pick[uint64](r.random, 1, 1, 5)
 	request.Sequence = r.sequences[request.Producer]
 	r.retryingCount++
@@ -168,7 +169,7 @@ func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
 	r.submitAttempt(request, func(attempt *promise.Attempt) {
 		isInDoubt = isInDoubt || attempt.Outcome != promise.OutcomeRefused
 		isFinal := attempt.Err != nil && attempt.Err.Code != node.CodeUnavailable && attempt.Err.Code != node.CodeResourceExhausted
-		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt {
+		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt || !r.isDefined(request) {
 			r.retryingCount--
 			return
 		}
@@ -177,25 +178,48 @@ func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
 	})
 }
 
+// isDefined reports that the latest generation has the tile, the strips and the fields of request.
+func (r *run) isDefined(request *promise.Request) bool {
+	tile := r.findTile(request.Tile)
+	return tile != nil && !slices.ContainsFunc(request.Writes, func(write *promise.Write) bool {
+		return tile.StripsByName[write.Strip] == nil || r.cluster.Topology.FieldsByName[write.Field] == nil
+	})
+}
+
+// followGeneration makes the clients use the latest field, and new keys after a deletion, since only those are fully checked.
+func (r *run) followGeneration(hasRemovals bool) {
+	for index, name := range r.fieldNames {
+		if r.cluster.Topology.FieldsByName[name] == nil || index == 0 && len(r.layout.fields) > len(fields) {
+			r.fieldNames[index] = r.layout.fields[len(r.layout.fields)-1].Name
+		}
+	}
+	if hasRemovals {
+		r.keyNames[0] = fmt.Sprint("g", r.layout.generation)
+	}
+}
+
 func (r *run) drawReadTimeout() time.Duration {
 	return pick(r.random, 2*time.Millisecond, 100*time.Millisecond, 100*time.Millisecond, 3*time.Second)
 }
 
-func (r *run) readOverlap(tile *tileLayout) {
-	overlap := r.layout.overlaps[pick(r.random, tile.overlapIndexes...)]
-	r.checker.ReadOverlap(promise.OverlapQuery{Target: r.drawTarget(tile.name), Tile: tile.name, Overlap: overlap.name, Timeout: r.drawReadTimeout()}, func(read *promise.Read) {
+func (r *run) readOverlap(tile *topology.LocalTile) {
+	if len(tile.Overlaps) == 0 {
+		return
+	}
+	overlap := pick(r.random, tile.Overlaps...)
+	r.checker.ReadOverlap(promise.OverlapQuery{Target: r.drawTarget(tile.Name), Tile: tile.Name, Overlap: overlap.Name, Timeout: r.drawReadTimeout()}, func(read *promise.Read) {
 		if read.Status != node.StatusAgreed || r.random.IntN(3) != 0 {
 			return
 		}
-		side := r.layout.tiles[pick(r.random, overlap.tiles[:]...)].name
+		side := pick(r.random, tile.Name, overlap.Neighbour)
 		r.scheduleWhileActive(sim.Latency{Max: pick(r.random, 0, time.Second, 5*time.Second)}.Draw(r.random), func() {
-			r.checker.ReadOverlap(promise.OverlapQuery{Target: r.drawTarget(side), Tile: side, Overlap: overlap.name, AtVersion: read.Version}, nil)
+			r.checker.ReadOverlap(promise.OverlapQuery{Target: r.drawTarget(side), Tile: side, Overlap: overlap.Name, AtVersion: read.Version}, nil)
 		})
 	})
 }
 
-func (r *run) readTile(tile *tileLayout) {
-	query := promise.TileQuery{Target: r.drawTarget(tile.name), Tile: tile.name, Timeout: r.drawReadTimeout(), IsLocal: r.random.IntN(4) == 0}
+func (r *run) readTile(tile *topology.LocalTile) {
+	query := promise.TileQuery{Target: r.drawTarget(tile.Name), Tile: tile.Name, Timeout: r.drawReadTimeout(), IsLocal: r.random.IntN(4) == 0}
 	switch key := r.drawKey(tile); r.random.IntN(3) {
 	case 0:
 		query.Strips = []string{key.Strip}
@@ -205,7 +229,7 @@ func (r *run) readTile(tile *tileLayout) {
 	r.checker.ReadTile(query, nil)
 }
 
-func (r *run) changeWatch(tile *tileLayout) {
+func (r *run) changeWatch(tile *topology.LocalTile) {
 	// maxWatchCount bounds the cost of the heartbeats.
 	const maxWatchCount = 3
 	if len(r.watches) > 0 && r.random.IntN(3) == 0 {
@@ -213,10 +237,10 @@ func (r *run) changeWatch(tile *tileLayout) {
 		return
 	}
 	var previous *promise.Watch
-	if index := slices.IndexFunc(r.watches, func(watch *promise.Watch) bool { return watch.Tile == tile.name }); index >= 0 && r.random.IntN(2) == 0 {
+	if index := slices.IndexFunc(r.watches, func(watch *promise.Watch) bool { return watch.Tile == tile.Name }); index >= 0 && r.random.IntN(2) == 0 {
 		previous = r.watches[index]
 	}
-	if watch := r.checker.StartWatchAt(r.pickServer(tile.name), tile.name, previous); watch != nil {
+	if watch := r.checker.StartWatchAt(r.pickServer(tile.Name), tile.Name, previous); watch != nil {
 		r.watches = append(slices.DeleteFunc(r.watches, func(other *promise.Watch) bool { return other == previous }), watch)
 	}
 	if len(r.watches) > maxWatchCount {

@@ -1,0 +1,153 @@
+package promise
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// stateHistory holds what is known about the revisions of the cluster state.
+type stateHistory struct {
+	// contents holds the encoding of each revision.
+	contents map[uint64][]byte
+	// latestState, which may be nil, and latestTopology are the cluster's as of the previous check.
+	latestState    *clusterstate.State
+	latestTopology *topology.Topology
+	// fieldTypes includes the removed fields. narrowStrips holds the strips that some generation did not make wide.
+	fieldTypes   map[string]cell.Kind
+	narrowStrips map[string]bool
+}
+
+// checkRevision requires that a revision has one content, and checks a new one against its predecessor.
+func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
+	content := state.AppendDelta(nil, 0)
+	if known, exists := c.contents[state.Revision]; exists && !bytes.Equal(known, content) {
+		c.cluster.Failf("cluster state: %s installs revision %d with a second content", n, state.Revision)
+	}
+	c.contents[state.Revision] = content
+	previous := c.latestState
+	if previous != nil && state.Origin != previous.Origin {
+		c.cluster.Failf("cluster state: %s installs revision %d of a second cluster state", n, state.Revision)
+	}
+	if state.Revision <= previous.GetRevision() {
+		return
+	}
+	c.latestState = state
+	c.RevisionCount++
+	for index := range state.Placements {
+		c.checkPlacement(&state.Placements[index], previous)
+	}
+	if c.latestTopology != c.cluster.Topology {
+		if previous != nil {
+			c.checkUntouchedDefinitions(previous, state)
+		}
+		c.recordGeneration()
+	}
+}
+
+// checkPlacement requires replicas on distinct machines, two of which the previous revision also had.
+func (c *Checker) checkPlacement(placement *clusterstate.Placement, previous *clusterstate.State) {
+	name, machines, keptCount := c.cluster.DescribeTile(placement.Tile), map[*sim.Machine]bool{}, 0
+	var old *clusterstate.Placement
+	if previous != nil && previous.Revision+1 == c.latestState.Revision {
+		old = previous.Find(placement.Tile)
+	}
+	for _, id := range placement.Replicas {
+		if machines[c.cluster.GetNodeByID(id).Machine] = true; old == nil || slices.Contains(old.Replicas, id) {
+			keptCount++
+		}
+	}
+	if count := len(placement.Replicas); len(machines) != count || count > topology.BackupCount+1 || keptCount < 2 {
+		c.cluster.Failf("cluster state: revision %d gives %s %d replicas on %d machines and keeps %d, expected at most 3, on distinct machines, and 2 kept",
+			c.latestState.Revision, name, count, len(machines), keptCount)
+	}
+}
+
+// indexStripListings returns, for each strip, every overlap that lists it with its entry there.
+func indexStripListings(file *topology.File) map[string]map[string]topology.StripSpec {
+	listings := map[string]map[string]topology.StripSpec{}
+	for _, overlap := range file.Overlaps {
+		for _, strip := range overlap.Strips {
+			if listings[strip.Name] == nil {
+				listings[strip.Name] = map[string]topology.StripSpec{}
+			}
+			listings[strip.Name][overlap.Name] = strip
+		}
+	}
+	return listings
+}
+
+func isAnyTile(cell.TileID) bool { return true }
+
+// checkUntouchedDefinitions requires that an overlap or a tile keeps its definition, and so stays in service, if
+// its strips are listed as before and the generation at most adds fields.
+func (c *Checker) checkUntouchedDefinitions(previous, state *clusterstate.State) {
+	old, next := c.latestTopology, c.cluster.Topology
+	if slices.ContainsFunc(old.Fields, func(field *topology.Field) bool { return !reflect.DeepEqual(field, next.FieldsByName[field.Name]) }) {
+		return
+	}
+	oldListings, nextListings := indexStripListings(old.File), indexStripListings(next.File)
+	areUntouched := func(before, after []*topology.LocalStrip) bool {
+		return slices.EqualFunc(before, after, func(a, b *topology.LocalStrip) bool {
+			return a.Name == b.Name && reflect.DeepEqual(oldListings[a.Name], nextListings[a.Name])
+		})
+	}
+	oldTiles := map[string]*topology.LocalTile{}
+	for _, tile := range old.DefineTiles(isAnyTile, previous.Document.FieldVersion) {
+		oldTiles[tile.Name] = tile
+	}
+	for _, tile := range next.DefineTiles(isAnyTile, state.Document.FieldVersion) {
+		oldTile := oldTiles[tile.Name]
+		if oldTile == nil {
+			continue
+		}
+		if areUntouched(oldTile.Strips, tile.Strips) && state.Find(tile.ID).DefinitionRevision != previous.Find(tile.ID).DefinitionRevision {
+			c.cluster.Failf("cluster state: generation %d redefines tile %s, which it does not touch", next.File.Generation, tile.Name)
+		}
+		for _, overlap := range tile.Overlaps {
+			if before := oldTile.OverlapsByName[overlap.Name]; before != nil && areUntouched(before.Strips, overlap.Strips) && before.Definition != overlap.Definition {
+				c.cluster.Failf("cluster state: generation %d redefines overlap %s, which it does not touch", next.File.Generation, overlap.Name)
+			}
+		}
+	}
+}
+
+func (c *Checker) recordGeneration() {
+	c.latestTopology = c.cluster.Topology
+	for _, field := range c.latestTopology.Fields {
+		c.fieldTypes[field.Name] = field.Type
+	}
+	for _, tile := range c.latestTopology.DefineTiles(isAnyTile, 0) {
+		for _, strip := range tile.Strips {
+			c.narrowStrips[strip.Name] = c.narrowStrips[strip.Name] || len(strip.Members) < gossip.MinWideStripSize
+		}
+	}
+	for _, write := range c.writes {
+		c.noteDeletion(write)
+	}
+}
+
+// noteDeletion marks the key of write if the latest generation lacks its field, or its tile lacks its strip.
+func (c *Checker) noteDeletion(write *Write) {
+	isMember := false
+	if strip := c.cluster.Topology.GetStrip(write.Strip); strip != nil {
+		_, isMember = strip.MemberIndexes[write.getOrigin()]
+	}
+	if !isMember || c.cluster.Topology.FieldsByName[write.Field] == nil {
+		write.history.isDeleted = true
+	}
+}
+
+func listUndeleted(keys []*keyHistory) []*keyHistory {
+	isDeleted := func(history *keyHistory) bool { return history.isDeleted }
+	if !slices.ContainsFunc(keys, isDeleted) {
+		return keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), isDeleted)
+}

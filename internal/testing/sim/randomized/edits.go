@@ -1,0 +1,138 @@
+package randomized
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// An edit may leave the layout invalid, for example with a strip in two parts. The caller then draws another.
+
+// fixedFieldCount is the number of leading fields that the maps and the large writes need.
+const fixedFieldCount = 3
+
+func (l *layout) editRandomly() {
+	pick(l.random, l.addRandomTile, l.addRandomTile, l.addRandomOverlap, l.addRandomNode, l.addMachines, l.addField, l.addStrip, l.extendStrip,
+		l.recalibrate, l.changePin, l.changeMergeRule,
+		l.removeNode, l.removeMachine, l.removeTile, l.removeOverlap, l.removeStrip, l.removeField)()
+}
+
+func pickEntry[T any](l *layout, entries []T) *T { return &entries[l.random.IntN(len(entries))] }
+
+func (l *layout) addRandomTile() { l.addTile(pickEntry(l, l.nodes).Name, l.random.IntN(2) == 0) }
+
+func (l *layout) addRandomNode() {
+	name := l.makeName("n")
+	if l.addNode(name, pickEntry(l, l.nodes).Machine); l.random.IntN(2) == 0 {
+		l.addTile(name, l.random.IntN(2) == 0)
+	}
+}
+
+// addMachines may add three that back each other up, and so could bootstrap a tile or a cluster state by themselves.
+func (l *layout) addMachines() {
+	start := len(l.nodes)
+	for range pick(l.random, 1, 1, 3) {
+		l.addNode(l.makeName("n"), l.makeName("m"))
+	}
+	candidates := pick(l.random, l.nodes, l.nodes[start:])
+	for index := start; index < len(l.nodes); index++ {
+		if l.assignBackups(&l.nodes[index], candidates); l.random.IntN(2) == 0 {
+			l.addTile(l.nodes[index].Name, l.random.IntN(2) == 0)
+		}
+	}
+}
+
+func (l *layout) addField() {
+	l.fields = append(l.fields, topology.FieldSpec{Name: l.makeName("added"), Type: pick(l.random, "text", "integer")})
+}
+
+func (l *layout) addStrip() {
+	if overlap, tile := pickEntry(l, l.overlaps), pickEntry(l, l.tiles); l.random.IntN(2) == 0 {
+		overlap.strips = append(slices.Clone(overlap.strips), l.makeName("border"))
+	} else {
+		tile.PrivateStrips = append(slices.Clone(tile.PrivateStrips), l.makeName("depot"))
+	}
+}
+
+// extendStrip lets an overlap carry a private strip of one of its tiles, or a strip of another overlap.
+func (l *layout) extendStrip() {
+	overlap := pickEntry(l, l.overlaps)
+	strip := pick(l.random, pickEntry(l, l.overlaps).strips...)
+	for index := range l.tiles {
+		if tile := &l.tiles[index]; tile.Name == overlap.tiles[0] && len(tile.PrivateStrips) > 0 {
+			strip, tile.PrivateStrips = tile.PrivateStrips[0], tile.PrivateStrips[1:]
+		}
+	}
+	overlap.strips = append(slices.Clone(overlap.strips), strip)
+}
+
+func (l *layout) recalibrate() { pickEntry(l, l.tiles).frame = l.drawFrame() }
+
+func (l *layout) changePin() {
+	tile := pickEntry(l, l.tiles)
+	tile.Node, tile.Pinned = pickEntry(l, l.nodes).Name, l.random.IntN(3) != 0
+}
+
+func (l *layout) changeMergeRule() { l.fields[0].Merge = pick(l.random, "latest", "min", "max") }
+
+func (l *layout) removeNode() {
+	name := pickEntry(l, l.nodes).Name
+	l.removeNodes(func(spec topology.NodeSpec) bool { return spec.Name == name })
+}
+
+func (l *layout) removeMachine() { l.removeNodesOf(pickEntry(l, l.nodes).Machine) }
+
+func (l *layout) removeNodesOf(machine string) {
+	l.removeNodes(func(spec topology.NodeSpec) bool { return spec.Machine == machine })
+}
+
+// removeNodes keeps at least one node, and leaves all backups to the default.
+func (l *layout) removeNodes(isRemoved func(topology.NodeSpec) bool) {
+	remaining := slices.DeleteFunc(slices.Clone(l.nodes), isRemoved)
+	if len(remaining) == 0 {
+		return
+	}
+	l.nodes = remaining
+	for index := range l.nodes {
+		l.nodes[index].Backups = nil
+	}
+	for index := range l.tiles {
+		if tile := &l.tiles[index]; !l.hasNode(tile.Node) {
+			tile.Node = pickEntry(l, l.nodes).Name
+		}
+	}
+}
+
+func (l *layout) hasNode(name string) bool {
+	return slices.ContainsFunc(l.nodes, func(spec topology.NodeSpec) bool { return spec.Name == name })
+}
+
+func (l *layout) removeTile() {
+	name := pickEntry(l, l.tiles).Name
+	l.tiles = slices.DeleteFunc(l.tiles, func(tile tileLayout) bool { return tile.Name == name })
+	l.overlaps = slices.DeleteFunc(l.overlaps, func(overlap overlapLayout) bool { return slices.Contains(overlap.tiles[:], name) })
+}
+
+func (l *layout) removeOverlap() {
+	index := l.random.IntN(len(l.overlaps))
+	l.overlaps = slices.Delete(l.overlaps, index, index+1)
+}
+
+func (l *layout) removeStrip() {
+	if overlap, tile := pickEntry(l, l.overlaps), pickEntry(l, l.tiles); len(tile.PrivateStrips) > 0 {
+		tile.PrivateStrips = tile.PrivateStrips[1:]
+	} else {
+		overlap.strips = pick(l.random, overlap.strips[1:], overlap.strips[:len(overlap.strips)-1])
+	}
+}
+
+func (l *layout) removeField() { l.fields = l.fields[:max(len(l.fields)-1, fixedFieldCount)] }
+
+// compile returns nil unless the layout is valid, has an overlap, and gives the clients of each tile a strip.
+func (l *layout) compile() *topology.Topology {
+	compiled, err := topology.Compile(l.makeFile())
+	if err != nil || len(l.overlaps) == 0 || slices.ContainsFunc(defineTiles(compiled), func(tile *topology.LocalTile) bool { return len(tile.Strips) == 0 }) {
+		return nil
+	}
+	return compiled
+}

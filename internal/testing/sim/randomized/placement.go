@@ -1,0 +1,215 @@
+package randomized
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+const (
+	// placementTimeout also covers the longest backoff before a tile returns to its preferred node.
+	placementTimeout = 150 * time.Second
+	// The time limits of runTimedOperations. maxRepairTime counts from the end of the repair delay.
+	maxCommandTime = 30 * time.Second
+	maxSpreadTime  = 5 * time.Second
+	maxRepairTime  = 10 * time.Second
+)
+
+// countMoves counts the moves that no command asked for.
+func (r *run) countMoves(previous *clusterstate.State) {
+	for _, placement := range r.cluster.State.Placements {
+		old := previous.Find(placement.Tile)
+		if old == nil || slices.ContainsFunc(r.operations, func(o *operation) bool { return o.subject == r.cluster.DescribeTile(placement.Tile) }) {
+			continue
+		}
+		if placement.Goal != 0 && old.Goal == 0 {
+			r.BalancedCount++
+		}
+		if slices.ContainsFunc(old.Replicas, func(id topology.NodeID) bool {
+			return !slices.Contains(placement.Replicas, id) && !r.cluster.GetNodeByID(id).IsRunning()
+		}) {
+			r.RepairCount++
+		}
+	}
+}
+
+// hasThreeReplicas reports that every log has a third replica, and that no command is about to remove it.
+func (r *run) hasThreeReplicas() bool {
+	state := r.cluster.State
+	if state == nil {
+		return len(r.cluster.Machines) >= 3
+	}
+	return len(state.Retiring) == 0 && !slices.ContainsFunc(r.operations, func(o *operation) bool { return o.subject == "removal" }) &&
+		!slices.ContainsFunc(state.Placements, func(placement clusterstate.Placement) bool { return len(placement.Replicas) < 3 })
+}
+
+// findUnrepairedTile describes a log that exists and still has a replica on lost, although a spare machine runs (P10).
+func (r *run) findUnrepairedTile(lost *sim.Machine, exists func(tile string) bool) string {
+	for _, placement := range r.cluster.State.Placements {
+		var machines []*sim.Machine
+		for _, id := range placement.Replicas {
+			machines = append(machines, r.cluster.GetNodeByID(id).Machine)
+		}
+		hasSpare := slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
+			return !slices.Contains(machines, n.Machine) && !slices.Contains(r.cluster.State.Drained, n.Machine.Name)
+		})
+		if name := r.cluster.DescribeTile(placement.Tile); hasSpare && slices.Contains(machines, lost) && (placement.Tile == topology.StateTile || exists(name)) {
+			return fmt.Sprintf("%s still has a replica on %s; %s", name, lost.Name, r.describeNodes())
+		}
+	}
+	return ""
+}
+
+// checkPlacement requires that the controller finishes its work, and that every node follows it.
+func (r *run) checkPlacement() {
+	r.waitFor(placementTimeout, "cluster state: expected a stable placement", func() string {
+		for _, n := range r.listMembers() {
+			if obstacle := r.findStaleNode(n); obstacle != "" {
+				return obstacle
+			}
+		}
+		for index := range r.cluster.State.Placements {
+			if obstacle := r.findUnfinishedPlacement(&r.cluster.State.Placements[index]); obstacle != "" {
+				return r.cluster.DescribeTile(r.cluster.State.Placements[index].Tile) + " " + obstacle
+			}
+		}
+		return ""
+	})
+}
+
+// findStaleNode requires the latest revision, and exactly the replicas that this places on n.
+func (r *run) findStaleNode(n *sim.Node) string {
+	if !n.IsRunning() || n.Local.Revision != r.cluster.State.Revision {
+		return fmt.Sprintf("%s does not run on revision %d", n, r.cluster.State.Revision)
+	}
+	held := n.StateMachine().InspectReplicas()
+	for _, tile := range held {
+		if !n.Local.IsPlaced(tile) {
+			return fmt.Sprintf("%s has not dropped its replica of %s", n, r.cluster.DescribeTile(tile))
+		}
+	}
+	for _, placement := range r.cluster.State.Placements {
+		if slices.Contains(placement.Replicas, n.ID) && !slices.Contains(held, placement.Tile) {
+			return fmt.Sprintf("%s has no replica of %s", n, r.cluster.DescribeTile(placement.Tile))
+		}
+	}
+	return ""
+}
+
+func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string {
+	isDrained := func(n *sim.Node) bool { return slices.Contains(r.cluster.State.Drained, n.Machine.Name) }
+	owner, pinned := r.cluster.GetController(), (*sim.Node)(nil)
+	if route := r.cluster.Topology.RoutesByID[placement.Tile]; placement.Tile != topology.StateTile {
+		owner, pinned = r.cluster.GetOwner(route.Tile), r.cluster.GetNodeByID(route.PinnedNode)
+	}
+	switch preferred := r.cluster.GetNodeByID(placement.Replicas[0]); {
+	case placement.Goal != 0 || placement.Added != 0 || placement.IsNew:
+		return "is still being created, copied or moved"
+	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
+		return "lacks a third replica"
+	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && owner != pinned:
+		return fmt.Sprintf("is pinned to %s, but %s owns it", pinned, owner)
+	case isDrained(owner) && r.countMachines() > 0:
+		return fmt.Sprintf("is owned by %s, which is drained", owner)
+	case owner != preferred && !isDrained(preferred):
+		return fmt.Sprintf("prefers %s, but %s owns it", preferred, owner)
+	}
+	return ""
+}
+
+// runTimedOperations takes one step at a time in a healthy cluster with clients, and times it.
+func (r *run) runTimedOperations() {
+	r.isActive, r.largeProbability = false, 0
+	r.waitUntilRedundant()
+	r.takeImages()
+	for step := 0; step < 4 && r.cluster.Err() == nil; step++ {
+		r.runClients(sim.Latency{Max: time.Second}.Draw(r.random))
+		pick(r.random, r.checkTimedApply, r.checkTimedApply, r.checkTimedDrain, r.checkTimedRepair, r.checkTimedRepair)()
+		r.checkService(service{timeout: progressTimeout})
+		r.waitUntilRedundant()
+		r.checkPlacement()
+	}
+	for _, machine := range r.cluster.Machines {
+		if machine.IsDisabled && r.cluster.Err() == nil {
+			machine.IsDisabled = false
+			r.injectFaultAt(machine.Nodes[0], pick(r.random, r.loseDisk, r.losePower))
+			r.cluster.StartAll()
+			r.requireRedundancy()
+		}
+	}
+}
+
+// checkTimedApply requires that a generation reaches every node in time, and that the nodes which it removes exit.
+func (r *run) checkTimedApply() {
+	if slices.ContainsFunc(r.cluster.Nodes, func(n *sim.Node) bool { return r.isMember(n) && n.Machine.IsDisabled }) {
+		return
+	}
+	next := r.drawNextFile()
+	r.cluster.AddNodes(next)
+	for _, peer := range next.Nodes {
+		n := r.cluster.GetNodeByID(peer.ID)
+		if n.Machine.IsDisabled {
+			return
+		}
+		if !n.IsRunning() {
+			n.Machine.Topology = next
+			n.Start()
+		}
+	}
+	previousMembers := r.listMembers()
+	r.apply(next)
+	r.runClients(0)
+	r.awaitOperations(maxCommandTime)
+	r.waitFor(maxSpreadTime, "cluster state: expected the generation everywhere", func() string {
+		for _, n := range slices.Concat(previousMembers, r.listMembers()) {
+			if r.isMember(n) && !r.hasLatestGeneration(n) || !r.isMember(n) && !n.IsRemoved {
+				return n.Name + " lacks it"
+			}
+		}
+		return ""
+	})
+}
+
+// checkTimedDrain requires that a drained machine can stop with no failover.
+func (r *run) checkTimedDrain() {
+	machine := pick(r.random, r.listMembers()...).Machine
+	if r.countMachines() < 3 {
+		return
+	}
+	r.drain(machine.Name)
+	r.runClients(0)
+	r.awaitOperations(maxCommandTime)
+	machine.LosePower()
+	r.checkService(service{timeout: maxHandoverOutage + slackRoundTripCount*r.getRoundTrip(), failed: machine})
+	r.undrain(machine.Name)
+	r.awaitOperations(maxCommandTime)
+}
+
+// checkTimedRepair stops a machine until the end of the run, and may remove it from the topology (P10).
+func (r *run) checkTimedRepair() {
+	lost := pick(r.random, r.listMembers()...).Machine
+	if r.countMachines() < 4 {
+		return
+	}
+	lost.IsDisabled = true
+	lost.LosePower()
+	r.runClients(r.repairDelay)
+	r.awaitRedundancy()
+	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
+		if obstacle := r.findUnrepairedTile(lost, func(string) bool { return true }); obstacle != "" || r.isRedundant {
+			return obstacle
+		}
+		return fmt.Sprint(r.unconfirmed, " do not report it")
+	})
+	next := r.layout.cloneAsNext()
+	if next.removeNodesOf(lost.Name); r.random.IntN(2) == 0 && r.cluster.Err() == nil {
+		compiled := next.compile()
+		r.addFile(next, compiled)
+		r.apply(compiled)
+		r.awaitOperations(maxCommandTime)
+	}
+}

@@ -121,7 +121,7 @@ func (l *layout) removeOverlap() {
 func (l *layout) removeStrip() {
 	if overlap, tile := pickEntry(l, l.overlaps), pickEntry(l, l.tiles); len(tile.PrivateStrips) > 0 {
 		tile.PrivateStrips = tile.PrivateStrips[1:]
-	} else {
+	} else if len(overlap.strips) > 1 {
 		overlap.strips = pick(l.random, overlap.strips[1:], overlap.strips[:len(overlap.strips)-1])
 	}
 }

@@ -126,7 +126,9 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, hasColdBackups
 		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
-		config.Bootstrap, config.TrustLocalDisk = config.Bootstrap || alwaysBootstraps, r.isTrustingDisk
+		// The operator declares a new cluster only with its first file.
+		config.Bootstrap = (config.Bootstrap || alwaysBootstraps) && config.Topology.Generation == 1
+		config.TrustLocalDisk = r.isTrustingDisk
 		if hasSmallBudgets {
 			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000
 		}

@@ -231,12 +231,12 @@ func TestTopologyMismatchIsReportedAndLosesNoLearnedCell(t *testing.T) {
 	learned := s.agreeOnLearnedWrite()
 	file := makeLineFile("m-f")
 	file.Generation, file.Overlaps[0].Strips = 2, append(file.Overlaps[0].Strips, topology.StripSpec{Name: "added"})
-	s.SetTopology(s.compile(file))
+	s.withholdState(s.f)
+	s.awaitOperation(s.beginApply(file))
 	s.c.Machine.Wipe()
 	s.restart(s.c)
 	s.require(s.awaitRead(s.beginRead(s.c, time.Second)).Reason == agreement.ReasonTopologyMismatch, "the read to name the mismatch")
 	s.requireLive(s.c, lineKey, learned)
-	s.f.Stop()
 	s.requireConvergence()
 }
 

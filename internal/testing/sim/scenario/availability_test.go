@@ -111,28 +111,19 @@ func TestDelayedAppendOfDeadProcessDoesNotPreventElection(t *testing.T) {
 	}
 }
 
-// c misses its release, and still follows a when b has taken the tile over.
+// b misses its release, and still follows a when another node has taken the tile over.
 func TestUnplacedReplicaIsReleasedByLaterOwner(t *testing.T) {
-	s := startPlacement(t, "abcd")
-	d := s.GetNode("d")
-	releases := hold[wire.Release](s.scenario, nil, s.c)
-	s.SetTopology(s.compile(makePlacementFile(2, "abdc")))
-	for _, n := range []*sim.Node{d, s.b, s.c} {
-		n.Stop()
-		n.Start()
-		s.RunFor(time.Second)
-	}
-	s.a.Stop()
-	s.restart(s.a)
-	s.awaitVoters(s.a, s.b, d)
+	s, d, _ := startMovableSet(t)
+	releases := hold[wire.Release](s.scenario, nil, s.b)
+	s.replaceBackup(s.b, d)
 	s.RunFor(settleTime)
 
 	s.a.StallDisk(time.Hour)
 	s.requireWrite(2*time.Second, nil)
 	s.a.StallDisk(0)
-	hold[wire.Release](s.scenario, s.a, s.c)
+	hold[wire.Release](s.scenario, s.a, s.b)
 	s.remove(releases)
-	s.require(s.RunUntil(1500*time.Millisecond, func() bool { return s.disks[s.c].floor > 0 }), "the new owner to release c")
+	s.require(s.RunUntil(1500*time.Millisecond, func() bool { return s.disks[s.b].floor > 0 }), "the new owner to release b")
 }
 
 // A slow network stretches the probes that find a backup silent, which must not delay the refusals.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -53,7 +54,11 @@ func newScenario(t *testing.T, file *topology.File, seed uint64, configure func(
 	t.Helper()
 	var trace strings.Builder
 	options := sim.NewOptions(seed)
-	options.Trace, options.Configure = &trace, configure
+	options.Trace, options.Configure = &trace, func(config *node.Config) {
+		if config.DisableBalancing = true; configure != nil {
+			configure(config)
+		}
+	}
 	s := &scenario{t: t}
 	s.Cluster = sim.NewCluster(s.compile(file), options)
 	s.checker = promise.NewChecker(s.Cluster)
@@ -90,6 +95,28 @@ func (s *scenario) waitUntil(expectation string, isDone func() bool) {
 	s.require(s.RunUntil(stepTimeout, isDone), expectation)
 }
 
+// awaitOperation requires that a command completes.
+func (s *scenario) awaitOperation(operation *sim.Operation) {
+	s.t.Helper()
+	s.RunUntil(stepTimeout, func() bool { return operation.IsDone })
+	s.require(operation.IsDone && operation.Err == nil, fmt.Sprintf("the command to complete, but it is %+v", *operation))
+}
+
+// beginApply starts the nodes that file adds, and submits it.
+func (s *scenario) beginApply(file *topology.File) *sim.Operation {
+	s.t.Helper()
+	compiled := s.compile(file)
+	for _, n := range s.AddNodes(compiled) {
+		n.Start()
+	}
+	operation, err := s.Apply(compiled, true)
+	s.require(err == nil, fmt.Sprint("the file to be accepted, but: ", err))
+	return operation
+}
+
+// withholdState keeps every revision from n, until the rule is removed.
+func (s *scenario) withholdState(n *sim.Node) *rule { return hold[wire.StateRequest](s, n, nil) }
+
 // isOwner reports whether n believes that it serves tile.
 func isOwner(n *sim.Node, tile string) bool {
 	return n.GetTenure(tile) != 0
@@ -100,10 +127,10 @@ func (s *scenario) startAll() {
 	s.t.Helper()
 	s.StartAll()
 	for _, route := range s.Topology.Routes {
-		s.awaitOwner(s.GetNodeByID(route.Node.ID), route.Tile)
+		s.awaitOwner(s.ListReplicas(route.Tile)[0], route.Tile)
 	}
 	for _, n := range s.Nodes {
-		s.require(s.PollUntil(stepTimeout, 50*time.Millisecond, func() bool { return s.isRedundant(n) }), n.Name+" to report redundancy")
+		s.require(s.PollUntil(stepTimeout, 50*time.Millisecond, func() bool { return n.IsRemoved || s.isRedundant(n) }), n.Name+" to report redundancy")
 	}
 }
 
@@ -167,15 +194,20 @@ type rule struct {
 }
 
 // observe records the messages of type M from one node to another that satisfy the conditions. A
-// nil node matches every node.
+// nil node matches every node. It ignores the messages of the cluster state's log.
 func observe[M any](s *scenario, from, to *sim.Node, conditions ...func(*M) bool) *rule {
 	r := &rule{matches: func(packet *sim.Packet) bool {
 		message, ok := packet.DecodeMessage().(*M)
-		return ok && (from == nil || packet.From == from) && (to == nil || packet.To == to) &&
+		return ok && !isOfStateLog(message) && (from == nil || packet.From == from) && (to == nil || packet.To == to) &&
 			!slices.ContainsFunc(conditions, func(holds func(*M) bool) bool { return !holds(message) })
 	}}
 	s.rules = append(s.rules, r)
 	return r
+}
+
+func isOfStateLog(message any) bool {
+	tile := reflect.ValueOf(message).Elem().FieldByName("Tile")
+	return tile.IsValid() && tile.Uint() == uint64(topology.StateTile)
 }
 
 // hold is observe, but the messages arrive only if the test calls deliver.

@@ -56,8 +56,8 @@ func TestTrustedDiskRecoversWithOneBackup(t *testing.T) {
 	s.requireNoOwner(s.a, s.b)
 }
 
-// Each refused start leaves the log intact, so the previous file still works.
-func TestTopologyThatWouldDropDataIsRefused(t *testing.T) {
+// A node with a cluster state ignores its file. One without refuses to start, and leaves its log intact.
+func TestFileThatWouldDropDataDropsNone(t *testing.T) {
 	for name, edit := range map[string]func(*topology.File){
 		"removed strip": func(file *topology.File) { file.Tiles[0].PrivateStrips = nil },
 		"removed field": func(file *topology.File) { file.Fields = file.Fields[1:] },
@@ -65,47 +65,53 @@ func TestTopologyThatWouldDropDataIsRefused(t *testing.T) {
 		"renamed tile":  func(file *topology.File) { file.Tiles[0].Name = "renamed" },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startReplicaSet(t)
+			s := newReplicaSet(t, "abcxyz", 1, nil)
+			for _, n := range []*sim.Node{s.a, s.b, s.c} {
+				n.Start()
+			}
+			s.awaitOwner(s.a, soleTile)
 			committed := s.commit(s.a, privateKey)
 			s.a.Stop()
 
 			var refusal error
 			s.OnFatalError = func(_ *sim.Node, err error) { refusal = err }
-			edited := makePlacementFile(2, "abc")
+			edited := makePlacementFile(2, "abcxyz")
 			edit(edited)
-			s.SetTopology(s.compile(edited))
+			s.a.Machine.Topology = s.compile(edited)
 			s.a.Start()
 			s.waitUntil("the start to fail", func() bool { return refusal != nil })
 			s.require(strings.Contains(refusal.Error(), "would drop stored data"), "the error to name the loss, but it is: "+refusal.Error())
+			s.a.Machine.InstallTopology()
+			s.requireKept(committed)
 
-			s.SetTopology(s.compile(makePlacementFile(1, "abc")))
-			s.start(s.a)
-			s.requireLive(s.a, privateKey, committed)
+			s.OnFatalError, s.a.Machine.Topology = nil, s.compile(edited)
+			s.a.Stop()
+			s.requireKept(committed)
+			s.a.Machine.Wipe()
+			s.requireKept(committed)
 		})
 	}
 }
 
 // A snapshot by a node that lacks the added strip would drop its cells.
 func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
-	s := startReplicaSet(t)
-	older, newer := s.Topology, makePlacementFile(2, "abc")
+	s := startPlacement(t, "abcxyz")
+	newer := makePlacementFile(2, "abcxyz")
 	newer.Tiles[0].PrivateStrips = append(newer.Tiles[0].PrivateStrips, "added")
-	s.SetTopology(s.compile(newer))
-	for _, n := range s.Nodes {
-		n.Stop()
-		s.startAll()
-	}
+	s.withholdState(s.b)
+	s.awaitOperation(s.beginApply(newer))
+	s.RunFor(time.Second)
 	addedKey := privateKey
 	addedKey.Strip = "added"
 	committed := s.commit(s.a, addedKey)
-	s.a.Stop()
-	s.a.Machine.Topology = older
-	s.requireNoOwner(s.a)
-	s.requireLive(s.a, addedKey, committed)
-
-	s.a.Stop()
-	s.a.Machine.InstallTopology()
+	s.RunFor(time.Second)
+	s.a.Crash()
+	rival := s.reserveElection(soleTile, s.b)
+	s.requireNoOwner(s.b)
+	s.require(s.disks[s.b].fence.Candidate.Node != s.b.ID, "b to fence nobody")
+	s.remove(rival)
 	s.requireConvergence()
+	s.requireLive(s.a, addedKey, committed)
 }
 
 // The new log begins at the first tenure again, which the neighbour has seen, or has seen surpassed.

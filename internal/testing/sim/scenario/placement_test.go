@@ -1,68 +1,88 @@
 package scenario
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// publishPlacement installs a generation on the machines of nodes, and restarts those one after the other.
-func (s replicaSet) publishPlacement(generation uint64, placement string, nodes ...*sim.Node) {
-	s.t.Helper()
-	s.PublishTopology(s.compile(makePlacementFile(generation, placement)))
-	for _, n := range nodes {
-		n.Machine.InstallTopology()
-		n.Stop()
-		n.Start()
-		s.RunFor(settleTime)
-	}
+// startMovableSet adds the spare nodes d and e, and keeps the cluster state on x, y and z.
+func startMovableSet(t *testing.T) (s replicaSet, d, e *sim.Node) {
+	t.Helper()
+	s = startPlacement(t, "abcdexyz")
+	return s, s.GetNode("d"), s.GetNode("e")
 }
 
-// rollOutPlacement restarts every node on a generation, and waits for redundancy.
-func (s replicaSet) rollOutPlacement(generation uint64, placement string) {
+func (s replicaSet) beginMove(target *sim.Node) *sim.Operation {
+	return s.Control(controller.Command{MoveTile: topology.NewTileID(soleTile), ToNode: target.ID})
+}
+
+// replaceBackup moves the tile to added and back. The controller replaces a backup that is not ready, or else the first.
+func (s replicaSet) replaceBackup(removed, added *sim.Node) {
 	s.t.Helper()
-	s.publishPlacement(generation, placement, s.Nodes...)
+	owner := s.GetOwner(soleTile)
+	s.awaitOperation(s.beginMove(added))
+	s.awaitOperation(s.beginMove(owner))
+	s.require(!slices.Contains(s.ListReplicas(soleTile), removed), fmt.Sprint("the controller to replace ", removed, ", but the replicas are ", s.ListReplicas(soleTile)))
+	s.awaitVoters(s.ListReplicas(soleTile)...)
+}
+
+func (s replicaSet) awaitRelease(n *sim.Node) {
+	s.t.Helper()
+	s.waitUntil(n.Name+" to drop its replica", func() bool { return s.disks[n].floor > 0 && s.disks[n].Epoch.Number == 0 })
+}
+
+// takeImageWithoutC returns a disk of a on which a and b are the only voters.
+func (s replicaSet) takeImageWithoutC() sim.DiskImage {
+	s.t.Helper()
+	s.excludeC()
+	image := s.a.Machine.TakeImage()
 	s.startAll()
+	return image
 }
 
 func TestOnlyPartnerCanBeReplaced(t *testing.T) {
-	s := startPlacement(t, "abcd")
+	s, d, _ := startMovableSet(t)
 	s.excludeC()
 	committed := s.commit(s.a, privateKey)
-
-	release := observe[wire.Release](s.scenario, s.a, s.b)
-	s.rollOutPlacement(2, "adcb")
-	s.require(release.hasMatched() && s.disks[s.b].Epoch.Number == 0, "b to be released")
+	file := makePlacementFile(2, "adcexyz")
+	removal := s.beginApply(file)
+	s.awaitOperation(removal)
+	s.waitUntil("b to exit", func() bool { return s.b.IsRemoved })
+	s.require(slices.Contains(s.ListReplicas(soleTile), d), "d to have a replica")
+	s.startAll()
 	s.a.Machine.Wipe()
 	s.requireKept(committed)
 }
 
 // On its old disk, a has a header whose voters are a and b, and b no longer has a log that refutes it.
 func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
-	for name, isWiped := range map[string]bool{"the floor forbids it": false, "the topology of a wiped replica forbids it": true} {
+	for name, isWiped := range map[string]bool{"the floor forbids it": false, "the cluster state of a wiped replica forbids it": true} {
 		t.Run(name, func(t *testing.T) {
-			s := startPlacement(t, "abcd")
-			d := s.GetNode("d")
-			s.excludeC()
-			image := s.a.Machine.TakeImage()
-			s.publishPlacement(2, "adcb", s.c, d, s.a)
-			s.awaitVoters(s.a, s.c, d)
+			s, d, _ := startMovableSet(t)
+			image := s.takeImageWithoutC()
+			// Unless it is wiped, b keeps the revision that places it, so only its floor shows that the replicas have moved.
+			withheld := s.withholdState(s.b)
+			s.replaceBackup(s.b, d)
 			committed := s.commit(s.a, privateKey)
-			// b keeps the topology that places it, so only its floor shows that the replicas have moved.
 			s.b.Stop()
 			s.b.Start()
-			s.waitUntil("b to drop its replica", func() bool { return s.disks[s.b].floor > 0 && s.disks[s.b].Epoch.Number == 0 })
-			if s.b.Stop(); isWiped {
-				s.b.Machine.InstallTopology()
+			if s.awaitRelease(s.b); isWiped {
+				s.remove(withheld)
 				s.b.Machine.Wipe()
+				s.startAll()
 			}
 
+			s.b.Stop()
 			s.a.Machine.RollBack(image)
+			s.withholdState(s.a)
 			s.isolate(s.a, s.b)
 			s.requireNoOwner(s.a, s.b)
-			s.Network.Heal()
-			s.rollOutPlacement(2, "adcb")
 			s.requireKept(committed)
 		})
 	}
@@ -70,68 +90,71 @@ func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
 
 // c has never restarted, so the header of the paused a still verifies it after its release.
 func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
-	s := startPlacement(t, "abcde")
-	d, e := s.GetNode("d"), s.GetNode("e")
+	s, d, e := startMovableSet(t)
 	s.deposeUnnoticed()
 	s.awaitVoters(s.b, s.c)
-	rival := hold[wire.Query](s.scenario, s.c, nil)
-	s.publishPlacement(2, "bdeac", d, e, s.b)
-	s.awaitVoters(s.b, d, e)
+	s.awaitOperation(s.beginMove(s.b))
+	s.replaceBackup(s.a, d)
+	s.replaceBackup(s.c, e)
 	committed := s.commit(s.a, privateKey)
-	s.remove(rival)
-	s.isolate(s.a, s.c)
-	s.RunFor(settleTime)
-	s.isolate(s.a)
-	s.waitUntil("c to drop its replica", func() bool { return s.disks[s.c].floor > 0 && s.disks[s.c].Epoch.Number == 0 })
+	s.awaitRelease(s.c)
 
+	s.withholdState(s.a)
 	s.isolate(s.a, s.c)
 	s.a.Resume()
 	rejection := observe(s.scenario, s.c, s.a, func(m *wire.Answer) bool { return m.Round == 0 && m.Floor > 0 })
 	s.requireFailure(s.submitAt(s.a))
 	s.require(rejection.hasMatched(), "c to reject the append")
-	s.Network.Heal()
-	s.rollOutPlacement(2, "bdeac")
 	s.requireKept(committed)
 }
 
-// Until b stores the floor, an old disk of a could elect with b's old replica. A later generation places b again.
+// Until b stores the floor, an old disk of a could elect with b's old replica.
 func TestRedundancyNeedsTheFloor(t *testing.T) {
-	s := startPlacement(t, "abcd")
-	s.excludeC()
+	s, d, _ := startMovableSet(t)
+	image := s.takeImageWithoutC()
 	release := hold[wire.Release](s.scenario, nil, s.b)
-	s.publishPlacement(2, "adcb", s.Nodes...)
-	s.awaitVoters(s.a, s.c, s.GetNode("d"))
+	s.replaceBackup(s.b, d)
 	committed := s.commit(s.a, privateKey)
+	s.RunFor(settleTime)
 	s.require(release.hasMatched() && s.isRedundant(s.a) && !s.isRedundant(s.b), "no redundancy at b before its release")
 	s.remove(release)
 	s.startAll()
 
-	s.SetTopology(s.compile(makePlacementFile(3, "abcd")))
-	s.a.Machine.Wipe()
+	s.a.Machine.RollBack(image)
+	s.withholdState(s.a)
 	s.b.Stop()
 	s.isolate(s.a, s.b)
 	s.requireNoOwner(s.a, s.b)
-	s.Network.Heal()
-	s.rollOutPlacement(3, "abcd")
 	s.requireKept(committed)
 }
 
-// The owner's machine returns from an image with the topology file of that time, whose backups have both been replaced.
+// Without the present revision, a wiped node that was released could vote for an old header.
+func TestRedundancyNeedsTheClusterState(t *testing.T) {
+	s, d, _ := startMovableSet(t)
+	withheld := s.withholdState(d)
+	d.Machine.Wipe()
+	d.Start()
+	s.RunFor(settleTime)
+	s.require(withheld.hasMatched() && !s.isRedundant(d), "no redundancy at d before it has the cluster state")
+	s.requireConvergence()
+}
+
+// The owner's machine returns from an image with the cluster state of that time, whose backups have both been replaced.
 func TestOldImageWithOldTopologyServesNoOldLog(t *testing.T) {
-	s := startPlacement(t, "abcde")
+	s, d, e := startMovableSet(t)
 	image := s.a.Machine.TakeImage()
-	s.rollOutPlacement(2, "adcbe")
-	s.rollOutPlacement(3, "adebc")
+	s.replaceBackup(s.b, d)
+	s.replaceBackup(s.c, e)
 	committed := s.commit(s.a, privateKey)
 	s.startAll()
 	s.a.Machine.RollBack(image)
+	s.withholdState(s.a)
 	s.isolate(s.a, s.b, s.c)
 	s.requireNoOwner(s.a, s.b, s.c)
-	s.requireDetail(s.a, "topology")
+	s.requireDetail(s.a, "have moved")
 
 	s.Network.Heal()
 	s.RunFor(settleTime)
 	s.requireLive(s.a, privateKey, committed)
-	s.publishPlacement(3, "adebc", s.a)
 	s.requireKept(committed)
 }

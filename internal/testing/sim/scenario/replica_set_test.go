@@ -35,10 +35,14 @@ type syncedReplica struct {
 }
 
 // makePlacementFile places the tile on the first three of the nodes that placement names by one letter each.
+// The cluster state is on the last node by name and its backups. For z those are x and y.
 func makePlacementFile(generation uint64, placement string) *topology.File {
 	var nodes []topology.NodeSpec
 	for _, letter := range slices.Sorted(slices.Values([]byte(placement))) {
 		backups := slices.DeleteFunc([]string{placement[:1], placement[1:2], placement[2:3]}, func(name string) bool { return name == string(letter) })
+		if letter == 'z' {
+			backups = []string{"x", "y"}
+		}
 		nodes = append(nodes, makeNode(string(letter), string(letter), backups[:2]...))
 	}
 	file := makeFile(nodes)
@@ -68,6 +72,9 @@ func newReplicaSet(t *testing.T, placement string, seed uint64, configure func(*
 func (r *syncedReplica) applyEntry(frame []byte) error {
 	var entry stored.Entry
 	err := entry.Decode(frame)
+	if entry.Tile == topology.StateTile {
+		return err
+	}
 	switch entry.Type {
 	case stored.EntryInstall:
 		r.Header = entry.Header

@@ -84,8 +84,15 @@ func (c *Controller) describe(command Command) (Progress, error) {
 func (c *Controller) examine(command Command) (next *clusterstate.State, detail string, err error) {
 	local := c.Host.Topology()
 	switch {
-	case command == Command{} || command.Change != nil && command.Change.Document.HasContentOf(c.state.Document):
+	case command == Command{}:
 		return nil, "", nil
+	case command.Change != nil && command.Change.Document.HasContentOf(c.state.Document):
+		// Applying the present generation again cancels a removal that was interrupted.
+		if len(c.state.Retiring) > 0 && command.Change.BaseRevision == c.state.Document.Revision {
+			next = c.state.BeginRevision()
+			next.Retiring = nil
+		}
+		return next, "", nil
 	case local.Revision != c.state.Revision:
 		return nil, "waiting for the controller's node to install the cluster state", nil
 	case command.Change != nil:
@@ -110,14 +117,15 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	return next, "", nil
 }
 
-// describeDrain returns "" once every tile with a replica on machine has its owner and two ready voters elsewhere.
+// describeDrain returns "" once every tile with a replica on machine has its owner elsewhere, and two ready
+// voters on machines that are not drained.
 func (c *Controller) describeDrain(machine string) string {
 	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
 	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
 	for _, placement := range c.state.Placements {
 		report, readyCount := c.getCurrentReport(placement.Tile), 0
 		for index := 0; report != nil && index < len(report.Voters); index++ {
-			if voter := report.Voters[index]; voter.IsReady && !isThere(voter.Node) {
+			if voter := report.Voters[index]; voter.IsReady && nodes[voter.Node] != nil && !c.Host.Topology().IsDrained(nodes[voter.Node]) {
 				readyCount++
 			}
 		}
@@ -131,7 +139,7 @@ func (c *Controller) describeDrain(machine string) string {
 	if ownedCount+neededCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready replicas without it", machine, ownedCount, neededCount)
+	return fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready replicas on machines that are not drained", machine, ownedCount, neededCount)
 }
 
 func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (next *clusterstate.State, detail string, err error) {
@@ -146,6 +154,8 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, "", fmt.Errorf("%w: tile %q is pinned to node %q; change that with 'sheaf topology apply'", ErrImpossible, route.Tile, p.nodesByID[route.PinnedNode].Name)
 	case target.isAlive && !target.isEligible:
 		return nil, "", fmt.Errorf("%w: node %q is drained or is being removed", ErrImpossible, node.Name)
+	case !p.canEverMove(placement, target):
+		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, thirdMachineAdvice)
 	case !target.isAlive:
 		return nil, fmt.Sprintf("waiting for node %q to report to the controller", node.Name), nil
 	case placement.Goal == node.ID:
@@ -169,6 +179,9 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 			retiring = append(retiring, node.ID)
 		}
 	}
+	if err := p.checkRemoval(change); err != nil {
+		return nil, "", err
+	}
 	next = c.state.BeginRevision()
 	switch count := c.countRetiringReplicas(change, retiring); {
 	case count > 0 && slices.Equal(retiring, c.state.Retiring):
@@ -185,6 +198,31 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		}
 	}
 	return next, "", nil
+}
+
+// checkRemoval refuses a change whose removed nodes cannot be emptied. Its added nodes join only afterwards.
+func (p *plan) checkRemoval(change *clusterstate.Change) error {
+	var remaining []*machineModel
+	for _, machine := range p.machines {
+		if slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return change.Nodes[node.ID] }) {
+			remaining = append(remaining, machine)
+		}
+	}
+	if len(remaining) < 2 {
+		return fmt.Errorf("%w: %d of the present machines remain, expected at least 2; add the new ones in a generation of their own", ErrImpossible, len(remaining))
+	}
+	for _, next := range change.Placements {
+		placement := p.state.Find(next.Tile)
+		if placement == nil || len(placement.Replicas) > 2 || change.Nodes[placement.Replicas[0]] && change.Nodes[placement.Replicas[1]] {
+			continue
+		}
+		if !slices.ContainsFunc(remaining, func(machine *machineModel) bool {
+			return machine != p.nodesByID[placement.Replicas[0]].machine && machine != p.nodesByID[placement.Replicas[1]].machine
+		}) {
+			return fmt.Errorf("%w: tile %q has a replica on a removed node, and %s", ErrImpossible, p.local.RoutesByID[next.Tile].Tile, thirdMachineAdvice)
+		}
+	}
+	return nil
 }
 
 func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring []topology.NodeID) (count int) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -24,7 +25,7 @@ func (p *plan) advanceTiles() {
 			p.note(kindCopy, "building replicas", 0)
 		case tile.Added != 0:
 			p.edit(tile.Tile).Added = 0
-		case !p.retire(tile):
+		case !p.retire(tile) && !p.replaceDrained(tile):
 			p.approachGoal(tile)
 		}
 	}
@@ -63,34 +64,61 @@ func (p *plan) repair(tile tileModel) {
 
 // retire moves one replica off a node that the next topology removes, and reports whether the tile has one.
 func (p *plan) retire(tile tileModel) bool {
-	index := slices.IndexFunc(tile.Replicas, func(node topology.NodeID) bool { return p.nodesByID[node].isRetiring })
-	if index < 0 {
+	retiring := slices.DeleteFunc(slices.Clone(tile.Replicas), func(node topology.NodeID) bool { return !p.nodesByID[node].isRetiring })
+	if len(retiring) == 0 {
 		return false
 	}
-	// The owner's replica goes last, unless it is the only one.
-	for other, node := range tile.Replicas {
-		if p.nodesByID[node].isRetiring && (node == tile.report.Silent || tile.Replicas[index] == tile.report.owner) {
-			index = other
+	// A silent replica goes first and the owner's last. Only the last may go without a replacement, since a tile
+	// with two replicas can replace neither.
+	slices.SortStableFunc(retiring, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
+	for _, id := range retiring {
+		others := slices.DeleteFunc(slices.Clone(tile.Replicas), func(other topology.NodeID) bool { return other == id })
+		if target := p.chooseReplica(others, tile.report.owner); target != nil || len(retiring) == 1 && len(others) >= p.countRemainingMachines() {
+			if id == tile.report.owner {
+				p.preferAnother(tile)
+			} else {
+				p.replace(tile, id, target)
+			}
+			p.note(kindRetire, fmt.Sprintf("moving the replicas of node %q, which is being removed", p.nodesByID[id].Name), 0)
+			return true
 		}
 	}
-	node, others := p.nodesByID[tile.Replicas[index]], slices.Delete(slices.Clone(tile.Replicas), index, index+1)
-	remainingMachineCount := 0
+	p.note(kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas", p.nodesByID[retiring[0]].Name), 0)
+	return true
+}
+
+func (t tileModel) rankForRemoval(node topology.NodeID) int {
+	switch {
+	case node == t.report.owner:
+		return 2
+	case t.isReady(node):
+		return 1
+	}
+	return 0
+}
+
+func (p *plan) countRemainingMachines() (count int) {
 	for _, machine := range p.machines {
 		if slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return !node.isRetiring }) {
-			remainingMachineCount++
+			count++
 		}
 	}
-	switch target := p.chooseReplica(others, tile.report.owner); {
-	case node.ID == tile.report.owner:
-		p.preferAnother(tile)
-	case target != nil || len(others) >= remainingMachineCount:
-		p.replace(tile, node.ID, target)
-	default:
-		p.note(kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas", node.Name), 0)
-		return true
+	return count
+}
+
+// replaceDrained moves a replica if several are on drained machines, which could otherwise not all stop. It
+// reports whether it has.
+func (p *plan) replaceDrained(tile tileModel) bool {
+	if len(p.state.Drained) < 2 {
+		return false
 	}
-	p.note(kindRetire, fmt.Sprintf("moving the replicas of node %q, which is being removed", node.Name), 0)
-	return true
+	drained := slices.DeleteFunc(slices.Clone(tile.Replicas), func(node topology.NodeID) bool { return !p.local.IsDrained(p.nodesByID[node].Peer) })
+	if len(drained) < 2 {
+		return false
+	}
+	removed := slices.MinFunc(drained, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
+	target := p.chooseReplica(tile.Replicas, tile.report.owner)
+	return target != nil && p.replace(tile, removed, target)
 }
 
 // preferAnother makes the owner hand the tile over, so that its replica can be replaced.
@@ -115,6 +143,13 @@ func (p *plan) approachGoal(tile tileModel) {
 		}
 		return
 	}
+	if !p.canEverMove(tile.Placement, goal) {
+		p.note(kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, thirdMachineAdvice), 0)
+		if tile.Goal != 0 {
+			p.edit(tile.Tile).Goal = 0
+		}
+		return
+	}
 	goal.machine.isChanging, owner.machine.isChanging = true, true
 	p.note(kindMove, "moving tiles to other nodes", 0)
 	if slices.Contains(tile.Replicas, goal.ID) {
@@ -129,6 +164,12 @@ func (p *plan) approachGoal(tile tileModel) {
 	case p.replace(tile, removed, goal):
 		p.prefer(tile.Tile, goal.ID)
 	}
+}
+
+const thirdMachineAdvice = "a replica moves only while the tile has two others, so add a third machine first"
+
+func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) bool {
+	return len(p.machines) > topology.BackupCount || slices.Contains(placement.Replicas, goal.ID)
 }
 
 // chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the

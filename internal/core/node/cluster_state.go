@@ -90,7 +90,7 @@ func (n *Node) offerState(state *clusterstate.State) {
 			case latest.Document.Revision != state.Document.Revision:
 				n.offered = nil
 				n.offerState(latest)
-			case errors.Is(err, ErrRemoved) && n.state == nil && state.Document.Generation < n.local.Generation:
+			case errors.Is(err, ErrRemoved) && state.Document.Generation < n.config.Topology.Generation:
 				// The node was started before the generation that adds it was applied.
 				n.offered = nil
 			case err != nil:

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -19,11 +22,11 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	}
 	switch message.Type {
 	case wire.TypeExchange:
-		return n.engine.HandleExchange(message)
+		return (*Node)(n).skipUndefined(message, n.engine.HandleExchange(message))
 	case wire.TypeMismatch:
 		return n.engine.HandleMismatch(message)
 	case wire.TypeBroadcast:
-		return n.broadcaster.HandleBroadcast(message)
+		return (*Node)(n).skipUndefined(message, n.broadcaster.HandleBroadcast(message))
 	case wire.TypeBroadcastAck:
 		return n.broadcaster.HandleAck(message)
 	case wire.TypeStateRequest:
@@ -43,6 +46,16 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	}
 }
 
+// skipUndefined drops one message instead of the rest of its datagram. While a generation spreads, a tile may
+// send cells of a field that the receiver's node lacks, even if that is its own node.
+func (n *Node) skipUndefined(message link.Message, err error) error {
+	if !errors.Is(err, section.ErrUndefined) {
+		return err
+	}
+	n.warnOfDrop(message.Peer.ID, err)
+	return nil
+}
+
 func (n *eventHandler) HandleRestart(peer *link.Peer) { n.host.HandleRestart(peer.ID) }
 
 func (n *eventHandler) HandleReturn(peer *link.Peer) { n.engine.HandleReturn(peer) }
@@ -58,6 +71,8 @@ func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 	}
 	if tile == topology.StateTile {
 		n.reporter.CheckSoon()
+	} else {
+		n.creation.noteOwner()
 	}
 	n.engine.HandleOwnerChange(entry)
 	(*Node)(n).reportOwner(tile)

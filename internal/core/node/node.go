@@ -223,7 +223,13 @@ func (n *Node) Receive(peer topology.NodeID, payload []byte) {
 	if n.err != nil || peer == n.local.Self.ID {
 		return
 	}
-	if err := n.link.Receive(peer, payload); err != nil && n.clock.Now >= n.nextWarningAt {
+	if err := n.link.Receive(peer, payload); err != nil {
+		n.warnOfDrop(peer, err)
+	}
+}
+
+func (n *Node) warnOfDrop(peer topology.NodeID, err error) {
+	if n.clock.Now >= n.nextWarningAt {
 		n.nextWarningAt = n.clock.Now + time.Second
 		n.config.Logger.Warn("dropping a datagram", "peer_id", uint64(peer), "error", err)
 	}

@@ -208,7 +208,7 @@ func (h *Host) handleFetch(from sender, body []byte) error {
 }
 
 // handleRelease stores a floor, and then drops a replica that no later epoch has fenced.
-func (h *Host) handleRelease(body []byte) error {
+func (h *Host) handleRelease(from sender, body []byte) error {
 	var release wire.Release
 	if err := release.Decode(body); err != nil {
 		return err
@@ -217,7 +217,12 @@ func (h *Host) handleRelease(body []byte) error {
 	if release.Floor > l.floor {
 		l.write(stored.Entry{Type: stored.EntryFloor, Floor: release.Floor})
 	}
-	if l.fence.Number > release.Floor || l.isEmpty() && l.staged == nil {
+	if l.holdsNothing() {
+		return nil
+	}
+	if l.fence.Number > release.Floor {
+		// If that election has failed, the owner needs a higher epoch to release the replica.
+		from.send(l.describe(&wire.Query{}).Append(nil))
 		return nil
 	}
 	h.Logger.Info("dropping a released replica", "tile", l.getName(), "floor", release.Floor)

@@ -187,7 +187,7 @@ func (h *Host) HandleMessage(message link.Message) error {
 	case wire.TypeFetchReply:
 		return h.handleFetchReply(sender, message.Body)
 	case wire.TypeRelease:
-		return h.handleRelease(message.Body)
+		return h.handleRelease(sender, message.Body)
 	default:
 		return codec.ErrMalformed
 	}
@@ -242,7 +242,7 @@ func (h *Host) CountBytes() (total uint64) {
 // ListHeldTiles returns the tiles whose replica is not empty.
 func (h *Host) ListHeldTiles() (tiles []cell.TileID) {
 	for _, l := range h.logs {
-		if !l.isEmpty() || l.staged != nil {
+		if !l.holdsNothing() {
 			tiles = append(tiles, l.tile)
 		}
 	}

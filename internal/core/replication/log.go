@@ -165,10 +165,12 @@ func (l *Log) follow(leader sender) {
 	}
 }
 
+func (l *Log) holdsNothing() bool { return l.isEmpty() && l.staged == nil }
+
 // campaign looks for the tile's owner, and takes the tile over if it has none. A replica that the topology
 // does not place keeps its leader meanwhile, and only gives that the occasion to release it.
 func (l *Log) campaign() {
-	if l.owner != nil || l.election != nil || !l.isPlaced && l.isEmpty() {
+	if l.owner != nil || l.election != nil || !l.isPlaced && l.holdsNothing() {
 		return
 	}
 	if !l.isPlaced && l.leader.contact != nil && l.leader.state == contactAlive {

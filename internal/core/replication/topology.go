@@ -47,7 +47,7 @@ func (h *Host) addPlacedLogs() {
 func (l *Log) followTopology() {
 	h, o := l.host, l.owner
 	switch {
-	case !l.isEmpty() && l.isRemoved(l.header.Revision):
+	case !l.isEmpty() && l.isRemoved(l.header.Revision), l.staged != nil && l.isRemoved(l.staged.header.Revision):
 		h.Logger.Info("dropping the replica of a removed tile", "tile", l.getName())
 		l.drop()
 	case o != nil && l.isPlaced:
@@ -55,7 +55,7 @@ func (l *Log) followTopology() {
 		o.reviewSoon()
 	case o != nil:
 		o.resign(h.Topology.Self)
-	case !l.isPlaced && l.isEmpty():
+	case !l.isPlaced && l.holdsNothing():
 		l.becomeBackup(ErrNotOwner)
 		l.setLeader(sender{})
 	case l.election != nil && (l.election.phase == phaseQuery || !l.isPlaced):

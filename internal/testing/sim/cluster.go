@@ -127,8 +127,9 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 	}
 	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
 	c.SetTopology(compiled)
-	for _, n := range c.Nodes {
-		n.bootstraps = true
+	for _, route := range compiled.Routes {
+		n := c.nodesByID[route.Node.ID]
+		n.firstTiles = append(n.firstTiles, route.Tile)
 	}
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,8 +55,8 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
-	// bootstraps is set for a node of the first generation, until a process has left StateRecovering.
-	bootstraps bool
+	// firstTiles lists the tiles of the first generation that prefer the node. It starts with Bootstrap until all exist.
+	firstTiles []string
 }
 
 func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {
@@ -171,7 +172,7 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	}
 	config = node.NewConfig(n.Local)
 	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }
-	config.Bootstrap = n.bootstraps
+	config.Bootstrap = slices.ContainsFunc(n.firstTiles, func(tile string) bool { return len(c.pastOwners[tile]) == 0 })
 	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if c.IsTracing() {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))

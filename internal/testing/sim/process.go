@@ -122,7 +122,7 @@ func (p *process) flush() {
 		})
 	}
 	if state, detail := p.machine.State(); state != p.lastState {
-		p.lastState, p.node.bootstraps = state, p.node.bootstraps && state == node.StateRecovering
+		p.lastState = state
 		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
 	}
 	if len(output.DiskWrite) > 0 {

@@ -33,7 +33,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case *wire.StateRequest:
 		return fmt.Sprintf("state-request after revision %d", m.Revision)
 	case *wire.Report:
-		return fmt.Sprintf("report %04x of %d tiles%s", uint16(m.Stamp), len(m.Tiles), describeFlag(messageType == wire.TypeReportAck, "ack"))
+		return fmt.Sprintf("report %04x%s%s", uint16(m.Stamp), c.describeTileReports(m.Tiles), describeFlag(messageType == wire.TypeReportAck, "ack"))
 	case nil:
 		return map[wire.MessageType]string{
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
@@ -92,6 +92,18 @@ func (c *Cluster) describeNodes(ids []topology.NodeID) (names []string) {
 		names = append(names, c.describeNode(id))
 	}
 	return names
+}
+
+// describeTileReports marks a voter with "?" unless it is ready.
+func (c *Cluster) describeTileReports(reports []wire.TileReport) (description string) {
+	for _, report := range reports {
+		description += fmt.Sprintf(", %s at revision %d with", c.DescribeTile(report.Tile), report.Revision)
+		for _, voter := range report.Voters {
+			description += " " + c.describeNode(voter.Node) + strings.TrimSpace(describeFlag(!voter.IsReady, "?"))
+		}
+		description += describeFlag(report.Silent != 0, "and silent "+c.describeNode(report.Silent))
+	}
+	return description
 }
 
 func (c *Cluster) describePlacement(p *clusterstate.Placement) string {

@@ -3,6 +3,7 @@ package randomized
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -154,13 +155,8 @@ func (r *run) replaceUnusableFile(n *sim.Node, cause error) {
 	if n.Machine.Topology.NodesByID[n.ID] != nil && n.Local.Revision != 0 || n.Machine.Topology == r.files[0] && n.Local != nil {
 		r.cluster.Failf("%s stopped: %w", n, cause)
 	}
-	r.cluster.Schedule(min(r.drawFaultDuration(), maxOperatorDelay), func() {
-		for _, file := range slices.Concat([]*topology.Topology{r.cluster.Topology}, r.files) {
-			if file.NodesByID[n.ID] != nil {
-				n.Machine.Topology = file
-				n.Start()
-				return
-			}
-		}
+	r.cluster.Schedule(min(r.drawFaultDuration(), time.Second), func() {
+		n.Machine.Topology = pick(r.random, slices.DeleteFunc(slices.Clone(r.files), func(file *topology.Topology) bool { return file.NodesByID[n.ID] == nil })...)
+		n.Start()
 	})
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// maxOperatorDelay bounds a response of the operator that may follow the end of the faults.
-const maxOperatorDelay = 5 * time.Second
-
 // operation is a command of the operator.
 type operation struct {
 	*sim.Operation

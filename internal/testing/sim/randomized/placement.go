@@ -111,7 +111,7 @@ func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string 
 		return "is still being created, copied or moved"
 	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
 		return "lacks a third replica"
-	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && owner != pinned:
+	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && len(placement.Replicas) > 2 && owner != pinned:
 		return fmt.Sprintf("is pinned to %s, but %s owns it", pinned, owner)
 	case isDrained(owner) && r.countMachines() > 0:
 		return fmt.Sprintf("is owned by %s, which is drained", owner)

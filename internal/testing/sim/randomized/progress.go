@@ -2,7 +2,6 @@ package randomized
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -56,12 +55,23 @@ func (r *run) checkProgress() {
 
 // checkQuiescence requires that an idle cluster sends little more than heartbeats and probes, which
 // exposes an exchange that never ends although the cells are equal. A cluster in which a backup is still
-// catching up is not idle. It is measured once more, after that has ended and after new writes.
+// catching up is not idle. It is measured once more, after that has ended and after new writes. Nor is one
+// that the controller still balances.
 func (r *run) checkQuiescence() {
 	const maxIdlePacketsPerSecond = 60
 	r.stopOtherNodes()
 	limit := uint64(maxIdlePacketsPerSecond * len(r.listMembers()))
-	count, isCatchingUp := r.measureIdleSecond()
+	var count uint64
+	var isCatchingUp bool
+	for start := r.cluster.Now(); r.cluster.Err() == nil; r.checkPlacement() {
+		state := r.cluster.State
+		if count, isCatchingUp = r.measureIdleSecond(); state == r.cluster.State {
+			break
+		}
+		if r.cluster.Now()-start > placementTimeout {
+			r.cluster.Failf("cluster state: the controller still moves the tiles of an idle cluster after %v", placementTimeout)
+		}
+	}
 	if count > limit && isCatchingUp {
 		r.awaitRedundancy()
 		r.checkRecovery()
@@ -69,17 +79,6 @@ func (r *run) checkQuiescence() {
 	}
 	if count > limit {
 		r.cluster.Failf("P6: the idle cluster sent %d packets in a second, expected at most %d", count, limit)
-	}
-}
-
-func (r *run) checkReturnToPreferredNodes() {
-	// maxReturnTime covers the longest backoff of a node that has failed several times.
-	const maxReturnTime = 70 * time.Second
-	isAway := func(tile tileLayout) bool {
-		return r.cluster.GetNode(tile.node).GetTenure(tile.name) != r.checker.GetLatestTenure(tile.name)
-	}
-	if !r.cluster.PollUntil(maxReturnTime, pollInterval, func() bool { return !slices.ContainsFunc(r.layout.tiles, isAway) }) {
-		r.cluster.Failf("progress: expected every tile to return to its preferred node within %v", maxReturnTime)
 	}
 }
 

@@ -127,7 +127,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, hasColdBackups
 		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
 		// The operator declares a new cluster only with its first file.
-		config.Bootstrap = (config.Bootstrap || alwaysBootstraps) && config.Topology.Generation == 1
+		config.Bootstrap = config.Bootstrap || alwaysBootstraps && config.Topology.Generation == 1
 		config.TrustLocalDisk = r.isTrustingDisk
 		if hasSmallBudgets {
 			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000

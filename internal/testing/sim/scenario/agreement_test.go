@@ -233,6 +233,7 @@ func TestTopologyMismatchIsReportedAndLosesNoLearnedCell(t *testing.T) {
 	file.Generation, file.Overlaps[0].Strips = 2, append(file.Overlaps[0].Strips, topology.StripSpec{Name: "added"})
 	s.withholdState(s.f)
 	s.awaitOperation(s.beginApply(file))
+	s.RunFor(time.Second)
 	s.c.Machine.Wipe()
 	s.restart(s.c)
 	s.require(s.awaitRead(s.beginRead(s.c, time.Second)).Reason == agreement.ReasonTopologyMismatch, "the read to name the mismatch")

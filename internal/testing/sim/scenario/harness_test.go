@@ -49,16 +49,21 @@ func makeFile(nodes []topology.NodeSpec, overlaps ...topology.OverlapSpec) *topo
 	return file
 }
 
+// withoutBalancing keeps each tile on the nodes that a test names. configure may be nil.
+func withoutBalancing(configure func(*node.Config)) func(*node.Config) {
+	return func(config *node.Config) {
+		if config.DisableBalancing = true; configure != nil {
+			configure(config)
+		}
+	}
+}
+
 // newScenario returns a cluster whose nodes have not started. configure may be nil.
 func newScenario(t *testing.T, file *topology.File, seed uint64, configure func(*node.Config)) *scenario {
 	t.Helper()
 	var trace strings.Builder
 	options := sim.NewOptions(seed)
-	options.Trace, options.Configure = &trace, func(config *node.Config) {
-		if config.DisableBalancing = true; configure != nil {
-			configure(config)
-		}
-	}
+	options.Trace, options.Configure = &trace, withoutBalancing(configure)
 	s := &scenario{t: t}
 	s.Cluster = sim.NewCluster(s.compile(file), options)
 	s.checker = promise.NewChecker(s.Cluster)

@@ -25,11 +25,11 @@ func TestNodeWithoutAnyRecordNeedsBootstrap(t *testing.T) {
 	for _, machine := range s.Machines {
 		machine.Wipe()
 	}
+	// The loss of all disks exceeds the fault model: the new logs reuse the first tenure and the first revision.
+	s.OnTenureBegin, s.OnInstall = nil, nil
 	s.requireNoOwner(s.Nodes...)
 	s.requireDetail(s.a, "--bootstrap")
 
-	// The loss of all disks exceeds the fault model, and the new log reuses the first tenure.
-	s.OnTenureBegin = nil
 	s.a.Stop()
 	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
 	s.start(s.a)

@@ -52,6 +52,8 @@ func TestOnlyPartnerCanBeReplaced(t *testing.T) {
 	committed := s.commit(s.a, privateKey)
 	file := makePlacementFile(2, "adcexyz")
 	removal := s.beginApply(file)
+	s.require(!s.RunUntil(settleTime, func() bool { return !slices.Contains(s.ListReplicas(soleTile), s.b) }), "b to stay while it is the only partner")
+	s.c.Start()
 	s.awaitOperation(removal)
 	s.waitUntil("b to exit", func() bool { return s.b.IsRemoved })
 	s.require(slices.Contains(s.ListReplicas(soleTile), d), "d to have a replica")

@@ -20,7 +20,7 @@ func startUncheckedLine(t *testing.T, minSnapshotBytes int) line {
 func startConfiguredLine(t *testing.T, configure func(*node.Config)) line {
 	t.Helper()
 	options := sim.NewOptions(1)
-	options.Configure = configure
+	options.Configure = withoutBalancing(configure)
 	s := &scenario{t: t}
 	s.Cluster = sim.NewCluster(s.compile(makeLineFile("m-f")), options)
 	s.StartAll()

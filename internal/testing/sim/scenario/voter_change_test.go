@@ -110,6 +110,8 @@ func TestIncompleteExclusionNeedsQuorumOfOldVoters(t *testing.T) {
 
 			s.c.Machine.Wipe()
 			s.isolate(s.b)
+			// The datagrams that b has already sent are lost.
+			s.RunFor(2 * time.Millisecond)
 			s.c.Start()
 			if isHeaderDelivered {
 				s.remove(exclusion)

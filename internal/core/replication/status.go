@@ -182,7 +182,7 @@ func (o *Owner) Describe() wire.TileReport {
 		if f.isSilent() {
 			silentFor = now - f.changedAt
 		}
-		if f.isPlaced && f.progress == followerSilent && silentFor >= report.SilentFor {
+		if f.isPlaced && (f.progress == followerSilent || f.isSilent()) && silentFor >= report.SilentFor {
 			report.Silent, report.SilentFor = f.node.ID, silentFor
 		}
 	}

@@ -78,6 +78,8 @@ type Hooks struct {
 	OnRevision func(previous *clusterstate.State)
 	// OnInstall runs after OnRevision, and also when a node installs a revision that another already has.
 	OnInstall func(n *Node, state *clusterstate.State)
+	// MayStart can keep a node from starting.
+	MayStart func(n *Node) bool
 	// OnProcessEnd runs just before a process ends for any reason. Its open requests never complete.
 	OnProcessEnd func(n *Node)
 	// OnFatalError sees a node stop for a reason that no restart repairs. Without it the run fails.

@@ -123,10 +123,10 @@ func (n *Node) Submit(input func(*node.Node)) bool {
 
 // Start starts a process on its machine's topology file, unless one is running.
 func (n *Node) Start() {
-	if n.process != nil || n.Machine.IsDisabled {
+	c := n.cluster
+	if n.process != nil || n.Machine.IsDisabled || c.MayStart != nil && !c.MayStart(n) {
 		return
 	}
-	c := n.cluster
 	config, err := n.makeConfig()
 	if err != nil {
 		n.handleStop(err)

@@ -96,6 +96,12 @@ func (r *run) damageFile(n *sim.Node) {
 	n.ReplaceDisk(disk)
 }
 
+// mayStart keeps a removed node off a lost disk. It could never fetch the cluster state and report redundancy, so
+// its loss would count for ever.
+func (r *run) mayStart(n *sim.Node) bool {
+	return r.isMember(n) || !r.wasMember[n.Name] || n.DiskLossCount == r.repairedLossCounts[n]
+}
+
 // awaitRedundancy forbids the next disk loss until every node has reported redundancy.
 func (r *run) awaitRedundancy() {
 	r.isRedundant = false
@@ -127,6 +133,7 @@ func (r *run) surveyUntilRedundant(n *sim.Node, done func()) {
 		}
 		r.checker.CheckRedundancy(n, 500*time.Millisecond, func(isRedundant bool) {
 			if isRedundant {
+				r.repairedLossCounts[n] = n.DiskLossCount
 				done()
 			} else {
 				r.surveyUntilRedundant(n, done)

@@ -22,6 +22,8 @@ type generations struct {
 	// files includes those that were refused or never applied. layouts is parallel to it.
 	files   []*topology.Topology
 	layouts []*layout
+	// wasMember holds the names of the removed nodes.
+	wasMember map[string]bool
 }
 
 func defineTiles(compiled *topology.Topology) []*topology.LocalTile {
@@ -92,6 +94,7 @@ func (r *run) followRevision(previous *clusterstate.State) {
 	}
 	for _, spec := range old.nodes {
 		if !r.layout.hasNode(spec.Name) {
+			r.wasMember[spec.Name] = true
 			r.RemovedNodeCount++
 		}
 	}

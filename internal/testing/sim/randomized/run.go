@@ -50,6 +50,8 @@ type run struct {
 	isRedundant, isTrustingDisk bool
 	// unconfirmed lists the nodes that have yet to report redundancy.
 	unconfirmed []*sim.Node
+	// repairedLossCounts holds the Node.DiskLossCount of each node that has reported redundancy, as of then.
+	repairedLossCounts map[*sim.Node]int
 	// operations lists the operator's commands that have not ended.
 	operations []*operation
 }
@@ -61,7 +63,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = fmt.Errorf("panic: %v\n%s", recovered, debug.Stack())
 		}
 	}()
-	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true}
+	r := &run{random: rand.New(rand.NewPCG(seed, 1)), images: map[*sim.Machine][]sim.DiskImage{}, isRedundant: true, repairedLossCounts: map[*sim.Node]int{}}
 	runFaults, machineCount, hasControllerMachines := r.runMixedFaults, pick(r.random, 2, 3, 3, 3, 4, 4, 5), false
 	r.repairDelay = pick(r.random, 100*time.Millisecond, time.Second, 3*time.Second, time.Minute)
 	switch r.random.IntN(16) {
@@ -83,7 +85,8 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	}
 	r.cluster = sim.NewCluster(compiled, r.drawOptions(seed, trace))
 	r.checker = promise.NewChecker(r.cluster)
-	r.cluster.OnFatalError, r.cluster.OnRevision = r.replaceUnusableFile, r.followRevision
+	r.cluster.OnFatalError, r.cluster.OnRevision, r.cluster.MayStart = r.replaceUnusableFile, r.followRevision, r.mayStart
+	r.wasMember = map[string]bool{}
 	r.addFile(first, compiled)
 	r.adoptGeneration()
 	r.startActivePhase()

@@ -27,6 +27,7 @@ func TestNodeWithoutAnyRecordNeedsBootstrap(t *testing.T) {
 	}
 	// The loss of all disks exceeds the fault model: the new logs reuse the first tenure and the first revision.
 	s.OnTenureBegin, s.OnInstall = nil, nil
+	s.RunFor(10 * time.Millisecond)
 	s.requireNoOwner(s.Nodes...)
 	s.requireDetail(s.a, "--bootstrap")
 

@@ -102,8 +102,9 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 	s.Network.Heal()
 	s.RunFor(settleTime)
 	s.c.Machine.Wipe()
-	s.start(s.c)
-	actual := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
+	s.c.Start()
+	s.waitUntil("the tile to have an owner", func() bool { return isOwner(s.GetOwner("c"), "c") })
+	actual := s.GetOwner("c").StateMachine().InspectStrip(s.GetOwner("c").Local.TilesByName["c"].StripsByName["c"])
 	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
 }
 

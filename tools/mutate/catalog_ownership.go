@@ -140,7 +140,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"redundant-before-floor", "A node reports redundancy before it stores its floors", replicationDirectory + "status.go",
-		"l.definition != nil || !l.isEmpty()", "l.definition != nil",
+		"l.isPlaced || !l.isEmpty()", "l.isPlaced",
 		"TestRedundancyNeedsTheFloor",
 	},
 	{
@@ -164,8 +164,8 @@ var ownershipMutations = []mutation{
 		"TestDeclarationDoesNotCompleteExclusion",
 	},
 	{
-		"older-definition-owns", "A node with an older definition of the tile takes it over", replicationDirectory + "log.go",
-		"header.Generation <= h.Topology.Generation ||", "true ||",
+		"older-definition-owns", "A node with an older definition of the tile takes it over", replicationDirectory + "election.go",
+		" || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:", " || greatest == nil:",
 		"TestNodeWithOlderDefinitionDoesNotOwn",
 	},
 }

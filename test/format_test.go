@@ -78,9 +78,7 @@ func TestFormat1DataDirectoriesOpen(t *testing.T) {
 				// A wiped tile gets its learned cells back in its first rounds.
 				must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, TimeoutMs: readTimeoutMs}))(t)
 				actual := must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: tile.Name, Local: true}))(t)
-				// A read has no defined order, and a wiped tile lists cells in the order in which it learned them again.
-				checkEqual(t, len(expected.Cells), len(actual.Cells))
-				checkEqual(t, indexCells(expected.Cells), indexCells(actual.Cells))
+				checkEqual(t, expected.Cells, actual.Cells)
 			}
 		})
 	}

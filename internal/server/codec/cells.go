@@ -35,7 +35,7 @@ func sortCells(cells []node.Cell) []*node.Cell {
 		sorted[index] = &cells[index]
 	}
 	slices.SortFunc(sorted, func(a, b *node.Cell) int {
-		if a.Strip == b.Strip && a.Field == b.Field {
+		if a.Strip == b.Strip && a.Field.ID == b.Field.ID { // each topology has its own Field values, and a cell keeps its first
 			return strings.Compare(a.Name, b.Name)
 		}
 		return cmp.Or(a.Strip.Index-b.Strip.Index, strings.Compare(a.Field.Name, b.Field.Name))

@@ -304,3 +304,18 @@ func FuzzDecodePageToken(f *testing.F) {
 		}
 	})
 }
+
+func TestCellsFromSeveralTopologiesAreSortedByKey(t *testing.T) {
+	earlier, later := loadCentral(t), loadCentral(t)
+	strip := earlier.TilesByName["central"].Strips[0]
+	var actual []string
+	for _, content := range sortCells([]node.Cell{
+		{Key: node.Key{Strip: strip, Field: earlier.Fields[0], Name: "b"}},
+		{Key: node.Key{Strip: strip, Field: later.Fields[0], Name: "a"}},
+	}) {
+		actual = append(actual, content.Name)
+	}
+	if expected := []string{"a", "b"}; !slices.Equal(actual, expected) {
+		t.Errorf("keys are %q, expected %q", actual, expected)
+	}
+}

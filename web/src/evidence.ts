@@ -44,11 +44,12 @@ const isEqualArray = (left: Uint8Array, right: Uint8Array) => left.length === ri
 /** Holds what is known about one cluster in one generation. */
 export class Evidence {
   surveyRequestMs = -Infinity;
+  /** The latest probe. That of an unchanged state may be older. */
+  probe: Probe;
   private probeRequestMs = -Infinity;
   private foreignResponseMs = -Infinity;
   private readonly overlaps: (Observation & { agreedMs: number; failedMs: number })[] = [];
   private readonly tileFailedMs: Float64Array;
-  private probe: Probe;
   private state?: ClusterState;
   private isStateCurrent = false;
 
@@ -83,11 +84,18 @@ export class Evidence {
     });
   }
 
-  private describeTiles({ owners, failingNodes, failingTiles }: Probe): TileReport[] {
+  /** Reports whether another topology has answered since the last survey was requested. */
+  get isSuperseded(): boolean {
+    return this.surveyRequestMs <= this.foreignResponseMs;
+  }
+
+  private describeTiles({ revision, owners, failingNodes, failingTiles }: Probe): TileReport[] {
+    // A probe omits the owners that are the preferred nodes in its revision. For another revision than the graph's, those of the survey are used.
+    const surveyedOwners = revision === this.graph.revision ? undefined : this.survey.probe.owners;
     const { tiles, nodes } = this.graph;
     const nodeIndexes = new Map(nodes.map(({ name }, index) => [name, index]));
     return tiles.map(({ name, nodeIndex }) => {
-      const ownerName = owners.get(name) ?? nodes[nodeIndex].name;
+      const ownerName = owners.get(name) ?? surveyedOwners?.get(name) ?? nodes[nodeIndex].name;
       const owner = failingNodes.get(ownerName)?.condition === NodeCondition.Unreachable ? undefined : nodeIndexes.get(ownerName);
       const { isReadOnly = false, detail = "" } = failingTiles.get(name) ?? {};
       const isMoved = owner !== undefined && owner !== nodeIndex;
@@ -107,7 +115,7 @@ export class Evidence {
   /** Returns undefined if the evidence is too old, and the same object for as long as nothing has changed. */
   getState(nowMs: number): ClusterState | undefined {
     const isFresh = nowMs - this.probeRequestMs < maxProbeAgeMs && nowMs - this.surveyRequestMs < computeMaxSurveyAgeMs(this.probe);
-    if (!isFresh || this.surveyRequestMs <= this.foreignResponseMs) return undefined;
+    if (!isFresh || this.isSuperseded) return undefined;
     if (!this.isStateCurrent) {
       const [previous, next] = [this.state, this.computeState()];
       const isUnchanged =

@@ -14,6 +14,10 @@ export function formatCount(count: number): string {
   return integerFormat.format(count);
 }
 
+export function formatAmount(count: number, noun: string): string {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export function formatPercent(share: number): string {
   return Number.isNaN(share) ? "–" : `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
 }

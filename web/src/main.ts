@@ -1,6 +1,7 @@
 // Connects the poller, the map, the charts and the panels.
 
 import { readClockMs, type Timing } from "./clock";
+import { ControllerPanel } from "./controller_panel";
 import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { Evidence } from "./evidence";
 import { FaultControls } from "./faults";
@@ -32,6 +33,7 @@ let inspection = new AbortController();
 let sideResults: SideResult[] | undefined;
 
 const createPanels = () => new Panels(graph!, state);
+const controllerPanel = new ControllerPanel();
 const tokenDialog = new TokenDialog(() => poller.pollSoon());
 const poller = new Poller({
   onSurvey: handleSurvey,
@@ -62,11 +64,14 @@ function handleSurvey(result: SurveyResult, timing: Timing): void {
   const previous = graph;
   graph = result.graph ?? graph!;
   if (evidence === undefined || result.isNewCluster) {
-    [evidence, state, ownerLog, selection] = [new Evidence(graph, result.survey, timing), undefined, new OwnerLog(), undefined];
-    const isNextGeneration = graph.clusterId === previous?.clusterId && graph.generation !== previous.generation;
-    clearHistory();
-    map.replaceGraph(graph, isNextGeneration);
-    applyFragment(!isNextGeneration);
+    [evidence, state, selection] = [new Evidence(graph, result.survey, timing), undefined, undefined];
+    const isLaterRevision = graph.clusterId === previous?.clusterId && graph.revision > previous.revision;
+    if (!isLaterRevision) {
+      ownerLog = new OwnerLog();
+      clearHistory();
+    }
+    map.replaceGraph(graph, isLaterRevision);
+    applyFragment(!isLaterRevision);
   } else {
     evidence.graph = graph;
     evidence.addSurvey(result.survey, timing);
@@ -77,6 +82,7 @@ function handleSurvey(result: SurveyResult, timing: Timing): void {
   if (graph === previous) return;
   renderCluster();
   if (selection === undefined && location.hash !== "") applyFragment(true);
+  else if (selection?.kind === "node") map.setSelection(selection, false);
   searchBox.setGraph(graph);
 }
 
@@ -88,10 +94,12 @@ function refreshState(): void {
   updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${age} ago`]);
   const banner = findElement("banner");
   banner.hidden = state !== undefined;
-  const text = evidence === undefined ? "Waiting for the first survey." : `Stale: no overlap is known to be agreed. The last survey was requested ${age} ago.`;
+  const cause = evidence?.isSuperseded ? "The topology has changed" : "Stale";
+  const text = evidence === undefined ? "Waiting for the first survey." : `${cause}: no overlap is known to be agreed. The last survey was requested ${age} ago.`;
   updateChildren(banner, [failureMessage === "" ? text : `${text} The request failed: ${failureMessage}`]);
+  controllerPanel.setProbe(state && evidence!.probe);
   if (state === previous) return;
-  if (state !== undefined) ownerLog.addState(state);
+  if (state !== undefined) ownerLog.addState(graph!, state);
   renderCluster();
 }
 

@@ -1,6 +1,7 @@
 // The data that the status worker hands to the page. Per-overlap data is held in typed arrays,
 // indexed alike, because 40,000 objects would take longer than a frame to copy between threads.
 
+import type { ControllerStatus } from "./gen/sheaf/v1/sheaf_pb";
 import type { Metrics } from "./metrics";
 
 /** Unknown is 0, so that an overlap about which nothing was written is never shown as agreed. */
@@ -39,6 +40,8 @@ export interface Geometry {
 export interface Graph extends Geometry {
   clusterId: string;
   generation: bigint;
+  /** The revision of the placements. */
+  revision: bigint;
   topologyDigest: bigint;
   /** nodeIndex is the preferred node. */
   tiles: { name: string; nodeIndex: number; replicas: string[]; labels: Record<string, string> }[];
@@ -61,9 +64,13 @@ export interface TileReport {
   detail: string;
 }
 
-/** What one cluster status said about the nodes and tiles. */
+/** What one cluster status said about the nodes, the tiles and the controller. */
 export interface Probe {
   topologyDigest: bigint;
+  revision: bigint;
+  controller: ControllerStatus | undefined;
+  lowestRevision: bigint;
+  lowestGeneration: bigint;
   overlapCount: number;
   nodeCount: number;
   isRedundancyRestored: boolean;
@@ -74,7 +81,7 @@ export interface Probe {
   owners: Map<string, string>;
   failoverCount: number;
   handoverCount: number;
-  /** Differs between two probes if an owner, or a node's condition or redundancy, does. */
+  /** Differs between two probes if the revision, an owner, or a node's condition or redundancy, does. */
   signature: string;
 }
 
@@ -108,7 +115,7 @@ export interface SurveyRequest {
 }
 
 export interface SurveyResult {
-  /** Set only if it differs from the last one. Unless isNewCluster is set, it only appends overlaps and strips. */
+  /** Set only if it differs from the last one. Unless isNewCluster is set, it only appends overlaps and strips, and changes placements. */
   graph: Graph | undefined;
   isNewCluster: boolean;
   survey: Survey;

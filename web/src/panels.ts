@@ -1,7 +1,7 @@
 // The header and the lists next to the map. The state is undefined while the page is stale.
 
 import { createElement, type Child } from "./dom";
-import { formatCount, formatNumber, formatReason } from "./format";
+import { formatAmount, formatCount, formatNumber, formatReason } from "./format";
 import { renderList } from "./list";
 import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph } from "./model";
 import type { OwnerChange } from "./owner_log";
@@ -18,7 +18,6 @@ const tileBadges: Badge[] = [["no owner", "failure"], ["read-only", "unsettled"]
 
 const renderNote = (text: string) => [createElement("p", "note", text)];
 const joinParts = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join(" · ");
-const formatAmount = (count: number, noun: string) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 export function renderSummary(state: ClusterState | undefined): Child[] {
   const renderFigure = (className: string, value: string, label: string) => createElement("div", `figure ${className}`, createElement("b", "", value), label);
@@ -83,10 +82,9 @@ export class Panels {
   }
 
   renderOwnerChanges(changes: OwnerChange[]): Child[] {
-    const { graph } = this;
-    return renderList("owner changes", changes, "None since this page was opened.", ({ time, from, to, tiles }) => {
-      const subject = tiles.length === 1 ? escapeText(getTitle(graph, { kind: "tile", index: tiles[0] })) : formatAmount(tiles.length, "tile");
-      return createElement("p", "", createElement("time", "note", time.toLocaleTimeString("en-GB")), ` ${subject} from ${graph.nodes[from].name} to ${graph.nodes[to].name}`);
+    return renderList("owner changes", changes, "None since this page was opened.", ({ time, from, to, tileTitles }) => {
+      const subject = tileTitles.length === 1 ? escapeText(tileTitles[0]) : formatAmount(tileTitles.length, "tile");
+      return createElement("p", "", createElement("time", "note", time.toLocaleTimeString("en-GB")), ` ${subject} from ${from} to ${to}`);
     });
   }
 
@@ -136,7 +134,10 @@ export class Panels {
     const { graph, state } = this;
     const { kind, index } = selection;
     if (kind === "strip") return formatAmount(graph.strips[index].overlaps.length, "overlap");
-    if (kind === "node") return joinParts(`machine ${graph.nodes[index].machine}`, state?.nodes[index].detail);
+    if (kind === "node") {
+      const { machine } = graph.nodes[index];
+      return joinParts(`machine ${machine}`, state?.probe.controller?.drainedMachines.includes(machine) && "drained", state?.nodes[index].detail);
+    }
     if (kind === "tile") {
       const [{ name, nodeIndex }, { owner, detail } = { owner: undefined, detail: "" }] = [graph.tiles[index], state?.tiles[index]];
       return joinParts(

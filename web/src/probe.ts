@@ -4,12 +4,13 @@ import { NodeState, type GetClusterStatusResponse } from "./gen/sheaf/v1/sheaf_p
 import { NodeCondition, type Probe } from "./model";
 
 export function createProbe(status: GetClusterStatusResponse): Probe {
-  const { topologyDigest, overlapCount, nodeCount, redundancyRestored } = status;
+  const { topologyDigest, revision, controller, lowestRevision, lowestGeneration, overlapCount, nodeCount, redundancyRestored: isRedundancyRestored } = status;
   const owners: Probe["owners"] = new Map(status.movedTiles.map(({ tile, node }) => [tile, node]));
   for (const tile of status.ownerlessTiles) owners.set(tile, "");
   const failingNodes: Probe["failingNodes"] = new Map();
   const failingTiles: Probe["failingTiles"] = new Map();
-  for (const name of status.unreachableNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: "" });
+  const vacantNodes = new Set(status.vacantNodes);
+  for (const name of status.unreachableNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: vacantNodes.has(name) ? "holds no replica" : "" });
   for (const { node, state, detail, tiles } of status.nodes) {
     if (state !== NodeState.READY) failingNodes.set(node, { condition: state === NodeState.READ_ONLY ? NodeCondition.ReadOnly : NodeCondition.Recovering, detail });
     // The report of a tile's owner replaces those of its backups, and that of a deposed owner does not.
@@ -20,11 +21,12 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
   }
   const [failoverCount, handoverCount] = [Number(status.failoverCount), Number(status.handoverCount)];
   const signature = JSON.stringify([
-    `${topologyDigest}`,
+    `${topologyDigest} ${revision}`,
     [...failingNodes].map(([name, { condition }]) => [name, condition]),
     status.nodes.filter((node) => !node.redundancyRestored).map(({ node }) => node),
     [...owners].sort(),
     failoverCount,
   ]);
-  return { topologyDigest, overlapCount, nodeCount, isRedundancyRestored: redundancyRestored, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
+  const control = { revision, controller, lowestRevision, lowestGeneration };
+  return { ...control, topologyDigest, overlapCount, nodeCount, isRedundancyRestored, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
 }

@@ -11,10 +11,12 @@ async function surveyCluster({ token, timeoutMs, roundTimeoutMs }: SurveyRequest
   const includeStrips = surveyor?.needsStrips ?? true;
   const status = await client.getClusterStatus({ passive: true, includeOverlaps: true, includeNodes: true, includeStrips, timeoutMs: roundTimeoutMs }, options);
   const timeMs = performance.now();
-  if (surveyor === undefined || !surveyor.isSameCluster(status)) {
+  if (!surveyor?.isSameCluster(status)) surveyor = undefined;
+  if (surveyor === undefined || surveyor.revision !== status.revision) {
     const topology = await client.getTopology({}, options);
     if (topology.topologyDigest !== status.topologyDigest) throw new Error("the topology changed during the survey");
-    surveyor = new Surveyor(topology);
+    if (surveyor === undefined) surveyor = new Surveyor(topology);
+    else surveyor.updatePlacements(topology);
   }
   return surveyor.addStatus(status, timeMs);
 }

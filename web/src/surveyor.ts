@@ -20,13 +20,22 @@ export class Surveyor {
   private isGraphCurrent = false;
   private previous?: { status: GetClusterStatusResponse; timeMs: number; messageCounts: Float64Array };
 
-  constructor(private readonly topology: GetTopologyResponse) {
+  constructor(private topology: GetTopologyResponse) {
     this.tileIndexes = new Map(topology.tiles.map((tile, index) => [tile.name, index]));
   }
 
   /** The names of the strips would double a survey, so they are requested only for new overlaps. */
   get needsStrips(): boolean {
     return this.overlapsWithoutStrips.size > 0;
+  }
+
+  get revision(): bigint {
+    return this.topology.revision;
+  }
+
+  /** topology must have the same digest, so that only its placements differ. */
+  updatePlacements(topology: GetTopologyResponse): void {
+    [this.topology, this.isGraphCurrent] = [topology, false];
   }
 
   /** The digest covers only the number of overlaps, so their names and tiles are compared here. */
@@ -89,7 +98,7 @@ export class Surveyor {
   }
 
   private buildGraph(): Graph {
-    const { clusterId, generation, topologyDigest, tiles, nodes } = this.topology;
+    const { clusterId, generation, revision, topologyDigest, tiles, nodes } = this.topology;
     const endpoints = Uint32Array.from(this.endpoints);
     const nodeIndexes = new Map(nodes.map((node, index) => [node.name, index]));
     const pairCounts = new Map<number, number>();
@@ -98,6 +107,7 @@ export class Surveyor {
     return {
       clusterId,
       generation,
+      revision,
       topologyDigest,
       tiles: tiles.map(({ name, node, replicas, labels }) => ({ name, replicas, labels, nodeIndex: nodeIndexes.get(node) ?? 0 })),
       nodes: nodes.map(({ name, machine }) => ({ name, machine })),

@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { createPage, hasAgreedPixel, submitInput, waitUntil } from "./page";
 
@@ -17,7 +18,8 @@ page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" 
 
 const waitForText = (selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor();
 const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*3\/3nodes readyFullredundancy0without owner0moved/);
-const putValue = (...words: string[]) => execFileSync(SHEAF_PATH, ["put", ...words, "--address", API_ADDRESS]);
+const runSheaf = (...words: string[]) => execFileSync(SHEAF_PATH, [...words, "--address", API_ADDRESS], { encoding: "utf8" });
+const putValue = (...words: string[]) => runSheaf("put", ...words);
 
 const waitForAgreedPixels = (isExpected: boolean) => waitUntil(`the map has agreed pixels: ${isExpected}`, async () => (await hasAgreedPixel(page)) === isExpected);
 
@@ -105,5 +107,22 @@ test("a node serves the page without fault controls", async () => {
   await submitInput(page, "#token", SHEAF_TOKEN);
   await waitUntilAgreed();
   assert.equal(await page.isVisible("#faults"), false);
+});
+
+test("an open page follows a drain and a new generation", async () => {
+  await waitForText("#controller", /idle on n\d/);
+  runSheaf("cluster", "drain", "m2");
+  await waitForText("#controller", "Drained: m2");
+  await waitForText("#owner-changes", "east from n2 to");
+
+  const topology = JSON.parse(runSheaf("topology", "get"));
+  topology.generation++;
+  topology.tiles.push({ name: "airport", node: "n1" });
+  topology.overlaps.push({ name: "east-airport", tiles: ["east", "airport"], strips: [{ name: "airport-link" }] });
+  writeFileSync("build/topology.json", JSON.stringify(topology));
+  runSheaf("topology", "apply", "build/topology.json");
+  await waitForText("#cluster", "generation 2 · 4 tiles");
+  await waitForText("#summary", /^3of 3 overlaps agreed/);
+  await waitForText("#owner-changes", "east from n2 to");
   assert.deepEqual(problems, []);
 });

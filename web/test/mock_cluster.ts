@@ -16,6 +16,12 @@ const contentTypes: Record<string, string> = { html: "text/html", js: "text/java
 export class MockCluster {
   prefix = "t";
   topologyDigest = 1n;
+  generation = 1n;
+  revision = 1n;
+  /** By tile, the preferred nodes that differ from the default. */
+  placements: Record<string, string> = {};
+  /** Further fields of every cluster status. */
+  status: Pick<MessageInitShape<typeof api.GetClusterStatusResponseSchema>, "controller" | "lowestRevision" | "lowestGeneration" | "vacantNodes"> = {};
   token = "";
   /** The label "name" of the first tiles. */
   labels: string[] = [];
@@ -32,9 +38,9 @@ export class MockCluster {
   heldResponses: (() => void)[] = [];
 
   constructor(
-    readonly tileCount = 2,
-    readonly overlapCount = 1,
-    readonly nodeCount = 2,
+    public tileCount = 2,
+    public overlapCount = 1,
+    public nodeCount = 2,
   ) {}
 
   releaseResponses(): void {
@@ -58,12 +64,12 @@ export class MockCluster {
       return respond(api.ReadOverlapResponseSchema, { cells: this.cells, ...this.describeOverlap(fromBinary(api.ReadOverlapRequestSchema, body).overlap) }, "read");
     }
     const { nodesOnly, includeStrips } = fromBinary(api.GetClusterStatusRequestSchema, body);
-    const { topologyDigest, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount } = this;
+    const { topologyDigest, revision, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount } = this;
     const overlaps = Array.from({ length: nodesOnly ? 0 : overlapCount }, (_, index) => {
       const tiles = [index, index + 1 + Math.floor(index / this.tileCount)].map((tile) => `${this.prefix}${tile % this.tileCount}`);
       return { overlap: `o${index}`, tiles, strips: includeStrips ? [`s${index}`] : [], ...this.describeOverlap(`o${index}`) };
     });
-    const status = { topologyDigest, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount, overlaps };
+    const status = { ...this.status, topologyDigest, revision, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount, overlaps };
     respond(api.GetClusterStatusResponseSchema, status, nodesOnly ? "probe" : "survey");
   }
 
@@ -71,12 +77,13 @@ export class MockCluster {
     const columnCount = Math.ceil(Math.sqrt(this.tileCount));
     return {
       clusterId: "mock",
-      generation: 1n,
+      generation: this.generation,
+      revision: this.revision,
       topologyDigest: this.topologyDigest,
       nodes: Array.from({ length: this.nodeCount }, (_, index) => ({ name: `n${index}`, machine: `m${index}` })),
       tiles: Array.from({ length: this.tileCount }, (_, index) => ({
         name: `${this.prefix}${index}`,
-        node: `n${index % this.nodeCount}`,
+        node: this.placements[`${this.prefix}${index}`] ?? `n${index % this.nodeCount}`,
         labels: { name: this.labels[index] ?? "" },
         location: [(index % columnCount) / 100, Math.floor(index / columnCount) / 100],
       })),

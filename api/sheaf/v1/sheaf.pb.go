@@ -3490,7 +3490,7 @@ type GetTopologyResponse struct {
 	FailureTimeoutMs uint32 `protobuf:"varint,15,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
 	// The called node's revision of the cluster state, or 0 while it runs on its file. The greatest counts.
 	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
-	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps.
+	// A hash of the cluster's ID, generation, nodes, tiles and number of overlaps. Placements do not change it.
 	TopologyDigest uint64 `protobuf:"fixed64,30,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -4297,7 +4297,9 @@ type GetClusterStatusResponse struct {
 	LowestRevision   uint64 `protobuf:"varint,23,opt,name=lowest_revision,json=lowestRevision,proto3" json:"lowest_revision,omitempty"`
 	LowestGeneration uint64 `protobuf:"varint,24,opt,name=lowest_generation,json=lowestGeneration,proto3" json:"lowest_generation,omitempty"`
 	// Those of unreachable_nodes on which no replica is placed, as after a repair. settled and redundancy_restored ignore them.
-	VacantNodes   []string `protobuf:"bytes,25,rep,name=vacant_nodes,json=vacantNodes,proto3" json:"vacant_nodes,omitempty"`
+	VacantNodes []string `protobuf:"bytes,25,rep,name=vacant_nodes,json=vacantNodes,proto3" json:"vacant_nodes,omitempty"`
+	// The called node's revision. moved_tiles is relative to its placement.
+	Revision      uint64 `protobuf:"varint,26,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4512,6 +4514,13 @@ func (x *GetClusterStatusResponse) GetVacantNodes() []string {
 		return x.VacantNodes
 	}
 	return nil
+}
+
+func (x *GetClusterStatusResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 var File_sheaf_v1_sheaf_proto protoreflect.FileDescriptor
@@ -4865,7 +4874,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xb8\t\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xd4\t\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -4899,7 +4908,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"controller\x12'\n" +
 	"\x0flowest_revision\x18\x17 \x01(\x04R\x0elowestRevision\x12+\n" +
 	"\x11lowest_generation\x18\x18 \x01(\x04R\x10lowestGeneration\x12!\n" +
-	"\fvacant_nodes\x18\x19 \x03(\tR\vvacantNodes*\x80\x01\n" +
+	"\fvacant_nodes\x18\x19 \x03(\tR\vvacantNodes\x12\x1a\n" +
+	"\brevision\x18\x1a \x01(\x04R\brevision*\x80\x01\n" +
 	"\fWriteOutcome\x12\x1d\n" +
 	"\x19WRITE_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WRITE_OUTCOME_COMMITTED\x10\x01\x12\x19\n" +

@@ -86,6 +86,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		FailoverCount:         report.FailoverCount,
 		HandoverCount:         report.HandoverCount,
 		TopologyDigest:        ComputeTopologyDigest(local),
+		Revision:              local.Revision,
 		LowestRevision:        report.GetLowestRevision(),
 		LowestGeneration:      report.GetLowestGeneration(),
 		Controller:            report.Controller,

@@ -85,7 +85,7 @@ func ComputeTopologyDigest(local *topology.Local) uint64 {
 		fmt.Fprintln(hasher, peer.Name, peer.Machine)
 	}
 	for _, route := range local.Routes {
-		fmt.Fprintln(hasher, route.Tile, route.Node.Name, route.Location)
+		fmt.Fprintln(hasher, route.Tile, route.Location)
 	}
 	return hasher.Sum64()
 }

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sheaf/v1/sheaf.proto.
  */
 export const file_sheaf_v1_sheaf: GenFile = /*@__PURE__*/
-  fileDesc("ChRzaGVhZi92MS9zaGVhZi5wcm90bxIIc2hlYWYudjEiRAoFVmFsdWUSEQoHaW50ZWdlchgBIAEoA0gAEhAKBm51bWJlchgCIAEoAUgAEg4KBHRleHQYAyABKAlIAEIGCgRraW5kIiwKB1ZlcnNpb24SEQoJdGltZXN0YW1wGAEgASgEEg4KBm9yaWdpbhgCIAEoCSIzCgxQcmVjb25kaXRpb24SIwoIdmVyc2lvbnMYASADKAsyES5zaGVhZi52MS5WZXJzaW9uIpABCgVXcml0ZRINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIOCgZkZWxldGUYBSABKAgSLAoMcHJlY29uZGl0aW9uGAYgASgLMhYuc2hlYWYudjEuUHJlY29uZGl0aW9uIo8BCgxXcml0ZVJlcXVlc3QSDAoEdGlsZRgBIAEoCRIfCgZ3cml0ZXMYAiADKAsyDy5zaGVhZi52MS5Xcml0ZRITCgtwcm9kdWNlcl9pZBgDIAEoCRIVCghzZXF1ZW5jZRgEIAEoBEgAiAEBEhcKD2FmdGVyX3NlcXVlbmNlcxgFIAMoBEILCglfc2VxdWVuY2UiWAoLV3JpdGVSZXN1bHQSIgoHdmVyc2lvbhgBIAEoCzIRLnNoZWFmLnYxLlZlcnNpb24SJQoKc3VwZXJzZWRlcxgCIAMoCzIRLnNoZWFmLnYxLlZlcnNpb24iagoKV3JpdGVFcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSFQoNb3duZXJfYWRkcmVzcxgDIAEoCRITCgtvd25lcl9lcG9jaBgEIAEoBBIRCglub3Rfb3duZXIYBSABKAgilgEKDVdyaXRlUmVzcG9uc2USJgoHcmVzdWx0cxgBIAMoCzIVLnNoZWFmLnYxLldyaXRlUmVzdWx0EicKB291dGNvbWUYAiABKA4yFi5zaGVhZi52MS5Xcml0ZU91dGNvbWUSIwoFZXJyb3IYAyABKAsyFC5zaGVhZi52MS5Xcml0ZUVycm9yEg8KB3Nlc3Npb24YBCABKAkingEKCENvbmZsaWN0Eh4KBXZhbHVlGAEgASgLMg8uc2hlYWYudjEuVmFsdWUSIgoHdmVyc2lvbhgCIAEoCzIRLnNoZWFmLnYxLlZlcnNpb24SDwoHZGVsZXRlZBgDIAEoCBImCg1vdmVybGFwX3ZhbHVlGAQgASgLMg8uc2hlYWYudjEuVmFsdWUSFQoNdmFsdWVfb21pdHRlZBgFIAEoCCLmAQoEQ2VsbBINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIiCgd2ZXJzaW9uGAUgASgLMhEuc2hlYWYudjEuVmVyc2lvbhIPCgdkZWxldGVkGAYgASgIEiUKCWNvbmZsaWN0cxgHIAMoCzISLnNoZWFmLnYxLkNvbmZsaWN0EiYKDW92ZXJsYXBfdmFsdWUYCCABKAsyDy5zaGVhZi52MS5WYWx1ZRIPCgdzZXR0bGVkGAkgASgIIpIBChJSZWFkT3ZlcmxhcFJlcXVlc3QSDAoEdGlsZRgBIAEoCRIPCgdvdmVybGFwGAIgASgJEhIKCnRpbWVvdXRfbXMYAyABKA0SEgoKYXRfdmVyc2lvbhgEIAEoBBIPCgdzZXNzaW9uGAUgASgJEhMKC2FsbG93X3N0YWxlGAYgASgIEg8KB3Bhc3NpdmUYByABKAgi7gEKE1JlYWRPdmVybGFwUmVzcG9uc2USJwoGc3RhdHVzGAEgASgOMhcuc2hlYWYudjEuT3ZlcmxhcFN0YXR1cxIPCgd2ZXJzaW9uGAIgASgEEikKBnJlYXNvbhgDIAEoDjIZLnNoZWFmLnYxLlVuc2V0dGxlZFJlYXNvbhIVCghyZXNpZHVhbBgEIAEoAUgAiAEBEhcKD3Jlc2lkdWFsX2FnZV9tcxgFIAEoDRIWCg5jb25mbGljdF9jb3VudBgGIAEoDRIdCgVjZWxscxgHIAMoCzIOLnNoZWFmLnYxLkNlbGxCCwoJX3Jlc2lkdWFsIjQKB0NlbGxLZXkSDQoFc3RyaXAYASABKAkSDQoFZmllbGQYAiABKAkSCwoDa2V5GAMgASgJIq0BCg9SZWFkVGlsZVJlcXVlc3QSDAoEdGlsZRgBIAEoCRIOCgZzdHJpcHMYAiADKAkSHwoEa2V5cxgDIAMoCzIRLnNoZWFmLnYxLkNlbGxLZXkSEgoKdGltZW91dF9tcxgEIAEoDRINCgVsb2NhbBgFIAEoCBISCgpwYWdlX3Rva2VuGAYgASgJEg8KB3Nlc3Npb24YByABKAkSEwoLYWxsb3dfc3RhbGUYCCABKAgingIKDE92ZXJsYXBTdGF0ZRIPCgdvdmVybGFwGAEgASgJEicKBnN0YXR1cxgCIAEoDjIXLnNoZWFmLnYxLk92ZXJsYXBTdGF0dXMSDwoHdmVyc2lvbhgDIAEoBBIpCgZyZWFzb24YBCABKA4yGS5zaGVhZi52MS5VbnNldHRsZWRSZWFzb24SFQoIcmVzaWR1YWwYBSABKAFIAIgBARIXCg9yZXNpZHVhbF9hZ2VfbXMYBiABKA0SFgoOY29uZmxpY3RfY291bnQYByABKA0SDQoFdGlsZXMYCCADKAkSFQoNbWVzc2FnZV9jb3VudBgJIAEoBBIOCgZzdHJpcHMYCiADKAkSDQoFZXBvY2gYCyABKARCCwoJX3Jlc2lkdWFsInQKEFJlYWRUaWxlUmVzcG9uc2USHQoFY2VsbHMYASADKAsyDi5zaGVhZi52MS5DZWxsEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIoCghvdmVybGFwcxgDIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBTdGF0ZSLaAQoMV2F0Y2hSZXF1ZXN0EgwKBHRpbGUYASABKAkSEAoIb3ZlcmxhcHMYAiADKAkSEgoKdGltZW91dF9tcxgDIAEoDRIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYBCABKA0SQQoOcmVzdW1lX2RpZ2VzdHMYBSADKAsyKS5zaGVhZi52MS5XYXRjaFJlcXVlc3QuUmVzdW1lRGlnZXN0c0VudHJ5GjQKElJlc3VtZURpZ2VzdHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAY6AjgBIpECCgpXYXRjaEV2ZW50Eg8KB292ZXJsYXAYASABKAkSJwoGc3RhdHVzGAIgASgOMhcuc2hlYWYudjEuT3ZlcmxhcFN0YXR1cxIPCgd2ZXJzaW9uGAMgASgEEikKBnJlYXNvbhgEIAEoDjIZLnNoZWFmLnYxLlVuc2V0dGxlZFJlYXNvbhIdCgVjZWxscxgFIAMoCzIOLnNoZWFmLnYxLkNlbGwSEAoIc25hcHNob3QYBiABKAgSFQoIcmVzaWR1YWwYByABKAFIAIgBARIXCg9yZXNpZHVhbF9hZ2VfbXMYCCABKA0SDwoHcGFydGlhbBgJIAEoCBIOCgZkaWdlc3QYCiABKAZCCwoJX3Jlc2lkdWFsIkkKDVdhdGNoUmVzcG9uc2USJAoGZXZlbnRzGAEgAygLMhQuc2hlYWYudjEuV2F0Y2hFdmVudBISCgplbGFwc2VkX21zGAIgASgEIhQKEkdldFRvcG9sb2d5UmVxdWVzdCJTCglOb2RlUm91dGUSDAoEbmFtZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEhYKDmNsaWVudF9hZGRyZXNzGAMgASgJEg8KB2JhY2t1cHMYBCADKAkiyQEKCVRpbGVSb3V0ZRIMCgRuYW1lGAEgASgJEgwKBG5vZGUYAiABKAkSEAoIbG9jYXRpb24YAyADKAESEAoIcmVwbGljYXMYBCADKAkSDQoFb3duZXIYBSABKAkSDQoFZXBvY2gYBiABKAQSLwoGbGFiZWxzGAcgAygLMh8uc2hlYWYudjEuVGlsZVJvdXRlLkxhYmVsc0VudHJ5Gi0KC0xhYmVsc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiTgoJVGlsZU93bmVyEgwKBHRpbGUYASABKAkSDAoEbm9kZRgCIAEoCRIWCg5jbGllbnRfYWRkcmVzcxgDIAEoCRINCgVlcG9jaBgEIAEoBCIUChJXYXRjaE93bmVyc1JlcXVlc3QiOgoTV2F0Y2hPd25lcnNSZXNwb25zZRIjCgZvd25lcnMYASADKAsyEy5zaGVhZi52MS5UaWxlT3duZXIiTgoRTG9jYXRlVGlsZVJlcXVlc3QSDAoEdGlsZRgBIAEoCRIXCg9zdXNwZWN0ZWRfZXBvY2gYAiABKAQSEgoKdGltZW91dF9tcxgDIAEoDSI4ChJMb2NhdGVUaWxlUmVzcG9uc2USIgoFb3duZXIYASABKAsyEy5zaGVhZi52MS5UaWxlT3duZXIiJQoSRGVjbGFyZUxvc3RSZXF1ZXN0Eg8KB21hY2hpbmUYASABKAkiKQoTRGVjbGFyZUxvc3RSZXNwb25zZRISCgp0aWxlX2NvdW50GAEgASgNImQKD0ZpZWxkRGVmaW5pdGlvbhIMCgRuYW1lGAEgASgJEgwKBHR5cGUYAiABKAkSDQoFbWVyZ2UYAyABKAkSDwoHbW9kdWx1cxgEIAEoAxIVCg1yZXNpZHVhbF91bml0GAUgASgBIm0KDE92ZXJsYXBSb3V0ZRIMCgRuYW1lGAEgASgJEg0KBXRpbGVzGAIgAygJEg4KBnN0cmlwcxgDIAMoCRIwCgxyZXN0cmljdGlvbnMYBCADKAsyGi5zaGVhZi52MS5GaWVsZFJlc3RyaWN0aW9uIlgKEEZpZWxkUmVzdHJpY3Rpb24SDQoFc3RyaXAYASABKAkSDQoFZmllbGQYAiABKAkSJgoEbWFwcxgDIAMoCzIYLnNoZWFmLnYxLlJlc3RyaWN0aW9uTWFwIi8KDlJlc3RyaWN0aW9uTWFwEg0KBXNjYWxlGAEgASgREg4KBm9mZnNldBgCIAEoEiKdAgoTR2V0VG9wb2xvZ3lSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhIKCmdlbmVyYXRpb24YAiABKAQSIgoFbm9kZXMYAyADKAsyEy5zaGVhZi52MS5Ob2RlUm91dGUSIgoFdGlsZXMYBCADKAsyEy5zaGVhZi52MS5UaWxlUm91dGUSKQoGZmllbGRzGAUgAygLMhkuc2hlYWYudjEuRmllbGREZWZpbml0aW9uEgwKBG5vZGUYBiABKAkSKAoIb3ZlcmxhcHMYByADKAsyFi5zaGVhZi52MS5PdmVybGFwUm91dGUSGgoSZmFpbHVyZV90aW1lb3V0X21zGA8gASgNEhcKD3RvcG9sb2d5X2RpZ2VzdBgeIAEoBiIWChRHZXROb2RlU3RhdHVzUmVxdWVzdCJ1CgxCYWNrdXBTdGF0dXMSDAoEbm9kZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEhEKCXJlYWNoYWJsZRgDIAEoCBIPCgdjb3VudGVkGAQgASgIEg8KB2N1cnJlbnQYBSABKAgSEQoJbGFnX2J5dGVzGAYgASgEIqYBCgpUaWxlU3RhdHVzEgwKBHRpbGUYASABKAkSDQoFb3duZXIYAiABKAkSDQoFZXBvY2gYAyABKAQSDQoFb3duZWQYBCABKAgSEAoId3JpdGFibGUYBSABKAgSEQoJcmVkdW5kYW50GAYgASgIEg4KBmRldGFpbBgHIAEoCRIoCghyZXBsaWNhcxgIIAMoCzIWLnNoZWFmLnYxLkJhY2t1cFN0YXR1cyKMAQoNVHJhZmZpY1N0YXR1cxINCgVjbGFzcxgBIAEoCRISCgpzZW50X2J5dGVzGAIgASgEEhQKDHNlbnRfcGFja2V0cxgDIAEoBBIfChdidWRnZXRfYnl0ZXNfcGVyX3NlY29uZBgEIAEoBBIhChlidWRnZXRfcGFja2V0c19wZXJfc2Vjb25kGAUgASgEIkAKEExhdGVuY3lIaXN0b2dyYW0SHAoUdXBwZXJfYm91bmRzX3NlY29uZHMYASADKAESDgoGY291bnRzGAIgAygEIoEEChVHZXROb2RlU3RhdHVzUmVzcG9uc2USDAoEbm9kZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEiIKBXN0YXRlGAMgASgOMhMuc2hlYWYudjEuTm9kZVN0YXRlEg4KBmRldGFpbBgEIAEoCRITCgtpbmNhcm5hdGlvbhgFIAEoBBISCgpnZW5lcmF0aW9uGAYgASgEEicKB2JhY2t1cHMYByADKAsyFi5zaGVhZi52MS5CYWNrdXBTdGF0dXMSGwoTcmVkdW5kYW5jeV9yZXN0b3JlZBgIIAEoCBIoCgd0cmFmZmljGAkgAygLMhcuc2hlYWYudjEuVHJhZmZpY1N0YXR1cxISCgpjZWxsX2NvdW50GAogASgEEh0KFWNvbW1pdHRlZF93cml0ZV9jb3VudBgLIAEoBBITCgtjcHVfc2Vjb25kcxgMIAEoARIWCg5yZXNpZGVudF9ieXRlcxgNIAEoBBIYChBzb2Z0d2FyZV92ZXJzaW9uGA4gASgJEhMKC2ZzeW5jX2NvdW50GA8gASgEEiMKBXRpbGVzGBAgAygLMhQuc2hlYWYudjEuVGlsZVN0YXR1cxIYChBvd25lZF90aWxlX2NvdW50GBEgASgNEhYKDmZhaWxvdmVyX2NvdW50GBIgASgEEhYKDmhhbmRvdmVyX2NvdW50GBMgASgEIpsBChdHZXRDbHVzdGVyU3RhdHVzUmVxdWVzdBISCgp0aW1lb3V0X21zGAEgASgNEhgKEGluY2x1ZGVfb3ZlcmxhcHMYAiABKAgSFQoNaW5jbHVkZV9ub2RlcxgDIAEoCBIPCgdwYXNzaXZlGAQgASgIEhIKCm5vZGVzX29ubHkYBSABKAgSFgoOaW5jbHVkZV9zdHJpcHMYBiABKAgizAUKGEdldENsdXN0ZXJTdGF0dXNSZXNwb25zZRIPCgdzZXR0bGVkGAEgASgIEhcKD3RvcG9sb2d5X2RpZ2VzdBgeIAEoBhIOCgZlbmVyZ3kYAiABKAESFQoNb3ZlcmxhcF9jb3VudBgDIAEoDRIfChd1bnNldHRsZWRfb3ZlcmxhcF9jb3VudBgEIAEoDRIeChZ1bmtub3duX3Jlc2lkdWFsX2NvdW50GAUgASgNEi4KDndvcnN0X292ZXJsYXBzGAYgAygLMhYuc2hlYWYudjEuT3ZlcmxhcFN0YXRlEhIKCm5vZGVfY291bnQYByABKA0SGQoRdW5yZWFjaGFibGVfbm9kZXMYCCADKAkSGwoTcmVkdW5kYW5jeV9yZXN0b3JlZBgJIAEoCBIuCgVub2RlcxgKIAMoCzIfLnNoZWFmLnYxLkdldE5vZGVTdGF0dXNSZXNwb25zZRIoCghvdmVybGFwcxgLIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBTdGF0ZRIoCgd0cmFmZmljGAwgAygLMhcuc2hlYWYudjEuVHJhZmZpY1N0YXR1cxIxCg13cml0ZV9sYXRlbmN5GA0gASgLMhouc2hlYWYudjEuTGF0ZW5jeUhpc3RvZ3JhbRIwCgxyZWFkX2xhdGVuY3kYDiABKAsyGi5zaGVhZi52MS5MYXRlbmN5SGlzdG9ncmFtEh0KFWNvbW1pdHRlZF93cml0ZV9jb3VudBgPIAEoBBITCgtjcHVfc2Vjb25kcxgQIAEoARISCgp0aWxlX2NvdW50GBEgASgNEhcKD293bmVybGVzc190aWxlcxgSIAMoCRIoCgttb3ZlZF90aWxlcxgTIAMoCzITLnNoZWFmLnYxLlRpbGVPd25lchIWCg5mYWlsb3Zlcl9jb3VudBgUIAEoBBIWCg5oYW5kb3Zlcl9jb3VudBgVIAEoBCqAAQoMV3JpdGVPdXRjb21lEh0KGVdSSVRFX09VVENPTUVfVU5TUEVDSUZJRUQQABIbChdXUklURV9PVVRDT01FX0NPTU1JVFRFRBABEhkKFVdSSVRFX09VVENPTUVfUkVGVVNFRBACEhkKFVdSSVRFX09VVENPTUVfVU5LTk9XThADKocBCg1PdmVybGFwU3RhdHVzEh4KGk9WRVJMQVBfU1RBVFVTX1VOU1BFQ0lGSUVEEAASGQoVT1ZFUkxBUF9TVEFUVVNfQUdSRUVEEAESHAoYT1ZFUkxBUF9TVEFUVVNfVU5TRVRUTEVEEAISHQoZT1ZFUkxBUF9TVEFUVVNfSElTVE9SSUNBTBADKt4CCg9VbnNldHRsZWRSZWFzb24SIAocVU5TRVRUTEVEX1JFQVNPTl9VTlNQRUNJRklFRBAAEioKJlVOU0VUVExFRF9SRUFTT05fTkVJR0hCT1VSX1VOUkVBQ0hBQkxFEAESKQolVU5TRVRUTEVEX1JFQVNPTl9ORUlHSEJPVVJfUkVDT1ZFUklORxACEhwKGFVOU0VUVExFRF9SRUFTT05fQkFDS0xPRxADEhwKGFVOU0VUVExFRF9SRUFTT05fVElNRU9VVBAEEiYKIlVOU0VUVExFRF9SRUFTT05fVE9QT0xPR1lfTUlTTUFUQ0gQBRIfChtVTlNFVFRMRURfUkVBU09OX0xPQ0FMX1JFQUQQBhIlCiFVTlNFVFRMRURfUkVBU09OX05PREVfVU5SRUFDSEFCTEUQBxImCiJVTlNFVFRMRURfUkVBU09OX09XTkVSX1VOQ09ORklSTUVEEAgqcgoJTm9kZVN0YXRlEhoKFk5PREVfU1RBVEVfVU5TUEVDSUZJRUQQABIZChVOT0RFX1NUQVRFX1JFQ09WRVJJTkcQARIUChBOT0RFX1NUQVRFX1JFQURZEAISGAoUTk9ERV9TVEFURV9SRUFEX09OTFkQAzKzBgoMU2hlYWZTZXJ2aWNlEjgKBVdyaXRlEhYuc2hlYWYudjEuV3JpdGVSZXF1ZXN0Ghcuc2hlYWYudjEuV3JpdGVSZXNwb25zZRJCCgtXcml0ZVN0cmVhbRIWLnNoZWFmLnYxLldyaXRlUmVxdWVzdBoXLnNoZWFmLnYxLldyaXRlUmVzcG9uc2UoATABEkoKC1JlYWRPdmVybGFwEhwuc2hlYWYudjEuUmVhZE92ZXJsYXBSZXF1ZXN0Gh0uc2hlYWYudjEuUmVhZE92ZXJsYXBSZXNwb25zZRJBCghSZWFkVGlsZRIZLnNoZWFmLnYxLlJlYWRUaWxlUmVxdWVzdBoaLnNoZWFmLnYxLlJlYWRUaWxlUmVzcG9uc2USOgoFV2F0Y2gSFi5zaGVhZi52MS5XYXRjaFJlcXVlc3QaFy5zaGVhZi52MS5XYXRjaFJlc3BvbnNlMAESSgoLR2V0VG9wb2xvZ3kSHC5zaGVhZi52MS5HZXRUb3BvbG9neVJlcXVlc3QaHS5zaGVhZi52MS5HZXRUb3BvbG9neVJlc3BvbnNlElAKDUdldE5vZGVTdGF0dXMSHi5zaGVhZi52MS5HZXROb2RlU3RhdHVzUmVxdWVzdBofLnNoZWFmLnYxLkdldE5vZGVTdGF0dXNSZXNwb25zZRJZChBHZXRDbHVzdGVyU3RhdHVzEiEuc2hlYWYudjEuR2V0Q2x1c3RlclN0YXR1c1JlcXVlc3QaIi5zaGVhZi52MS5HZXRDbHVzdGVyU3RhdHVzUmVzcG9uc2USTAoLV2F0Y2hPd25lcnMSHC5zaGVhZi52MS5XYXRjaE93bmVyc1JlcXVlc3QaHS5zaGVhZi52MS5XYXRjaE93bmVyc1Jlc3BvbnNlMAESRwoKTG9jYXRlVGlsZRIbLnNoZWFmLnYxLkxvY2F0ZVRpbGVSZXF1ZXN0Ghwuc2hlYWYudjEuTG9jYXRlVGlsZVJlc3BvbnNlEkoKC0RlY2xhcmVMb3N0Ehwuc2hlYWYudjEuRGVjbGFyZUxvc3RSZXF1ZXN0Gh0uc2hlYWYudjEuRGVjbGFyZUxvc3RSZXNwb25zZUI9WjtnaXRodWIuY29tL3Nhcm5ob2xkLXRyYW5zaXQvc2hlYWZzdG9yZS9hcGkvc2hlYWYvdjE7c2hlYWZ2MWIGcHJvdG8z");
+  fileDesc("ChRzaGVhZi92MS9zaGVhZi5wcm90bxIIc2hlYWYudjEiRAoFVmFsdWUSEQoHaW50ZWdlchgBIAEoA0gAEhAKBm51bWJlchgCIAEoAUgAEg4KBHRleHQYAyABKAlIAEIGCgRraW5kIiwKB1ZlcnNpb24SEQoJdGltZXN0YW1wGAEgASgEEg4KBm9yaWdpbhgCIAEoCSIzCgxQcmVjb25kaXRpb24SIwoIdmVyc2lvbnMYASADKAsyES5zaGVhZi52MS5WZXJzaW9uIpABCgVXcml0ZRINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIOCgZkZWxldGUYBSABKAgSLAoMcHJlY29uZGl0aW9uGAYgASgLMhYuc2hlYWYudjEuUHJlY29uZGl0aW9uIo8BCgxXcml0ZVJlcXVlc3QSDAoEdGlsZRgBIAEoCRIfCgZ3cml0ZXMYAiADKAsyDy5zaGVhZi52MS5Xcml0ZRITCgtwcm9kdWNlcl9pZBgDIAEoCRIVCghzZXF1ZW5jZRgEIAEoBEgAiAEBEhcKD2FmdGVyX3NlcXVlbmNlcxgFIAMoBEILCglfc2VxdWVuY2UiWAoLV3JpdGVSZXN1bHQSIgoHdmVyc2lvbhgBIAEoCzIRLnNoZWFmLnYxLlZlcnNpb24SJQoKc3VwZXJzZWRlcxgCIAMoCzIRLnNoZWFmLnYxLlZlcnNpb24iagoKV3JpdGVFcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSFQoNb3duZXJfYWRkcmVzcxgDIAEoCRITCgtvd25lcl9lcG9jaBgEIAEoBBIRCglub3Rfb3duZXIYBSABKAgilgEKDVdyaXRlUmVzcG9uc2USJgoHcmVzdWx0cxgBIAMoCzIVLnNoZWFmLnYxLldyaXRlUmVzdWx0EicKB291dGNvbWUYAiABKA4yFi5zaGVhZi52MS5Xcml0ZU91dGNvbWUSIwoFZXJyb3IYAyABKAsyFC5zaGVhZi52MS5Xcml0ZUVycm9yEg8KB3Nlc3Npb24YBCABKAkingEKCENvbmZsaWN0Eh4KBXZhbHVlGAEgASgLMg8uc2hlYWYudjEuVmFsdWUSIgoHdmVyc2lvbhgCIAEoCzIRLnNoZWFmLnYxLlZlcnNpb24SDwoHZGVsZXRlZBgDIAEoCBImCg1vdmVybGFwX3ZhbHVlGAQgASgLMg8uc2hlYWYudjEuVmFsdWUSFQoNdmFsdWVfb21pdHRlZBgFIAEoCCLmAQoEQ2VsbBINCgVzdHJpcBgBIAEoCRINCgVmaWVsZBgCIAEoCRILCgNrZXkYAyABKAkSHgoFdmFsdWUYBCABKAsyDy5zaGVhZi52MS5WYWx1ZRIiCgd2ZXJzaW9uGAUgASgLMhEuc2hlYWYudjEuVmVyc2lvbhIPCgdkZWxldGVkGAYgASgIEiUKCWNvbmZsaWN0cxgHIAMoCzISLnNoZWFmLnYxLkNvbmZsaWN0EiYKDW92ZXJsYXBfdmFsdWUYCCABKAsyDy5zaGVhZi52MS5WYWx1ZRIPCgdzZXR0bGVkGAkgASgIIpIBChJSZWFkT3ZlcmxhcFJlcXVlc3QSDAoEdGlsZRgBIAEoCRIPCgdvdmVybGFwGAIgASgJEhIKCnRpbWVvdXRfbXMYAyABKA0SEgoKYXRfdmVyc2lvbhgEIAEoBBIPCgdzZXNzaW9uGAUgASgJEhMKC2FsbG93X3N0YWxlGAYgASgIEg8KB3Bhc3NpdmUYByABKAgi7gEKE1JlYWRPdmVybGFwUmVzcG9uc2USJwoGc3RhdHVzGAEgASgOMhcuc2hlYWYudjEuT3ZlcmxhcFN0YXR1cxIPCgd2ZXJzaW9uGAIgASgEEikKBnJlYXNvbhgDIAEoDjIZLnNoZWFmLnYxLlVuc2V0dGxlZFJlYXNvbhIVCghyZXNpZHVhbBgEIAEoAUgAiAEBEhcKD3Jlc2lkdWFsX2FnZV9tcxgFIAEoDRIWCg5jb25mbGljdF9jb3VudBgGIAEoDRIdCgVjZWxscxgHIAMoCzIOLnNoZWFmLnYxLkNlbGxCCwoJX3Jlc2lkdWFsIjQKB0NlbGxLZXkSDQoFc3RyaXAYASABKAkSDQoFZmllbGQYAiABKAkSCwoDa2V5GAMgASgJIq0BCg9SZWFkVGlsZVJlcXVlc3QSDAoEdGlsZRgBIAEoCRIOCgZzdHJpcHMYAiADKAkSHwoEa2V5cxgDIAMoCzIRLnNoZWFmLnYxLkNlbGxLZXkSEgoKdGltZW91dF9tcxgEIAEoDRINCgVsb2NhbBgFIAEoCBISCgpwYWdlX3Rva2VuGAYgASgJEg8KB3Nlc3Npb24YByABKAkSEwoLYWxsb3dfc3RhbGUYCCABKAgingIKDE92ZXJsYXBTdGF0ZRIPCgdvdmVybGFwGAEgASgJEicKBnN0YXR1cxgCIAEoDjIXLnNoZWFmLnYxLk92ZXJsYXBTdGF0dXMSDwoHdmVyc2lvbhgDIAEoBBIpCgZyZWFzb24YBCABKA4yGS5zaGVhZi52MS5VbnNldHRsZWRSZWFzb24SFQoIcmVzaWR1YWwYBSABKAFIAIgBARIXCg9yZXNpZHVhbF9hZ2VfbXMYBiABKA0SFgoOY29uZmxpY3RfY291bnQYByABKA0SDQoFdGlsZXMYCCADKAkSFQoNbWVzc2FnZV9jb3VudBgJIAEoBBIOCgZzdHJpcHMYCiADKAkSDQoFZXBvY2gYCyABKARCCwoJX3Jlc2lkdWFsInQKEFJlYWRUaWxlUmVzcG9uc2USHQoFY2VsbHMYASADKAsyDi5zaGVhZi52MS5DZWxsEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIoCghvdmVybGFwcxgDIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBTdGF0ZSLaAQoMV2F0Y2hSZXF1ZXN0EgwKBHRpbGUYASABKAkSEAoIb3ZlcmxhcHMYAiADKAkSEgoKdGltZW91dF9tcxgDIAEoDRIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYBCABKA0SQQoOcmVzdW1lX2RpZ2VzdHMYBSADKAsyKS5zaGVhZi52MS5XYXRjaFJlcXVlc3QuUmVzdW1lRGlnZXN0c0VudHJ5GjQKElJlc3VtZURpZ2VzdHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAY6AjgBIpECCgpXYXRjaEV2ZW50Eg8KB292ZXJsYXAYASABKAkSJwoGc3RhdHVzGAIgASgOMhcuc2hlYWYudjEuT3ZlcmxhcFN0YXR1cxIPCgd2ZXJzaW9uGAMgASgEEikKBnJlYXNvbhgEIAEoDjIZLnNoZWFmLnYxLlVuc2V0dGxlZFJlYXNvbhIdCgVjZWxscxgFIAMoCzIOLnNoZWFmLnYxLkNlbGwSEAoIc25hcHNob3QYBiABKAgSFQoIcmVzaWR1YWwYByABKAFIAIgBARIXCg9yZXNpZHVhbF9hZ2VfbXMYCCABKA0SDwoHcGFydGlhbBgJIAEoCBIOCgZkaWdlc3QYCiABKAZCCwoJX3Jlc2lkdWFsIkkKDVdhdGNoUmVzcG9uc2USJAoGZXZlbnRzGAEgAygLMhQuc2hlYWYudjEuV2F0Y2hFdmVudBISCgplbGFwc2VkX21zGAIgASgEIhQKEkdldFRvcG9sb2d5UmVxdWVzdCJTCglOb2RlUm91dGUSDAoEbmFtZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEhYKDmNsaWVudF9hZGRyZXNzGAMgASgJEg8KB2JhY2t1cHMYBCADKAki9QEKCVRpbGVSb3V0ZRIMCgRuYW1lGAEgASgJEgwKBG5vZGUYAiABKAkSEAoIbG9jYXRpb24YAyADKAESEAoIcmVwbGljYXMYBCADKAkSDQoFb3duZXIYBSABKAkSDQoFZXBvY2gYBiABKAQSLwoGbGFiZWxzGAcgAygLMh8uc2hlYWYudjEuVGlsZVJvdXRlLkxhYmVsc0VudHJ5EhAKCHJldmlzaW9uGAggASgEEhgKEGNyZWF0ZWRfcmV2aXNpb24YCSABKAQaLQoLTGFiZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJOCglUaWxlT3duZXISDAoEdGlsZRgBIAEoCRIMCgRub2RlGAIgASgJEhYKDmNsaWVudF9hZGRyZXNzGAMgASgJEg0KBWVwb2NoGAQgASgEIhQKEldhdGNoT3duZXJzUmVxdWVzdCJzChNXYXRjaE93bmVyc1Jlc3BvbnNlEiMKBm93bmVycxgBIAMoCzITLnNoZWFmLnYxLlRpbGVPd25lchIjCgZyb3V0ZXMYAiADKAsyEy5zaGVhZi52MS5UaWxlUm91dGUSEgoKZ2VuZXJhdGlvbhgDIAEoBCJOChFMb2NhdGVUaWxlUmVxdWVzdBIMCgR0aWxlGAEgASgJEhcKD3N1c3BlY3RlZF9lcG9jaBgCIAEoBBISCgp0aW1lb3V0X21zGAMgASgNInAKEkxvY2F0ZVRpbGVSZXNwb25zZRIiCgVvd25lchgBIAEoCzITLnNoZWFmLnYxLlRpbGVPd25lchIiCgVyb3V0ZRgCIAEoCzITLnNoZWFmLnYxLlRpbGVSb3V0ZRISCgpnZW5lcmF0aW9uGAMgASgEIiUKEkRlY2xhcmVMb3N0UmVxdWVzdBIPCgdtYWNoaW5lGAEgASgJIikKE0RlY2xhcmVMb3N0UmVzcG9uc2USEgoKdGlsZV9jb3VudBgBIAEoDSIYChZHZXRUb3BvbG9neUZpbGVSZXF1ZXN0Ik0KF0dldFRvcG9sb2d5RmlsZVJlc3BvbnNlEgwKBGZpbGUYASABKAwSEgoKZ2VuZXJhdGlvbhgCIAEoBBIQCghyZXZpc2lvbhgDIAEoBCJFCg9Db21tYW5kUHJvZ3Jlc3MSEAoIY29tcGxldGUYASABKAgSDgoGZGV0YWlsGAIgASgJEhAKCHJldmlzaW9uGAMgASgEIkoKFEFwcGx5VG9wb2xvZ3lSZXF1ZXN0EgwKBGZpbGUYASABKAwSDwoHZHJ5X3J1bhgCIAEoCBITCgtkZWxldGVfZGF0YRgDIAEoCCKfAQoSVG9wb2xvZ3lEaWZmZXJlbmNlEhsKE3ByZXZpb3VzX2dlbmVyYXRpb24YASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoBBIPCgdjaGFuZ2VzGAMgAygJEhAKCHJlZnVzYWxzGAQgAygJEh8KF3JlZGVmaW5lZF9vdmVybGFwX2NvdW50GAUgASgNEhQKDGRlbGV0ZXNfZGF0YRgGIAEoCCKRAQoVQXBwbHlUb3BvbG9neVJlc3BvbnNlEisKCHByb2dyZXNzGAEgASgLMhkuc2hlYWYudjEuQ29tbWFuZFByb2dyZXNzEjAKCmRpZmZlcmVuY2UYAiABKAsyHC5zaGVhZi52MS5Ub3BvbG9neURpZmZlcmVuY2USGQoRdW5yZWFjaGFibGVfbm9kZXMYAyADKAkiLQoPTW92ZVRpbGVSZXF1ZXN0EgwKBHRpbGUYASABKAkSDAoEbm9kZRgCIAEoCSI/ChBNb3ZlVGlsZVJlc3BvbnNlEisKCHByb2dyZXNzGAEgASgLMhkuc2hlYWYudjEuQ29tbWFuZFByb2dyZXNzIh8KDERyYWluUmVxdWVzdBIPCgdtYWNoaW5lGAEgASgJIjwKDURyYWluUmVzcG9uc2USKwoIcHJvZ3Jlc3MYASABKAsyGS5zaGVhZi52MS5Db21tYW5kUHJvZ3Jlc3MiIQoOVW5kcmFpblJlcXVlc3QSDwoHbWFjaGluZRgBIAEoCSI+Cg9VbmRyYWluUmVzcG9uc2USKwoIcHJvZ3Jlc3MYASABKAsyGS5zaGVhZi52MS5Db21tYW5kUHJvZ3Jlc3MiRgoSQ29udHJvbGxlckFjdGl2aXR5EgwKBGtpbmQYASABKAkSDgoGZGV0YWlsGAIgASgJEhIKCnRpbGVfY291bnQYAyABKA0iuAEKEENvbnRyb2xsZXJTdGF0dXMSDAoEbm9kZRgBIAEoCRIQCghyZXZpc2lvbhgCIAEoBBISCgpnZW5lcmF0aW9uGAMgASgEEjAKCmFjdGl2aXRpZXMYBCADKAsyHC5zaGVhZi52MS5Db250cm9sbGVyQWN0aXZpdHkSGAoQZHJhaW5lZF9tYWNoaW5lcxgFIAMoCRISCgptb3ZlX2NvdW50GAYgASgEEhAKCHJlcGxpY2FzGAcgAygJImQKD0ZpZWxkRGVmaW5pdGlvbhIMCgRuYW1lGAEgASgJEgwKBHR5cGUYAiABKAkSDQoFbWVyZ2UYAyABKAkSDwoHbW9kdWx1cxgEIAEoAxIVCg1yZXNpZHVhbF91bml0GAUgASgBIm0KDE92ZXJsYXBSb3V0ZRIMCgRuYW1lGAEgASgJEg0KBXRpbGVzGAIgAygJEg4KBnN0cmlwcxgDIAMoCRIwCgxyZXN0cmljdGlvbnMYBCADKAsyGi5zaGVhZi52MS5GaWVsZFJlc3RyaWN0aW9uIlgKEEZpZWxkUmVzdHJpY3Rpb24SDQoFc3RyaXAYASABKAkSDQoFZmllbGQYAiABKAkSJgoEbWFwcxgDIAMoCzIYLnNoZWFmLnYxLlJlc3RyaWN0aW9uTWFwIi8KDlJlc3RyaWN0aW9uTWFwEg0KBXNjYWxlGAEgASgREg4KBm9mZnNldBgCIAEoEiKvAgoTR2V0VG9wb2xvZ3lSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhIKCmdlbmVyYXRpb24YAiABKAQSIgoFbm9kZXMYAyADKAsyEy5zaGVhZi52MS5Ob2RlUm91dGUSIgoFdGlsZXMYBCADKAsyEy5zaGVhZi52MS5UaWxlUm91dGUSKQoGZmllbGRzGAUgAygLMhkuc2hlYWYudjEuRmllbGREZWZpbml0aW9uEgwKBG5vZGUYBiABKAkSKAoIb3ZlcmxhcHMYByADKAsyFi5zaGVhZi52MS5PdmVybGFwUm91dGUSGgoSZmFpbHVyZV90aW1lb3V0X21zGA8gASgNEhAKCHJldmlzaW9uGBAgASgEEhcKD3RvcG9sb2d5X2RpZ2VzdBgeIAEoBiIWChRHZXROb2RlU3RhdHVzUmVxdWVzdCJ1CgxCYWNrdXBTdGF0dXMSDAoEbm9kZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEhEKCXJlYWNoYWJsZRgDIAEoCBIPCgdjb3VudGVkGAQgASgIEg8KB2N1cnJlbnQYBSABKAgSEQoJbGFnX2J5dGVzGAYgASgEIqYBCgpUaWxlU3RhdHVzEgwKBHRpbGUYASABKAkSDQoFb3duZXIYAiABKAkSDQoFZXBvY2gYAyABKAQSDQoFb3duZWQYBCABKAgSEAoId3JpdGFibGUYBSABKAgSEQoJcmVkdW5kYW50GAYgASgIEg4KBmRldGFpbBgHIAEoCRIoCghyZXBsaWNhcxgIIAMoCzIWLnNoZWFmLnYxLkJhY2t1cFN0YXR1cyKMAQoNVHJhZmZpY1N0YXR1cxINCgVjbGFzcxgBIAEoCRISCgpzZW50X2J5dGVzGAIgASgEEhQKDHNlbnRfcGFja2V0cxgDIAEoBBIfChdidWRnZXRfYnl0ZXNfcGVyX3NlY29uZBgEIAEoBBIhChlidWRnZXRfcGFja2V0c19wZXJfc2Vjb25kGAUgASgEIkAKEExhdGVuY3lIaXN0b2dyYW0SHAoUdXBwZXJfYm91bmRzX3NlY29uZHMYASADKAESDgoGY291bnRzGAIgAygEIq4EChVHZXROb2RlU3RhdHVzUmVzcG9uc2USDAoEbm9kZRgBIAEoCRIPCgdtYWNoaW5lGAIgASgJEiIKBXN0YXRlGAMgASgOMhMuc2hlYWYudjEuTm9kZVN0YXRlEg4KBmRldGFpbBgEIAEoCRITCgtpbmNhcm5hdGlvbhgFIAEoBBISCgpnZW5lcmF0aW9uGAYgASgEEicKB2JhY2t1cHMYByADKAsyFi5zaGVhZi52MS5CYWNrdXBTdGF0dXMSGwoTcmVkdW5kYW5jeV9yZXN0b3JlZBgIIAEoCBIoCgd0cmFmZmljGAkgAygLMhcuc2hlYWYudjEuVHJhZmZpY1N0YXR1cxISCgpjZWxsX2NvdW50GAogASgEEh0KFWNvbW1pdHRlZF93cml0ZV9jb3VudBgLIAEoBBITCgtjcHVfc2Vjb25kcxgMIAEoARIWCg5yZXNpZGVudF9ieXRlcxgNIAEoBBIYChBzb2Z0d2FyZV92ZXJzaW9uGA4gASgJEhMKC2ZzeW5jX2NvdW50GA8gASgEEiMKBXRpbGVzGBAgAygLMhQuc2hlYWYudjEuVGlsZVN0YXR1cxIYChBvd25lZF90aWxlX2NvdW50GBEgASgNEhYKDmZhaWxvdmVyX2NvdW50GBIgASgEEhYKDmhhbmRvdmVyX2NvdW50GBMgASgEEhAKCHJldmlzaW9uGBQgASgEEhkKEWNvbXBpbGVkX3JldmlzaW9uGBUgASgEIpsBChdHZXRDbHVzdGVyU3RhdHVzUmVxdWVzdBISCgp0aW1lb3V0X21zGAEgASgNEhgKEGluY2x1ZGVfb3ZlcmxhcHMYAiABKAgSFQoNaW5jbHVkZV9ub2RlcxgDIAEoCBIPCgdwYXNzaXZlGAQgASgIEhIKCm5vZGVzX29ubHkYBSABKAgSFgoOaW5jbHVkZV9zdHJpcHMYBiABKAgi2AYKGEdldENsdXN0ZXJTdGF0dXNSZXNwb25zZRIPCgdzZXR0bGVkGAEgASgIEhcKD3RvcG9sb2d5X2RpZ2VzdBgeIAEoBhIOCgZlbmVyZ3kYAiABKAESFQoNb3ZlcmxhcF9jb3VudBgDIAEoDRIfChd1bnNldHRsZWRfb3ZlcmxhcF9jb3VudBgEIAEoDRIeChZ1bmtub3duX3Jlc2lkdWFsX2NvdW50GAUgASgNEi4KDndvcnN0X292ZXJsYXBzGAYgAygLMhYuc2hlYWYudjEuT3ZlcmxhcFN0YXRlEhIKCm5vZGVfY291bnQYByABKA0SGQoRdW5yZWFjaGFibGVfbm9kZXMYCCADKAkSGwoTcmVkdW5kYW5jeV9yZXN0b3JlZBgJIAEoCBIuCgVub2RlcxgKIAMoCzIfLnNoZWFmLnYxLkdldE5vZGVTdGF0dXNSZXNwb25zZRIoCghvdmVybGFwcxgLIAMoCzIWLnNoZWFmLnYxLk92ZXJsYXBTdGF0ZRIoCgd0cmFmZmljGAwgAygLMhcuc2hlYWYudjEuVHJhZmZpY1N0YXR1cxIxCg13cml0ZV9sYXRlbmN5GA0gASgLMhouc2hlYWYudjEuTGF0ZW5jeUhpc3RvZ3JhbRIwCgxyZWFkX2xhdGVuY3kYDiABKAsyGi5zaGVhZi52MS5MYXRlbmN5SGlzdG9ncmFtEh0KFWNvbW1pdHRlZF93cml0ZV9jb3VudBgPIAEoBBITCgtjcHVfc2Vjb25kcxgQIAEoARISCgp0aWxlX2NvdW50GBEgASgNEhcKD293bmVybGVzc190aWxlcxgSIAMoCRIoCgttb3ZlZF90aWxlcxgTIAMoCzITLnNoZWFmLnYxLlRpbGVPd25lchIWCg5mYWlsb3Zlcl9jb3VudBgUIAEoBBIWCg5oYW5kb3Zlcl9jb3VudBgVIAEoBBIuCgpjb250cm9sbGVyGBYgASgLMhouc2hlYWYudjEuQ29udHJvbGxlclN0YXR1cxIXCg9sb3dlc3RfcmV2aXNpb24YFyABKAQSGQoRbG93ZXN0X2dlbmVyYXRpb24YGCABKAQSFAoMdmFjYW50X25vZGVzGBkgAygJEhAKCHJldmlzaW9uGBogASgEKoABCgxXcml0ZU91dGNvbWUSHQoZV1JJVEVfT1VUQ09NRV9VTlNQRUNJRklFRBAAEhsKF1dSSVRFX09VVENPTUVfQ09NTUlUVEVEEAESGQoVV1JJVEVfT1VUQ09NRV9SRUZVU0VEEAISGQoVV1JJVEVfT1VUQ09NRV9VTktOT1dOEAMqhwEKDU92ZXJsYXBTdGF0dXMSHgoaT1ZFUkxBUF9TVEFUVVNfVU5TUEVDSUZJRUQQABIZChVPVkVSTEFQX1NUQVRVU19BR1JFRUQQARIcChhPVkVSTEFQX1NUQVRVU19VTlNFVFRMRUQQAhIdChlPVkVSTEFQX1NUQVRVU19ISVNUT1JJQ0FMEAMq3gIKD1Vuc2V0dGxlZFJlYXNvbhIgChxVTlNFVFRMRURfUkVBU09OX1VOU1BFQ0lGSUVEEAASKgomVU5TRVRUTEVEX1JFQVNPTl9ORUlHSEJPVVJfVU5SRUFDSEFCTEUQARIpCiVVTlNFVFRMRURfUkVBU09OX05FSUdIQk9VUl9SRUNPVkVSSU5HEAISHAoYVU5TRVRUTEVEX1JFQVNPTl9CQUNLTE9HEAMSHAoYVU5TRVRUTEVEX1JFQVNPTl9USU1FT1VUEAQSJgoiVU5TRVRUTEVEX1JFQVNPTl9UT1BPTE9HWV9NSVNNQVRDSBAFEh8KG1VOU0VUVExFRF9SRUFTT05fTE9DQUxfUkVBRBAGEiUKIVVOU0VUVExFRF9SRUFTT05fTk9ERV9VTlJFQUNIQUJMRRAHEiYKIlVOU0VUVExFRF9SRUFTT05fT1dORVJfVU5DT05GSVJNRUQQCCpyCglOb2RlU3RhdGUSGgoWTk9ERV9TVEFURV9VTlNQRUNJRklFRBAAEhkKFU5PREVfU1RBVEVfUkVDT1ZFUklORxABEhQKEE5PREVfU1RBVEVfUkVBRFkQAhIYChROT0RFX1NUQVRFX1JFQURfT05MWRADMqIJCgxTaGVhZlNlcnZpY2USOAoFV3JpdGUSFi5zaGVhZi52MS5Xcml0ZVJlcXVlc3QaFy5zaGVhZi52MS5Xcml0ZVJlc3BvbnNlEkIKC1dyaXRlU3RyZWFtEhYuc2hlYWYudjEuV3JpdGVSZXF1ZXN0Ghcuc2hlYWYudjEuV3JpdGVSZXNwb25zZSgBMAESSgoLUmVhZE92ZXJsYXASHC5zaGVhZi52MS5SZWFkT3ZlcmxhcFJlcXVlc3QaHS5zaGVhZi52MS5SZWFkT3ZlcmxhcFJlc3BvbnNlEkEKCFJlYWRUaWxlEhkuc2hlYWYudjEuUmVhZFRpbGVSZXF1ZXN0Ghouc2hlYWYudjEuUmVhZFRpbGVSZXNwb25zZRI6CgVXYXRjaBIWLnNoZWFmLnYxLldhdGNoUmVxdWVzdBoXLnNoZWFmLnYxLldhdGNoUmVzcG9uc2UwARJKCgtHZXRUb3BvbG9neRIcLnNoZWFmLnYxLkdldFRvcG9sb2d5UmVxdWVzdBodLnNoZWFmLnYxLkdldFRvcG9sb2d5UmVzcG9uc2USUAoNR2V0Tm9kZVN0YXR1cxIeLnNoZWFmLnYxLkdldE5vZGVTdGF0dXNSZXF1ZXN0Gh8uc2hlYWYudjEuR2V0Tm9kZVN0YXR1c1Jlc3BvbnNlElkKEEdldENsdXN0ZXJTdGF0dXMSIS5zaGVhZi52MS5HZXRDbHVzdGVyU3RhdHVzUmVxdWVzdBoiLnNoZWFmLnYxLkdldENsdXN0ZXJTdGF0dXNSZXNwb25zZRJMCgtXYXRjaE93bmVycxIcLnNoZWFmLnYxLldhdGNoT3duZXJzUmVxdWVzdBodLnNoZWFmLnYxLldhdGNoT3duZXJzUmVzcG9uc2UwARJHCgpMb2NhdGVUaWxlEhsuc2hlYWYudjEuTG9jYXRlVGlsZVJlcXVlc3QaHC5zaGVhZi52MS5Mb2NhdGVUaWxlUmVzcG9uc2USSgoLRGVjbGFyZUxvc3QSHC5zaGVhZi52MS5EZWNsYXJlTG9zdFJlcXVlc3QaHS5zaGVhZi52MS5EZWNsYXJlTG9zdFJlc3BvbnNlElYKD0dldFRvcG9sb2d5RmlsZRIgLnNoZWFmLnYxLkdldFRvcG9sb2d5RmlsZVJlcXVlc3QaIS5zaGVhZi52MS5HZXRUb3BvbG9neUZpbGVSZXNwb25zZRJSCg1BcHBseVRvcG9sb2d5Eh4uc2hlYWYudjEuQXBwbHlUb3BvbG9neVJlcXVlc3QaHy5zaGVhZi52MS5BcHBseVRvcG9sb2d5UmVzcG9uc2UwARJDCghNb3ZlVGlsZRIZLnNoZWFmLnYxLk1vdmVUaWxlUmVxdWVzdBoaLnNoZWFmLnYxLk1vdmVUaWxlUmVzcG9uc2UwARI6CgVEcmFpbhIWLnNoZWFmLnYxLkRyYWluUmVxdWVzdBoXLnNoZWFmLnYxLkRyYWluUmVzcG9uc2UwARJACgdVbmRyYWluEhguc2hlYWYudjEuVW5kcmFpblJlcXVlc3QaGS5zaGVhZi52MS5VbmRyYWluUmVzcG9uc2UwAUI9WjtnaXRodWIuY29tL3Nhcm5ob2xkLXRyYW5zaXQvc2hlYWZzdG9yZS9hcGkvc2hlYWYvdjE7c2hlYWZ2MWIGcHJvdG8z");
 
 /**
  * @generated from message sheaf.v1.Value
@@ -928,6 +928,20 @@ export type TileRoute = Message<"sheaf.v1.TileRoute"> & {
    * @generated from field: map<string, string> labels = 7;
    */
   labels: { [key: string]: string };
+
+  /**
+   * The revision that last changed the tile, or 0. Of two routes of a tile, that with the greater one counts.
+   *
+   * @generated from field: uint64 revision = 8;
+   */
+  revision: bigint;
+
+  /**
+   * The revision that added the tile, or 0. Epochs start again if a tile is removed and added.
+   *
+   * @generated from field: uint64 created_revision = 9;
+   */
+  createdRevision: bigint;
 };
 
 /**
@@ -998,6 +1012,21 @@ export type WatchOwnersResponse = Message<"sheaf.v1.WatchOwnersResponse"> & {
    * @generated from field: repeated sheaf.v1.TileOwner owners = 1;
    */
   owners: TileOwner[];
+
+  /**
+   * The new placements of the tiles that the called node hosts or has just stopped hosting, without location
+   * and labels. The first response has every hosted tile whose revision is not 0.
+   *
+   * @generated from field: repeated sheaf.v1.TileRoute routes = 2;
+   */
+  routes: TileRoute[];
+
+  /**
+   * The called node's generation. A response is sent when it changes.
+   *
+   * @generated from field: uint64 generation = 3;
+   */
+  generation: bigint;
 };
 
 /**
@@ -1046,6 +1075,18 @@ export type LocateTileResponse = Message<"sheaf.v1.LocateTileResponse"> & {
    * @generated from field: sheaf.v1.TileOwner owner = 1;
    */
   owner?: TileOwner | undefined;
+
+  /**
+   * As in WatchOwnersResponse. route is absent if its revision is 0.
+   *
+   * @generated from field: sheaf.v1.TileRoute route = 2;
+   */
+  route?: TileRoute | undefined;
+
+  /**
+   * @generated from field: uint64 generation = 3;
+   */
+  generation: bigint;
 };
 
 /**
@@ -1092,6 +1133,388 @@ export const DeclareLostResponseSchema: GenMessage<DeclareLostResponse> = /*@__P
   messageDesc(file_sheaf_v1_sheaf, 28);
 
 /**
+ * @generated from message sheaf.v1.GetTopologyFileRequest
+ */
+export type GetTopologyFileRequest = Message<"sheaf.v1.GetTopologyFileRequest"> & {
+};
+
+/**
+ * Describes the message sheaf.v1.GetTopologyFileRequest.
+ * Use `create(GetTopologyFileRequestSchema)` to create a new message.
+ */
+export const GetTopologyFileRequestSchema: GenMessage<GetTopologyFileRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 29);
+
+/**
+ * @generated from message sheaf.v1.GetTopologyFileResponse
+ */
+export type GetTopologyFileResponse = Message<"sheaf.v1.GetTopologyFileResponse"> & {
+  /**
+   * A topology file in JSON. The node of each tile is that of the applied file; GetTopology has the present placement.
+   *
+   * @generated from field: bytes file = 1;
+   */
+  file: Uint8Array;
+
+  /**
+   * @generated from field: uint64 generation = 2;
+   */
+  generation: bigint;
+
+  /**
+   * @generated from field: uint64 revision = 3;
+   */
+  revision: bigint;
+};
+
+/**
+ * Describes the message sheaf.v1.GetTopologyFileResponse.
+ * Use `create(GetTopologyFileResponseSchema)` to create a new message.
+ */
+export const GetTopologyFileResponseSchema: GenMessage<GetTopologyFileResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 30);
+
+/**
+ * CommandProgress is sent when it changes, and at least once a second.
+ *
+ * @generated from message sheaf.v1.CommandProgress
+ */
+export type CommandProgress = Message<"sheaf.v1.CommandProgress"> & {
+  /**
+   * Set in the last message only.
+   *
+   * @generated from field: bool complete = 1;
+   */
+  complete: boolean;
+
+  /**
+   * What the command waits for.
+   *
+   * @generated from field: string detail = 2;
+   */
+  detail: string;
+
+  /**
+   * The controller's revision of the cluster state.
+   *
+   * @generated from field: uint64 revision = 3;
+   */
+  revision: bigint;
+};
+
+/**
+ * Describes the message sheaf.v1.CommandProgress.
+ * Use `create(CommandProgressSchema)` to create a new message.
+ */
+export const CommandProgressSchema: GenMessage<CommandProgress> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 31);
+
+/**
+ * @generated from message sheaf.v1.ApplyTopologyRequest
+ */
+export type ApplyTopologyRequest = Message<"sheaf.v1.ApplyTopologyRequest"> & {
+  /**
+   * A topology file in JSON.
+   *
+   * @generated from field: bytes file = 1;
+   */
+  file: Uint8Array;
+
+  /**
+   * Only lists the changes.
+   *
+   * @generated from field: bool dry_run = 2;
+   */
+  dryRun: boolean;
+
+  /**
+   * Allows the removal of a tile, a field or a tile's strip.
+   *
+   * @generated from field: bool delete_data = 3;
+   */
+  deleteData: boolean;
+};
+
+/**
+ * Describes the message sheaf.v1.ApplyTopologyRequest.
+ * Use `create(ApplyTopologyRequestSchema)` to create a new message.
+ */
+export const ApplyTopologyRequestSchema: GenMessage<ApplyTopologyRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 32);
+
+/**
+ * TopologyDifference says what a file changes. It is empty for the current generation with equal content.
+ *
+ * @generated from message sheaf.v1.TopologyDifference
+ */
+export type TopologyDifference = Message<"sheaf.v1.TopologyDifference"> & {
+  /**
+   * @generated from field: uint64 previous_generation = 1;
+   */
+  previousGeneration: bigint;
+
+  /**
+   * @generated from field: uint64 generation = 2;
+   */
+  generation: bigint;
+
+  /**
+   * @generated from field: repeated string changes = 3;
+   */
+  changes: string[];
+
+  /**
+   * The changes that cannot be applied, each with its reason. With any, the call ends with failed_precondition.
+   *
+   * @generated from field: repeated string refusals = 4;
+   */
+  refusals: string[];
+
+  /**
+   * The existing overlaps that are unsettled until both of their tiles have the new definition.
+   *
+   * @generated from field: uint32 redefined_overlap_count = 5;
+   */
+  redefinedOverlapCount: number;
+
+  /**
+   * @generated from field: bool deletes_data = 6;
+   */
+  deletesData: boolean;
+};
+
+/**
+ * Describes the message sheaf.v1.TopologyDifference.
+ * Use `create(TopologyDifferenceSchema)` to create a new message.
+ */
+export const TopologyDifferenceSchema: GenMessage<TopologyDifference> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 33);
+
+/**
+ * @generated from message sheaf.v1.ApplyTopologyResponse
+ */
+export type ApplyTopologyResponse = Message<"sheaf.v1.ApplyTopologyResponse"> & {
+  /**
+   * @generated from field: sheaf.v1.CommandProgress progress = 1;
+   */
+  progress?: CommandProgress | undefined;
+
+  /**
+   * Set in one message, before anything is applied.
+   *
+   * @generated from field: sheaf.v1.TopologyDifference difference = 2;
+   */
+  difference?: TopologyDifference | undefined;
+
+  /**
+   * In the last message: the nodes that did not answer or are cut off from their peers. Each catches up when it returns.
+   *
+   * @generated from field: repeated string unreachable_nodes = 3;
+   */
+  unreachableNodes: string[];
+};
+
+/**
+ * Describes the message sheaf.v1.ApplyTopologyResponse.
+ * Use `create(ApplyTopologyResponseSchema)` to create a new message.
+ */
+export const ApplyTopologyResponseSchema: GenMessage<ApplyTopologyResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 34);
+
+/**
+ * @generated from message sheaf.v1.MoveTileRequest
+ */
+export type MoveTileRequest = Message<"sheaf.v1.MoveTileRequest"> & {
+  /**
+   * @generated from field: string tile = 1;
+   */
+  tile: string;
+
+  /**
+   * @generated from field: string node = 2;
+   */
+  node: string;
+};
+
+/**
+ * Describes the message sheaf.v1.MoveTileRequest.
+ * Use `create(MoveTileRequestSchema)` to create a new message.
+ */
+export const MoveTileRequestSchema: GenMessage<MoveTileRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 35);
+
+/**
+ * @generated from message sheaf.v1.MoveTileResponse
+ */
+export type MoveTileResponse = Message<"sheaf.v1.MoveTileResponse"> & {
+  /**
+   * @generated from field: sheaf.v1.CommandProgress progress = 1;
+   */
+  progress?: CommandProgress | undefined;
+};
+
+/**
+ * Describes the message sheaf.v1.MoveTileResponse.
+ * Use `create(MoveTileResponseSchema)` to create a new message.
+ */
+export const MoveTileResponseSchema: GenMessage<MoveTileResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 36);
+
+/**
+ * @generated from message sheaf.v1.DrainRequest
+ */
+export type DrainRequest = Message<"sheaf.v1.DrainRequest"> & {
+  /**
+   * @generated from field: string machine = 1;
+   */
+  machine: string;
+};
+
+/**
+ * Describes the message sheaf.v1.DrainRequest.
+ * Use `create(DrainRequestSchema)` to create a new message.
+ */
+export const DrainRequestSchema: GenMessage<DrainRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 37);
+
+/**
+ * @generated from message sheaf.v1.DrainResponse
+ */
+export type DrainResponse = Message<"sheaf.v1.DrainResponse"> & {
+  /**
+   * @generated from field: sheaf.v1.CommandProgress progress = 1;
+   */
+  progress?: CommandProgress | undefined;
+};
+
+/**
+ * Describes the message sheaf.v1.DrainResponse.
+ * Use `create(DrainResponseSchema)` to create a new message.
+ */
+export const DrainResponseSchema: GenMessage<DrainResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 38);
+
+/**
+ * @generated from message sheaf.v1.UndrainRequest
+ */
+export type UndrainRequest = Message<"sheaf.v1.UndrainRequest"> & {
+  /**
+   * @generated from field: string machine = 1;
+   */
+  machine: string;
+};
+
+/**
+ * Describes the message sheaf.v1.UndrainRequest.
+ * Use `create(UndrainRequestSchema)` to create a new message.
+ */
+export const UndrainRequestSchema: GenMessage<UndrainRequest> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 39);
+
+/**
+ * @generated from message sheaf.v1.UndrainResponse
+ */
+export type UndrainResponse = Message<"sheaf.v1.UndrainResponse"> & {
+  /**
+   * @generated from field: sheaf.v1.CommandProgress progress = 1;
+   */
+  progress?: CommandProgress | undefined;
+};
+
+/**
+ * Describes the message sheaf.v1.UndrainResponse.
+ * Use `create(UndrainResponseSchema)` to create a new message.
+ */
+export const UndrainResponseSchema: GenMessage<UndrainResponse> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 40);
+
+/**
+ * ControllerActivity is something that the controller does or waits for.
+ *
+ * @generated from message sheaf.v1.ControllerActivity
+ */
+export type ControllerActivity = Message<"sheaf.v1.ControllerActivity"> & {
+  /**
+   * A single word, such as "repair" or "wait".
+   *
+   * @generated from field: string kind = 1;
+   */
+  kind: string;
+
+  /**
+   * @generated from field: string detail = 2;
+   */
+  detail: string;
+
+  /**
+   * The tiles that it still concerns.
+   *
+   * @generated from field: uint32 tile_count = 3;
+   */
+  tileCount: number;
+};
+
+/**
+ * Describes the message sheaf.v1.ControllerActivity.
+ * Use `create(ControllerActivitySchema)` to create a new message.
+ */
+export const ControllerActivitySchema: GenMessage<ControllerActivity> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 41);
+
+/**
+ * @generated from message sheaf.v1.ControllerStatus
+ */
+export type ControllerStatus = Message<"sheaf.v1.ControllerStatus"> & {
+  /**
+   * Empty if no controller answered. Tiles are served without one, but nothing is repaired, moved or applied.
+   *
+   * @generated from field: string node = 1;
+   */
+  node: string;
+
+  /**
+   * @generated from field: uint64 revision = 2;
+   */
+  revision: bigint;
+
+  /**
+   * @generated from field: uint64 generation = 3;
+   */
+  generation: bigint;
+
+  /**
+   * @generated from field: repeated sheaf.v1.ControllerActivity activities = 4;
+   */
+  activities: ControllerActivity[];
+
+  /**
+   * @generated from field: repeated string drained_machines = 5;
+   */
+  drainedMachines: string[];
+
+  /**
+   * The moves and replacements that this controller has begun.
+   *
+   * @generated from field: uint64 move_count = 6;
+   */
+  moveCount: bigint;
+
+  /**
+   * The nodes that hold the log of the cluster state. The controller needs two of them.
+   *
+   * @generated from field: repeated string replicas = 7;
+   */
+  replicas: string[];
+};
+
+/**
+ * Describes the message sheaf.v1.ControllerStatus.
+ * Use `create(ControllerStatusSchema)` to create a new message.
+ */
+export const ControllerStatusSchema: GenMessage<ControllerStatus> = /*@__PURE__*/
+  messageDesc(file_sheaf_v1_sheaf, 42);
+
+/**
  * @generated from message sheaf.v1.FieldDefinition
  */
 export type FieldDefinition = Message<"sheaf.v1.FieldDefinition"> & {
@@ -1130,7 +1553,7 @@ export type FieldDefinition = Message<"sheaf.v1.FieldDefinition"> & {
  * Use `create(FieldDefinitionSchema)` to create a new message.
  */
 export const FieldDefinitionSchema: GenMessage<FieldDefinition> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 29);
+  messageDesc(file_sheaf_v1_sheaf, 43);
 
 /**
  * @generated from message sheaf.v1.OverlapRoute
@@ -1164,7 +1587,7 @@ export type OverlapRoute = Message<"sheaf.v1.OverlapRoute"> & {
  * Use `create(OverlapRouteSchema)` to create a new message.
  */
 export const OverlapRouteSchema: GenMessage<OverlapRoute> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 30);
+  messageDesc(file_sheaf_v1_sheaf, 44);
 
 /**
  * FieldRestriction holds an overlap's restriction maps for one strip and field.
@@ -1195,7 +1618,7 @@ export type FieldRestriction = Message<"sheaf.v1.FieldRestriction"> & {
  * Use `create(FieldRestrictionSchema)` to create a new message.
  */
 export const FieldRestrictionSchema: GenMessage<FieldRestriction> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 31);
+  messageDesc(file_sheaf_v1_sheaf, 45);
 
 /**
  * RestrictionMap is overlap_value = scale * tile_value + offset, modulo the field's modulus if it has one.
@@ -1221,7 +1644,7 @@ export type RestrictionMap = Message<"sheaf.v1.RestrictionMap"> & {
  * Use `create(RestrictionMapSchema)` to create a new message.
  */
 export const RestrictionMapSchema: GenMessage<RestrictionMap> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 32);
+  messageDesc(file_sheaf_v1_sheaf, 46);
 
 /**
  * @generated from message sheaf.v1.GetTopologyResponse
@@ -1272,7 +1695,14 @@ export type GetTopologyResponse = Message<"sheaf.v1.GetTopologyResponse"> & {
   failureTimeoutMs: number;
 
   /**
-   * A hash of the cluster's ID, generation, nodes, tiles and number of overlaps.
+   * The called node's revision of the cluster state, or 0 while it runs on its file. The greatest counts.
+   *
+   * @generated from field: uint64 revision = 16;
+   */
+  revision: bigint;
+
+  /**
+   * A hash of the cluster's ID, generation, nodes, tiles and number of overlaps. Placements do not change it.
    *
    * @generated from field: fixed64 topology_digest = 30;
    */
@@ -1284,7 +1714,7 @@ export type GetTopologyResponse = Message<"sheaf.v1.GetTopologyResponse"> & {
  * Use `create(GetTopologyResponseSchema)` to create a new message.
  */
 export const GetTopologyResponseSchema: GenMessage<GetTopologyResponse> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 33);
+  messageDesc(file_sheaf_v1_sheaf, 47);
 
 /**
  * @generated from message sheaf.v1.GetNodeStatusRequest
@@ -1297,7 +1727,7 @@ export type GetNodeStatusRequest = Message<"sheaf.v1.GetNodeStatusRequest"> & {
  * Use `create(GetNodeStatusRequestSchema)` to create a new message.
  */
 export const GetNodeStatusRequestSchema: GenMessage<GetNodeStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 34);
+  messageDesc(file_sheaf_v1_sheaf, 48);
 
 /**
  * @generated from message sheaf.v1.BackupStatus
@@ -1343,7 +1773,7 @@ export type BackupStatus = Message<"sheaf.v1.BackupStatus"> & {
  * Use `create(BackupStatusSchema)` to create a new message.
  */
 export const BackupStatusSchema: GenMessage<BackupStatus> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 35);
+  messageDesc(file_sheaf_v1_sheaf, 49);
 
 /**
  * TileStatus is the state of one tile on a node that hosts a replica of it.
@@ -1407,7 +1837,7 @@ export type TileStatus = Message<"sheaf.v1.TileStatus"> & {
  * Use `create(TileStatusSchema)` to create a new message.
  */
 export const TileStatusSchema: GenMessage<TileStatus> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 36);
+  messageDesc(file_sheaf_v1_sheaf, 50);
 
 /**
  * TrafficStatus counts what one traffic class has sent since the node started, IP headers included.
@@ -1450,7 +1880,7 @@ export type TrafficStatus = Message<"sheaf.v1.TrafficStatus"> & {
  * Use `create(TrafficStatusSchema)` to create a new message.
  */
 export const TrafficStatusSchema: GenMessage<TrafficStatus> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 37);
+  messageDesc(file_sheaf_v1_sheaf, 51);
 
 /**
  * LatencyHistogram counts operations since the node started.
@@ -1476,7 +1906,7 @@ export type LatencyHistogram = Message<"sheaf.v1.LatencyHistogram"> & {
  * Use `create(LatencyHistogramSchema)` to create a new message.
  */
 export const LatencyHistogramSchema: GenMessage<LatencyHistogram> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 38);
+  messageDesc(file_sheaf_v1_sheaf, 52);
 
 /**
  * @generated from message sheaf.v1.GetNodeStatusResponse
@@ -1585,6 +2015,20 @@ export type GetNodeStatusResponse = Message<"sheaf.v1.GetNodeStatusResponse"> & 
    * @generated from field: uint64 handover_count = 19;
    */
   handoverCount: bigint;
+
+  /**
+   * As in GetTopologyResponse.
+   *
+   * @generated from field: uint64 revision = 20;
+   */
+  revision: bigint;
+
+  /**
+   * The latest revision whose tile definitions the node has all compiled.
+   *
+   * @generated from field: uint64 compiled_revision = 21;
+   */
+  compiledRevision: bigint;
 };
 
 /**
@@ -1592,7 +2036,7 @@ export type GetNodeStatusResponse = Message<"sheaf.v1.GetNodeStatusResponse"> & 
  * Use `create(GetNodeStatusResponseSchema)` to create a new message.
  */
 export const GetNodeStatusResponseSchema: GenMessage<GetNodeStatusResponse> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 39);
+  messageDesc(file_sheaf_v1_sheaf, 53);
 
 /**
  * @generated from message sheaf.v1.GetClusterStatusRequest
@@ -1647,7 +2091,7 @@ export type GetClusterStatusRequest = Message<"sheaf.v1.GetClusterStatusRequest"
  * Use `create(GetClusterStatusRequestSchema)` to create a new message.
  */
 export const GetClusterStatusRequestSchema: GenMessage<GetClusterStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 40);
+  messageDesc(file_sheaf_v1_sheaf, 54);
 
 /**
  * @generated from message sheaf.v1.GetClusterStatusResponse
@@ -1780,6 +2224,37 @@ export type GetClusterStatusResponse = Message<"sheaf.v1.GetClusterStatusRespons
    * @generated from field: uint64 handover_count = 21;
    */
   handoverCount: bigint;
+
+  /**
+   * @generated from field: sheaf.v1.ControllerStatus controller = 22;
+   */
+  controller?: ControllerStatus | undefined;
+
+  /**
+   * The lowest among the nodes that answered. A node that still compiles its tiles counts with an earlier revision.
+   *
+   * @generated from field: uint64 lowest_revision = 23;
+   */
+  lowestRevision: bigint;
+
+  /**
+   * @generated from field: uint64 lowest_generation = 24;
+   */
+  lowestGeneration: bigint;
+
+  /**
+   * Those of unreachable_nodes on which no replica is placed, as after a repair. settled and redundancy_restored ignore them.
+   *
+   * @generated from field: repeated string vacant_nodes = 25;
+   */
+  vacantNodes: string[];
+
+  /**
+   * The called node's revision. moved_tiles is relative to its placement.
+   *
+   * @generated from field: uint64 revision = 26;
+   */
+  revision: bigint;
 };
 
 /**
@@ -1787,7 +2262,7 @@ export type GetClusterStatusResponse = Message<"sheaf.v1.GetClusterStatusRespons
  * Use `create(GetClusterStatusResponseSchema)` to create a new message.
  */
 export const GetClusterStatusResponseSchema: GenMessage<GetClusterStatusResponse> = /*@__PURE__*/
-  messageDesc(file_sheaf_v1_sheaf, 41);
+  messageDesc(file_sheaf_v1_sheaf, 55);
 
 /**
  * @generated from enum sheaf.v1.WriteOutcome
@@ -2072,6 +2547,56 @@ export const SheafService: GenService<{
     methodKind: "unary";
     input: typeof DeclareLostRequestSchema;
     output: typeof DeclareLostResponseSchema;
+  },
+  /**
+   * GetTopologyFile returns the topology in the called node's copy of the cluster state.
+   *
+   * @generated from rpc sheaf.v1.SheafService.GetTopologyFile
+   */
+  getTopologyFile: {
+    methodKind: "unary";
+    input: typeof GetTopologyFileRequestSchema;
+    output: typeof GetTopologyFileResponseSchema;
+  },
+  /**
+   * ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
+   *
+   * @generated from rpc sheaf.v1.SheafService.ApplyTopology
+   */
+  applyTopology: {
+    methodKind: "server_streaming";
+    input: typeof ApplyTopologyRequestSchema;
+    output: typeof ApplyTopologyResponseSchema;
+  },
+  /**
+   * MoveTile makes a node the preferred owner of a tile, and waits until it owns it.
+   *
+   * @generated from rpc sheaf.v1.SheafService.MoveTile
+   */
+  moveTile: {
+    methodKind: "server_streaming";
+    input: typeof MoveTileRequestSchema;
+    output: typeof MoveTileResponseSchema;
+  },
+  /**
+   * Drain hands a machine's tiles over and keeps new ones away, and waits until the machine can stop.
+   *
+   * @generated from rpc sheaf.v1.SheafService.Drain
+   */
+  drain: {
+    methodKind: "server_streaming";
+    input: typeof DrainRequestSchema;
+    output: typeof DrainResponseSchema;
+  },
+  /**
+   * Undrain lets a machine own tiles again.
+   *
+   * @generated from rpc sheaf.v1.SheafService.Undrain
+   */
+  undrain: {
+    methodKind: "server_streaming";
+    input: typeof UndrainRequestSchema;
+    output: typeof UndrainResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_sheaf_v1_sheaf, 0);

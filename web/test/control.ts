@@ -1,0 +1,71 @@
+// Checks the controller's panel, and topologies that change under an open page, against a scripted cluster.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { MockCluster, openDashboard } from "./mock_cluster";
+
+test("the controller's activities show their progress, and its absence is explained", async (context) => {
+  const cluster = new MockCluster(4, 3, 4);
+  const controller = { node: "n1", generation: 2n, revision: 9n, replicas: ["n0", "n1", "n2"], drainedMachines: ["m3"], moveCount: 7n };
+  const setRepairCount = (tileCount: number) => {
+    const activities = [{ kind: "repair", detail: "replacing m3", tileCount }, { kind: "wait", detail: "m2 is silent, in 5s", tileCount: 1 }];
+    cluster.status = { controller: { ...controller, activities }, lowestGeneration: 1n, lowestRevision: 8n, vacantNodes: ["n3"] };
+  };
+  setRepairCount(40);
+  cluster.unreachableNodes = ["n3"];
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#controller", /active on n1 · 7 moves so far.*revision 9; some nodes still have generation 1, revision 8Drained: m3.*40 of 40 tiles left/);
+  await waitForText("#failing-nodes", "machine m3 · drained · holds no replica");
+
+  setRepairCount(10);
+  await page.clock.runFor(1000);
+  await waitForText("#controller", /repair replacing m310 of 40 tiles leftwait m2 is silent, in 5s1 tile$/);
+  assert.equal(await page.locator("#controller progress").evaluate((bar: HTMLProgressElement) => bar.position), 0.75);
+
+  cluster.status = { controller: { ...controller, node: "" }, lowestRevision: 9n };
+  await page.clock.runFor(1000);
+  await waitForText("#controller", /^none It needs two of n0, n1, n2.*revision 9Drained: m3$/);
+  cluster.heldKinds = ["probe", "survey"];
+  await page.clock.runFor(4000);
+  await waitForText("#controller", /^Unknown.$/);
+});
+
+test("a new placement leaves the page live, and invents no change of owner", async (context) => {
+  const cluster = Object.assign(new MockCluster(3, 2, 3), { unreachableNodes: ["n0"], movedTiles: [{ tile: "t0", node: "n1" }] });
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#failing-tiles", "owner n1 on machine m1 · prefers n0");
+
+  const status = { controller: { node: "n2", revision: 2n } };
+  Object.assign(cluster, { revision: 2n, placements: { t0: "n1" }, movedTiles: [], status, heldKinds: ["survey"] });
+  await page.clock.runFor(1000);
+  await waitForText("#controller", "revision 2");
+  assert.match((await page.textContent("#summary"))!, /^2of 2 overlaps agreed.*0without owner/);
+
+  cluster.releaseResponses();
+  await page.clock.runFor(1000);
+  await waitForText("#failing-tiles", "Every tile is on its preferred node");
+  await waitForText("#owner-changes", "None since");
+});
+
+test("a new generation adds and removes tiles and nodes, and keeps the changes of owner", async (context) => {
+  const cluster = new MockCluster(3, 2, 3);
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#summary", "2of 2");
+  cluster.movedTiles = [{ tile: "t0", node: "n1" }];
+  await page.clock.runFor(1000);
+  await waitForText("#owner-changes", "t0 from n0 to n1");
+
+  await page.evaluate(() => (location.hash = "tile=t4"));
+  await waitForText("#selection-kind", "Not found");
+  Object.assign(cluster, { generation: 2n, revision: 2n, topologyDigest: 2n, tileCount: 5, overlapCount: 4, nodeCount: 5 });
+  await page.clock.runFor(1000);
+  await waitForText("#summary", /^4of 4.*5\/5nodes/);
+  await waitForText("#selection-state", "owner n4");
+
+  Object.assign(cluster, { generation: 3n, revision: 3n, topologyDigest: 3n, tileCount: 2, overlapCount: 1, nodeCount: 2 });
+  await page.clock.runFor(1000);
+  await waitForText("#summary", /^1of 1.*2\/2nodes/);
+  await waitForText("#selection-kind", "Not found");
+  await page.click("#selection-close");
+  await waitForText("#owner-changes", /^[\d:]+ t0 from n0 to n1$/);
+});

@@ -90,7 +90,7 @@ func (n *Node) offerState(state *clusterstate.State) {
 			case latest.Document.Revision != state.Document.Revision:
 				n.offered = nil
 				n.offerState(latest)
-			case errors.Is(err, ErrRemoved) && n.state == nil && state.Document.Generation < n.local.Generation:
+			case errors.Is(err, ErrRemoved) && state.Document.Generation < n.config.Topology.Generation:
 				// The node was started before the generation that adds it was applied.
 				n.offered = nil
 			case err != nil:
@@ -149,6 +149,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	if n.local, n.store.Local = local, local; n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)
 	}
+	n.setBudgets()
 	n.directory.SetTopology(local)
 	n.host.SetTopology(local)
 	n.setTiles(previous)

@@ -93,11 +93,7 @@ func New(config Config) *Node {
 	n.store.HistoryLimit = config.HistoryBytes
 	nonce := n.random.Uint64() | 1
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
-	if config.GossipPolicy != gossip.PolicyUnbudgeted {
-		n.link.Budgets[wire.ClassGossip].Bytes.Rate = config.GossipBytesPerSecond
-		n.link.Budgets[wire.ClassGossip].Packets.Rate = config.GossipPacketsPerSecond
-		n.link.Budgets[wire.ClassAgreement].Bytes.Rate = config.AgreementBytesPerSecond
-	}
+	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
@@ -227,7 +223,13 @@ func (n *Node) Receive(peer topology.NodeID, payload []byte) {
 	if n.err != nil || peer == n.local.Self.ID {
 		return
 	}
-	if err := n.link.Receive(peer, payload); err != nil && n.clock.Now >= n.nextWarningAt {
+	if err := n.link.Receive(peer, payload); err != nil {
+		n.warnOfDrop(peer, err)
+	}
+}
+
+func (n *Node) warnOfDrop(peer topology.NodeID, err error) {
+	if n.clock.Now >= n.nextWarningAt {
 		n.nextWarningAt = n.clock.Now + time.Second
 		n.config.Logger.Warn("dropping a datagram", "peer_id", uint64(peer), "error", err)
 	}

@@ -2,7 +2,6 @@ package randomized
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,27 +19,32 @@ const (
 
 // waitUntilNone fails the run unless findObstacle returns "" within progressTimeout.
 func (r *run) waitUntilNone(expectation string, findObstacle func() string) {
+	r.waitFor(progressTimeout, expectation, findObstacle)
+}
+
+func (r *run) waitFor(timeout time.Duration, expectation string, findObstacle func() string) {
 	var obstacle string
-	if !r.cluster.PollUntil(progressTimeout, pollInterval, func() bool {
+	if !r.cluster.PollUntil(timeout, pollInterval, func() bool {
 		obstacle = findObstacle()
 		return obstacle == ""
 	}) {
-		r.cluster.Failf("%s within %v after the faults ended, but %s", expectation, progressTimeout, obstacle)
+		r.cluster.Failf("%s within %v, but %s", expectation, timeout, obstacle)
 	}
 }
 
 // checkProgress ends the faults and requires a full recovery. Half of the runs then wipe one more
 // machine, which tests the redundancy that the cluster has just reported.
 func (r *run) checkProgress() {
-	if r.isRedundant && !r.isRollingOut && len(r.cluster.ListReplicas("t0")) == 3 && r.random.IntN(4) == 0 {
+	if r.isRedundant && r.hasThreeReplicas() && r.random.IntN(4) == 0 {
 		r.checkLossOfMachine()
 	}
 	r.repairAll()
+	r.endOperations()
 	r.checkRecovery()
 	if r.random.IntN(2) == 0 && r.cluster.Err() == nil {
 		r.pickMachine().Wipe()
 		r.DiskLossCount++
-		r.cluster.StartAll()
+		r.startMembers()
 		r.awaitRedundancy()
 		r.checkRecovery()
 	}
@@ -51,12 +55,23 @@ func (r *run) checkProgress() {
 
 // checkQuiescence requires that an idle cluster sends little more than heartbeats and probes, which
 // exposes an exchange that never ends although the cells are equal. A cluster in which a backup is still
-// catching up is not idle. It is measured once more, after that has ended and after new writes.
+// catching up is not idle. It is measured once more, after that has ended and after new writes. Nor is one
+// that the controller still balances.
 func (r *run) checkQuiescence() {
 	const maxIdlePacketsPerSecond = 60
-	r.checkReturnToPreferredNodes()
-	limit := uint64(maxIdlePacketsPerSecond * len(r.cluster.Nodes))
-	count, isCatchingUp := r.measureIdleSecond()
+	r.stopOtherNodes()
+	limit := uint64(maxIdlePacketsPerSecond * len(r.listMembers()))
+	var count uint64
+	var isCatchingUp bool
+	for start := r.cluster.Now(); r.cluster.Err() == nil; r.checkPlacement() {
+		state := r.cluster.State
+		if count, isCatchingUp = r.measureIdleSecond(); state == r.cluster.State {
+			break
+		}
+		if r.cluster.Now()-start > placementTimeout {
+			r.cluster.Failf("cluster state: the controller still moves the tiles of an idle cluster after %v", placementTimeout)
+		}
+	}
 	if count > limit && isCatchingUp {
 		r.awaitRedundancy()
 		r.checkRecovery()
@@ -64,17 +79,6 @@ func (r *run) checkQuiescence() {
 	}
 	if count > limit {
 		r.cluster.Failf("P6: the idle cluster sent %d packets in a second, expected at most %d", count, limit)
-	}
-}
-
-func (r *run) checkReturnToPreferredNodes() {
-	// maxReturnTime covers the longest backoff of a node that has failed several times.
-	const maxReturnTime = 70 * time.Second
-	isAway := func(tile tileLayout) bool {
-		return r.cluster.GetNode(tile.node).GetTenure(tile.name) != r.checker.GetLatestTenure(tile.name)
-	}
-	if !r.cluster.PollUntil(maxReturnTime, pollInterval, func() bool { return !slices.ContainsFunc(r.layout.tiles, isAway) }) {
-		r.cluster.Failf("progress: expected every tile to return to its preferred node within %v", maxReturnTime)
 	}
 }
 
@@ -141,26 +145,24 @@ func (r *run) checkRecovery() {
 	r.isQuiet = false
 	r.checkService(service{timeout: progressTimeout})
 	r.requireRedundancy()
+	r.checkPlacement()
 }
 
 func (r *run) requireRedundancy() {
 	r.waitUntilNone("progress: expected redundancy", func() string {
-		if r.isRedundant && !r.isRollingOut {
+		if r.isRedundant {
 			return ""
 		}
-		return "a node does not report it; " + r.describeNodes()
+		return fmt.Sprint(r.unconfirmed, " do not report it; ", r.describeNodes())
 	})
 }
 
 func (r *run) findUnreadyNode() string {
-	if r.isRestarting {
-		return "the rolling restart has not ended"
-	}
-	for _, n := range r.cluster.Nodes {
+	for _, n := range r.listMembers() {
 		if !n.IsRunning() {
 			return n.Name + " is not running"
 		}
-		if n.Local.Generation != r.layout.generation {
+		if !r.hasLatestGeneration(n) {
 			return n.Name + " runs on an old generation"
 		}
 		if state, detail := n.StateMachine().State(); state != node.StateReady {

@@ -12,9 +12,9 @@ import (
 )
 
 // The balancer moves tiles from the machines with the highest CPU utilization to those with the lowest. Four
-// rules keep it from oscillating: it starts above one threshold and stops at a lower one; a move must lower the
-// greater utilization of its two machines; both then rest until their reports show the effect; and a tile that
-// has moved stays for a while (journal/controller.md).
+// rules keep it from oscillating: it starts after some time above one threshold and stops at a lower one; a move must
+// lower the greater utilization of its two machines; a machine that has gained or lost a tile rests until its
+// reports show the effect; and a tile that has moved stays for a while (journal/controller.md).
 
 const (
 	// warmUpDuration lets a new controller collect reports whose averages have settled.
@@ -22,6 +22,10 @@ const (
 	// A machine sheds tiles from startRatio times the mean utilization, down to stopRatio times it.
 	startRatio = 1.18
 	stopRatio  = 1.05
+	// minOverloadDuration lets the average of a rising load settle, and ignores a burst.
+	minOverloadDuration = 3 * time.Second
+	// A tile with less than minTileShare of its machine's load for each tile is not worth a move.
+	minTileShare = 0.1
 	// A machine sheds nothing below minDonorLoad cores or minExcessLoad cores above the mean, since no write waits there.
 	minDonorLoad  = 0.12
 	minExcessLoad = 0.04
@@ -41,6 +45,8 @@ type balancer struct {
 	// changedAt holds when a tile last moved to or from each machine, and movedAt when each tile was last moved.
 	changedAt map[string]time.Duration
 	movedAt   map[cell.TileID]time.Duration
+	// normalAt holds when each machine was last below the threshold for shedding.
+	normalAt map[string]time.Duration
 	// moveCounts counts this plan's moves for each machine.
 	moveCounts map[*machineModel]int
 	moveCount  int
@@ -54,8 +60,23 @@ func (b *balancer) balance(p *plan) {
 		if machine.isChanging || machine.isSilent {
 			b.changedAt[machine.name] = now
 		}
+		for _, node := range machine.nodes {
+			b.changedAt[machine.name] = max(b.changedAt[machine.name], p.nodes[node.ID].changedAt)
+		}
 		if slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return node.isEligible }) {
 			usable = append(usable, machine)
+		}
+	}
+	var work, capacity float64
+	ownedCount, isLoaded := 0, false
+	for _, machine := range usable {
+		work, capacity, ownedCount = work+machine.load*machine.speed, capacity+machine.coreCount*machine.speed, ownedCount+machine.ownedCount
+		isLoaded = isLoaded || machine.load >= minDonorLoad
+	}
+	mean := work / capacity
+	for _, machine := range usable {
+		if machine.getUtilization() <= startRatio*mean || machine.load < max(minDonorLoad, mean*machine.coreCount+minExcessLoad) {
+			b.normalAt[machine.name] = now
 		}
 	}
 	if now-p.startedAt < warmUpDuration || p.isMassFailure() {
@@ -67,16 +88,9 @@ func (b *balancer) balance(p *plan) {
 	if len(rested) < 2 {
 		return
 	}
-	var work, capacity float64
-	ownedCount := 0
-	for _, machine := range usable {
-		work, capacity, ownedCount = work+machine.load*machine.speed, capacity+machine.coreCount*machine.speed, ownedCount+machine.ownedCount
-	}
-	mean := work / capacity
 	slices.SortStableFunc(rested, func(a, b *machineModel) int { return cmp.Compare(b.getUtilization(), a.getUtilization()) })
-	isLoaded := rested[0].load >= minDonorLoad
 	for _, donor := range rested {
-		if donor.getUtilization() > startRatio*mean && donor.load >= max(minDonorLoad, mean*donor.coreCount+minExcessLoad) && b.moveCounts[donor] == 0 {
+		if now-b.normalAt[donor.name] >= minOverloadDuration && b.moveCounts[donor] == 0 {
 			b.shedLoad(p, donor, rested, mean)
 		}
 	}
@@ -115,9 +129,10 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			allowance += float64(tile.report.Load) / 1e6 * (1 - mean/donor.getUtilization())
 		}
 	}
+	minLoad := minTileShare * donor.load / float64(donor.ownedCount)
 	for _, tile := range b.listMovable(p, donor) {
 		load := float64(tile.report.Load) / 1e6
-		if donor.getUtilization() <= stopRatio*mean || allowance <= 0 || !b.canMove(donor) || load < donor.load/(20*maxMachineMoveCount) {
+		if donor.getUtilization() <= stopRatio*mean || allowance <= 0 || !b.canMove(donor) || load < minLoad {
 			return
 		}
 		predict := func(target *machineModel) float64 {

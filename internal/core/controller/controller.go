@@ -87,6 +87,8 @@ type nodeRecord struct {
 	receivedAt time.Duration
 	// accusedAt is when an owner last found the node silent.
 	accusedAt time.Duration
+	// changedAt is when it last gained or lost a tile, for any reason.
+	changedAt time.Duration
 }
 
 // tileRecord is the latest report of a tile's latest owner.
@@ -101,7 +103,7 @@ type tileRecord struct {
 // New returns a controller that waits for its log.
 func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
-	c.balancer = balancer{changedAt: map[string]time.Duration{}, movedAt: map[cell.TileID]time.Duration{}}
+	c.balancer = balancer{changedAt: map[string]time.Duration{}, normalAt: map[string]time.Duration{}, movedAt: map[cell.TileID]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)
 	return c
 }
@@ -152,9 +154,14 @@ func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wir
 	}
 	record.Report, record.nonce, record.receivedAt = report, nonce, now
 	for _, tile := range report.Tiles {
-		if known := c.tiles[tile.Tile]; known == nil || tile.Tenure >= known.Tenure {
-			c.tiles[tile.Tile] = &tileRecord{tile, node, report.Stamp, now - tile.SilentFor}
+		known := c.tiles[tile.Tile]
+		if known != nil && tile.Tenure < known.Tenure {
+			continue
 		}
+		if known != nil && known.owner != node {
+			record.changedAt, c.nodes[known.owner].changedAt = now, now
+		}
+		c.tiles[tile.Tile] = &tileRecord{tile, node, report.Stamp, now - tile.SilentFor}
 	}
 	record.Tiles = nil
 	c.planSoon()

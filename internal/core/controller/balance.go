@@ -22,13 +22,16 @@ const (
 	// A machine sheds tiles from startRatio times the mean utilization, down to stopRatio times it.
 	startRatio = 1.18
 	stopRatio  = 1.05
-	// minOverloadDuration lets the average of a rising load settle, and ignores a burst.
-	minOverloadDuration = 3 * time.Second
+	// A machine below fillRatio times the mean gets tiles even if no other is above startRatio.
+	fillRatio = 0.87
+	// minDeviationDuration lets the average of a changing load settle, and ignores a burst.
+	minDeviationDuration = 3 * time.Second
 	// A tile with less than minTileShare of its machine's load for each tile is not worth a move.
 	minTileShare = 0.1
-	// A machine sheds nothing below minDonorLoad cores or minExcessLoad cores above the mean, since no write waits there.
-	minDonorLoad  = 0.12
-	minExcessLoad = 0.04
+	// A machine sheds nothing below minDonorLoad cores, and one within minDeviation cores of the mean starts no move,
+	// since no write waits for so little.
+	minDonorLoad = 0.12
+	minDeviation = 0.04
 	// minGain is the part of the donor's load by which a move must lower the peak if it makes the target the busier one.
 	minGain = 0.1
 	// A machine with less than minReplicaShare of its share of the replicas gets backups.
@@ -45,11 +48,13 @@ type balancer struct {
 	// changedAt holds when a tile last moved to or from each machine, and movedAt when each tile was last moved.
 	changedAt map[string]time.Duration
 	movedAt   map[cell.TileID]time.Duration
-	// normalAt holds when each machine was last below the threshold for shedding.
+	// normalAt holds when each machine was last between the thresholds.
 	normalAt map[string]time.Duration
 	// moveCounts counts this plan's moves for each machine.
 	moveCounts map[*machineModel]int
 	moveCount  int
+	// movable holds this plan's results of listMovable, until a move changes one.
+	movable map[*machineModel][]tileModel
 }
 
 func (b *balancer) balance(p *plan) {
@@ -75,23 +80,27 @@ func (b *balancer) balance(p *plan) {
 	}
 	mean := work / capacity
 	for _, machine := range usable {
-		if machine.getUtilization() <= startRatio*mean || machine.load < max(minDonorLoad, mean*machine.coreCount+minExcessLoad) {
+		if share := mean * machine.coreCount; min(fillRatio*share, share-minDeviation) <= machine.load && machine.load <= max(startRatio*share, share+minDeviation) {
 			b.normalAt[machine.name] = now
 		}
 	}
 	if now-p.startedAt < warmUpDuration || p.isMassFailure() {
 		return
 	}
-	b.moveCounts, b.moveCount = map[*machineModel]int{}, 0
+	b.moveCounts, b.moveCount, b.movable = map[*machineModel]int{}, 0, map[*machineModel][]tileModel{}
 	b.evenReplicas(p, usable)
 	rested := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return now-b.changedAt[m.name] < machineRestDuration })
 	if len(rested) < 2 {
 		return
 	}
 	slices.SortStableFunc(rested, func(a, b *machineModel) int { return cmp.Compare(b.getUtilization(), a.getUtilization()) })
-	for _, donor := range rested {
-		if now-b.normalAt[donor.name] >= minOverloadDuration && b.moveCounts[donor] == 0 {
-			b.shedLoad(p, donor, rested, mean)
+	for _, machine := range rested {
+		switch {
+		case now-b.normalAt[machine.name] < minDeviationDuration || b.moveCounts[machine] > 0:
+		case machine.getUtilization() < mean:
+			b.fillLoad(p, machine, rested, mean)
+		case machine.load >= minDonorLoad:
+			b.shedLoad(p, machine, rested, mean)
 		}
 	}
 	if !isLoaded {
@@ -104,7 +113,11 @@ func (b *balancer) isMovable(p *plan, tile tileModel) bool {
 }
 
 // listMovable returns the tiles of machine that may move, the busiest first.
-func (b *balancer) listMovable(p *plan, machine *machineModel) (tiles []tileModel) {
+func (b *balancer) listMovable(p *plan, machine *machineModel) []tileModel {
+	tiles, isListed := b.movable[machine]
+	if isListed {
+		return tiles
+	}
 	for _, node := range machine.nodes {
 		for _, tile := range node.owned {
 			if _, hasMoved := b.movedAt[tile.Tile]; !hasMoved && b.isMovable(p, tile) {
@@ -113,6 +126,7 @@ func (b *balancer) listMovable(p *plan, machine *machineModel) (tiles []tileMode
 		}
 	}
 	slices.SortStableFunc(tiles, func(a, b tileModel) int { return cmp.Compare(b.report.Load, a.report.Load) })
+	b.movable[machine] = tiles
 	return tiles
 }
 
@@ -129,15 +143,13 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			allowance += float64(tile.report.Load) / 1e6 * (1 - mean/donor.getUtilization())
 		}
 	}
-	minLoad := minTileShare * donor.load / float64(donor.ownedCount)
+	minLoad := donor.getMinTileLoad()
 	for _, tile := range b.listMovable(p, donor) {
 		load := float64(tile.report.Load) / 1e6
 		if donor.getUtilization() <= stopRatio*mean || allowance <= 0 || !b.canMove(donor) || load < minLoad {
 			return
 		}
-		predict := func(target *machineModel) float64 {
-			return (target.load + load*donor.speed/target.speed) / target.coreCount
-		}
+		predict := func(target *machineModel) float64 { return target.predictUtilization(load, donor) }
 		var best *machineModel
 		var bestCost float64
 		for _, target := range targets {
@@ -159,6 +171,39 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			allowance -= load
 		}
 	}
+}
+
+// fillLoad takes tiles from the machines above the mean, in turn. It makes up half of the target's deficit, in
+// case the tiles cause more load than their reports say.
+func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineModel, mean float64) {
+	goal := (target.getUtilization() + mean) / 2
+	for hasMoved := true; hasMoved; {
+		hasMoved = false
+		for _, donor := range donors {
+			if target.getUtilization() >= goal || !b.canMove(target) {
+				return
+			}
+			if donor.getUtilization() <= mean || donor.load < minDonorLoad || !b.canMove(donor) {
+				continue
+			}
+			tiles := b.listMovable(p, donor)
+			index := slices.IndexFunc(tiles, func(tile tileModel) bool {
+				load := float64(tile.report.Load) / 1e6
+				return load >= donor.getMinTileLoad() && target.predictUtilization(load, donor) <= min(mean, (donor.load-load)/donor.coreCount)
+			})
+			if index >= 0 {
+				b.move(p, tiles[index], donor, target)
+				hasMoved = true
+			}
+		}
+	}
+}
+
+func (m *machineModel) getMinTileLoad() float64 { return minTileShare * m.load / float64(m.ownedCount) }
+
+// predictUtilization adds a load that was measured on donor.
+func (m *machineModel) predictUtilization(load float64, donor *machineModel) float64 {
+	return (m.load + load*donor.speed/m.speed) / m.coreCount
 }
 
 // evenCounts gives machines with less than half of the mean number of tiles their share, while load says nothing.
@@ -237,6 +282,7 @@ func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
 	p.edit(tile.Tile).Goal = goal.ID
 	p.moveCount++
 	b.movedAt[tile.Tile] = p.Clock.Now
+	delete(b.movable, donor)
 	b.countMove(p, donor, target)
 	p.Logger.Info("moving a tile to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", goal.Name, "load_cores", load)
 }

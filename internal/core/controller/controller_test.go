@@ -43,6 +43,21 @@ func TestLargeClusterEvensItsLoadAndThenRests(t *testing.T) {
 	}
 }
 
+func TestEmptyMachineIsFilledAlthoughNoOtherIsOverloaded(t *testing.T) {
+	f := newFleet(t, 20, 20, 2000, 0.3)
+	for _, route := range f.local.Routes {
+		if f.loads[route.ID] = 0.003; route.Node.Machine == "m7" {
+			f.loads[route.ID] = 0
+		}
+	}
+	f.runFor(time.Minute)
+	f.buildReports()
+	const mean = 0.003 * (1 + topology.BackupCount*backupLoadShare) * 1900 / 20
+	if actual := float64(f.reports[topology.NewNodeID("n7")].Load) / 1e6; actual < 0.8*mean {
+		t.Errorf("machine m7 has a load of %.3f cores, expected at least 80%% of the mean of %.3f", actual, mean)
+	}
+}
+
 // BenchmarkController reports the share of a core that the controller of 1,000 machines and 20,000 tiles
 // uses in the busiest 10 s of a minute, and in all of it. Run it with -cpu 1 to include garbage collection.
 func BenchmarkController(b *testing.B) {

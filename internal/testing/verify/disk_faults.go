@@ -16,16 +16,30 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
-// maxDisturbedWait is how long network faults continue during a wait for redundancy. A replica's catch-up after a
+// maxDisturbedWait is how long network faults continue during a wait or a command. A replica's catch-up after a
 // cut is paced, so it may never end in the gaps between them.
 const maxDisturbedWait = 5 * time.Second
 
+// runDisturbed runs an idempotent operation, even if ctx has ended. If that times out among the network's faults, it
+// runs again without them.
+func (i *injector) runDisturbed(ctx context.Context, operation func(context.Context) error) error {
+	deadline := time.Now().Add(maxDisturbedWait)
+	disturbedContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	defer cancel()
+	if err := operation(disturbedContext); err == nil || time.Until(deadline) > pollInterval {
+		return err
+	}
+	i.networkMutex.Lock()
+	defer i.networkMutex.Unlock()
+	healedContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	defer cancel()
+	return operation(healedContext)
+}
+
 // spendRedundancy waits until one more machine may lose its disk, and notes that it is about to.
 func (i *injector) spendRedundancy(ctx context.Context, current *injection) (err error) {
-	if i.redundancyUnknown && i.waitUntilRedundant(ctx, maxDisturbedWait) != nil {
-		i.networkMutex.Lock()
-		err = i.waitUntilRedundant(ctx, i.options.HealTimeout)
-		i.networkMutex.Unlock()
+	if i.redundancyUnknown {
+		err = i.runDisturbed(ctx, func(ctx context.Context) error { return i.workload.WaitUntilRedundant(ctx, false) })
 	}
 	i.redundancyUnknown, current.start = true, i.history.Now()
 	return err
@@ -52,18 +66,18 @@ func (i *injector) wipeMachine(ctx context.Context, current *injection) error {
 	return i.damageDisks(ctx, current, machine, machine.Wipe)
 }
 
-// wipeBehindPartition wipes a node while it and its backups are cut off from the other nodes. Its tiles recover
-// their logs, but not from their neighbours what they had learned and returned.
+// wipeBehindPartition wipes an owner while its tile's replicas are cut off from the other nodes. The tile recovers
+// its log, but not from its neighbours what it had learned and returned.
 func (i *injector) wipeBehindPartition(ctx context.Context, current *injection) error {
 	if err := i.spendRedundancy(ctx, current); err != nil {
 		return err
 	}
-	node := workload.Choose(current.random, i.topology.Nodes)
 	i.networkMutex.Lock()
 	defer i.networkMutex.Unlock()
 	current.start = i.history.Now()
-	nodes := i.findNodes(node.Name)
-	return i.damageBehindCuts(ctx, current, addReverseCut(i.separateNodes(append([]string{node.Name}, node.Backups...))), nodes, nodes.Wipe)
+	owner, backups := i.workload.FindOwner(i.chooseTile(current))
+	nodes := i.findNodes(owner)
+	return i.damageBehindCuts(ctx, current, addReverseCut(i.separateNodes(append(backups, owner))), nodes, nodes.Wipe)
 }
 
 // damageBehindCuts applies cuts, restarts nodes after damage has killed them, and keeps the cuts for a while.

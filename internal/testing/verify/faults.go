@@ -36,6 +36,11 @@ var (
 		{"corrupt", (*injector).corruptFile},
 		{"rolling-restart", (*injector).restartInTurn},
 		{"topology-change", (*injector).changeTopology},
+		{"move-tile", (*injector).moveTile},
+		{faultDrain, (*injector).drainMachine},
+		{faultDestroy, (*injector).destroyMachines},
+		{faultLateReturn, (*injector).returnAfterRepair},
+		{"dead-controller", (*injector).killController},
 		{"sigterm", (*injector).stopMachine},
 		{"failover", (*injector).failOverMachine},
 		{"border-failover", (*injector).failOverBorder},
@@ -74,8 +79,11 @@ const (
 // faultOutage takes a quarter of a default run, so it comes last in each pass over the faults.
 const faultOutage = "outage"
 
-// The faults that not every host permits.
+// The faults that not every host or cluster permits.
 const (
+	faultDrain       = "drain"
+	faultDestroy     = "destroy"
+	faultLateReturn  = "late-return"
 	faultFrozenClock = "frozen-clock"
 	faultSlewedClock = "slewed-clock"
 )
@@ -107,20 +115,22 @@ func validateFaultNames(names []string) error {
 
 // injector faults a local cluster and records what it did.
 type injector struct {
-	options  *Options
-	cluster  *localcluster.Cluster
-	history  *history.Writer
-	workload *workload.Workload
+	options *Options
+	cluster *localcluster.Cluster
+	history *history.Writer
+	load    *load
+	builder *topologyBuilder
 	// directory receives the topology file of each generation.
 	directory string
 	// baseConditions apply while no network fault does.
 	baseConditions localcluster.Conditions
 
 	// processMutex is held for writing during a process fault, and for reading during a degraded pause. It
-	// guards the three fields after it.
+	// guards the four fields after it.
 	processMutex sync.RWMutex
+	workload     *workload.Workload
 	topology     *model.File
-	// redundancyUnknown is set from a disk fault or topology change until redundancy is reported as restored.
+	// redundancyUnknown is set from a disk fault until redundancy is reported as restored.
 	redundancyUnknown bool
 	savedMachines     []string
 
@@ -144,13 +154,17 @@ func (i *injector) isSelected(name string) bool {
 
 // checkPossible returns the reason why this host or cluster does not permit the named fault, or nil.
 func (i *injector) checkPossible(name string) error {
+	minMachineCount := 0
 	switch name {
 	case faultFrozenClock, faultSlewedClock:
 		return clock.CheckSupport()
-	case faultDeadMachine, "declare-lost":
-		if i.options.MachineCount <= backupsPerNode {
-			return fmt.Errorf("--machines is %d, expected more than %d", i.options.MachineCount, backupsPerNode)
-		}
+	case faultDeadMachine, "declare-lost", faultDrain:
+		minMachineCount = replicaCount
+	case faultDestroy, faultLateReturn:
+		minMachineCount = replicaCount + 1
+	}
+	if i.options.MachineCount < minMachineCount {
+		return fmt.Errorf("--machines is %d, expected at least %d", i.options.MachineCount, minMachineCount)
 	}
 	return nil
 }

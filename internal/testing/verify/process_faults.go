@@ -144,22 +144,6 @@ func (i *injector) restartGracefully(ctx context.Context, current *injection, no
 	return i.startNodes(ctx, nodes, true)
 }
 
-func (i *injector) changeTopology(ctx context.Context, current *injection) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
-		return err
-	}
-	current.ChangesTopology = true
-	i.topology, current.NewBackups = createNextGeneration(current.random, i.topology)
-	path, err := writeTopology(i.directory, i.topology)
-	if err != nil {
-		return err
-	}
-	if err := i.cluster.SetTopology(path); err != nil {
-		return err
-	}
-	return i.restartInTurn(ctx, current)
-}
-
 func writeTopology(directory string, file *model.File) (path string, err error) {
 	encoded, err := json.MarshalIndent(file, "", " ")
 	if err != nil {

@@ -44,6 +44,8 @@ type Options struct {
 	BinaryPath   string
 	NodeCount    int
 	MachineCount int
+	// RepairDelay is the nodes' --repair-delay.
+	RepairDelay time.Duration
 	// Faults holds names from ListFaultNames.
 	Faults []string
 }
@@ -52,7 +54,8 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Duration: 30 * time.Second, HealTimeout: time.Minute, TileCount: 10, NodeCount: 8, MachineCount: 4,
-		Faults: []string{FaultsAll}, Logger: slog.New(slog.DiscardHandler),
+		RepairDelay: 5 * time.Second,
+		Faults:      []string{FaultsAll}, Logger: slog.New(slog.DiscardHandler),
 		Load: workload.Options{
 			WritesPerSecond: 600, ReadsPerSecond: 600, KeysPerStrip: 6, WatchersPerTile: 1, HeartbeatInterval: 100 * time.Millisecond,
 		},
@@ -80,8 +83,8 @@ func (o *Options) validate() error {
 }
 
 const (
-	// maxKeysPerStrip keeps the final read of a strip in one request.
-	maxKeysPerStrip = 1000
+	// maxKeysPerStrip keeps the final read of a strip, with the keys of added fields, in one request.
+	maxKeysPerStrip = 900
 	// maxBusiestWritesPerSecond bounds the number of readers, which follows that rate.
 	maxBusiestWritesPerSecond = 100_000
 )
@@ -146,6 +149,7 @@ type run struct {
 	directory string
 	header    history.Header
 	secrets   *credentials.Client
+	load      *load
 	// injector is nil for an attached cluster.
 	injector *injector
 }
@@ -153,10 +157,11 @@ type run struct {
 func recordLocalCluster(ctx context.Context, r *run) error {
 	var ports localcluster.PortAllocator
 	defer ports.Release()
-	file, err := generateTopology(newRandom(r.options.Seed, streamTopology), r.options, &ports)
+	builder, err := generateTopology(newRandom(r.options.Seed, streamTopology), r.options, &ports)
 	if err != nil {
 		return err
 	}
+	file := builder.file
 	path, err := writeTopology(r.directory, file)
 	if err != nil {
 		return err
@@ -165,6 +170,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		BinaryPath: r.options.BinaryPath, TopologyPath: path, DataDirectory: r.directory, Bootstrap: true, RelayNetwork: true,
+		NodeFlags: []string{"--repair-delay", r.options.RepairDelay.String()},
 		// The nodes listen on loopback and must not pick up the credentials of another cluster.
 		Environment: []string{"SHEAF_CREDENTIALS="},
 	})
@@ -176,7 +182,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	if r.options.Load.BusiestWritesPerSecond > 0 {
 		r.header.BusiestOverlap = selectBusiestOverlap(file)
 	}
-	r.injector = &injector{options: r.options, cluster: cluster, directory: r.directory, topology: file}
+	r.injector = &injector{options: r.options, cluster: cluster, directory: r.directory, topology: file, builder: builder}
 	return r.recordHistory(ctx)
 }
 
@@ -216,10 +222,14 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	}
 	defer clients.Close()
 	r.options.Logger.Info("starting the load", "seed", r.options.Seed, "duration", r.options.Duration, "strips", len(r.header.Strips))
-	_, stopProbes := startTask(ctx, clients.RunProbes)
-	defer stopProbes()
-	r.applyLoad(ctx, clients, output)
-	r.readFinalState(ctx, clients, output, true)
+	r.load = newLoad(ctx)
+	defer r.load.stop()
+	r.load.startProbes(clients)
+	r.load.start(clients)
+	r.applyFaults(ctx, output)
+	r.load.stopWriters()
+	r.load.stopReaders()
+	r.readFinalState(ctx, output, true)
 	return nil
 }
 
@@ -237,12 +247,8 @@ func startTask(ctx context.Context, task func(context.Context)) (taskContext con
 	}
 }
 
-// applyLoad runs the clients and the faults for the run's duration.
-func (r *run) applyLoad(ctx context.Context, clients *workload.Workload, output *history.Writer) {
-	readContext, stopReaders := startTask(ctx, clients.RunReaders)
-	defer stopReaders()
-	_, stopWriters := startTask(ctx, func(ctx context.Context) { clients.RunWriters(ctx, readContext) })
-	defer stopWriters()
+// applyFaults injects the faults for the run's duration.
+func (r *run) applyFaults(ctx context.Context, output *history.Writer) {
 	faultContext, cancel := context.WithTimeout(ctx, r.options.Duration)
 	defer cancel()
 	if r.injector == nil {
@@ -250,18 +256,18 @@ func (r *run) applyLoad(ctx context.Context, clients *workload.Workload, output 
 		<-faultContext.Done()
 		return
 	}
-	r.injector.history, r.injector.workload = output, clients
+	r.injector.history, r.injector.load, r.injector.workload = output, r.load, r.load.clients
 	r.injector.run(faultContext)
 	endLoad := func() {
-		stopReaders()
-		r.injector.endWritesInPartition(ctx, stopWriters)
+		r.load.stopReaders()
+		r.injector.endWritesInPartition(ctx, r.load.stopWriters)
 	}
 	if r.injector.isEnabled(faultDeadMachine) && !r.injector.isStuck.Load() {
 		r.injector.injectOrReport(ctx, newRandom(r.options.Seed, streamDeadMachine), faultType{faultDeadMachine,
 			func(i *injector, ctx context.Context, current *injection) error {
 				return i.keepMachineDead(ctx, current, func() {
 					endLoad()
-					r.readFinalState(ctx, clients, output, false)
+					r.readFinalState(ctx, output, false)
 				})
 			}})
 	} else {
@@ -272,7 +278,8 @@ func (r *run) applyLoad(ctx context.Context, clients *workload.Workload, output 
 
 // readFinalState waits for the cluster to heal and records the reads that P1 and P2 are judged by. areAllRunning is
 // false while a machine is dead.
-func (r *run) readFinalState(ctx context.Context, clients *workload.Workload, output *history.Writer, areAllRunning bool) {
+func (r *run) readFinalState(ctx context.Context, output *history.Writer, areAllRunning bool) {
+	clients := r.load.clients
 	runStep := func(step func(context.Context) error) {
 		stepContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 		defer cancel()

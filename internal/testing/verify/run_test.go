@@ -67,16 +67,29 @@ func TestTilesKeepPromisesAtOtherOwners(t *testing.T) {
 	}
 }
 
+func TestControllerKeepsPromises(t *testing.T) {
+	for _, fault := range []string{"topology-change", "move-tile", faultDrain, faultDestroy, faultLateReturn, "dead-controller"} {
+		t.Run(fault, func(t *testing.T) {
+			options := newTestOptions(t)
+			options.BinaryPath, options.Faults = clustertest.BuildBinary(t), []string{fault}
+			options.MachineCount, options.RepairDelay = 4, time.Second
+			if report := runWithoutViolation(t, options); report.Faults[fault] == 0 {
+				t.Errorf("injected %v, expected %s", report.Faults, fault)
+			}
+		})
+	}
+}
+
 // startAttachedCluster starts a cluster and returns the options of a run that attaches to it.
 func startAttachedCluster(t *testing.T) (*localcluster.Cluster, Options) {
 	options := newTestOptions(t)
 	var ports localcluster.PortAllocator
 	defer ports.Release()
-	file, err := generateTopology(newRandom(options.Seed, streamTopology), &options, &ports)
+	builder, err := generateTopology(newRandom(options.Seed, streamTopology), &options, &ports)
 	if err != nil {
 		t.Fatal(err)
 	}
-	encoded, err := json.Marshal(file)
+	encoded, err := json.Marshal(builder.file)
 	if err != nil {
 		t.Fatal(err)
 	}

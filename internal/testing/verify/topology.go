@@ -21,10 +21,10 @@ const (
 	maxStripsPerTile = 4
 )
 
-// generateTopology returns a ring with every feature of the format: each field type and merge rule, a strip
+// generateTopology builds a ring with every feature of the format: each field type and merge rule, a strip
 // around the whole ring, junctions of three tiles, parallel overlaps, private strips, and random maps that
 // close around every loop. Consecutive tiles are on different machines, on one machine or on one node.
-func generateTopology(random *rand.Rand, options *Options, ports *localcluster.PortAllocator) (*model.File, error) {
+func generateTopology(random *rand.Rand, options *Options, ports *localcluster.PortAllocator) (*topologyBuilder, error) {
 	file := &model.File{
 		FormatVersion: 1, ClusterID: fmt.Sprintf("verify-%d", options.Seed), Generation: 1,
 		Fields: []model.Field{
@@ -56,7 +56,7 @@ func generateTopology(random *rand.Rand, options *Options, ports *localcluster.P
 			Name: name, Node: file.Nodes[index*options.NodeCount/options.TileCount].Name, PrivateStrips: []string{"depot-" + name},
 		})
 	}
-	builder := &overlapBuilder{file: file, random: random, toStrip: map[[3]string]model.Map{}}
+	builder := &topologyBuilder{file: file, random: random, ports: ports, toStrip: map[[3]string]model.Map{}}
 	for index := range options.TileCount {
 		var wideStrips []string
 		if junction := index - index%3; index%3 < 2 && junction+2 < options.TileCount {
@@ -70,7 +70,7 @@ func generateTopology(random *rand.Rand, options *Options, ports *localcluster.P
 			builder.addOverlap(index, (index+1)%options.TileCount)
 		}
 	}
-	return file, nil
+	return builder, nil
 }
 
 // listBackupCandidates returns the nodes that share a machine neither with owner nor with any of backups.
@@ -89,15 +89,16 @@ func listBackupCandidates(file *model.File, owner string, backups []string) []st
 	return candidates
 }
 
-// overlapBuilder gives each strip, field and tile one map into common coordinates. An overlap's restriction
+// topologyBuilder gives each strip, field and tile one map into common coordinates. An overlap's restriction
 // maps are those maps followed by one more, so every loop closes.
-type overlapBuilder struct {
+type topologyBuilder struct {
+	ports   *localcluster.PortAllocator
 	file    *model.File
 	random  *rand.Rand
 	toStrip map[[3]string]model.Map
 }
 
-func (b *overlapBuilder) addOverlap(first, second int, wideStrips ...string) {
+func (b *topologyBuilder) addOverlap(first, second int, wideStrips ...string) {
 	if b.random.IntN(2) == 0 {
 		first, second = second, first
 	}
@@ -126,7 +127,7 @@ func (b *overlapBuilder) addOverlap(first, second int, wideStrips ...string) {
 	b.file.Overlaps = append(b.file.Overlaps, overlap)
 }
 
-func (b *overlapBuilder) createMap(field model.Field) model.Map {
+func (b *topologyBuilder) createMap(field model.Field) model.Map {
 	created := model.Map{Scale: 1, Offset: b.random.Int64N(2*maxOffset) - maxOffset}
 	if field.Merge == "" && b.random.IntN(2) == 0 {
 		created.Scale = -1
@@ -134,26 +135,36 @@ func (b *overlapBuilder) createMap(field model.Field) model.Map {
 	return created
 }
 
-// createNextGeneration returns file with a new field, a new overlap, one node's backup replaced if another
-// candidate exists, and its lists reordered. It also returns the changed backups by node.
-func createNextGeneration(random *rand.Rand, file *model.File) (*model.File, map[string][]string) {
-	next := *file
+// createNextGeneration returns a file with its lists reordered and with more of everything: a field, a tile that
+// joins the ring's strip, overlaps, and a strip on an existing overlap and on an existing tile. An even generation
+// adds a machine with that tile, and an odd one removes that machine again.
+func (b *topologyBuilder) createNextGeneration() (*model.File, error) {
+	next := *b.file
+	b.file = &next
 	next.Generation++
 	name := fmt.Sprintf("added-%d", next.Generation)
-	next.Nodes, next.Tiles = shuffle(random, file.Nodes), shuffle(random, file.Tiles)
-	next.Fields = append(shuffle(random, file.Fields), model.Field{Name: name, Type: model.TypeText})
-	next.Overlaps = append(shuffle(random, file.Overlaps), model.FileOverlap{
-		Name: name, Tiles: [2]string{next.Tiles[0].Name, next.Tiles[1].Name}, Strips: []model.FileStrip{{Name: name}},
-	})
-	owner := &next.Nodes[0]
-	kept, replaced := owner.Backups[1:], owner.Backups[0]
-	candidates := slices.DeleteFunc(listBackupCandidates(file, owner.Name, kept), func(name string) bool { return name == replaced })
-	if len(kept) == 0 || len(candidates) == 0 {
-		return &next, nil
+	next.Nodes, next.Tiles, next.Overlaps = shuffle(b.random, next.Nodes), shuffle(b.random, next.Tiles), shuffle(b.random, next.Overlaps)
+	next.Fields = append(shuffle(b.random, next.Fields), model.Field{Name: name, Type: model.TypeText})
+	if next.Generation%2 == 0 {
+		node := model.Node{Name: name, Machine: name}
+		var err error
+		if node.PeerAddress, node.ClientAddress, err = b.ports.AllocateNodeAddresses(name); err != nil {
+			return nil, err
+		}
+		next.Nodes = slices.Insert(next.Nodes, 0, node)
+	} else {
+		removed := fmt.Sprintf("added-%d", next.Generation-1)
+		next.Nodes = slices.DeleteFunc(next.Nodes, func(node model.Node) bool { return node.Name == removed })
+		next.Tiles[slices.IndexFunc(next.Tiles, func(tile model.FileTile) bool { return tile.Node == removed })].Node = next.Nodes[0].Name
 	}
-	added := workload.Choose(random, candidates)
-	owner.Backups = append(slices.Clone(kept), added)
-	return &next, map[string][]string{owner.Name: owner.Backups}
+	next.Overlaps[0].Strips = append(slices.Clone(next.Overlaps[0].Strips), model.FileStrip{Name: "siding-" + name})
+	next.Tiles[2].PrivateStrips = append(slices.Clone(next.Tiles[2].PrivateStrips), "yard-"+name)
+	next.Tiles = append(next.Tiles, model.FileTile{Name: name, Node: next.Nodes[0].Name, PrivateStrips: []string{"depot-" + name}})
+	b.addOverlap(0, 1)
+	for index := range 1 + b.random.IntN(2) {
+		b.addOverlap(index, len(next.Tiles)-1, "line")
+	}
+	return &next, nil
 }
 
 func shuffle[T any](random *rand.Rand, items []T) []T {

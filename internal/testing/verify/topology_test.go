@@ -5,7 +5,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 )
 
 func TestGeneratedTopologiesAreValid(t *testing.T) {
@@ -17,18 +16,20 @@ func TestGeneratedTopologiesAreValid(t *testing.T) {
 		options := &Options{MachineCount: 2 + random.IntN(4)}
 		options.NodeCount = options.MachineCount + random.IntN(5)
 		options.TileCount = max(3, options.NodeCount+random.IntN(5))
-		file, err := generateTopology(random, options, &ports)
+		builder, err := generateTopology(random, options, &ports)
 		if err != nil {
 			t.Fatal(err)
 		}
-		next, _ := createNextGeneration(random, file)
-		for _, generation := range []*model.File{file, next} {
+		for generation := builder.file; generation.Generation <= 4; {
 			path, err := writeTopology(directory, generation)
 			if err == nil {
 				_, err = topology.LoadTopology(path)
 			}
 			if err != nil {
 				t.Fatalf("seed %d, generation %d: %v", seed, generation.Generation, err)
+			}
+			if generation, err = builder.createNextGeneration(); err != nil {
+				t.Fatal(err)
 			}
 		}
 	}

@@ -17,7 +17,7 @@ const versionRetention = 5 * time.Second
 func (c *checker) checkHistoricalRead(record *history.Record, tile *model.Tile, overlap *model.Overlap) {
 	number := record.Request.(*sheafv1.ReadOverlapRequest).GetAtVersion()
 	if record.Failure != nil {
-		if record.Failure.FromNode && record.Failure.Code == connect.CodeNotFound {
+		if record.Failure.FromNode && record.Failure.Code == connect.CodeNotFound && !c.isUnknownAtNode(record) {
 			c.checkRetention(record, tile, overlap, number)
 		}
 		return

@@ -13,6 +13,8 @@ import (
 //  2. All three ran and were connected for verificationTime, and the two have stayed so since.
 //  3. In case 2 the third has been down for exclusionTime, and still is. The two may then restart.
 //  4. The third was declared lost.
+//
+// While the controller changes the replicas, case 1 needs all old and new ones, and case 2 holds for two that stay.
 const (
 	// verificationTime is the time that a replica that has returned may take to become a verified voter.
 	verificationTime = time.Second
@@ -33,49 +35,64 @@ type availability struct {
 // pairState follows two replicas of a tile through the cases above.
 type pairState struct {
 	nodes [2]string
-	// third is empty if the tile has two replicas.
-	third                     string
-	isVerified, excludedThird bool
-	thirdDownTime             time.Duration
+	// third is empty if the tile has two replicas, or while they change.
+	third string
+	// isCertain is false if a change may have removed either node, or may not have added it yet.
+	isCertain, isVerified, excludedThird bool
+	thirdDownTime                        time.Duration
 }
 
 func (e *environment) findAvailability(tile *tileFacts) *availability {
 	if tile.availability == nil {
 		tile.availability = &availability{byPair: map[[2]string]intervals{}, byReplica: map[string]intervals{}}
+		var pairs []*pairState
 		for _, placement := range tile.placements {
-			e.addAvailability(tile.availability, placement)
+			pairs = listPairs(placement, pairs)
+			placement.from = max(placement.from, tile.addedBy.to)
+			e.addAvailability(tile.availability, placement, pairs)
 		}
 	}
 	return tile.availability
 }
 
-func (e *environment) addAvailability(result *availability, placement placement) {
-	var pairs []*pairState
+// listPairs returns the pairs of placement's nodes. previous holds those of the placement before it.
+func listPairs(placement placement, previous []*pairState) (pairs []*pairState) {
 	for index, first := range placement.nodes {
 		for _, second := range placement.nodes[index+1:] {
-			pair := &pairState{nodes: [2]string{first, second}}
+			pair := &pairState{nodes: [2]string{min(first, second), max(first, second)}}
 			if third := slices.IndexFunc(placement.nodes, func(name string) bool { return name != first && name != second }); third >= 0 {
 				pair.third = placement.nodes[third]
+			}
+			pair.isCertain = slices.Contains(placement.certainNodes, first) && slices.Contains(placement.certainNodes, second)
+			pair.isVerified = pair.isCertain && slices.ContainsFunc(previous, func(old *pairState) bool {
+				return old.isVerified && slices.Contains(old.nodes[:], first) && slices.Contains(old.nodes[:], second)
+			})
+			if placement.isChanging {
+				pair.third = ""
 			}
 			pairs = append(pairs, pair)
 		}
 	}
+	return pairs
+}
+
+func (e *environment) addAvailability(result *availability, placement placement, pairs []*pairState) {
 	hasLog := map[string]bool{}
 	var healthyTime time.Duration
-	for from := placement.from; from+availabilityStep < min(placement.to, e.end); from += availabilityStep {
-		step := interval{from, from + availabilityStep}
+	for from, end := placement.from, min(placement.to, e.end); from < end; from += availabilityStep {
+		step := interval{from, min(end, from+availabilityStep)}
 		isHealthy := all(pairs, func(pair *pairState) bool { return e.wereConnected(pair.nodes[0], pair.nodes[1], step.from, step.to) })
 		if healthyTime += availabilityStep; !isHealthy || !e.wereResponsive(placement.nodes, step.from, step.to) {
 			healthyTime = 0
 		}
 		for _, pair := range pairs {
-			if e.advancePair(pair, step, healthyTime >= verificationTime) || isHealthy {
+			if e.advancePair(pair, step, healthyTime >= verificationTime) || isHealthy && (pair.isCertain || healthyTime > 0) {
 				result.byPair[pair.nodes] = result.byPair[pair.nodes].extend(step)
 			}
 		}
 		for _, name := range placement.nodes {
 			hasLog[name] = healthyTime >= verificationTime || hasLog[name] && !e.findNode(name).possiblyDown.intersects(step.from, step.to)
-			if hasLog[name] {
+			if hasLog[name] && slices.Contains(placement.certainNodes, name) {
 				result.byReplica[name] = result.byReplica[name].extend(step)
 			}
 		}
@@ -86,7 +103,7 @@ func (e *environment) addAvailability(result *availability, placement placement)
 func (e *environment) advancePair(pair *pairState, step interval, areAllVerified bool) bool {
 	third, isConnected := e.findNode(pair.third), e.wereConnected(pair.nodes[0], pair.nodes[1], step.from, step.to)
 	isThirdDown := third.certainlyDown.contains(step.from, step.to)
-	pair.isVerified = areAllVerified || pair.isVerified && isConnected
+	pair.isVerified = areAllVerified && pair.isCertain || pair.isVerified && isConnected
 	if pair.thirdDownTime += availabilityStep; !pair.isVerified || !isThirdDown {
 		pair.thirdDownTime = 0
 	}

@@ -12,6 +12,8 @@
 package check
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -25,6 +27,7 @@ type ScanFunc func(visit func(*history.Record), kinds ...history.Kind) error
 type checker struct {
 	header *history.Header
 	model  *model.Model
+	added  *additions
 	// strips lists the strips that the run wrote.
 	strips []*model.Strip
 	report *Report
@@ -58,17 +61,17 @@ type read struct {
 
 // Run checks the history that scan yields. The error concerns reading the history, not its verdict.
 func Run(header *history.Header, scan ScanFunc) (*Report, error) {
-	topology, err := model.New(header.Topology)
+	topology, added, err := readGenerations(header, scan)
 	if err != nil {
 		return nil, err
 	}
-	strips, err := topology.ResolveStrips(header.Strips)
+	strips, err := topology.ResolveStrips(slices.Concat(header.Strips, slices.Sorted(maps.Keys(added.strips))))
 	if err != nil {
 		return nil, err
 	}
 	c := &checker{
-		header: header, model: topology, strips: strips, report: newReport(header.Seed),
-		environment: newEnvironment(topology, header.ExternalFaults), requests: newRequestIndex(),
+		header: header, model: topology, added: added, strips: strips, report: newReport(header.Seed),
+		environment: newEnvironment(topology, added, header.ExternalFaults), requests: newRequestIndex(),
 		keys: map[keyName]*key{}, keysByStrip: map[*model.Strip][]*key{},
 		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, final: newFinalState(),
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
@@ -76,6 +79,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 	}
 	indexedKinds := []history.Kind{
 		history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent, history.KindProbe,
+		history.KindTopology, history.KindClusterStatus,
 	}
 	if err := scan(c.indexRecord, indexedKinds...); err != nil {
 		return nil, err
@@ -93,6 +97,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 
 func (c *checker) indexRecord(record *history.Record) {
 	c.indexOwner(record)
+	c.indexPlacements(record)
 	switch record.Kind {
 	case history.KindWrite:
 		c.indexWrite(record)

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -13,11 +15,11 @@ func (c *checker) checkClusterStatus(record *history.Record) {
 		return
 	}
 	c.countCase(RuleClusterStatus)
-	if len(status.GetUnreachableNodes()) > 0 {
+	if !all(status.GetUnreachableNodes(), func(name string) bool { return slices.Contains(status.GetVacantNodes(), name) }) {
 		c.addViolation(RuleClusterStatus, record, "the cluster is settled or redundant with unreachable nodes %v", status.GetUnreachableNodes())
 	}
 	for name, node := range c.environment.nodes {
-		if node.certainlyDown.contains(record.Start, record.End) {
+		if node.certainlyDown.contains(record.Start, record.End) && !c.mayBeVacant(record, name) {
 			c.addViolation(RuleClusterStatus, record, "the cluster is settled or redundant, although node %q was down throughout the call", name)
 		}
 	}
@@ -37,6 +39,16 @@ func (c *checker) checkClusterStatus(record *history.Record) {
 	for _, strip := range c.strips {
 		c.noteSettledStrip(record, strip)
 	}
+}
+
+// mayBeVacant reports whether the survey of record says that the node has no replica, and the placements allow that.
+func (c *checker) mayBeVacant(record *history.Record, name string) bool {
+	for _, tile := range c.environment.tiles {
+		if tile.hadReplica(name, record.Start, record.End) {
+			return false
+		}
+	}
+	return slices.Contains(record.Response.(*sheafv1.GetClusterStatusResponse).GetVacantNodes(), name)
 }
 
 func (c *checker) checkSettledOverlap(record *history.Record, overlap *model.Overlap, state *sheafv1.OverlapState) {
@@ -72,6 +84,8 @@ func (c *checker) noteSettledStrip(record *history.Record, strip *model.Strip) {
 		}
 	}
 	for _, tile := range strip.Tiles {
-		c.noteHeld(implied, tile)
+		if c.added.tiles[tile.Name].to <= record.Start {
+			c.noteHeld(implied, tile)
+		}
 	}
 }

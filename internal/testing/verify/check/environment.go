@@ -71,7 +71,7 @@ type linkFacts struct {
 	possiblyCut     intervals
 }
 
-func newEnvironment(topology *model.Model, externalFaults bool) *environment {
+func newEnvironment(topology *model.Model, added *additions, externalFaults bool) *environment {
 	e := &environment{
 		nodes: map[string]*nodeFacts{}, tiles: map[*model.Tile]*tileFacts{}, externalFaults: externalFaults, links: map[[2]string]*linkFacts{},
 	}
@@ -79,7 +79,7 @@ func newEnvironment(topology *model.Model, externalFaults bool) *environment {
 		e.findNode(name)
 	}
 	for _, tile := range topology.Tiles {
-		e.tiles[tile] = newTileFacts(tile)
+		e.tiles[tile] = newTileFacts(tile, added.tiles[tile.Name])
 	}
 	return e
 }
@@ -141,16 +141,11 @@ func (e *environment) addFault(record *history.Record) {
 	for _, faultCut := range fault.Cuts {
 		e.cuts, e.possibleCuts = append(e.cuts, cut{faultCut, certain, possible}), append(e.possibleCuts, possible)
 	}
-	if fault.ChangesTopology {
+	if fault.Topology != nil {
 		e.topologyChanges = append(e.topologyChanges, possible)
 	}
 	if fault.Lossy {
 		e.possibleCuts, e.possibleLoss = append(e.possibleCuts, possible), append(e.possibleLoss, possible)
-	}
-	for tile, facts := range e.tiles {
-		if backups := fault.NewBackups[tile.Replicas[0]]; backups != nil {
-			facts.replaceBackups(possible, backups)
-		}
 	}
 }
 
@@ -172,6 +167,10 @@ func (e *environment) mergeIntervals() {
 	}
 	e.possibleCuts, e.possibleLoss = e.possibleCuts.merge(), e.possibleLoss.merge()
 	for _, tile := range e.tiles {
+		if e.externalFaults {
+			// A large cluster is polled too rarely to tell when its placements changed.
+			tile.placements = []placement{{interval{0, forever}, tile.replicas, nil, true}}
+		}
 		tile.computeScopeEnds(e)
 	}
 }
@@ -196,7 +195,7 @@ func (e *environment) findLink(sender, receiver string) *linkFacts {
 // from to to.
 func (e *environment) lackedBackup(tile *tileFacts, nodes []string, from, to time.Duration) bool {
 	return all(nodes, func(name string) bool {
-		return all(tile.replicas, func(other string) bool {
+		return all(tile.listReplicas(from, to), func(other string) bool {
 			return other == name || e.findLink(other, name).certainlySilent.contains(from, to) || e.findLink(name, other).certainlySilent.contains(from, to)
 		})
 	})

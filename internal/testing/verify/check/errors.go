@@ -25,7 +25,7 @@ func (c *checker) checkWriteError(record *history.Record, message *sheafv1.Write
 	if failure != nil && failure.Refused {
 		c.countCase(RuleNoEffect)
 	}
-	if isOutageFailure(failure) || failure != nil && failure.Code == connect.CodeResourceExhausted {
+	if isOutageFailure(failure) || failure != nil && failure.Code == connect.CodeResourceExhausted || c.isUnknownAtNode(record) {
 		return expected == 0
 	}
 	c.countCase(RuleErrors)
@@ -44,7 +44,8 @@ var callerErrorCodes = []connect.Code{connect.CodeNotFound, connect.CodeInvalidA
 // checkReadError judges the failure of a valid read. Being unsettled is not an error.
 func (c *checker) checkReadError(record *history.Record) {
 	c.countCase(RuleErrors)
-	if code := record.Failure.Code; !isOutageFailure(record.Failure) && (slices.Contains(callerErrorCodes, code) || code == connect.CodeFailedPrecondition) {
+	if code := record.Failure.Code; !isOutageFailure(record.Failure) && !c.isUnknownAtNode(record) &&
+		(slices.Contains(callerErrorCodes, code) || code == connect.CodeFailedPrecondition) {
 		c.addViolation(RuleErrors, record, "a valid read failed with %s", code)
 	}
 }

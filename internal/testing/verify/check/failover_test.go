@@ -196,7 +196,7 @@ func TestAvailable(t *testing.T) {
 		{"every round times out", violated, timeOutRounds(false)},
 		{"rounds time out between agreed ones", nil, timeOutRounds(true)},
 		{"an overlap is never agreed", violated, readMismatch(history.Fault{})},
-		{"an overlap is not agreed during a topology change", nil, readMismatch(history.Fault{ChangesTopology: true})},
+		{"an overlap is not agreed during a topology change", nil, func(s *scenario) { readMismatch(history.Fault{Topology: s.header.Topology})(s) }},
 		{"a forwarded watch never finds the new owner", violated, whileWestIsDown(func(s *scenario) {
 			first := len(s.records)
 			s.openWatch(0).Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE

@@ -30,17 +30,14 @@ type tenure struct {
 	last     *history.Record
 }
 
-// placement is a tile's replicas from the end of one topology change until the start of the next.
-type placement struct {
-	interval
-	nodes []string
-}
-
 // tileFacts is what the history proves about the replicas and the owners of one tile.
 type tileFacts struct {
 	// replicas lists the nodes of all placements.
 	replicas   []string
 	placements []placement
+	route      route
+	// addedBy is the topology change that added the tile, if any did.
+	addedBy interval
 	// tenures is in ascending order of epoch.
 	tenures []*tenure
 	// scopeEnds holds, for each scope, the times at which one of its spans may have ended.
@@ -49,18 +46,14 @@ type tileFacts struct {
 	availability *availability
 }
 
-func newTileFacts(tile *model.Tile) *tileFacts {
-	return &tileFacts{replicas: slices.Clone(tile.Replicas), placements: []placement{{interval{0, forever}, tile.Replicas}}}
-}
-
-// replaceBackups records a topology change that took place during change.
-func (t *tileFacts) replaceBackups(change interval, backups []string) {
-	t.placements[len(t.placements)-1].to = change.from
-	t.placements = append(t.placements, placement{interval{change.to, forever}, append([]string{t.replicas[0]}, backups...)})
-	for _, name := range backups {
-		if !slices.Contains(t.replicas, name) {
-			t.replicas = append(t.replicas, name)
-		}
+// newTileFacts takes the first placement from the file, unless a topology change added the tile: the controller
+// then chooses it.
+func newTileFacts(tile *model.Tile, addedBy interval) *tileFacts {
+	if addedBy != (interval{}) {
+		return &tileFacts{placements: []placement{{interval{0, forever}, []string{tile.Replicas[0]}, nil, true}}, addedBy: addedBy}
+	}
+	return &tileFacts{
+		replicas: tile.Replicas, route: route{nodes: tile.Replicas}, placements: []placement{{interval{0, forever}, tile.Replicas, tile.Replicas, false}},
 	}
 }
 
@@ -102,7 +95,7 @@ func (t *tileFacts) keptEpoch(from, to time.Duration) bool {
 func (t *tileFacts) listOwners(from, to time.Duration) []string {
 	index := sort.Search(len(t.tenures), func(index int) bool { return t.tenures[index].firstEnd > from }) - 1
 	if index < 0 || !t.keptEpoch(from, to) {
-		return t.replicas
+		return t.listReplicas(from, to)
 	}
 	return []string{t.tenures[index].owner}
 }

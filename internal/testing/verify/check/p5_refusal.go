@@ -33,7 +33,7 @@ func (c *checker) checkRefusalTiming(record *history.Record, tile *tileFacts) {
 	isolatedFrom := record.Start - refusalAfter - timingTolerance
 	isolatedUntil := min(record.End, record.Start+refusalDeadline+timingTolerance)
 	// A call that may be forwarded must be refused if no replica can reach another.
-	candidates := tile.replicas
+	candidates := tile.listReplicas(isolatedFrom, isolatedUntil)
 	if record.NeverForward {
 		candidates = []string{record.Node}
 	}

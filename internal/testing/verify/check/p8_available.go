@@ -46,7 +46,9 @@ func (c *checker) newObligation(tile *model.Tile, others []*model.Tile) obligati
 	e := c.environment
 	return func(calledNode string, from, to time.Duration) bool {
 		return e.hadToServe(e.tiles[tile], calledNode, from, to) && (len(others) < 2 || !e.possibleCuts.intersects(from, to) &&
-			all(others, func(other *model.Tile) bool { return e.hadToServe(e.tiles[other], "", from, to) }))
+			all(others, func(other *model.Tile) bool {
+				return to < e.tiles[other].addedBy.from || e.hadToServe(e.tiles[other], "", from, to)
+			}))
 	}
 }
 

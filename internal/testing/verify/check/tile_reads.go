@@ -26,7 +26,7 @@ func (c *checker) checkReadTile(record *history.Record) {
 
 	agreedVersions := map[*model.Overlap]uint64{}
 	for _, state := range response.GetOverlaps() {
-		// An overlap that a later topology generation added is unknown here.
+		// An attached cluster may have gained overlaps during the run.
 		overlap := c.model.Overlaps[state.GetOverlap()]
 		if overlap == nil || !slices.Contains(tile.Overlaps, overlap) {
 			continue
@@ -81,8 +81,12 @@ func (c *checker) resolveTileRead(r *read, request *sheafv1.ReadTileRequest, res
 
 // checkSettledFlags holds each settled cell to P3, on every overlap of the tile that carries its strip.
 func (c *checker) checkSettledFlags(r *read, agreedVersions map[*model.Overlap]uint64) {
+	response := r.record.Response.(*sheafv1.ReadTileResponse)
+	isListed := func(overlap *model.Overlap) bool {
+		return slices.ContainsFunc(response.GetOverlaps(), func(state *sheafv1.OverlapState) bool { return state.GetOverlap() == overlap.Name })
+	}
 	var settled []*key
-	for _, cell := range r.record.Response.(*sheafv1.ReadTileResponse).GetCells() {
+	for _, cell := range response.GetCells() {
 		if key := c.findKey(r.tile, cell.GetStrip(), cell.GetField(), cell.GetKey()); key != nil && cell.GetSettled() {
 			c.countCase(RuleSettledFlag)
 			settled = append(settled, key)
@@ -94,7 +98,7 @@ func (c *checker) checkSettledFlags(r *read, agreedVersions map[*model.Overlap]u
 		number, agreed := agreedVersions[overlap]
 		if agreed {
 			c.checkAgreed(&part, overlap, number, false)
-		} else if len(part.keys) > 0 {
+		} else if len(part.keys) > 0 && (isListed(overlap) || !c.mayBeUnknown(r.record, c.added.overlaps[overlap.Name])) {
 			c.addViolation(RuleSettledFlag, r.record, "%s is settled, but overlap %q is not agreed", part.keys[0], overlap.Name)
 		}
 	}

@@ -32,12 +32,14 @@ const (
 	KindEvent
 	// KindProbe is a request for /readyz that got any answer. Its Stream identifies the connection, and so the process.
 	KindProbe
+	// KindTopology is the first answer of a node to GetTopology at each revision.
+	KindTopology
 )
 
 var kindNames = map[Kind]string{
 	KindWrite: "Write", KindReadOverlap: "ReadOverlap", KindReadTile: "ReadTile", KindWatchOpen: "WatchOpen",
 	KindWatchEvents: "WatchEvents", KindWatchClose: "WatchClose", KindNodeStatus: "GetNodeStatus",
-	KindClusterStatus: "GetClusterStatus", KindEvent: "Event", KindProbe: "Probe",
+	KindClusterStatus: "GetClusterStatus", KindEvent: "Event", KindProbe: "Probe", KindTopology: "GetTopology",
 }
 
 // Header describes a run.
@@ -46,7 +48,7 @@ type Header struct {
 	Topology *model.File `json:"topology"`
 	// KeyPrefix begins every key that the run wrote. Nobody else writes such a key.
 	KeyPrefix string `json:"key_prefix"`
-	// Strips lists the strips that the run wrote.
+	// Strips lists the strips of Topology that the run wrote. It also wrote those that a later generation added.
 	Strips []string `json:"strips"`
 	// BusiestOverlap, unless empty, names the overlap that got further writes and reads from both sides.
 	BusiestOverlap string `json:"busiest_overlap,omitempty"`
@@ -133,10 +135,8 @@ type Fault struct {
 	FrozenClocks []string `json:"frozen_clocks,omitempty"`
 	// DeclaredLost lists the nodes that all others had been told were lost by From.
 	DeclaredLost []string `json:"declared_lost,omitempty"`
-	// ChangesTopology means that the nodes ran two generations of the topology.
-	ChangesTopology bool `json:"changes_topology,omitempty"`
-	// NewBackups lists all backups of each node for which a topology change replaced one.
-	NewBackups map[string][]string `json:"new_backups,omitempty"`
+	// Topology is the generation that the fault applied.
+	Topology *model.File `json:"topology,omitempty"`
 }
 
 // Cut drops every peer message from Senders to Receivers.
@@ -164,6 +164,8 @@ func newMessages(kind Kind) (request, response proto.Message) {
 		return &sheafv1.WatchRequest{}, &sheafv1.WatchResponse{}
 	case KindClusterStatus:
 		return &sheafv1.GetClusterStatusRequest{}, &sheafv1.GetClusterStatusResponse{}
+	case KindTopology:
+		return &sheafv1.GetTopologyRequest{}, &sheafv1.GetTopologyResponse{}
 	default:
 		return &sheafv1.GetNodeStatusRequest{}, &sheafv1.GetNodeStatusResponse{}
 	}

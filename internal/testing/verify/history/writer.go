@@ -24,7 +24,7 @@ import (
 // Integers are little-endian. The last five parts each begin with their length as a varint. The JSON is the
 // Event of an event record, the Failure of a failed attempt, and otherwise empty.
 const (
-	magic              = "sheaf-history-2\n"
+	magic              = "sheaf-history-3\n"
 	lengthSize         = 4
 	kindOffset         = 0
 	endOffset          = 1

@@ -19,7 +19,7 @@ type Node struct {
 	Machine       string   `json:"machine"`
 	PeerAddress   string   `json:"peer_address"`
 	ClientAddress string   `json:"client_address"`
-	Backups       []string `json:"backups"`
+	Backups       []string `json:"backups,omitempty"`
 }
 
 // Field types and merge rules. An empty merge rule means "latest".

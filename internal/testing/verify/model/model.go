@@ -18,7 +18,7 @@ type Model struct {
 // Tile is a vertex of the sheaf.
 type Tile struct {
 	Name string
-	// Replicas lists the nodes that hold the tile's log, the preferred owner first.
+	// Replicas is the first placement as far as the file gives it, the preferred owner first.
 	Replicas []string
 	Strips   []*Strip
 	Overlaps []*Overlap

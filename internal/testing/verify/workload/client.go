@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +41,9 @@ type nodeClient struct {
 	grpc, json sheafv1connect.SheafServiceClient
 	transports []*http.Transport
 	history    *history.Writer
-	// nodesByAddress finds the node that a response names.
-	nodesByAddress map[string]*nodeClient
+	// clientsByAddress finds the node that a response names.
+	clientsByAddress *sync.Map
+	isProbed         atomic.Bool
 	// probedAt is when the node last answered a probe, on the history's clock.
 	probedAt atomic.Int64
 }

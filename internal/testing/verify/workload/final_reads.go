@@ -27,15 +27,11 @@ func (w *Workload) WaitUntilConverged(ctx context.Context) {
 
 // compareTiles reports whether every tile of strip answers with the same versions.
 func (w *Workload) compareTiles(ctx context.Context, random *rand.Rand, strip *model.Strip) bool {
-	keys := make([]*sheafv1.CellKey, w.options.KeysPerStrip)
-	for index := range keys {
-		keys[index] = w.nameKey(strip, index)
-	}
 	var first []string
 	equal := true
 	for index, tile := range strip.Tiles {
 		cells, failure := w.chooseForwardingRoute(random, w.targets[tile]).readTile(ctx, random,
-			&sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: keys})
+			&sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: w.keys[strip.Name]})
 		var versions []string
 		for _, version := range listVersions(cells) {
 			versions = append(versions, fmt.Sprint(version.GetTimestamp(), version.GetOrigin()))

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 )
@@ -24,16 +26,31 @@ const (
 	maxKeyBytes    = 256
 )
 
-// nameKey returns the run's key with the given index in strip. Consecutive keys use different fields.
-func (w *Workload) nameKey(strip *model.Strip, index int) *sheafv1.CellKey {
-	fields := w.header.Topology.Fields
-	field := fields[(index+slices.Index(w.strips, strip))%len(fields)]
-	return &sheafv1.CellKey{Strip: strip.Name, Field: field.Name, Key: fmt.Sprintf("%s%d", w.header.KeyPrefix, index/len(fields))}
+// extendKeys returns the keys of a strip in the generation after w's. A new strip gets KeysPerStrip keys, of which
+// consecutive ones use different fields, from firstField on. An existing one gains a key for each new field.
+func (w *Workload) extendKeys(next *model.Model, strip *model.Strip, firstField int) []*sheafv1.CellKey {
+	keys, fields := slices.Clone(w.keys[strip.Name]), next.File.Fields
+	createKey := func(field model.Field, number int) *sheafv1.CellKey {
+		return &sheafv1.CellKey{Strip: strip.Name, Field: field.Name, Key: fmt.Sprintf("%s%d", w.header.KeyPrefix, number)}
+	}
+	if len(keys) == 0 {
+		for index := range w.options.KeysPerStrip {
+			keys = append(keys, createKey(fields[(index+firstField)%len(fields)], index/len(fields)))
+		}
+		return keys
+	}
+	for _, field := range fields {
+		if w.model.Fields[field.Name] == nil {
+			keys = slices.Insert(keys, 1, createKey(field, 0))
+		}
+	}
+	return keys
 }
 
 // chooseKey prefers low indexes, so that some keys are raced for and others rest long enough to be missed.
 func (w *Workload) chooseKey(random *rand.Rand, target *target) *sheafv1.CellKey {
-	return w.nameKey(Choose(random, target.strips), int(math.Pow(random.Float64(), 3)*float64(w.options.KeysPerStrip)))
+	keys := w.keys[Choose(random, target.strips).Name]
+	return proto.CloneOf(keys[int(math.Pow(random.Float64(), 3)*float64(len(keys)))])
 }
 
 // createWrites returns valid writes to distinct keys of target.

@@ -34,6 +34,9 @@ type tileState struct {
 	mutex                sync.Mutex
 	owner, previousOwner *nodeClient
 	epoch                uint64
+	// replicas is the placement that revision made.
+	replicas []*nodeClient
+	revision uint64
 	// sessions ends with the latest session. The earlier ones are at least sessionInterval apart.
 	sessions       []string
 	sessionAddedAt time.Time
@@ -92,7 +95,7 @@ func (w *Workload) chooseRoute(random *rand.Rand, target *target) route {
 	case choice < 9:
 		return route{previousOwner, true, target.state}
 	case choice < 10:
-		return route{Choose(random, target.replicas), true, target.state}
+		return route{Choose(random, target.state.getReplicas()), true, target.state}
 	case choice < 12:
 		return route{previousOwner, false, target.state}
 	default:
@@ -127,22 +130,15 @@ func (c *nodeClient) isLive() bool {
 
 // noteOwner copies the owner that the headers of a response name into record.
 func (r route) noteOwner(record *history.Record, header http.Header) {
-	owner := r.nodesByAddress[header.Get(sheafv1.OwnerHeader)]
-	if owner == nil || r.tile == nil {
+	found, isKnown := r.clientsByAddress.Load(header.Get(sheafv1.OwnerHeader))
+	if !isKnown || r.tile == nil {
 		return
 	}
+	owner := found.(*nodeClient)
 	// An absent epoch is 0, which means unknown.
 	epoch, _ := strconv.ParseUint(header.Get(sheafv1.EpochHeader), 10, 64)
 	record.Owner, record.Epoch = owner.name, epoch
 	r.tile.noteOwner(owner, epoch)
-}
-
-// FindOwner returns the last node that a response named as the owner of a tile of the run, and the tile's other
-// replicas in the first topology.
-func (w *Workload) FindOwner(tile string) (owner string, backups []string) {
-	target := w.targets[w.model.Tiles[tile]]
-	client, _, _ := target.state.getOwners()
-	return client.name, slices.DeleteFunc(slices.Clone(target.Replicas), func(name string) bool { return name == client.name })
 }
 
 // SuspectOwner makes all replicas of a tile of the run check its owner at the same moment.
@@ -152,7 +148,7 @@ func (w *Workload) SuspectOwner(ctx context.Context, tile string) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	for _, replica := range target.replicas {
+	for _, replica := range target.state.getReplicas() {
 		// Only the suspicion matters. The other clients learn the outcome.
 		group.Go(func() {
 			_, _ = replica.grpc.LocateTile(ctx, &sheafv1.LocateTileRequest{Tile: tile, SuspectedEpoch: epoch})

@@ -22,12 +22,17 @@ const (
 	maxListedOverlaps = 1000
 )
 
-// RunProbes asks each node for /readyz until ctx ends. The answers prove when a node and this process were both
-// running. They share the connection of the node's streams, so a backlog there delays them too. GetNodeStatus
+// RunProbes asks each node that has no probe yet for /readyz and for its placements, until ctx ends. The former
+// prove when a node and this process were both running.
+// They share the connection of the node's streams, so a backlog there delays them too. GetNodeStatus
 // would not do: it brings the node's backups up to date, which hides the faults that a lagging one causes.
 func (w *Workload) RunProbes(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, client := range w.nodes {
+		if client.isProbed.Swap(true) {
+			continue
+		}
+		group.Go(func() { w.pollPlacements(ctx, client) })
 		group.Go(func() {
 			var previous net.Conn
 			var connectionID uint64

@@ -8,12 +8,14 @@ package workload
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -35,30 +37,41 @@ type Options struct {
 	HeartbeatInterval time.Duration
 }
 
-// Workload is the set of clients of one run.
+// Workload is the set of clients of one generation of the topology.
 type Workload struct {
-	options Options
-	header  *history.Header
+	*runState
 	model   *model.Model
-	history *history.Writer
 	strips  []*model.Strip
 	targets map[*model.Tile]*target
+	// keys lists the keys of each strip by its name, the most often written first.
+	keys map[string][]*sheafv1.CellKey
 	// tiles lists the keys of targets in a fixed order, so that a seed gives each client the same choices.
 	tiles []*model.Tile
-	// nodes lists the nodes that hold a replica of one of tiles.
+	// nodes lists the nodes that are called and probed: all, or those on which the file of an attached cluster
+	// places one of tiles.
 	nodes []*nodeClient
 	// busiestSides is empty unless the header names a busiest overlap.
 	busiestSides []*target
+	// producers excludes retiredProducers, those of the earlier generations.
+	producers, retiredProducers []*producer
+}
+
+// runState is what the workloads of all generations share.
+type runState struct {
+	options Options
+	header  *history.Header
+	secrets *credentials.Client
+	history *history.Writer
+	// clientsByName and clientsByAddress hold a *nodeClient for each node, and tileStates a *tileState by tile name.
+	clientsByName, clientsByAddress, tileStates sync.Map
 
 	randomCount, streamCount, valueCount atomic.Uint64
-	producers                            []*producer
 }
 
 // target is a tile, with the strips of it that the run writes and the overlaps that carry them.
 type target struct {
 	*model.Tile
 	state    *tileState
-	replicas []*nodeClient
 	strips   []*model.Strip
 	overlaps []*model.Overlap
 }
@@ -69,59 +82,89 @@ func New(header *history.Header, options Options, secrets *credentials.Client, o
 	if err != nil {
 		return nil, err
 	}
-	strips, err := topology.ResolveStrips(header.Strips)
+	empty := &Workload{runState: &runState{options: options, header: header, secrets: secrets, history: output}}
+	return empty.createSuccessor(topology, header.Strips)
+}
+
+// Extend returns the clients for a later generation. They also use all that it adds.
+func (w *Workload) Extend(file *model.File) (*Workload, error) {
+	topology, err := model.New(file)
 	if err != nil {
 		return nil, err
 	}
-	w := &Workload{
-		options: options, header: header, model: topology, history: output, strips: strips,
-		targets: map[*model.Tile]*target{},
-	}
-	nodesByAddress := map[string]*nodeClient{}
-	findClient := func(name string) *nodeClient {
-		node := topology.Nodes[name]
-		if nodesByAddress[node.ClientAddress] == nil {
-			client := newNodeClient(node, secrets, output)
-			client.nodesByAddress, nodesByAddress[node.ClientAddress] = nodesByAddress, client
-			w.nodes = append(w.nodes, client)
-		}
-		return nodesByAddress[node.ClientAddress]
-	}
-	for _, strip := range strips {
-		for _, tile := range strip.Tiles {
-			if w.targets[tile] == nil {
-				preferred := findClient(tile.Replicas[0])
-				created := &target{Tile: tile, state: &tileState{owner: preferred, previousOwner: preferred}}
-				for _, name := range tile.Replicas {
-					created.replicas = append(created.replicas, findClient(name))
-				}
-				w.targets[tile], w.tiles = created, append(w.tiles, tile)
-			}
-			w.targets[tile].strips = append(w.targets[tile].strips, strip)
-		}
-		for _, overlap := range strip.Overlaps {
-			for _, tile := range overlap.Tiles {
-				if target := w.targets[tile]; !slices.Contains(target.overlaps, overlap) {
-					target.overlaps = append(target.overlaps, overlap)
-				}
-			}
+	names := nameStrips(w.strips)
+	for _, name := range slices.Sorted(maps.Keys(topology.Strips)) {
+		if w.model.Strips[name] == nil {
+			names = append(names, name)
 		}
 	}
-	for _, tile := range w.tiles {
+	return w.createSuccessor(topology, names)
+}
+
+func (w *Workload) createSuccessor(topology *model.Model, stripNames []string) (*Workload, error) {
+	strips, err := topology.ResolveStrips(stripNames)
+	if err != nil {
+		return nil, err
+	}
+	next := &Workload{
+		runState: w.runState, model: topology, strips: strips, targets: map[*model.Tile]*target{},
+		keys: map[string][]*sheafv1.CellKey{}, retiredProducers: slices.Concat(w.retiredProducers, w.producers),
+	}
+	for index := range topology.File.Nodes {
+		next.addNode(&topology.File.Nodes[index])
+	}
+	for index, strip := range strips {
+		next.keys[strip.Name] = w.extendKeys(topology, strip, index)
+		next.addStrip(strip)
+	}
+	for _, tile := range next.tiles {
 		for _, style := range []writeStyle{styleAnonymous, styleUnary, styleStream} {
-			w.producers = append(w.producers, &producer{
-				workload: w, target: w.targets[tile], style: style, random: w.newRandom(),
-				id: fmt.Sprintf("%s%d", header.KeyPrefix, len(w.producers)),
+			next.producers = append(next.producers, &producer{
+				workload: next, target: next.targets[tile], style: style, random: next.newRandom(),
+				id: fmt.Sprintf("%s%d", w.header.KeyPrefix, len(next.retiredProducers)+len(next.producers)),
 			})
 		}
 	}
-	return w, w.addBusiestSides()
+	return next, next.addBusiestSides()
 }
 
-// Close releases the connections.
+func (w *Workload) addNode(node *model.Node) {
+	client := newNodeClient(node, w.secrets, w.history)
+	client.clientsByAddress = &w.clientsByAddress
+	stored, _ := w.clientsByName.LoadOrStore(node.Name, client)
+	w.clientsByAddress.Store(node.ClientAddress, stored)
+	if !w.header.ExternalFaults {
+		w.nodes = append(w.nodes, stored.(*nodeClient))
+	}
+}
+
+func (w *Workload) addStrip(strip *model.Strip) {
+	for _, tile := range strip.Tiles {
+		if w.targets[tile] == nil {
+			replicas := w.findClients(tile.Replicas)
+			state, _ := w.tileStates.LoadOrStore(tile.Name, &tileState{owner: replicas[0], previousOwner: replicas[0], replicas: replicas})
+			w.targets[tile], w.tiles = &target{Tile: tile, state: state.(*tileState)}, append(w.tiles, tile)
+			for _, client := range replicas {
+				if !slices.Contains(w.nodes, client) {
+					w.nodes = append(w.nodes, client)
+				}
+			}
+		}
+		w.targets[tile].strips = append(w.targets[tile].strips, strip)
+	}
+	for _, overlap := range strip.Overlaps {
+		for _, tile := range overlap.Tiles {
+			if target := w.targets[tile]; !slices.Contains(target.overlaps, overlap) {
+				target.overlaps = append(target.overlaps, overlap)
+			}
+		}
+	}
+}
+
+// Close releases the connections of all generations.
 func (w *Workload) Close() {
-	for _, client := range w.nodes {
-		for _, transport := range client.transports {
+	for _, client := range w.clientsByName.Range {
+		for _, transport := range client.(*nodeClient).transports {
 			transport.CloseIdleConnections()
 		}
 	}

@@ -199,7 +199,7 @@ func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.F
 
 // ResolveWrites retries every request with a producer and an unknown outcome, until ctx ends.
 func (w *Workload) ResolveWrites(ctx context.Context) {
-	for _, p := range w.producers {
+	for _, p := range slices.Concat(w.retiredProducers, w.producers) {
 		for len(p.unresolved) > 0 && ctx.Err() == nil {
 			request := p.unresolved[0]
 			if p.noteOutcome(request, p.send(ctx, request)); slices.Contains(p.unresolved, request) {

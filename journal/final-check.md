@@ -117,7 +117,7 @@ and 692 MB; agreed share 99.96%, and 98.59% on a starved host). They found no vi
 
 The Go client had gained multiplexed reads and watches and its own write stream, and `sheaf verify` uses neither. So a
 second checker was written, from the manual and `go doc` alone. The counts are in
-[docs/verification.md](../docs/verification.md#results).
+[the last section](#results-before-failover).
 
 It gives each write a unique value, and judges each response against running maxima of what was acknowledged or agreed
 before the call began. Where timestamps cannot show that a cell includes a write, it follows `supersedes` at the end.
@@ -158,3 +158,78 @@ No run broke P1 to P5. Five statements of the manual were wrong or missing.
   looked like a round-trip estimate with no upper limit. It is the documented pacing. After 100 s it took 32 s, within the cap.
 - While the delayed first response was going to stay a documented limit, the bound for the 2 s after a snapshot was
   raised to 4.5 s. It went back to 1.5 s with the fix, and every published run used 1.5 s.
+
+## Results before failover
+
+All results are for the code of commit e8f4e55. Each is one run, and none found a violation.
+
+Two checkers were used. `sheaf verify` speaks plain gRPC and JSON. The *second checker* was written from this manual
+alone, shares no code with it, and is not in the repository. It uses the [Go client](../docs/client.md), with and without
+retries, beside gRPC and JSON. Its load is unique values, deletes, texts of up to 64 KiB, pipelined bursts to one key,
+counters that racing clients increment with preconditions across three strips, and slow watchers. It checks P1 to P4,
+that a refused write has no effect, atomicity, and the Go client's promises of order, exactly-once and the age of events.
+
+### 24 machines
+
+A city of 120 tiles and 700 overlaps ran as 60 nodes on 24 one-core virtual machines, with credentials and an MTU of
+1,500. Median CPU use was 81% at the end of the faults. Both checkers ran at once, on an 8-core machine of their own.
+
+```sh
+sheaf verify --topology city.json --credentials credentials --seed 8701 --tiles 96 \
+  --duration 215s --write-rate 250 --read-rate 250 --heal-timeout 2m
+```
+
+| Seconds | Fault |
+|---|---|
+| 3 to 175 | one clock an hour ahead, and one an hour behind |
+| 12 to 30 | a full disk on one machine; both of its nodes logged it |
+| 12, 154, 180 | power loss on one machine, which drops its unsynced writes |
+| 20 to 27 | a partition of 8 machines from 16 |
+| 36 to 43 | a one-way partition of 12 machines from 12 |
+| 47, 167 | one machine paused, for 3 s and 2 s |
+| from 54 | 2% loss, 2% reordering and 1% duplication between all 24 machines |
+| 66 to 104 | one machine destroyed, and replaced by an empty one |
+| 132, 194 | power loss on all 24 at once |
+| 152 to 158 | two machines cut off from the others and from the clients |
+
+Then, under the same loss and the second checker's load, `sheaf topology balance` moved two nodes to two other machines.
+The [roll-out](../docs/topology.md#moving-nodes) took about 45 s, and was followed by another power loss on all 24.
+
+| Checker | Writes | Reads | Watch events | Violations |
+|---|---|---|---|---|
+| `sheaf verify`, during the faults | 67,920 | 76,086 | 2,555,077 | 0 |
+| second, during the faults | 159,637 | 104,749 | 1,469,735 | 0 |
+| second, during the roll-out | 91,570 | 64,505 | 765,320 | 0 |
+
+An attached run [does not judge every clause](../docs/verification.md#an-existing-cluster); the local runs judge the rest.
+
+### One host
+
+Each run lasted 75 s. Two at a time shared 6 cores of a busy 32-core AMD EPYC.
+
+| Flags of `sheaf verify --duration 75s` | Faults | Writes | Reads | Watch events | Violations |
+|---|---|---|---|---|---|
+| `--seed 8601` | 32 | 44,110 | 37,159 | 85,808 | 0 |
+| `--seed 8602 --tiles 24 --nodes 12 --machines 6` | 27 | 50,874 | 51,993 | 198,031 | 0 |
+| `--seed 8603 --tiles 6 --nodes 3 --machines 3 --keys 2` | 38 | 33,325 | 37,540 | 64,080 | 0 |
+| `--seed 8604 --tiles 16 --nodes 4 --machines 2 --keys 40` | 52 | 22,664 | 30,678 | 74,389 | 0 |
+| `--seed 8605 --tiles 20 --nodes 20 --machines 5 --watchers 2` | 32 | 51,217 | 50,280 | 364,091 | 0 |
+| `--seed 8606 --faults degraded --write-rate 1200 --read-rate 2000 --watchers 3 --heartbeat 50ms` | 32 | 91,929 | 142,280 | 603,560 | 0 |
+
+In the degraded run the agreed share was 99.4%, on cores that it shared. [False calm](../docs/false-calm.md) measures that share.
+
+The second checker's faults were kills, pauses, restarts, wipes, rollbacks, a wipe together with a kill of every node,
+partitions, up to 25% loss, and dropped or reset client connections.
+
+| Cluster of the second checker | Faults | Writes | Reads | Watch events | Violations |
+|---|---|---|---|---|---|
+| 24 tiles, 12 nodes, 4 machines | 25 | 97,194 | 65,523 | 172,228 | 0 |
+| 48 tiles, 6 nodes, 3 machines | 25 | 89,459 | 61,419 | 247,642 | 0 |
+| 36 tiles, 24 nodes, 6 machines; 4 roll-outs of `balance` | 22 | 76,616 | 71,714 | 265,822 | 0 |
+| 32 tiles, 16 nodes, 4 machines; every process fault loses a disk | 22 | 61,516 | 55,740 | 175,763 | 0 |
+| 12 tiles, 4 nodes, 2 machines | 33 | 60,601 | 44,751 | 78,279 | 0 |
+| 24 tiles, 12 nodes, 4 machines; each start runs this commit or 30f4c50 at random | 29 | 81,215 | 57,067 | 136,749 | 0 |
+
+In all of its runs, the Go client delivered no agreed event later than 256 ms after a newer version had been reported.
+
+The [simulator](../docs/simulator.md) passed seeds 9,000,001 to 9,060,000, with 3.2 million acknowledged writes and 76,186 lost disks.

@@ -165,7 +165,9 @@ func (c *contact) beginProbing() {
 	if c.state == contactAlive {
 		c.state = contactSuspected
 		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait))
-		c.probeTimer.SetAfter(c.getProbeInterval())
+	}
+	if c.state == contactSuspected {
+		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getProbeInterval())
 	}
 	if c.missCount == 0 && c.probeStamp <= c.grant.Stamp || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.probeStamp) {
 		c.sendProbe()
@@ -293,7 +295,11 @@ func (c *contact) checkIdle() {
 	}
 	// The margin lets the heartbeats to several nodes share a wake-up.
 	if dueAt <= now+interval/8 {
-		c.beginProbing()
+		isHeartbeat := c.state == contactAlive && len(c.followers) > 0
+		if c.beginProbing(); isHeartbeat {
+			// Nothing waits for the reply, so a round trip above the probe interval costs no second probe.
+			c.probeTimer.SetAfter(max(c.getProbeInterval(), 2*c.roundTrip.GetTimeout(0)))
+		}
 		dueAt = now + interval
 	}
 	c.idleTimer.Set(dueAt)

@@ -18,6 +18,9 @@ const (
 	maxFetchAttemptCount = 8
 	// maxBlockedMissCount bounds the backoff while a node answers that it has a leader, which may fail at any time.
 	maxBlockedMissCount = 4
+	// minTurnTimeoutCount is the least wait for a better candidate, in round trip timeouts. It covers its two
+	// rounds and two fsyncs where the failure timeout is shorter.
+	minTurnTimeoutCount = 3
 	// trustDelay is how long Options.TrustLocalDisk still waits for the missing voter.
 	trustDelay = time.Second
 )
@@ -329,7 +332,11 @@ func (e *election) defersToOthers() bool {
 		c.suspect()
 		rank++
 	}
-	deadline := e.quorumSeenAt + time.Duration(rank)*l.host.FailureTimeout
+	turnDuration := l.host.FailureTimeout
+	for _, v := range e.votes[1:] {
+		turnDuration = max(turnDuration, minTurnTimeoutCount*l.host.getContact(v.Node).roundTrip.GetTimeout(0))
+	}
+	deadline := e.quorumSeenAt + time.Duration(rank)*turnDuration
 	if rank == 0 || now >= deadline {
 		return false
 	}

@@ -50,8 +50,9 @@ func (f *follower) startPacing() bool {
 		return false
 	}
 	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
-	growthPerSecond := float64(log.end-min(max(p.silentEnd, f.received), log.end)) / max(now-f.unansweredSince, reachTimeout).Seconds()
-	p.bytesPerSecond = max(growthPerSecond, lag/maxPacingDuration.Seconds(), pacedAppendBytes)
+	growth, outage := float64(log.end-min(max(p.silentEnd, f.received), log.end)), max(now-f.unansweredSince, reachTimeout)
+	// A replica with an old disk lacks more than that growth, and still takes no longer than its outage.
+	p.bytesPerSecond = max(growth/outage.Seconds(), lag/min(outage, maxPacingDuration).Seconds(), pacedAppendBytes)
 	p.endAt, f.progress, f.catchUpEnd = now+time.Duration(lag/p.bytesPerSecond*float64(time.Second)), followerCatchingUp, log.end
 	return true
 }

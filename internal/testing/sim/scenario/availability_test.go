@@ -200,3 +200,37 @@ func TestElectionRestartsWhenItsSourceFails(t *testing.T) {
 	s.remove(appends)
 	s.requireWrite(maxOutage, s.a)
 }
+
+// The failure timeout is below the round trip of 30 ms.
+func TestShortFailureTimeoutOnSlowLinkStaysQuietAndReturnsTheTile(t *testing.T) {
+	s := newReplicaSet(t, "abc", 1, func(config *node.Config) { config.FailureTimeout = 20 * time.Millisecond })
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 15 * time.Millisecond, Max: 15 * time.Millisecond}
+	s.startAll()
+	s.a.Leave(nil)
+	s.RunFor(settleTime)
+	s.a.Start()
+	tenure := s.checker.GetLatestTenure(soleTile)
+	s.waitUntil("a handover", func() bool { return s.checker.GetLatestTenure(soleTile) > tenure })
+	s.require(isOwner(s.a, soleTile), "the first handover to return the tile")
+
+	s.RunFor(settleTime)
+	before := s.a.Sent[wire.ClassCommit].Packets
+	s.RunFor(10 * s.a.Config.HeartbeatInterval)
+	count := s.a.Sent[wire.ClassCommit].Packets - before
+	s.require(count <= 24, fmt.Sprintf("about one probe to each backup in each of 10 heartbeats, but a sent %d packets", count))
+}
+
+func TestReplicaWithOldDiskCatchesUpWithinItsOutage(t *testing.T) {
+	const outage = 3 * time.Second
+	s := startReplicaSet(t)
+	image := s.c.Machine.TakeImage()
+	request := makeRequest(s.a, privateKey)
+	request.Writes[0].TextSize = 64 << 10
+	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+	s.startAll()
+	s.c.Machine.RollBack(image)
+	s.RunFor(outage)
+	s.c.Start()
+	s.RunFor(outage + time.Second)
+	s.require(s.isRedundant(s.a), "redundancy")
+}

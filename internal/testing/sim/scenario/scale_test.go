@@ -102,7 +102,7 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 	s.Network.Heal()
 	s.RunFor(settleTime)
 	s.c.Machine.Wipe()
-	s.start(s.c)
+	s.restart(s.c)
 	actual := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
 	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
 }

@@ -102,8 +102,10 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 	s.Network.Heal()
 	s.RunFor(settleTime)
 	s.c.Machine.Wipe()
-	s.restart(s.c)
-	actual := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
+	s.c.Start()
+	s.waitUntil("a new owner", func() bool { return isOwner(s.GetOwner("c"), "c") })
+	owner := s.GetOwner("c")
+	actual := owner.StateMachine().InspectStrip(owner.Local.TilesByName["c"].StripsByName["c"])
 	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
 }
 

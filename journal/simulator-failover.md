@@ -32,6 +32,7 @@ P8's exceptions are decided from the headers that the running processes have syn
 
 The first attempt at the fourth row waited for all nodes only from the second round, to keep a handover fast. 11 of 12,000 timed runs
 still failed, most because the previous owner died between its answer and its fence. Always waiting left 2, which had other causes.
+That wait first lasted the slow node's own timeout, up to 500 ms after a stall (2 of 8,000 timed runs). It now follows the time that the quorum took.
 
 A backup has no round trip sample, so with a failure timeout below the round trip it still finds a healthy owner silent for a moment.
 

@@ -287,6 +287,9 @@ func (e *election) advance() {
 			e.beginAdoption(members)
 		}
 	case e.awaitsSlowerAnswer():
+		// The slower node's own round trip may be that of its last stall.
+		h := e.log.host
+		e.retryTimer.SetNoLaterThan(h.Clock.Now + max(h.FailureTimeout/silenceProbeCount, 2*(h.Clock.Now-e.sentAt)))
 	case e.log.owner != nil:
 		if e.log.owner.isOutranked || e.log.fence.Number > e.log.header.Epoch.Number || !slices.Equal(members, e.log.header.Members) {
 			e.change = e.approveChange()

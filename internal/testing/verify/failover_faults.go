@@ -118,7 +118,7 @@ func (i *injector) provokeDuels(ctx context.Context, current *injection) error {
 			owner, backups := i.workload.FindOwner(tile)
 			backups = shuffle(round.random, backups)[:1+round.random.IntN(len(backups))]
 			defer i.applyCuts(round, chooseDirections(round, history.Cut{Senders: []string{owner}, Receivers: backups}))()
-			_, stop := startTask(ctx, func(ctx context.Context) { i.workload.SuspectOwner(ctx, tile) })
+			stop := startTask(ctx, func(ctx context.Context) { i.workload.SuspectOwner(ctx, tile) })
 			defer stop()
 			i.holdFault(ctx, round, minDuelRoundDuration, maxDuelRoundDuration)
 			return nil

@@ -233,15 +233,15 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 	return nil
 }
 
-// startTask runs task in a goroutine. stop cancels the returned context and waits for task.
-func startTask(ctx context.Context, task func(context.Context)) (taskContext context.Context, stop func()) {
+// startTask runs task in a goroutine. stop cancels its context and waits for task.
+func startTask(ctx context.Context, task func(context.Context)) (stop func()) {
 	taskContext, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		task(taskContext)
 	}()
-	return taskContext, func() {
+	return func() {
 		cancel()
 		<-done
 	}

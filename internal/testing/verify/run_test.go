@@ -122,7 +122,7 @@ func TestLostWritesAreDetected(t *testing.T) {
 	cluster, options := startAttachedCluster(t)
 	options.Duration = time.Minute
 	ctx, cancel := context.WithCancel(t.Context())
-	_, stop := startTask(ctx, func(ctx context.Context) {
+	stop := startTask(ctx, func(ctx context.Context) {
 		defer cancel()
 		nodes := cluster.Nodes()
 		waitForWrites(ctx, nodes[0])

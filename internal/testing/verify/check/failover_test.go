@@ -117,16 +117,20 @@ func failReads(s *scenario, duration time.Duration, allowStale bool) {
 	}
 }
 
+func stopNodes(s *scenario, during func(), nodes ...string) {
+	s.injectFault(history.Fault{Down: nodes}, during)
+}
+
+func whileWestIsDown(during func(*scenario)) func(*scenario) {
+	return func(s *scenario) {
+		s.proveRunning(west, central, east, spare)
+		s.now += verificationTime
+		stopNodes(s, func() { during(s) }, west)
+	}
+}
+
 func TestAvailable(t *testing.T) {
 	violated := []Rule{RuleAvailable}
-	stopNodes := func(s *scenario, during func(), nodes ...string) { s.injectFault(history.Fault{Down: nodes}, during) }
-	whileWestIsDown := func(during func(*scenario)) func(*scenario) {
-		return func(s *scenario) {
-			s.proveRunning(west, central, east)
-			s.now += verificationTime
-			stopNodes(s, func() { during(s) }, west)
-		}
-	}
 	restartAfter := func(delay time.Duration, declaredLost ...string) func(*scenario) {
 		return whileWestIsDown(func(s *scenario) {
 			s.now += delay

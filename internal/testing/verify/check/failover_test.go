@@ -117,16 +117,20 @@ func failReads(s *scenario, duration time.Duration, allowStale bool) {
 	}
 }
 
+func stopNodes(s *scenario, during func(), nodes ...string) {
+	s.injectFault(history.Fault{Down: nodes}, during)
+}
+
+func whileWestIsDown(during func(*scenario)) func(*scenario) {
+	return func(s *scenario) {
+		s.proveRunning(west, central, east, spare)
+		s.now += verificationTime
+		stopNodes(s, func() { during(s) }, west)
+	}
+}
+
 func TestAvailable(t *testing.T) {
 	violated := []Rule{RuleAvailable}
-	stopNodes := func(s *scenario, during func(), nodes ...string) { s.injectFault(history.Fault{Down: nodes}, during) }
-	whileWestIsDown := func(during func(*scenario)) func(*scenario) {
-		return func(s *scenario) {
-			s.proveRunning(west, central, east)
-			s.now += verificationTime
-			stopNodes(s, func() { during(s) }, west)
-		}
-	}
 	restartAfter := func(delay time.Duration, declaredLost ...string) func(*scenario) {
 		return whileWestIsDown(func(s *scenario) {
 			s.now += delay
@@ -196,7 +200,7 @@ func TestAvailable(t *testing.T) {
 		{"every round times out", violated, timeOutRounds(false)},
 		{"rounds time out between agreed ones", nil, timeOutRounds(true)},
 		{"an overlap is never agreed", violated, readMismatch(history.Fault{})},
-		{"an overlap is not agreed during a topology change", nil, readMismatch(history.Fault{ChangesTopology: true})},
+		{"an overlap is not agreed during a topology change", nil, func(s *scenario) { readMismatch(history.Fault{Topology: s.header.Topology})(s) }},
 		{"a forwarded watch never finds the new owner", violated, whileWestIsDown(func(s *scenario) {
 			first := len(s.records)
 			s.openWatch(0).Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE

@@ -73,7 +73,8 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	for _, f := range o.followers {
 		isDue = isDue || f.member.IsVoter && f.isResponsive() && f.nonce != f.member.Nonce
 	}
-	if l.header.IsChanging() {
+	// The file of a node that has no cluster state may name nodes which that state lacks.
+	if l.header.IsChanging() || l.tile == topology.StateTile && o.host.Topology.Revision == 0 {
 		return change, isDue
 	}
 	for _, f := range o.followers {
@@ -96,7 +97,7 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 		return other != f && other.isVerified() && other.isCurrent() && !other.isLeaving()
 	})
 	switch {
-	case !hasPartner || o.host.isLeaving:
+	case !hasPartner || o.host.isLeaving || o.host.Topology.Revision == 0 && (f == nil || !f.isPlaced):
 		return false
 	case f == nil || f.isLeaving() || f.isSilent() && o.host.Clock.Now-f.changedAt >= exclusionTimeout:
 		return true

@@ -146,8 +146,9 @@ func (b *ballot) planMembers(header *stored.Header, change voterChange, placemen
 		change = voterChange{added: placement[index]}
 	}
 	canAdd := header.CountVoters() == 2 && b.findVote(change.added) != nil && !header.GetMember(change.added).IsVoter
+	// A removal waits for both remaining voters, so it does not begin unless they have answered.
 	canRemove := header.CountVoters() == 3 && header.GetMember(change.removed).IsVoter && change.removed != b.votes[0].Node &&
-		(!lacksVoter || waived == change.removed)
+		!slices.ContainsFunc(header.Members, func(member stored.Member) bool { return member.Node != change.removed && b.findVote(member.Node) == nil })
 	for index := range next.Members {
 		switch member := &next.Members[index]; {
 		case header.IsChanging():

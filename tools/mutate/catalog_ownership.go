@@ -155,7 +155,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"declaration-covers-any-process", "A declaration counts for processes that did not receive it", replicationDirectory + "quorum.go",
-		"return v.Lost != lost", "return false",
+		"return v.Lost != lost &&", "return false &&",
 		"TestDeclarationCountsOnlyForProcessesThatReceivedIt",
 	},
 	{

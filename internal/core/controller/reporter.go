@@ -43,6 +43,8 @@ type Source interface {
 	ListOwnedTiles() []wire.TileReport
 	// CountBackupMessages returns a like count for the node's other replicas.
 	CountBackupMessages() uint64
+	// SearchState asks a few more nodes for their revision.
+	SearchState()
 }
 
 // Reporter tells the controller when the node's tiles or its load have changed, so that the controller's work
@@ -177,6 +179,7 @@ func (r *Reporter) check() {
 		return
 	case r.missCount > 0:
 		r.directory.Locate(controller, checkInterval)
+		r.source.SearchState()
 	}
 	report.Stamp = r.sent.Stamp + 1
 	r.sent, r.sentAt, r.sentTenure, r.isAcknowledged = report, now, controller.Epoch, false

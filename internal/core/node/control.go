@@ -114,4 +114,6 @@ func (n *reportSource) ListOwnedTiles() (reports []wire.TileReport) {
 	return reports
 }
 
+func (n *reportSource) SearchState() { n.syncer.Search(n.local) }
+
 func (n *reportSource) CountBackupMessages() uint64 { return 2 * n.host.BackupAppendCount }

@@ -38,6 +38,10 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeReportAck:
 		return n.reporter.HandleAck(message)
 	case wire.TypeOwner, wire.TypeLocate:
+		// An owner that is named under revision 0 tells the receiver that it may create the cluster state.
+		if n.isFetchingFirstState() && message.Type == wire.TypeLocate {
+			return nil
+		}
 		return n.directory.HandleMessage(message)
 	case wire.TypeMigration:
 		return n.migrator.HandleMessage(message)
@@ -84,9 +88,13 @@ func (n *eventHandler) HandleComplaint(tile cell.TileID) {
 	}
 }
 
+func (n *eventHandler) isFetchingFirstState() bool {
+	return n.state == nil && n.syncer.SeenRevision > 0
+}
+
 // CanLoad is false at a node that runs on its file although a peer has a cluster state, since the file may be wrong.
 func (n *eventHandler) CanLoad(tile cell.TileID) bool {
-	if n.state == nil && n.syncer.SeenRevision > 0 {
+	if n.isFetchingFirstState() {
 		return false
 	}
 	return tile == topology.StateTile || (*Node)(n).hasDefinition(tile)

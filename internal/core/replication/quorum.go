@@ -63,14 +63,15 @@ func (b *ballot) findGreatest() (greatest *vote, header stored.Header) {
 	return greatest, header
 }
 
-// getWaived returns the member that every answering process knows to be lost, or 0.
+// getWaived returns the member that every answering member knows to be lost, or 0. The controller may have placed
+// another replica since the declaration.
 func (b *ballot) getWaived(header *stored.Header) topology.NodeID {
 	missing := slices.DeleteFunc(slices.Clone(header.Members), func(member stored.Member) bool { return b.findVote(member.Node) != nil })
 	if b.trustsCandidate && len(missing) == 1 {
 		return missing[0].Node
 	}
 	lost := b.votes[0].Lost
-	if b.findVote(lost) != nil || slices.ContainsFunc(b.votes, func(v vote) bool { return v.Lost != lost }) {
+	if b.findVote(lost) != nil || slices.ContainsFunc(b.votes, func(v vote) bool { return v.Lost != lost && header.GetMember(v.Node).Node != 0 }) {
 		return 0
 	}
 	return lost
@@ -148,7 +149,9 @@ func (b *ballot) planMembers(header *stored.Header, change voterChange, placemen
 	canAdd := header.CountVoters() == 2 && b.findVote(change.added) != nil && !header.GetMember(change.added).IsVoter
 	// A removal waits for both remaining voters, so it does not begin unless they have answered.
 	canRemove := header.CountVoters() == 3 && header.GetMember(change.removed).IsVoter && change.removed != b.votes[0].Node &&
-		!slices.ContainsFunc(header.Members, func(member stored.Member) bool { return member.Node != change.removed && b.findVote(member.Node) == nil })
+		!slices.ContainsFunc(header.Members, func(member stored.Member) bool {
+			return member.Node != change.removed && b.findVote(member.Node) == nil
+		})
 	for index := range next.Members {
 		switch member := &next.Members[index]; {
 		case header.IsChanging():

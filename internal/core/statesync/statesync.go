@@ -22,6 +22,8 @@ const (
 	maxTransferCount = treeArity + 1
 	// attemptsPerPeer lets a large delta finish before another peer is asked for it.
 	attemptsPerPeer = 5
+	// searchCount is the number of nodes that one call of Search pings.
+	searchCount = 2
 )
 
 // Handler receives the states that peers send.
@@ -43,6 +45,7 @@ type Syncer struct {
 	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
 	source, alternative *link.Peer
 	attemptCount        int
+	searchOffset        int
 	retryTimer          timer.Timer
 	transfers           []transfer
 	// reply is the latest delta sent, which began at replyFrom.
@@ -88,6 +91,17 @@ func (s *Syncer) NotifyRemoved(previous, local *topology.Local) {
 	for _, node := range previous.Nodes {
 		if local.NodesByID[node.ID] == nil {
 			s.link.SendPong(s.link.GetPeer(node.ID))
+		}
+	}
+}
+
+// Search pings the next few nodes. A node without tiles, whose file or state names only former replicas of the
+// cluster state, has no other traffic that would show it a later revision.
+func (s *Syncer) Search(local *topology.Local) {
+	self := slices.Index(local.Nodes, local.Self)
+	for range min(searchCount, len(local.Nodes)) {
+		if s.searchOffset++; s.searchOffset%len(local.Nodes) != 0 {
+			s.link.Send(s.link.GetPeer(local.Nodes[(self+s.searchOffset)%len(local.Nodes)].ID), wire.ClassCommit, []byte{byte(wire.TypePing)})
 		}
 	}
 }

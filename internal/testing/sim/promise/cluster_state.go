@@ -128,20 +128,23 @@ func (c *Checker) recordGeneration() {
 			c.narrowStrips[strip.Name] = c.narrowStrips[strip.Name] || len(strip.Members) < gossip.MinWideStripSize
 		}
 	}
-	for _, write := range c.writes {
-		c.noteDeletion(write)
+	for _, history := range c.keys {
+		for _, write := range history.writes {
+			c.noteDeletion(history, write.request.Tile)
+		}
+		for tile := range history.returned {
+			c.noteDeletion(history, tile)
+		}
 	}
 }
 
-// noteDeletion marks the key of write if the latest generation lacks its field, or its tile lacks its strip.
-func (c *Checker) noteDeletion(write *Write) {
+// noteDeletion marks a key that tile has written or returned if the latest generation lacks its field, or the tile lacks its strip.
+func (c *Checker) noteDeletion(history *keyHistory, tile string) {
 	isMember := false
-	if strip := c.cluster.Topology.GetStrip(write.Strip); strip != nil {
-		_, isMember = strip.MemberIndexes[write.getOrigin()]
+	if strip := c.cluster.Topology.GetStrip(history.Strip); strip != nil {
+		_, isMember = strip.MemberIndexes[topology.NewTileID(tile)]
 	}
-	if !isMember || c.cluster.Topology.FieldsByName[write.Field] == nil {
-		write.history.isDeleted = true
-	}
+	history.isDeleted = history.isDeleted || !isMember || c.cluster.Topology.FieldsByName[history.Field] == nil
 }
 
 func listUndeleted(keys []*keyHistory) []*keyHistory {

@@ -47,8 +47,10 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 	if history.electees[entry.Header.Tenure] == nil {
 		history.electees[entry.Header.Tenure] = n
 	}
-	if !slices.Contains(history.holders, n) {
-		history.holders = append(history.holders, n)
+	for _, member := range append([]stored.Member{{Process: stored.Process{Node: n.ID}}}, entry.Header.Members...) {
+		if holder := c.cluster.GetNodeByID(member.Node); !slices.Contains(history.holders, holder) {
+			history.holders = append(history.holders, holder)
+		}
 	}
 }
 

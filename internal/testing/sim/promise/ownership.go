@@ -15,7 +15,7 @@ type tileHistory struct {
 	tenures []tenure
 	// electees holds the node that first wrote a header of each tenure, whether or not that ever served.
 	electees map[uint64]*sim.Node
-	// holders lists the nodes that have ever stored a header.
+	// holders lists the nodes that have ever stored a header, or that one has listed.
 	holders []*sim.Node
 }
 

@@ -45,6 +45,7 @@ func (c *Checker) checkReturnedCells(tile string, cells Cells) {
 		for entry := range register.Entries() {
 			if history := c.keys[key]; history != nil && entry.IsLive() {
 				history.returned[tile] = raiseVersion(history.returned[tile], entry.Version)
+				c.noteDeletion(history, tile)
 			}
 		}
 	}

@@ -176,7 +176,7 @@ func (c *Checker) registerWrites(request *Request) {
 			write.value = makeValue(c.fieldTypes[write.Field], write.serial, write.TextSize)
 		}
 		c.writes, write.history.writes = append(c.writes, write), append(write.history.writes, write)
-		c.noteDeletion(write)
+		c.noteDeletion(write.history, request.Tile)
 	}
 }
 

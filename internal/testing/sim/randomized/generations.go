@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -151,6 +152,21 @@ func (r *run) replaceFile() {
 	}
 	r.cluster.Tracef(machine.Name, "gets file %d, of generation %d", slices.Index(r.files, file), file.File.Generation)
 	machine.Topology = file
+}
+
+// replaceForeignFiles is the operator's response to a node that knows none of the cluster's other nodes.
+func (r *run) replaceForeignFiles() {
+	for _, n := range r.listMembers() {
+		if n.IsRunning() && !slices.ContainsFunc(n.Local.Nodes, func(peer *topology.Peer) bool {
+			return peer.ID != n.ID && r.cluster.Topology.NodesByID[peer.ID] != nil
+		}) {
+			if n.Stop(); n.Local.Revision != 0 {
+				n.ReplaceDisk(memdisk.New())
+			}
+			n.Machine.InstallTopology()
+			n.Start()
+		}
+	}
 }
 
 // replaceUnusableFile is the operator's response to a node that refuses to run. Only a wrong file justifies that.

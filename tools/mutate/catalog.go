@@ -5,10 +5,11 @@ import "slices"
 const (
 	replicationDirectory = "internal/core/replication/"
 	agreementDirectory   = "internal/core/agreement/"
+	controllerDirectory  = "internal/core/controller/"
 	nodeDirectory        = "internal/core/node/"
 	// runAtOnce replaces a call of AfterDurable with one that does not wait.
 	runAtOnce = "func(action func()) { action() }"
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
-var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations)
+var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations)

@@ -42,7 +42,7 @@ var checkers = []checker{{"simulator", runSimulator}, {"scenarios", runScenarios
 
 var (
 	// seedFailurePattern captures the seed and, if the message begins with one, the broken promise.
-	seedFailurePattern = regexp.MustCompile(`(?m): seed (\d+): (?:at \S+: )?(?:(P\d\S*|panic|progress):)?`)
+	seedFailurePattern = regexp.MustCompile(`(?m): seed (\d+): (?:at \S+: )?(?:(P\d\S*|panic|progress|cluster state):)?`)
 	seedTotalPattern   = regexp.MustCompile(`\bseeds:(\d+)`)
 	testFailurePattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 )

@@ -38,6 +38,9 @@ func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
 	if state.Revision <= previous.GetRevision() {
 		return
 	}
+	if previous != nil && state.Document.Revision != previous.Document.Revision && state.Document.Generation <= previous.Document.Generation {
+		c.cluster.Failf("cluster state: revision %d replaces generation %d with %d", state.Revision, previous.Document.Generation, state.Document.Generation)
+	}
 	c.latestState = state
 	c.RevisionCount++
 	for index := range state.Placements {

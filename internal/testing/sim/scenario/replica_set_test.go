@@ -62,6 +62,9 @@ func newReplicaSet(t *testing.T, placement string, seed uint64, configure func(*
 	checkBlock := s.OnDurable
 	s.OnDurable = func(n *sim.Node, block []byte) {
 		checkBlock(n, block)
+		if s.disks[n] == nil {
+			s.disks[n] = new(syncedReplica)
+		}
 		if err := codec.VisitFrames(block, s.disks[n].applyEntry); err != nil {
 			t.Fatal(err)
 		}

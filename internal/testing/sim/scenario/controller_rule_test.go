@@ -1,0 +1,144 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+func (s *scenario) beginDrain(n *sim.Node) *sim.Operation {
+	return s.Control(controller.Command{Drain: n.Machine.Name})
+}
+
+func (s *scenario) requireRefusal(operation *sim.Operation, expected string) {
+	s.t.Helper()
+	s.waitUntil("the command to end", func() bool { return operation.IsDone })
+	s.require(operation.Err != nil && strings.Contains(operation.Err.Error(), expected), fmt.Sprintf("a refusal that mentions %q, but the error is %v", expected, operation.Err))
+}
+
+func (s replicaSet) awaitReplacement(n *sim.Node) {
+	s.t.Helper()
+	s.waitUntil("the controller to replace "+n.Name, func() bool { return !slices.Contains(s.ListReplicas(soleTile), n) })
+}
+
+func startWithRepairDelay(t *testing.T, delay time.Duration) replicaSet {
+	t.Helper()
+	s := newReplicaSet(t, "abcdxyz", 1, func(config *node.Config) { config.RepairDelay = delay })
+	s.startAll()
+	return s
+}
+
+func TestLateAcknowledgementDoesNotHideASilentReplica(t *testing.T) {
+	s := startWithRepairDelay(t, settleTime)
+	late := hold[wire.AppendAck](s.scenario, s.c, s.a)
+	s.commit(s.a, privateKey)
+	s.waitUntil("c to acknowledge", late.hasMatched)
+	s.RunFor(500 * time.Millisecond)
+	s.c.Machine.LosePower()
+	s.RunFor(1500 * time.Millisecond)
+	s.deliver(late)
+	s.awaitReplacement(s.c)
+}
+
+// c has failed unnoticed. Without b, the tile would have to wait for it.
+func TestVoterIsNotRemovedUnlessBothOthersAnswer(t *testing.T) {
+	s, d, _ := startMovableSet(t)
+	s.beginMove(d)
+	s.awaitReplacement(s.b)
+	s.c.Crash()
+	s.RunFor(settleTime)
+	s.commit(s.a, privateKey)
+}
+
+// The controller replaces c on the last report of a, and the new replica has not heard the declaration.
+func TestDeclarationOutlastsAChangeOfPlacement(t *testing.T) {
+	s, d, _ := startMovableSet(t)
+	committed := s.commit(s.a, privateKey)
+	s.a.Machine.IsDisabled = true
+	s.a.Machine.Wipe()
+	s.b.Crash()
+	s.b.Start()
+	rivals := hold[wire.Query](s.scenario, nil, nil)
+	declareLost(s.a, s.Nodes...)
+	s.beginMove(d)
+	s.awaitReplacement(s.b)
+	s.RunFor(time.Second)
+	s.remove(rivals)
+	s.waitUntil("the tile to have an owner", func() bool { return isOwner(s.GetOwner(soleTile), soleTile) })
+	s.requireLive(s.a, privateKey, committed)
+}
+
+// d has received only the header when the controller gives up on it.
+func TestAbandonedCopyIsDropped(t *testing.T) {
+	s, d, _ := startMovableSet(t)
+	s.commit(s.a, privateKey)
+	hold(s.scenario, nil, d, hasData)
+	move := s.beginMove(d)
+	s.waitUntil("d to begin its copy", func() bool { return len(d.StateMachine().InspectReplicas()) > 0 })
+	move.Cancel()
+	s.awaitOperation(s.beginMove(s.b))
+	s.awaitReplacement(d)
+	s.waitUntil("d to drop its copy", func() bool { return len(d.StateMachine().InspectReplicas()) == 0 })
+}
+
+func TestAllMachinesOfATileCanBeDrained(t *testing.T) {
+	s := startPlacement(t, "abcde")
+	committed := s.commit(s.a, privateKey)
+	for _, n := range []*sim.Node{s.c, s.b, s.a} {
+		s.awaitOperation(s.beginDrain(n))
+	}
+	for _, n := range []*sim.Node{s.c, s.b, s.a} {
+		n.Machine.LosePower()
+	}
+	s.requireLive(s.a, privateKey, committed)
+	s.commit(s.a, privateKey)
+}
+
+func TestPresentGenerationCancelsAnInterruptedRemoval(t *testing.T) {
+	s, d, _ := startMovableSet(t)
+	removal := s.beginApply(makePlacementFile(2, "adcexyz"))
+	s.waitUntil("b to be retiring", func() bool { return len(s.State.Retiring) > 0 })
+	removal.Cancel()
+	s.awaitOperation(s.beginApply(makePlacementFile(1, "abcdexyz")))
+	s.awaitOperation(s.beginMove(d))
+	s.awaitOperation(s.beginMove(s.b))
+}
+
+// makeSharedMachineFile has the machines a, b and c, as far as names has their nodes. Node a2 is on machine a.
+func makeSharedMachineFile(generation uint64, names ...string) *topology.File {
+	var nodes []topology.NodeSpec
+	for _, name := range names {
+		nodes = append(nodes, makeNode(name, name[:1]))
+	}
+	file := makeFile(nodes)
+	file.Generation, file.Tiles = generation, file.Tiles[:1]
+	file.Tiles[0].Name, file.Tiles[0].PrivateStrips = soleTile, []string{soleTile}
+	return file
+}
+
+// If c were dropped first, the tile would have two replicas, and could replace neither.
+func TestRemovalReplacesReplicasBeforeItDropsOne(t *testing.T) {
+	s := newScenario(t, makeSharedMachineFile(1, "a", "a2", "b", "c"), 1, nil)
+	s.startAll()
+	committed := s.commit(s.GetNode("a"), privateKey)
+	s.awaitOperation(s.beginApply(makeSharedMachineFile(2, "a2", "b")))
+	s.RunFor(settleTime)
+	s.requireConvergence()
+	s.requireLive(s.GetNode("a"), privateKey, committed)
+}
+
+func TestTwoMachinesRefuseToMoveAReplica(t *testing.T) {
+	s := newScenario(t, makeSharedMachineFile(1, "a", "a2", "b"), 1, nil)
+	s.startAll()
+	s.requireRefusal(s.Control(controller.Command{MoveTile: topology.NewTileID(soleTile), ToNode: s.GetNode("a2").ID}), "add a third machine")
+	s.requireRefusal(s.beginApply(makeSharedMachineFile(2, "a2", "b")), "add a third machine")
+	s.requireRefusal(s.beginApply(makeSharedMachineFile(2, "a", "a2", "c")), "a generation of their own")
+}

@@ -1,0 +1,99 @@
+package main
+
+// clusterStateMutations break the rules of the cluster state's creation, its revisions and the controller.
+var clusterStateMutations = []mutation{
+	{
+		"create-state-without-owner", "New nodes that are a majority of their file create a cluster state", nodeDirectory + "state_creation.go",
+		"case !c.hasSeenOwner && ", "case false && ",
+		"TestNewNodesCreateNoSecondClusterState",
+	},
+	{
+		"create-state-without-majority", "A minority of the nodes creates a cluster state", nodeDirectory + "state_creation.go",
+		"return 2*count > len(n.local.Nodes)", "return count > 0",
+		"TestNewNodesCreateNoSecondClusterState",
+	},
+	{
+		"file-overrides-state", "A node owns a tile by its file although a peer has a cluster state", nodeDirectory + "events.go",
+		"if n.isFetchingFirstState() {", "if false {",
+		"TestNodeDoesNotOwnWithItsFileOnceAPeerHasAClusterState",
+	},
+	{
+		"state-not-stored", "A node installs a revision without storing it", nodeDirectory + "cluster_state.go",
+		"n.disk.Append(&stored.Entry{Type: stored.EntryClusterState, Data: state.AppendDelta(nil, n.state.GetRevision())})", "",
+		"TestFileThatWouldDropDataDropsNone",
+	},
+	{
+		"keep-old-definition", "An owner keeps serving a tile that a generation has redefined", nodeDirectory + "cluster_state.go",
+		"t.Reload()", "", "",
+	},
+	{
+		"redundant-without-state", "A node reports redundancy before it has the present revision", nodeDirectory + "survey.go",
+		" && n.reporter.HasCurrentState", "",
+		"TestRedundancyNeedsTheClusterState",
+	},
+	{
+		"append-ignores-revision", "A backup takes records that its revision does not define", replicationDirectory + "backup.go",
+		"request.MinRevision > h.Topology.Revision || ", "",
+		"TestBackupTakesNoRecordOfAFieldThatItLacks",
+	},
+	{
+		"revive-removed-tile", "A tile that is added again adopts the log of the removed one", replicationDirectory + "topology.go",
+		"return revision < l.route.CreatedRevision", "return false",
+		"TestTileThatIsAddedAgainBeginsEmpty",
+	},
+	{
+		"remove-voter-without-partner", "A voter is removed although a remaining one has not answered", replicationDirectory + "quorum.go",
+		"member.Node != change.removed && b.findVote(member.Node) == nil", "member.Node != change.removed && member.Node == waived",
+		"TestVoterIsNotRemovedUnlessBothOthersAnswer",
+	},
+	{
+		"late-ack-hides-silence", "A late acknowledgement keeps a dead replica from being reported", replicationDirectory + "status.go",
+		"(f.progress == followerSilent || f.isSilent())", "f.progress == followerSilent",
+		"TestLateAcknowledgementDoesNotHideASilentReplica",
+	},
+	{
+		"keep-abandoned-copy", "A replica that is no longer placed keeps its partial copy", replicationDirectory + "log.go",
+		"!l.isPlaced && l.holdsNothing()", "!l.isPlaced && l.isEmpty()",
+		"TestAbandonedCopyIsDropped",
+	},
+	{
+		"spread-uncommitted-revision", "The controller spreads a revision before its commit", controllerDirectory + "controller.go",
+		"c.owner.Append(next.AppendDelta(nil, from), c)", "c.owner.Append(next.AppendDelta(nil, from), c)\nc.Host.OfferState(next)",
+		"TestRevisionSpreadsOnlyOnceCommitted",
+	},
+	{
+		"two-uncommitted-revisions", "The controller proposes a revision while another is uncommitted", controllerDirectory + "controller.go",
+		"return c.proposed == nil && ", "return ", "",
+	},
+	{
+		"apply-on-any-base", "A generation replaces another than the one against which it was checked", controllerDirectory + "command.go",
+		"if change.BaseRevision != c.state.Document.Revision {", "if false {",
+		"TestOnlyOneVersionOfAGenerationIsApplied",
+	},
+	{
+		"replace-needed-voter", "The controller replaces a replica without keeping two ready voters", controllerDirectory + "plan.go",
+		"keptCount < 2 ||", "keptCount < 1 ||",
+		"TestOnlyPartnerCanBeReplaced",
+	},
+	{
+		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "plan.go",
+		"p.nodesByID[id].machine == node.machine", "id == node.ID", "",
+	},
+	{
+		"never-repair", "The controller never replaces a silent replica", controllerDirectory + "steps.go",
+		"delay := p.RepairDelay", "delay := p.RepairDelay + time.Hour", "",
+	},
+	{
+		"added-field-redefines-all", "Adding a field redefines every overlap", "internal/model/clusterstate/change.go",
+		"if difference.ChangesFields {", "if difference.ChangesFields || difference.AddsFields {", "",
+	},
+	{
+		"delta-skips-placement", "A delta lacks the placements of its first revision", "internal/model/clusterstate/delta.go",
+		"if p.Revision > from {", "if p.Revision > from+1 || p.Revision == s.Revision {", "",
+	},
+	{
+		"never-search-state", "A node whose reports get no answer asks no other node", "internal/core/statesync/statesync.go",
+		"searchCount = 2", "searchCount = 0",
+		"TestSpareNodeWithAStaleFileFindsTheClusterState",
+	},
+}

@@ -57,6 +57,16 @@ var clusterStateMutations = []mutation{
 		"TestAbandonedCopyIsDropped",
 	},
 	{
+		"follow-released-owner", "A replica follows a released owner for ever", replicationDirectory + "log.go",
+		" || !slices.Contains(l.route.Replicas, l.leader.node)", "",
+		"TestReplicaDoesNotFollowAReleasedOwner",
+	},
+	{
+		"notify-only-new-tree", "A generation spreads only over the tree of its own nodes", "internal/core/statesync/statesync.go",
+		"previous.Revision != 0 && previous.Generation != local.Generation", "false",
+		"TestGenerationReachesNodesBelowAddedAndRemovedOnes",
+	},
+	{
 		"spread-uncommitted-revision", "The controller spreads a revision before its commit", controllerDirectory + "controller.go",
 		"c.owner.Append(next.AppendDelta(nil, from), c)", "c.owner.Append(next.AppendDelta(nil, from), c)\nc.Host.OfferState(next)",
 		"TestRevisionSpreadsOnlyOnceCommitted",

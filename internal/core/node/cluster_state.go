@@ -123,10 +123,7 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local) 
 	previous := n.local
 	n.state = state
 	n.setTopology(local, nil)
-	n.syncer.SetState(state, local)
-	if state.Controller == local.Self.ID && previous.Revision != 0 && previous.Generation != local.Generation {
-		n.syncer.NotifyRemoved(previous, local)
-	}
+	n.syncer.SetState(state, local, previous)
 	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerTenure)
 }
 

@@ -183,7 +183,6 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 		l.owner.isOutranked = true
 		l.owner.review()
 	} else if answer.Round == releaseCheckRound && l.leader.contact == from.contact && !answer.IsOwner {
-		// No later owner sends appends to a replica that is neither a voter nor placed.
 		l.loseLeader()
 	}
 	return nil

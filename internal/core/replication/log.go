@@ -158,22 +158,28 @@ func (l *Log) follow(leader sender) {
 		l.becomeBackup(ErrNotOwner)
 		l.setLeader(leader)
 	}
-	if l.isPlaced {
-		l.electionTimer.Stop()
-	} else {
+	if l.mustCheckLeader() {
 		l.electionTimer.SetNoLaterThan(l.host.Clock.Now + releaseCheckInterval)
+	} else {
+		l.electionTimer.Stop()
 	}
+}
+
+// mustCheckLeader reports that the replica would not hear of the end of its leader's tenure: no later owner sends
+// appends to a replica that is not placed, and a leader that is not placed stops campaigning once it is released.
+func (l *Log) mustCheckLeader() bool {
+	return !l.isPlaced || !slices.Contains(l.route.Replicas, l.leader.node)
 }
 
 func (l *Log) holdsNothing() bool { return l.isEmpty() && l.staged == nil }
 
-// campaign looks for the tile's owner, and takes the tile over if it has none. A replica that the topology
-// does not place keeps its leader meanwhile, and only gives that the occasion to release it.
+// campaign looks for the tile's owner, and takes the tile over if it has none. A replica that must check its
+// leader keeps that meanwhile, and only gives it the occasion to release the replica or to deny that it is the owner.
 func (l *Log) campaign() {
 	if l.owner != nil || l.election != nil || !l.isPlaced && l.holdsNothing() {
 		return
 	}
-	if !l.isPlaced && l.leader.contact != nil && l.leader.state == contactAlive {
+	if l.leader.contact != nil && l.mustCheckLeader() && l.leader.state == contactAlive {
 		l.leader.send((&wire.Query{Tile: l.tile, Round: releaseCheckRound}).Append(nil))
 		l.electionTimer.SetAfter(releaseCheckInterval)
 		return

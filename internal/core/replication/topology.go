@@ -62,7 +62,7 @@ func (l *Log) followTopology() {
 		l.election.beginRound()
 	case l.leader.contact == nil:
 		l.campaign()
-	case !l.isPlaced:
+	case l.mustCheckLeader():
 		l.electionTimer.SetNoLaterThan(h.Clock.Now + reviewInterval)
 	}
 }

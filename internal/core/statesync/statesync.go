@@ -65,32 +65,35 @@ func New(l *link.Link, clock *timer.Clock, handler Handler) *Syncer {
 	return s
 }
 
-// SetState makes the node show and serve the state that it has installed as local.
-func (s *Syncer) SetState(state *clusterstate.State, local *topology.Local) {
+// SetState makes the node show and serve the state that it has installed as local, in place of previous.
+func (s *Syncer) SetState(state *clusterstate.State, local, previous *topology.Local) {
 	s.state, s.reply, s.link.Revision = state, nil, state.Revision
 	if state.Revision >= s.offered.GetRevision() {
 		s.offered = state
 	}
-	self := slices.Index(local.Nodes, local.Self)
-	for offset := range treeArity + 1 {
-		index := self*treeArity + offset
-		if offset == 0 {
-			index = (self - 1) / treeArity
-		}
-		if index < len(local.Nodes) && index != self {
-			if peer := s.link.GetPeer(local.Nodes[index].ID); peer.Revision < state.Revision {
-				s.link.SendPong(peer)
-			}
-		}
+	s.notifyNeighbours(local, local.Nodes, slices.Index(local.Nodes, local.Self), -1)
+	// The new tree lacks the removed nodes, and a node of the previous generation does not hear an added one.
+	if previous.Revision != 0 && previous.Generation != local.Generation {
+		s.notifyNeighbours(local, previous.Nodes, slices.Index(previous.Nodes, previous.Self), -1)
 	}
 }
 
-// NotifyRemoved shows the revision to the nodes that local no longer has, which are outside the tree. If the
-// datagram is lost, the answer to their next report shows it.
-func (s *Syncer) NotifyRemoved(previous, local *topology.Local) {
-	for _, node := range previous.Nodes {
-		if local.NodesByID[node.ID] == nil {
-			s.link.SendPong(s.link.GetPeer(node.ID))
+// notifyNeighbours shows the revision to the neighbours of tree[vertex] other than tree[origin]. It stands in for
+// those that local no longer has, which exit instead of passing the revision on.
+func (s *Syncer) notifyNeighbours(local *topology.Local, tree []*topology.Peer, vertex, origin int) {
+	for offset := range treeArity + 1 {
+		index := vertex*treeArity + offset
+		if offset == 0 {
+			index = (vertex - 1) / treeArity
+		}
+		if index >= len(tree) || index == vertex || index == origin {
+			continue
+		}
+		if peer := s.link.GetPeer(tree[index].ID); peer.Revision < local.Revision {
+			s.link.SendPong(peer)
+		}
+		if local.NodesByID[tree[index].ID] == nil {
+			s.notifyNeighbours(local, tree, index, vertex)
 		}
 	}
 }
@@ -171,5 +174,11 @@ func (s *Syncer) Offer(state *clusterstate.State) {
 		s.offered = state
 		s.retryTimer.Stop()
 		s.handler.OfferState(state)
+		// A peer may have shown a later revision since it was asked.
+		for _, peer := range []*link.Peer{s.source, s.alternative} {
+			if peer != nil && peer.Revision > state.Revision {
+				s.HandleRevision(peer)
+			}
+		}
 	}
 }

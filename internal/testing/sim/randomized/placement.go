@@ -143,7 +143,6 @@ func (r *run) runTimedOperations() {
 	}
 }
 
-// checkTimedApply requires that a generation reaches every node in time, and that the nodes which it removes exit.
 func (r *run) checkTimedApply() {
 	if slices.ContainsFunc(r.cluster.Nodes, func(n *sim.Node) bool { return r.isMember(n) && n.Machine.IsDisabled }) {
 		return
@@ -160,11 +159,19 @@ func (r *run) checkTimedApply() {
 			n.Start()
 		}
 	}
+	r.applyInTime(next)
+}
+
+// applyInTime requires that a generation reaches every node in time, and that the nodes which it removes exit.
+func (r *run) applyInTime(next *topology.Topology) {
 	previousMembers := r.listMembers()
-	r.apply(next)
+	o := r.apply(next)
 	r.runClients(0)
 	r.awaitOperations(maxCommandTime)
 	r.waitFor(maxSpreadTime, "cluster state: expected the generation everywhere", func() string {
+		if o.Err == nil && r.cluster.Topology != next {
+			return "no node has it"
+		}
 		for _, n := range slices.Concat(previousMembers, r.listMembers()) {
 			if r.isMember(n) && !r.hasLatestGeneration(n) || !r.isMember(n) && !n.IsRemoved {
 				return n.Name + " lacks it"
@@ -209,7 +216,6 @@ func (r *run) checkTimedRepair() {
 	if next.removeNodesOf(lost.Name); r.random.IntN(2) == 0 && r.cluster.Err() == nil {
 		compiled := next.compile()
 		r.addFile(next, compiled)
-		r.apply(compiled)
-		r.awaitOperations(maxCommandTime)
+		r.applyInTime(compiled)
 	}
 }

@@ -56,9 +56,12 @@ func TestFileDoesNotMoveTheClusterState(t *testing.T) {
 	added := s.AddNodes(s.c.Machine.Topology)
 	s.StartAll()
 	s.waitUntil("a cluster state", func() bool { return s.State != nil })
+	s.RunFor(3 * settleTime)
 	for _, n := range added {
-		s.require(!n.IsRunning() || !slices.Contains(n.StateMachine().InspectReplicas(), topology.StateTile), n.Name+" to have no replica of the cluster state")
+		n.Machine.IsDisabled = true
+		n.Crash()
 	}
+	s.awaitOperation(s.beginDrain(s.b))
 }
 
 // A file that was never applied gives the tile another strip, whose acknowledged cells the next owner would drop.
@@ -105,6 +108,7 @@ func TestRemovedFieldIsDroppedBetweenTheTilesOfOneNode(t *testing.T) {
 	file.Fields = file.Fields[1:]
 	s.Options.TaskLatency = sim.Latency{Min: 100 * time.Millisecond}
 	removal := s.beginApply(file)
+	s.waitUntil("the controller to install the generation", func() bool { return s.State.Document.Generation == 2 })
 	s.RunFor(50 * time.Millisecond)
 	a.StallDisk(100 * time.Millisecond)
 	attempt := s.checker.SubmitWrite(makeRequest(a, borderKey), nil)
@@ -165,6 +169,15 @@ func TestSpareNodeWithAStaleFileFindsTheClusterState(t *testing.T) {
 	s.RunFor(settleTime)
 	e.Start()
 	s.waitUntil("e to have the second generation", func() bool { return e.Local.Generation == 2 })
+}
+
+// The added nodes come first by name, so they are the only neighbours of the spare nodes in the new tree.
+func TestGenerationReachesNodesBelowAddedAndRemovedOnes(t *testing.T) {
+	s := startPlacement(t, "abcdefghijxyz")
+	s.awaitOperation(s.beginApply(makePlacementFile(2, "abc012efghijxyz")))
+	s.require(s.RunUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return !n.IsRemoved && n.Local.Generation != 2 })
+	}), "every node to have the generation, or to have exited")
 }
 
 func TestRemovedNodeJoinsAgainWithItsDisk(t *testing.T) {

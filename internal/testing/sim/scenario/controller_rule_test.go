@@ -60,16 +60,17 @@ func TestVoterIsNotRemovedUnlessBothOthersAnswer(t *testing.T) {
 
 // The controller replaces c on the last report of a, and the new replica has not heard the declaration.
 func TestDeclarationOutlastsAChangeOfPlacement(t *testing.T) {
-	s, d, _ := startMovableSet(t)
+	s := startWithRepairDelay(t, settleTime)
 	committed := s.commit(s.a, privateKey)
+	s.c.Crash()
+	silence := observe(s.scenario, s.a, nil, func(m *wire.Report) bool { return len(m.Tiles) > 0 && m.Tiles[0].Silent != 0 })
+	s.waitUntil("a to report that c is silent", silence.hasMatched)
 	s.a.Machine.IsDisabled = true
 	s.a.Machine.Wipe()
-	s.b.Crash()
-	s.b.Start()
+	s.c.Start()
 	rivals := hold[wire.Query](s.scenario, nil, nil)
 	declareLost(s.a, s.Nodes...)
-	s.beginMove(d)
-	s.awaitReplacement(s.b)
+	s.awaitReplacement(s.c)
 	s.RunFor(time.Second)
 	s.remove(rivals)
 	s.waitUntil("the tile to have an owner", func() bool { return isOwner(s.GetOwner(soleTile), soleTile) })
@@ -84,9 +85,36 @@ func TestAbandonedCopyIsDropped(t *testing.T) {
 	move := s.beginMove(d)
 	s.waitUntil("d to begin its copy", func() bool { return len(d.StateMachine().InspectReplicas()) > 0 })
 	move.Cancel()
-	s.awaitOperation(s.beginMove(s.b))
+	s.isolate(d)
 	s.awaitReplacement(d)
+	s.Network.Heal()
 	s.waitUntil("d to drop its copy", func() bool { return len(d.StateMachine().InspectReplicas()) == 0 })
+}
+
+// A delayed append makes c follow a, which has been released and so never campaigns again.
+func TestReplicaDoesNotFollowAReleasedOwner(t *testing.T) {
+	s, d, e := startMovableSet(t)
+	delayed := observe[wire.Append](s.scenario, s.a, s.c)
+	committed := s.commit(s.a, privateKey)
+	s.startAll()
+	s.remove(delayed)
+	image := s.c.Machine.TakeImage()
+	s.awaitOperation(s.beginMove(d))
+	s.isolate(s.a)
+	s.awaitVoters(s.c, d)
+	s.awaitOperation(s.beginMove(e))
+	s.awaitReplacement(s.a)
+	s.Network.Heal()
+	s.awaitRelease(s.a)
+	s.startAll()
+
+	s.c.Machine.RollBack(image)
+	d.Crash()
+	e.Crash()
+	s.c.Start()
+	s.RunFor(time.Second)
+	s.deliver(delayed)
+	s.requireKept(committed)
 }
 
 func TestAllMachinesOfATileCanBeDrained(t *testing.T) {

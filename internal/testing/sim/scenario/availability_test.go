@@ -214,9 +214,15 @@ func TestShortFailureTimeoutOnSlowLinkStaysQuietAndReturnsTheTile(t *testing.T) 
 	s.require(!hasDuel, "no other node to fence itself")
 
 	s.RunFor(settleTime)
-	before := s.a.Sent[wire.ClassCommit].Packets
+	// a is also a backup of the cluster state, and answers the heartbeats of its owner.
+	before, controllerProbeCount := s.a.Sent[wire.ClassCommit].Packets, uint64(0)
+	s.OnReceive = func(packet *sim.Packet) {
+		if packet.From == s.GetController() && packet.To == s.a && packet.MessageType() == wire.TypeProbe {
+			controllerProbeCount++
+		}
+	}
 	s.RunFor(10 * s.a.Config.HeartbeatInterval)
-	count := s.a.Sent[wire.ClassCommit].Packets - before
+	count := s.a.Sent[wire.ClassCommit].Packets - before - min(controllerProbeCount, 10)
 	s.require(count <= 24, fmt.Sprintf("about one probe to each backup in each of 10 heartbeats, but a sent %d packets", count))
 }
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,8 +34,12 @@ func (g *agreementGaps) Deliver(event node.WatchEvent) {
 // not discard each round in flight by reporting a timeout just before its reply arrives.
 func TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout(t *testing.T) {
 	const timeout = 100 * time.Millisecond
-	for _, watcher := range []string{"c", "f"} {
-		s := startLine(t, "m-f", noSnapshots)
+	for seed, watcher := range slices.Repeat([]string{"c", "f"}, 3) {
+		// At this round trip the default lease lapses now and then, which rightly gives an unsettled event.
+		s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) {
+			config.DisableShortcuts, config.FailureTimeout = true, 3*timeout
+		}))
+		s.startAll()
 		s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond}
 		write := func(duration time.Duration) {
 			for range duration / (10 * time.Millisecond) {

@@ -36,6 +36,8 @@ const (
 	minGain = 0.1
 	// A machine with less than minReplicaShare of its share of the replicas gets backups.
 	minReplicaShare = 0.8
+	// maxMovedLogBytes takes a new owner about a quarter of a second to load, during which the tile is not served.
+	maxMovedLogBytes = 16 << 20
 	// machineRestDuration outlasts the smoothing of the reported loads.
 	machineRestDuration = 6 * time.Second
 	tileRestDuration    = time.Minute
@@ -120,7 +122,7 @@ func (b *balancer) listMovable(p *plan, machine *machineModel) []tileModel {
 	}
 	for _, node := range machine.nodes {
 		for _, tile := range node.owned {
-			if _, hasMoved := b.movedAt[tile.Tile]; !hasMoved && b.isMovable(p, tile) {
+			if _, hasMoved := b.movedAt[tile.Tile]; !hasMoved && tile.report.LogBytes <= maxMovedLogBytes && b.isMovable(p, tile) {
 				tiles = append(tiles, tile)
 			}
 		}

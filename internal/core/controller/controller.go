@@ -109,13 +109,12 @@ func New(options Options) *Controller {
 }
 
 // Load implements part of replication.StateMachine. The log begins with a whole state.
-func (c *Controller) Load(records []byte, _ int) (rest []byte, err error) {
-	delta, rest, err := codec.SplitFrame(records)
-	if err == nil {
+func (c *Controller) Load(records []byte) error {
+	return codec.VisitFrames(records, func(delta []byte) (err error) {
+		c.stateBytes = max(c.stateBytes, uint64(len(delta)))
 		c.state, err = c.state.ApplyDelta(delta)
-	}
-	c.stateBytes = max(c.stateBytes, uint64(len(delta)))
-	return rest, err
+		return err
+	})
 }
 
 // Activate begins to plan. Its first revision names the controller, which makes every node report.

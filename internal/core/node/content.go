@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -24,7 +26,13 @@ func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 }
 
 // Load implements replication.StateMachine.
-func (c *tileContent) Load(records []byte, maxBytes int) (rest []byte, err error) {
+func (c *tileContent) Load(records []byte) error {
+	_, err := c.loadPart(records, math.MaxInt)
+	return err
+}
+
+// loadPart applies about maxBytes of records, and returns the rest.
+func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err error) {
 	var record stored.Record
 	var updates []section.Update
 	for rest = records; len(rest) > 0 && len(records)-len(rest) < maxBytes; {

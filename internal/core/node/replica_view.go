@@ -60,7 +60,7 @@ func (n *Node) dropReplicaViews(isDropped func(*replicaView) bool) {
 // advance loads the log in steps and then answers the reads. Without reads, it drops the view.
 func (v *replicaView) advance() {
 	var err error
-	switch v.unloaded, err = v.Load(v.unloaded, replicaLoadBytes); {
+	switch v.unloaded, err = v.loadPart(v.unloaded, replicaLoadBytes); {
 	case err != nil || len(v.reads) == 0:
 		v.finishReads(newRefusal(CodeUnavailable, "the replica of tile %q cannot be read with this node's topology: %v", v.section.Name, err))
 		v.node.dropReplicaViews(func(other *replicaView) bool { return other == v })

@@ -64,7 +64,9 @@ func (s *snapshotter) start(t *ownedTile) {
 func (s *snapshotter) advance() {
 	t := s.tile
 	commitEnd := t.CommitEnd()
-	if !s.isRunning && commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*s.lastSize) {
+	// What a topology has removed must leave the log, or a later topology that used its name would show it again.
+	isDue := t.section.HasDroppedCells
+	if !s.isRunning && (isDue || commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*s.lastSize)) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
 		s.writtenAt = t.node.clock.Now
 	}
@@ -162,7 +164,7 @@ func (s *snapshotter) Finish(err error) {
 	case err != nil:
 		s.snapshotProgress = s.beforeStep
 	case s.isComplete():
-		s.isRunning, s.lastSize = false, s.size
+		s.isRunning, s.lastSize, s.tile.section.HasDroppedCells = false, s.size, false
 		s.tile.CompleteSnapshot(s.startOffset)
 	case s.tile.isActive:
 		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < snapshotIdleDuration {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -14,8 +16,9 @@ type adoption struct {
 	// plan collects what the own replica lacks.
 	plan    splice
 	machine StateMachine
-	// unloaded holds the adopted records that machine has not applied yet.
-	unloaded []byte
+	// machine has applied the adopted records up to loadedEnd. partial holds the bytes after that which have been read.
+	loadedEnd uint64
+	partial   []byte
 }
 
 func (e *election) beginAdoption(members []stored.Member) {
@@ -74,19 +77,12 @@ func (h *Host) handleFetchReply(from sender, body []byte) error {
 
 // beginLoad applies the log before the epoch starts, so that a topology that cannot hold it changes no replica.
 func (e *election) beginLoad() {
-	l, h, plan := e.log, e.log.host, &e.plan
+	l, h := e.log, e.log.host
 	if !l.canOwn() {
 		e.restart()
 		return
 	}
-	var records []byte
-	if plan.offset > plan.Start {
-		records = l.log.read(nil, plan.Start, plan.offset)
-	}
-	records = trimPartialRecord(append(records, plan.data...))
-	plan.offset = min(plan.offset, plan.Start+uint64(len(records)))
-	plan.data = records[plan.offset-plan.Start:]
-	e.phase, e.unloaded, e.machine = phaseLoad, records, h.Application.NewStateMachine(l.tile)
+	e.phase, e.loadedEnd, e.machine = phaseLoad, e.plan.Start, h.Application.NewStateMachine(l.tile)
 	e.retryTimer.Stop()
 	h.loading = append(h.loading, e)
 }
@@ -96,18 +92,29 @@ func (e *election) continueLoad(maxBytes int) int {
 	if e.phase != phaseLoad {
 		return 0
 	}
-	l, h := e.log, e.log.host
-	rest, err := e.machine.Load(e.unloaded, maxBytes)
-	if err != nil {
+	l, h, plan := e.log, e.log.host, &e.plan
+	from := e.loadedEnd + uint64(len(e.partial))
+	to := min(from+uint64(maxBytes), plan.getEnd())
+	if from < plan.offset {
+		e.partial = l.log.read(e.partial, from, min(to, plan.offset))
+	}
+	if to > plan.offset {
+		e.partial = append(e.partial, plan.data[max(from, plan.offset)-plan.offset:to-plan.offset]...)
+	}
+	records := trimPartialRecord(e.partial)
+	if err := e.machine.Load(records); err != nil {
 		h.Logger.Error("cannot own a tile, because the topology would drop stored data", "tile", l.getName(), "error", err)
 		l.loadError = err
 		e.beginRound()
 		return 0
 	}
-	byteCount := len(e.unloaded) - len(rest)
-	if e.unloaded = rest; len(rest) > 0 {
+	byteCount := int(to - from)
+	if e.loadedEnd, e.partial = e.loadedEnd+uint64(len(records)), slices.Delete(e.partial, 0, len(records)); to < plan.getEnd() {
 		return byteCount
 	}
+	// The epoch ends the log before a record that is incomplete.
+	plan.offset = min(plan.offset, e.loadedEnd)
+	plan.data = plan.data[:e.loadedEnd-plan.offset]
 	l.endElection()
 	for _, v := range e.votes {
 		if v.LeaseWait > 0 {

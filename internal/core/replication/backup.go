@@ -46,7 +46,10 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		l.follow(from)
 	}
 	h.BackupAppendCount++
-	l.mayHaveGranted, l.mayLeave = true, request.MayLeave
+	if l.mayHaveGranted, l.mayLeave = true, request.MayLeave; request.IsCommitted {
+		// An owner serves only once the leases of its predecessors have ended.
+		l.leaseEnd = 0
+	}
 
 	ack := wire.AppendAck{Tile: l.tile, Epoch: epoch, IsEmpty: l.isEmpty(), Grant: from.makeGrant(request.Stamp)}
 	if epoch == l.header.Epoch && request.Start <= l.log.end && l.staged == nil {

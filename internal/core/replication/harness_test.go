@@ -204,8 +204,8 @@ func (n *testNode) NewStateMachine(cell.TileID) StateMachine {
 	return n
 }
 
-func (n *testNode) Load(records []byte, _ int) ([]byte, error) {
-	return nil, codec.VisitFrames(records, func(frame []byte) error {
+func (n *testNode) Load(records []byte) error {
+	return codec.VisitFrames(records, func(frame []byte) error {
 		n.records = append(n.records, string(frame))
 		return nil
 	})

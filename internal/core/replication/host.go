@@ -24,9 +24,9 @@ const maxFlushLoadBytes = 128 << 10
 
 // StateMachine is the state of a tile that this node is about to own, or owns.
 type StateMachine interface {
-	// Load applies about maxBytes of the adopted records, and returns the rest. After an error the
-	// node leaves the tile to others until the cluster state changes.
-	Load(records []byte, maxBytes int) (rest []byte, err error)
+	// Load applies the next adopted records, and does not retain them. After an error the node leaves the tile to
+	// others until the cluster state changes.
+	Load(records []byte) error
 	// Activate reports that the loaded records have committed, and that the tile may be served.
 	Activate(*Owner)
 	// PrepareSend may call Append. It runs after each change of the log or its replicas. hasRecords reports

@@ -169,7 +169,7 @@ func (l *Log) DescribeWait() string {
 // Describe returns the owner's report to the controller, without its load.
 func (o *Owner) Describe() wire.TileReport {
 	l, now := o.log, o.host.Clock.Now
-	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision}
+	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start}
 	isStable := o.epoch == epochCommitted && !o.isFenced()
 	for _, member := range l.header.Members {
 		f := o.findFollower(member.Node)

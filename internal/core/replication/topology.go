@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -103,8 +102,7 @@ func (l *Log) checkTopology() error {
 	case l.route == nil:
 		return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
 	case l.isPlaced:
-		_, err := h.Application.NewStateMachine(l.tile).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end)), math.MaxInt)
-		return err
+		return h.Application.NewStateMachine(l.tile).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end)))
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func DecodeCells(updates []Update, tile *Tile, input []byte, dropsUndefined bool
 		if err != nil && !dropsUndefined {
 			return updates, err
 		}
-		if update.Register != "" {
+		if tile.HasDroppedCells = tile.HasDroppedCells || err != nil; update.Register != "" {
 			updates = append(updates, update)
 		}
 	}

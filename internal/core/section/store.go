@@ -34,6 +34,8 @@ type Tile struct {
 	Strips     []*Strip
 	StripsByID map[topology.StripID]*Strip
 	CellCount  int
+	// HasDroppedCells reports that DecodeCells has left out something that the topology no longer defines.
+	HasDroppedCells bool
 
 	store *Store
 }

@@ -59,7 +59,7 @@ func listEncodings() []encoding {
 		newEncoding(Append{7, true, false, true, header, 99, retention, 7, 380, 400, data}, encodeBody),
 		newEncoding(AppendAck{7, false, true, true, false, true, epoch, 404, grant}, encodeBody),
 		newEncoding(StateRequest{7}, encodeBody),
-		newEncoding(Report{1, 2, 3, 4, []TileReport{{7, 3, 2, 900, 5, time.Second, []VoterReport{{6, true}}}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
+		newEncoding(Report{1, 2, 3, 4, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, []VoterReport{{6, true}}}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
 		newEncoding(Release{7, 3}, encodeBody),
 		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
 		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, data}, encodeBody),

@@ -19,6 +19,7 @@ func TestTilesOverlapsAndFieldsAreAddedWithoutARestart(t *testing.T) {
 	addOverlap(file, "t2", "t5")
 	r.apply(file, false)
 	r.awaitSettled()
+	r.RunFor(r.Options.TaskLatency.Max)
 	r.startClient("added")
 	attempt := r.checker.SubmitWrite(&promise.Request{Tile: "t5", Writes: []*promise.Write{{Key: promise.Key{Strip: "t2-t5", Field: "peak", Name: "k"}}}}, nil)
 	r.RunFor(time.Second)
@@ -87,4 +88,20 @@ func TestRemovalNeedsPermissionAndANodeThatMissedItCatchesUp(t *testing.T) {
 	r.require(absent.Local.Generation == 2, "the node to have the new generation, although its file is the old one")
 	r.requireAvailable(300 * time.Millisecond)
 	r.requireConvergence()
+}
+
+func TestStripThatIsRemovedAndAddedAgainIsEmpty(t *testing.T) {
+	file := makeRingFile(1, 3, 3)
+	file.Tiles[0].PrivateStrips = append(file.Tiles[0].PrivateStrips, "depot")
+	r := startRing(t, file, nil)
+	r.checker.SubmitWrite(&promise.Request{Tile: "t0", Writes: []*promise.Write{{Key: promise.Key{Strip: "depot", Field: "note", Name: "k"}}}}, nil)
+	r.RunFor(100 * time.Millisecond)
+	r.apply(makeRingFile(2, 3, 3), true)
+	r.RunFor(2 * time.Second)
+	again := makeRingFile(3, 3, 3)
+	again.Tiles[0] = file.Tiles[0]
+	r.apply(again, false)
+	r.RunFor(time.Second)
+	cells, isServed := r.checker.Inspect("t0", "depot")
+	r.require(isServed && len(cells) == 0, "an empty strip, but it has %v", cells)
 }

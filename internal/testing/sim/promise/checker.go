@@ -84,7 +84,7 @@ type Checker struct {
 	chains      map[string]*chain
 	nodes       map[*sim.Node]*nodeRecord
 	tiles       map[cell.TileID]*tileHistory
-	wipeTimes   map[*sim.Node]time.Duration
+	wipes       map[*sim.Node]wipe
 	// unhandledCount is the number of calls that have ended and are not yet recorded.
 	unhandledCount int
 	// logTails holds the last few bytes that each replica has written.
@@ -117,7 +117,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		keysByStrip: map[string][]*keyHistory{},
 		chains:      map[string]*chain{},
 		tiles:       map[cell.TileID]*tileHistory{},
-		wipeTimes:   map[*sim.Node]time.Duration{},
+		wipes:       map[*sim.Node]wipe{},
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}

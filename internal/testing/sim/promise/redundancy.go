@@ -33,8 +33,19 @@ func (c *Checker) CheckRedundancy(n *sim.Node, timeout time.Duration, done func(
 	n.Submit(func(machine *node.Node) { machine.Survey(request) })
 }
 
+// wipe is the latest time at which a node got an empty disk, and its sim.Node.DiskLossCount then.
+type wipe struct {
+	time      time.Duration
+	lossCount int
+}
+
+// mayHold allows for a disk image from before the last wipe.
+func (c *Checker) mayHold(n *sim.Node, write *Write) bool {
+	return slices.Contains(write.keptOn, n) || n.DiskLossCount > c.wipes[n].lossCount && slices.Contains(write.syncedOn, n)
+}
+
 func (c *Checker) forgetDisk(n *sim.Node) {
-	c.wipeTimes[n] = c.cluster.Now()
+	c.wipes[n] = wipe{c.cluster.Now(), n.DiskLossCount}
 	for _, write := range c.writes {
 		write.keptOn = slices.DeleteFunc(write.keptOn, func(holder *sim.Node) bool { return holder == n })
 	}
@@ -55,7 +66,7 @@ func (c *Checker) checkReplicasHoldWrites(n *sim.Node, survey *node.Survey, star
 				continue
 			}
 			for _, peer := range state.Route.Replicas {
-				if replica := c.cluster.GetNodeByID(peer.ID); c.wipeTimes[replica] < start && !slices.Contains(write.keptOn, replica) {
+				if replica := c.cluster.GetNodeByID(peer.ID); c.wipes[replica].time < start && !c.mayHold(replica, write) {
 					c.cluster.Failf("P1: %s reports redundancy, but the replica on %s lacks %v", n, replica, write)
 				}
 			}

@@ -20,7 +20,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"abort-not-durable", "A write fails before its abort is on disk", replicationDirectory + "abort.go",
-		"h.Disk.AfterDurable(func() { o.failAborted(ErrCommitTimeout) })", "o.failAborted(ErrCommitTimeout)",
+		"h.Disk.AfterDurable(func() { o.failAborted(cause) })", "o.failAborted(cause)",
 		"TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout",
 	},
 	{

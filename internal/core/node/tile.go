@@ -89,7 +89,7 @@ func (t *ownedTile) HandleExhaustion() { t.resignTimer.SetAfter(0) }
 // precondition may hold or the version exist.
 func (t *ownedTile) refuseIfConfirmed(refusal *Error, done func(error)) {
 	// A tile without a backup refuses writes at once (P5).
-	if err := t.CheckWritable(); errors.Is(err, replication.ErrNoBackup) || errors.Is(err, replication.ErrDiskStalled) {
+	if err := t.CheckWritable(); errors.Is(err, replication.ErrNoBackup) || isDiskError(err) {
 		done(t.newUnconfirmedError())
 		return
 	}
@@ -106,6 +106,14 @@ func (t *ownedTile) newUnconfirmedError() *Error {
 	if !t.isActive {
 		return t.node.newNotOwnerError(t.section.LocalTile)
 	}
-	return newRefusal(CodeUnavailable, "node %q cannot confirm that it still owns tile %q, because no backup answers; a read with session or allowStale is answered unsettled",
-		t.node.local.Self.Name, t.section.Name)
+	cause := "no backup answers"
+	if err := t.CheckWritable(); isDiskError(err) {
+		cause = err.Error()
+	}
+	return newRefusal(CodeUnavailable, "node %q cannot confirm that it still owns tile %q, because %s; a read with session or allowStale is answered unsettled",
+		t.node.local.Self.Name, t.section.Name, cause)
+}
+
+func isDiskError(err error) bool {
+	return errors.Is(err, replication.ErrDiskStalled) || errors.Is(err, replication.ErrAborting)
 }

@@ -17,6 +17,8 @@ const (
 // ErrCommitTimeout fails the records that an abort removed.
 var ErrCommitTimeout = fmt.Errorf("the write was not durable on two machines within %v", commitTimeout)
 
+var errLocalCommitTimeout = fmt.Errorf("%w: the local disk had not synced it", ErrCommitTimeout)
+
 func (o *Owner) checkCommitTimeout() {
 	switch {
 	case len(o.pending) == 0:
@@ -36,7 +38,11 @@ func (o *Owner) checkCommitTimeout() {
 // only when the disk has the new epoch, so that this node cannot revive a write that it reported as failed.
 func (o *Owner) abort() {
 	h, header := o.host, o.log.header
-	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", len(o.pending), "commit_timeout", commitTimeout)
+	cause := ErrCommitTimeout
+	if len(o.pending) > 0 && o.durableEnd < o.pending[0].end {
+		cause = errLocalCommitTimeout
+	}
+	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", len(o.pending), "cause", cause)
 	o.queueTail()
 	h.AbortCount++
 	h.pendingBytes -= o.CountPendingBytes()
@@ -47,7 +53,7 @@ func (o *Owner) abort() {
 	header.Epoch.AbortCount++
 	o.startEpoch(header)
 	o.abortTimer.SetAfter(abortWriteTimeout)
-	h.Disk.AfterDurable(func() { o.failAborted(ErrCommitTimeout) })
+	h.Disk.AfterDurable(func() { o.failAborted(cause) })
 }
 
 func (o *Owner) failAborted(err error) {

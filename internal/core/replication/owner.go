@@ -17,7 +17,8 @@ const maxPendingBytes = 24 << 20
 // The reasons for which an owner refuses a record before it logs or sends anything, besides ErrNotOwner.
 var (
 	ErrNoBackup    = errors.New("no backup is reachable and caught up, so a write cannot be made durable on two machines")
-	ErrDiskStalled = errors.New("the disk is stalled or full")
+	ErrDiskStalled = errors.New("the local disk is slow, stalled or full")
+	ErrAborting    = errors.New("earlier writes missed the commit timeout, and their abort waits for the local disk")
 	ErrOverloaded  = fmt.Errorf("more than %d bytes of writes wait for their commit", maxPendingBytes)
 )
 
@@ -157,8 +158,10 @@ func (o *Owner) CheckWritable() error {
 		return ErrNotOwner
 	case o.host.Disk.IsStalled():
 		return ErrDiskStalled
-	case len(o.aborted) > 0 || !o.canCommit():
+	case !o.canCommit():
 		return ErrNoBackup
+	case len(o.aborted) > 0:
+		return ErrAborting
 	case o.host.pendingBytes > maxPendingBytes || o.host.Disk.IsFull():
 		return ErrOverloaded
 	}

@@ -153,3 +153,31 @@ func TestNoWriteIsPendingOneSecondIntoOutboundPartition(t *testing.T) {
 		fmt.Sprintf("a failed write and a refused retry, but they are %v and %v", first.Outcome, retry.Outcome))
 	s.requireConvergence()
 }
+
+// Each write to the owner's disk is shorter than a stall, but a record waits for two and misses its commit timeout.
+func TestSlowLocalDiskIsNotReportedAsMissingBackup(t *testing.T) {
+	const writeDuration, submitInterval = 800 * time.Millisecond, 50 * time.Millisecond
+	s := startReplicaSet(t)
+	recordDurable := s.OnDurable
+	s.OnDurable = func(n *sim.Node, block []byte) {
+		if recordDurable(n, block); n == s.a {
+			n.StallDisk(writeDuration)
+		}
+	}
+	var attempts []*promise.Attempt
+	for range 100 {
+		attempts = append(attempts, s.submitAt(s.a))
+		s.RunFor(submitInterval)
+	}
+	s.OnDurable = recordDurable
+	s.RunFor(settleTime)
+	failureCount := 0
+	for _, attempt := range attempts {
+		if attempt.Err != nil {
+			failureCount++
+			s.require(strings.Contains(attempt.Err.Message, "local disk"), fmt.Sprintf("an error that names the local disk, but it is: %v", attempt.Err))
+		}
+	}
+	s.require(failureCount > 0, "a write to fail")
+	s.requireConvergence()
+}

@@ -38,6 +38,15 @@ func newCodedError(code connect.Code, format string, arguments ...any) error {
 	return coded
 }
 
+// convertContextError returns the error of a call whose ctx has ended. It has the code that Connect gives to
+// such a call, and wraps the context's cause.
+func convertContextError(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return newCodedError(connect.CodeDeadlineExceeded, "%w", context.Cause(ctx))
+	}
+	return newCodedError(connect.CodeCanceled, "%w", context.Cause(ctx))
+}
+
 // convertConnectionError gives the code unavailable to an error without a code.
 func convertConnectionError(address string, err error) error {
 	if errors.As(err, new(*connect.Error)) {

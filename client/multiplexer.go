@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 )
 
@@ -86,14 +84,6 @@ func (m *multiplexer) waitUntilOpen(ctx context.Context) error {
 	case <-ctx.Done():
 		return convertContextError(ctx)
 	}
-}
-
-// convertContextError returns the error that Connect gives to a call whose ctx has ended.
-func convertContextError(ctx context.Context) error {
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
-	}
-	return connect.NewError(connect.CodeCanceled, ctx.Err())
 }
 
 func notify(signal chan<- struct{}) {

@@ -115,7 +115,7 @@ func (r *router) refresh(ctx context.Context) error {
 	case result := <-r.startRefresh():
 		return result.Err
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return convertContextError(ctx)
 	}
 }
 

@@ -39,7 +39,7 @@ func (c *Client) Write(ctx context.Context, tile string, writes ...*sheafv1.Writ
 	case err := <-done:
 		return results, err
 	default:
-		return nil, newWriteError(context.Cause(ctx), true)
+		return nil, newWriteError(convertContextError(ctx), true)
 	}
 }
 
@@ -135,7 +135,7 @@ func (c *Client) checkContext(ctx context.Context) error {
 	case c.ctx.Err() != nil:
 		return connect.NewError(connect.CodeCanceled, ErrClosed)
 	case ctx.Err() != nil:
-		return context.Cause(ctx)
+		return convertContextError(ctx)
 	default:
 		return nil
 	}

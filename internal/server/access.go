@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -52,7 +53,7 @@ func (s *Server) rejectForeignRequests(next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := checkLoopbackHeaders(request); err != nil {
+		if err := s.checkLoopbackHeaders(request); err != nil {
 			s.refuseRequest(writer, request, connect.NewError(connect.CodePermissionDenied, err))
 			return
 		}
@@ -60,14 +61,14 @@ func (s *Server) rejectForeignRequests(next http.Handler) http.Handler {
 	})
 }
 
-func checkLoopbackHeaders(request *http.Request) error {
+func (s *Server) checkLoopbackHeaders(request *http.Request) error {
 	const format = "header %s is %.80q; a node without credentials accepts only localhost and loopback addresses"
 	if !isLoopback(&url.URL{Host: request.Host}) {
 		return fmt.Errorf(format, "Host", request.Host)
 	}
 	for _, origin := range request.Header.Values("Origin") {
-		if parsed, err := url.Parse(origin); err != nil || !isLoopback(parsed) {
-			return fmt.Errorf(format, "Origin", origin)
+		if parsed, err := url.Parse(origin); (err != nil || !isLoopback(parsed)) && !slices.Contains(s.allowedOrigins, origin) {
+			return fmt.Errorf(format+", and the origins in --allow-origin", "Origin", origin)
 		}
 	}
 	return nil

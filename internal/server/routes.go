@@ -88,7 +88,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())
-	return s.rejectForeignRequests(mux)
+	return s.allowCrossOrigin(s.rejectForeignRequests(mux))
 }
 
 func (s *Server) handleUnknownMethod(writer http.ResponseWriter, request *http.Request) {

@@ -56,6 +56,8 @@ type Config struct {
 	// Security is nil for a loopback cluster without credentials. The server then speaks cleartext
 	// HTTP/1.1 and HTTP/2, and rejects requests whose Host or Origin is not a loopback address.
 	Security *Security
+	// AllowedOrigins are the origins whose pages may call the API, as ParseOrigins returns them.
+	AllowedOrigins []string
 	// SoftwareVersion is reported by GetNodeStatus and the metrics.
 	SoftwareVersion string
 	// Collectors are added to /metrics, such as those of the transport and the storage.
@@ -66,6 +68,7 @@ type Config struct {
 type Server struct {
 	backend         Backend
 	security        *Security
+	allowedOrigins  []string
 	softwareVersion string
 	owners          *Owners
 	// ownerTimeout is how long requests wait for a tile that has no owner in reach.
@@ -98,6 +101,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:         config.Backend,
 		security:        config.Security,
+		allowedOrigins:  config.AllowedOrigins,
 		softwareVersion: config.SoftwareVersion,
 		owners:          config.Owners,
 		failureTimeout:  config.FailureTimeout,

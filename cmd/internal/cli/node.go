@@ -13,6 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
+	"github.com/sarnhold-transit/sheafstore/internal/server"
 )
 
 // The bounds of --failure-timeout. Below the minimum an ordinary fsync or scheduling delay passes for a failure.
@@ -29,6 +30,7 @@ type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
 	machine, peerListenAddress                        string
 	logFormat, logLevel                               string
+	allowedOrigins                                    string
 	disableIOURing                                    bool
 	settings                                          node.Config
 }
@@ -82,6 +84,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.BoolVar(&f.disableIOURing, "disable-io-uring", false, "sync the log with fdatasync, which costs more CPU and is visible to strace")
 	flags.StringVar(&f.machine, "machine", "", "refuse to start unless the node belongs to this `machine`")
 	flags.StringVar(&f.peerListenAddress, "peer-listen-address", "", "`address` to which a port mapping forwards the node's peer_address")
+	flags.StringVar(&f.allowedOrigins, "allow-origin", "", "comma-separated `origins` whose web pages may call the API, such as https://console.example")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 	flags.StringVar(&f.logLevel, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.profileAddress, "pprof-address", "", "loopback `address` on which to serve Go profiles at /debug/pprof/")
@@ -107,6 +110,10 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	}
 	if f.settings.RepairDelay < minRepairDelay {
 		return daemon.Config{}, fmt.Errorf("--repair-delay is %s, expected at least %s", f.settings.RepairDelay, minRepairDelay)
+	}
+	allowedOrigins, err := server.ParseOrigins(f.allowedOrigins)
+	if err != nil {
+		return daemon.Config{}, fmt.Errorf("--allow-origin: %w", err)
 	}
 	file, err := daemon.ReadTopologyFile(f.topologyPath, f.name)
 	if err != nil {
@@ -143,6 +150,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 		Notifier:             notify.Open(),
 		DataDirectory:        f.dataDirectory,
 		CredentialsDirectory: command.Flag(credentialsFlagName).Value.String(),
+		AllowedOrigins:       allowedOrigins,
 		ProfileAddress:       f.profileAddress,
 		DisableIOURing:       f.disableIOURing,
 		SoftwareVersion:      getSoftwareVersion(),

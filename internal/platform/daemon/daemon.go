@@ -54,6 +54,8 @@ type Config struct {
 	Notifier          notify.Notifier
 	// CredentialsDirectory may be empty only if every address of the topology is a loopback address.
 	CredentialsDirectory string
+	// AllowedOrigins is as in server.Config.
+	AllowedOrigins []string
 	// ProfileAddress, unless empty, is a loopback address on which to serve /debug/pprof/.
 	ProfileAddress string
 	// DisableIOURing makes a thread block in fdatasync, as happens anyway where io_uring is unavailable.
@@ -140,6 +142,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		FailureTimeout:  d.config.Node.FailureTimeout,
 		Logger:          d.logger,
 		Security:        newSecurity(identity),
+		AllowedOrigins:  d.config.AllowedOrigins,
 		SoftwareVersion: d.config.SoftwareVersion,
 		Collectors:      append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
 	})

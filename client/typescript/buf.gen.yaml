@@ -1,0 +1,9 @@
+# `npm ci` and `npm pack` generate the API types, so they are not committed.
+version: v2
+inputs:
+  - directory: ../..
+    paths: [../../api/sheaf/v1/sheaf.proto]
+plugins:
+  - local: protoc-gen-es
+    out: src/gen
+    opt: target=ts

@@ -1,0 +1,99 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { type CallOptions as AttemptOptions, ConnectError } from "@connectrpc/connect";
+import {
+  type GetTopologyResponse,
+  type ReadOverlapRequest,
+  ReadOverlapRequestSchema,
+  type ReadOverlapResponse,
+  type ReadTileRequest,
+  ReadTileRequestSchema,
+  type ReadTileResponse,
+  type WatchEvent,
+  WatchRequestSchema,
+  type WriteResult,
+} from "./gen/sheaf/v1/sheaf_pb.js";
+import { type CallOptions, type ClientOptions, Router, type Service, copyRequest, isWireError } from "./router.js";
+import { Watch, defaultReadTimeoutMs } from "./watch.js";
+import { TileWriter, type WriteInit } from "./write.js";
+
+/** A client of one cluster. Keep one for the life of the process or page. It needs no closing. */
+export class Client {
+  readonly #router: Router;
+  readonly #writersByTile = new Map<string, TileWriter>();
+
+  constructor(options: ClientOptions) {
+    this.#router = new Router(options);
+  }
+
+  /**
+   * Applies writes to the tile atomically and exactly once, and resolves once they are durable on two machines.
+   * It rejects only with a WriteFailure. The requests of one tile take effect in call order.
+   */
+  write(tile: string, writes: WriteInit[], { signal }: CallOptions = {}): Promise<WriteResult[]> {
+    const writer = this.#writersByTile.get(tile) ?? new TileWriter(this.#router, tile);
+    this.#writersByTile.set(tile, writer);
+    return writer.write(writes, signal);
+  }
+
+  /** Reads one overlap. Unsettled is not an error: check status and conflictCount. */
+  async readOverlap(init: MessageInitShape<typeof ReadOverlapRequestSchema>, { signal }: CallOptions = {}): Promise<ReadOverlapResponse> {
+    return this.#read(copyRequest(ReadOverlapRequestSchema, init), (service) => service.readOverlap, signal);
+  }
+
+  /** Yields every page of a tile. Each is a read of its own. A change of owner between two pages fails with Aborted. */
+  async *readTilePages(init: MessageInitShape<typeof ReadTileRequestSchema>, { signal }: CallOptions = {}): AsyncGenerator<ReadTileResponse, void> {
+    const request = copyRequest(ReadTileRequestSchema, init);
+    do {
+      const page = await this.#read(request, (service) => service.readTile, signal);
+      request.pageToken = page.nextPageToken;
+      yield page;
+    } while (request.pageToken);
+  }
+
+  /**
+   * Yields the events of a tile's overlaps, across failures, until the loop ends or signal is aborted. When the node
+   * fails or misses two heartbeats, each overlap gets an unsettled event with the reason NODE_UNREACHABLE.
+   */
+  async *watch(init: MessageInitShape<typeof WatchRequestSchema>, { signal }: CallOptions = {}): AsyncGenerator<WatchEvent, void> {
+    yield* new Watch(this.#router, copyRequest(WatchRequestSchema, init), signal).streamEvents();
+  }
+
+  getTopology({ signal }: CallOptions = {}): Promise<GetTopologyResponse> {
+    return this.#router.callWithRetries("", (service, options) => service.getTopology({}, options), { signal });
+  }
+
+  /** Returns the URL to which the tile's calls go now. */
+  getUrl(tile: string): string {
+    return this.#router.chooseUrl(tile);
+  }
+
+  /** Returns the session of this client's latest write to the tile, or "". */
+  getSession(tile: string): string {
+    return this.#writersByTile.get(tile)?.session ?? "";
+  }
+
+  #read<Request extends ReadOverlapRequest | ReadTileRequest, Response>(
+    request: Request,
+    getMethod: (service: Service) => (request: Request, options: AttemptOptions) => Promise<Response>,
+    signal: AbortSignal | undefined,
+  ): Promise<Response> {
+    const attempt = async (service: Service, options: AttemptOptions) => {
+      const session = request.session || request.allowStale ? "" : this.getSession(request.tile);
+      try {
+        return await getMethod(service)(session ? { ...request, session } : request, options);
+      } catch (cause) {
+        if (!session || !isWireError(ConnectError.from(cause))) {
+          throw cause;
+        }
+        // A confirmed read sees every acknowledged write. If only that succeeds, the session is of a tile that was created anew.
+        const response = await getMethod(service)(request, options);
+        const writer = this.#writersByTile.get(request.tile);
+        if (writer?.session === session) {
+          writer.session = "";
+        }
+        return response;
+      }
+    };
+    return this.#router.callWithRetries(request.tile, attempt, { signal, serverTimeoutMs: request.timeoutMs || defaultReadTimeoutMs });
+  }
+}

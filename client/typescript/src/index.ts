@@ -1,0 +1,6 @@
+export { Code, ConnectError } from "@connectrpc/connect";
+export { Client } from "./client.js";
+export * from "./gen/sheaf/v1/sheaf_pb.js";
+export type { CallOptions, ClientOptions } from "./router.js";
+export { applyEvent, formatCellKey } from "./watch.js";
+export { createDelete, createPrecondition, createPut, WriteFailure, type WriteInit } from "./write.js";

@@ -1,0 +1,127 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { type Cell, type WriteRequest, WriteRequestSchema, type WriteResult, type WriteSchema } from "./gen/sheaf/v1/sheaf_pb.js";
+import { type Router, copyRequest, waitWithTimeout } from "./router.js";
+
+export type WriteInit = MessageInitShape<typeof WriteSchema>;
+
+/** Half of the time after which a tile forgets a producer. A retry with a forgotten ID cannot learn its outcome. */
+const maxProducerIdleMs = 5 * 60_000;
+
+/** The error of every failed write. */
+export class WriteFailure extends Error {
+  override readonly name = "WriteFailure";
+  readonly code: Code;
+
+  constructor(
+    /** "refused" if no attempt had any effect; "unknown" if the request has taken, or may still take, effect entirely or not at all. */
+    readonly outcome: "refused" | "unknown",
+    cause: ConnectError,
+  ) {
+    super(`${outcome === "refused" ? "write refused" : "write outcome unknown"}: ${cause.message}`, { cause });
+    this.code = cause.code;
+  }
+}
+
+/** Returns a write of value: a bigint for an integer field, a number for a number field, or a string for a text field. */
+export function createPut(strip: string, field: string, key: string, value: bigint | number | string, precondition?: WriteInit["precondition"]): WriteInit {
+  switch (typeof value) {
+    case "bigint":
+      return { strip, field, key, precondition, value: { kind: { case: "integer", value } } };
+    case "number":
+      return { strip, field, key, precondition, value: { kind: { case: "number", value } } };
+    default:
+      return { strip, field, key, precondition, value: { kind: { case: "text", value } } };
+  }
+}
+
+export function createDelete(strip: string, field: string, key: string, precondition?: WriteInit["precondition"]): WriteInit {
+  return { strip, field, key, precondition, delete: true };
+}
+
+/** Returns the precondition that the key is still as in cell, or absent if cell is undefined. */
+export function createPrecondition(cell: Cell | undefined): WriteInit["precondition"] {
+  return { versions: (cell ? [cell, ...cell.conflicts] : []).flatMap((sibling) => sibling.version ?? []) };
+}
+
+/**
+ * Sends the requests of one tile one at a time, with one producer. The tile never applies a sequence below a
+ * committed one, so a request that failed with an unknown outcome cannot overtake a later one.
+ */
+export class TileWriter {
+  /** The session of the last committed request, or "". */
+  session = "";
+  readonly #producerName = Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
+  #producerStamp = Date.now();
+  #sequence = 0n;
+  /** The wall time of the last commit, or undefined if a request has been sent since. */
+  #idleSince: number | undefined;
+  #queueEnd: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly router: Router,
+    private readonly tile: string,
+  ) {}
+
+  write(writes: WriteInit[], signal: AbortSignal | undefined): Promise<WriteResult[]> {
+    const results = this.#writeAfter(this.#queueEnd, writes, signal);
+    const previousEnd = this.#queueEnd;
+    this.#queueEnd = results.catch(() => previousEnd);
+    return results;
+  }
+
+  async #writeAfter(predecessor: Promise<unknown>, writes: WriteInit[], signal: AbortSignal | undefined): Promise<WriteResult[]> {
+    const { retryTimeoutMs } = this.router;
+    const deadline = performance.now() + retryTimeoutMs;
+    const progress = { mayHaveCommitted: false };
+    try {
+      const request = copyRequest(WriteRequestSchema, { tile: this.tile, writes });
+      if (!(await waitWithTimeout(predecessor.then(() => true), retryTimeoutMs, signal))) {
+        throw new ConnectError(`earlier writes to tile "${this.tile}" took more than retryTimeoutMs (${retryTimeoutMs})`, Code.DeadlineExceeded);
+      }
+      if (this.#idleSince !== undefined && Date.now() - this.#idleSince > maxProducerIdleMs) {
+        this.#replaceProducer(0);
+      }
+      return await this.#sendRequest(request, progress, deadline, signal);
+    } catch (cause) {
+      throw new WriteFailure(progress.mayHaveCommitted ? "unknown" : "refused", ConnectError.from(cause));
+    }
+  }
+
+  async #sendRequest(request: WriteRequest, progress: { mayHaveCommitted: boolean }, deadline: number, signal: AbortSignal | undefined): Promise<WriteResult[]> {
+    request.producerId = `@${this.#producerStamp}:${this.#producerName}`;
+    request.sequence = ++this.#sequence;
+    this.#idleSince = undefined;
+    try {
+      const response = await this.router.callWithRetries(
+        this.tile,
+        (service, options) =>
+          service.write(request, options).catch((cause: unknown) => {
+            // A refusal covers only its own attempt.
+            progress.mayHaveCommitted ||= ConnectError.from(cause).metadata.get("Sheaf-Outcome") !== "refused";
+            throw cause;
+          }),
+        { signal, deadline },
+      );
+      this.session = response.session;
+      this.#idleSince = Date.now();
+      return response.results;
+    } catch (cause) {
+      const { code, rawMessage } = ConnectError.from(cause);
+      const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
+      if (code !== Code.OutOfRange || watermark === undefined) {
+        throw cause;
+      }
+      this.#replaceProducer(Number(watermark));
+      // A new ID would apply the request twice if an earlier attempt has committed.
+      if (progress.mayHaveCommitted || performance.now() >= deadline) {
+        throw cause;
+      }
+      return this.#sendRequest(request, progress, deadline, signal);
+    }
+  }
+
+  #replaceProducer(watermark: number): void {
+    this.#producerStamp = Math.max(Date.now(), watermark + 1, this.#producerStamp + 1);
+  }
+}

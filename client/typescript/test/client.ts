@@ -1,0 +1,266 @@
+// Runs against the cluster of examples/topology.json that TestTypeScriptClient starts. The last test kills a node.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fromBinary } from "@bufbuild/protobuf";
+import * as sheaf from "@sarnhold-transit/sheafstore";
+import { type Cell, Client, type ClientOptions, Code, OverlapStatus, UnsettledReason, type WatchEvent, createPut } from "@sarnhold-transit/sheafstore";
+import { build } from "esbuild";
+import { chromium } from "playwright-core";
+
+const setup = JSON.parse(process.env.SHEAF_TEST_SETUP!) as {
+  pidsByUrl: Record<string, number>;
+  writeToken: string;
+  readToken: string;
+  closedUrl: string;
+  allowedOrigin: string;
+  otherOrigin: string;
+};
+const seeds = Object.keys(setup.pidsByUrl);
+/** Only a hang reaches this timeout, even on a busy machine. */
+const hangTimeoutMs = 60_000;
+const overlap = { tile: "west", overlap: "west-central" };
+
+function createClient(options: Partial<ClientOptions> = {}): Client {
+  return new Client({ seeds, token: setup.writeToken, retryTimeoutMs: hangTimeoutMs, responseTimeoutMs: hangTimeoutMs, ...options });
+}
+
+function createPosition(key: string, value: bigint, precondition?: sheaf.WriteInit["precondition"]): sheaf.WriteInit[] {
+  return [createPut("west-tunnel", "position", key, value, precondition)];
+}
+
+async function readCell(client: Client, key: string): Promise<Cell | undefined> {
+  return (await client.readOverlap(overlap)).cells.find((cell) => cell.key === key);
+}
+
+async function waitUntil(isDone: () => boolean | Promise<boolean>): Promise<void> {
+  for (const deadline = performance.now() + hangTimeoutMs; !(await isDone()); await sleep(10)) {
+    assert(performance.now() < deadline, `timeout while waiting for ${isDone}`);
+  }
+}
+
+/** Keeps the events and the cells of a watch of the overlap, until the test ends. */
+function startWatch(client: Client, signal: AbortSignal) {
+  const events: WatchEvent[] = [];
+  const cells = new Map<string, Cell>();
+  const receiveEvents = async () => {
+    for await (const event of client.watch({ tile: overlap.tile }, { signal })) {
+      events.push(event);
+      sheaf.applyEvent(cells, event);
+    }
+  };
+  receiveEvents().catch((error: sheaf.ConnectError) => assert.equal(error.code, Code.Canceled, error));
+  const getValue = (key: string) => cells.get(sheaf.formatCellKey({ strip: "west-tunnel", field: "position", key }))?.value?.kind.value;
+  const waitUntilAgreed = (key: string, value: bigint) => waitUntil(() => events.at(-1)?.status === OverlapStatus.AGREED && getValue(key) === value);
+  return { events, waitUntilAgreed };
+}
+
+/** Returns a fetch that passes each Write request to intercept, with a function that sends it. */
+function interceptWrites(intercept: (request: sheaf.WriteRequest, send: () => Promise<Response>) => Promise<Response>): typeof fetch {
+  return (url, init) =>
+    String(url).endsWith("/Write") ? intercept(fromBinary(sheaf.WriteRequestSchema, init!.body as Uint8Array), () => fetch(url, init)) : fetch(url, init);
+}
+
+test("skips a closed seed, follows the owner and carries the session", async () => {
+  const sessions: string[] = [];
+  const client = createClient({
+    seeds: [setup.closedUrl, seeds[1]],
+    fetch: (url, init) => {
+      if (String(url).endsWith("/ReadOverlap")) {
+        sessions.push(fromBinary(sheaf.ReadOverlapRequestSchema, init!.body as Uint8Array).session);
+      }
+      return fetch(url, init);
+    },
+  });
+  const [result] = await client.write("west", createPosition("first", 2000n));
+  assert.deepEqual((await readCell(client, "first"))?.version, result.version);
+  assert(sessions[0] !== "" && sessions[0] === client.getSession("west"));
+  for (const tile of ["west", "east"]) {
+    await waitUntil(async () => {
+      await client.readTilePages({ tile }).next();
+      const { nodes, tiles } = await client.getTopology();
+      const owner = nodes.find((node) => node.name === tiles.find((route) => route.name === tile)?.owner);
+      return client.getUrl(tile) === `https://${owner?.clientAddress}`;
+    });
+  }
+});
+
+test("a write whose response is lost is applied once", async () => {
+  let lostCount = 0;
+  const client = createClient({
+    fetch: interceptWrites(async (_, send) => {
+      const response = await send();
+      if (response.ok && lostCount++ === 0) {
+        throw new TypeError("connection reset");
+      }
+      return response;
+    }),
+  });
+  const [result] = await client.write("west", createPosition("retried", 1n));
+  assert.equal(lostCount, 2);
+  assert.deepEqual(result.supersedes, []);
+  assert.deepEqual((await readCell(client, "retried"))?.version, result.version);
+});
+
+test("a failed write is refused or unknown", async () => {
+  const client = createClient();
+  const expectRefusal = (write: Promise<unknown>, code: Code) => assert.rejects(write, { name: "WriteFailure", outcome: "refused", code });
+  await client.write("west", createPosition("guarded", 1n, sheaf.createPrecondition(undefined)));
+  await client.write("west", createPosition("guarded", 2n, sheaf.createPrecondition(await readCell(client, "guarded"))));
+  await expectRefusal(client.write("west", createPosition("guarded", 3n, sheaf.createPrecondition(undefined))), Code.FailedPrecondition);
+  await expectRefusal(client.write("west", [createPut("west-tunnel", "position", "guarded", "text")]), Code.InvalidArgument);
+  await expectRefusal(client.write("west", createPosition("guarded", 2n ** 70n)), Code.InvalidArgument);
+  await expectRefusal(client.write("north", createPosition("guarded", 3n)), Code.NotFound);
+  await expectRefusal(client.write("west", createPosition("guarded", 3n), { signal: AbortSignal.abort() }), Code.Canceled);
+  await expectRefusal(createClient({ token: setup.readToken }).write("west", createPosition("guarded", 3n)), Code.PermissionDenied);
+  assert.equal((await readCell(client, "guarded"))?.value?.kind.value, 2n);
+
+  const disconnected = createClient({ seeds: [setup.closedUrl], retryTimeoutMs: 50 });
+  await assert.rejects(disconnected.write("west", createPosition("guarded", 3n)), { outcome: "unknown", code: Code.Unavailable });
+  await assert.rejects(disconnected.watch({ tile: "west" }).next(), { code: Code.Unavailable });
+  await assert.rejects(client.watch({ tile: "north" }).next(), { code: Code.NotFound });
+});
+
+test("an abandoned write does not overtake a later one", async () => {
+  const controller = new AbortController();
+  let sendAbandoned: (() => Promise<Response>) | undefined;
+  const client = createClient({
+    fetch: (url, init) => {
+      if (sendAbandoned) {
+        return fetch(url, init);
+      }
+      sendAbandoned = () => fetch(url, { ...init, signal: null });
+      controller.abort();
+      return Promise.reject(controller.signal.reason);
+    },
+  });
+  const abandoned = client.write("west", createPosition("ordered", 1n), { signal: controller.signal });
+  const later = client.write("west", createPosition("ordered", 2n));
+  await assert.rejects(abandoned, { outcome: "unknown", code: Code.Canceled });
+  await later;
+  assert.equal((await sendAbandoned!()).ok, false);
+  assert.equal((await readCell(client, "ordered"))?.value?.kind.value, 2n);
+});
+
+test("an expired producer is replaced, unless an attempt may have committed", async () => {
+  const watermark = Date.now() + 60_000;
+  const refuseExpired = (request: sheaf.WriteRequest, send: () => Promise<Response>) => {
+    const error = { code: "out_of_range", message: `producer has expired; use a new ID with a stamp above ${watermark}` };
+    return parseInt(request.producerId.slice(1)) > watermark ? send() : Promise.resolve(Response.json(error, { status: 400, headers: { "Sheaf-Outcome": "refused" } }));
+  };
+  await createClient({ fetch: interceptWrites(refuseExpired) }).write("west", createPosition("expired", 1n));
+
+  let attemptCount = 0;
+  const client = createClient({ fetch: interceptWrites((request, send) => (attemptCount++ ? refuseExpired(request, send) : Promise.reject(new TypeError()))) });
+  await assert.rejects(client.write("west", createPosition("expired", 2n)), { outcome: "unknown", code: Code.OutOfRange });
+  assert.equal((await readCell(client, "expired"))?.value?.kind.value, 1n);
+  await client.write("west", createPosition("expired", 3n));
+});
+
+test("readTilePages yields every page", async () => {
+  const client = createClient();
+  const keys = Array.from({ length: 80 }, (_, index) => `note-${index}`);
+  for (const key of keys) {
+    await client.write("west", [createPut("west-depot", "note", key, "x".repeat(60_000))]);
+  }
+  await waitUntil(async () => {
+    const pages = [];
+    try {
+      for await (const page of client.readTilePages({ tile: "west", strips: ["west-depot"] })) {
+        pages.push(page.cells.map((cell) => cell.key));
+      }
+    } catch (error) {
+      assert.equal(sheaf.ConnectError.from(error).code, Code.Aborted); // The owner has changed.
+      return false;
+    }
+    assert(pages.length > 1);
+    assert.deepEqual(pages.flat().sort(), keys.sort());
+    return true;
+  });
+});
+
+test("applyEvent drops purged keys and the cells before a snapshot", () => {
+  const createEvent = (snapshot: boolean, ...cells: Partial<Cell>[]) => ({ snapshot, cells }) as WatchEvent;
+  const version = { timestamp: 1n, origin: "west" } as sheaf.Version;
+  const cells = new Map<string, Cell>();
+  const listKeys = () => [...cells.values()].map((cell) => cell.key);
+  sheaf.applyEvent(cells, createEvent(true, { key: "a", version }, { key: "b", version, deleted: true }));
+  sheaf.applyEvent(cells, createEvent(false, { key: "b" }, { key: "never seen" }));
+  assert.deepEqual(listKeys(), ["a"]);
+  sheaf.applyEvent(cells, createEvent(true, { key: "c", version }));
+  assert.deepEqual(listKeys(), ["c"]);
+});
+
+test("an event that waited behind a slow loop is not agreed", async () => {
+  const events = createClient().watch({ tile: "west" });
+  const takeEvent = async () => (await events.next()).value as WatchEvent;
+  await waitUntil(async () => (await takeEvent()).status === OverlapStatus.AGREED);
+  await sleep(2000);
+  assert.equal((await takeEvent()).status, OverlapStatus.UNSETTLED);
+  await waitUntil(async () => (await takeEvent()).status === OverlapStatus.AGREED);
+  await events.return();
+});
+
+test("a browser can call the cluster only from an allowed origin", async (t) => {
+  const bundle = await build({ entryPoints: ["dist/index.js"], bundle: true, write: false, globalName: "sheaf" });
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PATH });
+  t.after(() => browser.close());
+  const runInPage = async (origin: string, retryTimeoutMs: number) => {
+    // The cluster's authority is not in the browser's trust store.
+    const page = await browser.newPage({ ignoreHTTPSErrors: true });
+    await page.goto(origin);
+    await page.addScriptTag({ content: bundle.outputFiles[0].text });
+    return page.evaluate(
+      async (options) => {
+        const { Client, OverlapStatus, createPut } = (globalThis as unknown as { sheaf: typeof sheaf }).sheaf;
+        const client = new Client(options);
+        await client.write("west", [createPut("west-tunnel", "note", "browser", location.origin)]);
+        const outcome = await client.write("west", []).catch((error: sheaf.WriteFailure) => error.outcome);
+        let note;
+        for await (const event of client.watch({ tile: "central", overlaps: ["west-central"] })) {
+          note ??= event.cells.find((cell) => cell.key === "browser")?.value?.kind.value;
+          if (note && event.status === OverlapStatus.AGREED) {
+            break;
+          }
+        }
+        return { note, outcome };
+      },
+      { seeds, token: setup.writeToken, retryTimeoutMs, responseTimeoutMs: hangTimeoutMs },
+    );
+  };
+  assert.deepEqual(await runInPage(setup.allowedOrigin, hangTimeoutMs), { note: setup.allowedOrigin, outcome: "refused" });
+  await assert.rejects(runInPage(setup.otherOrigin, 100), /unavailable/);
+  assert.equal((await readCell(createClient(), "browser"))?.value?.kind.value, setup.allowedOrigin);
+});
+
+test("a silent watch turns unsettled, and resumes at another node without a snapshot", async (t) => {
+  await createClient().write("west", createPosition("silent", 1n));
+  const client = createClient({ followsOwner: false, responseTimeoutMs: 3000 });
+  const watch = startWatch(client, t.signal);
+  await watch.waitUntilAgreed("silent", 1n);
+  const pid = setup.pidsByUrl[client.getUrl("west")];
+  process.kill(pid, "SIGSTOP");
+  t.after(() => process.kill(pid, "SIGCONT"));
+  watch.events.length = 0;
+  await waitUntil(() => watch.events.at(-1)?.reason === UnsettledReason.NODE_UNREACHABLE);
+  await watch.waitUntilAgreed("silent", 1n);
+  assert(!watch.events.some((event) => event.snapshot));
+});
+
+test("writes and a watch continue when the owner is killed", async (t) => {
+  const client = createClient();
+  await client.write("west", createPosition("failover", 0n));
+  const watch = startWatch(client, t.signal);
+  await watch.waitUntilAgreed("failover", 0n);
+
+  const writes = Array.from({ length: 100 }, (_, index) => client.write("west", createPosition("failover", BigInt(index + 1))));
+  await writes[20];
+  const killedUrl = client.getUrl("west");
+  process.kill(setup.pidsByUrl[killedUrl], "SIGKILL");
+  const results = (await Promise.all(writes)).flat();
+  // A write that was applied twice, lost or reordered would break this chain.
+  results.slice(1).forEach((result, index) => assert.deepEqual(result.supersedes, [results[index].version]));
+  assert.notEqual(client.getUrl("west"), killedUrl);
+  await watch.waitUntilAgreed("failover", 100n);
+});

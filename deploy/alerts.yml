@@ -1,5 +1,6 @@
 # Example Prometheus alert rules. They assume that the job "sheaf" scrapes every node; docs/metrics.md
-# describes the metrics. Check changes with `promtool check rules alerts.yml`.
+# describes the metrics. A range must hold several samples at the default scrape interval of 1m.
+# Check changes with `promtool test rules alerts_test.yml`.
 groups:
   - name: sheafstore
     rules:
@@ -92,8 +93,8 @@ groups:
 
       - alert: SheafBudgetExhausted
         expr: |
-          rate(sheaf_peer_sent_bytes_total[1m]) / (sheaf_peer_budget_bytes_per_second > 0) > 0.9
-            or rate(sheaf_peer_sent_packets_total[1m]) / (sheaf_peer_budget_packets_per_second > 0) > 0.9
+          rate(sheaf_peer_sent_bytes_total[5m]) / (sheaf_peer_budget_bytes_per_second > 0) > 0.9
+            or rate(sheaf_peer_sent_packets_total[5m]) / (sheaf_peer_budget_packets_per_second > 0) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -101,8 +102,8 @@ groups:
           description: This is normal for a short time after a partition. If it lasts, raise the budget or move tiles.
 
       - alert: SheafOverloaded
-        expr: sum without (method) (rate(sheaf_api_failures_total{code="resource_exhausted"}[1m])) > 0
-        for: 2m
+        expr: sum without (method) (rate(sheaf_api_failures_total{code="resource_exhausted"}[3m])) > 0
+        for: 3m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses requests because of overload"

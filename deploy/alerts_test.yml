@@ -1,0 +1,77 @@
+# Tests of alerts.yml at Prometheus's default intervals: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: every alert fires during its fault
+    # Scrapes drift against evaluations, so a range of 1m never holds two samples.
+    interval: 61s
+    input_series:
+      - {series: 'up{job="sheaf", instance="n1"}', values: 0x1500}
+      - {series: 'sheaf_owned_tiles{job="sheaf"}', values: 3x1500}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf"}', values: 1x1500}
+      - {series: 'sheaf_topology_tiles{job="sheaf"}', values: 3x1500}
+      - {series: sheaf_failovers_total, values: 0+1x1500}
+      - {series: sheaf_moved_tiles, values: 1x1500}
+      - {series: 'sheaf_node_state{state="recovering"}', values: 1x1500}
+      - {series: sheaf_disk_full, values: 1x1500}
+      - {series: 'sheaf_backup_reachable{backup="n1"}', values: 0x1500}
+      - {series: sheaf_aborts_total, values: 0+1x1500}
+      - {series: 'sheaf_write_duration_seconds_bucket{le="0.01"}', values: 0+90x1500}
+      - {series: 'sheaf_write_duration_seconds_bucket{le="0.1"}', values: 0+100x1500}
+      - {series: 'sheaf_write_duration_seconds_bucket{le="+Inf"}', values: 0+100x1500}
+      - {series: 'sheaf_overlap_reads_total{status="agreed"}', values: 0+98x1500}
+      - {series: 'sheaf_overlap_reads_total{status="unsettled"}', values: 0+2x1500}
+      - {series: sheaf_unknown_residual_overlaps, values: 1x1500}
+      - {series: 'sheaf_peer_sent_bytes_total{class="agreement"}', values: 0+6000x1500}
+      - {series: 'sheaf_peer_budget_bytes_per_second{class="agreement"}', values: 100x1500}
+      - {series: 'sheaf_peer_sent_packets_total{class="gossip"}', values: 0+6000x1500}
+      - {series: 'sheaf_peer_budget_packets_per_second{class="gossip"}', values: 100x1500}
+      - {series: 'sheaf_api_failures_total{method="Write", code="resource_exhausted"}', values: 0+1x1500}
+      - {series: 'sheaf_topology_generation{job="sheaf", instance="n0"}', values: 2x1500}
+      - {series: 'sheaf_topology_generation{job="sheaf", instance="n2"}', values: 1x1500}
+      - {series: 'sheaf_controller{job="sheaf"}', values: 0x1500}
+      - {series: 'sheaf_controller_activity_tiles{kind="blocked"}', values: 1x1500}
+      - {series: sheaf_node_drained, values: 1x1500}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SheafNodeDown"}', value: 1}
+          - {labels: '{alertname="SheafTilesUnavailable"}', value: 1}
+          - {labels: '{alertname="SheafFailoversRecur"}', value: 1}
+          - {labels: '{alertname="SheafTilesNotReturned"}', value: 1}
+          - {labels: '{alertname="SheafNodeNotReady"}', value: 1}
+          - {labels: '{alertname="SheafDiskFull"}', value: 1}
+          - {labels: '{alertname="SheafBackupLost"}', value: 1}
+          - {labels: '{alertname="SheafCommitTimeouts"}', value: 1}
+          - {labels: '{alertname="SheafWritesSlow"}', value: 1}
+          - {labels: '{alertname="SheafReadsUnsettled"}', value: 1}
+          - {labels: '{alertname="SheafResidualUnknown"}', value: 1}
+          - {labels: '{alertname="SheafBudgetExhausted"}', value: 2}
+          - {labels: '{alertname="SheafOverloaded"}', value: 1}
+          - {labels: '{alertname="SheafGenerationsDiffer"}', value: 1}
+          - {labels: '{alertname="SheafNoController"}', value: 1}
+          - {labels: '{alertname="SheafControllerBlocked"}', value: 1}
+      - expr: count(ALERTS{alertname="SheafMachineStillDrained", alertstate="firing"})
+        eval_time: 24h1m
+        exp_samples: [{labels: "{}", value: 1}]
+
+  - name: no alert fires for a healthy node with one short burst of load
+    interval: 61s
+    input_series:
+      - {series: 'up{job="sheaf", instance="n0"}', values: 1x30}
+      - {series: 'sheaf_owned_tiles{job="sheaf"}', values: 3x30}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf"}', values: 0x30}
+      - {series: 'sheaf_topology_tiles{job="sheaf"}', values: 3x30}
+      - {series: sheaf_failovers_total, values: 0x10 1x19}
+      - {series: 'sheaf_node_state{state="ready"}', values: 1x30}
+      - {series: 'sheaf_node_state{state="recovering"}', values: 0x30}
+      - {series: 'sheaf_peer_sent_bytes_total{class="gossip"}', values: 0x10 6000 12000x18}
+      - {series: 'sheaf_peer_budget_bytes_per_second{class="gossip"}', values: 100x30}
+      - {series: 'sheaf_peer_sent_packets_total{class="commit"}', values: 0+6000x30}
+      - {series: 'sheaf_peer_budget_packets_per_second{class="commit"}', values: 0x30}
+      - {series: 'sheaf_api_failures_total{method="Write", code="resource_exhausted"}', values: 0x10 500x19}
+      - {series: 'sheaf_controller{job="sheaf", instance="n0"}', values: 0x30}
+      - {series: 'sheaf_controller{job="sheaf", instance="n1"}', values: 1x30}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}

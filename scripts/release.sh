@@ -4,14 +4,16 @@
 #
 # Usage: scripts/release.sh [GOARCH...]    (default: this host's architecture)
 set -eu
+umask 022
 cd "$(dirname "$0")/.."
 
 nfpm_version=v2.47.0
 host_architecture=$(go env GOHOSTARCH)
 [ $# -gt 0 ] || set -- "$host_architecture"
 
-# nfpm.yaml reads the files of one architecture from this directory.
+# nfpm.yaml reads the files of one architecture from this directory, and the Debian changelog from this file.
 staging_directory=dist/staging
+changelog_path=dist/changelog.yaml
 rm -rf dist
 mkdir -p "$staging_directory/completions"
 GOBIN=$PWD/bin/tools go install "github.com/goreleaser/nfpm/v2/cmd/nfpm@$nfpm_version"
@@ -28,7 +30,19 @@ done
 version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//; s/^(devel)$/0.0.0-devel/')
 mkdir "$staging_directory/examples"
 cp examples/topology.json "$staging_directory/examples"
-cp -R README.md docs deploy "$staging_directory"
+cp -R README.md CHANGELOG.md docs deploy "$staging_directory"
+cp --parents api/sheaf/v1/sheaf.proto "$staging_directory"
+scripts/print-notices.sh >"$staging_directory/THIRD_PARTY_NOTICES"
+# cp keeps the modes of the checkout, which follow the umask under which it was made.
+chmod -R u=rwX,go=rX "$staging_directory"
+# nfpm writes the first hyphen of a version as a tilde, and the changelog must name the same version.
+cat >"$changelog_path" <<EOF
+- semver: $(echo "$version" | sed 's/-/~/')
+  date: $(date -u +%Y-%m-%dT%H:%M:%SZ)
+  packager: Sarnhold Transit <>
+  deb: {urgency: medium, distributions: [stable]}
+  changes: [{note: /usr/share/doc/sheafstore/CHANGELOG.md lists the changes.}]
+EOF
 
 for architecture in "$@"; do
   name=sheafstore_${version}_linux_$architecture
@@ -41,6 +55,6 @@ for architecture in "$@"; do
     bin/tools/nfpm package --config scripts/debian/nfpm.yaml --packager deb --target "dist/$name.deb"
 done
 
-rm -r "$staging_directory"
+rm -r "$staging_directory" "$changelog_path"
 cd dist
 sha256sum sheaf* | tee SHA256SUMS

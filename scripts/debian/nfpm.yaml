@@ -8,6 +8,7 @@ description: |-
   replicated store that keeps overlapping tiles consistent
   Sheafstore replicates the state that neighbouring map tiles share, gossips
   most where they disagree most, and proves when they agree.
+changelog: dist/changelog.yaml
 contents:
   - {src: dist/staging/sheaf, dst: /usr/bin/sheaf}
   - {src: dist/staging/deploy/sheaf.service, dst: /usr/lib/systemd/system/sheaf.service}
@@ -17,6 +18,9 @@ contents:
   - {src: dist/staging/completions/sheaf.zsh, dst: /usr/share/zsh/vendor-completions/_sheaf}
   - {src: dist/staging/completions/sheaf.fish, dst: /usr/share/fish/vendor_completions.d/sheaf.fish}
   - {src: dist/staging/README.md, dst: /usr/share/doc/sheafstore/README.md}
+  - {src: dist/staging/CHANGELOG.md, dst: /usr/share/doc/sheafstore/CHANGELOG.md}
+  - {src: dist/staging/THIRD_PARTY_NOTICES, dst: /usr/share/doc/sheafstore/copyright}
+  - {src: dist/staging/api, dst: /usr/share/doc/sheafstore/api, type: tree}
   - {src: dist/staging/docs, dst: /usr/share/doc/sheafstore/docs, type: tree}
   - {src: dist/staging/examples, dst: /usr/share/doc/sheafstore/examples, type: tree}
   - {src: dist/staging/deploy/alerts.yml, dst: /usr/share/doc/sheafstore/deploy/alerts.yml}

@@ -99,6 +99,10 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if err != nil {
 		return daemon.Config{}, err
 	}
+	allowedOrigins, err := server.ParseOrigins(f.allowedOrigins)
+	if err != nil {
+		return daemon.Config{}, fmt.Errorf("--allow-origin: %w", err)
+	}
 	if f.dataDirectory == "" {
 		return daemon.Config{}, errors.New("--data-dir is empty, expected a directory")
 	}
@@ -110,10 +114,6 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	}
 	if f.settings.RepairDelay < minRepairDelay {
 		return daemon.Config{}, fmt.Errorf("--repair-delay is %s, expected at least %s", f.settings.RepairDelay, minRepairDelay)
-	}
-	allowedOrigins, err := server.ParseOrigins(f.allowedOrigins)
-	if err != nil {
-		return daemon.Config{}, fmt.Errorf("--allow-origin: %w", err)
 	}
 	file, err := daemon.ReadTopologyFile(f.topologyPath, f.name)
 	if err != nil {

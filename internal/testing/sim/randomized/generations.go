@@ -138,8 +138,8 @@ func (r *run) changeTopology() {
 	})
 }
 
-// replaceFile gives a machine an earlier file, the present one, or one that is never applied. Until every node
-// has a cluster state, all must have the same.
+// replaceFile gives a machine an earlier file, the present one, or one that is never applied. Until a cluster
+// state exists, all must have the same.
 func (r *run) replaceFile() {
 	machine := r.pickVictim().Machine
 	if r.cluster.State == nil {

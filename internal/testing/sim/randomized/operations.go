@@ -71,8 +71,8 @@ func (r *run) drain(machine string) *operation {
 	return r.addOperation(&operation{r.cluster.Control(controller.Command{Drain: machine}), "drain " + machine, machine, true})
 }
 
-func (r *run) undrain(machine string) *operation {
-	return r.addOperation(&operation{r.cluster.Control(controller.Command{Undrain: machine}), "undrain " + machine, machine, false})
+func (r *run) undrain(machine string) {
+	r.addOperation(&operation{r.cluster.Control(controller.Command{Undrain: machine}), "undrain " + machine, machine, false})
 }
 
 func (r *run) moveRandomTile() {

@@ -87,7 +87,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"replicas-share-machine", "The controller puts two replicas of a tile on one machine", controllerDirectory + "plan.go",
-		"p.nodesByID[id].machine == node.machine", "id == node.ID", "",
+		"slices.Contains(excludedMachines, node.machine) {", "slices.Contains(excluded, node.ID) {", "",
 	},
 	{
 		"never-repair", "The controller never replaces a silent replica", controllerDirectory + "steps.go",

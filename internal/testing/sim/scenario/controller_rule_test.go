@@ -81,13 +81,15 @@ func TestDeclarationOutlastsAChangeOfPlacement(t *testing.T) {
 func TestAbandonedCopyIsDropped(t *testing.T) {
 	s, d, _ := startMovableSet(t)
 	s.commit(s.a, privateKey)
+	// An epoch that begins with a record is installed only together with that.
+	s.c.Crash()
+	s.startAll()
 	hold(s.scenario, nil, d, hasData)
 	move := s.beginMove(d)
 	s.waitUntil("d to begin its copy", func() bool { return len(d.StateMachine().InspectReplicas()) > 0 })
 	move.Cancel()
-	s.isolate(d)
+	hold[wire.AppendAck](s.scenario, d, nil)
 	s.awaitReplacement(d)
-	s.Network.Heal()
 	s.waitUntil("d to drop its copy", func() bool { return len(d.StateMachine().InspectReplicas()) == 0 })
 }
 

@@ -76,6 +76,7 @@ func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
 			s.b.Start()
 			if s.awaitRelease(s.b); isWiped {
 				s.remove(withheld)
+				hold[wire.Release](s.scenario, nil, s.b)
 				s.b.Machine.Wipe()
 				s.startAll()
 			}

@@ -86,10 +86,13 @@ func TestFenceDoesNotMakeEmptyLogTheGreatest(t *testing.T) {
 	s.requireKept(committed)
 }
 
+// The machines of the cluster state are down, since a revision would also keep a from creating the log.
 func TestAnswersToEarlierStartAreIgnored(t *testing.T) {
-	s := newReplicaSet(t, "abc", 1, nil)
+	s := newReplicaSet(t, "abcxyz", 1, nil)
 	emptyAnswers := observe(s.scenario, nil, s.a, func(m *wire.Answer) bool { return !m.HasLeader })
-	s.startAll()
+	s.b.Start()
+	s.c.Start()
+	s.start(s.a)
 	s.remove(emptyAnswers)
 	committed := s.commit(s.a, privateKey)
 

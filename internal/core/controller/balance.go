@@ -23,9 +23,12 @@ const (
 	startRatio = 1.18
 	stopRatio  = 1.05
 	// A machine below fillRatio times the mean gets tiles even if no other is above startRatio.
-	fillRatio = 0.87
-	// minDeviationDuration lets the average of a changing load settle, and ignores a burst.
-	minDeviationDuration = 3 * time.Second
+	fillRatio = 0.82
+	// A deviation from the mean of largeDeviation or more must last largeDeviationDuration, so that the average of a
+	// changing load settles. A smaller one must last longer, since the owners' choice of primary backups causes such.
+	largeDeviation         = 0.35
+	largeDeviationDuration = 3 * time.Second
+	smallDeviationDuration = 20 * time.Second
 	// A tile with less than minTileShare of its machine's load for each tile is not worth a move.
 	minTileShare = 0.1
 	// A machine sheds nothing below minDonorLoad cores, and one within minDeviation cores of the mean starts no move,
@@ -97,8 +100,12 @@ func (b *balancer) balance(p *plan) {
 	}
 	slices.SortStableFunc(rested, func(a, b *machineModel) int { return cmp.Compare(b.getUtilization(), a.getUtilization()) })
 	for _, machine := range rested {
+		minDuration := smallDeviationDuration
+		if math.Abs(machine.getUtilization()-mean) >= largeDeviation*mean {
+			minDuration = largeDeviationDuration
+		}
 		switch {
-		case now-b.normalAt[machine.name] < minDeviationDuration || b.moveCounts[machine] > 0:
+		case now-b.normalAt[machine.name] < minDuration || b.moveCounts[machine] > 0:
 		case machine.getUtilization() < mean:
 			b.fillLoad(p, machine, rested, mean)
 		case machine.load >= minDonorLoad:

@@ -32,11 +32,11 @@ func StartCluster(file *topology.File, settings sim.Options) (*sim.Cluster, erro
 	return cluster, nil
 }
 
-// waitUntilDrained waits until no node has an uncommitted write or an unacknowledged cell.
+// waitUntilDrained waits until every node has the cluster state, and none has an uncommitted write or an unacknowledged cell.
 func waitUntilDrained(ctx context.Context, cluster *sim.Cluster) error {
 	isBusy := func(n *sim.Node) bool {
 		summary := n.StateMachine().Summarize()
-		return summary.BacklogCellCount > 0 || summary.PendingWriteBytes > 0
+		return summary.Revision == 0 || summary.BacklogCellCount > 0 || summary.PendingWriteBytes > 0
 	}
 	if !cluster.PollUntil(setupTimeout, setupPollInterval, func() bool { return ctx.Err() != nil || !slices.ContainsFunc(cluster.Nodes, isBusy) }) {
 		return cmp.Or(cluster.Err(), fmt.Errorf("the backlogs were not empty within %v", setupTimeout))

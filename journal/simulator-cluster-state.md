@@ -17,7 +17,7 @@ changes, which acts on old reports and while faults are in progress.
   chosen the replica directly, but could not coexist with the controller that a report of redundancy needs. A scenario keeps a node
   stale by holding its requests for the state.
 
-## What the first 16,000 seeds found
+## What the first 50,000 seeds found
 
 | fault | fix |
 |---|---|
@@ -29,8 +29,9 @@ changes, which acts on old reports and while faults are in progress.
 | A replica placed after `declare-lost` cancelled the declaration by answering. | Only the header's members need to have it. |
 | A node panicked when two of its tiles exchanged a cell of a field that it had just lost. | The message is dropped. |
 | A node whose parent in the new tree was an added node missed the generation for 10 s, since its transport drops unknown nodes. | The previous tree is notified too. |
+| If the only node that had installed the first revision was lost, the others waited for it for ever, although they held the log. | A node without a state may own the state's log. |
 | A revision that was shown during a request was forgotten. | The node asks again. |
-| A spare node whose file named only former replicas of the state never found it. | Unanswered reports make it ping other nodes. |
+| A spare node whose file named only former replicas of the state never found it. | Unanswered reports make it ping other nodes, unless it owns a tile. Without that exception, nodes that cannot reach the controller were never idle. |
 | An abandoned copy stayed in memory. | It asks for its release like a replica. |
 | With two machines, a move within a machine or a removal waited for ever. A drain of all replicas of a tile did too, and an interrupted removal could not be undone. The last two were found by reading. | The first two are refused. One of two drained replicas is moved. Applying the present generation cancels a removal. |
 

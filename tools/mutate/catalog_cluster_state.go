@@ -14,7 +14,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"file-overrides-state", "A node owns a tile by its file although a peer has a cluster state", nodeDirectory + "events.go",
-		"if n.isFetchingFirstState() {", "if false {",
+		"!n.isFetchingFirstState() && ", "",
 		"TestNodeDoesNotOwnWithItsFileOnceAPeerHasAClusterState",
 	},
 	{

@@ -179,7 +179,10 @@ func (r *Reporter) check() {
 		return
 	case r.missCount > 0:
 		r.directory.Locate(controller, checkInterval)
-		r.source.SearchState()
+		// The backups of an owner show it their revisions.
+		if len(report.Tiles) == 0 {
+			r.source.SearchState()
+		}
 	}
 	report.Stamp = r.sent.Stamp + 1
 	r.sent, r.sentAt, r.sentTenure, r.isAcknowledged = report, now, controller.Epoch, false

@@ -93,11 +93,9 @@ func (n *eventHandler) isFetchingFirstState() bool {
 }
 
 // CanLoad is false at a node that runs on its file although a peer has a cluster state, since the file may be wrong.
+// The cluster state's own log needs no file, and may hold the only copy if that peer is lost.
 func (n *eventHandler) CanLoad(tile cell.TileID) bool {
-	if n.isFetchingFirstState() {
-		return false
-	}
-	return tile == topology.StateTile || (*Node)(n).hasDefinition(tile)
+	return tile == topology.StateTile || !n.isFetchingFirstState() && (*Node)(n).hasDefinition(tile)
 }
 
 func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachine {

@@ -64,6 +64,19 @@ func TestFileDoesNotMoveTheClusterState(t *testing.T) {
 	s.awaitOperation(s.beginDrain(s.b))
 }
 
+// The others have seen the controller's revision, and have only its log.
+func TestClusterStateSurvivesTheOnlyNodeThatInstalledIt(t *testing.T) {
+	s := newReplicaSet(t, "abc", 1, nil)
+	withheld := s.withholdState(nil)
+	s.StartAll()
+	s.waitUntil("a cluster state", func() bool { return s.State != nil })
+	s.RunFor(time.Second)
+	s.c.Machine.LosePower()
+	s.remove(withheld)
+	s.waitUntil("a to have the cluster state", func() bool { return s.a.Local.Revision != 0 })
+	s.requireConvergence()
+}
+
 // A file that was never applied gives the tile another strip, whose acknowledged cells the next owner would drop.
 func TestNodeDoesNotOwnWithItsFileOnceAPeerHasAClusterState(t *testing.T) {
 	s := startPlacement(t, "abcxyz")

@@ -179,8 +179,8 @@ func (r *Reporter) check() {
 		return
 	case r.missCount > 0:
 		r.directory.Locate(controller, checkInterval)
-		// The backups of an owner show it their revisions.
-		if len(report.Tiles) == 0 {
+		// Once an owner has had the present state, its backups show it the later ones.
+		if len(report.Tiles) == 0 || !r.HasCurrentState {
 			r.source.SearchState()
 		}
 	}

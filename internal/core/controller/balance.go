@@ -23,7 +23,7 @@ const (
 	startRatio = 1.18
 	stopRatio  = 1.05
 	// A machine below fillRatio times the mean gets tiles even if no other is above startRatio.
-	fillRatio = 0.82
+	fillRatio = 0.85
 	// A deviation from the mean of largeDeviation or more must last largeDeviationDuration, so that the average of a
 	// changing load settles. A smaller one must last longer, since the owners' choice of primary backups causes such.
 	largeDeviation         = 0.35
@@ -77,11 +77,11 @@ func (b *balancer) balance(p *plan) {
 			usable = append(usable, machine)
 		}
 	}
-	var work, capacity float64
+	var work, ownedWork, capacity float64
 	ownedCount, isLoaded := 0, false
 	for _, machine := range usable {
 		work, capacity, ownedCount = work+machine.load*machine.speed, capacity+machine.coreCount*machine.speed, ownedCount+machine.ownedCount
-		isLoaded = isLoaded || machine.load >= minDonorLoad
+		ownedWork, isLoaded = ownedWork+machine.sumOwnedLoad()*machine.speed, isLoaded || machine.load >= minDonorLoad
 	}
 	mean := work / capacity
 	for _, machine := range usable {
@@ -93,7 +93,7 @@ func (b *balancer) balance(p *plan) {
 		return
 	}
 	b.moveCounts, b.moveCount, b.movable = map[*machineModel]int{}, 0, map[*machineModel][]tileModel{}
-	b.evenReplicas(p, usable)
+	b.evenReplicas(p, usable, mean)
 	rested := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return now-b.changedAt[m.name] < machineRestDuration })
 	if len(rested) < 2 {
 		return
@@ -109,7 +109,13 @@ func (b *balancer) balance(p *plan) {
 		case machine.getUtilization() < mean:
 			b.fillLoad(p, machine, rested, mean)
 		case machine.load >= minDonorLoad:
-			b.shedLoad(p, machine, rested, mean)
+			// A former owner stays a backup, so moving tiles does little for a machine whose excess is from its backups.
+			if machine.sumOwnedLoad()/machine.coreCount <= ownedWork/capacity {
+				b.shedBackups(p, machine, rested, mean)
+			}
+			if b.shedLoad(p, machine, rested, mean); b.moveCounts[machine] == 0 {
+				b.shedBackups(p, machine, rested, mean)
+			}
 		}
 	}
 	if !isLoaded {
@@ -146,12 +152,7 @@ func (b *balancer) canMove(machine *machineModel) bool {
 func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineModel, mean float64) {
 	// If the tiles cause more of the load than their reports say, shedding by those would overshoot. So the donor
 	// gives up at most the share of its tiles' load that its excess is of its whole load.
-	var allowance float64
-	for _, node := range donor.nodes {
-		for _, tile := range node.owned {
-			allowance += float64(tile.report.Load) / 1e6 * (1 - mean/donor.getUtilization())
-		}
-	}
+	allowance := donor.sumOwnedLoad() * (1 - mean/donor.getUtilization())
 	minLoad := donor.getMinTileLoad()
 	for _, tile := range b.listMovable(p, donor) {
 		load := float64(tile.report.Load) / 1e6
@@ -164,7 +165,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		for _, target := range targets {
 			// A machine that has a replica needs no copy, and is near the tile's neighbours.
 			cost := predict(target)
-			if cost <= mean && slices.ContainsFunc(tile.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].machine == target }) {
+			if cost <= mean && p.findReplica(tile, target) != 0 {
 				cost -= mean / 4
 			}
 			if target != donor && b.canMove(target) && (best == nil || cost < bestCost) {
@@ -180,6 +181,51 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			allowance -= load
 		}
 	}
+}
+
+// shedBackups replaces backups of donor, which needs no handover. It assumes that they cost in proportion to their tiles.
+func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineModel, mean float64) {
+	var tiles []tileModel
+	var total float64
+	for _, node := range donor.nodes {
+		for _, placement := range node.placements {
+			if report := p.getCurrentReport(placement.Tile); report != nil && report.Revision == placement.Revision && report.owner == placement.Replicas[0] && report.owner != node.ID {
+				tiles, total = append(tiles, tileModel{placement, report}), total+float64(report.Load)
+			}
+		}
+	}
+	slices.SortStableFunc(tiles, func(a, b tileModel) int { return cmp.Compare(b.report.Load, a.report.Load) })
+	backupLoad := donor.load - donor.sumOwnedLoad()
+	for _, tile := range tiles {
+		load := backupLoad * float64(tile.report.Load) / max(total, 1)
+		if donor.getUtilization() <= stopRatio*mean || !b.canMove(donor) || load < minTileShare*donor.load/float64(donor.replicaCount) {
+			return
+		}
+		var best *machineModel
+		for _, target := range targets {
+			if (best == nil || target.getUtilization() < best.getUtilization()) && b.canMove(target) && p.findReplica(tile, target) == 0 {
+				best = target
+			}
+		}
+		if best == nil || !b.isMovable(p, tile) || best.predictUtilization(load, donor) > min(mean, (donor.load-load)/donor.coreCount) {
+			continue
+		}
+		if added := chooseNode(best, nil); p.replace(tile, p.findReplica(tile, donor), added) {
+			donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.coreCount
+			b.countMove(p, donor, best)
+			p.Logger.Info("moving a backup to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", added.Name, "load_cores", load)
+		}
+	}
+}
+
+// findReplica returns the tile's replica on machine, or 0.
+func (p *plan) findReplica(tile tileModel, machine *machineModel) topology.NodeID {
+	for _, id := range tile.Replicas {
+		if p.nodesByID[id].machine == machine {
+			return id
+		}
+	}
+	return 0
 }
 
 // fillLoad takes tiles from the machines above the mean, in turn. It makes up half of the target's deficit, in
@@ -208,6 +254,15 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 	}
 }
 
+func (m *machineModel) sumOwnedLoad() (load float64) {
+	for _, node := range m.nodes {
+		for _, tile := range node.owned {
+			load += float64(tile.report.Load) / 1e6
+		}
+	}
+	return load
+}
+
 func (m *machineModel) getMinTileLoad() float64 { return minTileShare * m.load / float64(m.ownedCount) }
 
 // predictUtilization adds a load that was measured on donor.
@@ -232,22 +287,23 @@ func (b *balancer) evenCounts(p *plan, machines []*machineModel, meanCount int) 
 	}
 }
 
-// evenReplicas gives a machine with far less than its share of the replicas some backups of those with more than theirs.
-func (b *balancer) evenReplicas(p *plan, usable []*machineModel) {
+// evenReplicas gives a machine with far less than its share of the replicas and of the load some backups of those
+// with more than theirs.
+func (b *balancer) evenReplicas(p *plan, usable []*machineModel, mean float64) {
 	var replicaCount, coreCount float64
 	for _, machine := range usable {
 		replicaCount, coreCount = replicaCount+float64(machine.replicaCount), coreCount+machine.coreCount
 	}
 	getShare := func(m *machineModel) float64 { return replicaCount * m.coreCount / coreCount }
 	for _, target := range usable {
-		if float64(target.replicaCount+1) > minReplicaShare*getShare(target) || target.isSilent {
+		if float64(target.replicaCount+1) > minReplicaShare*getShare(target) || target.isSilent || target.load >= minDonorLoad && target.getUtilization() > fillRatio*mean {
 			continue
 		}
 		for _, tile := range p.reported {
 			if float64(target.replicaCount+1) > getShare(target) || !b.canMove(target) {
 				break
 			}
-			if !b.isMovable(p, tile) || slices.ContainsFunc(tile.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].machine == target }) {
+			if !b.isMovable(p, tile) || p.findReplica(tile, target) != 0 {
 				continue
 			}
 			getExcess := func(id topology.NodeID) float64 {

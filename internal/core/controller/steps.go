@@ -177,8 +177,8 @@ func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) b
 // chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the
 // backup with the most replicas. It returns 0 if the tile has room for another.
 func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
-	if index := slices.IndexFunc(tile.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].machine == goal.machine }); index >= 0 {
-		return tile.Replicas[index]
+	if replica := p.findReplica(tile, goal.machine); replica != 0 {
+		return replica
 	}
 	if len(tile.Replicas) <= topology.BackupCount {
 		return 0

@@ -32,6 +32,7 @@ changes, which acts on old reports and while faults are in progress.
 | If the only node that had installed the first revision was lost, the others waited for it for ever, although they held the log. | A node without a state may own the state's log. |
 | A revision that was shown during a request was forgotten. | The node asks again. |
 | A spare node whose file named only former replicas of the state never found it. | Unanswered reports make it ping other nodes, unless it owns a tile and has had the state. Without that exception, nodes that cannot reach the controller were never idle. |
+| Two candidates that had both waited for a failed successor collided, and then waited up to 300 ms, since that wait had raised their backoff. | Only collisions widen the delay. |
 | An abandoned copy stayed in memory. | It asks for its release like a replica. |
 | With two machines, a move within a machine or a removal waited for ever. A drain of all replicas of a tile did too, and an interrupted removal could not be undone. The last two were found by reading. | The first two are refused. One of two drained replicas is moved. Applying the present generation cancels a removal. |
 

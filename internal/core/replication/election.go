@@ -50,6 +50,8 @@ type election struct {
 	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
 	attemptCount, missCount int
 	retryTimer              timer.Timer
+	// restartCount widens the delay of restart. missCount would not do, since it also rises while a failed node is awaited.
+	restartCount int
 	// sentAt is the time of the latest sendQueries.
 	sentAt time.Duration
 	// quorumSeenAt is when the candidate began to wait for a better one, or 0.
@@ -149,7 +151,8 @@ func (e *election) dependsOn(c *contact) bool {
 func (e *election) restart() {
 	h := e.log.host
 	e.phase, e.round, e.attemptCount = phaseQuery, 0, roundAttemptCount
-	e.retryTimer.SetAfter(time.Duration(h.Random.Int64N(int64(h.FailureTimeout/silenceProbeCount) << min(e.missCount, 4))))
+	e.retryTimer.SetAfter(time.Duration(h.Random.Int64N(int64(h.FailureTimeout/silenceProbeCount) << min(e.restartCount, 4))))
+	e.restartCount++
 }
 
 // handleQuery asks a node again that has just shown that it runs and has no leader.

@@ -44,6 +44,7 @@ const (
 	// machineRestDuration outlasts the smoothing of the reported loads.
 	machineRestDuration = 6 * time.Second
 	tileRestDuration    = time.Minute
+	maxRoundDelay       = 2 * time.Second
 	// maxMachineMoveCount and maxRoundMoveCount bound the moves that one plan starts.
 	maxMachineMoveCount = 256
 	maxRoundMoveCount   = 1024
@@ -95,10 +96,15 @@ func (b *balancer) balance(p *plan) {
 	b.moveCounts, b.moveCount, b.movable = map[*machineModel]int{}, 0, map[*machineModel][]tileModel{}
 	b.evenReplicas(p, usable, mean)
 	rested := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return now-b.changedAt[m.name] < machineRestDuration })
-	if len(rested) < 2 {
+	// A round waits for the busiest machine if its rest is about to end, since the round would make its targets rest.
+	isEnding := func(m *machineModel) bool {
+		remaining := b.changedAt[m.name] + machineRestDuration - now
+		return 0 < remaining && remaining <= maxRoundDelay
+	}
+	if len(rested) < 2 || isEnding(slices.MaxFunc(usable, compareUtilization)) {
 		return
 	}
-	slices.SortStableFunc(rested, func(a, b *machineModel) int { return cmp.Compare(b.getUtilization(), a.getUtilization()) })
+	slices.SortStableFunc(rested, func(a, b *machineModel) int { return compareUtilization(b, a) })
 	for _, machine := range rested {
 		minDuration := smallDeviationDuration
 		if math.Abs(machine.getUtilization()-mean) >= largeDeviation*mean {
@@ -109,8 +115,9 @@ func (b *balancer) balance(p *plan) {
 		case machine.getUtilization() < mean:
 			b.fillLoad(p, machine, rested, mean)
 		case machine.load >= minDonorLoad:
-			// A former owner stays a backup, so moving tiles does little for a machine whose excess is from its backups.
-			if machine.sumOwnedLoad()/machine.coreCount <= ownedWork/capacity {
+			// A former owner stays a backup, so moving tiles does little for a machine whose backups
+			// are a larger part of its load than elsewhere.
+			if machine.sumOwnedLoad()/machine.load < ownedWork/work {
 				b.shedBackups(p, machine, rested, mean)
 			}
 			if b.shedLoad(p, machine, rested, mean); b.moveCounts[machine] == 0 {
@@ -121,6 +128,10 @@ func (b *balancer) balance(p *plan) {
 	if !isLoaded {
 		b.evenCounts(p, rested, ownedCount/len(usable))
 	}
+}
+
+func compareUtilization(a, b *machineModel) int {
+	return cmp.Compare(a.getUtilization(), b.getUtilization())
 }
 
 func (b *balancer) isMovable(p *plan, tile tileModel) bool {

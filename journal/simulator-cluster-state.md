@@ -51,6 +51,6 @@ The runs now keep such a node off, as the daemon's marker and the instruction to
 - A node whose file or stored state has none of the cluster's other nodes cannot find the cluster. It needs the present file and an empty directory.
 - With a failure timeout below the round trip, a node that is only a backup of another finds that one silent about 18 times a second,
   since only acknowledgements of appends measure the round trip.
-- If the first controller loses its disk before any other node has installed a revision, and returns with a later file that places the
+- If the first controller loses its disk before another machine has installed a revision, and returns with a later file that places the
   cluster state on a node which the others lack, they wait for that node. Starting it with the first file should end the wait (not tested).
-  One run in about 20,000 reaches this and fails.
+  2 of 25,000 seeds reached this and failed.

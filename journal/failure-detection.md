@@ -14,6 +14,18 @@ The verdict counts probes and not time, so a node that was itself paused does no
 
 `sheaf-experiment node --heartbeats-only` is the alternative, for comparison.
 
+## Measured
+
+Commit 9c9d3ef on 50 one-core machines under the city load, **one run of each**. The cost is for a process for each tile, over 12 s. The outage is for a process for each machine: the median and the worst of
+six machines that were killed or silenced.
+
+| | Commit packets per write | CPU per write, µs | Outage, ms |
+|---|---|---|---|
+| On demand | 3.60 | 1,440 | 291 (326); over four runs 244 (326) |
+| Heartbeats only | 5.12 | 1,523 | 257 (410) |
+
+Heartbeats cost 42% more commit packets and 6% more CPU, and shorten no outage beyond the variation between runs. An idle city was not measured.
+
 ## Failures on the way
 
 - With only the owner's inbound traffic cut, its appends kept ending the backups' election, and the outage doubled. An append from a node that is silent no longer counts as a sign of life.

@@ -24,6 +24,9 @@ const (
 // minRepairDelay rejects a value that would rebuild the replicas of a machine at its first missed heartbeat.
 const minRepairDelay = time.Second
 
+// minPurgeDelay rejects a value at which the tiles would do little else than purge.
+const minPurgeDelay = 100 * time.Millisecond
+
 // nodeFlags holds the flags of sheaf node.
 type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
@@ -72,6 +75,8 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 		"how long a suspected owner may stay silent before its tiles fail over; give every node the same value")
 	flags.DurationVar(&settings.RepairDelay, "repair-delay", defaults.RepairDelay,
 		"how long a machine is silent before its replicas are rebuilt elsewhere; give every node the same value")
+	flags.DurationVar(&settings.PurgeDelay, "purge-delay", defaults.PurgeDelay,
+		"least time for which a deleted key is shown before it is purged; give every node the same value")
 	flags.BoolVar(&settings.DisableBalancing, "disable-balancing", false, "move no tile because of load; give it to every node or to none")
 	flags.Int64Var(&settings.GossipBytesPerSecond, "gossip-bytes-per-second", defaults.GossipBytesPerSecond, "byte budget of gossip and catch-up")
 	flags.Int64Var(&settings.GossipPacketsPerSecond, "gossip-packets-per-second", defaults.GossipPacketsPerSecond, "packet budget of gossip and catch-up")
@@ -108,12 +113,16 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	if f.settings.RepairDelay < minRepairDelay {
 		return daemon.Config{}, fmt.Errorf("--repair-delay is %s, expected at least %s", f.settings.RepairDelay, minRepairDelay)
 	}
+	if f.settings.PurgeDelay < minPurgeDelay {
+		return daemon.Config{}, fmt.Errorf("--purge-delay is %s, expected at least %s", f.settings.PurgeDelay, minPurgeDelay)
+	}
 	file, err := daemon.ReadTopologyFile(f.topologyPath, f.name)
 	if err != nil {
 		return daemon.Config{}, err
 	}
 	config := node.NewConfig(file.Local)
 	config.RepairDelay, config.DisableBalancing = f.settings.RepairDelay, f.settings.DisableBalancing
+	config.PurgeDelay = f.settings.PurgeDelay
 	config.Logger = logger.With("node", f.name)
 	config.Bootstrap, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.TrustLocalDisk
 	config.ProbeInterval, config.FailureTimeout = f.settings.ProbeInterval, f.settings.FailureTimeout

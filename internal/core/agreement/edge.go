@@ -55,6 +55,8 @@ type Edge struct {
 	// search is the next step of the search for differing cells, until the neighbour has echoed it.
 	search   *wire.Ranges
 	searchID uint64
+	// dueLinks lists the strips whose bounds the next message carries.
+	dueLinks []*treeLink
 
 	// received is the last message applied from the neighbour's present owner, without its cells.
 	received   wire.Exchange

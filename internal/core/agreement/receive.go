@@ -83,9 +83,11 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 			e.neighbour.peer.RecordReply(sent.sentAt)
 		}
 	}
-	switch view, isVerified := e.verify(message, sent, updates); {
+	view, isVerified := e.verify(message, sent, updates)
+	defer e.applyBounds(message.Bounds, isVerified)
+	switch {
 	case isVerified:
-		e.isVerified, e.isProbeDue, e.search = true, false, nil
+		e.isVerified, e.isProbeDue, e.search = true, len(e.dueLinks) > 0, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
 		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && isFirstEcho && sent.sentAt < e.repair.beganAt
 		if e.backlog.CountCells() == 0 {

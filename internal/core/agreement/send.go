@@ -111,7 +111,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
 		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells(),
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
-		Credit: e.computeCredit(), Ranges: e.search, Cells: g.cells,
+		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells,
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	if message.Version == 0 && e.Overlap.IsCoordinator {

@@ -137,7 +137,7 @@ func (s *Subscription) report(outcome *Outcome) {
 		return
 	}
 	previous := &s.last
-	if !s.hasReported {
+	if !s.hasReported || !outcome.View.HasChangesSince(previous) {
 		previous = nil
 	}
 	s.subscriber.Notify(s.edge, outcome, previous)

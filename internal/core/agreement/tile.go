@@ -23,6 +23,9 @@ type Owner interface {
 	Learn(updates []section.Update, done func())
 	// HandleSynchronized reports that the tile holds all that an overlap's neighbour held at some time in this tenure.
 	HandleSynchronized(*topology.LocalOverlap)
+	// GetWave returns a strip's wave, and HandleWave reports that a neighbour may have changed it.
+	GetWave(*section.Strip) *Wave
+	HandleWave(*section.Strip)
 	// HandleExhaustion reports that an overlap has used all versions of this tenure.
 	HandleExhaustion()
 }
@@ -88,6 +91,7 @@ func (t *Tile) Remove() {
 func (t *Tile) Join(update section.Update, isLazy bool) { t.join(update, nil, isLazy) }
 
 func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
+	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
 	for _, overlap := range c.Strip.Overlaps {

@@ -73,6 +73,9 @@ type Config struct {
 	// why it is off (journal/hedging.md). Turn it on for lossy links between idle machines.
 	SendToBothBackups bool
 
+	// PurgeDelay is the least age of a delete before its key is purged, which takes up to twice as long. A longer delay
+	// shows deletes for longer, and keeps the timestamps of a tile whose clock is further behind. It costs their memory.
+	PurgeDelay time.Duration
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
 	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
@@ -96,6 +99,7 @@ func NewConfig(local *topology.Local) Config {
 		FailureTimeout:          150 * time.Millisecond,
 		HeartbeatInterval:       400 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,
+		PurgeDelay:              20 * time.Second,
 		HistoryBytes:            68 << 20,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,

@@ -53,9 +53,13 @@ func (c *tileContent) loadRecord(record *stored.Record) {
 		p.addReceipt(receipt)
 	}
 	// A strip without cells may have been removed from the topology.
-	if strip := c.section.StripsByID[record.Strip]; strip != nil && record.Type == stored.RecordOpen {
+	switch strip := c.section.StripsByID[record.Strip]; {
+	case strip == nil:
+	case record.Type == stored.RecordWatermark:
+		c.applyWatermark(strip, record)
+	case record.Type == stored.RecordOpen:
 		c.strips[strip.Index].state = stripOpen
-	} else if strip != nil {
+	default:
 		c.strips[strip.Index].state = stripSealed
 	}
 }

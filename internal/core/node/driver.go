@@ -63,9 +63,9 @@ type Summary struct {
 	UnknownResidualCount uint64
 
 	replication.Counters
-	OwnedTileCount                                           uint64
-	CommittedWriteCount, RefusedRequestCount, DiskWriteCount uint64
-	AgreedReadCount, UnsettledReadCount                      uint64
+	OwnedTileCount                                                           uint64
+	CommittedWriteCount, RefusedRequestCount, DiskWriteCount, PurgedKeyCount uint64
+	AgreedReadCount, UnsettledReadCount                                      uint64
 	// MaxBroadcastHopCount is the most hops that a received broadcast had travelled.
 	MaxBroadcastHopCount uint64
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -32,11 +31,6 @@ func (t *ownedTile) learn(updates []section.Update, isBroadcast bool, done func(
 	return true
 }
 
-func changesCell(update section.Update) bool {
-	current := update.Cell.Current().Register
-	return cell.Join(current, update.Register) != current
-}
-
 func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
 
 // admitUpdates calls done at once if every change is to an open strip, and otherwise after their commit. A
@@ -45,7 +39,12 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 	n, needsCommit := t.node, false
 	changed := n.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
-		if strip := update.Cell.Strip; changesCell(update) {
+		update.Resolve()
+		if strip, joined := update.Cell.Strip, update.GetJoined(); joined != update.Cell.Current().Register {
+			// A snapshot may trim the record of the floor, so each later record must hold no write that it has removed.
+			if joined.GetFloor() != 0 {
+				update.Register = joined
+			}
 			changed, t.strips[strip.Index].learnedAt = append(changed, update), n.clock.Now
 			needsCommit = needsCommit || t.strips[strip.Index].state != stripOpen || isWide(strip)
 		}

@@ -50,8 +50,9 @@ const (
 	stripUncertain
 )
 
-// stripLogging says how the learned cells of a strip enter the log.
+// stripLogging says how the learned cells of a strip enter the log, and how its deleted ones leave it.
 type stripLogging struct {
+	stripPurging
 	state       stripState
 	isStale     bool
 	markerCount uint32
@@ -62,6 +63,8 @@ type learnedLog struct {
 	// unlogged lists the cells with IsUnlogged.
 	unlogged           []*section.Cell
 	loggedAt, sealedAt time.Duration
+	// loggedCount counts the cells that have left unlogged.
+	loggedCount uint64
 	// pendingCount counts the uncommitted records of such cells. Outside a handover it is at most 1, since
 	// more could fill a slow link, and make the clients' records miss the commit timeout.
 	pendingCount int
@@ -117,12 +120,17 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count]})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], n.clock.Now, t.isDraining && count < len(t.unlogged)
 	t.pendingCount++
+	t.loggedCount += uint64(count)
 }
 
 // Finish implements replication.Pending.
 func (r *learnedRecord) Finish(err error) {
 	for index := 0; err != nil && index < len(r.cells); index++ {
 		r.tile.markUnlogged(r.cells[index])
+	}
+	// Those cells are now behind the barriers.
+	for index := 0; err != nil && index < len(r.tile.strips); index++ {
+		r.tile.strips[index].nextWatermark = 0
 	}
 	t, now := r.tile, r.tile.node.clock.Now
 	if t.pendingCount--; err == nil && t.isDraining {

@@ -40,10 +40,9 @@ const maxLoopbackPasses = 4
 type Node struct {
 	config Config
 	// local is the present topology.
-	local     *topology.Local
-	random    *rand.Rand
-	clock     timer.Clock
-	wallClock uint64
+	local  *topology.Local
+	random *rand.Rand
+	clock  timer.Clock
 	// err is set once the node has stopped.
 	err error
 
@@ -117,7 +116,7 @@ func New(config Config) *Node {
 
 // SetTime sets the monotonic node time and the wall clock, which only timestamps writes.
 func (n *Node) SetTime(now time.Duration, wallClock time.Time) {
-	n.clock.Now, n.wallClock = now, uint64(max(wallClock.UnixMicro(), 0))
+	n.clock.Now, n.clock.Wall = now, uint64(max(wallClock.UnixMicro(), 0))
 }
 
 // Replay loads one stored block: those of the checkpoint, then those written after it, in order.

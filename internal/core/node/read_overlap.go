@@ -77,8 +77,16 @@ func describeUnconfirmed(overlap *topology.LocalOverlap) OverlapState {
 	return OverlapState{Overlap: overlap, Status: StatusUnsettled, Reason: agreement.ReasonOwnerUnconfirmed}
 }
 
+// hidePurged returns "" for a purged key, which counts as never written.
+func hidePurged(register cell.Register) cell.Register {
+	if register.IsEmpty() {
+		return ""
+	}
+	return register
+}
+
 func describeCell(c *section.Cell, register cell.Register) Cell {
-	return Cell{Key: Key{c.Strip.LocalStrip, c.Field, c.Name()}, Register: register}
+	return Cell{Key: Key{c.Strip.LocalStrip, c.Field, c.Name()}, Register: hidePurged(register)}
 }
 
 // minSharedCellCount is the length from which building a list costs far more than remembering it.

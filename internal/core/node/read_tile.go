@@ -139,13 +139,13 @@ func (r *tileRead) chooseSource(overlaps []OverlapState) {
 func (r *tileRead) describe(key Key, c *section.Cell) Cell {
 	described := Cell{Key: key, IsSettled: r.isConfirmed}
 	if c != nil && r.source != nil {
-		described.Register = r.source.GetRegister(c)
+		described.Register = hidePurged(r.source.GetRegister(c))
 	} else if c != nil {
-		described.Register = c.Current().Register
+		described.Register = hidePurged(c.Current().Register)
 	}
 	for _, overlap := range key.Strip.Overlaps {
 		outcome := r.outcomes[overlap.Index]
-		described.IsSettled = described.IsSettled && outcome.Version != 0 && (c == nil || outcome.View.GetRegister(c) == described.Register)
+		described.IsSettled = described.IsSettled && outcome.Version != 0 && (c == nil || hidePurged(outcome.View.GetRegister(c)) == described.Register)
 	}
 	return described
 }
@@ -170,12 +170,12 @@ func (r *tileRead) addPage(result *TileResult) {
 	}
 	result.Cells = slices.Grow(result.Cells, min(cellCount, maxPageCells))
 	for ; int(page.StripIndex) < len(strips); page.StripIndex, page.CellIndex = page.StripIndex+1, 0 {
-		for cells := strips[page.StripIndex].Cells; r.isListed[page.StripIndex] && int(page.CellIndex) < len(cells); page.CellIndex++ {
+		for cells, index := strips[page.StripIndex].ListCellsFrom(page.CellIndex), 0; r.isListed[page.StripIndex] && index < len(cells); index++ {
+			c := section.GetPrefetched(cells, index)
 			if len(result.Cells) >= maxPageCells+len(r.request.Keys) || byteCount >= maxPageBytes {
-				result.NextPage = Page{r.content.id, page.StripIndex, page.CellIndex}
+				result.NextPage = Page{r.content.id, page.StripIndex, c.Serial}
 				return
 			}
-			c := section.GetPrefetched(cells, int(page.CellIndex))
 			if described := r.describe(describeCell(c, "").Key, c); described.Register != "" {
 				result.Cells, byteCount = append(result.Cells, described), byteCount+len(c.Key)+len(described.Register)
 			}

@@ -29,7 +29,7 @@ const (
 // so that the log before the first step can be trimmed. The state may change meanwhile: cells and
 // receipts are joined, so the order and repetition of records do not matter.
 //
-// It copies every cell, superseded or deleted too, which keeps timestamps rising and old writes dead.
+// It copies every cell that is not removed, and each strip's promise and watermark, which keep timestamps rising and old writes dead.
 type snapshotter struct {
 	tile                     *ownedTile
 	isRunning, isStepPending bool
@@ -49,7 +49,9 @@ type snapshotProgress struct {
 }
 
 type snapshotCursor struct {
-	producer, strip, cell int
+	producer, strip int
+	// serial is that of the strip's next cell.
+	serial uint32
 	// sequence is that of the producer's next receipt. An index would move as old receipts are dropped.
 	sequence uint64
 }
@@ -119,30 +121,40 @@ func (s *snapshotter) appendReceipts(p *producer, budget int) (cost int) {
 	return len(n.record)
 }
 
-// appendCells also restates which strips are open.
+// appendCells also restates which strips are open, and their watermarks.
 func (s *snapshotter) appendCells(budget int) (cost int) {
 	t, n, cursor := s.tile, s.tile.node, &s.cursor
 	n.record = append(n.record[:0], byte(stored.RecordCells))
 	for !s.isComplete() && len(n.record) <= budget {
 		strip := t.section.Strips[cursor.strip]
-		if cursor.cell < len(strip.Cells) {
-			if c := section.GetPrefetched(strip.Cells, cursor.cell); c.Current().Register != "" {
+		for cells, index := strip.ListCellsFrom(cursor.serial), 0; index < len(cells); index++ {
+			if len(n.record) > budget {
+				s.logRecord()
+				return len(n.record)
+			}
+			c := section.GetPrefetched(cells, index)
+			if cursor.serial = c.Serial + 1; c.Current().Register != "" && !c.IsRemoved() {
 				n.record = section.AppendCell(n.record, c, c.Current().Register)
 			}
-			cursor.cell++
-			continue
 		}
 		if t.strips[cursor.strip].state != stripSealed {
-			marker := (&stored.Record{Type: stored.RecordOpen, Strip: strip.ID}).Append(nil)
-			t.Append(marker, ignoredOutcome{})
-			s.size += uint64(len(marker))
+			s.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.ID})
 		}
-		cursor.strip, cursor.cell = cursor.strip+1, 0
+		if promise := t.strips[cursor.strip].promise; promise != 0 {
+			s.logMarker(t.makeWatermarkRecord(strip, promise, strip.Watermark))
+		}
+		cursor.strip, cursor.serial = cursor.strip+1, 0
 	}
 	if len(n.record) > 1 {
 		s.logRecord()
 	}
 	return len(n.record)
+}
+
+func (s *snapshotter) logMarker(record stored.Record) {
+	marker := record.Append(nil)
+	s.tile.Append(marker, ignoredOutcome{})
+	s.size += uint64(len(marker))
 }
 
 // ignoredOutcome is a replication.Pending that does nothing.

@@ -10,7 +10,8 @@ import (
 
 // A write must supersede everything that its tile has shown for the key. On a strip that the log marks as
 // open, an earlier owner may have shown cells that only the neighbour's log has. Such a strip is stale until
-// the new owner has synchronized with that neighbour, which takes a few round trips.
+// the new owner has synchronized with that neighbour, which takes a few round trips. So is a strip that the tile
+// has joined, until it has inherited a promise; see purge.go.
 
 // maxHoldDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
@@ -48,8 +49,8 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 }
 
 func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
-	for index := 0; t.staleCount > 0 && index < len(request.Writes); index++ {
-		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale {
+	for index := 0; (t.staleCount > 0 || len(t.node.local.JoinRevisions) > 0) && index < len(request.Writes); index++ {
+		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.needsPromise(t.section.Strips[strip.Index]) {
 			return strip
 		}
 	}

@@ -19,6 +19,7 @@ type ownedTile struct {
 
 	learnedLog
 	staleStrips
+	purger
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
 	snapshotter  snapshotter
@@ -37,6 +38,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
+	t.startPurging()
 	if !n.claimTenure(tile.ID, owner.Tenure()) {
 		return
 	}
@@ -80,6 +82,7 @@ func (t *ownedTile) Deactivate() {
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
+	t.purgeTimer.Stop()
 }
 
 // HandleExhaustion implements agreement.Owner.

@@ -172,9 +172,10 @@ func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcom
 	// The same cells have other values under other restriction maps.
 	event := WatchEvent{Digest: outcome.View.Digest.Low ^ edge.Overlap.Definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = describeOutcome(edge, outcome)
-	if previous != nil {
+	resumeDigest := w.overlaps[edge.Overlap.Index].resumeDigest
+	if w.overlaps[edge.Overlap.Index].resumeDigest = 0; previous != nil {
 		event.Cells = appendChanges(nil, &outcome.View, previous)
-	} else if event.Digest != w.overlaps[edge.Overlap.Index].resumeDigest {
+	} else if event.Digest != resumeDigest {
 		event.Cells, event.IsSnapshot = w.node.listCells(edge.Overlap, &outcome.View), true
 	}
 	(*Watch)(w).deliverEvent(&event)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -88,7 +87,7 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
 			name, n.host.CountPendingBytes(), maxDrainTime)
 	}
 	if strip := t.findStaleStrip(request); strip != nil {
-		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since an earlier owner may have shown values that node %q lacks",
+		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since the strip may have writes that node %q must know first",
 			request.Tile.Name, strip.Name, name)
 	}
 	for _, sequence := range request.AfterSequences {
@@ -145,19 +144,20 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 			c = t.section.Strips[write.Strip.Index].CreateCell(write.Field, n.key)
 		}
 		previous := getAcceptedRegister(c)
-		delta, version := previous.Write(request.Tile.ID, n.wallClock, write.Value)
+		delta, version := previous.Write(request.Tile.ID, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
+		delta = t.compactWrite(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
 		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), appendResult(n.out, version, previous)
 	}
 	w.results = WriteResults(n.out)
 
-	record := stored.Record{Type: stored.RecordWrite, Time: n.wallClock, Producer: request.Producer}
+	record := stored.Record{Type: stored.RecordWrite, Time: n.clock.Wall, Producer: request.Producer}
 	if request.Producer != "" {
 		w.digest = computeRequestDigest(request)
 		record.Receipts = []stored.Receipt{w.getReceipt()}
 		w.producer = t.producers.getOrCreate(request.Producer)
-		w.producer.pending, w.producer.time = append(w.producer.pending, w), n.wallClock
+		w.producer.pending, w.producer.time = append(w.producer.pending, w), n.clock.Wall
 	}
 	n.record = record.Append(n.record[:0])
 	for _, update := range w.updates {
@@ -179,6 +179,9 @@ func (w *pendingWrite) Finish(err error) {
 		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {
 			update.Cell.Pending = ""
 		}
+		if err != nil {
+			update.Cell.QueueIfGarbage()
+		}
 	}
 	if w.producer != nil {
 		w.producer.pending[0], w.producer.pending = nil, w.producer.pending[1:]
@@ -191,11 +194,7 @@ func (w *pendingWrite) Finish(err error) {
 		return
 	}
 	for update := range section.PrefetchUpdates(w.updates) {
-		isBroadcast := len(update.Cell.Strip.Members) >= gossip.MinWideStripSize && !n.config.DisableShortcuts
-		t.edges.Join(update, isBroadcast)
-		if isBroadcast {
-			n.broadcaster.Add(update)
-		}
+		t.publish(update)
 	}
 	n.counters.CommittedWriteCount += uint64(len(w.updates))
 	if w.producer != nil {
@@ -205,5 +204,14 @@ func (w *pendingWrite) Finish(err error) {
 	w.request.Done(w.results, nil)
 	for _, retry := range w.retries {
 		t.answerRetry(w.producer, retry)
+	}
+}
+
+// publish joins a committed change of this tile, and sends it to the other tiles of its strip.
+func (t *ownedTile) publish(update section.Update) {
+	update.Resolve()
+	isBroadcast := isWide(update.Cell.Strip) && !t.node.config.DisableShortcuts
+	if t.edges.Join(update, isBroadcast); isBroadcast {
+		t.node.broadcaster.Add(update)
 	}
 }

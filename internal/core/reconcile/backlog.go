@@ -3,7 +3,6 @@
 package reconcile
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -20,7 +19,7 @@ type Backlog struct {
 
 	entries []entry
 	// positions holds, for each cell of a strip that has several overlaps, the position in entries plus one.
-	positions  [][]int32
+	positions  map[*section.Cell]int32
 	byteCount  int
 	eagerCount int
 	blocks     []blockSummary
@@ -42,7 +41,7 @@ type entry struct {
 
 // NewBacklog returns an empty backlog.
 func NewBacklog(strips []*section.Strip) Backlog {
-	return Backlog{Strips: strips, positions: make([][]int32, len(strips))}
+	return Backlog{Strips: strips}
 }
 
 // CountCells returns the number of cells in the set.
@@ -54,16 +53,27 @@ func (b *Backlog) CountBytes() int { return b.byteCount }
 // HasEagerCells reports whether some cell relies on this overlap for its delivery.
 func (b *Backlog) HasEagerCells() bool { return b.eagerCount > 0 }
 
-func (b *Backlog) getPosition(c *section.Cell) *int32 {
+// Has reports whether c is in the set.
+func (b *Backlog) Has(c *section.Cell) bool { return b.getPosition(c) != 0 }
+
+func (b *Backlog) getPosition(c *section.Cell) int32 {
 	if len(c.Strip.Overlaps) == 1 {
-		return &c.BacklogPosition // saves a cache miss
+		return c.BacklogPosition // saves a cache miss
 	}
-	stripIndex, _ := slices.BinarySearchFunc(b.Strips, c.Strip.Index, func(strip *section.Strip, index int) int { return strip.Index - index })
-	positions := &b.positions[stripIndex]
-	if missing := int(c.Index) + 1 - len(*positions); missing > 0 {
-		*positions = append(*positions, make([]int32, missing)...)
+	return b.positions[c]
+}
+
+func (b *Backlog) setPosition(c *section.Cell, position int32) {
+	switch {
+	case len(c.Strip.Overlaps) == 1:
+		c.BacklogPosition = position
+	case position == 0:
+		delete(b.positions, c)
+	case b.positions == nil:
+		b.positions = map[*section.Cell]int32{c: position}
+	default:
+		b.positions[c] = position
 	}
-	return &(*positions)[c.Index]
 }
 
 // account adds an entry to the totals, or with sign -1 removes it.
@@ -77,20 +87,21 @@ func (b *Backlog) account(e *entry, sign int) {
 // Add marks a cell as possibly missing at the neighbour, which is believed to hold baseline.
 func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now time.Duration) {
 	position := b.getPosition(c)
-	if *position == 0 {
+	if position == 0 {
 		b.entries = append(b.entries, entry{cell: c, baseline: baseline, markedAt: now, isLazy: true})
-		*position = int32(len(b.entries))
+		position = int32(len(b.entries))
+		b.setPosition(c, position)
 	}
-	e := &b.entries[*position-1]
+	e := &b.entries[position-1]
 	b.account(e, -1)
 	e.size, e.energy, e.isLazy, e.isSent = int32(section.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
 	b.account(e, 1)
-	b.invalidate(int(*position - 1))
+	b.invalidate(int(position - 1))
 }
 
 // Promote makes a lazy cell eager.
 func (b *Backlog) Promote(c *section.Cell) {
-	if *b.getPosition(c) != 0 {
+	if b.Has(c) {
 		b.Add(c, "", false, 0)
 	}
 }
@@ -98,24 +109,26 @@ func (b *Backlog) Promote(c *section.Cell) {
 // Remove records that the neighbour holds the cell's current state.
 func (b *Backlog) Remove(c *section.Cell) {
 	position := b.getPosition(c)
-	if *position == 0 {
+	if position == 0 {
 		return
 	}
-	index, last := *position-1, len(b.entries)-1
+	index, last := position-1, len(b.entries)-1
 	b.account(&b.entries[index], -1)
 	b.invalidate(int(index))
 	b.invalidate(last)
-	*b.getPosition(b.entries[last].cell) = index + 1
+	b.setPosition(b.entries[last].cell, position)
 	b.entries[index], b.entries[last] = b.entries[last], entry{}
 	b.entries = b.entries[:last]
-	*b.getPosition(c) = 0
+	if b.setPosition(c, 0); last == 0 && cap(b.entries) > maxCandidates {
+		b.entries, b.positions = nil, nil
+	}
 }
 
 // Acknowledge records that the neighbour holds c as it was in view.
 func (b *Backlog) Acknowledge(c *section.Cell, view *section.View) {
 	if !c.HasChangedSince(view.Sequence) {
 		b.Remove(c)
-	} else if position := *b.getPosition(c); position != 0 {
+	} else if position := b.getPosition(c); position != 0 {
 		e := &b.entries[position-1]
 		e.baseline, e.energy = view.GetRegister(c), unknownEnergy
 		b.invalidate(int(position - 1))
@@ -126,8 +139,5 @@ func (b *Backlog) Acknowledge(c *section.Cell, view *section.View) {
 func (b *Backlog) AcknowledgeAll(view *section.View) {
 	for index := len(b.entries) - 1; index >= 0; index-- {
 		b.Acknowledge(b.entries[index].cell, view)
-	}
-	if len(b.entries) == 0 && cap(b.entries) > maxCandidates {
-		b.entries = nil
 	}
 }

@@ -76,7 +76,7 @@ func (b *Backlog) GetExpectedEnergy() (energy float64) {
 func (b *Backlog) GetEnergyWithout(selected []*section.Cell) float64 {
 	energy := b.GetEnergy()
 	for _, c := range selected {
-		energy -= b.entries[*b.getPosition(c)-1].getEnergy()
+		energy -= b.entries[b.getPosition(c)-1].getEnergy()
 	}
 	return max(energy, 1)
 }

@@ -30,7 +30,7 @@ func getPrefix(c *section.Cell, depth uint8) uint64 {
 func (b *Backlog) visitCells(visit func(*section.Cell, *section.State)) {
 	for _, strip := range b.Strips {
 		for _, c := range strip.Cells {
-			if state := c.Current(); state.Register != "" {
+			if state := c.Current(); !state.Register.IsEmpty() {
 				visit(c, state)
 			}
 		}

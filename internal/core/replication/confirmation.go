@@ -149,3 +149,16 @@ func (o *Owner) handleConfirmTimeout() {
 		o.finishConfirmations(count, false)
 	}
 }
+
+// GetCheckedWallClock returns the lower of this node's wall clock and the latest that a backup has shown, so that
+// one machine's wrong clock cannot raise it. It asks for new readings if they are older than maxAge.
+func (o *Owner) GetCheckedWallClock(maxAge time.Duration) (wallClock uint64) {
+	now := o.host.Clock.Now
+	for _, f := range o.followers {
+		if now-f.wallClockAt > maxAge && now-time.Duration(f.probeStamp) > maxAge/2 && !f.isSilent() {
+			f.sendProbe()
+		}
+		wallClock = max(wallClock, f.wallClock)
+	}
+	return min(wallClock, o.host.Clock.Wall)
+}

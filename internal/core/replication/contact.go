@@ -81,6 +81,9 @@ type contact struct {
 	// grant is from its answer to the latest request, which the process with grantNonce sent.
 	grant      wire.Grant
 	grantNonce uint64
+	// wallClock is its own, from the answer to a probe that arrived at wallClockAt.
+	wallClock   uint64
+	wallClockAt time.Duration
 	// leavingNonce is that of its process which is shutting down, or 0.
 	leavingNonce uint64
 	// requestStamp is that of the latest probe or append, and probeStamp that of the latest probe.
@@ -322,7 +325,7 @@ func (s sender) handleProbe(body []byte) error {
 		s.suspect()
 	}
 	s.noteLeaving(probe.IsLeaving)
-	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp)}).Append(s.host.message[:0])
+	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
 	s.send(s.host.message)
 	return nil
 }
@@ -335,6 +338,7 @@ func (s sender) handleProbeReply(body []byte) error {
 	if reply.Stamp > s.host.Clock.LastStamp {
 		return codec.ErrMalformed
 	}
+	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
 	s.observeGrant(reply.Grant)
 	s.updateConfirmations()
 	return nil

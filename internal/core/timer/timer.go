@@ -12,7 +12,9 @@ const Never = time.Duration(math.MaxInt64)
 // Clock holds the node time and the timers that wait for it.
 type Clock struct {
 	// Now is the monotonic time since an arbitrary origin.
-	Now   time.Duration
+	Now time.Duration
+	// Wall is the wall clock in microseconds. It may jump, so no timer uses it.
+	Wall  uint64
 	armed timerHeap
 	// LastStamp is the latest result of TakeStamp.
 	LastStamp uint64

@@ -20,6 +20,9 @@ const (
 	RecordOpen
 	// RecordSeal ends that: the log holds every cell of Strip that an owner has shown.
 	RecordSeal
+	// RecordWatermark states that the tile writes Strip only above Promise from now on, and that the records before it
+	// hold every write of Strip up to Watermark that is not dead. Revision is the one at which the tile joined Strip, or 0.
+	RecordWatermark
 )
 
 // Receipt is the outcome of one committed request of a producer.
@@ -39,15 +42,17 @@ type Receipt struct {
 //	| RecordReceipts: 1 | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts |
 //	| RecordOpen: 1     | Strip: 8 |
 //	| RecordSeal: 1     | Strip: 8 |
+//	| RecordWatermark: 1 | Strip: 8 | Revision: v | Promise: v | Watermark: v |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
 	Time uint64
 	// Writer names the credential of the request. It is empty while tokens have no names.
-	Writer   string
-	Producer string
-	Receipts []Receipt
-	Strip    topology.StripID
+	Writer                       string
+	Producer                     string
+	Receipts                     []Receipt
+	Strip                        topology.StripID
+	Revision, Promise, Watermark uint64
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 }
@@ -64,6 +69,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		}
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
+	case RecordWatermark:
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Revision, r.Promise, r.Watermark)
 	}
 	return append(buffer, r.Cells...)
 }
@@ -80,6 +87,8 @@ func (r *Record) Decode(frame []byte) error {
 		}
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())
+	case RecordWatermark:
+		r.Strip, r.Revision, r.Promise, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	case RecordCells:
 	default:
 		d.Fail()

@@ -50,7 +50,7 @@ func readEnvelope(d *codec.Decoder) (envelope Envelope) {
 // sender's side of an overlap.
 //
 //	| type: 1 | Envelope | flags: 1 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
-//	| ConfirmedID: v | Credit: v | Energy: v | Ranges, if flagged | Cells ...
+//	| ConfirmedID: v | Credit: v | Energy: v | Ranges, if flagged | (count: v | Bounds), if flagged | Cells ...
 type Exchange struct {
 	Envelope
 	// RequestsReply asks for a message that echoes this one.
@@ -81,6 +81,7 @@ type Exchange struct {
 	// Energy is the squared residual of the cells that a partial message omits.
 	Energy float64
 	Ranges *Ranges
+	Bounds []Bound
 	// Cells is a sequence of AppendCell encodings.
 	Cells []byte
 }
@@ -88,20 +89,26 @@ type Exchange struct {
 // Append appends the encoding of m.
 func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = m.append(append(buffer, byte(TypeExchange)))
-	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil)
+	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
 	if m.Ranges != nil {
 		buffer = m.Ranges.append(buffer)
+	}
+	if m.Bounds != nil {
+		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
+		for _, b := range m.Bounds {
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise), b.IsRequest)
+		}
 	}
 	return append(buffer, m.Cells...)
 }
 
 // Decode reads a message without its type byte.
 func (m *Exchange) Decode(body []byte) error {
-	d, hasRanges := codec.Decoder{Input: body}, false
+	d, hasRanges, hasBounds := codec.Decoder{Input: body}, false, false
 	*m = Exchange{Envelope: readEnvelope(&d)}
-	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges)
+	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
 	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
 	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()
@@ -112,8 +119,31 @@ func (m *Exchange) Decode(body []byte) error {
 	if hasRanges {
 		m.Ranges = readRanges(&d)
 	}
+	if hasBounds {
+		m.Bounds = make([]Bound, d.ReadCount(5))
+	}
+	for index := range m.Bounds {
+		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Promise: d.ReadVarint()}
+		d.ReadFlags(&m.Bounds[index].IsRequest)
+	}
 	m.Cells = d.ReadRest()
 	return d.Err
+}
+
+// Bound is the sender's part of the watermark of one strip.
+//
+//	| Strip: v | Timestamp: v | Target: v | Promise: v | IsRequest: 1 |
+type Bound struct {
+	// Strip is an index in the overlap's strips.
+	Strip uint64
+	// The snapshot holds every write up to Timestamp, unless it is dead, of the tiles on the sender's side of the strip's tree.
+	Timestamp uint64
+	// Target is the watermark that some tile wants.
+	Target uint64
+	// Promise is at least the sender's, or 0 if the sender has joined the strip and has not inherited one yet.
+	Promise uint64
+	// IsRequest asks for the receiver's Bound.
+	IsRequest bool
 }
 
 // Mismatch answers an Exchange whose Receiver the node does not serve.

@@ -71,16 +71,18 @@ func (g *Grant) read(d *codec.Decoder) {
 
 // ProbeReply answers a Probe without waiting for the disk.
 //
-//	| type: 1 | Nonce: 8 | Grant |
+//	| type: 1 | Nonce: 8 | Grant | WallClock: v |
 type ProbeReply struct {
 	// Nonce is that of the process which sent the probe.
 	Nonce uint64
 	Grant
+	// WallClock is the sender's, in microseconds.
+	WallClock uint64
 }
 
 // Append appends the encoding of m.
 func (m *ProbeReply) Append(buffer []byte) []byte {
-	return m.append(codec.AppendFixed(append(buffer, byte(TypeProbeReply)), m.Nonce))
+	return codec.AppendVarints(m.append(codec.AppendFixed(append(buffer, byte(TypeProbeReply)), m.Nonce)), m.WallClock)
 }
 
 // Decode reads a message without its type byte.
@@ -88,6 +90,7 @@ func (m *ProbeReply) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Nonce = d.ReadFixed()
 	m.read(&d)
+	m.WallClock = d.ReadVarint()
 	return d.Err
 }
 

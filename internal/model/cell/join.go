@@ -30,9 +30,10 @@ func Join(a, b Register) Register {
 	return Register(buffer)
 }
 
-// walkJoin visits each entry of the join. order is positive if only a has that entry, negative if
-// only b has it, and 0 if both do.
+// walkJoin visits each entry of the join. order is positive if only a has that entry, negative if only b has it,
+// and 0 if both do. In place of an entry that the other side's floor removes, it visits "" with that side's order.
 func walkJoin(a, b Register, visit func(entry Register, order int)) {
+	aFloor, bFloor := a.GetFloor(), b.GetFloor()
 	for len(a) > 0 || len(b) > 0 {
 		var first, second Register
 		if len(b) == 0 || len(a) > 0 && a.firstOrigin() <= b.firstOrigin() {
@@ -42,10 +43,17 @@ func walkJoin(a, b Register, visit func(entry Register, order int)) {
 			second = b[:b.firstSize()]
 		}
 		a, b = a[len(first):], b[len(second):]
-		if order := compareEntries(first, second); order >= 0 {
-			visit(first, order)
-		} else {
-			visit(second, order)
+		entry, order, otherFloor := first, compareEntries(first, second), bFloor
+		if order < 0 {
+			entry, otherFloor = second, aFloor
+		}
+		if order == 0 || otherFloor == 0 || entry.firstTimestamp() > otherFloor {
+			visit(entry, order)
+			continue
+		}
+		// The entry is dead. If the other side has an earlier write of its origin, that is dead too.
+		if visit("", -order); first != "" && second != "" {
+			visit("", order)
 		}
 	}
 }

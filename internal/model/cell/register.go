@@ -18,7 +18,7 @@ import (
 // Integers are little-endian. An entry holds the origin's highest known timestamp, and the value
 // of that write unless it is superseded. An origin has at most one live write, because each of its
 // writes supersedes its previous one. The join is therefore a maximum per origin, and two
-// registers are equal exactly if their encodings are.
+// registers are equal exactly if their encodings are. floor.go describes an optional first entry.
 type Register string
 
 // Entry is the latest known write of one origin.
@@ -65,10 +65,18 @@ func (r Register) firstSize() int {
 // Validate returns ErrMalformed unless r is canonical. Every other method requires a valid register.
 func (r Register) Validate() error {
 	var previous TileID
+	var floor uint64
 	for isFirst := true; len(r) > 0; isFirst = false {
 		if len(r) < entryHeaderSize || r.firstKind() > KindText ||
 			r.firstKind() == KindText && len(r) < entryHeaderSize+textLengthSize ||
 			r.firstSize() > len(r) || !isFirst && r.firstOrigin() <= previous {
+			return ErrMalformed
+		}
+		if isSuperseded := r.firstKind() == KindSuperseded; r.firstOrigin() == floorOrigin {
+			if floor = r.firstTimestamp(); !isSuperseded || floor == 0 {
+				return ErrMalformed
+			}
+		} else if isSuperseded && floor != 0 && r.firstTimestamp() <= floor {
 			return ErrMalformed
 		}
 		previous, r = r.firstOrigin(), r[r.firstSize():]

@@ -79,7 +79,28 @@ func PrepareChange(state *State, next *topology.Topology, allowsDataLoss bool) (
 	}
 	change.BaseRevision, change.addsFields = current.Revision, difference.AddsFields
 	change.Document.FieldsRevision, change.Document.HasRemovals = current.FieldsRevision, current.HasRemovals || difference.DeletesData
+	change.Document.JoinRevisions = findJoins(previous.ListMemberships(), next.ListMemberships(), current.JoinRevisions)
 	return change, difference, nil
+}
+
+// findJoins returns the next Document.JoinRevisions, with 0 for the joins of this change. If only tiles that have joined
+// remain of a strip, they count as its founders, so that some tile always has a promise to pass on.
+func findJoins(previous, next map[topology.Membership]bool, known map[topology.Membership]uint64) (joins map[topology.Membership]uint64) {
+	remains, hasFounder := map[topology.StripID]bool{}, map[topology.StripID]bool{}
+	for membership := range next {
+		if previous[membership] {
+			remains[membership.Strip], hasFounder[membership.Strip] = true, hasFounder[membership.Strip] || known[membership] == 0
+		}
+	}
+	joins = map[topology.Membership]uint64{}
+	for membership := range next {
+		if !previous[membership] && remains[membership.Strip] {
+			joins[membership] = 0
+		} else if known[membership] != 0 && hasFounder[membership.Strip] {
+			joins[membership] = known[membership]
+		}
+	}
+	return joins
 }
 
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which
@@ -88,6 +109,10 @@ func (s *State) ApplyChange(change *Change) {
 	document, placements := *change.Document, slices.Clone(change.Placements)
 	if document.Revision = s.Revision; change.addsFields {
 		document.FieldsRevision = s.Revision
+	}
+	document.JoinRevisions = map[topology.Membership]uint64{}
+	for membership, revision := range change.Document.JoinRevisions {
+		document.JoinRevisions[membership] = cmp.Or(revision, s.Revision)
 	}
 	for index := range placements {
 		p, old := &placements[index], s.Find(placements[index].Tile)

@@ -2,8 +2,10 @@ package clusterstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -19,7 +21,7 @@ import (
 //	| count: v | Placements |
 //
 //	Document:  | Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v |
-//	           | HasRemovals: 1 | Outline: bytes | Overlaps: bytes |
+//	           | HasRemovals: 1 | Outline: bytes | Overlaps: bytes | count: v | (Tile: 8, Strip: 8, revision: v) ... |
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
 //
@@ -44,6 +46,16 @@ func readNodes(d *codec.Decoder) (nodes []topology.NodeID) {
 	return nodes
 }
 
+func appendJoins(buffer []byte, joins map[topology.Membership]uint64) []byte {
+	buffer = codec.AppendVarints(buffer, uint64(len(joins)))
+	for _, join := range slices.SortedFunc(maps.Keys(joins), func(a, b topology.Membership) int {
+		return cmp.Or(cmp.Compare(a.Tile, b.Tile), cmp.Compare(a.Strip, b.Strip))
+	}) {
+		buffer = codec.AppendVarints(codec.AppendFixed(codec.AppendFixed(buffer, join.Tile), join.Strip), joins[join])
+	}
+	return buffer
+}
+
 // AppendDelta appends what a state at revision from lacks. From 0 that is everything.
 func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(append(buffer, deltaType), from, s.Revision), s.Origin), s.Controller)
@@ -56,6 +68,7 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	if buffer = codec.AppendFlags(appendNodes(buffer, s.Retiring), hasDocument); hasDocument {
 		buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision)
 		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendFlags(buffer, document.HasRemovals), document.Outline), document.Overlaps)
+		buffer = appendJoins(buffer, document.JoinRevisions)
 	} else {
 		placements = nil
 		for _, p := range s.Placements {
@@ -125,6 +138,11 @@ func readDocument(d *codec.Decoder) *Document {
 	document := &Document{Revision: d.ReadVarint(), Generation: d.ReadVarint(), OverlapCount: d.ReadVarint(), FieldVersion: d.ReadVarint(), FieldsRevision: d.ReadVarint()}
 	d.ReadFlags(&document.HasRemovals)
 	document.Outline, document.Overlaps = bytes.Clone(d.ReadBytes()), bytes.Clone(d.ReadBytes())
+	document.JoinRevisions = map[topology.Membership]uint64{}
+	for range d.ReadCount(17) {
+		join := topology.Membership{Tile: cell.TileID(d.ReadFixed()), Strip: topology.StripID(d.ReadFixed())}
+		document.JoinRevisions[join] = d.ReadVarint()
+	}
 	return document
 }
 

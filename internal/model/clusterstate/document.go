@@ -16,9 +16,10 @@ import (
 type Document struct {
 	// Revision is the one that applied it.
 	Revision, Generation, OverlapCount uint64
-	// FieldVersion is the argument of topology.Topology.DefineTiles. topology.Local documents the next two.
+	// FieldVersion is the argument of topology.Topology.DefineTiles. topology.Local documents the next three.
 	FieldVersion, FieldsRevision uint64
 	HasRemovals                  bool
+	JoinRevisions                map[topology.Membership]uint64
 	// Outline is the file without its overlaps, and Overlaps a file with nothing else. Both are gzip streams.
 	Outline, Overlaps []byte
 }
@@ -44,7 +45,7 @@ func decompressFile(data []byte) (*topology.File, error) {
 func newDocument(file *topology.File) (*Document, error) {
 	outline := *file
 	outline.Overlaps = nil
-	document := &Document{Generation: file.Generation, OverlapCount: uint64(len(file.Overlaps))}
+	document := &Document{Generation: file.Generation, OverlapCount: uint64(len(file.Overlaps)), JoinRevisions: map[topology.Membership]uint64{}}
 	var outlineErr, overlapsErr error
 	document.Outline, outlineErr = compressFile(&outline)
 	document.Overlaps, overlapsErr = compressFile(&topology.File{FormatVersion: file.FormatVersion, Overlaps: file.Overlaps})

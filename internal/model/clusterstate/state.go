@@ -69,6 +69,7 @@ func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 	local := *outline
 	local.Revision, local.DrainedMachines = s.Revision, s.Drained
 	local.OverlapCount, local.FieldsRevision, local.HasRemovals = int(s.Document.OverlapCount), s.Document.FieldsRevision, s.Document.HasRemovals
+	local.JoinRevisions = s.Document.JoinRevisions
 	if outline != previous {
 		reuseNodes(&local, previous)
 	}

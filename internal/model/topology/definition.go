@@ -35,6 +35,7 @@ func hashStrip(strip *Strip) uint64 {
 	for _, member := range strip.Members {
 		encoded.addText(member.Name)
 		encoded.addMaps(member.ToRoot)
+		encoded.addNumber(uint64(member.Parent + 1))
 	}
 	return xxh3.Hash(encoded)
 }

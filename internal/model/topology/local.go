@@ -28,6 +28,8 @@ type Local struct {
 	// FieldsRevision is the revision that last added a field. HasRemovals reports that a revision has deleted data.
 	FieldsRevision uint64
 	HasRemovals    bool
+	// JoinRevisions holds the revision that added a tile to a strip which had other tiles before.
+	JoinRevisions map[Membership]uint64
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer
@@ -157,6 +159,14 @@ type Member struct {
 	// ToRoot maps this tile's coordinates to those of Members[0]. The maps close around every loop,
 	// so it does not depend on the path.
 	ToRoot FieldMaps
+	// Parent is the index of the next member towards Members[0] in a spanning tree of the strip's overlaps, or -1.
+	Parent int
+}
+
+// Membership is one tile of one strip.
+type Membership struct {
+	Tile  cell.TileID
+	Strip StripID
 }
 
 // LocalStrip is a strip as one local tile holds it.

@@ -124,6 +124,11 @@ func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 		strip.MemberIndexes[strip.Members[index].Tile] = index
 	}
 	forest := graph.BuildForest(0)
+	for index, edgeIndex := range forest.ParentEdges {
+		if strip.Members[index].Parent = -1; edgeIndex >= 0 {
+			strip.Members[index].Parent = graph.Edges[edgeIndex].Tail + graph.Edges[edgeIndex].Head - index
+		}
+	}
 	for _, field := range t.Fields {
 		restrictions := t.collectRestrictions(graph, field)
 		if restrictions == nil {
@@ -139,4 +144,32 @@ func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 	}
 	strip.Definition = hashStrip(strip)
 	return strip
+}
+
+// ListMemberships returns every tile of every strip.
+func (t *Topology) ListMemberships() map[Membership]bool {
+	memberships := map[Membership]bool{}
+	for id, record := range t.strips {
+		if record.privateTile >= 0 {
+			memberships[Membership{NewTileID(t.File.Tiles[record.privateTile].Name), id}] = true
+		}
+		for _, listing := range record.listings {
+			for _, tile := range t.File.Overlaps[listing.Overlap].Tiles {
+				memberships[Membership{NewTileID(tile), id}] = true
+			}
+		}
+	}
+	return memberships
+}
+
+// ListTreeOverlaps returns one overlap to each neighbour of the tile in the strip's spanning tree. Both sides choose the same.
+func (s *LocalStrip) ListTreeOverlaps() (overlaps []*LocalOverlap) {
+	for _, overlap := range s.Overlaps {
+		other := s.MemberIndexes[overlap.NeighbourID]
+		if (s.Members[other].Parent == s.MemberIndex || s.Members[s.MemberIndex].Parent == other) &&
+			!slices.ContainsFunc(overlaps, func(chosen *LocalOverlap) bool { return chosen.NeighbourID == overlap.NeighbourID }) {
+			overlaps = append(overlaps, overlap)
+		}
+	}
+	return overlaps
 }

@@ -1,0 +1,264 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// The owner drives the purge of deleted keys: it commits promises and watermarks (see package agreement), purges
+// the keys that it has deleted, and removes purged cells (see package section).
+
+const (
+	// ticksPerPurgeDelay is how often in Config.PurgeDelay a tile with garbage acts, and repeats its requests.
+	ticksPerPurgeDelay = 20
+	// maxSweepCount bounds the cells of one step, so that its record is about 10 KB.
+	maxSweepCount = 256
+	// sweepPause follows a full step, after its commit. A strip is not swept while an overlap's backlog exceeds maxSweepBacklog.
+	sweepPause      = time.Millisecond
+	maxSweepBacklog = 4 * maxSweepCount
+	// maxEntryCount is the number of entries in a register above which a write replaces the old ones with a floor.
+	maxEntryCount = 3
+	// maxCellSerial leaves a tile time to get a new tenure, which numbers its cells anew.
+	maxCellSerial = 1 << 31
+)
+
+// stripPurging is a strip's state of purging.
+type stripPurging struct {
+	// promise has committed. minTimestamp is above every promise that has been appended.
+	promise, minTimestamp uint64
+	// wave is nil until a tile of the strip wants a watermark.
+	wave *agreement.Wave
+	// nextWatermark may be logged once learnedLog.loggedCount has reached barrier.
+	nextWatermark, barrier uint64
+	// hasLongRegister reports that a write found old entries which the watermark did not cover.
+	hasLongRegister, isRecordPending bool
+}
+
+type purger struct {
+	purgeTimer     timer.Timer
+	polledAt       time.Duration
+	isPurgePending bool
+}
+
+func (c *tileContent) getJoinRevision(strip *section.Strip) uint64 {
+	return c.node.local.JoinRevisions[topology.Membership{Tile: c.section.ID, Strip: strip.ID}]
+}
+
+// applyWatermark ignores a record from an earlier time in which the tile had the strip.
+func (c *tileContent) applyWatermark(strip *section.Strip, record *stored.Record) {
+	if p := &c.strips[strip.Index].stripPurging; record.Revision >= c.getJoinRevision(strip) {
+		p.promise, p.minTimestamp = max(p.promise, record.Promise), max(p.minTimestamp, record.Promise+1)
+		strip.RaiseWatermark(record.Watermark)
+	}
+}
+
+func (c *tileContent) makeWatermarkRecord(strip *section.Strip, promise, watermark uint64) stored.Record {
+	return stored.Record{Type: stored.RecordWatermark, Strip: strip.ID, Revision: c.getJoinRevision(strip), Promise: promise, Watermark: watermark}
+}
+
+// needsPromise reports that the other tiles of the strip may have watermarks above this tile's clock.
+func (t *ownedTile) needsPromise(strip *section.Strip) bool {
+	return t.strips[strip.Index].promise == 0 && t.getJoinRevision(strip) != 0
+}
+
+func (t *ownedTile) startPurging() {
+	t.node.clock.Init(&t.purgeTimer, t.advancePurge)
+	t.section.OnGarbage = t.schedulePurge
+	for _, strip := range t.section.Strips {
+		if t.needsPromise(strip) {
+			t.GetWave(strip).Poll()
+		}
+		if strip.HasGarbage() || t.needsPromise(strip) {
+			t.schedulePurge()
+		}
+	}
+}
+
+func (t *ownedTile) getPurgeTick() time.Duration {
+	return t.node.config.PurgeDelay / ticksPerPurgeDelay
+}
+
+func (t *ownedTile) schedulePurge() {
+	if t.isActive && !t.purgeTimer.IsArmed() {
+		t.purgeTimer.SetAfter(t.getPurgeTick())
+	}
+}
+
+// GetWave implements agreement.Owner.
+func (t *ownedTile) GetWave(strip *section.Strip) *agreement.Wave {
+	p := &t.strips[strip.Index].stripPurging
+	if p.wave == nil {
+		p.wave = t.edges.NewWave(strip, p.promise)
+		p.wave.NeedsPromise = t.needsPromise(strip)
+	}
+	return p.wave
+}
+
+// HandleWave implements agreement.Owner. Two-tile strips wait for the tick, so that their records share a commit.
+func (t *ownedTile) HandleWave(strip *section.Strip) {
+	if t.schedulePurge(); isWide(strip) || t.needsPromise(strip) {
+		t.purgeTimer.SetNoLaterThan(t.node.clock.Now + sweepPause)
+	}
+}
+
+// compactWrite returns the delta of a write with a floor in place of the old entries of previous, if it has many.
+func (t *ownedTile) compactWrite(strip *section.Strip, previous, delta cell.Register) cell.Register {
+	summary := previous.Summarize()
+	if summary.EntryCount-summary.LiveCount <= maxEntryCount {
+		return delta
+	}
+	t.strips[strip.Index].hasLongRegister = true
+	if t.schedulePurge(); strip.Watermark <= previous.GetFloor() {
+		return delta
+	}
+	return delta.RaiseFloor(strip.Watermark)
+}
+
+func (t *ownedTile) advancePurge() {
+	n, tick := t.node, t.getPurgeTick()
+	isPollDue, isBusy := n.clock.Now-t.polledAt >= tick, false
+	if isPollDue {
+		t.polledAt = n.clock.Now
+	}
+	for _, strip := range t.section.Strips {
+		p := &t.strips[strip.Index].stripPurging
+		if strip.NeedsWatermark() || p.hasLongRegister {
+			t.raiseTarget(strip, p)
+		}
+		if p.wave != nil {
+			if t.advanceWave(strip, p); isPollDue {
+				p.wave.Poll()
+			}
+			isBusy = isBusy || p.wave.IsPending() || p.wave.GetWatermark() > strip.Watermark
+		}
+		isBusy = isBusy || strip.HasGarbage() || p.hasLongRegister
+		if strip.NextSerial > maxCellSerial {
+			t.Reload()
+		}
+	}
+	if t.sweepStrips(); isBusy {
+		t.schedulePurge()
+	}
+}
+
+// raiseTarget rounds the target down to a multiple of the delay, so that all tiles of the strip ask for the same ones.
+// The strip's ID sets the phase, which spreads the waves of a city over time.
+func (t *ownedTile) raiseTarget(strip *section.Strip, p *stripPurging) {
+	delay := uint64(t.node.config.PurgeDelay.Microseconds())
+	if wallClock := t.GetCheckedWallClock(t.getPurgeTick()); wallClock > 2*delay {
+		target := wallClock - delay - (wallClock+uint64(strip.ID)%delay)%delay
+		p.hasLongRegister = p.hasLongRegister && target <= t.GetWave(strip).Target
+		t.GetWave(strip).RaiseTarget(target)
+	}
+}
+
+// advanceWave logs a higher promise or watermark.
+func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
+	if p.isRecordPending || t.CheckWritable() != nil {
+		return
+	}
+	promise, watermark := p.promise, strip.Watermark
+	switch margin := uint64(t.node.config.PurgeDelay.Microseconds()) / 2; {
+	case p.wave.NeedsPromise:
+		promise = p.wave.Inherited
+	case p.wave.Target > promise && t.GetCheckedWallClock(t.getPurgeTick()) >= p.wave.Target+margin:
+		// A promise near the tile's own clock would raise the timestamps of its writes.
+		promise = p.wave.Target
+	}
+	if p.nextWatermark <= watermark {
+		p.nextWatermark, p.barrier = p.wave.GetWatermark(), t.loggedCount+uint64(len(t.unlogged))
+	}
+	// The cells of a wide strip are in the log before they are joined.
+	if isWide(strip) || t.loggedCount >= p.barrier {
+		watermark = max(watermark, p.nextWatermark)
+	}
+	if promise > p.promise || watermark > strip.Watermark {
+		pending := &watermarkRecord{t, strip, t.makeWatermarkRecord(strip, promise, watermark)}
+		p.minTimestamp, p.isRecordPending = max(p.minTimestamp, promise+1), true
+		t.Append(pending.record.Append(nil), pending)
+	}
+}
+
+// watermarkRecord is a pending stored.RecordWatermark.
+type watermarkRecord struct {
+	tile   *ownedTile
+	strip  *section.Strip
+	record stored.Record
+}
+
+// Finish implements replication.Pending.
+func (r *watermarkRecord) Finish(err error) {
+	t := r.tile
+	p := &t.strips[r.strip.Index].stripPurging
+	if p.isRecordPending = false; !t.isActive {
+		return
+	}
+	if t.HandleWave(r.strip); err != nil {
+		return
+	}
+	t.applyWatermark(r.strip, &r.record)
+	wasWaiting := p.wave.NeedsPromise
+	p.wave.NeedsPromise = false
+	if p.wave.SetPromise(p.promise); wasWaiting {
+		t.releaseWrites()
+	}
+}
+
+// purgeRecord is a pending record of purged keys.
+type purgeRecord struct {
+	tile    *ownedTile
+	updates []section.Update
+}
+
+func (t *ownedTile) sweepStrips() {
+	if t.isPurgePending || t.CheckWritable() != nil {
+		return
+	}
+	n, pending, remaining := t.node, &purgeRecord{tile: t}, maxSweepCount
+	n.record = append(n.record[:0], byte(stored.RecordCells))
+	for _, strip := range t.section.Strips {
+		if !strip.HasGarbage() {
+			continue
+		}
+		if index := slices.IndexFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
+			return t.edges.Edges[overlap.Index].CountBacklogCells() > maxSweepBacklog
+		}); index >= 0 {
+			if !t.edges.Edges[strip.Overlaps[index].Index].HasFailedFor(0) {
+				t.purgeTimer.SetNoLaterThan(n.clock.Now + 10*sweepPause)
+			}
+			continue
+		}
+		remaining -= strip.Sweep(remaining, t.edges.IsInBacklog, func(update section.Update) {
+			pending.updates, n.record = append(pending.updates, update), section.AppendCell(n.record, update.Cell, update.Register)
+		})
+	}
+	if len(pending.updates) > 0 {
+		t.isPurgePending = true
+		t.Append(n.record, pending)
+	} else if remaining == 0 {
+		t.purgeTimer.SetNoLaterThan(n.clock.Now + sweepPause)
+	}
+}
+
+// Finish implements replication.Pending.
+func (r *purgeRecord) Finish(err error) {
+	t := r.tile
+	if t.isPurgePending = false; !t.isActive {
+		return
+	}
+	for _, update := range r.updates {
+		if err == nil {
+			t.publish(update)
+			t.node.counters.PurgedKeyCount++
+		}
+		update.Cell.QueueIfGarbage()
+	}
+	t.purgeTimer.SetNoLaterThan(t.node.clock.Now + sweepPause)
+}

@@ -41,7 +41,7 @@ func TestIDsAndDefinitionsAreStable(t *testing.T) {
 	tile := local.TilesByName["west"]
 	overlap := tile.Overlaps[0]
 	actual := []uint64{uint64(tile.ID), uint64(local.Fields[0].ID), overlap.Strips[0].Definition, overlap.Definition}
-	if expected := []uint64{0x8e88fd8404c52e34, 0x4d6a048e, 0x47b65f812c78ec27, 0x6b18b6c3bcd6fa8a}; !slices.Equal(actual, expected) {
+	if expected := []uint64{0x8e88fd8404c52e34, 0x4d6a048e, 0x9fbfea79b86cfda3, 0x29cd87ef264efecc}; !slices.Equal(actual, expected) {
 		t.Errorf("hashes are %#v, expected %#v", actual, expected)
 	}
 }

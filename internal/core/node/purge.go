@@ -108,17 +108,15 @@ func (t *ownedTile) HandleWave(strip *section.Strip) {
 	}
 }
 
-// compactWrite returns the delta of a write with a floor in place of the old entries of previous, if it has many.
-func (t *ownedTile) compactWrite(strip *section.Strip, previous, delta cell.Register) cell.Register {
-	summary := previous.Summarize()
-	if summary.EntryCount-summary.LiveCount <= maxEntryCount {
-		return delta
+// addFloor returns the delta of a write with a floor in place of the old entries of previous, if that has many. It
+// always keeps the floor of previous, which may be learned and not yet in the log.
+func (t *ownedTile) addFloor(strip *section.Strip, previous, delta cell.Register) cell.Register {
+	floor := previous.GetFloor()
+	if summary := previous.Summarize(); summary.EntryCount-summary.LiveCount > maxEntryCount {
+		floor, t.strips[strip.Index].hasLongRegister = max(floor, strip.Watermark), true
+		t.schedulePurge()
 	}
-	t.strips[strip.Index].hasLongRegister = true
-	if t.schedulePurge(); strip.Watermark <= previous.GetFloor() {
-		return delta
-	}
-	return delta.RaiseFloor(strip.Watermark)
+	return delta.RaiseFloor(floor)
 }
 
 func (t *ownedTile) advancePurge() {
@@ -175,8 +173,12 @@ func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
 	if p.nextWatermark <= watermark {
 		p.nextWatermark, p.barrier = p.wave.GetWatermark(), t.loggedCount+uint64(len(t.unlogged))
 	}
-	// The cells of a wide strip are in the log before they are joined.
-	if isWide(strip) || t.loggedCount >= p.barrier {
+	// Only a two-tile strip has cells that are joined before they are in the log.
+	hasLearnedCells := len(strip.Members) == 2 && p.nextWatermark > watermark
+	if hasLearnedCells && t.loggedCount < p.barrier {
+		t.logLearnedCells(maxLogStepBytes, true)
+	}
+	if !hasLearnedCells || t.loggedCount >= p.barrier {
 		watermark = max(watermark, p.nextWatermark)
 	}
 	if promise > p.promise || watermark > strip.Watermark {
@@ -217,6 +219,11 @@ type purgeRecord struct {
 	updates []section.Update
 }
 
+// isInUse also keeps a cell whose floor may be in a record of learned cells that has not committed.
+func (t *ownedTile) isInUse(c *section.Cell) bool {
+	return t.edges.IsInBacklog(c) || t.pendingCount > 0 && !isWide(c.Strip)
+}
+
 func (t *ownedTile) sweepStrips() {
 	if t.isPurgePending || t.CheckWritable() != nil {
 		return
@@ -235,7 +242,7 @@ func (t *ownedTile) sweepStrips() {
 			}
 			continue
 		}
-		remaining -= strip.Sweep(remaining, t.edges.IsInBacklog, func(update section.Update) {
+		remaining -= strip.Sweep(remaining, t.isInUse, func(update section.Update) {
 			pending.updates, n.record = append(pending.updates, update), section.AppendCell(n.record, update.Cell, update.Register)
 		})
 	}

@@ -145,7 +145,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		}
 		previous := getAcceptedRegister(c)
 		delta, version := previous.Write(request.Tile.ID, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
-		delta = t.compactWrite(c.Strip, previous, delta)
+		delta = t.addFloor(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
 		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), appendResult(n.out, version, previous)

@@ -62,6 +62,10 @@ func DecodeCells(updates []Update, tile *Tile, input []byte, dropsUndefined bool
 		if update.Register != "" {
 			updates = append(updates, update)
 		}
+		// The owner may drop the update, which leaves a new cell empty.
+		if update.Cell != nil && update.Cell.state == emptyState && (update.Register == "" || tile.OnGarbage != nil) {
+			update.Cell.QueueIfGarbage()
+		}
 	}
 	return updates, nil
 }

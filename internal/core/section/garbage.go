@@ -55,7 +55,7 @@ func (u *Update) Resolve() {
 
 // isDeletedHere reports that every live write is a delete, and that the latest is this tile's.
 func (c *Cell) isDeletedHere(summary *cell.Summary) bool {
-	return summary.DeleteCount > 0 && summary.DeleteCount == summary.LiveCount && summary.Latest.Origin == c.Strip.Tile.ID
+	return summary.DeleteCount > 0 && summary.DeleteCount == summary.LiveCount && summary.LatestLive.Origin == c.Strip.Tile.ID
 }
 
 // QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.
@@ -64,7 +64,7 @@ func (c *Cell) QueueIfGarbage() {
 	if c.isGarbage || c.isRemoved || !c.Current().Register.IsEmpty() && !c.isDeletedHere(&summary) {
 		return
 	}
-	if c.isGarbage = true; summary.Latest.Timestamp > s.Watermark {
+	if c.isGarbage = true; summary.MaxTimestamp > s.Watermark {
 		s.waiting = append(s.waiting, c)
 	} else {
 		s.ready = append(s.ready, c)
@@ -118,10 +118,10 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update)) {
 	state := c.Current()
 	switch summary := state.Register.Summarize(); {
-	case summary.Latest.Timestamp > s.Watermark:
+	case summary.MaxTimestamp > s.Watermark:
 		c.QueueIfGarbage()
 	case c.isDeletedHere(&summary):
-		purge(Update{c, cell.NewPurged(summary.Latest.Timestamp)})
+		purge(Update{c, cell.NewPurged(summary.MaxTimestamp)})
 	case !state.Register.IsEmpty() || state.previous != nil || c.PendingCount > 0 || c.IsUnlogged || isInUse(c):
 		c.QueueIfGarbage()
 	default:

@@ -40,24 +40,25 @@ func (r Register) RaiseFloor(floor uint64) Register {
 // Summary describes the entries of a register.
 type Summary struct {
 	EntryCount, LiveCount, DeleteCount int
-	// Latest has the highest timestamp, which may be that of the floor. OldestLive is 0 if no entry is live.
-	Latest     Version
-	OldestLive uint64
+	// MaxTimestamp may be that of the floor. OldestLive and LatestLive are zero if no entry is live.
+	MaxTimestamp, OldestLive uint64
+	LatestLive               Version
 }
 
 // Summarize reads no value, and so does not allocate.
 func (r Register) Summarize() (s Summary) {
 	for ; len(r) > 0; r = r[r.firstSize():] {
 		timestamp, kind := r.firstTimestamp(), r.firstKind()
-		if s.EntryCount++; timestamp >= s.Latest.Timestamp {
-			s.Latest = Version{r.firstOrigin(), timestamp}
-		}
+		s.EntryCount, s.MaxTimestamp = s.EntryCount+1, max(s.MaxTimestamp, timestamp)
 		if kind == KindDeleted {
 			s.DeleteCount++
 		}
 		if kind != KindSuperseded {
 			if s.LiveCount++; s.LiveCount == 1 || timestamp < s.OldestLive {
 				s.OldestLive = timestamp
+			}
+			if timestamp >= s.LatestLive.Timestamp {
+				s.LatestLive = Version{r.firstOrigin(), timestamp}
 			}
 		}
 	}

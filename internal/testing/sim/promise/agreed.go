@@ -105,9 +105,9 @@ func (c *Checker) checkVersionContent(seen observation) {
 			if spans[index].register != register {
 				fail("P3(a)", spans[index].last, spans[index].register)
 			}
-		case hasLower && !includes(register, spans[index-1].register):
+		case hasLower && (!history.includes(register, spans[index-1].register) || revives(register, spans[:index])):
 			fail("P3(c)", spans[index-1].last, spans[index-1].register)
-		case hasHigher && !includes(spans[index].register, register):
+		case hasHigher && !history.includes(spans[index].register, register):
 			fail("P3(c)", spans[index].first, spans[index].register)
 		case hasLower && spans[index-1].register == register:
 			spans[index-1].last = seen.Version
@@ -177,11 +177,11 @@ func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 	for index, after := range c.inspectSides(seen.Overlap) {
 		for _, history := range listUndeleted(seen.keys) {
 			agreed := seen.cells[history.Key]
-			if held := before[index].cells[history.Key]; !includes(agreed, held) {
+			if held := before[index].cells[history.Key]; !history.includes(agreed, held) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s held %s before the read began",
 					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), before[index].tile, c.formatRegister(held))
 			}
-			if held := after.cells[history.Key]; after.cells != nil && after.tenure == before[index].tenure && !includes(held, agreed) {
+			if held := after.cells[history.Key]; after.cells != nil && after.tenure == before[index].tenure && !history.includes(held, agreed) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s holds only %s",
 					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), after.tile, c.formatRegister(held))
 			}

@@ -10,6 +10,7 @@
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
 //	P9 ownership.go         a tenure has one owner, inherits the log, and ends the answers of earlier ones
+//	P11 purge.go            a deleted key is purged, and its writes stay dead
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -233,13 +234,18 @@ func findEntry(register cell.Register, origin cell.TileID) cell.Entry {
 }
 
 // includes reports whether upper holds or supersedes every write of lower, and revives none.
-func includes(upper, lower cell.Register) bool {
+func (k *keyHistory) includes(upper, lower cell.Register) bool {
 	if upper == lower {
 		return true
 	}
 	for entry := range lower.Entries() {
 		other := findEntry(upper, entry.Origin)
-		if other.Timestamp < entry.Timestamp || other.Timestamp == entry.Timestamp && other.IsLive() && other != entry {
+		if !entry.IsFloor() && (!k.covers(upper, entry.Version) || other.Timestamp == entry.Timestamp && other.IsLive() && other != entry) {
+			return false
+		}
+	}
+	for entry := range upper.Entries() {
+		if entry.IsLive() && entry.Timestamp <= lower.GetFloor() && !isLiveIn(lower, entry.Version) {
 			return false
 		}
 	}
@@ -258,17 +264,9 @@ func (k *keyHistory) findLastAcknowledged(tile cell.TileID, before time.Duration
 	return last
 }
 
-// isIncludedIn reports whether register lists the write, or has superseded it and lists another.
+// isIncludedIn reports whether register lists the write, or has superseded it and lists another unless that is purged.
 func (w *Write) isIncludedIn(register cell.Register) bool {
-	if findEntry(register, w.Version.Origin).Timestamp < w.Version.Timestamp {
-		return false
-	}
-	for entry := range register.Entries() {
-		if entry.IsLive() {
-			return true
-		}
-	}
-	return false
+	return w.history.covers(register, w.Version) && !w.hasLiveAncestor(register) && (register.Summarize().LiveCount > 0 || w.history.mayBePurged(w.Version))
 }
 
 func (c *Checker) formatVersion(version cell.Version) string {

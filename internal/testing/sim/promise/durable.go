@@ -72,7 +72,8 @@ func (c *Checker) checkNothingLost(history *keyHistory, converged cell.Register)
 		}
 		entry := findEntry(converged, write.getOrigin())
 		isLive := entry.Value == write.value && (entry.Version == write.Version || write.Version == cell.Version{})
-		if !isLive && (entry.Timestamp < max(write.Version.Timestamp, 1) || !history.maySupersede(write)) {
+		isCovered := history.covers(converged, cell.Version{Origin: write.getOrigin(), Timestamp: max(write.Version.Timestamp, 1)})
+		if !isLive && (!isCovered || !write.IsDelete && !history.maySupersede(write)) {
 			c.cluster.Failf("P1: %v with version %s is lost: no write superseded it, and the tiles converged to %s",
 				write, c.formatVersion(write.Version), c.formatRegister(converged))
 		}

@@ -87,7 +87,7 @@ func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number u
 			continue
 		}
 		for _, version := range key.returned[tile.Name] {
-			if findEntry(cells[key.Key], version.Origin).Timestamp < version.Timestamp {
+			if !key.covers(cells[key.Key], version) {
 				c.cluster.Failf("P3(c): %s takes over %s with %s = %s, but the tile had returned %s on that wide strip",
 					n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), c.formatVersion(version))
 			}

@@ -156,6 +156,7 @@ func (r *run) jumpClock() {
 	const year = 365 * 24 * time.Hour
 	// 70 years before the simulation's start is before the Unix epoch.
 	offset := pick(r.random, time.Millisecond, time.Second, time.Hour, 70*year) * time.Duration(pick(r.random, -1, 1))
+	r.hasFutureClock = r.hasFutureClock || offset > time.Minute
 	r.pickMachine().SetWallClock(offset, r.random.IntN(2) == 0)
 }
 

@@ -48,9 +48,25 @@ func (r *run) checkProgress() {
 		r.awaitRedundancy()
 		r.checkRecovery()
 	}
-	if r.random.IntN(8) == 0 {
+	// A short delay makes the tiles ask often for a watermark that a wrong clock has put out of reach.
+	if r.random.IntN(8) == 0 && (!r.hasFutureClock || r.purgeDelay > time.Second) {
+		r.checkPurge()
 		r.checkQuiescence()
 	}
+}
+
+// checkPurge sets the clocks right, and requires that every deleted key then leaves the cluster.
+func (r *run) checkPurge() {
+	for _, machine := range r.cluster.Machines {
+		machine.SetWallClock(0, false)
+	}
+	if r.hasFutureClock || r.cluster.Err() != nil {
+		return
+	}
+	r.PurgeCheckCount++
+	r.waitUntilNone("P11: expected every deleted key to be purged", r.checker.FindUnpurged)
+	r.waitUntilNone("P2: expected convergence after the purge", r.checker.FindDivergence)
+	r.checker.CheckConvergedState()
 }
 
 // checkQuiescence requires that an idle cluster sends little more than heartbeats and probes, which

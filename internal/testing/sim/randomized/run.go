@@ -22,6 +22,7 @@ type Result struct {
 	DiskLossCount, GenerationCount, StartCount, DeclarationCount, TimedFaultCount int
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
+	PurgeCheckCount                                                                                    int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
 }
@@ -35,7 +36,9 @@ type run struct {
 	cluster *sim.Cluster
 	checker *promise.Checker
 
-	failureTimeout, repairDelay time.Duration
+	failureTimeout, repairDelay, purgeDelay time.Duration
+	// hasFutureClock reports that a wall clock has been far ahead, so that some deletes may never be purged.
+	hasFutureClock bool
 	// hasDefaultLimits keeps the default budgets and failure timeout, to which the time limits apply.
 	hasDefaultLimits bool
 
@@ -123,7 +126,9 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	hasColdBackups := r.random.IntN(8) == 0
 	hasSmallBudgets, alwaysBootstraps := !r.hasDefaultLimits && r.random.IntN(4) == 0, r.random.IntN(4) == 0
 	sendsToBoth, disablesShortcuts := r.random.IntN(4) == 0, r.random.IntN(8) == 0
+	r.purgeDelay = pick(r.random, 100*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond, 20*time.Second)
 	options.Configure = func(config *node.Config) {
+		config.PurgeDelay = r.purgeDelay
 		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts

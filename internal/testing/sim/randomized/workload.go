@@ -16,7 +16,7 @@ type workload struct {
 	// keyNames is short, so that writes collide.
 	keyNames, fieldNames []string
 	// largeProbability is the share of requests with a large value or many writes.
-	largeProbability float64
+	largeProbability, deleteProbability float64
 	// readShare and watchShare weigh reads and watches against 10 for writes. Runs without them show
 	// what gossip does alone.
 	readShare, watchShare int
@@ -31,13 +31,14 @@ type workload struct {
 
 func (r *run) drawWorkload() {
 	r.workload = workload{
-		keyNames:         []string{"a", "b", "c"}[:1+r.random.IntN(3)],
-		fieldNames:       []string{pick(r.random, fields...).Name, pick(r.random, fields...).Name},
-		largeProbability: pick(r.random, 0, 0, 0, 0.03),
-		readShare:        pick(r.random, 0, 5, 20),
-		watchShare:       pick(r.random, 0, 1, 2),
-		sequences:        map[string]uint64{},
-		sessions:         map[string][]*promise.Request{},
+		keyNames:          []string{"a", "b", "c"}[:1+r.random.IntN(3)],
+		fieldNames:        []string{pick(r.random, fields...).Name, pick(r.random, fields...).Name},
+		largeProbability:  pick(r.random, 0, 0, 0, 0.03),
+		deleteProbability: pick(r.random, 0.125, 0.5),
+		readShare:         pick(r.random, 0, 5, 20),
+		watchShare:        pick(r.random, 0, 1, 2),
+		sequences:         map[string]uint64{},
+		sessions:          map[string][]*promise.Request{},
 	}
 }
 
@@ -116,7 +117,7 @@ func (r *run) drawKey(tile *topology.LocalTile) promise.Key {
 func (r *run) drawRequest(tile *topology.LocalTile) *promise.Request {
 	request := &promise.Request{Tile: tile.Name}
 	for range pick(r.random, 1, 1, 1, 2, 4) {
-		request.Writes = append(request.Writes, &promise.Write{Key: r.drawKey(tile), IsDelete: r.random.IntN(8) == 0, TextSize: r.random.IntN(200)})
+		request.Writes = append(request.Writes, &promise.Write{Key: r.drawKey(tile), IsDelete: r.random.Float64() < r.deleteProbability, TextSize: r.random.IntN(200)})
 	}
 	first := request.Writes[0]
 	if r.random.Float64() < r.largeProbability {

@@ -1,0 +1,87 @@
+package promise
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// A purge removes the entries from which the other checks would see that a write is dead. These rules use the
+// history of the key instead: a write may be absent only if a delete can have followed it, and none that an
+// acknowledged write has superseded, directly or not, may be live beside or after that write.
+
+// mayBePurged reports that a delete at or after version may have taken effect.
+func (k *keyHistory) mayBePurged(version cell.Version) bool {
+	return slices.ContainsFunc(k.writes, func(write *Write) bool {
+		if write.request.IsAcknowledged() {
+			return write.IsDelete && write.Version.Timestamp >= version.Timestamp
+		}
+		return write.IsDelete && write.request.mayTakeEffect()
+	})
+}
+
+// covers reports that register lists the write with version, or that the write may be dead in it.
+func (k *keyHistory) covers(register cell.Register, version cell.Version) bool {
+	entry := findEntry(register, version.Origin)
+	return entry.Timestamp >= version.Timestamp || !entry.IsLive() && (register.GetFloor() >= version.Timestamp || k.mayBePurged(version))
+}
+
+func isLiveIn(register cell.Register, version cell.Version) bool {
+	entry := findEntry(register, version.Origin)
+	return entry.Version == version && entry.IsLive()
+}
+
+// hasLiveAncestor reports that register lists a write which w has superseded, directly or through acknowledged writes.
+func (w *Write) hasLiveAncestor(register cell.Register) bool {
+	writes := map[cell.Version]*Write{}
+	for _, write := range w.history.acknowledged {
+		writes[write.Version] = write
+	}
+	for pending := slices.Clone(w.Supersedes); len(pending) > 0; pending = pending[1:] {
+		if isLiveIn(register, pending[0]) {
+			return true
+		}
+		if ancestor := writes[pending[0]]; ancestor != nil {
+			delete(writes, pending[0])
+			pending = append(pending, ancestor.Supersedes...)
+		}
+	}
+	return false
+}
+
+// revives reports that register lists a write which one of the earlier spans listed and the last of them did not.
+func revives(register cell.Register, earlier []span) bool {
+	for entry := range register.Entries() {
+		isListed := func(s span) bool { return isLiveIn(s.register, entry.Version) }
+		if entry.IsLive() && len(earlier) > 1 && !isListed(earlier[len(earlier)-1]) && slices.ContainsFunc(earlier, isListed) {
+			return true
+		}
+	}
+	return false
+}
+
+// FindUnpurged describes a deleted key that a tile still shows or stores, or returns "".
+func (c *Checker) FindUnpurged() string {
+	cellCounts := map[*sim.Node]uint64{}
+	for _, route := range c.cluster.Topology.Routes {
+		owner, tile := c.getTile(nil, route.Tile)
+		if tile == nil {
+			return fmt.Sprintf("tile %s has no owner", route.Tile)
+		}
+		cells, _ := c.Inspect(route.Tile, listStripNames(tile.Strips)...)
+		cellCounts[owner] += uint64(len(cells))
+		for _, history := range c.listKeys(tile.Strips) {
+			if summary := cells[history.Key].Summarize(); summary.DeleteCount > 0 && summary.DeleteCount == summary.LiveCount {
+				return fmt.Sprintf("tile %s shows %s = %s", route.Tile, history.Key, c.formatRegister(cells[history.Key]))
+			}
+		}
+	}
+	for _, n := range c.cluster.Nodes {
+		if count, isOwner := cellCounts[n]; isOwner && n.StateMachine().Summarize().CellCount != count {
+			return fmt.Sprintf("%s stores %d cells and shows %d", n, n.StateMachine().Summarize().CellCount, count)
+		}
+	}
+	return ""
+}

@@ -55,12 +55,7 @@ func newBenchCommand() *cobra.Command {
 			"  sheaf bench --tiles 2000 --overlaps 40000 --nodes 16 --machines 4 --rate 60000\n" +
 			"  sheaf bench --tiles 48 --fault kill:m0@5s-8s --fault stop:m1@14s-17s\n" +
 			"  sheaf bench --topology city.json --credentials creds --shard 3/50 --start-at 1800000000 --output shard3.json",
-		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
-				return fmt.Errorf("unexpected argument %q; node flags go after --", arguments[0])
-			}
-			return nil
-		},
+		Args: checkNodeFlagArguments,
 		RunE: f.runBenchmark,
 	}
 	flags := command.Flags()
@@ -71,8 +66,15 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range benchLocalFlagNames {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
-	command.AddCommand(newBenchMergeCommand(), newBenchPauseCommand(), newBenchFloorCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchPauseCommand(), newBenchFloorCommand(), newBenchTrainsCommand())
 	return command
+}
+
+func checkNodeFlagArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
+		return fmt.Errorf("unexpected argument %q; node flags go after --", arguments[0])
+	}
+	return nil
 }
 
 func (f *benchFlags) registerClusterFlags(flags *pflag.FlagSet) {

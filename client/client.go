@@ -48,8 +48,7 @@ type Config struct {
 	CredentialsDirectory string
 	// DisableRetries makes every call a single attempt at the tile's owner, and sends writes without a producer. It is off
 	// because a write whose connection fails then stays of unknown outcome. Turn it on to observe every
-	// failure, or in a short-lived process, since a node remembers each producer permanently
-	// (journal/client-writes.md).
+	// failure (journal/client-writes.md).
 	DisableRetries bool
 	// RetryTimeout is the time after which a call starts no further attempt. Default 10 s.
 	RetryTimeout time.Duration

@@ -30,7 +30,7 @@ const (
 	sequenceField       = 4
 	afterSequencesField = 5
 	// maxSequenceFieldsBytes bounds these fields with their tags.
-	maxSequenceFieldsBytes = 32 + producerWindow*(1+binary.MaxVarintLen64)
+	maxSequenceFieldsBytes = 64 + producerWindow*(1+binary.MaxVarintLen64)
 	// maxResponseBytes bounds the allocation for a corrupt length. The results of 10,000 writes that
 	// each supersede 1,000 siblings are smaller.
 	maxResponseBytes = 1 << 30

@@ -1,8 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
 )
 
 const (
@@ -12,16 +17,25 @@ const (
 	// producerFillLimit is the part of a window that is open to keys with no request in flight. The
 	// rest is left to the keys that are pinned to the producer and cannot go elsewhere.
 	producerFillLimit = 80
-	// maxProducerCount bounds what a client adds to a tile's permanent producer table, and allows over
+	// maxProducerCount bounds what a client adds to a tile's producer table, and allows over
 	// 5,000 requests in flight.
 	maxProducerCount = 64
+	// maxProducerIdleTime is half of the time after which a tile forgets a producer. An ID that was idle for longer is
+	// replaced, since a retry with a forgotten one could not tell that the first attempt was refused too.
+	maxProducerIdleTime = 5 * time.Minute
+	// expiryMessagePrefix precedes the tile's watermark at the end of the refusal of a forgotten ID.
+	expiryMessagePrefix = "use a new ID with a stamp above "
 	// maxRetainedPins is the size beyond which an idle pool frees its pins, since a map never shrinks.
 	maxRetainedPins = 256
 )
 
 // producer issues the sequences of one producer ID on one tile.
 type producer struct {
-	id string
+	// id is replaced only while the window is empty. isExpired reports that the tile refuses it for good.
+	id        string
+	isExpired bool
+	// idleSince is when the window last became empty.
+	idleSince time.Time
 	// The window is the sequences from oldestSequence, which is unfinished, up to nextSequence.
 	oldestSequence, nextSequence uint64
 	isFinished                   [producerWindow]bool
@@ -54,7 +68,9 @@ type keyPin struct {
 // A quiet tile therefore has one producer, and a request with many keys needs no particular one; hashing
 // keys to a fixed set would give neither.
 type producerPool struct {
-	idPrefix  string
+	idPrefix string
+	// minStamp exceeds the tile's watermark as far as it is known, and the stamp of every earlier ID.
+	minStamp  uint64
 	producers []*producer
 	pins      map[uint64]keyPin
 	// peakPinCount is the largest size that pins has had.
@@ -66,6 +82,10 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 	producer := p.chooseProducer(request)
 	if producer == nil {
 		return false
+	}
+	// A pin may stand for an abandoned attempt, which only a later commit with the same ID rules out.
+	if producer.getWindowLength() == 0 && (producer.isExpired || len(p.pins) == 0 && time.Since(producer.idleSince) > maxProducerIdleTime) {
+		p.issueID(producer)
 	}
 	request.producer, request.sequence = producer, producer.nextSequence
 	producer.nextSequence++
@@ -118,9 +138,31 @@ func (p *producerPool) chooseProducer(request *writeRequest) *producer {
 	if len(p.producers) == maxProducerCount {
 		return nil
 	}
-	created := &producer{id: p.idPrefix + strconv.Itoa(len(p.producers)), oldestSequence: 1, nextSequence: 1}
+	created := &producer{oldestSequence: 1, nextSequence: 1}
+	p.issueID(created)
 	p.producers = append(p.producers, created)
 	return created
+}
+
+// issueID gives producer a new ID. The stamps of a pool rise, which makes its IDs distinct.
+func (p *producerPool) issueID(producer *producer) {
+	now := time.Now()
+	stamp := max(uint64(max(now.UnixMilli(), 1)), p.minStamp)
+	producer.id, producer.isExpired, producer.idleSince, p.minStamp = fmt.Sprintf("@%d:%s", stamp, p.idPrefix), false, now, stamp+1
+}
+
+// recordExpiry reports whether err says that the tile has forgotten the request's producer.
+func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
+	if request.producer == nil || connect.CodeOf(err) != connect.CodeOutOfRange {
+		return false
+	}
+	_, text, _ := strings.Cut(err.Error(), expiryMessagePrefix)
+	watermark, parseError := strconv.ParseUint(text, 10, 63)
+	if parseError != nil {
+		return false
+	}
+	request.producer.isExpired, p.minStamp = true, max(p.minStamp, watermark+1)
+	return true
 }
 
 // releaseSequence ends the request's hold on its sequence and keys, if it has one.
@@ -134,6 +176,9 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 	for producer.isFinished[producer.oldestSequence%producerWindow] {
 		producer.isFinished[producer.oldestSequence%producerWindow] = false
 		producer.oldestSequence++
+	}
+	if producer.getWindowLength() == 0 {
+		producer.idleSince = time.Now()
 	}
 	// An attempt of unknown outcome may still reach the node. Its keys stay on this producer, whose next
 	// commit makes the node refuse it.

@@ -134,6 +134,10 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		request.mayHaveCommitted = !isRefused || request.mayHaveCommitted && connect.CodeOf(err) != connect.CodeAborted
 		request.lastError = err
 		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused
+		if w.producers.recordExpiry(request, err) {
+			// A new ID would apply the request twice if an earlier attempt has committed.
+			isFinished = request.mayHaveCommitted
+		}
 	}
 	if err == nil || !isRefused {
 		w.appliedCallIndex = max(w.appliedCallIndex, request.callIndex)

@@ -81,6 +81,56 @@ func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 	}
 }
 
+// The watermark is far ahead of the client's clock, and rises each time.
+func TestExpiredProducerIsReplacedUnlessItsRequestMayHaveCommitted(t *testing.T) {
+	node := startFakeCluster(t, 1)[0]
+	store := node.connect(t, client.Config{})
+	forgetProducers := func() {
+		node.watermark = max(2*node.watermark, 1e14)
+		clear(node.commits)
+	}
+	var expected []int64
+	for range 3 {
+		var unfinished sync.WaitGroup
+		for range 200 {
+			expected = append(expected, int64(len(expected)))
+			unfinished.Add(1)
+			store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("train", int64(len(expected)-1))}, func(_ []*sheafv1.WriteResult, err error) {
+				if err != nil {
+					t.Error(err)
+				}
+				unfinished.Done()
+			})
+		}
+		unfinished.Wait()
+		node.update(forgetProducers)
+	}
+	_, err := store.Write(t.Context(), tileName, newWrite("other", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	attemptCount := 0
+	node.update(func() {
+		node.chooseFault = func(*sheafv1.WriteRequest) fault {
+			if attemptCount++; attemptCount == 1 {
+				return faultFailAfterApply
+			} else if attemptCount == 2 {
+				forgetProducers()
+			}
+			return faultNone
+		}
+	})
+	_, err = store.Write(t.Context(), tileName, newWrite("train", -1))
+	checkWriteError(t, err, client.ErrUnknownOutcome, connect.CodeOutOfRange)
+	if _, err = store.Write(t.Context(), tileName, newWrite("train", -2)); err != nil {
+		t.Fatal(err)
+	}
+	if actual := node.getHistory("train"); !slices.Equal(actual, append(expected, -1, -2)) {
+		t.Fatalf("history is %v, expected each write once and in order", actual)
+	}
+}
+
 func TestRetryAppliesWriteOnce(t *testing.T) {
 	for name, injected := range map[string]fault{
 		"refusal": faultRefuse, "failure before commit": faultFailBeforeApply, "failure after commit": faultFailAfterApply,

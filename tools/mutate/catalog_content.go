@@ -39,7 +39,7 @@ var contentMutations = []mutation{
 	},
 	{
 		"forget-producers", "A snapshot omits the producers' receipts", nodeDirectory + "snapshot.go",
-		"s.cursor.producer < len(t.producers.list)", "false",
+		"t.producers.listProducers()", "nil",
 		"TestSnapshotOfLargeReceiptsAbortsNoWrite",
 	},
 	{

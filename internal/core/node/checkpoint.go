@@ -12,6 +12,12 @@ const (
 	checkpointGrowthFactor = 2
 	// checkpointBlockSize is the size from which a checkpoint's block is complete.
 	checkpointBlockSize = 256 << 10
+	// A checkpoint is also due when the disk holds more than checkpointShrinkFactor times the logs, and
+	// Config.MinCheckpointBytes more. A quiet node, which writes less than a quietDivisor-th of that setting in a
+	// compactionInterval, allows only a quietSlackDivisor-th of it.
+	checkpointShrinkFactor = 3
+	quietDivisor           = 64
+	quietSlackDivisor      = 8
 )
 
 // checkpointer bounds the node's disk use. A checkpoint holds every replica.
@@ -21,28 +27,56 @@ type checkpointer struct {
 	// isRequested makes a checkpoint due whatever has been written.
 	isRequested            bool
 	writtenBytes, lastSize int64
+	// lastLogBytes is the part of lastSize that the logs took, and nextLogBytes their part of the running checkpoint.
+	lastLogBytes, nextLogBytes int64
+	// peakBytes is the most that the disk has held since its segments were last shrunk, which isShrinkDue requests.
+	peakBytes   int64
+	isShrinkDue bool
+	// checkedBytes is the number of bytes that the node had written at the last requestIfShrunk.
+	checkedBytes uint64
 }
 
 func (c *checkpointer) start() {
 	c.lastSize = int64(c.node.host.CountBytes())
+	c.lastLogBytes = c.lastSize
+}
+
+// requestIfShrunk frees the disk after the logs were trimmed, without waiting for further writes.
+func (c *checkpointer) requestIfShrunk() {
+	n, slackBytes := c.node, int64(c.node.config.MinCheckpointBytes)
+	isQuiet := int64(n.disk.WrittenBytes-c.checkedBytes) <= slackBytes/quietDivisor
+	if c.checkedBytes = n.disk.WrittenBytes; c.isRunning || c.isRequested {
+		return
+	}
+	storedBytes := c.lastSize + c.writtenBytes
+	if isQuiet {
+		storedBytes, slackBytes = max(storedBytes, c.peakBytes), slackBytes/quietSlackDivisor
+	}
+	if nextSize := int64(n.host.CountBytes()) + max(c.lastSize-c.lastLogBytes, 0); storedBytes > slackBytes+checkpointShrinkFactor*nextSize {
+		c.isRequested, c.isShrinkDue = true, isQuiet
+		n.disk.Append(&stored.Entry{Type: stored.EntryEmpty})
+	}
 }
 
 // CompleteCheckpoint reports the end of the last Output.Checkpoint, and its size if it succeeded.
 func (n *Node) CompleteCheckpoint(size int64) {
 	n.checkpointer.isRunning = false
 	if size > 0 {
-		n.checkpointer.lastSize = size
+		n.checkpointer.lastSize, n.checkpointer.lastLogBytes = size, n.checkpointer.nextLogBytes
 	}
 }
 
 // beginIfDue counts a block that is about to be written, and may return a checkpoint that replaces it.
-func (c *checkpointer) beginIfDue(blockSize int) iter.Seq[[]byte] {
+func (c *checkpointer) beginIfDue(blockSize int) (blocks iter.Seq[[]byte], shrinksSegments bool) {
 	n := c.node
 	c.writtenBytes += int64(blockSize)
 	if c.isRunning || !c.isRequested && c.writtenBytes < max(int64(n.config.MinCheckpointBytes), checkpointGrowthFactor*c.lastSize) {
-		return nil
+		return nil, false
 	}
-	c.isRunning, c.isRequested, c.writtenBytes = true, false, 0
+	if c.peakBytes, shrinksSegments = max(c.peakBytes, c.lastSize+c.writtenBytes), c.isShrinkDue; shrinksSegments {
+		c.peakBytes = 0
+	}
+	c.isRunning, c.isRequested, c.isShrinkDue, c.writtenBytes, c.nextLogBytes = true, false, false, 0, int64(n.host.CountBytes())
 	sources := []iter.Seq[*stored.Entry]{captureState(n.state), n.host.Capture(), n.migrator.Capture()}
 	return func(yield func([]byte) bool) {
 		var block []byte
@@ -60,5 +94,5 @@ func (c *checkpointer) beginIfDue(blockSize int) iter.Seq[[]byte] {
 		if len(block) > 0 {
 			yield(block)
 		}
-	}
+	}, shrinksSegments
 }

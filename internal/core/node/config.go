@@ -73,6 +73,12 @@ type Config struct {
 	// why it is off (journal/hedging.md). Turn it on for lossy links between idle machines.
 	SendToBothBackups bool
 
+	// ProducerRetention is how long a tile remembers an idle producer at least, and so the retry window of a
+	// producer ID without a stamp. MaxProducerCount limits a tile's producers with a stamp, and a quarter of those
+	// without. ReceiptBytes is the size of a tile's receipts from which it drops old ones. Each costs memory and log.
+	ProducerRetention time.Duration
+	MaxProducerCount  int
+	ReceiptBytes      int
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
 	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
@@ -96,6 +102,9 @@ func NewConfig(local *topology.Local) Config {
 		FailureTimeout:          150 * time.Millisecond,
 		HeartbeatInterval:       400 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,
+		ProducerRetention:       10 * time.Minute,
+		MaxProducerCount:        1 << 14,
+		ReceiptBytes:            1 << 20,
 		HistoryBytes:            68 << 20,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,

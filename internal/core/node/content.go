@@ -14,13 +14,14 @@ type tileContent struct {
 	// id differs for any two contents of a tile, since each may hold its cells in another order.
 	id        uint64
 	section   *section.Tile
-	producers producerTable
+	producers *producerTable
 	// strips is parallel to the section's strips.
 	strips []stripLogging
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
-	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips))}
+	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips)),
+		producers: &producerTable{config: &n.config, byName: map[string]*producer{}}}
 }
 
 // Load implements replication.StateMachine.
@@ -47,11 +48,7 @@ func (c *tileContent) Load(records []byte, maxBytes int) (rest []byte, err error
 }
 
 func (c *tileContent) loadRecord(record *stored.Record) {
-	for _, receipt := range record.Receipts {
-		p := c.producers.getOrCreate(record.Producer)
-		p.time = max(p.time, record.Time)
-		p.addReceipt(receipt)
-	}
+	c.producers.loadRecord(record, c.node.clock.Now)
 	// A strip without cells may have been removed from the topology.
 	if strip := c.section.StripsByID[record.Strip]; strip != nil && record.Type == stored.RecordOpen {
 		c.strips[strip.Index].state = stripOpen

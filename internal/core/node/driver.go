@@ -21,6 +21,9 @@ type Output struct {
 	// valid until the next is yielded. The driver installs the blocks atomically and then calls
 	// CompleteCheckpoint, with or without success. It is only ever issued together with a DiskWrite.
 	Checkpoint iter.Seq[[]byte]
+	// ShrinksSegments accompanies the Checkpoint of a quiet node whose logs have shrunk. The driver should
+	// then also free the space that it has allocated for further blocks.
+	ShrinksSegments bool
 	// Tasks must each run once, on any goroutine, while the node goes on.
 	Tasks []Task
 	// Deadline is the node time at which the driver must call SetTime and Flush again.

@@ -70,9 +70,10 @@ type Node struct {
 	surveys       []*survey
 	pages         pageQueue
 	// sharedCells holds the long results of listCells since the previous Flush.
-	sharedCells map[overlapContent][]Cell
-	isLeaving   bool
-	tasks       []Task
+	sharedCells     map[overlapContent][]Cell
+	isLeaving       bool
+	compactionTimer timer.Timer
+	tasks           []Task
 	// unconnected lists the nodes that connectPeers has yet to greet.
 	unconnected  []topology.NodeID
 	connectTimer timer.Timer
@@ -134,6 +135,9 @@ func (n *Node) Replay(block []byte) error {
 			n.state, err = n.state.ApplyDelta(entry.Data)
 			return err
 		}
+		if entry.Type == stored.EntryEmpty {
+			return nil
+		}
 		if entry.Type == stored.EntryFormat1 {
 			return n.migrator.Replay(&entry)
 		}
@@ -148,6 +152,8 @@ func (n *Node) Start() error {
 	}
 	n.checkpointer.start()
 	n.auditor.start()
+	n.clock.Init(&n.compactionTimer, n.compactState)
+	n.compactionTimer.SetAfter(compactionInterval)
 	if err := n.loadState(); err != nil {
 		return err
 	}
@@ -178,7 +184,7 @@ func (n *Node) Flush() Output {
 	output := Output{Datagrams: n.link.TakeDatagrams(), DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks, Deadline: n.clock.NextDeadline()}
 	n.tasks = nil
 	if output.DiskWrite != nil {
-		output.Checkpoint = n.checkpointer.beginIfDue(len(output.DiskWrite))
+		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))
 	}
 	if n.link.HasLoopback() || len(n.pages.reads) > 0 || n.engine.HasWork() || n.host.IsLoading() {
 		output.Deadline = n.clock.Now

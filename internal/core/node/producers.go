@@ -2,7 +2,9 @@ package node
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,52 +16,45 @@ import (
 // It equals the number that a producer may have in flight.
 const receiptCount = 128
 
-// producer is the retry state of one producer on one tile. It never expires, because a forgotten
-// producer's late retry would overwrite newer data.
+// producer is the retry state of one producer on one tile.
 type producer struct {
 	name string
+	// stamp is the issue stamp in name, or 0.
+	stamp uint64
 	// receipts and pending are in order of sequence, and every pending sequence is above every receipt.
-	receipts []stored.Receipt
+	receipts []receipt
 	pending  []*pendingWrite
-	// time is the wall clock of its latest request.
-	time uint64
+	// time is the wall clock of its latest request, and usedAt the node time, which is never stored.
+	time   uint64
+	usedAt time.Duration
+	// isForgotten is set from the moment at which a record that forgets the producer is in the log.
+	isForgotten bool
+	element     *list.Element
 }
 
-type producerTable struct {
-	byName map[string]*producer
-	// list is in order of creation, which gives snapshots a stable cursor.
-	list []*producer
-}
-
-func (t *producerTable) getOrCreate(name string) *producer {
-	p := t.byName[name]
-	if p == nil {
-		if t.byName == nil {
-			t.byName = map[string]*producer{}
-		}
-		p = &producer{name: name}
-		t.byName[name], t.list = p, append(t.list, p)
-	}
-	return p
+// receipt without Results stands for its own sequence and all lower ones, whose outcomes were dropped.
+type receipt struct {
+	stored.Receipt
+	// offset is producerTable.addedBytes at its commit, or 0 if that precedes the log.
+	offset uint64
 }
 
 func (p *producer) findReceipt(sequence uint64) (int, bool) {
 	if count := len(p.receipts); count == 0 || p.receipts[count-1].Sequence < sequence {
 		return count, false
 	}
-	return slices.BinarySearchFunc(p.receipts, sequence, func(receipt stored.Receipt, sequence uint64) int {
+	return slices.BinarySearchFunc(p.receipts, sequence, func(receipt receipt, sequence uint64) int {
 		return cmp.Compare(receipt.Sequence, sequence)
 	})
 }
 
-// addReceipt accepts receipts in any order and more than once, as a log with a snapshot holds them.
-func (p *producer) addReceipt(receipt stored.Receipt) {
-	if index, isPresent := p.findReceipt(receipt.Sequence); !isPresent {
-		p.receipts = slices.Insert(p.receipts, index, receipt)
+// isTooOld reports that the outcome of sequence was dropped.
+func (p *producer) isTooOld(sequence uint64) bool {
+	if len(p.receipts) == 0 {
+		return false
 	}
-	if len(p.receipts) > receiptCount {
-		p.receipts[0], p.receipts = stored.Receipt{}, p.receipts[1:]
-	}
+	oldest := &p.receipts[0]
+	return oldest.Results == "" && sequence <= oldest.Sequence || len(p.receipts) == receiptCount && sequence < oldest.Sequence
 }
 
 // answerRetry handles a request whose sequence is not above all that the producer has used, and
@@ -67,17 +62,17 @@ func (p *producer) addReceipt(receipt stored.Receipt) {
 func (t *ownedTile) answerRetry(p *producer, request *WriteRequest) bool {
 	refuse := func(refusal *Error) { t.refuseIfConfirmed(refusal, func(err error) { request.Done("", err) }) }
 	switch index, isCommitted := p.findReceipt(request.Sequence); {
-	case isCommitted && !matchesReceipt(request, p.receipts[index]):
+	case p.isTooOld(request.Sequence):
+		refuse(newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the results that the tile keeps, at most the last %d; its outcome is no longer known; continue above its highest sequence %d",
+			p.name, request.Sequence, receiptCount, p.getHighestSequence()))
+		return true
+	case isCommitted && !matchesReceipt(request, p.receipts[index].Receipt):
 		refuse(newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
 			p.name, request.Sequence, p.getHighestSequence()))
 		return true
 	case isCommitted:
 		request.Position = t.CommitEnd()
 		request.Done(WriteResults(p.receipts[index].Results), nil)
-		return true
-	case index == 0 && len(p.receipts) == receiptCount:
-		refuse(newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the last %d committed, which begin at %d; its outcome is no longer known; continue above its highest sequence %d",
-			p.name, request.Sequence, receiptCount, p.receipts[0].Sequence, p.getHighestSequence()))
 		return true
 	case index < len(p.receipts):
 		refuse(p.newAbortedError(request))
@@ -104,8 +99,8 @@ func (p *producer) hasAccepted(sequence uint64) bool {
 	if p == nil {
 		return false
 	}
-	index, isCommitted := p.findReceipt(sequence)
-	return isCommitted || index == 0 && len(p.receipts) == receiptCount ||
+	_, isCommitted := p.findReceipt(sequence)
+	return isCommitted || p.isTooOld(sequence) ||
 		slices.ContainsFunc(p.pending, func(w *pendingWrite) bool { return w.request.Sequence == sequence })
 }
 

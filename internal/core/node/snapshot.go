@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// snapshotGrowthFactor is the length of the log, in snapshots, at which the next one begins. It
-	// bounds the log's memory and a recovery's fetch; snapshots then add half to the bytes written.
+	// snapshotGrowthFactor is the length of the log, in its last snapshot or the live state if that is less, at
+	// which the next one begins. It bounds the log's memory and a recovery's fetch; snapshots then add half to the bytes written.
 	snapshotGrowthFactor = 3
 	// minSnapshotStep and maxSnapshotStep bound the bytes of one step. Between them a step is twice
 	// what clients wrote since the previous one, so a snapshot outruns any write rate and delays a
@@ -23,7 +23,17 @@ const (
 	// A log with no other record for snapshotIdleDuration takes steps of idleSnapshotStep without a pause.
 	snapshotIdleDuration = time.Second
 	idleSnapshotStep     = 6 << 10
+	// After a mass deletion the snapshot takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
+	shrinkStepCount = 200
+	maxShrinkStep   = 32 << 10
+	// stripSnapshotBytes bounds the records of a strip other than its cells.
+	stripSnapshotBytes = 64
 )
+
+// estimateSnapshotBytes returns about the length that a snapshot would have now.
+func (c *tileContent) estimateSnapshotBytes() uint64 {
+	return uint64(c.section.LiveBytes+stripSnapshotBytes*len(c.strips)) + c.producers.estimateSnapshotBytes()
+}
 
 // snapshotter rewrites a tile's live state into its log, a step at a time between the writes,
 // so that the log before the first step can be trimmed. The state may change meanwhile: cells and
@@ -36,6 +46,8 @@ type snapshotter struct {
 	// startOffset is the commit offset when the snapshot began, and stepOffset that after its last step.
 	startOffset, stepOffset uint64
 	lastSize                uint64
+	// producers lists those that the tile had at startOffset.
+	producers []*producer
 	snapshotProgress
 	beforeStep snapshotProgress
 	// writtenAt is when the snapshot last found other records in the log.
@@ -64,9 +76,9 @@ func (s *snapshotter) start(t *ownedTile) {
 func (s *snapshotter) advance() {
 	t := s.tile
 	commitEnd := t.CommitEnd()
-	if !s.isRunning && commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*s.lastSize) {
+	if !s.isRunning && commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes())) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
-		s.writtenAt = t.node.clock.Now
+		s.writtenAt, s.producers = t.node.clock.Now, t.producers.listProducers()
 	}
 	if !s.isRunning || s.isStepPending || t.CheckWritable() != nil {
 		return
@@ -82,11 +94,18 @@ func (s *snapshotter) advance() {
 	} else if now-s.writtenAt >= snapshotIdleDuration {
 		earnedBytes = idleSnapshotStep
 	}
+	if liveBytes := t.estimateSnapshotBytes(); s.startOffset-t.GetRetention().Start > 2*snapshotGrowthFactor*liveBytes {
+		earnedBytes = max(earnedBytes, min(liveBytes/shrinkStepCount, maxShrinkStep))
+	}
 	budget := int(min(max(earnedBytes, minSnapshotStep), maxSnapshotStep))
 	s.beforeStep = s.snapshotProgress
+	if s.size == 0 && t.producers.watermark > 0 {
+		t.node.record = (&stored.Record{Type: stored.RecordForget, Watermark: t.producers.watermark}).Append(t.node.record[:0])
+		s.logRecord()
+	}
 	for budget > 0 && !s.isComplete() {
-		if s.cursor.producer < len(t.producers.list) {
-			budget -= s.appendReceipts(t.producers.list[s.cursor.producer], budget)
+		if s.cursor.producer < len(s.producers) {
+			budget -= s.appendReceipts(s.producers[s.cursor.producer], budget)
 		} else {
 			budget -= s.appendCells(budget)
 		}
@@ -96,24 +115,29 @@ func (s *snapshotter) advance() {
 }
 
 // isComplete ignores the producers that have appeared since, whose records follow startOffset.
-func (s *snapshotter) isComplete() bool { return s.cursor.strip == len(s.tile.section.Strips) }
+func (s *snapshotter) isComplete() bool {
+	return s.cursor.producer == len(s.producers) && s.cursor.strip == len(s.tile.section.Strips)
+}
 
-// appendReceipts splits a producer over several steps if need be. The results of 128 large requests
-// can exceed 30 MB, which as one record would miss the commit timeout in every attempt.
+// appendReceipts splits a producer over several steps if need be. As one record, the results of its large
+// requests could miss the commit timeout in every attempt.
 func (s *snapshotter) appendReceipts(p *producer, budget int) (cost int) {
 	n, cursor := s.tile.node, &s.cursor
-	start, _ := p.findReceipt(cursor.sequence)
-	end := start
-	for size := 0; end < len(p.receipts) && size < budget; end++ {
-		size += len(p.receipts[end].Results)
+	record := stored.Record{Type: stored.RecordReceipts, Time: p.time, Producer: p.name}
+	index, _ := p.findReceipt(cursor.sequence)
+	// If an abort removes the record that forgets p, it removes this step too.
+	if p.isForgotten {
+		index = len(p.receipts)
 	}
-	if end < len(p.receipts) {
-		cursor.sequence = p.receipts[end].Sequence
+	for size := 0; index < len(p.receipts) && size < budget; index++ {
+		record.Receipts, size = append(record.Receipts, p.receipts[index].Receipt), size+len(p.receipts[index].Results)
+	}
+	if index < len(p.receipts) {
+		cursor.sequence = p.receipts[index].Sequence
 	} else {
 		cursor.producer, cursor.sequence = cursor.producer+1, 0
 	}
-	n.record = (&stored.Record{Type: stored.RecordReceipts, Time: p.time, Producer: p.name, Receipts: p.receipts[start:end]}).Append(n.record[:0])
-	if end > start {
+	if n.record = record.Append(n.record[:0]); len(record.Receipts) > 0 {
 		s.logRecord()
 	}
 	return len(n.record)
@@ -162,7 +186,7 @@ func (s *snapshotter) Finish(err error) {
 	case err != nil:
 		s.snapshotProgress = s.beforeStep
 	case s.isComplete():
-		s.isRunning, s.lastSize = false, s.size
+		s.isRunning, s.lastSize, s.producers = false, s.size, nil
 		s.tile.CompleteSnapshot(s.startOffset)
 	case s.tile.isActive:
 		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < snapshotIdleDuration {

@@ -91,6 +91,9 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
 		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since an earlier owner may have shown values that node %q lacks",
 			request.Tile.Name, strip.Name, name)
 	}
+	if err := t.checkProducer(request.Producer, p); err != nil {
+		return err
+	}
 	for _, sequence := range request.AfterSequences {
 		if !p.hasAccepted(sequence) {
 			return newRefusal(CodeUnavailable, "producer %q: sequence %d must follow sequence %d, which is neither committed nor pending", request.Producer, request.Sequence, sequence)
@@ -156,7 +159,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	if request.Producer != "" {
 		w.digest = computeRequestDigest(request)
 		record.Receipts = []stored.Receipt{w.getReceipt()}
-		w.producer = t.producers.getOrCreate(request.Producer)
+		w.producer = t.producers.markUsed(request.Producer, n.clock.Now)
 		w.producer.pending, w.producer.time = append(w.producer.pending, w), n.wallClock
 	}
 	n.record = record.Append(n.record[:0])
@@ -165,6 +168,9 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	}
 	n.pendingWrites.push(&w.queueEntry, len(n.record), n.clock.Now)
 	t.Append(n.record, w)
+	if t.producers.stamped.Len() > n.config.MaxProducerCount {
+		t.forgetProducers()
+	}
 }
 
 func (w *pendingWrite) getReceipt() stored.Receipt {
@@ -199,7 +205,7 @@ func (w *pendingWrite) Finish(err error) {
 	}
 	n.counters.CommittedWriteCount += uint64(len(w.updates))
 	if w.producer != nil {
-		w.producer.addReceipt(w.getReceipt())
+		t.producers.addReceipt(w.producer, w.getReceipt(), true)
 	}
 	w.request.Position = t.CommitEnd()
 	w.request.Done(w.results, nil)

@@ -35,4 +35,8 @@ func (o *Owner) trimLog() {
 	}
 	o.log.write(stored.Entry{Type: stored.EntryTrim, Retention: *next})
 	o.nextRetention = nil
+	// A replica trims its own log with the next append, which an idle log would not send.
+	for _, f := range o.followers {
+		f.sentCommitEnd = 0
+	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func (c *Cell) computeDigest(register cell.Register) cell.Digest {
-	if register == "" {
+	if register.IsEmpty() {
 		return cell.Digest{}
 	}
 	hash := xxh3.HashString128Seed(string(register), c.KeyHash)
@@ -20,25 +20,26 @@ func (c *Cell) computeDigest(register cell.Register) cell.Digest {
 // covered. A lower count ends the audit, and the next call begins another. An error means that the sum
 // differs from the strip's digest, so memory is corrupt. The cells may change between calls.
 func (s *Strip) ContinueAudit(maxCellCount int) (cellCount int, err error) {
-	cells := s.Cells[s.auditedCount:min(s.auditedCount+maxCellCount, len(s.Cells))]
+	cells := s.ListCellsFrom(s.auditedSerial)
+	cells = cells[:min(maxCellCount, len(cells))]
 	for index := range cells {
 		c := GetPrefetched(cells, index)
-		s.auditedDigest = s.auditedDigest.Add(c.computeDigest(c.Current().Register))
+		s.auditedSerial, s.auditedDigest = c.Serial+1, s.auditedDigest.Add(c.computeDigest(c.Current().Register))
 	}
-	if s.auditedCount += len(cells); len(cells) == maxCellCount {
+	if len(cells) == maxCellCount {
 		return len(cells), nil
 	}
 	if s.auditedDigest != s.digest {
 		err = fmt.Errorf("tile %q strip %q: digest is %x, but its cells give %x", s.Tile.Name, s.Name, s.digest, s.auditedDigest)
 	}
-	s.auditedCount, s.auditedDigest = 0, cell.Digest{}
+	s.auditedSerial, s.auditedDigest = 0, cell.Digest{}
 	return len(cells), err
 }
 
 // replaceDigest accounts for a change of c from the state old to the state current.
 func (s *Strip) replaceDigest(c *Cell, old, current *State) {
 	difference := current.Digest.Subtract(old.Digest)
-	if s.digest = s.digest.Add(difference); int(c.Index) < s.auditedCount {
+	if s.digest = s.digest.Add(difference); c.Serial < s.auditedSerial {
 		s.auditedDigest = s.auditedDigest.Add(difference)
 	}
 }

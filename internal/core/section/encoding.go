@@ -29,7 +29,14 @@ func AppendCell(buffer []byte, c *Cell, register cell.Register) []byte {
 }
 
 // EstimateCellSize returns the length of AppendCell's encoding of c, to within four bytes.
-func EstimateCellSize(c *Cell) int { return 10 + len(c.Key) + len(c.Current().Register) }
+func EstimateCellSize(c *Cell) int { return c.estimateSize(c.Current().Register) }
+
+func (c *Cell) estimateSize(register cell.Register) int {
+	if register == "" {
+		return 0
+	}
+	return 10 + len(c.Key) + len(register)
+}
 
 // DecodeCells appends the cells in input to updates, and creates those that the tile lacks as empty
 // cells. It checks each against the topology, and with dropsUndefined leaves out what that lacks. The updates do not alias input.
@@ -95,5 +102,5 @@ func prefetchCells(prefetcher *Prefetcher, tile *Tile, d codec.Decoder) {
 
 func (c *Cell) canHold(entry cell.Entry) bool {
 	return (entry.Value.Kind <= cell.KindDeleted || entry.Value.Kind == c.Field.Type) &&
-		(entry.Origin == c.Strip.Tile.ID || c.Strip.GetOriginName(entry.Origin) != "")
+		(entry.Origin == c.Strip.Tile.ID || entry.IsFloor() || c.Strip.GetOriginName(entry.Origin) != "")
 }

@@ -9,7 +9,7 @@ const minSlotCount = 8
 // index, so the seed does not affect a node's behaviour.
 var indexSeed = maphash.MakeSeed()
 
-// cellIndex is a hash table with linear probing, from which cells are never removed. Unlike a Go map
+// cellIndex is a hash table with linear probing. Unlike a Go map
 // it lets a Prefetcher split a lookup into its memory accesses (journal/packed-node.md).
 type cellIndex []indexSlot
 
@@ -41,15 +41,37 @@ func (x cellIndex) findCell(key []byte) *Cell {
 
 // addCell adds a cell that the index lacks. cellCount includes it. At most 3/4 of the slots are used.
 func (x *cellIndex) addCell(c *Cell, cellCount int) {
-	if previous := *x; 4*cellCount > 3*len(previous) {
-		*x = make(cellIndex, max(2*len(previous), minSlotCount))
-		for _, slot := range previous {
-			if slot.cell != nil {
-				x.insertSlot(slot)
-			}
-		}
+	if 4*cellCount > 3*len(*x) {
+		x.resize(max(2*len(*x), minSlotCount))
 	}
 	x.insertSlot(indexSlot{maphash.String(indexSeed, c.Key), c})
+}
+
+// removeCell moves later slots back, so that no search ends at the gap. cellCount excludes c.
+func (x *cellIndex) removeCell(c *Cell, cellCount int) {
+	slots, hash := *x, maphash.String(indexSeed, c.Key)
+	mask, gap := uint64(len(slots)-1), slots.findSlot(hash, hash)
+	for slots[gap].cell != c {
+		gap = slots.findSlot(gap+1, hash)
+	}
+	for index := (gap + 1) & mask; slots[index].cell != nil; index = (index + 1) & mask {
+		if (index-slots[index].hash)&mask >= (index-gap)&mask {
+			slots[gap], gap = slots[index], index
+		}
+	}
+	if slots[gap] = (indexSlot{}); 8*cellCount < len(slots) && len(slots) >= 4*minSlotCount {
+		x.resize(len(slots) / 4)
+	}
+}
+
+func (x *cellIndex) resize(slotCount int) {
+	previous := *x
+	*x = make(cellIndex, slotCount)
+	for _, slot := range previous {
+		if slot.cell != nil {
+			x.insertSlot(slot)
+		}
+	}
 }
 
 func (x cellIndex) insertSlot(slot indexSlot) {

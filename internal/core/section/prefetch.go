@@ -22,7 +22,7 @@ func discard(uint64) {}
 func loadCells(cells []*Cell) {
 	var sum uint64
 	for _, c := range cells {
-		sum += uint64(c.Index)
+		sum += uint64(c.Serial)
 		if c.newer != nil {
 			sum++
 		}

@@ -34,6 +34,10 @@ type Tile struct {
 	Strips     []*Strip
 	StripsByID map[topology.StripID]*Strip
 	CellCount  int
+	// LiveBytes is about the size of the encodings of all cells.
+	LiveBytes int
+	// OnGarbage, unless nil, runs when a strip may have cells to purge or remove.
+	OnGarbage func()
 
 	store *Store
 }
@@ -77,15 +81,16 @@ func (t *Tile) ListStrips(overlap *topology.LocalOverlap) (strips []*Strip) {
 
 // Load joins an update into a tile of which no view has been taken, and keeps no history.
 func (s *Store) Load(update Update) {
-	if state, old := s.replaceState(update); state != nil && old != emptyState {
+	// A snapshot may restate the watermark before a cell that it covers, so the watermark plays no part here.
+	c := update.Cell
+	if state, old := s.replaceState(c, cell.Join(c.Current().Register, update.Register)); state != nil && old != emptyState {
 		update.Cell.Strip.horizon = s.sequence
 	}
 }
 
-// replaceState returns the cell's new state, or nil if update does not change it, and its old one.
-func (s *Store) replaceState(update Update) (state, old *State) {
-	c, old := update.Cell, update.Cell.Current()
-	joined := cell.Join(old.Register, update.Register)
+// replaceState returns the cell's new state, or nil if it already holds joined, and its old one.
+func (s *Store) replaceState(c *Cell, joined cell.Register) (state, old *State) {
+	old = c.Current()
 	if joined == old.Register {
 		return nil, old
 	}
@@ -94,12 +99,14 @@ func (s *Store) replaceState(update Update) (state, old *State) {
 	c.state.Digest, c.state.sequence = c.computeDigest(joined), s.sequence
 	c.Strip.replaceDigest(c, old, c.state)
 	c.Strip.moveToNewest(c)
+	c.Strip.Section.LiveBytes += c.estimateSize(joined) - c.estimateSize(old.Register)
+	c.QueueIfGarbage()
 	return c.state, old
 }
 
-// Join joins an update into its cell. It returns the previous register, and whether that changed.
+// Join joins an update into its cell, which must not be removed. It returns the previous register, and whether that changed.
 func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
-	state, old := s.replaceState(update)
+	state, old := s.replaceState(update.Cell, update.GetJoined())
 	if state == nil {
 		return old.Register, false
 	}

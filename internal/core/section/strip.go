@@ -1,7 +1,9 @@
 package section
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,20 +31,22 @@ type State struct {
 
 var emptyState = &State{}
 
-// Cell is one key of one tile. Cells are never removed: a delete is a write.
+// Cell is one key of one tile. A delete is a write; garbage.go describes how a cell is removed.
 type Cell struct {
 	Strip *Strip
 	Field *topology.Field
 	Key   string
 	// KeyHash is the same on every tile. It seeds the digest and places the cell in a key range.
 	KeyHash uint64
-	// Index is the position in Strip.Cells.
-	Index int32
+	// Serial orders Strip.Cells.
+	Serial uint32
 	// Pending is the join of the PendingCount writes that the tile has accepted and not committed.
 	PendingCount int32
 	Pending      cell.Register
 	// IsUnlogged means that the cell holds a learned write which waits to enter the tile's log.
 	IsUnlogged bool
+	// isGarbage is set while the cell is in one of its strip's queues of garbage.
+	isGarbage, isRemoved bool
 	// BacklogPosition belongs to the backlog of the strip's overlap, if the strip has only one.
 	BacklogPosition int32
 
@@ -74,16 +78,19 @@ func (c *Cell) GetStateAt(sequence uint64) *State {
 type Strip struct {
 	*topology.LocalStrip
 	Section *Tile
-	// Cells is in order of creation. It may hold cells whose register is still empty.
+	// Cells is in order of creation. It may hold cells whose register is empty, removed ones among them.
 	Cells []*Cell
+	// NextSerial is that of the next cell.
+	NextSerial uint32
+	garbage
 
 	index  cellIndex
 	digest cell.Digest
 	newest *Cell
 	// horizon is the lowest sequence at which every cell's state is still known.
 	horizon uint64
-	// auditedDigest is the digest of the first auditedCount cells, which the running audit has covered.
-	auditedCount  int
+	// auditedDigest is the digest of the cells below auditedSerial, which the running audit has covered.
+	auditedSerial uint32
 	auditedDigest cell.Digest
 }
 
@@ -93,17 +100,33 @@ func (s *Strip) FindCell(key []byte) *Cell { return s.index.findCell(key) }
 // CreateCell adds an empty cell for a key that FindCell did not find.
 func (s *Strip) CreateCell(field *topology.Field, key []byte) *Cell {
 	c := newCell(key)
-	c.Strip, c.Field, c.KeyHash, c.Index = s, field, xxh3.HashSeed(key, uint64(s.ID)), int32(len(s.Cells))
+	c.Strip, c.Field, c.KeyHash, c.Serial = s, field, xxh3.HashSeed(key, uint64(s.ID)), s.NextSerial
 	c.state = emptyState
-	s.Cells = append(s.Cells, c)
-	s.index.addCell(c, len(s.Cells))
+	s.Cells, s.NextSerial = append(s.Cells, c), s.NextSerial+1
+	s.index.addCell(c, len(s.Cells)-s.removedCount)
 	s.Section.CellCount++
 	return c
+}
+
+// ListCellsFrom returns the part of Cells that begins at serial.
+func (s *Strip) ListCellsFrom(serial uint32) []*Cell {
+	index, _ := slices.BinarySearchFunc(s.Cells, serial, func(c *Cell, serial uint32) int { return cmp.Compare(c.Serial, serial) })
+	return s.Cells[index:]
 }
 
 func (s *Strip) moveToNewest(c *Cell) {
 	if s.newest == c {
 		return
+	}
+	if s.unlink(c); s.newest != nil {
+		s.newest.newer = c
+	}
+	c.older, s.newest = s.newest, c
+}
+
+func (s *Strip) unlink(c *Cell) {
+	if s.newest == c {
+		s.newest = c.older
 	}
 	if c.newer != nil {
 		c.newer.older = c.older
@@ -111,8 +134,5 @@ func (s *Strip) moveToNewest(c *Cell) {
 	if c.older != nil {
 		c.older.newer = c.newer
 	}
-	if s.newest != nil {
-		s.newest.newer = c
-	}
-	c.older, c.newer, s.newest = s.newest, nil, c
+	c.older, c.newer = nil, nil
 }

@@ -1,6 +1,10 @@
 package section
 
-import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
 
 // View is an immutable state of some strips: their state at one moment, optionally joined with
 // updates that the section has joined since. Taking a view copies nothing.
@@ -35,8 +39,9 @@ func (v *View) IsReadable() bool {
 func (v *View) Join(updates []Update) View {
 	joined := *v
 	for _, update := range updates {
+		update.Resolve()
 		state := update.Cell.GetStateAt(v.Sequence)
-		register := cell.Join(state.Register, update.Register)
+		register := update.Cell.Strip.join(state.Register, update.Register)
 		if register == state.Register {
 			continue
 		}
@@ -55,6 +60,12 @@ func (v *View) GetRegister(c *Cell) cell.Register {
 		return register
 	}
 	return c.GetStateAt(v.Sequence).Register
+}
+
+// HasChangesSince reports whether VisitChanges can list all changes since earlier, which it cannot once a cell
+// that has been purged since is removed.
+func (v *View) HasChangesSince(earlier *View) bool {
+	return v.Digest == earlier.Digest || !slices.ContainsFunc(v.strips, func(strip *Strip) bool { return strip.removedSequence > earlier.Sequence })
 }
 
 // VisitChanges calls visit for each cell that differs from an earlier view, which need not be
@@ -77,7 +88,7 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 				}
 				register = state.Register
 			}
-			if register != earlier.overlay[c] {
+			if register != earlier.overlay[c] && (earlier.Sequence != 0 || !register.IsEmpty()) {
 				visit(c, register)
 			}
 		}
@@ -87,7 +98,7 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 // CountCells returns an upper bound of the number of cells in the view.
 func (v *View) CountCells() (count int) {
 	for _, strip := range v.strips {
-		count += len(strip.Cells)
+		count += len(strip.Cells) - strip.removedCount
 	}
 	return count
 }

@@ -27,6 +27,8 @@ const (
 	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Package
 	// migration defines it.
 	EntryFormat1
+	// EntryEmpty changes nothing. It lets an idle node begin a checkpoint, which follows a block.
+	EntryEmpty
 )
 
 // Entry is one frame of a disk block.
@@ -38,6 +40,7 @@ const (
 //	| EntryFloor: 1       | Tile: 8 | Floor: v |
 //	| EntryClusterState: 1 | 0: 8 | Data ...
 //	| EntryFormat1: 1     | node: 8 | Data ...
+//	| EntryEmpty: 1       | 0: 8 |
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
@@ -81,7 +84,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.Retention = ReadRetention(&d)
 	case EntryFloor:
 		e.Floor = d.ReadVarint()
-	case EntryClusterState, EntryFormat1:
+	case EntryClusterState, EntryFormat1, EntryEmpty:
 	default:
 		d.Fail()
 	}

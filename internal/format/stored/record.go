@@ -22,13 +22,17 @@ const (
 	RecordSeal
 )
 
+// RecordForget removes the producers in Forgotten, and raises the tile's watermark of producer stamps.
+const RecordForget RecordType = 16
+
 // Receipt is the outcome of one committed request of a producer.
 //
 //	| Sequence: v | Digest: 8 | Results: bytes |
 type Receipt struct {
 	Sequence uint64
 	// Digest is a hash of the request's writes, or 0 for a request that format 1 stored.
-	Digest  uint64
+	Digest uint64
+	// Results is empty if the outcomes of this sequence and of all lower ones were dropped.
 	Results string
 }
 
@@ -39,6 +43,7 @@ type Receipt struct {
 //	| RecordReceipts: 1 | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts |
 //	| RecordOpen: 1     | Strip: 8 |
 //	| RecordSeal: 1     | Strip: 8 |
+//	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
@@ -47,7 +52,10 @@ type Record struct {
 	Writer   string
 	Producer string
 	Receipts []Receipt
-	Strip    topology.StripID
+	// Watermark is at least the stamp of every producer that the tile has forgotten.
+	Watermark uint64
+	Forgotten []string
+	Strip     topology.StripID
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 }
@@ -61,6 +69,11 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = codec.AppendVarints(buffer, uint64(len(r.Receipts)))
 		for _, receipt := range r.Receipts {
 			buffer = codec.AppendBytes(codec.AppendFixed(codec.AppendVarints(buffer, receipt.Sequence), receipt.Digest), receipt.Results)
+		}
+	case RecordForget:
+		buffer = codec.AppendVarints(buffer, r.Watermark, uint64(len(r.Forgotten)))
+		for _, name := range r.Forgotten {
+			buffer = codec.AppendBytes(buffer, name)
 		}
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
@@ -77,6 +90,11 @@ func (r *Record) Decode(frame []byte) error {
 		r.Time, r.Writer, r.Producer = d.ReadVarint(), string(d.ReadBytes()), string(d.ReadBytes())
 		for range d.ReadCount(10) {
 			r.Receipts = append(r.Receipts, Receipt{d.ReadVarint(), d.ReadFixed(), string(d.ReadBytes())})
+		}
+	case RecordForget:
+		r.Watermark = d.ReadVarint()
+		for range d.ReadCount(1) {
+			r.Forgotten = append(r.Forgotten, string(d.ReadBytes()))
 		}
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())

@@ -34,8 +34,9 @@ type diskWriter struct {
 }
 
 type diskWrite struct {
-	block      []byte
-	checkpoint iter.Seq[[]byte]
+	block           []byte
+	checkpoint      iter.Seq[[]byte]
+	shrinksSegments bool
 }
 
 func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (*diskWriter, error) {
@@ -73,8 +74,8 @@ func (w *diskWriter) close() error {
 	return w.store.Close()
 }
 
-func (w *diskWriter) startWrite(block []byte, checkpoint iter.Seq[[]byte]) {
-	w.writes <- diskWrite{block: block, checkpoint: checkpoint}
+func (w *diskWriter) startWrite(output *node.Output) {
+	w.writes <- diskWrite{block: output.DiskWrite, checkpoint: output.Checkpoint, shrinksSegments: output.ShrinksSegments}
 }
 
 func (w *diskWriter) run() {
@@ -86,6 +87,13 @@ func (w *diskWriter) run() {
 			return
 		}
 		w.loop.submitCompletion(completeWrite)
+		if write.shrinksSegments {
+			// On a full disk the segments keep their size.
+			if err := w.store.ShrinkSegments(); err != nil && !storage.IsRetryable(err) {
+				w.stopNode(err)
+				return
+			}
+		}
 		if write.checkpoint != nil {
 			position := w.store.Position()
 			w.goroutines.Go(func() { w.writeCheckpoint(position, write.checkpoint) })

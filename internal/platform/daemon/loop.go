@@ -35,6 +35,7 @@ type eventLoop struct {
 	startTime  time.Time
 	transport  *transport.Transport
 	metrics    *metrics
+	releaser   memoryReleaser
 	prefaulter *hugepage.Prefaulter
 	tasks      taskRunner
 	// stopCauses receives the cause when the node stops.
@@ -132,6 +133,7 @@ func (l *eventLoop) run() {
 		deadline := l.flushNode()
 		l.metrics.iterationCount.Inc()
 		l.tuner.tune(l.now)
+		l.releaser.releaseIfDue(l.now, l.node, &l.tasks)
 		l.prefaulter.Advance(l.now)
 		switch hasParked := l.transport.Wait(deadline); {
 		case hasParked:
@@ -195,7 +197,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.startTask(task)
 	}
 	if len(output.DiskWrite) > 0 {
-		l.disk.startWrite(output.DiskWrite, output.Checkpoint)
+		l.disk.startWrite(&output)
 	}
 	l.transport.Send(l.now, output.Datagrams)
 	return l.startTime.Add(min(output.Deadline, l.now.Sub(l.startTime)+maxWaitDuration))

@@ -178,7 +178,7 @@ func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 		tornBytes += stored.tailEnd - stored.tailStart
 	}
 	if len(s.spares) == 0 {
-		if err := s.allocateSegment(false); err != nil {
+		if err := s.allocateSegment(maxSegmentBytes, false); err != nil {
 			return 0, err
 		}
 	}

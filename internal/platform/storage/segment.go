@@ -10,6 +10,8 @@ const (
 	defaultMinSegmentBytes = 64 << 10
 	// maxSegmentBytes bounds the space that is allocated and unused.
 	maxSegmentBytes = 16 << 20
+	// minShrinkFactor is the size, in least segments, from which a segment is worth the fsyncs of ShrinkSegments.
+	minShrinkFactor = 16
 	// bulkSyncBytes is the amount of a spare segment or a checkpoint between two fsyncs. Every append
 	// that shares the disk waits for such an fsync, whichever node it belongs to (journal/packed-node.md).
 	bulkSyncBytes = 512 << 10
@@ -64,7 +66,7 @@ func (s *Store) requestSpare() {
 	isSparse := s.segmentBlockCount > 0 && s.current.size == maxSegmentBytes && s.end.offset/s.segmentBlockCount >= minSparseBlockBytes
 	allocate := func() {
 		defer s.isAllocating.Store(false)
-		_ = s.recordFailure(s.allocateSegment(isSparse))
+		_ = s.recordFailure(s.allocateSegment(maxSegmentBytes, isSparse))
 	}
 	if s.options.IsSynchronous {
 		allocate()
@@ -73,9 +75,31 @@ func (s *Store) requestSpare() {
 	}
 }
 
+// ShrinkSegments continues the log in a new segment of the least size, so that a checkpoint at the following
+// Position frees the space that was allocated for a larger store. It belongs to the appending goroutine.
+// See ErrDiskFull for the errors.
+func (s *Store) ShrinkSegments() error {
+	if s.allocation.Wait(); s.current.size < minShrinkFactor*s.options.MinSegmentBytes {
+		return nil
+	}
+	// No spare is allocated for an empty block. Each segment gets one, since a replay ends at a segment with none.
+	for isAllocated := false; !isAllocated; {
+		if isAllocated = len(s.spares) == 0; isAllocated {
+			if err := s.recordFailure(s.allocateSegment(0, false)); err != nil {
+				return err
+			}
+		}
+		s.switchSegment()
+		if err := s.Append(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // allocateSegment adds a spare of half the store's size, so that unused space stays in proportion to
 // the data and a growing store switches segments a logarithmic number of times.
-func (s *Store) allocateSegment(isSparse bool) error {
+func (s *Store) allocateSegment(maxBytes uint64, isSparse bool) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	storeSize := s.manifest.checkpointSize
@@ -84,7 +108,7 @@ func (s *Store) allocateSegment(isSparse bool) error {
 	}
 	next := s.manifest
 	next.lastSegment++
-	spare := segment{number: next.lastSegment, size: max(min(storeSize/2, maxSegmentBytes), s.options.MinSegmentBytes, s.headerSize)}
+	spare := segment{number: next.lastSegment, size: max(min(storeSize/2, maxBytes), s.options.MinSegmentBytes, s.headerSize)}
 	name := formatFileName(segmentPrefix, spare.number)
 	err := s.createFile(name, func(file File) error {
 		if _, err := file.WriteAt(s.makeHeader(spare.number, spare.size).encode(), 0); err != nil {

@@ -129,6 +129,39 @@ func TestRandomFaultsLoseNoDurableBlock(t *testing.T) {
 	}
 }
 
+func TestShrinkSegmentsFreesSpaceAndSurvivesPowerLossAtAnyOperation(t *testing.T) {
+	original, random := memdisk.New(), rand.New(rand.NewPCG(1, 1))
+	store, _, _, err := openDisk(original)
+	requireNoError(t, err)
+	var written blocks
+	for range 200 {
+		written = append(written, makeBlock(random, 1000))
+		requireNoError(t, store.Append(written[len(written)-1]))
+	}
+	requireNoError(t, store.Close())
+	checkpoint := written[:1]
+	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+		disk := original.Clone()
+		store, _, _, err := openDisk(disk)
+		requireNoError(t, err)
+		disk.CrashAfter(operationCount)
+		if err = store.ShrinkSegments(); err == nil {
+			_, err = store.WriteCheckpoint(store.Position(), slices.Values(checkpoint))
+		}
+		isComplete = err == nil
+		disk.EndProcess()
+		disk.LosePower(random)
+		_, recovery, replayed, err := openDisk(disk)
+		requireNoError(t, err)
+		if recovery.Damage != nil || !replayed.equal(checkpoint) && (isComplete || !replayed.equal(written)) {
+			t.Fatalf("crash after %d operations: replayed %d blocks with damage %v, expected the log or the checkpoint", operationCount, len(replayed), recovery.Damage)
+		}
+		if size := len(slices.Concat(slices.Collect(maps.Values(readFiles(t, disk)))...)); isComplete && size > 4<<10 {
+			t.Fatalf("the files have %d bytes, expected one least segment and the checkpoint", size)
+		}
+	}
+}
+
 // checkAllOrNothing opens a disk whose files may be damaged, and reports whether Open said so.
 func checkAllOrNothing(t *testing.T, description string, disk *memdisk.Disk, expected blocks) bool {
 	t.Helper()

@@ -48,6 +48,8 @@ type process struct {
 	// A disk operation takes effect at its end, or in part when the process crashes before that.
 	pendingBlock      []byte
 	pendingCheckpoint func() (int64, error)
+	// shrinksSegments belongs to pendingBlock.
+	shrinksSegments bool
 }
 
 func (p *process) hasEnded() bool { return p.node.process != p }
@@ -130,6 +132,7 @@ func (p *process) flush() {
 			p.cluster.Failf("%s issued a disk write before the previous one completed", p.node)
 		}
 		p.pendingBlock = output.DiskWrite
+		p.shrinksSegments = output.ShrinksSegments
 		p.scheduleAppend(p.cluster.Options.DiskLatency.Draw(p.cluster.Random), output.Checkpoint)
 	}
 	p.deadline = output.Deadline
@@ -267,6 +270,12 @@ func (p *process) scheduleCheckpoint(blocks iter.Seq[[]byte]) {
 			return size, nil
 		}
 	} else {
+		if p.shrinksSegments {
+			if err := p.store.ShrinkSegments(); err != nil && !storage.IsRetryable(err) {
+				p.stopAfterDiskError(err)
+				return
+			}
+		}
 		position := p.store.Position()
 		p.pendingCheckpoint = func() (int64, error) { return p.store.WriteCheckpoint(position, blocks) }
 	}

@@ -55,7 +55,7 @@ func (s line) writeBulk(strip string, keyCount int, producer string, sequence ui
 // record they would be aborted with the writes around them, in every snapshot.
 func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 	const requestCount, keyCount = 140, 1000
-	s := startUncheckedLine(t, 8<<20)
+	s := startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes, config.ReceiptBytes = 8<<20, 8<<20 })
 	// A long round trip makes 3 MB of results take as long as the possible 32 MB do at 20 ms.
 	s.Network.Latency = sim.Latency{Min: 100 * time.Millisecond, Max: 100 * time.Millisecond}
 	s.RunFor(settleTime)

@@ -1,0 +1,137 @@
+package section
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// A deleted key leaves the section in two steps. The tile that wrote the delete purges it, by a change that replaces
+// the register with a floor and spreads like a write. The purged cell then has the digest of an absent one. Each tile
+// removes it as soon as its own watermark implies the floor and no view can read an earlier state.
+
+// garbage is a strip's state of purging.
+type garbage struct {
+	// Watermark is a timestamp at or below which the tile's log holds every write of the strip that is not dead.
+	Watermark uint64
+	// waiting holds the cells with a timestamp above the watermark. The first sweepCount have not been compared
+	// with its present value. ready holds those that are covered, oldest first.
+	waiting, ready []*Cell
+	sweepCount     int
+	// removedCount counts the removed cells that Cells still holds. removedSequence is that of the last change of any.
+	removedCount    int
+	removedSequence uint64
+}
+
+// join is cell.Join, except that a write below the watermark which held lacks is dead. The result then has a
+// floor, which tells the sender so.
+func (s *Strip) join(held, received cell.Register) cell.Register {
+	joined := cell.Join(held, received)
+	if s.Watermark == 0 || len(joined) == len(held) && joined == held {
+		return joined
+	}
+	if oldest := received.Summarize().OldestLive; oldest == 0 || oldest > s.Watermark {
+		return joined
+	}
+	if filtered := cell.Join(held.RaiseFloor(s.Watermark), received); filtered.Summarize().LiveCount < joined.Summarize().LiveCount {
+		return filtered
+	}
+	return joined
+}
+
+// GetJoined returns the register that the update would give its cell.
+func (u Update) GetJoined() cell.Register {
+	return u.Cell.Strip.join(u.Cell.Current().Register, u.Register)
+}
+
+// Resolve replaces a cell that has been removed since the update was made.
+func (u *Update) Resolve() {
+	if removed := u.Cell; removed.isRemoved {
+		if u.Cell = removed.Strip.FindCell([]byte(removed.Key)); u.Cell == nil {
+			u.Cell = removed.Strip.CreateCell(removed.Field, []byte(removed.Key))
+		}
+	}
+}
+
+// isDeletedHere reports that every live write is a delete, and that the latest is this tile's.
+func (c *Cell) isDeletedHere(summary *cell.Summary) bool {
+	return summary.DeleteCount > 0 && summary.DeleteCount == summary.LiveCount && summary.Latest.Origin == c.Strip.Tile.ID
+}
+
+// QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.
+func (c *Cell) QueueIfGarbage() {
+	s, summary := c.Strip, c.Current().Register.Summarize()
+	if c.isGarbage || c.isRemoved || !c.Current().Register.IsEmpty() && !c.isDeletedHere(&summary) {
+		return
+	}
+	if c.isGarbage = true; summary.Latest.Timestamp > s.Watermark {
+		s.waiting = append(s.waiting, c)
+	} else {
+		s.ready = append(s.ready, c)
+	}
+	if s.Section.OnGarbage != nil {
+		s.Section.OnGarbage()
+	}
+}
+
+// RaiseWatermark must follow the commit of a record of watermark.
+func (s *Strip) RaiseWatermark(watermark uint64) {
+	if watermark > s.Watermark {
+		s.Watermark, s.sweepCount = watermark, len(s.waiting)
+	}
+}
+
+// NeedsWatermark reports whether garbage waits for a higher watermark.
+func (s *Strip) NeedsWatermark() bool { return len(s.waiting) > 0 }
+
+// HasGarbage reports whether Sweep has cells to look at, now or later.
+func (s *Strip) HasGarbage() bool { return len(s.waiting)+len(s.ready) > 0 }
+
+func popCell(queue *[]*Cell) *Cell {
+	c := (*queue)[0]
+	if (*queue)[0], *queue = nil, (*queue)[1:]; len(*queue) == 0 {
+		*queue = nil
+	}
+	c.isGarbage = false
+	return c
+}
+
+// Sweep looks at up to maxCount cells of garbage, and returns how many. It calls purge with the update that purges a
+// deleted key; if that update is lost, the caller must queue the cell again. It removes the purged cells unless isInUse.
+func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (count int) {
+	for remaining := len(s.ready); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
+		if state := s.ready[0].Current(); state.previous != nil && state.Register.IsEmpty() {
+			// The cells behind it changed later, so the history holds their states too.
+			break
+		}
+		s.sweepCell(popCell(&s.ready), isInUse, purge)
+	}
+	for ; count < maxCount && s.sweepCount > 0; count, s.sweepCount = count+1, s.sweepCount-1 {
+		s.sweepCell(popCell(&s.waiting), isInUse, purge)
+	}
+	if 2*s.removedCount > len(s.Cells) {
+		s.Cells, s.removedCount = slices.Clone(slices.DeleteFunc(s.Cells, func(c *Cell) bool { return c.isRemoved })), 0
+	}
+	return count
+}
+
+func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update)) {
+	state := c.Current()
+	switch summary := state.Register.Summarize(); {
+	case summary.Latest.Timestamp > s.Watermark:
+		c.QueueIfGarbage()
+	case c.isDeletedHere(&summary):
+		purge(Update{c, cell.NewPurged(summary.Latest.Timestamp)})
+	case !state.Register.IsEmpty() || state.previous != nil || c.PendingCount > 0 || c.IsUnlogged || isInUse(c):
+		c.QueueIfGarbage()
+	default:
+		c.isRemoved, s.removedCount, s.removedSequence = true, s.removedCount+1, max(s.removedSequence, state.sequence)
+		s.unlink(c)
+		s.index.removeCell(c, len(s.Cells)-s.removedCount)
+		s.Section.CellCount--
+		s.Section.LiveBytes -= EstimateCellSize(c)
+	}
+}
+
+// IsRemoved reports that the strip's watermark has replaced the cell.
+func (c *Cell) IsRemoved() bool { return c.isRemoved }

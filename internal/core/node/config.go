@@ -79,6 +79,9 @@ type Config struct {
 	ProducerRetention time.Duration
 	MaxProducerCount  int
 	ReceiptBytes      int
+	// PurgeDelay is the least age of a delete before its key is purged, which takes up to twice as long. A longer delay
+	// shows deletes for longer, and keeps the timestamps of a tile whose clock is further behind. It costs their memory.
+	PurgeDelay time.Duration
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
 	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
@@ -105,6 +108,7 @@ func NewConfig(local *topology.Local) Config {
 		ProducerRetention:       10 * time.Minute,
 		MaxProducerCount:        1 << 14,
 		ReceiptBytes:            1 << 20,
+		PurgeDelay:              20 * time.Second,
 		HistoryBytes:            68 << 20,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,

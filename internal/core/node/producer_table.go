@@ -253,7 +253,7 @@ func (t *ownedTile) forgetProducers() {
 			break
 		}
 		// Forgetting a stamp from the future would make the tile refuse the IDs of clients with a correct clock.
-		if p.stamp > max(n.wallClock/1000, r.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
+		if p.stamp > max(n.clock.Wall/1000, r.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
 			table.markUsed(p.name, n.clock.Now)
 			keptCount++
 		} else {

@@ -81,6 +81,9 @@ type contact struct {
 	// grant is from its answer to the latest request, which the process with grantNonce sent.
 	grant      wire.Grant
 	grantNonce uint64
+	// wallClock is its own, from the answer to a probe that arrived at wallClockAt.
+	wallClock   uint64
+	wallClockAt time.Duration
 	// leavingNonce is that of its process which is shutting down, or 0.
 	leavingNonce uint64
 	// requestStamp is that of the latest probe or append, and probeStamp that of the latest probe.
@@ -167,7 +170,9 @@ func (c *contact) beginProbing() {
 	if c.state == contactAlive {
 		c.state = contactSuspected
 		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait))
-		c.probeTimer.SetAfter(c.getProbeInterval())
+	}
+	if c.state == contactSuspected {
+		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getProbeInterval())
 	}
 	if c.missCount == 0 && c.probeStamp <= c.grant.Stamp || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.probeStamp) {
 		c.sendProbe()
@@ -295,7 +300,11 @@ func (c *contact) checkIdle() {
 	}
 	// The margin lets the heartbeats to several nodes share a wake-up.
 	if dueAt <= now+interval/8 {
-		c.beginProbing()
+		isHeartbeat := c.state == contactAlive && len(c.followers) > 0
+		if c.beginProbing(); isHeartbeat {
+			// Nothing waits for the reply, so a round trip above the probe interval costs no second probe.
+			c.probeTimer.SetAfter(max(c.getProbeInterval(), 2*c.roundTrip.GetTimeout(0)))
+		}
 		dueAt = now + interval
 	}
 	c.idleTimer.Set(dueAt)
@@ -322,7 +331,7 @@ func (s sender) handleProbe(body []byte) error {
 		s.suspect()
 	}
 	s.noteLeaving(probe.IsLeaving)
-	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp)}).Append(s.host.message[:0])
+	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
 	s.send(s.host.message)
 	return nil
 }
@@ -335,6 +344,7 @@ func (s sender) handleProbeReply(body []byte) error {
 	if reply.Stamp > s.host.Clock.LastStamp {
 		return codec.ErrMalformed
 	}
+	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
 	s.observeGrant(reply.Grant)
 	s.updateConfirmations()
 	return nil

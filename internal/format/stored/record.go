@@ -20,6 +20,11 @@ const (
 	RecordOpen
 	// RecordSeal ends that: the log holds every cell of Strip that an owner has shown.
 	RecordSeal
+	// RecordWatermark states that the tile writes Strip only above Promise from now on, and that the records before it
+	// hold every write of Strip up to Watermark that is not dead. Revision is the one at which the tile joined Strip, or 0.
+	RecordWatermark
+	// RecordForget removes the producers in Forgotten. Its Watermark is at least the stamp of every producer that the tile has forgotten.
+	RecordForget
 )
 
 // Receipt is the outcome of one committed request of a producer.
@@ -28,7 +33,8 @@ const (
 type Receipt struct {
 	Sequence uint64
 	// Digest is a hash of the request's writes, or 0 for a request that format 1 stored.
-	Digest  uint64
+	Digest uint64
+	// Results is empty if the outcomes of this sequence and of all lower ones were dropped.
 	Results string
 }
 
@@ -39,15 +45,19 @@ type Receipt struct {
 //	| RecordReceipts: 1 | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts |
 //	| RecordOpen: 1     | Strip: 8 |
 //	| RecordSeal: 1     | Strip: 8 |
+//	| RecordWatermark: 1 | Strip: 8 | Revision: v | Promise: v | Watermark: v |
+//	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
 	Time uint64
 	// Writer names the credential of the request. It is empty while tokens have no names.
-	Writer   string
-	Producer string
-	Receipts []Receipt
-	Strip    topology.StripID
+	Writer                       string
+	Producer                     string
+	Receipts                     []Receipt
+	Strip                        topology.StripID
+	Revision, Promise, Watermark uint64
+	Forgotten                    []string
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 }
@@ -62,8 +72,15 @@ func (r *Record) Append(buffer []byte) []byte {
 		for _, receipt := range r.Receipts {
 			buffer = codec.AppendBytes(codec.AppendFixed(codec.AppendVarints(buffer, receipt.Sequence), receipt.Digest), receipt.Results)
 		}
+	case RecordForget:
+		buffer = codec.AppendVarints(buffer, r.Watermark, uint64(len(r.Forgotten)))
+		for _, name := range r.Forgotten {
+			buffer = codec.AppendBytes(buffer, name)
+		}
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
+	case RecordWatermark:
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Revision, r.Promise, r.Watermark)
 	}
 	return append(buffer, r.Cells...)
 }
@@ -78,8 +95,15 @@ func (r *Record) Decode(frame []byte) error {
 		for range d.ReadCount(10) {
 			r.Receipts = append(r.Receipts, Receipt{d.ReadVarint(), d.ReadFixed(), string(d.ReadBytes())})
 		}
+	case RecordForget:
+		r.Watermark = d.ReadVarint()
+		for range d.ReadCount(1) {
+			r.Forgotten = append(r.Forgotten, string(d.ReadBytes()))
+		}
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())
+	case RecordWatermark:
+		r.Strip, r.Revision, r.Promise, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	case RecordCells:
 	default:
 		d.Fail()

@@ -55,7 +55,7 @@ func (s line) writeBulk(strip string, keyCount int, producer string, sequence ui
 // record they would be aborted with the writes around them, in every snapshot.
 func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 	const requestCount, keyCount = 140, 1000
-	s := startUncheckedLine(t, 8<<20)
+	s := startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes, config.ReceiptBytes = 8<<20, 8<<20 })
 	// A long round trip makes 3 MB of results take as long as the possible 32 MB do at 20 ms.
 	s.Network.Latency = sim.Latency{Min: 100 * time.Millisecond, Max: 100 * time.Millisecond}
 	s.RunFor(settleTime)
@@ -103,8 +103,9 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 	s.RunFor(settleTime)
 	s.c.Machine.Wipe()
 	s.c.Start()
-	s.waitUntil("the tile to have an owner", func() bool { return isOwner(s.GetOwner("c"), "c") })
-	actual := s.GetOwner("c").StateMachine().InspectStrip(s.GetOwner("c").Local.TilesByName["c"].StripsByName["c"])
+	s.waitUntil("a new owner", func() bool { return isOwner(s.GetOwner("c"), "c") })
+	owner := s.GetOwner("c")
+	actual := owner.StateMachine().InspectStrip(owner.Local.TilesByName["c"].StripsByName["c"])
 	s.require(len(actual) == len(expected), fmt.Sprintf("%d cells after a wipe, but there are %d", len(expected), len(actual)))
 }
 

@@ -259,6 +259,25 @@ func TestWatchJoinsPartialEvents(t *testing.T) {
 	checkWatchEvents(t, node.connect(t, client.Config{}), []*sheafv1.WatchEvent{expected}, nil)
 }
 
+func TestWatchDropsThePartsOfAnInterruptedEvent(t *testing.T) {
+	const unreachable = sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE
+	part := &sheafv1.WatchEvent{Overlap: "large", Status: unsettled, Cells: []*sheafv1.Cell{{Key: "purged"}}, Partial: true}
+	other := &sheafv1.WatchEvent{Overlap: "a", Status: unsettled, Reason: unreachable}
+	snapshot := &sheafv1.WatchEvent{Overlap: "large", Status: unsettled, Cells: []*sheafv1.Cell{{Key: "live"}}, Snapshot: true}
+	node := startFakeNode(t)
+	node.update(func() {
+		node.serveWatch = func(_ context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) (err error) {
+			interruption := &sheafv1.WatchEvent{Overlap: "large", Status: unsettled, Reason: unreachable, Partial: true}
+			for _, events := range [][]*sheafv1.WatchEvent{{part}, {other, interruption}, {snapshot}, {part}, {snapshot}} {
+				err = errors.Join(err, stream.Send(&sheafv1.WatchResponse{Events: events}))
+			}
+			return err
+		}
+	})
+	expected := []*sheafv1.WatchEvent{other, {Overlap: "large", Status: unsettled, Reason: unreachable}, snapshot, snapshot}
+	checkWatchEvents(t, node.connect(t, client.Config{}), expected, func(*sheafv1.WatchEvent) {})
+}
+
 func TestWatchReturnsRejection(t *testing.T) {
 	node := startFakeNode(t)
 	node.update(func() {

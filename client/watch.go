@@ -28,7 +28,8 @@ const (
 // each overlap an unsettled event with the reason NODE_UNREACHABLE. Watch resumes at a new owner at once.
 // It reconnects if the connection has failed, or if no event follows within RetryTimeout (with DisableRetries
 // it returns instead). The caller keeps an overlap's cells until a snapshot replaces them; none comes if
-// they are unchanged.
+// they are unchanged, and one may come at any time if handle is slow. A cell without a Version reports that
+// its key was purged: the caller drops it.
 //
 // A watch of all overlaps gains those that a later topology adds; a removed one stays unsettled. If the tile or
 // a named overlap is removed, Watch reports each overlap as unsettled and returns not_found.
@@ -149,16 +150,10 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		_ = stream.Close()
 	}()
 	w.clock.startStream(requestTime, time.Now())
-	// joined holds the parts of a large event that have arrived. Each part is alone in its response.
-	var joined *sheafv1.WatchEvent
+	parts := partialEvents{}
 	for isFirst := true; stream.Receive(); {
-		events := stream.Msg().Events
-		if joined != nil && len(events) > 0 {
-			events[0].Cells, events[0].Snapshot = append(joined.Cells, events[0].Cells...), joined.Snapshot
-			joined = nil
-		}
-		if len(events) == 1 && events[0].Partial {
-			joined = events[0]
+		events := parts.joinEvents(stream.Msg().Events)
+		if len(events) == 0 && len(stream.Msg().Events) > 0 {
 			monitor.postponeReconnect()
 			continue
 		}
@@ -177,6 +172,29 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		monitor.resume()
 	}
 	return convertError(stream.Err())
+}
+
+// partialEvents holds, by overlap, the parts of a large event that have arrived.
+type partialEvents map[string]*sheafv1.WatchEvent
+
+// joinEvents returns the complete events, in the storage of events. A node that loses the tile's owner between
+// two parts reports that, and then sends a snapshot. The earlier parts are dropped, since they may have purged keys.
+func (p partialEvents) joinEvents(events []*sheafv1.WatchEvent) []*sheafv1.WatchEvent {
+	complete := events[:0]
+	for _, event := range events {
+		if event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE && len(event.Cells) == 0 {
+			event.Partial = false
+		} else if earlier := p[event.Overlap]; earlier != nil && !event.Snapshot {
+			event.Cells, event.Snapshot = append(earlier.Cells, event.Cells...), earlier.Snapshot
+		}
+		if event.Partial {
+			p[event.Overlap] = event
+			continue
+		}
+		delete(p, event.Overlap)
+		complete = append(complete, event)
+	}
+	return complete
 }
 
 func (w *watch) deliverEvents(events []*sheafv1.WatchEvent) {

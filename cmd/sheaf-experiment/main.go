@@ -26,6 +26,6 @@ func newNodeCommand() *cobra.Command {
 
 func main() {
 	root := cli.NewRootCommand("sheaf-experiment", "Run Sheafstore's experiments, in the simulator or on node processes", new(string))
-	root.AddCommand(newStormCommand(), newCalmCommand(), newMixingCommand(), newNodeCommand())
+	root.AddCommand(newStormCommand(), newCalmCommand(), newMixingCommand(), newPlotTrainsCommand(), newNodeCommand())
 	cli.ExecuteCommand(root)
 }

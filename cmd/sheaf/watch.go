@@ -81,6 +81,9 @@ func newWatchPrinter(output io.Writer) func(*sheafv1.WatchEvent) error {
 		var rows [][]string
 		for _, cell := range event.Cells {
 			row := []string{"", cell.Strip, cell.Field, cell.Key, formatCellValue(cell.Value, cell.Deleted), formatWriteVersion(cell.Version)}
+			if cell.Version == nil {
+				row[4] = "purged"
+			}
 			if len(cell.Conflicts) > 0 {
 				row = append(row, "conflicts: "+formatConflicts(cell))
 			}

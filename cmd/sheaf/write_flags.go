@@ -23,7 +23,7 @@ func (f *writeFlags) register(command *cobra.Command) {
 	f.clientFlags.register(command)
 	command.Flags().StringArrayVar(&f.expectedVersions, "if-version", nil,
 		"write only if the key has exactly this `TIMESTAMP@ORIGIN`; repeat it for each conflict")
-	command.Flags().BoolVar(&f.expectsUnwritten, "if-unwritten", false, "write only if the key was never written or deleted")
+	command.Flags().BoolVar(&f.expectsUnwritten, "if-unwritten", false, "write only if the key was never written, or has been purged")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-unwritten")
 	command.ValidArgsFunction = f.completeArguments(listTileNames, nil, listFieldNames)
 }

@@ -108,8 +108,11 @@ func (g gateway) waitForControl(ctx context.Context, expected string) (map[strin
 			clear(cells)
 		}
 		for _, cell := range event.Cells {
-			if cell.Strip == strip && cell.Key == g.train {
-				cells[cell.Field] = cell
+			if cell.Strip != strip || cell.Key != g.train {
+				continue
+			}
+			if cells[cell.Field] = cell; cell.Version == nil { // The key was deleted and has been purged.
+				delete(cells, cell.Field)
 			}
 		}
 		control := cells["note"]

@@ -407,7 +407,7 @@ func (x *Version) GetOrigin() string {
 // Precondition makes a write conditional on the key's siblings: the shown version and its conflicts.
 type Precondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly the expected siblings. Empty expects a key that was never written.
+	// Exactly the expected siblings. Empty expects a key that was never written or has been purged.
 	Versions      []*Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -904,7 +904,8 @@ type Cell struct {
 	Field string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
 	Key   string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// In the tile's coordinates. Absent if the key is deleted or was never written.
-	Value     *Value      `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Value *Value `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// Absent if the key was never written or has been purged. In a WatchEvent, such a cell reports the purge.
 	Version   *Version    `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	Deleted   bool        `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Conflicts []*Conflict `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
@@ -1644,7 +1645,8 @@ type WatchEvent struct {
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Reason  UnsettledReason        `protobuf:"varint,4,opt,name=reason,proto3,enum=sheaf.v1.UnsettledReason" json:"reason,omitempty"`
 	// The cells that changed since the previous event of this overlap, or all if snapshot is set.
-	Cells         []*Cell  `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
+	Cells []*Cell `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The cells replace the watcher's copy. A watcher that lags may get a snapshot at any time.
 	Snapshot      bool     `protobuf:"varint,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Residual      *float64 `protobuf:"fixed64,7,opt,name=residual,proto3,oneof" json:"residual,omitempty"`
 	ResidualAgeMs uint32   `protobuf:"varint,8,opt,name=residual_age_ms,json=residualAgeMs,proto3" json:"residual_age_ms,omitempty"`

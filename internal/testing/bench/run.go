@@ -244,6 +244,7 @@ func (r *run) readState(ctx context.Context, onConverged func()) ([]observation,
 	return r.readConvergedState(ctx, store, r.options.SettleTimeout, onConverged)
 }
 
+// prepareKeys preloads in any case if a key is deleted, because its purge would look like a lost write.
 func (r *run) prepareKeys(ctx context.Context) (err error) {
 	if r.options.Preload {
 		r.reportProgress("writing %d keys once", r.getKeyCount())
@@ -258,6 +259,10 @@ func (r *run) prepareKeys(ctx context.Context) (err error) {
 	}
 	if len(divergent) > 0 {
 		return fmt.Errorf("%d strips did not converge within %v before the load; the first: %w", len(divergent), r.options.SettleTimeout, divergent[0].checkConverged())
+	}
+	if !r.options.Preload && slices.ContainsFunc(r.history.initial, func(sibling observation) bool { return sibling.value == deletedFingerprint }) {
+		r.options.Preload = true
+		return r.prepareKeys(ctx)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -18,6 +19,9 @@ import (
 // integerRange bounds the integers of a field with no modulus: a position in millimetres on a line of
 // 100 km. Larger values would only inflate the residuals.
 const integerRange = 100_000_000
+
+// deletedFingerprint is neither a permitted integer nor a normalised number.
+const deletedFingerprint = 1 << 63
 
 func drawValue(random *rand.Rand, field *topology.Field) *sheafv1.Value {
 	switch {
@@ -64,7 +68,7 @@ func (m *member) computeFingerprint(field *topology.Field, value cell.Value) uin
 	case cell.KindText:
 		return xxh3.HashString(value.Text())
 	default:
-		return 1 << 63 // neither a permitted integer nor a normalised number
+		return deletedFingerprint
 	}
 }
 
@@ -97,6 +101,9 @@ func (p *plan) decodeVersion(encoded *sheafv1.Version) (version, error) {
 // appendSiblings appends the value and the conflicts of listed. It returns an error if the cell
 // contradicts itself, the restriction map or the merge rule.
 func (p *plan) appendSiblings(siblings []observation, view stripView, key uint32, listed *sheafv1.Cell) ([]observation, error) {
+	if listed.Version == nil {
+		return siblings, errors.New("the key is reported as purged, although it was not deleted")
+	}
 	field := p.getField(key)
 	var shown cell.Sibling
 	for index := -1; index < len(listed.Conflicts); index++ {

@@ -7,6 +7,7 @@ package trains
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -69,9 +70,11 @@ func Run(ctx context.Context, cluster *bench.LocalCluster, options Options, onSa
 		return err
 	}
 	defer store.Close()
-	if err := r.checkAllBorders(ctx, store); err != nil {
+	var initial Sample
+	if err := errors.Join(r.checkAllBorders(ctx, store), r.measureSizes(ctx, store, &initial)); err != nil {
 		return err
 	}
+	onSample(initial)
 
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -46,14 +46,12 @@ func (s Sample) String() string {
 
 // takeSamples returns when ctx ends. It skips the samples that were due during a slow one.
 func (r *run) takeSamples(ctx context.Context, store *client.Client, onSample func(Sample)) {
-	var previousRunTime, previousCPUTime time.Duration
-	for next := time.Duration(0); r.sleepUntil(ctx, next); next = r.readClock().Truncate(r.options.SampleInterval) + r.options.SampleInterval {
-		usage := r.cluster.Nodes().ReadUsage()
-		sample := Sample{RunTime: r.readClock(), ArrivalCount: r.arrivalCount.Load(), ResidentBytes: usage.ResidentBytes}
-		if next > 0 {
-			sample.CoreCount = float64(usage.CPUTime-previousCPUTime) / float64(sample.RunTime-previousRunTime)
-		}
-		previousRunTime, previousCPUTime = sample.RunTime, usage.CPUTime
+	previousRunTime, previousCPUTime := r.readClock(), r.cluster.Nodes().ReadUsage().CPUTime
+	for r.sleepUntil(ctx, r.readClock().Truncate(r.options.SampleInterval)+r.options.SampleInterval) {
+		cpuTime := r.cluster.Nodes().ReadUsage().CPUTime
+		sample := Sample{RunTime: r.readClock(), ArrivalCount: r.arrivalCount.Load()}
+		sample.CoreCount = float64(cpuTime-previousCPUTime) / float64(sample.RunTime-previousRunTime)
+		previousRunTime, previousCPUTime = sample.RunTime, cpuTime
 		r.mutex.Lock()
 		sample.Latencies, r.latencies = r.latencies, bench.Histogram{}
 		r.mutex.Unlock()
@@ -66,7 +64,7 @@ func (r *run) takeSamples(ctx context.Context, store *client.Client, onSample fu
 }
 
 func (r *run) measureSizes(ctx context.Context, store *client.Client, sample *Sample) (err error) {
-	sample.DiskBytes = r.cluster.Nodes().MeasureDiskBytes()
+	sample.ResidentBytes, sample.DiskBytes = r.cluster.Nodes().ReadUsage().ResidentBytes, r.cluster.Nodes().MeasureDiskBytes()
 	for _, address := range r.clientConfig.Seeds {
 		status, err := store.GetNodeStatus(ctx, address)
 		if err != nil {

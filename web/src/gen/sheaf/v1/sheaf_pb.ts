@@ -82,7 +82,7 @@ export const VersionSchema: GenMessage<Version> = /*@__PURE__*/
  */
 export type Precondition = Message<"sheaf.v1.Precondition"> & {
   /**
-   * Exactly the expected siblings. Empty expects a key that was never written.
+   * Exactly the expected siblings. Empty expects a key that was never written or has been purged.
    *
    * @generated from field: repeated sheaf.v1.Version versions = 1;
    */
@@ -358,6 +358,8 @@ export type Cell = Message<"sheaf.v1.Cell"> & {
   value?: Value | undefined;
 
   /**
+   * Absent if the key was never written or has been purged. In a WatchEvent, such a cell reports the purge.
+   *
    * @generated from field: sheaf.v1.Version version = 5;
    */
   version?: Version | undefined;
@@ -777,6 +779,8 @@ export type WatchEvent = Message<"sheaf.v1.WatchEvent"> & {
   cells: Cell[];
 
   /**
+   * The cells replace the watcher's copy. A watcher that lags may get a snapshot at any time.
+   *
    * @generated from field: bool snapshot = 6;
    */
   snapshot: boolean;

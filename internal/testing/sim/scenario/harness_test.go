@@ -26,7 +26,7 @@ const (
 // scenario is a cluster whose messages a test can observe, hold and release one by one.
 type scenario struct {
 	*sim.Cluster
-	t       *testing.T
+	t       testing.TB
 	checker *promise.Checker
 	rules   []*rule
 }

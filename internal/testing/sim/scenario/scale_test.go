@@ -12,12 +12,12 @@ import (
 )
 
 // startUncheckedLine returns a line with no checker, trace or rules, which cost too much for bulk data.
-func startUncheckedLine(t *testing.T, minSnapshotBytes int) line {
+func startUncheckedLine(t testing.TB, minSnapshotBytes int) line {
 	t.Helper()
 	return startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes = minSnapshotBytes })
 }
 
-func startConfiguredLine(t *testing.T, configure func(*node.Config)) line {
+func startConfiguredLine(t testing.TB, configure func(*node.Config)) line {
 	t.Helper()
 	options := sim.NewOptions(1)
 	options.Configure = withoutBalancing(configure)
@@ -33,6 +33,11 @@ func startConfiguredLine(t *testing.T, configure func(*node.Config)) line {
 // writeBulk writes keyCount keys of a strip of c in one request, and returns the node's answer.
 func (s line) writeBulk(strip string, keyCount int, producer string, sequence uint64) (results node.WriteResults, err error) {
 	s.t.Helper()
+	return s.writeKeys(strip, 0, keyCount, producer, sequence)
+}
+
+func (s line) writeKeys(strip string, firstKey, keyCount int, producer string, sequence uint64) (results node.WriteResults, err error) {
+	s.t.Helper()
 	tile, isDone := s.c.Local.TilesByName["c"], false
 	request := &node.WriteRequest{Tile: tile, Producer: producer, Sequence: sequence, Done: func(r node.WriteResults, e error) {
 		results, err, isDone = r, e, true
@@ -43,7 +48,7 @@ func (s line) writeBulk(strip string, keyCount int, producer string, sequence ui
 		random = rand.New(rand.NewPCG(sequence, 0))
 	}
 	for index := range keyCount {
-		key := node.Key{Strip: tile.StripsByName[strip], Field: s.c.Local.FieldsByName["peak"], Name: fmt.Sprint(index)}
+		key := node.Key{Strip: tile.StripsByName[strip], Field: s.c.Local.FieldsByName["peak"], Name: fmt.Sprint(firstKey + index)}
 		request.Writes = append(request.Writes, node.Write{Key: key, Value: cell.NewInteger(random.Int64N(1 << 50))})
 	}
 	s.c.Submit(func(n *node.Node) { n.Write(request) })

@@ -63,8 +63,25 @@ func (i *injector) freezeClock(ctx context.Context, current *injection) error {
 	return adjustClocks(machine, clock.Adjustment{Rate: 1})
 }
 
+// wallClockStep is a change to the wall clock of one process.
+type wallClockStep struct {
+	node *localcluster.Node
+	pid  int
+	step time.Duration
+}
+
+// undoWallClockSteps corrects the wall clocks, since one that is behind delays every purge on its strips.
+func (i *injector) undoWallClockSteps() (err error) {
+	for _, applied := range i.wallClockSteps {
+		if applied.node.PID() == applied.pid {
+			err = errors.Join(err, adjustClock(applied.node, clock.Adjustment{Rate: 1, WallClockStep: -applied.step}))
+		}
+	}
+	return err
+}
+
 // slewClocks makes each machine's clocks run fast or slow and steps its wall clock, and then deposes an owner.
-// The wall clocks stay apart until their nodes restart.
+// The wall clocks stay apart until their nodes restart or the faults end.
 func (i *injector) slewClocks(ctx context.Context, current *injection) error {
 	current.SlewedClocks = i.cluster.Nodes().Names()
 	for _, name := range i.cluster.MachineNames() {
@@ -74,6 +91,9 @@ func (i *injector) slewClocks(ctx context.Context, current *injection) error {
 		}
 		if err := adjustClocks(i.cluster.Machine(name), adjustment); err != nil {
 			return err
+		}
+		for _, node := range i.cluster.Machine(name) {
+			i.wallClockSteps = append(i.wallClockSteps, wallClockStep{node, node.PID(), adjustment.WallClockStep})
 		}
 	}
 	err := i.injectStep(ctx, current, func(step *injection) error { return i.deposeOwner(ctx, step) })

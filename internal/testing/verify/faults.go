@@ -126,13 +126,14 @@ type injector struct {
 	baseConditions localcluster.Conditions
 
 	// processMutex is held for writing during a process fault, and for reading during a degraded pause. It
-	// guards the four fields after it.
+	// guards the five fields after it.
 	processMutex sync.RWMutex
 	workload     *workload.Workload
 	topology     *model.File
 	// redundancyUnknown is set from a disk fault until redundancy is reported as restored.
 	redundancyUnknown bool
 	savedMachines     []string
+	wallClockSteps    []wallClockStep
 
 	// networkMutex is held during a network fault.
 	networkMutex  sync.Mutex
@@ -190,6 +191,9 @@ func (i *injector) run(ctx context.Context) {
 	i.runSchedule(ctx, newRandom(i.options.Seed, streamNetworkFaults), networkFaults, &i.networkMutex, minNetworkFaultGap, maxNetworkFaultGap)
 	group.Wait()
 	<-ctx.Done()
+	if err := i.undoWallClockSteps(); err != nil {
+		i.history.AppendEvent(history.Event{Stuck: err.Error()})
+	}
 }
 
 // runSchedule injects each selected fault once, in random order, and then starts again.

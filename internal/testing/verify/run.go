@@ -44,8 +44,8 @@ type Options struct {
 	BinaryPath   string
 	NodeCount    int
 	MachineCount int
-	// RepairDelay is the nodes' --repair-delay.
-	RepairDelay time.Duration
+	// RepairDelay and PurgeDelay are the nodes' --repair-delay and --purge-delay.
+	RepairDelay, PurgeDelay time.Duration
 	// Faults holds names from ListFaultNames.
 	Faults []string
 }
@@ -54,8 +54,8 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Duration: 30 * time.Second, HealTimeout: time.Minute, TileCount: 10, NodeCount: 8, MachineCount: 4,
-		RepairDelay: 5 * time.Second,
-		Faults:      []string{FaultsAll}, Logger: slog.New(slog.DiscardHandler),
+		RepairDelay: 5 * time.Second, PurgeDelay: time.Second,
+		Faults: []string{FaultsAll}, Logger: slog.New(slog.DiscardHandler),
 		Load: workload.Options{
 			WritesPerSecond: 600, ReadsPerSecond: 600, KeysPerStrip: 6, WatchersPerTile: 1, HeartbeatInterval: 100 * time.Millisecond,
 		},
@@ -170,7 +170,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		BinaryPath: r.options.BinaryPath, TopologyPath: path, DataDirectory: r.directory, Bootstrap: true, RelayNetwork: true,
-		NodeFlags: []string{"--repair-delay", r.options.RepairDelay.String()},
+		NodeFlags: []string{"--repair-delay", r.options.RepairDelay.String(), "--purge-delay", r.options.PurgeDelay.String()},
 		// The nodes listen on loopback and must not pick up the credentials of another cluster.
 		Environment: []string{"SHEAF_CREDENTIALS="},
 	})
@@ -178,7 +178,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	defer cluster.Close()
-	r.header = history.Header{Topology: file, KeyPrefix: "k"}
+	r.header = history.Header{Topology: file, KeyPrefix: "k", PurgeDelay: r.options.PurgeDelay}
 	if r.options.Load.BusiestWritesPerSecond > 0 {
 		r.header.BusiestOverlap = selectBusiestOverlap(file)
 	}
@@ -202,7 +202,7 @@ func recordAttachedCluster(ctx context.Context, r *run) error {
 }
 
 func (r *run) recordHistory(ctx context.Context) (err error) {
-	r.header.Seed = r.options.Seed
+	r.header.Seed, r.header.StartTime = r.options.Seed, time.Now()
 	if r.header.Strips, err = selectStrips(newRandom(r.options.Seed, streamTopology), r.header.Topology, r.options.TileCount); err != nil {
 		return err
 	}

@@ -53,6 +53,8 @@ type write struct {
 	clock               []uint64
 	horizon             uint64
 	firstReturns        []firstReturn
+	// deletedAt caches findFirstDelete, and is 0 until then.
+	deletedAt time.Duration
 }
 
 // covers reports whether w certainly is, or supersedes, other.
@@ -73,10 +75,11 @@ func (s siblings) covers(other *write) bool {
 	return slices.ContainsFunc(s, func(w *write) bool { return w.covers(other) })
 }
 
-// findMissing returns a write of required that s certainly neither lists nor supersedes, or nil.
-func (s siblings) findMissing(required siblings) *write {
+// findMissing returns a write of required that s, read by instant, certainly neither lists nor supersedes, and that
+// no purge can have removed, or nil.
+func (s siblings) findMissing(required siblings, instant time.Duration) *write {
 	for _, other := range required {
-		if !slices.ContainsFunc(s, func(w *write) bool { return w.mayCover(other) }) {
+		if !slices.ContainsFunc(s, func(w *write) bool { return w.mayCover(other) }) && (!other.mayBePurged(instant) || slices.ContainsFunc(s, other.covers)) {
 			return other
 		}
 	}
@@ -131,7 +134,11 @@ type key struct {
 	proposals []*proposal
 	// uncertainFrom is when the first of those that was not refused was sent, or forever.
 	uncertainFrom time.Duration
-	timelines     []*tileTimelines
+	// deletes lists the acknowledged deletes, and uncertainDeletes the times at which others may have been applied.
+	deletes          siblings
+	uncertainDeletes []interval
+	purgeTiming      *purgeTiming
+	timelines        []*tileTimelines
 }
 
 func (k *key) String() string {
@@ -150,7 +157,7 @@ func (c *checker) findKey(tile *model.Tile, stripName, fieldName, name string) *
 		found = &key{
 			keyName: identity, strip: strip, field: field, toRoot: strip.ComposeMaps(fieldName),
 			foreign: !strings.HasPrefix(name, c.header.KeyPrefix), writes: map[version]*write{},
-			acknowledged: map[string]siblings{}, uncertainFrom: forever,
+			acknowledged: map[string]siblings{}, uncertainFrom: forever, purgeTiming: &c.purgeTiming,
 		}
 		c.keys[identity] = found
 		c.keysByStrip[strip] = append(c.keysByStrip[strip], found)
@@ -195,6 +202,7 @@ func (c *checker) buildCausalOrder() {
 		for _, proposed := range request.proposals {
 			proposed.key.proposals = append(proposed.key.proposals, proposed)
 			proposed.key.uncertainFrom = min(proposed.key.uncertainFrom, request.start)
+			c.indexUncertainDelete(proposed)
 		}
 	}
 	for _, key := range c.keys {
@@ -207,19 +215,26 @@ func (c *checker) buildCausalOrder() {
 			}
 			w.sentAt, w.horizon = w.request.start, 0
 			w.clock = make([]uint64, len(key.origins))
-			for _, predecessor := range w.predecessors {
+			// After a purge, `supersedes` no longer leads to the tile's previous write.
+			earlier := key.acknowledged[w.origin]
+			for _, predecessor := range slices.Concat(w.predecessors, earlier[max(0, len(earlier)-1):]) {
 				for index, timestamp := range predecessor.clock {
 					w.clock[index] = max(w.clock[index], timestamp)
 				}
 				w.horizon = max(w.horizon, predecessor.horizon)
 			}
 			c.checkPredecessors(w)
-			c.checkOriginOrder(w)
 			w.clock[w.originIndex] = w.timestamp
-			key.acknowledged[w.origin] = append(key.acknowledged[w.origin], w)
+			key.acknowledged[w.origin] = append(earlier, w)
+			if w.isDelete() {
+				key.deletes = append(key.deletes, w)
+			}
 		}
 		c.checkOpaqueCount(key, opaque)
 		for _, writes := range key.acknowledged {
+			for index, w := range writes[1:] {
+				c.checkOriginOrder(w, writes[index])
+			}
 			earliest := forever
 			for _, w := range slices.Backward(writes) {
 				earliest = min(earliest, w.sentAt)

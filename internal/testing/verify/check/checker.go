@@ -40,6 +40,7 @@ type checker struct {
 	watches     map[uint64]*watch
 	final       finalState
 	phase       history.Phase
+	purgeTiming purgeTiming
 
 	ownersByEpoch     map[tileEpoch]string
 	requestsBySession map[tileSession]*request
@@ -76,6 +77,8 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, final: newFinalState(),
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
 		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},
+		// A tile promises no timestamp within half of the delay of its clock.
+		purgeTiming: purgeTiming{minDelay: header.PurgeDelay / 2, wrongClocksFrom: forever},
 	}
 	indexedKinds := []history.Kind{
 		history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent, history.KindProbe,
@@ -109,6 +112,9 @@ func (c *checker) indexRecord(record *history.Record) {
 		switch event := record.Event; {
 		case event.Fault != nil:
 			c.environment.addFault(record)
+			if len(event.Fault.SlewedClocks)+len(event.Fault.FrozenClocks) > 0 {
+				c.purgeTiming.wrongClocksFrom = min(c.purgeTiming.wrongClocksFrom, record.Start)
+			}
 			if event.Fault.Name != "" {
 				c.report.Faults[event.Fault.Name]++
 			}
@@ -141,6 +147,9 @@ func (c *checker) checkRecord(record *history.Record) {
 		if record.Event.Phase != "" {
 			c.phase = record.Event.Phase
 		}
+		if record.Event.Phase == history.PhaseConverging {
+			c.final.startedAt = record.End
+		}
 		if record.Event.Phase == history.PhaseComplete {
 			c.checkFinalState()
 			c.final = newFinalState()
@@ -168,6 +177,7 @@ func (c *checker) checkWrite(record *history.Record) {
 		c.checkSupersedesReturned(record, request)
 		for _, write := range request.writes {
 			write.key.findTimelines(request.tile).acknowledged.add(record.End, 0, siblings{write})
+			write.key.findTimelines(request.tile).noteSuperseded(record.End, write)
 			c.countBusiestWrite(write.key.strip)
 		}
 	}
@@ -207,6 +217,7 @@ func (c *checker) checkReadOverlap(record *history.Record) {
 func (c *checker) decodeOverlapRead(record *history.Record, tile *model.Tile, overlap *model.Overlap) *read {
 	response := record.Response.(*sheafv1.ReadOverlapResponse)
 	c.checkConflictCount(record, response)
+	c.checkNoAbsentCell(record, response.GetCells())
 	decoded := c.decodeCells(record, tile, overlap, response.GetCells())
 	return &read{record: record, tile: tile, start: record.Start, view: decoded, keys: c.listKeys(overlap.Strips)}
 }
@@ -218,6 +229,7 @@ func (c *checker) checkLocalValues(r *read, isConfirmed bool) {
 		return
 	}
 	c.checkReadYourWrites(r)
+	c.checkStaysDeleted(r, r.tile)
 	c.checkAtomicity(r)
 	c.checkHeld(r)
 	c.noteHeld(r, r.tile)

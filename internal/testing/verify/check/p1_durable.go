@@ -37,13 +37,9 @@ func (c *checker) checkPredecessors(w *write) {
 
 // checkOriginOrder requires w to supersede its tile's previous acknowledged write. It finds a lost write
 // even if nobody read the key before it was overwritten.
-func (c *checker) checkOriginOrder(w *write) {
-	earlier := w.key.acknowledged[w.origin]
-	if len(earlier) == 0 {
-		return
-	}
+func (c *checker) checkOriginOrder(w, previous *write) {
 	c.countCase(RuleNeverLost)
-	if lost := w.predecessors.findMissing(earlier[len(earlier)-1:]); lost != nil {
+	if lost := w.predecessors.findMissing(siblings{previous}, w.request.acknowledgedAt); lost != nil {
 		c.addViolation(RuleNeverLost, nil, "%s: %s (acknowledged at %v) supersedes %v, which lacks the same tile's %s (acknowledged at %v)",
 			w.key, w, w.request.acknowledgedAt, w.predecessors, lost, lost.request.acknowledgedAt)
 	}
@@ -66,7 +62,7 @@ func (c *checker) checkSupersedesHeld(record *history.Record, request *request) 
 func (c *checker) checkNeverLost(final *read, key *key) {
 	for _, writes := range key.acknowledged {
 		c.countCase(RuleNeverLost)
-		if lost := final.view[key].findMissing(writes[len(writes)-1:]); lost != nil {
+		if lost := final.view[key].findMissing(writes[len(writes)-1:], final.record.End); lost != nil {
 			c.addViolation(RuleNeverLost, final.record, "%s ends as %v at tile %q, which lacks %s (acknowledged at %v)",
 				key, final.view[key], final.tile.Name, lost, lost.request.acknowledgedAt)
 		}

@@ -20,6 +20,7 @@ type overlapSide struct {
 
 // finalState collects the reads that follow the last write and the last fault.
 type finalState struct {
+	startedAt time.Duration
 	// local holds the last local read of each key, taken before any read could have caused a round.
 	local  map[tileStrip]map[*key]*read
 	agreed map[overlapSide]*read
@@ -79,12 +80,13 @@ func (c *checker) checkFinalKey(key *key) siblings {
 			continue
 		}
 		c.checkNeverLost(final, key)
+		c.checkFinalPurge(final, key)
 		if superseded := final.view[key].findSuperseded(siblings.covers); superseded != nil {
 			c.addViolation(RuleConvergent, final.record, "%s ends as %v at tile %q, although %s is superseded", key, final.view[key], tile.Name, superseded)
 		}
 		if first == nil {
 			first = final
-		} else if !slices.Equal(first.view[key], final.view[key]) {
+		} else if !c.areEqualButForPurge(first.view[key], final.view[key], max(first.record.End, final.record.End)) {
 			c.addViolation(RuleConvergent, final.record, "%s ends as %v at tile %q and as %v at tile %q",
 				key, first.view[key], first.tile.Name, final.view[key], tile.Name)
 		}
@@ -103,7 +105,7 @@ func (c *checker) checkFinalAgreement(side overlapSide, strip *model.Strip, conv
 		return
 	}
 	for _, key := range c.keysByStrip[strip] {
-		if !key.foreign && !slices.Equal(final.view[key], converged[key]) {
+		if !key.foreign && !c.areEqualButForPurge(final.view[key], converged[key], final.record.End) {
 			c.addViolation(RuleConvergent, final.record, "%s changed from %v to %v with no write", key, converged[key], final.view[key])
 		}
 	}

@@ -31,11 +31,12 @@ type agreedVersion struct {
 // chain holds the agreed versions of an overlap in ascending order.
 type chain struct {
 	versions []*agreedVersion
+	purged   map[*key]purgedWrites
 }
 
 func (c *checker) findChain(overlap *model.Overlap) *chain {
 	if c.chains[overlap] == nil {
-		c.chains[overlap] = &chain{}
+		c.chains[overlap] = &chain{purged: map[*key]purgedWrites{}}
 	}
 	return c.chains[overlap]
 }
@@ -99,6 +100,7 @@ func (c *checker) checkVersionContent(r *read, overlap *model.Overlap, number ui
 	if agreed.complete {
 		return
 	}
+	c.checkStaysPurged(r, overlap, number)
 	if complete {
 		agreed.view, agreed.complete = maps.Clone(r.view), true
 	} else {
@@ -125,11 +127,12 @@ func (c *checker) checkInclusion(record *history.Record, overlap *model.Overlap,
 	}
 	for key := range compared {
 		actual := higher.view[key]
-		if missing := actual.findMissing(lower.view[key]); missing != nil {
+		if missing := actual.findMissing(lower.view[key], record.End); missing != nil {
 			c.addViolation(RuleChain, record, "overlap %q: version %d has %v for %s, which lacks %s of version %d",
 				overlap.Name, higher.number, actual, key, missing, lower.number)
 			return
 		}
+		c.findChain(overlap).notePurged(key, lower.view[key], actual, higher.number)
 	}
 }
 
@@ -147,6 +150,7 @@ func (c *checker) checkBothTilesHeld(r *read, overlap *model.Overlap) {
 			c.addViolation(RuleHeld, r.record, "overlap %q is agreed with %v for %s, which lacks %s: tile %q held it before the read began at %v",
 				overlap.Name, r.view[missing.key], missing.key, missing, tile.Name, r.start)
 		}
+		c.checkStaysDeleted(r, tile)
 		c.noteHeld(r, tile)
 	}
 }

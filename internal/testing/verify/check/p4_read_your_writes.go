@@ -49,7 +49,7 @@ func (c *checker) checkSupersedesReturned(record *history.Record, request *reque
 	for _, w := range request.writes {
 		c.countCase(RuleSupersedesReturned)
 		returned := w.key.findTimelines(request.tile).returned.findBefore(request.start, 0)
-		if missing := (siblings{w}).findMissing(returned); missing != nil {
+		if missing := (siblings{w}).findMissing(returned, record.End); missing != nil {
 			c.addViolation(RuleSupersedesReturned, record, "%s: %s, sent at %v, does not supersede %s, which tile %q had returned at %v",
 				w.key, w, request.start, missing, request.tile.Name, missing.findFirstReturn(request.tile.Name))
 		}

@@ -141,7 +141,7 @@ func (c *checker) checkUnconfirmedRead(r *read) {
 	earlier.start = request.start
 	missing := earlier.findUnseenAcknowledged(r.tile)
 	for _, w := range request.writes {
-		if slices.Contains(r.keys, w.key) && r.view[w.key].findMissing(siblings{w}) != nil {
+		if slices.Contains(r.keys, w.key) && r.view[w.key].findMissing(siblings{w}, r.record.End) != nil {
 			missing = w
 		}
 	}

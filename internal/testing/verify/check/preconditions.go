@@ -47,7 +47,7 @@ func (c *checker) heldExactly(record *history.Record, tile *model.Tile, key *key
 	}
 	timelines := key.findTimelines(tile)
 	held, _ := timelines.held[scopeEpoch].findBefore(record.Start, span).join(timelines.acknowledged.findBefore(record.Start, 0))
-	if slices.ContainsFunc(expected, func(w *write) bool { return !slices.Contains(held, w) }) {
+	if slices.ContainsFunc(expected, func(w *write) bool { return !slices.Contains(held, w) || w.mayBePurged(record.End) }) {
 		return false
 	}
 	for _, writes := range key.acknowledged {

@@ -34,6 +34,8 @@ const (
 	RuleNoEffect           Rule = "P5 no effect"
 	RuleAvailable          Rule = "P8 available"
 	RuleOneOwner           Rule = "P9 one owner"
+	RuleStaysDeleted       Rule = "P11 stays deleted"
+	RulePurged             Rule = "P11 purged"
 	RuleSession            Rule = "session"
 	RuleCells              Rule = "cells"
 	RuleSettledFlag        Rule = "settled flag"
@@ -122,7 +124,7 @@ func newReport(seed uint64) *Report {
 		RuleFresh, RuleChain, RuleReadYourWrites, RuleFailureDeadline, RuleRefusalDeadline, RuleNoEffect, RuleCells,
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
-		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession,
+		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}

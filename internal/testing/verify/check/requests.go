@@ -27,7 +27,8 @@ type request struct {
 	// writesHash tells apart the requests that share a producer and a sequence.
 	writesHash uint64
 	// start is when the first attempt that was not refused began, or forever.
-	start time.Duration
+	start          time.Duration
+	lastAttemptEnd time.Duration
 	// acknowledgedAt is when the first successful attempt ended, or forever.
 	acknowledgedAt time.Duration
 	// writes is set once the request is acknowledged.
@@ -83,7 +84,7 @@ func (c *checker) indexWrite(record *history.Record) {
 	failure := record.Failure
 	// An invalid request can have no effect, even if its refusal never arrived.
 	if failure == nil || !failure.Refused && c.findExpectedCode(message) == 0 {
-		request.start = min(request.start, record.Start)
+		request.start, request.lastAttemptEnd = min(request.start, record.Start), record.End
 	}
 	switch {
 	case failure == nil:

@@ -29,6 +29,7 @@ const testTopology = `{
     {"name": "ce", "tiles": ["central", "east"], "strips": [{"name": "line"}]}]}`
 
 const (
+	testPurgeDelay      = 20 * time.Second
 	west, central, east = "west", "central", "east"
 	agreedStatus        = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 	unsettledStatus     = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED
@@ -275,6 +276,7 @@ func (s *scenario) finishEqual(cells ...*sheafv1.Cell) { s.finish(cells, cells) 
 func checkScenario(t *testing.T, build func(*scenario)) *Report {
 	t.Helper()
 	s := &scenario{header: history.Header{KeyPrefix: "k", Strips: []string{"tunnel", "line"}, Topology: &model.File{}}}
+	s.header.PurgeDelay, s.header.StartTime = testPurgeDelay, time.UnixMicro(0)
 	if err := json.Unmarshal([]byte(testTopology), s.header.Topology); err != nil {
 		t.Fatal(err)
 	}

@@ -27,6 +27,8 @@ type tileTimelines struct {
 	// acknowledged and returned survive every fault; held lasts for one span of each scope.
 	acknowledged, returned timeline
 	held                   [scopeCount]timeline
+	// superseded holds, by origin, the highest timestamp that the tile's writes have superseded, each time that it rose.
+	superseded map[string][]supersession
 }
 
 func (k *key) findTimelines(tile *model.Tile) *tileTimelines {
@@ -35,7 +37,7 @@ func (k *key) findTimelines(tile *model.Tile) *tileTimelines {
 			return found
 		}
 	}
-	created := &tileTimelines{tile: tile}
+	created := &tileTimelines{tile: tile, superseded: map[string][]supersession{}}
 	k.timelines = append(k.timelines, created)
 	return created
 }
@@ -68,7 +70,7 @@ func (t timeline) findBefore(instant time.Duration, span int) siblings {
 // findUnseenAcknowledged returns a write that tile acknowledged before r began and that r lacks, or nil.
 func (r *read) findUnseenAcknowledged(tile *model.Tile) *write {
 	for _, key := range r.keys {
-		if missing := r.view[key].findMissing(key.findTimelines(tile).acknowledged.findBefore(r.start, 0)); missing != nil {
+		if missing := r.view[key].findMissing(key.findTimelines(tile).acknowledged.findBefore(r.start, 0), r.record.End); missing != nil {
 			return missing
 		}
 	}
@@ -86,7 +88,7 @@ func (c *checker) findUnseenHeldIn(scope scope, r *read, tile *model.Tile) *writ
 		return nil
 	}
 	for _, key := range r.keys {
-		if missing := r.view[key].findMissing(key.findTimelines(tile).held[scope].findBefore(r.start, span)); missing != nil {
+		if missing := r.view[key].findMissing(key.findTimelines(tile).held[scope].findBefore(r.start, span), r.record.End); missing != nil {
 			return missing
 		}
 	}

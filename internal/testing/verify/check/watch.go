@@ -140,6 +140,7 @@ func (c *checker) checkWatchEvent(record *history.Record, w *watch, overlap *mod
 	previousSentAfter := watched.sentAfter
 	if event.GetSnapshot() {
 		clear(watched.view)
+		c.checkNoAbsentCell(record, event.GetCells())
 	}
 	changed := c.decodeCells(record, w.tile, overlap, event.GetCells())
 	for key, listed := range changed {

@@ -52,6 +52,10 @@ type Header struct {
 	Strips []string `json:"strips"`
 	// BusiestOverlap, unless empty, names the overlap that got further writes and reads from both sides.
 	BusiestOverlap string `json:"busiest_overlap,omitempty"`
+	// StartTime is the wall clock at the start of the run, or just before it.
+	StartTime time.Time `json:"start_time"`
+	// PurgeDelay is the nodes' --purge-delay, or 0 if that is unknown.
+	PurgeDelay time.Duration `json:"purge_delay,omitempty"`
 	// ExternalFaults means that the cluster may have suffered faults that the history does not list.
 	ExternalFaults bool `json:"external_faults"`
 }

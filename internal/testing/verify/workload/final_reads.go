@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -12,12 +13,17 @@ import (
 
 // WaitUntilConverged reads every key at every tile, locally, until one pass finds all tiles equal or ctx ends.
 // Local reads ask no neighbour, so only gossip can have made them equal. The checker judges the last pass.
+// If the purge delay is known, it also waits for the purge of every deleted key whose timestamp is not in the future.
 func (w *Workload) WaitUntilConverged(ctx context.Context) {
 	random := w.newRandom()
+	var dueTimestamp uint64
+	if w.header.PurgeDelay > 0 {
+		dueTimestamp = uint64(time.Now().UnixMicro())
+	}
 	for {
 		converged := true
 		for _, strip := range w.strips {
-			converged = w.compareTiles(ctx, random, strip) && converged
+			converged = w.compareTiles(ctx, random, strip, dueTimestamp) && converged
 		}
 		if converged || !Sleep(ctx, surveyInterval) {
 			return
@@ -25,13 +31,14 @@ func (w *Workload) WaitUntilConverged(ctx context.Context) {
 	}
 }
 
-// compareTiles reports whether every tile of strip answers with the same versions.
-func (w *Workload) compareTiles(ctx context.Context, random *rand.Rand, strip *model.Strip) bool {
+// compareTiles reports whether every tile of strip answers with the same versions, and with no key that has only
+// deletes at or below dueTimestamp.
+func (w *Workload) compareTiles(ctx context.Context, random *rand.Rand, strip *model.Strip, dueTimestamp uint64) bool {
 	var first []string
 	equal := true
 	for index, tile := range strip.Tiles {
 		cells, failure := w.chooseForwardingRoute(random, w.targets[tile]).readTile(ctx, random,
-			&sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: w.keys[strip.Name]})
+			&sheafv1.ReadTileRequest{Tile: tile.Name, Local: true, Keys: slices.Concat(w.keys[strip.Name], w.tripKeys[strip.Name])})
 		var versions []string
 		for _, version := range listVersions(cells) {
 			versions = append(versions, fmt.Sprint(version.GetTimestamp(), version.GetOrigin()))
@@ -39,7 +46,11 @@ func (w *Workload) compareTiles(ctx context.Context, random *rand.Rand, strip *m
 		if slices.Sort(versions); index == 0 {
 			first = versions
 		}
-		equal = equal && failure == nil && slices.Equal(first, versions)
+		equal = equal && failure == nil && slices.Equal(first, versions) && !slices.ContainsFunc(cells, func(cell *sheafv1.Cell) bool {
+			return cell.GetDeleted() && cell.GetVersion().GetTimestamp() <= dueTimestamp && !slices.ContainsFunc(cell.GetConflicts(), func(c *sheafv1.Conflict) bool {
+				return !c.GetDeleted() || c.GetVersion().GetTimestamp() > dueTimestamp
+			})
+		})
 	}
 	return equal
 }

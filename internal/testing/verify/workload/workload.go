@@ -43,8 +43,8 @@ type Workload struct {
 	model   *model.Model
 	strips  []*model.Strip
 	targets map[*model.Tile]*target
-	// keys lists the keys of each strip by its name, the most often written first.
-	keys map[string][]*sheafv1.CellKey
+	// keys and tripKeys list the keys of each strip by its name, the most often written first.
+	keys, tripKeys map[string][]*sheafv1.CellKey
 	// tiles lists the keys of targets in a fixed order, so that a seed gives each client the same choices.
 	tiles []*model.Tile
 	// nodes lists the nodes that are called and probed: all, or those on which the file of an attached cluster
@@ -108,13 +108,15 @@ func (w *Workload) createSuccessor(topology *model.Model, stripNames []string) (
 	}
 	next := &Workload{
 		runState: w.runState, model: topology, strips: strips, targets: map[*model.Tile]*target{},
-		keys: map[string][]*sheafv1.CellKey{}, retiredProducers: slices.Concat(w.retiredProducers, w.producers),
+		keys: map[string][]*sheafv1.CellKey{}, tripKeys: map[string][]*sheafv1.CellKey{},
+		retiredProducers: slices.Concat(w.retiredProducers, w.producers),
 	}
 	for index := range topology.File.Nodes {
 		next.addNode(&topology.File.Nodes[index])
 	}
 	for index, strip := range strips {
 		next.keys[strip.Name] = w.extendKeys(topology, strip, index)
+		next.tripKeys[strip.Name] = next.createTripKeys(strip)
 		next.addStrip(strip)
 	}
 	for _, tile := range next.tiles {
@@ -176,6 +178,7 @@ func (w *Workload) RunWriters(ctx, readContext context.Context) {
 	for _, producer := range w.producers {
 		group.Go(func() { producer.run(ctx, readContext) })
 	}
+	w.startTrips(ctx, &group)
 	w.startBusiestWriters(ctx, &group)
 	group.Wait()
 }

@@ -49,11 +49,11 @@ func TestOneOwner(t *testing.T) {
 		}
 	}
 	runCases(t, []ruleCase{
-		{"a deposed owner answers a plain read", []Rule{RuleOneOwner, RuleReadYourWrites}, readUnconfirmed("", false)},
+		{"a deposed owner answers a plain read", []Rule{RuleOneOwner, RuleReadYourWrites, RuleStaysDeleted}, readUnconfirmed("", false)},
 		{"a deposed owner answers with allowStale", nil, readUnconfirmed("", true)},
 		{"a deposed owner holds the session's write", nil, readUnconfirmed("1", false)},
 		{"a deposed owner lacks the session's write", []Rule{RuleSession}, readUnconfirmed("2", true)},
-		{"a deposed owner settles a cell with allowStale", []Rule{RuleReadYourWrites, RuleSettledFlag}, func(s *scenario) {
+		{"a deposed owner settles a cell with allowStale", []Rule{RuleReadYourWrites, RuleSettledFlag, RuleStaysDeleted}, func(s *scenario) {
 			earlier := deposeWest(s)
 			cell := newCell(earlier)
 			cell.Settled = true

@@ -70,7 +70,7 @@ func TestConvergent(t *testing.T) {
 			s.write(west, firstKey, 1).loseResponse()
 			s.finishEqual()
 		}},
-		{"an indirectly superseded write ends as a conflict", []Rule{RuleConvergent}, func(s *scenario) {
+		{"an indirectly superseded write ends as a conflict", []Rule{RuleConvergent, RuleStaysDeleted}, func(s *scenario) {
 			first := s.write(west, firstKey, 1)
 			s.finishEqual(newCell(s.write(central, firstKey, 3, s.write(central, firstKey, 2, first)), first))
 		}},
@@ -160,7 +160,7 @@ func TestAgreed(t *testing.T) {
 
 func TestReadYourWrites(t *testing.T) {
 	runCases(t, []ruleCase{
-		{"an unsettled read is stale, even after a wipe", []Rule{RuleReadYourWrites}, func(s *scenario) {
+		{"an unsettled read is stale, even after a wipe", []Rule{RuleReadYourWrites, RuleStaysDeleted}, func(s *scenario) {
 			first := s.write(west, firstKey, 1)
 			s.write(west, firstKey, 2, first)
 			s.wipe(west)

@@ -22,3 +22,7 @@ precondition needs, and `ReadOverlap` still returns the values.
 **Compressed requests.** Connect expands a message before the handler sees it, and its decompressor has no access to the call. Reserving the
 worst case of 1,032 times the compressed size would admit only a few hundred small requests. The server therefore expands the body itself,
 below the meter that counts uncompressed bodies.
+
+**Large overlaps.** A stop of the event loop now looks like a failure. With a million cells in one overlap, a step of the range search took 240 ms of CPU, and the list
+of a read or a watch's snapshot 50 ms. Both now visit 20,000 cells between two other inputs. `go test -run - -bench Stalls ./internal/testing/sim/scenario` then shows
+3 ms for the read and the watch, and still 64 ms for one event of a failover, which is not diagnosed; the growth of the hash table and the copy of the adopted log are not divided yet.

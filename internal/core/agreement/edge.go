@@ -55,6 +55,9 @@ type Edge struct {
 	// search is the next step of the search for differing cells, until the neighbour has echoed it.
 	search   *wire.Ranges
 	searchID uint64
+	// step is set while the next step of the search is computed.
+	step      *reconcile.Step
+	stepTimer timer.Timer
 	// dueLinks lists the strips whose bounds the next message carries.
 	dueLinks []*treeLink
 
@@ -94,6 +97,7 @@ func (e *Edge) reset() {
 	e.snapshots, e.missCount, e.search, e.confirmation = [snapshotCount]snapshot{}, 0, nil, confirmation{isPairing: e.isPairing}
 	e.isReplyOwed, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = false, true, false, false, false
 	e.resetCount++
+	e.step = nil
 	e.versions.forgetNeighbour()
 	e.resume()
 }
@@ -165,7 +169,7 @@ func (e *Edge) EstimateResidual() Estimate {
 
 // isBacklogged reports that the overlap needs gossip before a round can succeed.
 func (e *Edge) isBacklogged() bool {
-	return e.search != nil || e.backlog.CountBytes() > e.engine.getRoundBytes()
+	return e.search != nil || e.step != nil || e.backlog.CountBytes() > e.engine.getRoundBytes()
 }
 
 // findReason returns the reason why a read that began at beganAt has not been agreed.

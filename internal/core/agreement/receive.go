@@ -1,7 +1,10 @@
 package agreement
 
 import (
+	"time"
+
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -87,7 +90,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	defer e.applyBounds(message.Bounds, isVerified)
 	switch {
 	case isVerified:
-		e.isVerified, e.isProbeDue, e.search = true, len(e.dueLinks) > 0, nil
+		e.isVerified, e.isProbeDue, e.search, e.step = true, len(e.dueLinks) > 0, nil, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
 		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && isFirstEcho && sent.sentAt < e.repair.beganAt
 		if e.backlog.CountCells() == 0 {
@@ -101,13 +104,30 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 			e.tile.owner.HandleSynchronized(e.Overlap)
 		}
 	case message.Ranges != nil:
-		e.search, e.searchID, e.isVerified = e.backlog.ContinueSearch(message.Ranges, e.engine.Clock.Now), 0, false
+		e.beginStep(e.backlog.ContinueSearch(message.Ranges))
 	case isFirstEcho:
 		e.isProbeDue = true
-		if !sent.isInconclusive && !message.IsPartial && e.search == nil && sent.view.IsReadable() {
+		if !sent.isInconclusive && !message.IsPartial && e.search == nil && e.step == nil && sent.view.IsReadable() {
 			// Each side sent all that it knew the other to lack, so one of them has lost that knowledge.
-			e.search, e.searchID, e.isVerified = e.backlog.BeginSearch(), 0, false
+			e.beginStep(e.backlog.BeginSearch())
 		}
+	}
+}
+
+func (e *Edge) beginStep(step *reconcile.Step) {
+	e.step, e.search, e.searchID, e.isVerified = step, nil, 0, false
+	e.continueStep()
+}
+
+func (e *Edge) continueStep() {
+	if e.step == nil {
+		return
+	}
+	if next, isDone := e.step.Continue(e.engine.Store.ScanCellCount, e.engine.Clock.Now); isDone {
+		e.step, e.search = nil, next
+		e.touch()
+	} else {
+		e.stepTimer.SetAfter(time.Microsecond)
 	}
 }
 

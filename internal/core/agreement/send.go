@@ -109,7 +109,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	view := e.TakeView()
 	message := wire.Exchange{
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
-		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells(),
+		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells() || e.step != nil,
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
 		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells,
 	}

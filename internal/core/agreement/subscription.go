@@ -141,5 +141,11 @@ func (s *Subscription) report(outcome *Outcome) {
 		previous = nil
 	}
 	s.subscriber.Notify(s.edge, outcome, previous)
-	s.minID, s.last, s.lastVersion, s.hasReported, s.isReportDue = s.edge.nextID, outcome.View, outcome.Version, true, false
+	s.isReportDue = false
+	s.RecordReport(outcome)
+}
+
+// RecordReport notes that the subscriber has outcome as of now. A subscriber that delivers an outcome late calls it again then.
+func (s *Subscription) RecordReport(outcome *Outcome) {
+	s.minID, s.last, s.lastVersion, s.hasReported = s.edge.nextID, outcome.View, outcome.Version, true
 }

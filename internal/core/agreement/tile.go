@@ -62,6 +62,7 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	e.ticket.Flow = e
 	g.Clock.Init(&e.retryTimer, e.handleTimeout)
 	g.Clock.Init(&e.lazyTimer, e.probe)
+	g.Clock.Init(&e.stepTimer, e.continueStep)
 	g.bySide[e.side] = e
 	if e.opposite = g.bySide[e.side.Opposite()]; e.opposite != nil {
 		e.opposite.opposite = e

@@ -84,6 +84,9 @@ type Config struct {
 	PurgeDelay time.Duration
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
+	// ScanCellCount is the number of cells that a read, a watch's snapshot or a search visits before the node does other
+	// work. A larger value ends them a little sooner, and delays the commits and probes behind them.
+	ScanCellCount int
 	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
 	// saves snapshot traffic and costs memory on the owner and both backups.
 	MinSnapshotBytes int
@@ -110,6 +113,7 @@ func NewConfig(local *topology.Local) Config {
 		ReceiptBytes:            1 << 20,
 		PurgeDelay:              20 * time.Second,
 		HistoryBytes:            68 << 20,
+		ScanCellCount:           20_000,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}

@@ -68,6 +68,7 @@ type Node struct {
 	auditor       auditor
 	surveys       []*survey
 	pages         pageQueue
+	listings      []*listing
 	// sharedCells holds the long results of listCells since the previous Flush.
 	sharedCells     map[overlapContent][]Cell
 	isLeaving       bool
@@ -90,7 +91,7 @@ func New(config Config) *Node {
 	local := config.Topology
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(config.Seed)), sharedCells: map[overlapContent][]Cell{}, local: local, tiles: map[cell.TileID]*ownedTile{}}
 	n.store = section.NewStore(local, &n.clock)
-	n.store.HistoryLimit = config.HistoryBytes
+	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
 	n.setBudgets()
@@ -185,7 +186,7 @@ func (n *Node) Flush() Output {
 	if output.DiskWrite != nil {
 		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))
 	}
-	if n.link.HasLoopback() || len(n.pages.reads) > 0 || n.engine.HasWork() || n.host.IsLoading() {
+	if n.link.HasLoopback() || len(n.pages.reads)+len(n.listings) > 0 || n.engine.HasWork() || n.host.IsLoading() {
 		output.Deadline = n.clock.Now
 	}
 	return output
@@ -204,6 +205,7 @@ func (n *Node) advance() {
 		n.engine.Flush()
 	}
 	n.pages.advance(maxFlushPageCells)
+	n.advanceListings()
 	n.advanceSurveys()
 	n.host.Flush()
 	n.link.SendFragments()
@@ -220,6 +222,9 @@ func (n *Node) Stop(cause error) {
 		view.finishReads(n.newNotOwnerError(view.section.LocalTile))
 	}
 	n.pages.advance(math.MaxInt)
+	for len(n.listings) > 0 {
+		n.advanceListings()
+	}
 	n.advanceSurveys()
 }
 

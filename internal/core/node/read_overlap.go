@@ -26,8 +26,9 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 				request.Done(OverlapResult{}, err)
 				return
 			}
-			view := n.store.TakeView(content.section.ListStrips(overlap))
-			request.Done(OverlapResult{describeUnconfirmed(overlap), n.listCells(overlap, &view)}, nil)
+			content.listCells(overlap, n.store.TakeView(content.section.ListStrips(overlap)), func(cells []Cell, _ *section.View) {
+				request.Done(OverlapResult{describeUnconfirmed(overlap), cells}, nil)
+			})
 		})
 	case request.AtVersion != 0:
 		t.readVersion(request)
@@ -47,18 +48,37 @@ func (r *overlapRead) finish() {
 	edge := r.tile.edges.Edges[r.request.Overlap.Index]
 	state := r.describeRound(edge, &r.outcome)
 	r.tile.node.countRead(&state)
-	r.request.Done(OverlapResult{state, r.tile.node.listCells(edge.Overlap, &r.outcome.View)}, nil)
+	r.tile.answerOverlap(r.request, state, r.outcome.View)
+}
+
+func (t *ownedTile) answerOverlap(request *ReadOverlapRequest, state OverlapState, view section.View) {
+	t.listCells(request.Overlap, view, func(cells []Cell, replacement *section.View) {
+		switch {
+		case !t.isActive:
+			request.Done(OverlapResult{}, t.node.newNotOwnerError(request.Overlap.Tile))
+		case replacement != nil && state.Status == StatusHistorical:
+			request.Done(OverlapResult{}, newMissingVersionError(request))
+		case replacement != nil:
+			state.withdrawAgreement()
+			fallthrough
+		default:
+			request.Done(OverlapResult{state, cells}, nil)
+		}
+	})
+}
+
+func newMissingVersionError(request *ReadOverlapRequest) *Error {
+	return newRefusal(CodeNotFound, "overlap %q: version %d was not agreed in the last 5 s, or is no longer in memory", request.Overlap.Name, request.AtVersion)
 }
 
 func (t *ownedTile) readVersion(request *ReadOverlapRequest) {
 	view, isFound := t.edges.Edges[request.Overlap.Index].FindVersion(request.AtVersion)
 	if !isFound {
-		t.refuseIfConfirmed(newRefusal(CodeNotFound, "overlap %q: version %d was not agreed in the last 5 s, or is no longer in memory", request.Overlap.Name, request.AtVersion),
-			func(err error) { request.Done(OverlapResult{}, err) })
+		t.refuseIfConfirmed(newMissingVersionError(request), func(err error) { request.Done(OverlapResult{}, err) })
 		return
 	}
 	state := OverlapState{Overlap: request.Overlap, Status: StatusHistorical, Version: request.AtVersion}
-	request.Done(OverlapResult{state, t.node.listCells(request.Overlap, &view)}, nil)
+	t.answerOverlap(request, state, view)
 }
 
 func describeOutcome(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {
@@ -87,28 +107,6 @@ func hidePurged(register cell.Register) cell.Register {
 
 func describeCell(c *section.Cell, register cell.Register) Cell {
 	return Cell{Key: Key{c.Strip.LocalStrip, c.Field, c.Name()}, Register: hidePurged(register)}
-}
-
-// minSharedCellCount is the length from which building a list costs far more than remembering it.
-const minSharedCellCount = 256
-
-// overlapContent identifies the cells of one state of one overlap.
-type overlapContent struct {
-	overlap *topology.LocalOverlap
-	digest  cell.Digest
-}
-
-// listCells returns every cell of a view of overlap. The reads that end together share one list, so that
-// the event loop's time and memory are not the product of the reads and the cells.
-func (n *Node) listCells(overlap *topology.LocalOverlap, view *section.View) []Cell {
-	content := overlapContent{overlap, view.Digest}
-	cells, isShared := n.sharedCells[content]
-	if !isShared {
-		if cells = appendChanges(make([]Cell, 0, view.CountCells()), view, &section.View{}); len(cells) >= minSharedCellCount {
-			n.sharedCells[content] = cells
-		}
-	}
-	return cells
 }
 
 // appendChanges appends the cells of view that differ from previous.

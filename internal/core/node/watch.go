@@ -33,6 +33,8 @@ type Watch struct {
 	// overlaps is indexed like the tile's overlaps, and awaitedCount counts those with isAwaited.
 	overlaps     []watchedOverlap
 	awaitedCount int
+	// listingCount counts the snapshots whose cells are being listed. No other event is made meanwhile.
+	listingCount int
 	// holdTimer is armed while heartbeats are added to heldEvents.
 	holdTimer  timer.Timer
 	heldEvents []WatchEvent
@@ -166,7 +168,7 @@ func (n *Node) StopWatch(watch *Watch) {
 // watchSubscriber turns the outcomes of a watch's subscriptions into events.
 type watchSubscriber Watch
 
-func (w *watchSubscriber) IsFull() bool { return w.request.Sink.IsFull() }
+func (w *watchSubscriber) IsFull() bool { return w.listingCount > 0 || w.request.Sink.IsFull() }
 
 func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcome, previous *section.View) {
 	// The same cells have other values under other restriction maps.
@@ -176,7 +178,27 @@ func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcom
 	if w.overlaps[edge.Overlap.Index].resumeDigest = 0; previous != nil {
 		event.Cells = appendChanges(nil, &outcome.View, previous)
 	} else if event.Digest != resumeDigest {
-		event.Cells, event.IsSnapshot = w.node.listCells(edge.Overlap, &outcome.View), true
+		(*Watch)(w).deliverSnapshot(event, *outcome)
+		return
 	}
 	(*Watch)(w).deliverEvent(&event)
+}
+
+func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
+	isLate := false
+	w.listingCount++
+	w.tile.listCells(event.Overlap, outcome.View, func(cells []Cell, replacement *section.View) {
+		if w.listingCount--; isLate && w.subscriptions == nil {
+			return
+		}
+		if event.Cells, event.IsSnapshot = cells, true; replacement != nil {
+			event.withdrawAgreement()
+			event.Digest, outcome = replacement.Digest.Low^event.Overlap.Definition, agreement.Outcome{View: *replacement}
+		}
+		if w.deliverEvent(&event); isLate {
+			w.overlaps[event.Overlap.Index].subscription.RecordReport(&outcome)
+			w.node.ResumeWatch(w)
+		}
+	})
+	isLate = true
 }

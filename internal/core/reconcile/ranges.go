@@ -27,63 +27,86 @@ func getPrefix(c *section.Cell, depth uint8) uint64 {
 	return c.KeyHash >> (64 - uint(depth)*wire.RangeBits)
 }
 
-func (b *Backlog) visitCells(visit func(*section.Cell, *section.State)) {
-	for _, strip := range b.Strips {
-		for _, c := range strip.Cells {
-			if state := c.Current(); !state.Register.IsEmpty() {
-				visit(c, state)
-			}
-		}
-	}
+// Step computes one step of the search. It scans the overlap in parts, so that a large one does not stall the node. A cell
+// that changes meanwhile can make a range differ needlessly, and is in the backlog anyway.
+type Step struct {
+	backlog *Backlog
+	scan    section.Scan
+	// The scan adds the cells of the ranges in isSent to the backlog, and those in byPrefix to summaries.
+	depth     uint8
+	isSent    map[uint64]bool
+	summaries []wire.RangeSummary
+	byPrefix  map[uint64]*wire.RangeSummary
+	// received is the neighbour's step during the first scan. next is this side's during the second.
+	received, next *wire.Ranges
 }
 
-func (b *Backlog) summarize(depth uint8, prefixes []uint64) []wire.RangeSummary {
-	if len(prefixes) == 0 {
-		return nil
-	}
-	summaries, byPrefix := make([]wire.RangeSummary, len(prefixes)), make(map[uint64]*wire.RangeSummary, len(prefixes))
-	for index, prefix := range prefixes {
-		summaries[index].Prefix, byPrefix[prefix] = prefix, &summaries[index]
-	}
-	b.visitCells(func(c *section.Cell, state *section.State) {
-		if summary := byPrefix[getPrefix(c, depth)]; summary != nil {
-			child := &summary.Children[getPrefix(c, depth+1)%wire.RangeFanOut]
-			child.Digest += state.Digest.Low
-			child.Count++
-		}
-	})
-	return summaries
+// BeginSearch starts the first step of a search for differing cells.
+func (b *Backlog) BeginSearch() *Step {
+	s := &Step{backlog: b, next: &wire.Ranges{}}
+	s.beginScan(0, nil, []uint64{0})
+	return s
 }
 
-func (b *Backlog) addRanges(depth uint8, prefixes []uint64, now time.Duration) {
-	if len(prefixes) == 0 {
-		return
-	}
-	isListed := make(map[uint64]bool, len(prefixes))
-	for _, prefix := range prefixes {
-		isListed[prefix] = true
-	}
-	b.visitCells(func(c *section.Cell, _ *section.State) {
-		if isListed[getPrefix(c, depth)] {
-			b.Add(c, "", false, now)
-		}
-	})
-}
-
-// BeginSearch returns the first step of a search for differing cells.
-func (b *Backlog) BeginSearch() *wire.Ranges {
-	return &wire.Ranges{Summaries: b.summarize(0, []uint64{0})}
-}
-
-// ContinueSearch handles the neighbour's step, and returns the next one or nil.
-func (b *Backlog) ContinueSearch(received *wire.Ranges, now time.Duration) *wire.Ranges {
-	b.addRanges(received.Depth, received.Requests, now)
-	var prefixes, sent, split []uint64
+// ContinueSearch starts the step that answers the neighbour's.
+func (b *Backlog) ContinueSearch(received *wire.Ranges) *Step {
+	var prefixes []uint64
 	for index := range received.Summaries {
 		prefixes = append(prefixes, received.Summaries[index].Prefix)
 	}
-	next := &wire.Ranges{Depth: received.Depth + 1}
-	for index, summary := range b.summarize(received.Depth, prefixes) {
+	s := &Step{backlog: b, received: received}
+	s.beginScan(received.Depth, received.Requests, prefixes)
+	return s
+}
+
+func (s *Step) beginScan(depth uint8, sent, summarized []uint64) {
+	s.depth, s.isSent, s.summaries, s.byPrefix = depth, map[uint64]bool{}, make([]wire.RangeSummary, len(summarized)), map[uint64]*wire.RangeSummary{}
+	for _, prefix := range sent {
+		s.isSent[prefix] = true
+	}
+	for index, prefix := range summarized {
+		s.summaries[index].Prefix, s.byPrefix[prefix] = prefix, &s.summaries[index]
+	}
+	if len(sent)+len(summarized) > 0 {
+		s.scan = section.NewScan(s.backlog.Strips)
+	}
+}
+
+// Continue visits up to twice maxCellCount cells. When it is done, it returns the step to send, or nil if the search has ended.
+func (s *Step) Continue(maxCellCount int, now time.Duration) (next *wire.Ranges, isDone bool) {
+	if !s.scan.Continue(maxCellCount, func(c *section.Cell) { s.visitCell(c, now) }) {
+		return nil, false
+	}
+	if s.next == nil {
+		s.compareSummaries()
+		return s.Continue(maxCellCount, now)
+	}
+	if s.next.Summaries = s.summaries; len(s.summaries)+len(s.next.Requests) == 0 {
+		return nil, true
+	}
+	return s.next, true
+}
+
+func (s *Step) visitCell(c *section.Cell, now time.Duration) {
+	state, prefix := c.Current(), getPrefix(c, s.depth)
+	if state.Register.IsEmpty() {
+		return
+	}
+	if summary := s.byPrefix[prefix]; summary != nil {
+		child := &summary.Children[getPrefix(c, s.depth+1)%wire.RangeFanOut]
+		child.Digest += state.Digest.Low
+		child.Count++
+	}
+	if s.isSent[prefix] {
+		s.backlog.Add(c, "", false, now)
+	}
+}
+
+// compareSummaries decides which ranges to send, to request and to split, and begins the second scan.
+func (s *Step) compareSummaries() {
+	var sent, split []uint64
+	received, next := s.received, &wire.Ranges{Depth: s.depth + 1}
+	for index, summary := range s.summaries {
 		for childIndex, own := range summary.Children {
 			other, prefix := received.Summaries[index].Children[childIndex], summary.Prefix<<wire.RangeBits|uint64(childIndex)
 			larger, smaller := max(own.Count, other.Count), min(own.Count, other.Count)
@@ -104,9 +127,6 @@ func (b *Backlog) ContinueSearch(received *wire.Ranges, now time.Duration) *wire
 			}
 		}
 	}
-	b.addRanges(next.Depth, sent, now)
-	if next.Summaries = b.summarize(next.Depth, split); len(next.Summaries) == 0 && len(next.Requests) == 0 {
-		return nil
-	}
-	return next
+	s.next = next
+	s.beginScan(next.Depth, sent, split)
 }

@@ -111,9 +111,15 @@ func TestRepairCostsInProportionToTheDifference(t *testing.T) {
 			sides[index%2].Write(fmt.Sprint("key-", index), 2)
 		}
 		cost := 0
-		for turn, step := 1, west.backlog.BeginSearch(); step != nil; turn++ {
+		compute := func(step *Step) (next *wire.Ranges) {
+			for isDone := false; !isDone; {
+				next, isDone = step.Continue(1000, 0)
+			}
+			return next
+		}
+		for turn, step := 1, compute(west.backlog.BeginSearch()); step != nil; turn++ {
 			cost += len((&wire.Exchange{Ranges: step}).Append(nil))
-			step = sides[turn%2].backlog.ContinueSearch(step, 0)
+			step = compute(sides[turn%2].backlog.ContinueSearch(step))
 		}
 		cost += west.sendBacklog(central) + central.sendBacklog(west)
 		overlapSize := 0

@@ -49,6 +49,7 @@ func (u *Update) Resolve() {
 	if removed := u.Cell; removed.isRemoved {
 		if u.Cell = removed.Strip.FindCell([]byte(removed.Key)); u.Cell == nil {
 			u.Cell = removed.Strip.CreateCell(removed.Field, []byte(removed.Key))
+			u.Cell.QueueIfGarbage()
 		}
 	}
 }

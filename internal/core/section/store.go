@@ -47,6 +47,8 @@ type Store struct {
 	Local *topology.Local
 	// HistoryBytes is the memory that replaced states use. HistoryLimit bounds it; 0 keeps none.
 	HistoryBytes, HistoryLimit int
+	// ScanCellCount is the number of cells that a Scan should visit without a pause.
+	ScanCellCount int
 
 	clock *timer.Clock
 	// sequence counts the changes since the node started.

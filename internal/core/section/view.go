@@ -95,6 +95,9 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 	}
 }
 
+// BeginScan returns a scan of the view's strips.
+func (v *View) BeginScan() Scan { return NewScan(v.strips) }
+
 // CountCells returns an upper bound of the number of cells in the view.
 func (v *View) CountCells() (count int) {
 	for _, strip := range v.strips {

@@ -65,7 +65,8 @@ func (r *run) checkPurge() {
 		return
 	}
 	r.PurgeCheckCount++
-	r.waitUntilNone("P11: expected every deleted key to be purged", r.checker.FindUnpurged)
+	// With cold backups, a learned purge enters the log only when its strip is sealed.
+	r.waitFor(2*progressTimeout, "P11: expected every deleted key to be purged", r.checker.FindUnpurged)
 	r.waitUntilNone("P2: expected convergence after the purge", r.checker.FindDivergence)
 	r.checker.CheckConvergedState()
 }

@@ -126,12 +126,16 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	hasColdBackups := r.random.IntN(8) == 0
 	hasSmallBudgets, alwaysBootstraps := !r.hasDefaultLimits && r.random.IntN(4) == 0, r.random.IntN(4) == 0
 	sendsToBoth, disablesShortcuts := r.random.IntN(4) == 0, r.random.IntN(8) == 0
+	scanCellCount := 20_000
+	if !r.hasDefaultLimits {
+		scanCellCount = pick(r.random, 2, scanCellCount)
+	}
 	r.purgeDelay = pick(r.random, 100*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond, 20*time.Second)
 	receiptBytes, maxProducerCount := pick(r.random, 30, 1<<20), pick(r.random, 2, 1000)
 	options.Configure = func(config *node.Config) {
 		// The two producers without a stamp are kept for 144 times as long, which exceeds a run.
 		config.ProducerRetention, config.ReceiptBytes, config.MaxProducerCount = 3*time.Second, receiptBytes, maxProducerCount
-		config.PurgeDelay = r.purgeDelay
+		config.PurgeDelay, config.ScanCellCount = r.purgeDelay, scanCellCount
 		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts

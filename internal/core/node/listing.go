@@ -1,0 +1,90 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// minSharedCellCount is the length from which building a list costs far more than remembering it.
+const minSharedCellCount = 256
+
+// overlapContent identifies the cells of one state of one overlap.
+type overlapContent struct {
+	overlap *topology.LocalOverlap
+	digest  cell.Digest
+}
+
+// listing builds the list of a large view over several calls of Flush.
+type listing struct {
+	overlapContent
+	section *section.Tile
+	view    section.View
+	scan    section.Scan
+	cells   []Cell
+	waiting []listCallback
+}
+
+// listCallback receives the cells of a view. replacement is nil, or the later view that they belong to instead.
+type listCallback func(cells []Cell, replacement *section.View)
+
+// listCells passes done every cell of a view of overlap, at once unless there are many. The reads that end together
+// share one list, so that the event loop's time and memory are not the product of the reads and the cells.
+func (c *tileContent) listCells(overlap *topology.LocalOverlap, view section.View, done listCallback) {
+	n, content := c.node, overlapContent{overlap, view.Digest}
+	if cells, isShared := n.sharedCells[content]; isShared {
+		done(cells, nil)
+		return
+	}
+	if index := slices.IndexFunc(n.listings, func(l *listing) bool { return l.overlapContent == content }); index >= 0 {
+		n.listings[index].waiting = append(n.listings[index].waiting, done)
+		return
+	}
+	if view.CountCells() > n.store.ScanCellCount && n.err == nil {
+		n.listings = append(n.listings, &listing{overlapContent: content, section: c.section, view: view, scan: view.BeginScan(), waiting: []listCallback{done}})
+		return
+	}
+	cells := appendChanges(make([]Cell, 0, view.CountCells()), &view, &section.View{})
+	if len(cells) >= minSharedCellCount {
+		n.sharedCells[content] = cells
+	}
+	done(cells, nil)
+}
+
+// advanceListings takes one step of the oldest listing.
+func (n *Node) advanceListings() {
+	if len(n.listings) == 0 {
+		return
+	}
+	var replacement *section.View
+	l := n.listings[0]
+	if l.cells == nil {
+		l.cells = make([]Cell, 0, l.view.CountCells())
+	}
+	if !l.view.IsReadable() {
+		replacement = new(n.store.TakeView(l.section.ListStrips(l.overlap)))
+		l.cells = appendChanges(l.cells[:0], replacement, &section.View{})
+	} else if !l.scan.Continue(n.store.ScanCellCount, l.addCell) {
+		return
+	}
+	n.listings[0], n.listings = nil, n.listings[1:]
+	for _, done := range l.waiting {
+		done(l.cells, replacement)
+	}
+}
+
+func (l *listing) addCell(c *section.Cell) {
+	if register := l.view.GetRegister(c); !register.IsEmpty() {
+		l.cells = append(l.cells, describeCell(c, register))
+	}
+}
+
+// withdrawAgreement describes cells that are later than the state's version.
+func (s *OverlapState) withdrawAgreement() {
+	if s.Status == StatusAgreed {
+		s.Status, s.Version, s.Reason, s.HasResidual = StatusUnsettled, 0, agreement.ReasonTimeout, false
+	}
+}

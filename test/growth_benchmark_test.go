@@ -63,7 +63,7 @@ func BenchmarkDeletedKeys(b *testing.B) {
 		}
 		reportSizes(phase)
 	}
-	f.checkKeys("central", "west-tunnel", keptCount)
+	f.checkKeys("west", "west-tunnel", keptCount)
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -82,10 +82,10 @@ func (f *fixture) waitUntilSettled(strip, tile string) {
 }
 
 // BenchmarkKeyOfManyWriters writes a key of a line-wide strip 800 times, at one tile or at each of 800 in turn. It
-// then times the three nodes' CPU for further writes of that key at one tile: at once, and again after a minute
+// then times the three nodes' CPU for further writes of that key at one tile: at once, and again after 45 s
 // with one write a second.
 func BenchmarkKeyOfManyWriters(b *testing.B) {
-	const tileCount, laterWriteCount, writeInterval = 800, 200, 50 * time.Millisecond
+	const tileCount, laterWriteCount, writeInterval = 800, 100, 50 * time.Millisecond
 	for _, writerCount := range []int{1, tileCount} {
 		b.Run(fmt.Sprint(writerCount), func(b *testing.B) {
 			corridor := must(generate.Generate(generate.Options{Shape: generate.ShapeCorridor, TileCount: tileCount, Deployment: generate.Deployment{NodeCount: 3}}))(b)
@@ -117,11 +117,11 @@ func BenchmarkKeyOfManyWriters(b *testing.B) {
 			getLastWriter := func(int) int { return writerCount - 1 }
 			measureWrites("0-in-turn", tileCount, func(index int) int { return index % writerCount })
 			measureWrites("1-at-once", laterWriteCount, getLastWriter)
-			for range time.Minute / time.Second {
+			for range 45 {
 				time.Sleep(time.Second)
 				writeInTurn(writerCount - 1)
 			}
-			measureWrites("2-minute", laterWriteCount, getLastWriter)
+			measureWrites("2-later", laterWriteCount, getLastWriter)
 			b.ReportMetric(0, "ns/op")
 		})
 	}

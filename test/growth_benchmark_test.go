@@ -17,11 +17,12 @@ import (
 // nodeBinaryPath lets these benchmarks measure another release.
 var nodeBinaryPath = os.Getenv("SHEAF_NODE_BINARY")
 
-func (f *fixture) countCells() (cellCount uint64) {
+func (f *fixture) sumNodeStatuses() (cellCount, failoverCount uint64) {
 	for _, node := range f.Nodes() {
-		cellCount += must(f.store.GetNodeStatus(f.ctx, node.ClientAddress()))(f.t).CellCount
+		status := f.waitForNodeStatus(node.Name(), func(*sheafv1.GetNodeStatusResponse) bool { return true })
+		cellCount, failoverCount = cellCount+status.CellCount, failoverCount+status.FailoverCount
 	}
-	return cellCount
+	return cellCount, failoverCount
 }
 
 func (f *fixture) reportSizes(b *testing.B, phase string) {
@@ -57,7 +58,8 @@ func BenchmarkDeletedKeys(b *testing.B) {
 	f.reportSizes(b, "1-deleted")
 	for index, phase := range []string{"2-minute", "3-two-minutes"} {
 		for deadline := deletedAt.Add(time.Duration(index+1) * time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
-			if f.countCells() > initialCellCount {
+			cellCount, failoverCount := f.sumNodeStatuses()
+			if b.ReportMetric(float64(failoverCount), "failovers"); cellCount > initialCellCount {
 				b.ReportMetric(time.Since(deletedAt).Seconds(), "s-with-deleted-cells")
 			}
 		}

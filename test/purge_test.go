@@ -94,7 +94,8 @@ func TestPurgedKeyCountsAsNeverWritten(t *testing.T) {
 	checkEqual(t, 1, len(f.readAgreed("east", "central-east").Cells))
 	var metrics []byte
 	for _, node := range f.Nodes() {
-		response := must(http.Get(node.URL() + "/metrics"))(t)
+		response, err := http.Get(node.URL() + "/metrics")
+		checkNoError(t, err)
 		metrics = append(metrics, must(io.ReadAll(response.Body))(t)...)
 		checkNoError(t, response.Body.Close())
 	}

@@ -146,12 +146,18 @@ func (t *ownedTile) advancePurge() {
 	}
 }
 
-// raiseTarget rounds the target down to a multiple of the delay, so that all tiles of the strip ask for the same ones.
-// The strip's ID sets the phase, which spreads the waves of a city over time.
+// computeTarget returns the highest watermark that the tile's clock asks for, or 0. It is a multiple of the delay, so that
+// all tiles of the strip ask for the same ones. The strip's ID sets the phase, which spreads the waves of a city over time.
+func (t *ownedTile) computeTarget(strip *section.Strip) uint64 {
+	delay, wallClock := uint64(t.node.config.PurgeDelay.Microseconds()), t.GetCheckedWallClock(t.getPurgeTick())
+	if wallClock <= 2*delay {
+		return 0
+	}
+	return wallClock - delay - (wallClock+uint64(strip.ID)%delay)%delay
+}
+
 func (t *ownedTile) raiseTarget(strip *section.Strip, p *stripPurging) {
-	delay := uint64(t.node.config.PurgeDelay.Microseconds())
-	if wallClock := t.GetCheckedWallClock(t.getPurgeTick()); wallClock > 2*delay {
-		target := wallClock - delay - (wallClock+uint64(strip.ID)%delay)%delay
+	if target := t.computeTarget(strip); target > 0 {
 		p.hasLongRegister = p.hasLongRegister && target <= t.GetWave(strip).Target
 		t.GetWave(strip).RaiseTarget(target)
 	}
@@ -169,6 +175,9 @@ func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
 	case p.wave.Target > promise && t.GetCheckedWallClock(t.getPurgeTick()) >= p.wave.Target+margin:
 		// A promise near the tile's own clock would raise the timestamps of its writes.
 		promise = p.wave.Target
+	case p.wave.Target > promise:
+		// The target may stay ahead of this clock for ever, so the tile promises what it can.
+		promise = max(promise, t.computeTarget(strip))
 	}
 	if p.nextWatermark <= watermark {
 		p.nextWatermark, p.barrier = p.wave.GetWatermark(), t.loggedCount+uint64(len(t.unlogged))

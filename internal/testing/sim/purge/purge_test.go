@@ -266,3 +266,26 @@ func TestFarFutureClockAffectsOnlyTheKeysThatItWrote(t *testing.T) {
 		l.require(age < time.Minute, "a timestamp of the present on strip %q, but it is %v after the first", strip, age)
 	}
 }
+
+func TestSlowClockDelaysPurgeByItsError(t *testing.T) {
+	const clockError = 5 * purgeDelay
+	l := startLine(t, 3, 3)
+	l.Machines[2].SetWallClock(-clockError, false)
+	l.write(0, "line", deleted, "k")
+	l.RunFor(clockError + forgetDuration)
+	l.requireCellCount(0)
+}
+
+func TestPurgeResumesWhenFarFutureClocksAreCorrected(t *testing.T) {
+	l := startLine(t, 4, 4)
+	for _, offset := range []time.Duration{1000 * time.Hour, 0} {
+		for _, machine := range l.Machines[:3] {
+			machine.SetWallClock(offset, false)
+		}
+		l.write(0, "line", deleted, "future")
+		l.RunFor(forgetDuration)
+	}
+	l.write(3, "line", deleted, "present")
+	l.RunFor(forgetDuration)
+	l.require(l.inspect(0, "line", "present") == "", "the delete with a timestamp of the present to be purged")
+}

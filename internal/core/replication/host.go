@@ -255,14 +255,15 @@ func (h *Host) CountPendingBytes() uint64 { return h.pendingBytes }
 // Capture returns entries that recreate the present replicas. Any goroutine may iterate over them later.
 // Flush must have run since the last Owner.Append.
 func (h *Host) Capture() iter.Seq[*stored.Entry] {
-	tiles, clones := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs))
+	tiles, clones, byteCount := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs)), h.CountBytes()
 	for index, l := range h.logs {
 		tiles[index], clones[index] = l.tile, l.replica
 		clones[index].log = l.log.clone()
 	}
 	return func(yield func(*stored.Entry) bool) {
+		buffer := make([]byte, 0, min(checkpointChunkSize, byteCount))
 		for index := range clones {
-			if !clones[index].visitEntries(tiles[index], yield) {
+			if !clones[index].visitEntries(tiles[index], buffer, yield) {
 				return
 			}
 		}

@@ -76,16 +76,15 @@ func (r *replica) apply(entry *stored.Entry) error {
 	return nil
 }
 
-// visitEntries yields entries that recreate r, and reports whether yield accepted them all.
-func (r *replica) visitEntries(tile cell.TileID, yield func(*stored.Entry) bool) bool {
+// visitEntries yields entries that recreate r, and reports whether yield accepted them all. It reuses buffer.
+func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stored.Entry) bool) bool {
 	if !yield(&stored.Entry{Type: stored.EntryFence, Tile: tile, Fence: r.fence}) ||
 		!yield(&stored.Entry{Type: stored.EntryFloor, Tile: tile, Floor: r.floor}) ||
 		!yield(&stored.Entry{Type: stored.EntryInstall, Tile: tile, Header: r.header, Retention: r.getRetention(), Offset: r.log.start}) {
 		return false
 	}
-	var data []byte
 	for offset := r.log.start; offset < r.log.end; offset += checkpointChunkSize {
-		data = r.log.read(data[:0], offset, min(offset+checkpointChunkSize, r.log.end))
+		data := r.log.read(buffer[:0], offset, min(offset+checkpointChunkSize, r.log.end))
 		if !yield(&stored.Entry{Type: stored.EntryAppend, Tile: tile, Offset: offset, CommitEnd: r.commitEnd, Data: data}) {
 			return false
 		}

@@ -1,6 +1,8 @@
 package stored
 
 import (
+	"encoding/binary"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -65,6 +67,10 @@ func (e *Entry) AppendFrame(block []byte) []byte {
 		prefix = AppendRetention(prefix, e.Retention)
 	case EntryFloor:
 		prefix = codec.AppendVarints(prefix, e.Floor)
+	}
+	// Growing by a quarter at a time, as append does, would allocate five times the size of a large block.
+	if size := binary.MaxVarintLen64 + len(prefix) + len(e.Data); cap(block)-len(block) < size {
+		block = append(make([]byte, 0, max(2*cap(block), len(block)+size)), block...)
 	}
 	return append(append(codec.AppendVarints(block, uint64(len(prefix)+len(e.Data))), prefix...), e.Data...)
 }

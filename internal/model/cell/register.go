@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"strings"
 )
 
 // Register is an immutable multi-value register in its canonical encoding, which is the same in
@@ -150,6 +151,22 @@ func (r Register) Filter(isKept func(Entry) bool) Register {
 	for entry := range r.Entries() {
 		if isKept(entry) {
 			buffer = appendEntry(buffer, entry)
+		}
+	}
+	return Register(buffer)
+}
+
+// OmitKnownContext returns r without the superseded entries that known holds too, which leaves its join with known
+// unchanged. It keeps the floor and every live entry. On a long line those are a small part of a train's register.
+func (r Register) OmitKnownContext(known Register) Register {
+	buffer := make([]byte, 0, 128)
+	for ; len(r) > 0; r = r[r.firstSize():] {
+		for len(known) > 0 && known.firstOrigin() < r.firstOrigin() {
+			known = known[known.firstSize():]
+		}
+		entry := r[:r.firstSize()]
+		if r.firstOrigin() == 0 || r.firstKind() != KindSuperseded || !strings.HasPrefix(string(known), string(entry)) {
+			buffer = append(buffer, entry...)
 		}
 	}
 	return Register(buffer)

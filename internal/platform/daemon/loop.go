@@ -133,7 +133,7 @@ func (l *eventLoop) run() {
 		deadline := l.flushNode()
 		l.metrics.iterationCount.Inc()
 		l.tuner.tune(l.now)
-		l.releaser.releaseIfDue(l.now, l.node, &l.tasks)
+		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
 		l.prefaulter.Advance(l.now)
 		switch hasParked := l.transport.Wait(deadline); {
 		case hasParked:

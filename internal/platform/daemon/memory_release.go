@@ -1,11 +1,10 @@
 package daemon
 
 import (
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
 )
 
 const (
@@ -24,6 +23,7 @@ const (
 // minutes, and then slowly. A busy node collects by itself, and would reuse the memory (journal/freeing-space.md).
 type memoryReleaser struct {
 	heap           *heapReader
+	filter         taskFilter
 	sampledAt      time.Time
 	allocatedBytes uint64
 	// peakStateBytes and hasHadBurst describe the time since the last release.
@@ -32,7 +32,7 @@ type memoryReleaser struct {
 }
 
 // releaseIfDue is called by every iteration of the event loop.
-func (r *memoryReleaser) releaseIfDue(now time.Time, n *node.Node, tasks *taskRunner) {
+func (r *memoryReleaser) releaseIfDue(now time.Time, n *node.Node, tasks *taskRunner, prefaulter *hugepage.Prefaulter) {
 	if now.Sub(r.sampledAt) < releaseInterval {
 		return
 	}
@@ -41,9 +41,8 @@ func (r *memoryReleaser) releaseIfDue(now time.Time, n *node.Node, tasks *taskRu
 		r.allocatedBytes, _ = r.heap.read()
 	}
 	allocatedBytes, liveBytes := r.heap.read()
-	if r.isReleaseDue(allocatedBytes-r.allocatedBytes, liveBytes, n.EstimateMemory()) {
-		// The first collection only moves the contents of each sync.Pool to its victim cache.
-		go tasks.run(func() { runtime.GC(); debug.FreeOSMemory() })
+	if r.filter.isUndisturbed(tasks) && r.isReleaseDue(allocatedBytes-r.allocatedBytes, liveBytes, n.EstimateMemory()) {
+		go tasks.run(prefaulter.ReleaseHeap)
 	}
 	r.sampledAt, r.allocatedBytes = now, allocatedBytes
 }

@@ -28,16 +28,22 @@ const (
 	// iterations, during which nothing is tuned and the collector would share its processor (journal/recovery-time.md).
 	largeRecoveryBytes = 16 << 20
 
-	// collectionInterval is the time between garbage collections that the heap's headroom aims for.
-	collectionInterval = 500 * time.Millisecond
-	// packedCollectionInterval is longer because a packed node's collection marks millions of cells.
-	packedCollectionInterval = 10 * time.Second
+	// The heap's headroom aims for a garbage collection each minCollectionInterval, or less often if that would mark more
+	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/freeing-space.md).
+	minCollectionInterval = time.Second
+	markedBytesPerSecond  = 64 << 20
+	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
+	allocationSmoothing = 0.1
 	// baseHeadroomBytes and tileHeadroomBytes limit that headroom, for the node and for each tile.
 	baseHeadroomBytes = 64 << 20
 	tileHeadroomBytes = 4 << 20
-	// defaultGCPercent is Go's default and the lowest setting; at it, the heap may reach minHeapBytes.
+	// defaultGCPercent is Go's default, at which the heap may reach minHeapBytes. The headroom is at least that, and
+	// minGCPercent of the heap.
 	defaultGCPercent = 100
+	minGCPercent     = 40
 	minHeapBytes     = 4 << 20
+	// gcPercentTolerance is the factor by which the setting may differ from its target, since a change stops the world.
+	gcPercentTolerance = 1.3
 
 	// packedTileCount is the number of tiles from which a node's heap is large whatever its load.
 	packedTileCount = 16
@@ -49,6 +55,8 @@ const (
 	tileReservedBytes    = 8 << 20
 	// smallPageBytes covers the peak of parsing a city's topology, so a quiet node gets no huge page.
 	smallPageBytes = 96 << 20
+	// packedSmallPageBytes covers the heap of a packed node with few cells.
+	packedSmallPageBytes = 48 << 20
 )
 
 // reserveHeap prepares huge pages for the heap of a packed node, and of any other that grows large.
@@ -57,7 +65,7 @@ func reserveHeap(tileCount int) *hugepage.Prefaulter {
 	if tileCount < packedTileCount {
 		return hugepage.ReserveHeap(reservedBytes, smallPageBytes)
 	}
-	return hugepage.ReserveHeap(reservedBytes+tileCount*tileReservedBytes, 0)
+	return hugepage.ReserveHeap(reservedBytes+tileCount*tileReservedBytes, packedSmallPageBytes)
 }
 
 // runtimeTuner fits the Go runtime to the node's load. Load differs a hundredfold between tiles and
@@ -73,9 +81,9 @@ type runtimeTuner struct {
 	minProcessorCount, maxProcessorCount, processorCount int
 	lastBusyAt                                           time.Time
 	// maxHeadroomBytes is 0 if the collector is not tuned.
-	maxHeadroomBytes   uint64
-	collectionInterval time.Duration
-	gcPercent          int
+	maxHeadroomBytes        uint64
+	gcPercent               int
+	allocatedBytesPerSecond float64
 
 	sampledAt      time.Time
 	cpuTime        time.Duration
@@ -106,9 +114,9 @@ func newRuntimeTuner(tileCount int, tasks *taskRunner) *runtimeTuner {
 
 // setTileCount takes the number of tiles that prefer the node, which the controller changes.
 func (t *runtimeTuner) setTileCount(tileCount int) {
-	t.minProcessorCount, t.collectionInterval = 1, collectionInterval
+	t.minProcessorCount = 1
 	if tileCount >= packedTileCount {
-		t.minProcessorCount, t.collectionInterval = min(packedProcessorCount, t.maxProcessorCount), packedCollectionInterval
+		t.minProcessorCount = min(packedProcessorCount, t.maxProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" {
 		t.maxHeadroomBytes = baseHeadroomBytes + uint64(tileCount)*tileHeadroomBytes
@@ -161,19 +169,16 @@ func (t *runtimeTuner) chooseProcessorCount(now time.Time, usedCores float64) in
 	}
 }
 
-// chooseGCPercent returns defaultGCPercent times a power of two. A change stops the world, so the
-// setting moves one step at a time, and down only when it is four times what the load needs.
+// chooseGCPercent takes the allocation rate of one tuneInterval.
 func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveBytes uint64) int {
-	headroomBytes := float64(max(liveBytes, minHeapBytes)) * float64(t.gcPercent) / 100
-	neededBytes, limitBytes := allocatedBytesPerSecond*t.collectionInterval.Seconds(), float64(t.maxHeadroomBytes)
-	switch {
-	case headroomBytes < neededBytes && 2*headroomBytes <= limitBytes:
-		return 2 * t.gcPercent
-	case headroomBytes > min(4*neededBytes, limitBytes):
-		return max(t.gcPercent/2, defaultGCPercent)
-	default:
-		return t.gcPercent
+	t.allocatedBytesPerSecond += allocationSmoothing * (allocatedBytesPerSecond - t.allocatedBytesPerSecond)
+	heapBytes := float64(max(liveBytes, minHeapBytes))
+	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), heapBytes/markedBytesPerSecond), float64(t.maxHeadroomBytes))
+	target := max(100*max(headroomBytes, minHeapBytes)/heapBytes, minGCPercent)
+	if ratio := target / float64(t.gcPercent); ratio > gcPercentTolerance || ratio < 1/gcPercentTolerance {
+		return int(target)
 	}
+	return t.gcPercent
 }
 
 type heapReader [2]runtimemetrics.Sample

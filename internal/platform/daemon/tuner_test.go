@@ -25,19 +25,19 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 }
 
 func TestHeapHeadroomFollowsAllocationWithinItsLimit(t *testing.T) {
-	tuner := &runtimeTuner{maxHeadroomBytes: 64 << 20, collectionInterval: collectionInterval, gcPercent: defaultGCPercent}
+	tuner := &runtimeTuner{maxHeadroomBytes: 256 << 20, gcPercent: defaultGCPercent}
 	for _, step := range []struct {
 		allocatedBytesPerSecond float64
 		liveBytes               uint64
-		expected                int
+		expected                float64
 	}{
-		{1 << 20, 2 << 20, 100}, {30 << 20, 2 << 20, 400}, {1 << 30, 2 << 20, 1600},
-		{1 << 30, 32 << 20, 200}, {1 << 30, 1 << 30, 100}, {1 << 30, 4 << 20, 1600}, {0, 4 << 20, 100},
+		{1 << 20, 2 << 20, 100}, {16 << 20, 2 << 20, 400}, {1 << 30, 2 << 20, 6400}, {1 << 30, 128 << 20, 200},
+		{1 << 30, 1 << 30, 40}, {48 << 20, 128 << 20, 75}, {0, 128 << 20, 40}, {0, 4 << 20, 100},
 	} {
-		for range 10 {
+		for range 100 {
 			tuner.gcPercent = tuner.chooseGCPercent(step.allocatedBytesPerSecond, step.liveBytes)
 		}
-		if tuner.gcPercent != step.expected {
+		if ratio := float64(tuner.gcPercent) / step.expected; max(ratio, 1/ratio) > gcPercentTolerance {
 			t.Fatalf("after %+v the GC percentage is %d", step, tuner.gcPercent)
 		}
 	}

@@ -1,7 +1,9 @@
 package hugepage
 
 import (
+	"math"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
@@ -10,6 +12,8 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
+	// releaseChunkBytes is the least free range that ReleaseHeap finds.
+	releaseChunkBytes = 256 << 10
 	// sampleInterval is a tenth of lookaheadDuration, so that growth may speed up tenfold between samples.
 	sampleInterval    = 100 * time.Millisecond
 	lookaheadDuration = time.Second
@@ -28,7 +32,7 @@ const (
 // yet, this takes 512 host faults, or about 9 ms, during which the allocating goroutine cannot run or be
 // preempted. The Prefaulter takes those faults on other threads (journal/page-faults.md).
 //
-// A nil Prefaulter does nothing. It is not safe for concurrent use.
+// A nil Prefaulter populates nothing. Only ReleaseHeap may run on another goroutine.
 type Prefaulter struct {
 	// heapStart is the heap's lowest address. Huge pages begin at start and stop at end.
 	heapStart, start, end uintptr
@@ -40,6 +44,10 @@ type Prefaulter struct {
 	// pages holds the addresses that wait for a worker. If it is full, the allocator takes the fault.
 	pages       chan uintptr
 	workerCount atomic.Int32
+	// peakEnd is the highest address that the heap or the Prefaulter has reached since the last ReleaseHeap.
+	peakEnd atomic.Uintptr
+	// isReleasing is set during ReleaseHeap, whose allocations are no growth.
+	isReleasing atomic.Bool
 }
 
 // The indexes of Prefaulter.samples. The samples from objectsIndex on add up to the resident heap.
@@ -81,9 +89,13 @@ func (p *Prefaulter) Advance(now time.Time) {
 	if p == nil || now.Sub(p.sampledAt) < sampleInterval {
 		return
 	}
+	wasReleasing := p.isReleasing.Load()
 	elapsed, retainedBytes := now.Sub(p.sampledAt), p.readRetainedBytes()
-	p.sampledAt = now
+	if p.sampledAt = now; wasReleasing || p.isReleasing.Load() {
+		return
+	}
 	start, end := p.takeRange(retainedBytes, uintptr(p.samples[goalIndex].Value.Uint64()), elapsed)
+	p.peakEnd.Store(max(p.peakEnd.Load(), end, p.heapStart+retainedBytes))
 	for ; start < end && len(p.pages) < cap(p.pages); start += hugePageBytes {
 		p.pages <- start
 	}
@@ -91,6 +103,30 @@ func (p *Prefaulter) Advance(now time.Time) {
 		p.workerCount.Add(1)
 		go p.populatePages()
 	}
+}
+
+// ReleaseHeap collects garbage and returns all free memory to the kernel. It may run beside Advance.
+//
+// The runtime releases only pages that it has used. The rest of a huge page, and a page that was populated
+// in vain, would stay resident, so this first allocates the free space. That touches no memory.
+func (p *Prefaulter) ReleaseHeap() {
+	// The first collection only moves the contents of each sync.Pool to its victim cache.
+	runtime.GC()
+	debug.FreeOSMemory()
+	if p == nil || p.peakEnd.Load() <= p.start {
+		return
+	}
+	p.isReleasing.Store(true)
+	defer p.isReleasing.Store(false)
+	gcPercent, memoryLimit := debug.SetGCPercent(-1), debug.SetMemoryLimit(math.MaxInt64)
+	var chunks [][]byte
+	for address, end := uintptr(0), min(p.peakEnd.Swap(0)+maxLookaheadBytes, p.end); address+2*releaseChunkBytes < end; {
+		chunks = append(chunks, make([]byte, releaseChunkBytes))
+		address = uintptr(unsafe.Pointer(&chunks[len(chunks)-1][0]))
+	}
+	debug.FreeOSMemory()
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(memoryLimit)
 }
 
 // takeRange returns the addresses to populate, given the heap's size and the size at which the next

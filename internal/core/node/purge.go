@@ -18,11 +18,12 @@ import (
 const (
 	// ticksPerPurgeDelay is how often in Config.PurgeDelay a tile with garbage acts, and repeats its requests.
 	ticksPerPurgeDelay = 20
-	// maxSweepCount bounds the cells of one step, so that its record is about 10 KB.
-	maxSweepCount = 256
-	// sweepPause follows a full step, after its commit. A strip is not swept while an overlap's backlog exceeds maxSweepBacklog.
+	// One step looks at 1/sweepDivisor of the garbage, within these bounds. The record of the lower is about 10 KB, which
+	// hardly delays a write. Each step waits for a commit, so millions of keys need the upper to be purged within a minute.
+	minSweepCount, maxSweepCount, sweepDivisor = 256, 4096, 64
+	// sweepPause follows a full step, after its commit. A strip is not swept while an overlap's backlog exceeds maxBacklogSteps steps.
 	sweepPause      = time.Millisecond
-	maxSweepBacklog = 4 * maxSweepCount
+	maxBacklogSteps = 4
 	// maxEntryCount is the number of entries in a register above which a write replaces the old ones with a floor.
 	maxEntryCount = 3
 	// maxCellSerial leaves a tile time to get a new tenure, which numbers its cells anew.
@@ -237,14 +238,19 @@ func (t *ownedTile) sweepStrips() {
 	if t.isPurgePending || t.CheckWritable() != nil {
 		return
 	}
-	n, pending, remaining := t.node, &purgeRecord{tile: t}, maxSweepCount
+	garbageCount := 0
+	for _, strip := range t.section.Strips {
+		garbageCount += strip.CountGarbage()
+	}
+	stepCount := min(max(garbageCount/sweepDivisor, minSweepCount), maxSweepCount)
+	n, pending, remaining := t.node, &purgeRecord{tile: t}, stepCount
 	n.record = append(n.record[:0], byte(stored.RecordCells))
 	for _, strip := range t.section.Strips {
 		if !strip.HasGarbage() {
 			continue
 		}
 		if index := slices.IndexFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
-			return t.edges.Edges[overlap.Index].CountBacklogCells() > maxSweepBacklog
+			return t.edges.Edges[overlap.Index].CountBacklogCells() > maxBacklogSteps*stepCount
 		}); index >= 0 {
 			if !t.edges.Edges[strip.Overlaps[index].Index].HasFailedFor(0) {
 				t.purgeTimer.SetNoLaterThan(n.clock.Now + 10*sweepPause)

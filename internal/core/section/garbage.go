@@ -86,7 +86,10 @@ func (s *Strip) RaiseWatermark(watermark uint64) {
 func (s *Strip) NeedsWatermark() bool { return len(s.waiting) > 0 }
 
 // HasGarbage reports whether Sweep has cells to look at, now or later.
-func (s *Strip) HasGarbage() bool { return len(s.waiting)+len(s.ready) > 0 }
+func (s *Strip) HasGarbage() bool { return s.CountGarbage() > 0 }
+
+// CountGarbage returns the number of those cells.
+func (s *Strip) CountGarbage() int { return len(s.waiting) + len(s.ready) }
 
 func popCell(queue *[]*Cell) *Cell {
 	c := (*queue)[0]

@@ -13,6 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/daemon"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
+	"github.com/sarnhold-transit/sheafstore/internal/server"
 )
 
 // The bounds of --failure-timeout. Below the minimum an ordinary fsync or scheduling delay passes for a failure.
@@ -32,6 +33,7 @@ type nodeFlags struct {
 	topologyPath, name, dataDirectory, profileAddress string
 	machine, peerListenAddress                        string
 	logFormat, logLevel                               string
+	allowedOrigins                                    string
 	disableIOURing                                    bool
 	settings                                          node.Config
 }
@@ -87,6 +89,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.BoolVar(&f.disableIOURing, "disable-io-uring", false, "sync the log with fdatasync, which costs more CPU and is visible to strace")
 	flags.StringVar(&f.machine, "machine", "", "refuse to start unless the node belongs to this `machine`")
 	flags.StringVar(&f.peerListenAddress, "peer-listen-address", "", "`address` to which a port mapping forwards the node's peer_address")
+	flags.StringVar(&f.allowedOrigins, "allow-origin", "", "comma-separated `origins` whose web pages may call the API, such as https://console.example")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 	flags.StringVar(&f.logLevel, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.profileAddress, "pprof-address", "", "loopback `address` on which to serve Go profiles at /debug/pprof/")
@@ -100,6 +103,10 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	logger, err := NewLogger(logOutput, f.logFormat, f.logLevel)
 	if err != nil {
 		return daemon.Config{}, err
+	}
+	allowedOrigins, err := server.ParseOrigins(f.allowedOrigins)
+	if err != nil {
+		return daemon.Config{}, fmt.Errorf("--allow-origin: %w", err)
 	}
 	if f.dataDirectory == "" {
 		return daemon.Config{}, errors.New("--data-dir is empty, expected a directory")
@@ -152,6 +159,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 		Notifier:             notify.Open(),
 		DataDirectory:        f.dataDirectory,
 		CredentialsDirectory: command.Flag(credentialsFlagName).Value.String(),
+		AllowedOrigins:       allowedOrigins,
 		ProfileAddress:       f.profileAddress,
 		DisableIOURing:       f.disableIOURing,
 		SoftwareVersion:      getSoftwareVersion(),

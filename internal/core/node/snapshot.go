@@ -78,7 +78,9 @@ func (s *snapshotter) start(t *ownedTile) {
 func (s *snapshotter) advance() {
 	t := s.tile
 	commitEnd := t.CommitEnd()
-	if !s.isRunning && commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes())) {
+	// What a topology has removed must leave the log, or a later topology that used its name would show it again.
+	if !s.isRunning && (t.section.HasDroppedCells ||
+		commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes()))) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
 		s.writtenAt, s.producers = t.node.clock.Now, t.producers.listProducers()
 	}
@@ -199,6 +201,7 @@ func (s *snapshotter) Finish(err error) {
 		s.snapshotProgress = s.beforeStep
 	case s.isComplete():
 		s.isRunning, s.lastSize, s.producers = false, s.size, nil
+		s.tile.section.HasDroppedCells = false
 		s.tile.CompleteSnapshot(s.startOffset)
 	case s.tile.isActive:
 		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < snapshotIdleDuration {

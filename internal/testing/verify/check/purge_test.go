@@ -2,8 +2,8 @@ package check
 
 import "testing"
 
-func (s *scenario) deleteKey(tile, path string, supersedes ...*testWrite) *testWrite {
-	deletion := s.write(tile, path, 0, supersedes...)
+func (s *scenario) deleteKey(tile string, supersedes ...*testWrite) *testWrite {
+	deletion := s.write(tile, firstKey, 0, supersedes...)
 	deletion.Value, deletion.Delete = nil, true
 	return deletion
 }
@@ -13,7 +13,7 @@ func TestPurge(t *testing.T) {
 	afterDelete := func(build func(s *scenario, first, deletion *testWrite)) func(*scenario) {
 		return func(s *scenario) {
 			first := s.write(west, firstKey, 1)
-			deletion := s.deleteKey(central, firstKey, first)
+			deletion := s.deleteKey(central, first)
 			s.readOverlap(west, 1, newCell(deletion))
 			s.now += testPurgeDelay
 			build(s, first, deletion)
@@ -28,12 +28,12 @@ func TestPurge(t *testing.T) {
 			s.finishEqual(newCell(s.write(west, firstKey, 2).setPrecondition()))
 		})},
 		{"a delete with a lost response is purged", nil, func(s *scenario) {
-			s.deleteKey(central, firstKey, s.write(west, firstKey, 1)).loseResponse()
+			s.deleteKey(central, s.write(west, firstKey, 1)).loseResponse()
 			s.now += testPurgeDelay
 			s.finishEqual()
 		}},
 		{"a delete vanishes at once", []Rule{RuleReadYourWrites}, func(s *scenario) {
-			s.deleteKey(west, firstKey)
+			s.deleteKey(west)
 			s.readLocal(west)
 		}},
 		{"a deleted key is never purged", []Rule{RulePurged}, afterDelete(func(s *scenario, _, deletion *testWrite) {
@@ -53,12 +53,12 @@ func TestPurge(t *testing.T) {
 		})},
 		{"a purge removes a concurrent write", []Rule{RuleNeverLost, RuleReadYourWrites, RuleFresh}, func(s *scenario) {
 			s.write(west, firstKey, 1)
-			s.deleteKey(central, firstKey)
+			s.deleteKey(central)
 			s.now += testPurgeDelay
 			s.finishEqual()
 		}},
 		{"a purge removes a write that follows a delete with a lost response", []Rule{RuleReadYourWrites}, func(s *scenario) {
-			s.deleteKey(west, firstKey).loseResponse()
+			s.deleteKey(west).loseResponse()
 			s.now += testPurgeDelay
 			s.write(west, firstKey, 1)
 			s.readLocal(west)

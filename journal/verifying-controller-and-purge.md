@@ -1,0 +1,44 @@
+# Verifying the controller and the purge from outside
+
+The checker assumed three things that are no longer true: the file gives each tile's replicas, the topology is fixed, and a version that was shown
+stays listed or superseded for ever. The task was to drop each assumption without weakening the rules elsewhere.
+
+## Placements
+
+| Option | Result |
+|---|---|
+| Turn off balancing, and record the faults' moves | Not built. Repairs would still move replicas, and the default configuration would go untested. |
+| Treat every node as a possible replica | Not built. P8 and both P5 deadlines would judge nothing. |
+| Poll `GetTopology` at each node and record each new revision | Chosen. |
+
+A placement does not say who votes, so a change lasts until a status reports the tile as redundant. Two replicas that stay keep their obligation
+to serve throughout, which covers the case that matters: a repair while one machine is dead.
+
+## Generations
+
+A run only adds tiles, overlaps, strips and fields, so the last generation is a model for the whole history, with the time of each addition.
+A new set of clients starts after each `apply`, and the old one finishes its calls. Removing a tile or a strip, and changing a map, would need a model for
+each generation and are left to the simulator.
+
+## Purges
+
+A purge hides a delete, and the next write of the key lists nothing in `supersedes`. Excusing every missing write of a key that was ever deleted would have
+disabled P1 for all hot keys. A missing write is therefore excused only if a delete that may supersede it had been sent, and only if its own ancestors are missing too.
+A delete with an unknown outcome would excuse all later writes of its key, so it counts only for a few seconds after its last attempt.
+
+Three bugs were planted, with one run of 40 s each at `--purge-delay 100ms`:
+
+| Bug | Result |
+|---|---|
+| A watermark ignores the neighbours' bounds | 616 violations of P1 never lost |
+| A tile that joins a strip inherits no promise (with wrong clocks) | 17 violations of P1 never lost |
+| A tile accepts a write below its watermark | Not detected. It needs a dead write that arrives after the cell was removed, 5 s after the purge, and these faults did not produce one. |
+
+## What the runs found
+
+A tile promised nothing while its strip's target was above its clock. Two machines whose clocks were an hour ahead raised the target, the tiles passed it to
+one another, and no key of that strip was purged after the clocks had been corrected (seed 3029). One slow clock had the same effect, since the target kept
+moving. A tile now promises what its own clock allows.
+
+One run (seed 3030) broke the 2 s limit on agreement while the host had four runnable threads per core. Every overlap's rounds timed out then, the median write took 40 ms,
+and the traffic was flat, so the host is the likely cause. The limit was left as it is.

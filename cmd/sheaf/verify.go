@@ -46,6 +46,9 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 			if options.TopologyPath != "" && !command.Flags().Changed("tiles") {
 				options.TileCount = defaultAttachedTileCount
 			}
+			if options.TopologyPath != "" && !command.Flags().Changed("purge-delay") {
+				options.PurgeDelay = 0
+			}
 			if options.BinaryPath == "" {
 				if options.BinaryPath, err = os.Executable(); err != nil {
 					return fmt.Errorf("find the sheaf binary; set --binary: %w", err)
@@ -71,7 +74,8 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of node processes")
 	flags.IntVar(&options.MachineCount, "machines", options.MachineCount, "number of failure domains")
 	flags.DurationVar(&options.RepairDelay, "repair-delay", options.RepairDelay, "the nodes' --repair-delay")
-	flags.DurationVar(&options.PurgeDelay, "purge-delay", options.PurgeDelay, "the nodes' --purge-delay")
+	flags.DurationVar(&options.PurgeDelay, "purge-delay", options.PurgeDelay, 
+		"the nodes' --purge-delay; with --topology, set it to require that the deleted keys are purged")
 	flags.Float64Var(&options.Load.WritesPerSecond, "write-rate", options.Load.WritesPerSecond, "write requests per second, at most")
 	flags.Float64Var(&options.Load.ReadsPerSecond, "read-rate", options.Load.ReadsPerSecond, "reads per second, at most, not counting follow-up reads")
 	flags.Float64Var(&options.Load.BusiestWritesPerSecond, "busiest-rate", 0, "further writes per second to one overlap, half from each side, with a read for every six")
@@ -81,7 +85,7 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "how long the cluster may take to recover or converge")
 	flags.StringVar(&options.HistoryPath, "history", "", "save the history in this file")
 	flags.StringVar(&options.TopologyPath, "topology", "", "attach to the running cluster with this topology file")
-	for _, localOnly := range []string{"faults", "binary", "nodes", "machines", "repair-delay", "purge-delay", "busiest-rate"} {
+	for _, localOnly := range []string{"faults", "binary", "nodes", "machines", "repair-delay", "busiest-rate"} {
 		command.MarkFlagsMutuallyExclusive("topology", localOnly)
 	}
 	command.AddCommand(&cobra.Command{

@@ -33,6 +33,8 @@ type Options struct {
 	Load        workload.Options
 	// TileCount is the size of a local cluster, or the most tiles that the run uses of an attached one.
 	TileCount int
+	// PurgeDelay is the nodes' --purge-delay. For an attached cluster it may be 0, and no purge is then required.
+	PurgeDelay time.Duration
 	// HistoryPath, if set, keeps the history there.
 	HistoryPath string
 	Logger      *slog.Logger
@@ -44,8 +46,8 @@ type Options struct {
 	BinaryPath   string
 	NodeCount    int
 	MachineCount int
-	// RepairDelay and PurgeDelay are the nodes' --repair-delay and --purge-delay.
-	RepairDelay, PurgeDelay time.Duration
+	// RepairDelay is the nodes' --repair-delay.
+	RepairDelay time.Duration
 	// Faults holds names from ListFaultNames.
 	Faults []string
 }
@@ -178,7 +180,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	defer cluster.Close()
-	r.header = history.Header{Topology: file, KeyPrefix: "k", PurgeDelay: r.options.PurgeDelay}
+	r.header = history.Header{Topology: file, KeyPrefix: "k"}
 	if r.options.Load.BusiestWritesPerSecond > 0 {
 		r.header.BusiestOverlap = selectBusiestOverlap(file)
 	}
@@ -202,7 +204,7 @@ func recordAttachedCluster(ctx context.Context, r *run) error {
 }
 
 func (r *run) recordHistory(ctx context.Context) (err error) {
-	r.header.Seed, r.header.StartTime = r.options.Seed, time.Now()
+	r.header.Seed, r.header.PurgeDelay, r.header.StartTime = r.options.Seed, r.options.PurgeDelay, time.Now()
 	if r.header.Strips, err = selectStrips(newRandom(r.options.Seed, streamTopology), r.header.Topology, r.options.TileCount); err != nil {
 		return err
 	}

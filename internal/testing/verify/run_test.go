@@ -94,7 +94,7 @@ func startAttachedCluster(t *testing.T) (*localcluster.Cluster, Options) {
 		t.Fatal(err)
 	}
 	cluster := clustertest.Start(t, encoded, localcluster.Options{})
-	options.TopologyPath = cluster.TopologyPath()
+	options.TopologyPath, options.PurgeDelay = cluster.TopologyPath(), 0
 	return cluster, options
 }
 

@@ -80,6 +80,9 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		// A tile promises no timestamp within half of the delay of its clock.
 		purgeTiming: purgeTiming{minDelay: header.PurgeDelay / 2, wrongClocksFrom: forever},
 	}
+	if header.ExternalFaults {
+		c.purgeTiming.wrongClocksFrom = 0
+	}
 	indexedKinds := []history.Kind{
 		history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent, history.KindProbe,
 		history.KindTopology, history.KindClusterStatus,

@@ -6,9 +6,10 @@ const (
 	replicationDirectory = "internal/core/replication/"
 	agreementDirectory   = "internal/core/agreement/"
 	nodeDirectory        = "internal/core/node/"
+	sectionDirectory     = "internal/core/section/"
 	// runAtOnce replaces a call of AfterDurable with one that does not wait.
 	runAtOnce = "func(action func()) { action() }"
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
-var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations)
+var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, purgeMutations)

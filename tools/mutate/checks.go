@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -28,7 +29,7 @@ const (
 	// maxListedCount is the number of tests or rules that a finding names.
 	maxListedCount = 2
 
-	scenarioPackage = "./internal/testing/sim/scenario"
+	simulatorDirectory = "./internal/testing/sim/"
 )
 
 // checker runs one kind of check on a mutant. Its finding is "" if the check passed. A check that
@@ -107,7 +108,8 @@ func describeSeedFailures(output string) string {
 
 // runScenarios runs the mutation's own scenario, or all of them if it has none.
 func runScenarios(ctx context.Context, w *workspace, _ *settings) (string, error) {
-	output, err := w.runTests(ctx, "scenarios", scenarioPackage, "-test.run=^"+cmp.Or(w.scenario, ".*")+"$")
+	packageName, testName := path.Split(w.scenario)
+	output, err := w.runTests(ctx, "scenarios", simulatorDirectory+cmp.Or(packageName, "scenario"), "-test.run=^"+cmp.Or(testName, ".*")+"$")
 	if output == "" && err == nil && w.scenario != "" {
 		err = fmt.Errorf("%s passes without the rule that it tests", w.scenario)
 	}

@@ -18,7 +18,8 @@ type mutation struct {
 	// path is relative to the module's root. It is "" for the control, which changes nothing.
 	path                  string
 	original, replacement string
-	// scenario, unless "", is the test that was written for the rule. It must fail.
+	// scenario, unless "", is the test that was written for the rule. It must fail. A prefix such as "purge/"
+	// names its package in the simulator, if that is not "scenario".
 	scenario string
 }
 

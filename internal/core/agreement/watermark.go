@@ -23,20 +23,23 @@ import (
 //
 // A watermark thus costs a few bytes on each edge, however many tiles the strip has. Nothing is acknowledged: a tile
 // that lacks a bound asks again.
+//
+// A tile that joins a strip inherits the promise of any neighbour that has one. If every tile has joined, as when a
+// removed strip is added again, each inherits the highest promise that any of them made before.
 
 // Wave is one strip's progress towards a watermark, in one tenure.
 type Wave struct {
 	// Target is the highest watermark that any tile is known to want.
 	Target uint64
-	// Inherited is the highest promise that a neighbour has shown.
-	Inherited uint64
 	// NeedsPromise is set while the tile has joined the strip and has no promise.
 	NeedsPromise bool
+	// EarlierPromise is at least each promise that the tile made before it joined.
+	EarlierPromise uint64
 
 	strip *section.Strip
-	// promise is the committed one.
-	promise uint64
-	links   []*treeLink
+	// promise is the committed one, and inherited the highest that a neighbour has shown.
+	promise, inherited uint64
+	links              []*treeLink
 }
 
 // treeLink is one edge of a strip's tree.
@@ -46,7 +49,9 @@ type treeLink struct {
 	// stripIndex is the strip's position in the overlap.
 	stripIndex     uint64
 	received, sent uint64
-	isDue          bool
+	// provisional is the neighbour's provisional promise; see wire.Bound.
+	provisional uint64
+	isDue       bool
 }
 
 // NewWave returns the wave of a strip, which must not have one.
@@ -72,12 +77,36 @@ func (w *Wave) getBound(excluded *treeLink) uint64 {
 // GetWatermark returns the watermark that the tile may log, after all cells that it now holds.
 func (w *Wave) GetWatermark() uint64 { return w.getBound(nil) }
 
+// getProvisional returns the highest earlier promise of the tiles that are not behind excluded, or 0 if one is unknown.
+func (w *Wave) getProvisional(excluded *treeLink) uint64 {
+	promise := max(w.EarlierPromise, 1)
+	for _, link := range w.links {
+		if link != excluded {
+			if promise = max(promise, link.provisional); link.provisional == 0 {
+				return 0
+			}
+		}
+	}
+	return promise
+}
+
+// GetInherited returns the first promise of a tile that has joined the strip, or 0 while that is unknown.
+func (w *Wave) GetInherited() uint64 {
+	if w.inherited != 0 {
+		return max(w.inherited, w.EarlierPromise)
+	}
+	return w.getProvisional(nil)
+}
+
 // IsPending reports whether the tile wants a bound or a promise from a neighbour.
 func (w *Wave) IsPending() bool { return w.NeedsPromise || w.GetWatermark() < w.Target }
 
 // SetPromise passes on a promise that has committed.
 func (w *Wave) SetPromise(promise uint64) {
-	w.promise = max(w.promise, promise)
+	for index := 0; w.NeedsPromise && index < len(w.links); index++ {
+		w.links[index].send()
+	}
+	w.promise, w.NeedsPromise = max(w.promise, promise), false
 	w.sendBounds()
 }
 
@@ -127,9 +156,9 @@ func (e *Edge) takeBounds() (bounds []wire.Bound) {
 	for _, link := range e.dueLinks {
 		w := link.wave
 		link.isDue, link.sent = false, w.getBound(link)
-		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: w.Target, IsRequest: link.isLacking()}
-		if !w.NeedsPromise {
-			bound.Promise = max(w.promise, 1)
+		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: w.Target, Promise: max(w.promise, 1), IsRequest: link.isLacking()}
+		if w.NeedsPromise {
+			bound.Promise, bound.IsProvisional = w.getProvisional(link), true
 		}
 		bounds = append(bounds, bound)
 	}
@@ -150,7 +179,13 @@ func (e *Edge) applyBounds(bounds []wire.Bound, isVerified bool) {
 			continue
 		}
 		link := w.links[index]
-		if w.Inherited = max(w.Inherited, bound.Promise); isVerified && bound.Timestamp > link.received {
+		if !bound.IsProvisional {
+			w.inherited = max(w.inherited, bound.Promise)
+		} else if w.NeedsPromise && bound.Promise > link.provisional {
+			link.provisional = bound.Promise
+			w.Poll()
+		}
+		if isVerified && bound.Timestamp > link.received {
 			link.received = bound.Timestamp
 			w.sendBounds()
 		}

@@ -154,7 +154,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	n.host.SetTopology(local)
 	n.setTiles(previous)
 	for t := range n.listOwnedTiles() {
-		if t.section.LocalTile != local.TilesByID[t.section.ID] {
+		if t.isOutdated() {
 			t.Reload()
 		}
 	}

@@ -17,11 +17,13 @@ type tileContent struct {
 	producers *producerTable
 	// strips is parallel to the section's strips.
 	strips []stripLogging
+	// joinRevisions is that of the topology in which the content was loaded.
+	joinRevisions map[topology.Membership]uint64
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips)),
-		producers: &producerTable{config: &n.config, byName: map[string]*producer{}}}
+		joinRevisions: n.local.JoinRevisions, producers: &producerTable{config: &n.config, byName: map[string]*producer{}}}
 }
 
 // Load implements replication.StateMachine.

@@ -48,13 +48,23 @@ type purger struct {
 }
 
 func (c *tileContent) getJoinRevision(strip *section.Strip) uint64 {
-	return c.node.local.JoinRevisions[topology.Membership{Tile: c.section.ID, Strip: strip.ID}]
+	return c.joinRevisions[topology.Membership{Tile: c.section.ID, Strip: strip.ID}]
 }
 
-// applyWatermark ignores a record from an earlier time in which the tile had the strip.
+// isOutdated reports that the tile needs a new tenure. If it has left a strip and joined it again, and the node
+// never compiled the revisions in between, its definition is unchanged but its promise is void.
+func (c *tileContent) isOutdated() bool {
+	local := c.node.local
+	return c.section.LocalTile != local.TilesByID[c.section.ID] || slices.ContainsFunc(c.section.Strips, func(strip *section.Strip) bool {
+		return local.JoinRevisions[topology.Membership{Tile: c.section.ID, Strip: strip.ID}] > c.getJoinRevision(strip)
+	})
+}
+
+// applyWatermark takes only minTimestamp from a record of an earlier time in which the tile had the strip.
 func (c *tileContent) applyWatermark(strip *section.Strip, record *stored.Record) {
-	if p := &c.strips[strip.Index].stripPurging; record.Revision >= c.getJoinRevision(strip) {
-		p.promise, p.minTimestamp = max(p.promise, record.Promise), max(p.minTimestamp, record.Promise+1)
+	p := &c.strips[strip.Index].stripPurging
+	if p.minTimestamp = max(p.minTimestamp, record.Promise+1); record.Revision >= c.getJoinRevision(strip) {
+		p.promise = max(p.promise, record.Promise)
 		strip.RaiseWatermark(record.Watermark)
 	}
 }
@@ -74,8 +84,9 @@ func (t *ownedTile) startPurging() {
 	for _, strip := range t.section.Strips {
 		if t.needsPromise(strip) {
 			t.GetWave(strip).Poll()
+			t.HandleWave(strip)
 		}
-		if strip.HasGarbage() || t.needsPromise(strip) {
+		if strip.HasGarbage() {
 			t.schedulePurge()
 		}
 	}
@@ -96,7 +107,7 @@ func (t *ownedTile) GetWave(strip *section.Strip) *agreement.Wave {
 	p := &t.strips[strip.Index].stripPurging
 	if p.wave == nil {
 		p.wave = t.edges.NewWave(strip, p.promise)
-		p.wave.NeedsPromise = t.needsPromise(strip)
+		p.wave.NeedsPromise, p.wave.EarlierPromise = t.needsPromise(strip), p.minTimestamp
 	}
 	return p.wave
 }
@@ -146,12 +157,19 @@ func (t *ownedTile) advancePurge() {
 	}
 }
 
-// raiseTarget rounds the target down to a multiple of the delay, so that all tiles of the strip ask for the same ones.
-// The strip's ID sets the phase, which spreads the waves of a city over time.
+// getTarget returns the latest multiple of the delay that is at least minAge old, or 0. All tiles of the strip thus
+// ask for the same targets. The strip's ID sets the phase, which spreads the waves of a city over time.
+func (t *ownedTile) getTarget(strip *section.Strip, minAge time.Duration) uint64 {
+	delay, wallClock := uint64(t.node.config.PurgeDelay.Microseconds()), t.GetCheckedWallClock(t.getPurgeTick())
+	if wallClock <= 2*delay {
+		return 0
+	}
+	limit := wallClock - uint64(minAge.Microseconds())
+	return limit - (limit+uint64(strip.ID)%delay)%delay
+}
+
 func (t *ownedTile) raiseTarget(strip *section.Strip, p *stripPurging) {
-	delay := uint64(t.node.config.PurgeDelay.Microseconds())
-	if wallClock := t.GetCheckedWallClock(t.getPurgeTick()); wallClock > 2*delay {
-		target := wallClock - delay - (wallClock+uint64(strip.ID)%delay)%delay
+	if target := t.getTarget(strip, t.node.config.PurgeDelay); target != 0 {
 		p.hasLongRegister = p.hasLongRegister && target <= t.GetWave(strip).Target
 		t.GetWave(strip).RaiseTarget(target)
 	}
@@ -163,12 +181,13 @@ func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
 		return
 	}
 	promise, watermark := p.promise, strip.Watermark
-	switch margin := uint64(t.node.config.PurgeDelay.Microseconds()) / 2; {
+	switch {
 	case p.wave.NeedsPromise:
-		promise = p.wave.Inherited
-	case p.wave.Target > promise && t.GetCheckedWallClock(t.getPurgeTick()) >= p.wave.Target+margin:
-		// A promise near the tile's own clock would raise the timestamps of its writes.
-		promise = p.wave.Target
+		promise = p.wave.GetInherited()
+	case p.wave.Target > promise:
+		// A promise near the tile's own clock would raise the timestamps of its writes. A slow clock promises an
+		// earlier target, because the present one rises as fast as the clock does.
+		promise = max(promise, min(p.wave.Target, t.getTarget(strip, t.node.config.PurgeDelay/2)))
 	}
 	if p.nextWatermark <= watermark {
 		p.nextWatermark, p.barrier = p.wave.GetWatermark(), t.loggedCount+uint64(len(t.unlogged))
@@ -207,7 +226,6 @@ func (r *watermarkRecord) Finish(err error) {
 	}
 	t.applyWatermark(r.strip, &r.record)
 	wasWaiting := p.wave.NeedsPromise
-	p.wave.NeedsPromise = false
 	if p.wave.SetPromise(p.promise); wasWaiting {
 		t.releaseWrites()
 	}

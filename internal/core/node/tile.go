@@ -42,7 +42,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	if !n.claimTenure(tile.ID, owner.Tenure()) {
 		return
 	}
-	if n.directory.Announce(tile, owner.Tenure()); tile != n.local.TilesByID[tile.ID] {
+	if n.directory.Announce(tile, owner.Tenure()); t.isOutdated() {
 		owner.Reload()
 	}
 }

@@ -53,9 +53,9 @@ func (u *Update) Resolve() {
 	}
 }
 
-// isDeletedHere reports that every live write is a delete, and that the latest is this tile's.
+// isDeletedHere reports that every live write, if there is any, is a delete, and that the latest write is this tile's.
 func (c *Cell) isDeletedHere(summary *cell.Summary) bool {
-	return summary.DeleteCount > 0 && summary.DeleteCount == summary.LiveCount && summary.LatestLive.Origin == c.Strip.Tile.ID
+	return summary.DeleteCount == summary.LiveCount && summary.LatestWrite.Origin == c.Strip.Tile.ID
 }
 
 // QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.

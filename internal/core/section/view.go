@@ -88,7 +88,7 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 				}
 				register = state.Register
 			}
-			if register != earlier.overlay[c] && (earlier.Sequence != 0 || !register.IsEmpty()) {
+			if register != earlier.overlay[c] && (!register.IsEmpty() || earlier.Digest != cell.Digest{}) {
 				visit(c, register)
 			}
 		}

@@ -79,3 +79,29 @@ func TestViewExpiresByAgeAndByMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestPurgeOfACellThatTheFirstViewJoinedIsAChange(t *testing.T) {
+	west, central := sectiontest.NewSide(t, "west"), sectiontest.NewSide(t, "central")
+	empty, update := west.TakeView(), west.Import(central.Write("key", 1))
+	west.Store.Join(update)
+	first := empty.Join([]section.Update{update})
+	west.Store.Join(section.Update{Cell: update.Cell, Register: cell.NewPurged(1)})
+	last := west.TakeView()
+	if state := applyChanges(applyChanges(contents{}, &first, &section.View{}), &last, &first); !state["key"].IsEmpty() {
+		t.Errorf("the changes give the register %x, expected a purged key", state["key"])
+	}
+}
+
+func TestChangesAreUnavailableOnceAPurgedCellIsRemoved(t *testing.T) {
+	side := sectiontest.NewSide(t, "west")
+	update := side.Write("key", 1)
+	first := side.TakeView()
+	side.Store.Join(section.Update{Cell: update.Cell, Register: cell.NewPurged(1)})
+	side.Strip.RaiseWatermark(1)
+	side.Clock.Now += time.Minute
+	side.Store.TrimHistory()
+	side.Strip.Sweep(1, func(*section.Cell) bool { return false }, nil)
+	if last := side.TakeView(); !update.Cell.IsRemoved() || last.HasChangesSince(&first) {
+		t.Error("expected the cell to be removed, and the changes since the view that held it to be unavailable")
+	}
+}

@@ -98,7 +98,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise), b.IsRequest)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise), b.IsRequest, b.IsProvisional)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -124,7 +124,7 @@ func (m *Exchange) Decode(body []byte) error {
 	}
 	for index := range m.Bounds {
 		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Promise: d.ReadVarint()}
-		d.ReadFlags(&m.Bounds[index].IsRequest)
+		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].IsProvisional)
 	}
 	m.Cells = d.ReadRest()
 	return d.Err
@@ -132,7 +132,7 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Promise: v | IsRequest: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Promise: v | IsRequest, IsProvisional: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -140,10 +140,13 @@ type Bound struct {
 	Timestamp uint64
 	// Target is the watermark that some tile wants.
 	Target uint64
-	// Promise is at least the sender's, or 0 if the sender has joined the strip and has not inherited one yet.
+	// Promise is at least the sender's, unless IsProvisional.
 	Promise uint64
 	// IsRequest asks for the receiver's Bound.
 	IsRequest bool
+	// IsProvisional means that the sender has joined the strip and has not inherited a promise yet. Promise is then
+	// the highest that any tile on its side of the tree made in an earlier membership, or 0 until all have reported.
+	IsProvisional bool
 }
 
 // Mismatch answers an Exchange whose Receiver the node does not serve.

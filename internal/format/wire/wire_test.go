@@ -62,7 +62,7 @@ func listEncodings() []encoding {
 		newEncoding(Report{1, 2, 3, 4, []TileReport{{7, 3, 2, 900, 5, time.Second, []VoterReport{{6, true}}}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
 		newEncoding(Release{7, 3}, encodeBody),
 		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
-		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, []Bound{{1, 2, 3, 4, true}}, data}, encodeBody),
+		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, []Bound{{1, 2, 3, 4, true, false}, {5, 6, 7, 8, false, true}}, data}, encodeBody),
 		newEncoding(Mismatch{envelope, true}, encodeBody),
 		newEncoding(Broadcast{BroadcastID{1, 2, 3, 4}, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
 		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),

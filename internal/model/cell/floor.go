@@ -40,9 +40,10 @@ func (r Register) RaiseFloor(floor uint64) Register {
 // Summary describes the entries of a register.
 type Summary struct {
 	EntryCount, LiveCount, DeleteCount int
-	// MaxTimestamp may be that of the floor. OldestLive and LatestLive are zero if no entry is live.
+	// MaxTimestamp may be that of the floor. OldestLive is zero if no entry is live.
 	MaxTimestamp, OldestLive uint64
-	LatestLive               Version
+	// LatestWrite is never the floor. It is superseded only if the tile that superseded it has left the strip.
+	LatestWrite Version
 }
 
 // Summarize reads no value, and so does not allocate.
@@ -57,9 +58,9 @@ func (r Register) Summarize() (s Summary) {
 			if s.LiveCount++; s.LiveCount == 1 || timestamp < s.OldestLive {
 				s.OldestLive = timestamp
 			}
-			if timestamp >= s.LatestLive.Timestamp {
-				s.LatestLive = Version{r.firstOrigin(), timestamp}
-			}
+		}
+		if r.firstOrigin() != floorOrigin && timestamp >= s.LatestWrite.Timestamp {
+			s.LatestWrite = Version{r.firstOrigin(), timestamp}
 		}
 	}
 	return s

@@ -79,25 +79,21 @@ func PrepareChange(state *State, next *topology.Topology, allowsDataLoss bool) (
 	}
 	change.BaseRevision, change.addsFields = current.Revision, difference.AddsFields
 	change.Document.FieldsRevision, change.Document.HasRemovals = current.FieldsRevision, current.HasRemovals || difference.DeletesData
-	change.Document.JoinRevisions = findJoins(previous.ListMemberships(), next.ListMemberships(), current.JoinRevisions)
+	change.Document.JoinRevisions = findJoins(previous.ListMemberships(), next.ListMemberships(), current)
 	return change, difference, nil
 }
 
-// findJoins returns the next Document.JoinRevisions, with 0 for the joins of this change. If only tiles that have joined
-// remain of a strip, they count as its founders, so that some tile always has a promise to pass on.
-func findJoins(previous, next map[topology.Membership]bool, known map[topology.Membership]uint64) (joins map[topology.Membership]uint64) {
-	remains, hasFounder := map[topology.StripID]bool{}, map[topology.StripID]bool{}
+// findJoins returns the next Document.JoinRevisions, with 0 for the joins of this change. The tiles of a new strip are
+// its founders and do not join, unless a revision has deleted data: their logs may then hold an earlier strip of that name.
+func findJoins(previous, next map[topology.Membership]bool, current *Document) (joins map[topology.Membership]uint64) {
+	remains := map[topology.StripID]bool{}
 	for membership := range next {
-		if previous[membership] {
-			remains[membership.Strip], hasFounder[membership.Strip] = true, hasFounder[membership.Strip] || known[membership] == 0
-		}
+		remains[membership.Strip] = remains[membership.Strip] || previous[membership]
 	}
 	joins = map[topology.Membership]uint64{}
 	for membership := range next {
-		if !previous[membership] && remains[membership.Strip] {
-			joins[membership] = 0
-		} else if known[membership] != 0 && hasFounder[membership.Strip] {
-			joins[membership] = known[membership]
+		if revision := current.JoinRevisions[membership]; revision != 0 || !previous[membership] && (remains[membership.Strip] || current.HasRemovals) {
+			joins[membership] = revision
 		}
 	}
 	return joins

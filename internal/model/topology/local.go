@@ -28,7 +28,7 @@ type Local struct {
 	// FieldsRevision is the revision that last added a field. HasRemovals reports that a revision has deleted data.
 	FieldsRevision uint64
 	HasRemovals    bool
-	// JoinRevisions holds the revision that added a tile to a strip which had other tiles before.
+	// JoinRevisions holds the revision that added a tile to a strip which may have had other tiles before.
 	JoinRevisions map[Membership]uint64
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string

@@ -52,10 +52,15 @@ func compileLine(t *testing.T, generation uint64, tileCount, nodeCount int) *top
 
 func getTileName(index int) string { return fmt.Sprint("t", index) }
 
-func startLine(t *testing.T, tileCount, nodeCount int) line {
+func startLine(t *testing.T, tileCount, nodeCount int, adjustments ...func(*node.Config)) line {
 	t.Helper()
 	options := sim.NewOptions(1)
-	options.Configure = func(config *node.Config) { config.PurgeDelay, config.DisableBalancing = purgeDelay, true }
+	options.Configure = func(config *node.Config) {
+		config.PurgeDelay, config.DisableBalancing = purgeDelay, true
+		for _, adjust := range adjustments {
+			adjust(config)
+		}
+	}
 	l := line{sim.NewCluster(compileLine(t, 1, tileCount, nodeCount), options), t}
 	t.Cleanup(func() {
 		if l.Err() != nil {
@@ -125,6 +130,63 @@ func (l line) requireCellCount(expected uint64) {
 	l.require(l.countCells() == expected, "%d cells, but there are %d", expected, l.countCells())
 }
 
+func (l line) requireLive(tile int, strip string, names ...string) {
+	l.t.Helper()
+	for _, name := range names {
+		summary := l.inspect(tile, strip, name).Summarize()
+		l.require(summary.LiveCount > summary.DeleteCount, "tile %d to hold a value of key %q, but the register has %+v", tile, name, summary)
+	}
+}
+
+// dropGossip discards the exchanges and broadcasts of n, and leaves its replication intact.
+func (l line) dropGossip(n *sim.Node) {
+	l.Network.Intercept = func(packet *sim.Packet) bool {
+		for _, part := range packet.Split() {
+			isGossip := part.MessageType() == wire.TypeExchange || part.MessageType() == wire.TypeBroadcast
+			if !isGossip || part.From != n && part.To != n {
+				l.Schedule(time.Millisecond, func() { l.Network.Deliver(part) })
+			}
+		}
+		return true
+	}
+}
+
+func (l line) restartAll() {
+	for _, machine := range l.Machines {
+		machine.LosePower()
+	}
+	l.StartAll()
+	l.require(l.WaitUntilReady(10*time.Second), "the nodes to be ready")
+}
+
+func (l line) setWallClocks(offset time.Duration) {
+	for _, machine := range l.Machines {
+		machine.SetWallClock(offset, false)
+	}
+}
+
+// resize applies the next generation, which has tileCount tiles, and waits until each has an owner.
+func (l line) resize(tileCount int) {
+	l.t.Helper()
+	next := compileLine(l.t, l.Topology.File.Generation+1, tileCount, len(l.Nodes))
+	operation, err := l.Apply(next, true)
+	l.require(err == nil, "the topology to be accepted, but Apply returned %v", err)
+	isUnserved := func(tile topology.TileSpec) bool {
+		owner := l.GetOwner(tile.Name)
+		return owner.Local.Revision < l.State.Document.Revision || !owner.StateMachine().IsServing(owner.Local.TilesByName[tile.Name])
+	}
+	l.require(l.RunUntil(10*time.Second, func() bool {
+		return operation.IsDone && l.Topology == next && !slices.ContainsFunc(next.File.Tiles, isUnserved)
+	}), "%d tiles to be served", tileCount)
+}
+
+func listKeyNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprint("trip-", index))
+	}
+	return names
+}
+
 var (
 	written = cell.NewInteger(80)
 	deleted = cell.Value{Kind: cell.KindDeleted}
@@ -132,10 +194,7 @@ var (
 
 func TestDeletedKeysLeaveEveryTileAndStayAwayAfterARestart(t *testing.T) {
 	l := startLine(t, 6, 6)
-	var names []string
-	for index := range 2000 {
-		names = append(names, fmt.Sprint("trip-", index))
-	}
+	names := listKeyNames(2000)
 	for deleter, strip := range []string{"own", "pair0", "line"} {
 		l.write(0, strip, written, append(names, "kept")...)
 		l.RunFor(200 * time.Millisecond)
@@ -146,11 +205,7 @@ func TestDeletedKeysLeaveEveryTileAndStayAwayAfterARestart(t *testing.T) {
 	l.RunFor(forgetDuration)
 	l.requireCellCount(1 + 2 + 6)
 
-	for _, machine := range l.Machines {
-		machine.LosePower()
-	}
-	l.StartAll()
-	l.require(l.WaitUntilReady(10*time.Second), "the nodes to be ready")
+	l.restartAll()
 	l.require(l.inspect(0, "line", names[0]).IsEmpty() && l.inspect(0, "pair0", names[0]).IsEmpty(), "the writer not to show its writes again")
 	l.RunFor(forgetDuration)
 	l.requireCellCount(1 + 2 + 6)
@@ -164,15 +219,7 @@ func TestNothingIsPurgedWhileATileOfTheStripIsCutOff(t *testing.T) {
 	l := startLine(t, 3, 9)
 	l.write(2, "line", written, "k")
 	l.RunFor(100 * time.Millisecond)
-	l.Network.Intercept = func(packet *sim.Packet) bool {
-		for _, part := range packet.Split() {
-			isGossip := part.MessageType() == wire.TypeExchange || part.MessageType() == wire.TypeBroadcast
-			if !isGossip || part.From != l.Nodes[2] && part.To != l.Nodes[2] {
-				l.Schedule(time.Millisecond, func() { l.Network.Deliver(part) })
-			}
-		}
-		return true
-	}
+	l.dropGossip(l.Nodes[2])
 	l.write(0, "line", deleted, "k")
 	l.write(2, "line", written, "concurrent")
 	l.RunFor(3 * forgetDuration)
@@ -233,19 +280,16 @@ func TestWritesOfASlowClockSurviveTheWatermark(t *testing.T) {
 	l.write(0, "line", deleted, "k")
 	l.RunFor(forgetDuration)
 	l.requireCellCount(0)
-	for _, machine := range l.Machines {
-		machine.SetWallClock(-time.Hour, false)
-	}
+	l.setWallClocks(-time.Hour)
 	l.write(1, "line", written, "of-a-member")
 
 	// The new tile has never made a promise.
-	operation, err := l.Apply(compileLine(t, 2, 4, 4), false)
-	l.require(err == nil && l.RunUntil(10*time.Second, func() bool { return operation.IsDone && l.Nodes[3].GetTenure("t3") != 0 }), "the tile to be added")
+	l.resize(4)
 	l.write(3, "line", written, "of-the-new-tile")
 	l.RunFor(2 * time.Second)
 	for tile := range 4 {
 		for _, name := range []string{"of-a-member", "of-the-new-tile"} {
-			l.require(l.inspect(tile, "line", name).Summarize().LiveCount == 1, "tile %d to hold key %q", tile, name)
+			l.requireLive(tile, "line", name)
 		}
 	}
 }

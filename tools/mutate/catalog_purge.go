@@ -1,0 +1,70 @@
+package main
+
+// purgeMutations break the rules by which deleted keys are forgotten.
+var purgeMutations = []mutation{
+	{
+		"unverified-bound", "A bound counts although the digests differ", agreementDirectory + "watermark.go",
+		"isVerified && bound.Timestamp", "bound.Timestamp",
+		"purge/TestBoundDoesNotOvertakeTheBacklogOfItsSender",
+	},
+	{
+		"watermark-ignores-neighbours", "A watermark is the tile's own promise", agreementDirectory + "watermark.go",
+		"bound = min(bound, link.received)", "continue",
+		"purge/TestNothingIsPurgedWhileATileOfTheStripIsCutOff",
+	},
+	{
+		"watermark-before-cells", "A watermark enters the log before the learned cells that it covers", nodeDirectory + "purge.go",
+		"len(strip.Members) == 2 &&", "len(strip.Members) < 0 &&",
+		"purge/TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers",
+	},
+	{
+		"write-below-promise", "A write's timestamp ignores the promise", nodeDirectory + "write.go",
+		"max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp)", "n.clock.Wall",
+		"purge/TestWritesOfASlowClockSurviveTheWatermark",
+	},
+	{
+		"join-without-promise", "A tile that joins a strip writes before it inherits a promise", nodeDirectory + "purge.go",
+		"promise == 0 && t.getJoinRevision(strip) != 0", "promise == 0 && false",
+		"purge/TestWritesOfASlowClockSurviveTheWatermark",
+	},
+	{
+		"found-removed-strip", "The tiles of a strip that is added again count as its founders", "internal/model/clusterstate/change.go",
+		"(remains[membership.Strip] || current.HasRemovals)", "remains[membership.Strip]",
+		"purge/TestWriteOfASlowClockSurvivesOnAStripThatWasAddedAgain",
+	},
+	{
+		"forget-earlier-promise", "A tile that joins a strip again hides its earlier promise", nodeDirectory + "purge.go",
+		"t.needsPromise(strip), p.minTimestamp", "t.needsPromise(strip), 0",
+		"purge/TestWriteOfASlowClockSurvivesOnAStripThatWasAddedAgain",
+	},
+	{
+		"snapshot-omits-promise", "A snapshot omits the promise and the watermark", nodeDirectory + "snapshot.go",
+		"promise != 0 {", "promise != 0 && false {",
+		"purge/TestSnapshotKeepsThePromise",
+	},
+	{
+		"accept-below-watermark", "A tile accepts an unknown write below its watermark", sectionDirectory + "garbage.go",
+		"oldest == 0 || oldest > s.Watermark", "oldest == 0 || oldest > 0",
+		"purge/TestLateBroadcastOfAForgottenWriteIsIgnored",
+	},
+	{
+		"purge-conflict", "A delete is purged together with a concurrent value", sectionDirectory + "garbage.go",
+		"summary.DeleteCount == summary.LiveCount", "summary.DeleteCount > 0",
+		"purge/TestDeleteWithAConcurrentValueIsNotPurged",
+	},
+	{
+		"unchecked-clock", "A promise follows the owner's clock alone", replicationDirectory + "confirmation.go",
+		"return min(wallClock, o.host.Clock.Wall)", "return o.host.Clock.Wall",
+		"purge/TestFarFutureClockAffectsOnlyTheKeysThatItWrote",
+	},
+	{
+		"write-drops-floor", "The record of a write omits the floor of its key", nodeDirectory + "purge.go",
+		"floor := previous.GetFloor()", "var floor uint64",
+		"purge/TestRecordOfAWriteKeepsALearnedFloor",
+	},
+	{
+		"watch-misses-removal", "A watch lists changes although a purged cell has been removed since", sectionDirectory + "view.go",
+		"strip.removedSequence > earlier.Sequence", "false",
+		"purge/TestLaggingWatchLearnsOfARemovedKey",
+	},
+}

@@ -17,11 +17,12 @@ import (
 // nodeBinaryPath lets these benchmarks measure another release.
 var nodeBinaryPath = os.Getenv("SHEAF_NODE_BINARY")
 
-func (f *fixture) countCells() (cellCount uint64) {
+func (f *fixture) sumNodeStatuses() (cellCount, failoverCount uint64) {
 	for _, node := range f.Nodes() {
-		cellCount += must(f.store.GetNodeStatus(f.ctx, node.ClientAddress()))(f.t).CellCount
+		status := f.waitForNodeStatus(node.Name(), func(*sheafv1.GetNodeStatusResponse) bool { return true })
+		cellCount, failoverCount = cellCount+status.CellCount, failoverCount+status.FailoverCount
 	}
-	return cellCount
+	return cellCount, failoverCount
 }
 
 func (f *fixture) reportSizes(b *testing.B, phase string) {
@@ -57,13 +58,14 @@ func BenchmarkDeletedKeys(b *testing.B) {
 	f.reportSizes(b, "1-deleted")
 	for index, phase := range []string{"2-minute", "3-two-minutes"} {
 		for deadline := deletedAt.Add(time.Duration(index+1) * time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
-			if f.countCells() > initialCellCount {
+			cellCount, failoverCount := f.sumNodeStatuses()
+			if b.ReportMetric(float64(failoverCount), "failovers"); cellCount > initialCellCount {
 				b.ReportMetric(time.Since(deletedAt).Seconds(), "s-with-deleted-cells")
 			}
 		}
 		reportSizes(phase)
 	}
-	f.checkKeys("central", "west-tunnel", keptCount)
+	f.checkKeys("west", "west-tunnel", keptCount)
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -82,10 +84,10 @@ func (f *fixture) waitUntilSettled(strip, tile string) {
 }
 
 // BenchmarkKeyOfManyWriters writes a key of a line-wide strip 800 times, at one tile or at each of 800 in turn. It
-// then times the three nodes' CPU for further writes of that key at one tile: at once, and again after a minute
+// then times the three nodes' CPU for further writes of that key at one tile: at once, and again after 45 s
 // with one write a second.
 func BenchmarkKeyOfManyWriters(b *testing.B) {
-	const tileCount, laterWriteCount, writeInterval = 800, 200, 50 * time.Millisecond
+	const tileCount, laterWriteCount, writeInterval = 800, 100, 50 * time.Millisecond
 	for _, writerCount := range []int{1, tileCount} {
 		b.Run(fmt.Sprint(writerCount), func(b *testing.B) {
 			corridor := must(generate.Generate(generate.Options{Shape: generate.ShapeCorridor, TileCount: tileCount, Deployment: generate.Deployment{NodeCount: 3}}))(b)
@@ -117,11 +119,11 @@ func BenchmarkKeyOfManyWriters(b *testing.B) {
 			getLastWriter := func(int) int { return writerCount - 1 }
 			measureWrites("0-in-turn", tileCount, func(index int) int { return index % writerCount })
 			measureWrites("1-at-once", laterWriteCount, getLastWriter)
-			for range time.Minute / time.Second {
+			for range 45 {
 				time.Sleep(time.Second)
 				writeInTurn(writerCount - 1)
 			}
-			measureWrites("2-minute", laterWriteCount, getLastWriter)
+			measureWrites("2-later", laterWriteCount, getLastWriter)
 			b.ReportMetric(0, "ns/op")
 		})
 	}

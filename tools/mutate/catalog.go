@@ -5,6 +5,7 @@ import "slices"
 const (
 	replicationDirectory = "internal/core/replication/"
 	agreementDirectory   = "internal/core/agreement/"
+	controllerDirectory  = "internal/core/controller/"
 	nodeDirectory        = "internal/core/node/"
 	sectionDirectory     = "internal/core/section/"
 	// runAtOnce replaces a call of AfterDurable with one that does not wait.
@@ -12,4 +13,4 @@ const (
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
-var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, purgeMutations)
+var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations)

@@ -157,9 +157,9 @@ func (t *ownedTile) advancePurge() {
 	}
 }
 
-// getTarget returns the latest multiple of the delay that is at least minAge old, or 0. All tiles of the strip thus
+// computeTarget returns the latest multiple of the delay that is at least minAge old, or 0. All tiles of the strip thus
 // ask for the same targets. The strip's ID sets the phase, which spreads the waves of a city over time.
-func (t *ownedTile) getTarget(strip *section.Strip, minAge time.Duration) uint64 {
+func (t *ownedTile) computeTarget(strip *section.Strip, minAge time.Duration) uint64 {
 	delay, wallClock := uint64(t.node.config.PurgeDelay.Microseconds()), t.GetCheckedWallClock(t.getPurgeTick())
 	if wallClock <= 2*delay {
 		return 0
@@ -169,7 +169,7 @@ func (t *ownedTile) getTarget(strip *section.Strip, minAge time.Duration) uint64
 }
 
 func (t *ownedTile) raiseTarget(strip *section.Strip, p *stripPurging) {
-	if target := t.getTarget(strip, t.node.config.PurgeDelay); target != 0 {
+	if target := t.computeTarget(strip, t.node.config.PurgeDelay); target != 0 {
 		p.hasLongRegister = p.hasLongRegister && target <= t.GetWave(strip).Target
 		t.GetWave(strip).RaiseTarget(target)
 	}
@@ -187,7 +187,7 @@ func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
 	case p.wave.Target > promise:
 		// A promise near the tile's own clock would raise the timestamps of its writes. A slow clock promises an
 		// earlier target, because the present one rises as fast as the clock does.
-		promise = max(promise, min(p.wave.Target, t.getTarget(strip, t.node.config.PurgeDelay/2)))
+		promise = max(promise, min(p.wave.Target, t.computeTarget(strip, t.node.config.PurgeDelay/2)))
 	}
 	if p.nextWatermark <= watermark {
 		p.nextWatermark, p.barrier = p.wave.GetWatermark(), t.loggedCount+uint64(len(t.unlogged))

@@ -22,6 +22,8 @@ const (
 	maxTransferCount = treeArity + 1
 	// attemptsPerPeer lets a large delta finish before another peer is asked for it.
 	attemptsPerPeer = 5
+	// searchCount is the number of nodes that one call of Search pings.
+	searchCount = 2
 )
 
 // Handler receives the states that peers send.
@@ -43,6 +45,7 @@ type Syncer struct {
 	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
 	source, alternative *link.Peer
 	attemptCount        int
+	searchOffset        int
 	retryTimer          timer.Timer
 	transfers           []transfer
 	// reply is the latest delta sent, which began at replyFrom.
@@ -62,32 +65,46 @@ func New(l *link.Link, clock *timer.Clock, handler Handler) *Syncer {
 	return s
 }
 
-// SetState makes the node show and serve the state that it has installed as local.
-func (s *Syncer) SetState(state *clusterstate.State, local *topology.Local) {
+// SetState makes the node show and serve the state that it has installed as local, in place of previous.
+func (s *Syncer) SetState(state *clusterstate.State, local, previous *topology.Local) {
 	s.state, s.reply, s.link.Revision = state, nil, state.Revision
 	if state.Revision >= s.offered.GetRevision() {
 		s.offered = state
 	}
-	self := slices.Index(local.Nodes, local.Self)
+	s.notifyNeighbours(local, local.Nodes, slices.Index(local.Nodes, local.Self), -1)
+	// The new tree lacks the removed nodes, and a node of the previous generation does not hear an added one.
+	if previous.Revision != 0 && previous.Generation != local.Generation {
+		s.notifyNeighbours(local, previous.Nodes, slices.Index(previous.Nodes, previous.Self), -1)
+	}
+}
+
+// notifyNeighbours shows the revision to the neighbours of tree[vertex] other than tree[origin]. It stands in for
+// those that local no longer has, which exit instead of passing the revision on.
+func (s *Syncer) notifyNeighbours(local *topology.Local, tree []*topology.Peer, vertex, origin int) {
 	for offset := range treeArity + 1 {
-		index := self*treeArity + offset
+		index := vertex*treeArity + offset
 		if offset == 0 {
-			index = (self - 1) / treeArity
+			index = (vertex - 1) / treeArity
 		}
-		if index < len(local.Nodes) && index != self {
-			if peer := s.link.GetPeer(local.Nodes[index].ID); peer.Revision < state.Revision {
-				s.link.SendPong(peer)
-			}
+		if index >= len(tree) || index == vertex || index == origin {
+			continue
+		}
+		if peer := s.link.GetPeer(tree[index].ID); peer.Revision < local.Revision {
+			s.link.SendPong(peer)
+		}
+		if local.NodesByID[tree[index].ID] == nil {
+			s.notifyNeighbours(local, tree, index, vertex)
 		}
 	}
 }
 
-// NotifyRemoved shows the revision to the nodes that local no longer has, which are outside the tree. If the
-// datagram is lost, the answer to their next report shows it.
-func (s *Syncer) NotifyRemoved(previous, local *topology.Local) {
-	for _, node := range previous.Nodes {
-		if local.NodesByID[node.ID] == nil {
-			s.link.SendPong(s.link.GetPeer(node.ID))
+// Search pings the next few nodes. A node without tiles, whose file or state names only former replicas of the
+// cluster state, has no other traffic that would show it a later revision.
+func (s *Syncer) Search(local *topology.Local) {
+	self := slices.Index(local.Nodes, local.Self)
+	for range min(searchCount, len(local.Nodes)) {
+		if s.searchOffset++; s.searchOffset%len(local.Nodes) != 0 {
+			s.link.Send(s.link.GetPeer(local.Nodes[(self+s.searchOffset)%len(local.Nodes)].ID), wire.ClassCommit, []byte{byte(wire.TypePing)})
 		}
 	}
 }
@@ -157,5 +174,11 @@ func (s *Syncer) Offer(state *clusterstate.State) {
 		s.offered = state
 		s.retryTimer.Stop()
 		s.handler.OfferState(state)
+		// A peer may have shown a later revision since it was asked.
+		for _, peer := range []*link.Peer{s.source, s.alternative} {
+			if peer != nil && peer.Revision > state.Revision {
+				s.HandleRevision(peer)
+			}
+		}
 	}
 }

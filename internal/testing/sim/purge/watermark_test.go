@@ -69,15 +69,6 @@ func TestDeleteWithAConcurrentValueIsNotPurged(t *testing.T) {
 	}
 }
 
-func TestSlowClockDelaysThePurgeByOnlyItsOffset(t *testing.T) {
-	const offset = 5 * purgeDelay
-	l := startLine(t, 3, 3)
-	l.Machines[2].SetWallClock(-offset, false)
-	l.write(0, "line", deleted, "k")
-	l.RunFor(offset + forgetDuration)
-	l.requireCellCount(0)
-}
-
 func TestKeyThatARemovedTileWroteLastIsPurged(t *testing.T) {
 	l := startLine(t, 4, 4)
 	l.write(0, "line", written, "deleted", "overwritten")

@@ -144,10 +144,7 @@ func TestSnapshotKeepsStripOpen(t *testing.T) {
 // The learned cells take the link several commit timeouts, and cannot be compressed.
 func TestLoggingLearnedCellsAbortsNoWriteOnASlowLink(t *testing.T) {
 	const cellCount, textBytes, bytesPerSecond = 900, 1000, 200_000
-	// Probes wait in the link's queue too, so the failure timeout must exceed that queue in both directions.
-	s := startConfiguredLine(t, func(config *node.Config) {
-		config.MinSnapshotBytes, config.FailureTimeout = noSnapshots, 500*time.Millisecond
-	})
+	s := startUncheckedLine(t, noSnapshots)
 	failedCount := 0
 	writeText := func(owner *sim.Node, strip, key string) {
 		text := make([]byte, textBytes)

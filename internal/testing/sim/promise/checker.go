@@ -60,6 +60,8 @@ type keyHistory struct {
 	verified map[cell.Register]bool
 	// returned holds, for each tile, the latest live version of each origin that a client has received from it.
 	returned map[string][]cell.Version
+	// purgedTimestamp is the highest floor of a purge that any replica has synced.
+	purgedTimestamp uint64
 	// isDeleted reports that a generation has dropped some of its values. It must then only converge.
 	isDeleted bool
 }
@@ -88,8 +90,8 @@ type Checker struct {
 	wipes       map[*sim.Node]wipe
 	// unhandledCount is the number of calls that have ended and are not yet recorded.
 	unhandledCount int
-	// logTails holds the last few bytes that each replica has written.
-	logTails map[replicaID][]byte
+	// logTails and purgeTails hold the last few bytes that each replica has written.
+	logTails, purgeTails map[replicaID][]byte
 	stateHistory
 }
 
@@ -119,6 +121,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		chains:      map[string]*chain{},
 		tiles:       map[cell.TileID]*tileHistory{},
 		wipes:       map[*sim.Node]wipe{},
+		purgeTails:  map[replicaID][]byte{},
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}

@@ -27,6 +27,7 @@ func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
 		id := replicaID{n, entry.Tile}
 		data := slices.Concat(c.logTails[id], entry.Data)
 		c.recordValues(n, entry.Tile, data)
+		c.recordPurges(id, entry.Data)
 		c.logTails[id] = data[max(len(data)-serialSize-len(marker), 0):]
 		return nil
 	})

@@ -1,20 +1,49 @@
 package promise
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // A purge removes the entries from which the other checks would see that a write is dead. These rules use the
-// history of the key instead: a write may be absent only if a delete can have followed it, and none that an
-// acknowledged write has superseded, directly or not, may be live beside or after that write.
+// history of the key instead: a write may be absent only if a delete can have followed it and a log holds a purge that
+// covers it, and none that an acknowledged write has superseded, directly or not, may be live beside or after that write.
 
-// mayBePurged reports that a delete at or after version may have taken effect.
+// maxPurgeBytes bounds the encoding of a purged cell of a test.
+const maxPurgeBytes = 128
+
+// recordPurges notes the purged cells in the next bytes of a log. A cell may span two entries.
+func (c *Checker) recordPurges(id replicaID, data []byte) {
+	const timestampOffset = 9
+	data = slices.Concat(c.purgeTails[id], data)
+	c.purgeTails[id] = data[max(len(data)-maxPurgeBytes, 0):]
+	// A purged register is its length, the origin 0, its timestamp and its kind.
+	encoded := codec.AppendBytes(nil, cell.NewPurged(1))
+	for offset := 0; ; offset++ {
+		distance := bytes.Index(data[offset:], encoded[:timestampOffset])
+		if offset += distance; distance < 0 || offset+len(encoded) > len(data) {
+			return
+		}
+		for key, history := range c.keys {
+			name := section.AppendKey(nil, &topology.Field{ID: topology.NewFieldID(key.Field)}, key.Name)
+			if bytes.HasSuffix(data[:offset], codec.AppendBytes(codec.AppendFixed(nil, topology.NewStripID(key.Strip)), name)) {
+				history.purgedTimestamp = max(history.purgedTimestamp, binary.LittleEndian.Uint64(data[offset+timestampOffset:]))
+			}
+		}
+	}
+}
+
+// mayBePurged reports that a delete at or after version may have taken effect, and been purged.
 func (k *keyHistory) mayBePurged(version cell.Version) bool {
-	return slices.ContainsFunc(k.writes, func(write *Write) bool {
+	return version.Timestamp <= k.purgedTimestamp && slices.ContainsFunc(k.writes, func(write *Write) bool {
 		if write.request.IsAcknowledged() {
 			return write.IsDelete && write.Version.Timestamp >= version.Timestamp
 		}

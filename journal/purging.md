@@ -35,3 +35,8 @@ instead lists the tiles that joined an existing strip, and only those wait.
 - A write over a purged key left the floor out of its record. If the floor was learned and not yet logged, a failover showed the old delete beside the new write. The simulator found it in its first 800 seeds.
 - A watermark waited for learned cells that nothing was going to log. It now asks for them.
 - A cell that a dropped message had created stayed empty for ever. New cells now enter the queue of garbage.
+- A removed strip that was added again had only founders. One of them still had the old watermark, and took the other's write for dead when that tile's clock was slow. The same held when
+  all founders had left. After any removal every new membership is now a join, and tiles that have all joined inherit the highest earlier promise over the tree. Still open: a tile that
+  returns after the strip was recreated without it brings the floors of the old strip, which can hide a write whose clock is behind the time of the removal.
+- A key whose latest write came from a removed tile kept only superseded entries, so no tile purged it. The origin of the latest remaining entry now does.
+- A watcher whose last view consisted only of joined updates on an empty node missed their purge.

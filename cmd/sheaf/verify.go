@@ -74,7 +74,7 @@ that begin with "verify-" into that cluster's strips, and leaves them there.`,
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of node processes")
 	flags.IntVar(&options.MachineCount, "machines", options.MachineCount, "number of failure domains")
 	flags.DurationVar(&options.RepairDelay, "repair-delay", options.RepairDelay, "the nodes' --repair-delay")
-	flags.DurationVar(&options.PurgeDelay, "purge-delay", options.PurgeDelay, 
+	flags.DurationVar(&options.PurgeDelay, "purge-delay", options.PurgeDelay,
 		"the nodes' --purge-delay; with --topology, set it to require that the deleted keys are purged")
 	flags.Float64Var(&options.Load.WritesPerSecond, "write-rate", options.Load.WritesPerSecond, "write requests per second, at most")
 	flags.Float64Var(&options.Load.ReadsPerSecond, "read-rate", options.Load.ReadsPerSecond, "reads per second, at most, not counting follow-up reads")

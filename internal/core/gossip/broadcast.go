@@ -70,7 +70,8 @@ type Broadcaster struct {
 	bypassedAt map[topology.NodeID]time.Duration
 	// seen and seenBefore are two generations of received broadcasts.
 	seen, seenBefore map[wire.BroadcastID]bool
-	scratch          []byte
+	contention
+	scratch []byte
 }
 
 type stripAddress struct {
@@ -93,7 +94,7 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial,
 		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
-		bypassedAt: map[topology.NodeID]time.Duration{},
+		bypassedAt: map[topology.NodeID]time.Duration{}, contention: contention{merges: map[mergeKey]*merge{}},
 	}
 }
 
@@ -141,13 +142,17 @@ func (b *Broadcaster) Flush() {
 // forward sends a broadcast to the children of message.Member.
 func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
 	for _, child := range sheaf.AppendBroadcastChildren(nil, len(strip.Members), int(message.Root), int(message.Member)) {
+		next := message
+		next.Member, next.HopCount = uint32(child), message.HopCount+1
+		b.beginDelivery(strip, next, updates)
+	}
+}
+
+func (b *Broadcaster) beginDelivery(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
+	if b.deliveries[message.BroadcastID] == nil {
 		d := &delivery{strip: strip, message: message, updates: updates}
-		d.message.Member = uint32(child)
-		d.message.HopCount++
-		if b.deliveries[d.message.BroadcastID] == nil {
-			b.clock.Init(&d.retryTimer, func() { b.retry(d) })
-			b.send(d)
-		}
+		b.clock.Init(&d.retryTimer, func() { b.retry(d) })
+		b.send(d)
 	}
 }
 
@@ -167,9 +172,13 @@ func (b *Broadcaster) send(d *delivery) {
 	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):
 		b.bypassedAt[peer.ID] = b.clock.Now
 		b.directory.Locate(entry, locateInterval)
+		if d.message.Kind == wire.BroadcastReport {
+			b.bypassCollector(d)
+			return
+		}
 		b.relay.FallBack(d.updates)
 		bypassed := d.message
-		bypassed.HopCount--
+		bypassed.HopCount -= min(bypassed.HopCount, 1)
 		b.forward(d.strip, bypassed, d.updates)
 	default:
 		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
@@ -240,12 +249,19 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	}
 	updates, err := section.DecodeCells(nil, strip.Section, message.Cells, false)
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
-	if err != nil || !b.relay.LearnBroadcast(strip, updates, func() {
+	if err != nil {
+		return err
+	}
+	if updates = b.withholdContended(&message, updates); len(updates) == 0 {
+		b.acknowledge(sender, id, false)
+		return nil
+	}
+	if !b.relay.LearnBroadcast(strip, updates, func() {
 		if delaysAck {
 			b.acknowledge(sender, id, true)
 		}
 	}) {
-		return err
+		return nil
 	}
 	if !delaysAck {
 		b.acknowledge(sender, id, false)

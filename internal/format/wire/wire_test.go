@@ -64,7 +64,7 @@ func listEncodings() []encoding {
 		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
 		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, []Bound{{1, 2, 3, 4, true}}, data}, encodeBody),
 		newEncoding(Mismatch{envelope, true}, encodeBody),
-		newEncoding(Broadcast{BroadcastID{1, 2, 3, 4}, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
+		newEncoding(Broadcast{BroadcastID{1, 2, 3, 4}, BroadcastMerged, 5, data}, func(m *Broadcast) []byte { return m.Append(nil, TypeBroadcast)[1:] }),
 		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),
 		newEncoding(stored.Record{Type: stored.RecordSeal, Strip: 9}, encodeRecord),
 		newEncoding(stored.Entry{Type: stored.EntryInstall, Tile: 5, Header: header, Retention: retention, Offset: 20, Data: data}, encodeEntry),

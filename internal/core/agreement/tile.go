@@ -94,6 +94,7 @@ func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
+	isLazy = isLazy || c.Strip.IsContended(c, now)
 	for _, overlap := range c.Strip.Overlaps {
 		switch e := t.Edges[overlap.Index]; {
 		case e == source && c.Current().Register == update.Register:

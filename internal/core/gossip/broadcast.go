@@ -30,6 +30,8 @@ const (
 	minAckDelayAllowance = 10 * time.Millisecond
 	// maxDeliveries bounds the unacknowledged sends, and the identifiers remembered against duplicates.
 	maxDeliveries = 4096
+	// tileDeliveryCount more sends are allowed for each replica, which lets all of a node's tiles broadcast at once.
+	tileDeliveryCount = 32
 	// locateInterval limits the searches for the new owner of a bypassed tile.
 	locateInterval = time.Second
 )
@@ -62,9 +64,10 @@ type Broadcaster struct {
 	serial    uint64
 
 	// unsent collects this step's writes for each strip, in the order of unsentStrips.
-	unsent       map[*section.Strip][]section.Update
-	unsentStrips []*section.Strip
-	deliveries   map[wire.BroadcastID]*delivery
+	unsent           map[*section.Strip][]section.Update
+	unsentStrips     []*section.Strip
+	deliveries       map[wire.BroadcastID]*delivery
+	maxDeliveryCount int
 	// bypassedAt holds the time at which each node was last bypassed. The link's own
 	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
 	bypassedAt map[topology.NodeID]time.Duration
@@ -100,7 +103,7 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 
 // SetTiles replaces the definitions of the tiles of which the node has a replica.
 func (b *Broadcaster) SetTiles(tiles []*topology.LocalTile) {
-	b.strips = map[stripAddress]*topology.LocalStrip{}
+	b.strips, b.maxDeliveryCount = map[stripAddress]*topology.LocalStrip{}, maxDeliveries+tileDeliveryCount*len(tiles)
 	for _, tile := range tiles {
 		for _, strip := range tile.Strips {
 			if len(strip.Members) >= MinWideStripSize {
@@ -166,7 +169,11 @@ func (b *Broadcaster) send(d *delivery) {
 	}
 	peer := b.link.GetPeer(entry.Node.ID)
 	switch {
-	case len(b.deliveries) >= maxDeliveries || !b.link.Budgets[wire.ClassGossip].IsAvailable():
+	case d.message.Kind != wire.BroadcastWrites && len(b.deliveries) < b.maxDeliveryCount && !b.link.Budgets[wire.ClassGossip].IsAvailable():
+		// The overlaps would need far more of the budget for a contended cell.
+		b.deliveries[d.message.BroadcastID] = d
+		d.retryTimer.SetAfter(reportDelay)
+	case len(b.deliveries) >= b.maxDeliveryCount || !b.link.Budgets[wire.ClassGossip].IsAvailable():
 		// The scheduler decides how a scarce budget is spent.
 		b.relay.FallBack(d.updates)
 	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):

@@ -21,10 +21,14 @@ const (
 	// maxRootCount exceeds the writers of a junction, and those of a train's key at a handover.
 	maxRootCount     = 8
 	contentionWindow = 200 * time.Millisecond
-	// A tile reports after reportDelay, and a collector broadcasts after collectionDelay. With the hops, their sum
-	// is well below the 400 ms after which the overlaps would spread the cell hop by hop.
-	reportDelay     = 20 * time.Millisecond
-	collectionDelay = 50 * time.Millisecond
+	// A tile reports after reportDelay. A collector broadcasts once no report has added a write for collectionDelay, or
+	// after maxCollectionDelay.
+	reportDelay        = 20 * time.Millisecond
+	collectionDelay    = 100 * time.Millisecond
+	maxCollectionDelay = 500 * time.Millisecond
+	// contendedDuration is how long the overlaps leave a cell to its collector. Hop by hop, each tile would commit and
+	// send the whole register once for each hop to the farthest writer.
+	contendedDuration = 2 * time.Second
 	// maxCollectorCount is the number of consecutive members that a report tries.
 	maxCollectorCount = 4
 	// maxTrackedCellCount bounds the cells that a node counts in one window.
@@ -41,6 +45,7 @@ type rootSet struct {
 type merge struct {
 	register cell.Register
 	timer    timer.Timer
+	beganAt  time.Duration
 }
 
 type mergeKey struct {
@@ -85,6 +90,9 @@ func (b *Broadcaster) withholdContended(message *wire.Broadcast, updates []secti
 		if isWithheld {
 			b.addToMerge(update, message.Kind == wire.BroadcastReport)
 		}
+		if isWithheld || message.Kind == wire.BroadcastMerged {
+			update.Cell.Strip.MarkContended(update.Cell, b.clock.Now+contendedDuration)
+		}
 		return isWithheld
 	})
 	if len(updates) < count {
@@ -100,14 +108,15 @@ func (b *Broadcaster) addToMerge(update section.Update, isCollector bool) {
 	key := mergeKey{update.Cell, isCollector}
 	m := b.merges[key]
 	if m == nil {
-		m = new(merge)
+		m = &merge{beganAt: b.clock.Now}
 		b.merges[key] = m
 		b.clock.Init(&m.timer, func() { b.sendMerge(key) })
-		if m.timer.SetAfter(reportDelay); isCollector {
-			m.timer.SetAfter(collectionDelay)
-		}
+		m.timer.SetAfter(reportDelay)
 	}
-	m.register = cell.Join(m.register, update.Register)
+	previous := m.register
+	if m.register = cell.Join(previous, update.Register); isCollector && m.register != previous {
+		m.timer.Set(min(b.clock.Now+collectionDelay, m.beganAt+maxCollectionDelay))
+	}
 }
 
 // sendMerge sends a report to the collector. The collector sends to itself, and so learns and forwards like a relay.

@@ -46,7 +46,7 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 				update.Register = joined
 			}
 			if isWide(strip) {
-				update.Register = update.Register.OmitKnownContext(update.Cell.Current().Register)
+				update.Register = update.Register.OmitKnown(update.Cell.Current().Register)
 			}
 			changed, t.strips[strip.Index].learnedAt = append(changed, update), n.clock.Now
 			needsCommit = needsCommit || t.strips[strip.Index].state != stripOpen || isWide(strip)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -89,9 +90,32 @@ type Strip struct {
 	newest *Cell
 	// horizon is the lowest sequence at which every cell's state is still known.
 	horizon uint64
+	// contendedUntil holds the node time until which a collector spreads each of some cells.
+	contendedUntil     map[*Cell]time.Duration
+	lastContendedUntil time.Duration
 	// auditedDigest is the digest of the cells below auditedSerial, which the running audit has covered.
 	auditedSerial uint32
 	auditedDigest cell.Digest
+}
+
+// maxContendedCellCount bounds the marks of a strip on which some cell is always contended.
+const maxContendedCellCount = 1024
+
+// MarkContended records that a collector spreads the writes of c until a node time, which must not fall between calls.
+func (s *Strip) MarkContended(c *Cell, until time.Duration) {
+	if s.contendedUntil == nil || len(s.contendedUntil) == maxContendedCellCount {
+		s.contendedUntil = map[*Cell]time.Duration{}
+	}
+	s.contendedUntil[c], s.lastContendedUntil = until, until
+}
+
+// IsContended reports that the overlaps need not hurry with c.
+func (s *Strip) IsContended(c *Cell, now time.Duration) bool {
+	if now >= s.lastContendedUntil {
+		s.contendedUntil = nil
+		return false
+	}
+	return now < s.contendedUntil[c]
 }
 
 // FindCell returns the cell with a key made by AppendKey, or nil.

@@ -58,3 +58,17 @@ func TestWriteOverAPurgedKeySurvivesItsFloor(t *testing.T) {
 		t.Errorf("the write %v gives %x, expected it to be live", version, joined)
 	}
 }
+
+func TestOmitKnownKeepsTheJoinAndKillsNoOtherWrite(t *testing.T) {
+	random, omittedBytes := rand.New(rand.NewPCG(3, 3)), 0
+	for range 100_000 {
+		known, received := drawRegister(random), drawRegister(random)
+		rest := received.OmitKnown(known)
+		if omittedBytes += len(received) - len(rest); rest != "" && rest.Validate() != nil || Join(known, rest) != Join(known, received) || Join(received, rest) != received {
+			t.Fatalf("%q without %q is %q, expected a part of it with the same join", received, known, rest)
+		}
+	}
+	if omittedBytes == 0 {
+		t.Fatal("no entry was omitted")
+	}
+}

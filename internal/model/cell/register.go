@@ -156,16 +156,16 @@ func (r Register) Filter(isKept func(Entry) bool) Register {
 	return Register(buffer)
 }
 
-// OmitKnownContext returns r without the superseded entries that known holds too, which leaves its join with known
-// unchanged. It keeps the floor and every live entry. On a long line those are a small part of a train's register.
-func (r Register) OmitKnownContext(known Register) Register {
-	buffer := make([]byte, 0, 128)
+// OmitKnown returns r without the entries that known holds too, which leaves its join with known unchanged. It keeps
+// the floor, and the live entries that the floor would otherwise remove.
+func (r Register) OmitKnown(known Register) Register {
+	buffer, floor := make([]byte, 0, 128), r.GetFloor()
 	for ; len(r) > 0; r = r[r.firstSize():] {
 		for len(known) > 0 && known.firstOrigin() < r.firstOrigin() {
 			known = known[known.firstSize():]
 		}
 		entry := r[:r.firstSize()]
-		if r.firstOrigin() == 0 || r.firstKind() != KindSuperseded || !strings.HasPrefix(string(known), string(entry)) {
+		if r.firstTimestamp() <= floor || !strings.HasPrefix(string(known), string(entry)) {
 			buffer = append(buffer, entry...)
 		}
 	}

@@ -38,6 +38,8 @@ type Tile struct {
 	LiveBytes int
 	// OnGarbage, unless nil, runs when a strip may have cells to purge or remove.
 	OnGarbage func()
+	// HasDroppedCells reports that DecodeCells has left out something that the topology no longer defines.
+	HasDroppedCells bool
 
 	store *Store
 }

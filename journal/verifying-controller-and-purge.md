@@ -42,3 +42,7 @@ moving. A tile now promises what its own clock allows.
 
 One run (seed 3030) broke the 2 s limit on agreement while the host had four runnable threads per core. Every overlap's rounds timed out then, the median write took 40 ms,
 and the traffic was flat, so the host is the likely cause. The limit was left as it is.
+
+In seed 3055 the balancer began to replace a healthy replica 100 ms before the owner's machine was destroyed. A replacement passes through two voters, so the tile
+waited for the dead machine until that was started empty; nothing was lost. The promises list this exception, but the controller now causes it without any earlier fault. The
+faults that destroy a machine wait for the controller's copies to end. In seed 3061 a `move-tile` waited 64 s for the return delay of a node that had failed repeatedly.

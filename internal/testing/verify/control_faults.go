@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
@@ -151,6 +152,19 @@ func (i *injector) drainMachine(ctx context.Context, current *injection) error {
 		func() bool { return !slices.Contains(i.workload.GetController(ctx).GetDrainedMachines(), name) })
 }
 
+// waitUntilVotersRest waits until the cluster is redundant and the controller changes no tile's voters. A machine
+// that dies during such a change is an exception to P8, and its tile would wait for it.
+func (i *injector) waitUntilVotersRest(ctx context.Context) error {
+	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	defer cancel()
+	return waitUntil(ctx, "the controller copies no replica", func() bool {
+		return !slices.ContainsFunc(i.workload.GetController(ctx).GetActivities(), func(a *sheafv1.ControllerActivity) bool { return a.GetKind() == "copy" })
+	})
+}
+
 // waitForRepair requires the controller to replace every replica on nodes, and redundancy to be restored without them.
 func (i *injector) waitForRepair(ctx context.Context, current *injection, nodes localcluster.Group) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.RepairDelay+i.options.HealTimeout)
@@ -172,19 +186,17 @@ func (i *injector) waitForRepair(ctx context.Context, current *injection, nodes 
 // destroyMachines wipes, in turn, the machines that hold one tile, each once the cluster has repaired the loss of
 // the previous one. The last may find no spare machine. In the end they are replaced with empty ones.
 func (i *injector) destroyMachines(ctx context.Context, current *injection) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
-		return err
-	}
 	defer i.pauseNetworkFaults(ctx, current)()
-	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
-		return err
-	}
+	i.redundancyUnknown = true
 	return i.destroyInTurn(ctx, current, shuffle(current.random, i.workload.ListReplicas(i.chooseTile(current))), len(i.cluster.MachineNames()))
 }
 
 func (i *injector) destroyInTurn(ctx context.Context, parent *injection, nodeNames []string, machineCount int) error {
 	if len(nodeNames) == 0 {
 		return nil
+	}
+	if err := i.waitUntilVotersRest(ctx); err != nil {
+		return err
 	}
 	return i.injectStep(ctx, parent, func(step *injection) error {
 		machine := i.findMachine(nodeNames[0])

@@ -196,11 +196,11 @@ func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *inject
 
 // keepMachineDead wipes a machine, runs during without it, and then replaces it.
 func (i *injector) keepMachineDead(ctx context.Context, current *injection, during func()) error {
-	i.redundancyUnknown = true
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	i.pauseNetworkFaults(ctx, current)()
+	if err := i.waitUntilVotersRest(ctx); err != nil {
 		return err
 	}
-	i.pauseNetworkFaults(ctx, current)()
+	current.start = i.history.Now()
 	machine := i.cluster.Machine(workload.Choose(current.random, i.cluster.MachineNames()))
 	if err := i.cluster.Nodes().CheckRunning(); err != nil {
 		return fmt.Errorf("a node exited by itself: %w", err)

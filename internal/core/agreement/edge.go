@@ -58,8 +58,8 @@ type Edge struct {
 	// step is set while the next step of the search is computed.
 	step      *reconcile.Step
 	stepTimer timer.Timer
-	// dueLinks lists the strips whose bounds the next message carries.
-	dueLinks []*treeLink
+	// links lists the waves whose trees have this edge, and dueLinks those whose bounds the next message carries.
+	links, dueLinks []*treeLink
 
 	// received is the last message applied from the neighbour's present owner, without its cells.
 	received   wire.Exchange
@@ -99,6 +99,7 @@ func (e *Edge) reset() {
 	e.resetCount++
 	e.step = nil
 	e.versions.forgetNeighbour()
+	e.repeatJoinRequests()
 	e.resume()
 }
 

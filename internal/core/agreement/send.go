@@ -163,6 +163,7 @@ func (e *Edge) handleTimeout() {
 		e.noteFailure(sentAt)
 		e.awaitedID = 0
 		e.missCount++
+		e.repeatJoinRequests()
 	}
 	e.touch()
 }

@@ -58,7 +58,8 @@ type treeLink struct {
 func (t *Tile) NewWave(strip *section.Strip, promise uint64) *Wave {
 	w := &Wave{strip: strip, promise: promise}
 	for _, overlap := range strip.ListTreeOverlaps() {
-		w.links = append(w.links, &treeLink{wave: w, edge: t.Edges[overlap.Index], stripIndex: uint64(slices.Index(overlap.Strips, strip.LocalStrip))})
+		link := &treeLink{wave: w, edge: t.Edges[overlap.Index], stripIndex: uint64(slices.Index(overlap.Strips, strip.LocalStrip))}
+		w.links, link.edge.links = append(w.links, link), append(link.edge.links, link)
 	}
 	return w
 }
@@ -148,6 +149,15 @@ func (l *treeLink) send() {
 func (l *treeLink) attach() {
 	if !l.isDue {
 		l.isDue, l.edge.dueLinks = true, append(l.edge.dueLinks, l)
+	}
+}
+
+// repeatJoinRequests runs when a message may have been lost. Writes wait for the promise, and so cannot wait for a Poll.
+func (e *Edge) repeatJoinRequests() {
+	for _, link := range e.links {
+		if link.wave.NeedsPromise {
+			link.attach()
+		}
 	}
 }
 

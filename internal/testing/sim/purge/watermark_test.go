@@ -150,3 +150,12 @@ func TestLaggingWatchLearnsOfARemovedKey(t *testing.T) {
 	w.isFull = false
 	l.require(l.RunUntil(2*time.Second, func() bool { return w.cells["k"] == "" }), "the watcher to drop the key")
 }
+
+func TestNewTileRepeatsALostRequestForThePromiseAtOnce(t *testing.T) {
+	l := startLine(t, 2, 6, func(config *node.Config) { config.PurgeDelay = time.Minute })
+	l.dropGossip(l.Nodes[2])
+	l.resize(3)
+	l.RunFor(20 * time.Millisecond)
+	l.Network.Intercept = nil
+	l.write(2, "line", written, "k")
+}

@@ -17,7 +17,12 @@ import (
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
 const maxHoldDuration = 700 * time.Millisecond
 
+// maxJoinDuration is how long after a change of owner each write to a joined strip may wait so. The neighbours may
+// still be compiling the topology that added the tile.
+const maxJoinDuration = 10 * time.Second
+
 type staleStrips struct {
+	joinDeadline time.Duration
 	staleCount int
 	// heldWrites keeps the order of all requests since the first that met a stale strip. holdTimer is armed
 	// while requests may be held. The server bounds their memory.
@@ -34,12 +39,18 @@ func (t *ownedTile) markStaleStrips() {
 	}
 	t.node.clock.Init(&t.holdTimer, t.releaseWrites)
 	t.holdTimer.SetAfter(maxHoldDuration)
+	if len(t.node.local.JoinRevisions) > 0 {
+		t.joinDeadline = t.node.clock.Now + maxJoinDuration
+	}
 }
 
 // HandleSynchronized implements agreement.Owner.
 func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 	isBehind := func(other *topology.LocalOverlap) bool { return !t.edges.Edges[other.Index].IsSynchronized() }
 	for _, strip := range overlap.Strips {
+		if wave := t.strips[strip.Index].wave; wave != nil {
+			wave.Poll()
+		}
 		if logging := &t.strips[strip.Index]; logging.isStale && !slices.ContainsFunc(strip.Overlaps, isBehind) {
 			logging.isStale = false
 			t.staleCount--
@@ -58,6 +69,11 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 }
 
 func (t *ownedTile) mustHold(request *WriteRequest) bool {
+	if !t.holdTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
+		if strip := t.findStaleStrip(request); strip != nil && t.needsPromise(t.section.Strips[strip.Index]) {
+			t.holdTimer.SetAfter(maxHoldDuration)
+		}
+	}
 	return len(t.heldWrites) > 0 || t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -61,7 +62,7 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 		return true
 	}
 	defer clear(changed)
-	if t.CheckWritable() != nil {
+	if t.CheckWritable() != nil || slices.ContainsFunc(changed, t.mayBeDead) {
 		return false
 	}
 	n.record = append(n.record[:0], byte(stored.RecordCells))
@@ -72,6 +73,17 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 	}
 	t.Append(n.record, t.beginArrival(updates, done))
 	return true
+}
+
+// mayBeDead reports that a watermark which is about to commit could decide that a write of the update is dead. The log
+// would then hold a write that the tile has ignored. The sender repeats the update.
+func (t *ownedTile) mayBeDead(update section.Update) bool {
+	p := &t.strips[update.Cell.Strip.Index]
+	if !p.isRecordPending || p.nextWatermark <= update.Cell.Strip.Watermark {
+		return false
+	}
+	current := update.Cell.Current().Register
+	return cell.Join(current.RaiseFloor(p.nextWatermark), update.Register).Summarize().LiveCount < cell.Join(current, update.Register).Summarize().LiveCount
 }
 
 // relay implements gossip.Relay.

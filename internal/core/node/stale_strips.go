@@ -23,7 +23,7 @@ const maxJoinDuration = 10 * time.Second
 
 type staleStrips struct {
 	joinDeadline time.Duration
-	staleCount int
+	staleCount   int
 	// heldWrites keeps the order of all requests since the first that met a stale strip. holdTimer is armed
 	// while requests may be held. The server bounds their memory.
 	heldWrites []*WriteRequest

@@ -71,7 +71,8 @@ func (l *Log) isRemoved(revision uint64) bool {
 	if l.route == nil {
 		return l.host.Topology.Revision > revision
 	}
-	return revision < l.route.CreatedRevision
+	// Without a removal, an earlier log is that of a new tile whose nodes were given Bootstrap.
+	return revision < l.route.CreatedRevision && l.host.Topology.HasRemovals
 }
 
 func (l *Log) getRevision() uint64 {

@@ -1,0 +1,73 @@
+package purge
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+const format2Directory = "../../../../test/testdata/format-2"
+
+// describeCells lists the live writes of every cell of every tile.
+func (l line) describeCells(tileCount int) map[string]string {
+	cells := map[string]string{}
+	for tile := range tileCount {
+		n := l.GetOwner(getTileName(tile))
+		for _, strip := range n.Local.TilesByName[getTileName(tile)].Strips {
+			for _, c := range n.StateMachine().InspectStrip(strip) {
+				for _, sibling := range strip.AppendSiblings(nil, c.Field, c.Register) {
+					cells[fmt.Sprint(strip.Tile.Name, "/", strip.Name, "/", c.Name)] += fmt.Sprintf("%d@%s kind %d value %d;", sibling.Timestamp, sibling.Origin, sibling.Value.Kind, sibling.Value.Integer())
+				}
+			}
+		}
+	}
+	return cells
+}
+
+// writeAsProducer returns the timestamp of the producer's first request, or 0 if it fails.
+func (l line) writeAsProducer() (timestamp uint64) {
+	n, key := l.getKey(0, "own", "of-producer")
+	request := &node.WriteRequest{Tile: key.Strip.Tile, Producer: "gateway", Sequence: 1, Writes: []node.Write{{Key: key, Value: written}}}
+	request.Done = func(results node.WriteResults, _ error) {
+		for version := range results.All() {
+			timestamp = version.Timestamp
+		}
+	}
+	n.Submit(func(machine *node.Node) { machine.Write(request) })
+	l.RunFor(100 * time.Millisecond)
+	return timestamp
+}
+
+func TestFormat2DataDirectoriesOpen(t *testing.T) {
+	var expected struct {
+		Cells                      map[string]string
+		ReceiptTimestamp, Promised uint64
+	}
+	data, err := os.ReadFile(filepath.Join(format2Directory, "expected.json"))
+	if err = errors.Join(err, json.Unmarshal(data, &expected)); err != nil {
+		t.Fatal(err)
+	}
+	// The files are of generation 1, which lacks the fourth tile. The clocks are behind the stored promises.
+	l := line{sim.NewCluster(compileLine(t, 1, 3, 4), sim.NewOptions(1)), t}
+	for _, n := range l.Nodes {
+		n.Disk, err = memdisk.Load(os.DirFS(filepath.Join(format2Directory, "nodes", n.Name)))
+		l.require(err == nil, "the files of %s to load, but that returned %v", n, err)
+	}
+	l.StartAll()
+	l.require(l.WaitUntilReady(10*time.Second), "the nodes to be ready, but the run has error %v", l.Err())
+	l.RunFor(3 * time.Second)
+	l.require(l.State.Document.Generation == 2 && l.GetOwner("t0") == l.Nodes[2], "generation 2, and t0 at the node that it was moved to")
+	actual := l.describeCells(4)
+	l.require(maps.Equal(actual, expected.Cells), "the cells %v, but they are %v", expected.Cells, actual)
+	l.require(l.writeAsProducer() == expected.ReceiptTimestamp, "a retry to return its first result")
+	l.require(l.write(3, "line", written, "new") > expected.Promised, "a timestamp above the stored promise")
+}

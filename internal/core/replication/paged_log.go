@@ -44,7 +44,7 @@ var encodeBuffers = sync.Pool{New: func() any { return new([2 * pageSize]byte) }
 
 func (l *pagedLog) compressPage(index int) {
 	buffer := encodeBuffers.Get().(*[2 * pageSize]byte)
-	if encoded := s2.Encode(buffer[:], l.pages[index]); len(encoded) < pageSize*3/4 {
+	if encoded := s2.EncodeSnappy(buffer[:], l.pages[index]); len(encoded) < pageSize*3/4 {
 		l.pages[index] = slices.Clone(encoded)
 	}
 	encodeBuffers.Put(buffer)

@@ -40,7 +40,7 @@ func TestAllTilesWriteOneKeyAtOnce(t *testing.T) {
 				}
 				return total
 			}
-			countPackets := func(n *sim.Node) uint64 { return uint64(n.Sent[wire.ClassGossip].Packets) }
+			countPackets := func(n *sim.Node) uint64 { return n.Sent[wire.ClassGossip].Packets }
 			startedAt, packetsBefore := l.Now(), sumNodes(countPackets)
 			for tile := range tileCount {
 				n, key := l.getKey(tile, "line", "speed-limit")
@@ -63,7 +63,7 @@ func TestAllTilesWriteOneKeyAtOnce(t *testing.T) {
 			packetsPerTile := (sumNodes(countPackets) - packetsBefore) / uint64(tileCount)
 			t.Logf("%d tiles agree after %v, with %d gossip packets for each", tileCount, duration, packetsPerTile)
 			l.require(packetsPerTile <= maxPacketsPerTile, "at most %d gossip packets for each tile, but there are %d", maxPacketsPerTile, packetsPerTile)
-			l.require(sumNodes(func(n *sim.Node) uint64 { return uint64(n.StateMachine().Summarize().AbortCount) }) == 0, "no abort")
+			l.require(sumNodes(func(n *sim.Node) uint64 { return n.StateMachine().Summarize().AbortCount }) == 0, "no abort")
 		})
 	}
 }

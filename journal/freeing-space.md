@@ -57,3 +57,8 @@ A quarter of the city (500 tiles, 10,000 overlaps, 15,000 writes/s) on three nod
 The target of 250 MB is missed. The live heap is about 150 MB: logs 38, cells and states 45, the versions of overlaps 12, edges 10, topology 15.
 The smaller headroom costs a tenth of a core for each node. Its effect on the p99 is not known: the machine was so overloaded that two of these three runs
 fell behind their load, and in a side-by-side run both versions did. `GOGC=400` gives about the earlier headroom for that comparison.
+
+## Memory that stayed after a purge
+
+After a million keys were deleted and purged, the neighbour still had 273 MB resident with no cell. Its list of unlogged cells had only been resliced, so the array kept all of them.
+A former owner kept 40 MB, because a stale element of a scratch list pointed into its ended tenure. The lists are now cleared, and two tests follow the cells with weak pointers.

@@ -2,6 +2,7 @@ package agreement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
@@ -124,12 +125,13 @@ func (g *Engine) Flush() {
 	for index := 0; index < len(g.touched); index++ {
 		g.touched[index].plan()
 	}
+	clear(g.touched)
 	g.touched = g.touched[:0]
 	budget, sentCount := &g.Link.Budgets[wire.ClassAgreement], 0
 	for ; sentCount < len(g.rounds) && budget.IsAvailable(); sentCount++ {
 		g.rounds[sentCount].sendRound()
 	}
-	if g.rounds = append(g.rounds[:0], g.rounds[sentCount:]...); len(g.rounds) > 0 {
+	if g.rounds = slices.Delete(g.rounds, 0, sentCount); len(g.rounds) > 0 {
 		g.roundTimer.Set(budget.ReadyAt())
 	}
 	g.Scheduler.Run()

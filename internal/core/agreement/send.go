@@ -92,6 +92,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
+		clear(s.cells)
 		cells = s.cells[:0]
 	}
 	if e.received.ID != 0 {

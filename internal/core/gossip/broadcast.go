@@ -139,7 +139,11 @@ func (b *Broadcaster) Flush() {
 		}
 		delete(b.unsent, strip)
 	}
+	clear(b.unsentStrips)
 	b.unsentStrips = b.unsentStrips[:0]
+	if b.clock.Now-b.windowStart >= contentionWindow {
+		b.roots = nil
+	}
 }
 
 // forward sends a broadcast to the children of message.Member.

@@ -84,7 +84,7 @@ func (s *Scheduler) Run() {
 		}
 		ticket := s.queue[index]
 		if index == 0 {
-			s.queue = s.queue[1:]
+			s.queue[0], s.queue = nil, s.queue[1:]
 		} else {
 			s.queue = slices.Delete(s.queue, index, index+1)
 		}

@@ -205,7 +205,7 @@ func (w *Window) handleTimer() {
 	}
 	for w.reservedBytes, w.consumedBytes = 0, 0; len(w.queue) > 0 && w.isOpen(); {
 		flow := w.queue[0]
-		flow.isQueued, w.queue = false, w.queue[1:]
+		flow.isQueued, w.queue[0], w.queue = false, nil, w.queue[1:]
 		if w.grant(flow); flow.HandleGrant != nil {
 			flow.HandleGrant()
 		}

@@ -132,7 +132,11 @@ func (r *learnedRecord) Finish(err error) {
 	for index := 0; err != nil && index < len(r.tile.strips); index++ {
 		r.tile.strips[index].nextWatermark = 0
 	}
+	// The cells share an array with unlogged, which would keep them after their purge.
 	t, now := r.tile, r.tile.node.clock.Now
+	if clear(r.cells); len(t.unlogged) == 0 {
+		t.unlogged = nil
+	}
 	if t.pendingCount--; err == nil && t.isDraining {
 		t.logTimer.SetNoLaterThan(now + stepPauseFactor*(now-t.loggedAt))
 	}

@@ -435,6 +435,7 @@ func (c *contact) endBatches(stamp uint64) {
 		f.isBlocked = false
 		f.owner.log.markDirty()
 	}
+	clear(c.blocked)
 	c.blocked = c.blocked[:0]
 	c.batchTimer.Stop()
 }
@@ -461,5 +462,6 @@ func (c *contact) sendLazyRecords() {
 			f.owner.log.markDirty()
 		}
 	}
+	clear(c.lazy)
 	c.lazy = c.lazy[:0]
 }

@@ -61,4 +61,5 @@ fell behind their load, and in a side-by-side run both versions did. `GOGC=400` 
 ## Memory that stayed after a purge
 
 After a million keys were deleted and purged, the neighbour still had 273 MB resident with no cell. Its list of unlogged cells had only been resliced, so the array kept all of them.
-A former owner kept 40 MB, because a stale element of a scratch list pointed into its ended tenure. The lists are now cleared, and two tests follow the cells with weak pointers.
+A test with weak pointers showed that stale elements of scratch lists also kept every cell of an ended tenure. With the lists cleared, the three nodes
+fall to 67, 44 and 32 MB instead of 85, 271 and 32 (`--purge-delay 2s`, 30 s after the last delete).

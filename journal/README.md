@@ -1,0 +1,80 @@
+# Journal
+
+Each file records one decision, with the options that lost and the failures on the way. A file describes the code at the time of its
+decision; [the manual](../README.md#manual) describes the present.
+
+| File | Subject |
+|---|---|
+| [agreement](agreement.md) | One exchange for gossip and agreement |
+| [balancing](balancing.md) | Placing nodes by their load |
+| [baseline](baseline.md) | Baseline |
+| [batching-loopback](batching-loopback.md) | The client's hold on loopback |
+| [batching](batching.md) | Batching on one-core machines |
+| [black-box-checker](black-box-checker.md) | The black-box checker |
+| [client-api](client-api.md) | The client API: what a write and an event cost outside the node |
+| [client-connections](client-connections.md) | Client connections: evict instead of queueing |
+| [client-decoding](client-decoding.md) | Decoding responses in the Go client |
+| [client-failover](client-failover.md) | How the Go client follows a tile's owner |
+| [client-writes](client-writes.md) | The Go client's write path |
+| [cluster-status](cluster-status.md) | Cluster status: a tree that lists only the silent nodes |
+| [congestion](congestion.md) | Congestion control for repair |
+| [contended-keys](contended-keys.md) | A key that all tiles write at once |
+| [control-api](control-api.md) | The server and the client under a changing topology |
+| [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
+| [dashboard](dashboard.md) | Dashboard |
+| [end-to-end-tests](end-to-end-tests.md) | End-to-end tests and the recovery targets |
+| [failover-measurement](failover-measurement.md) | Measuring failover |
+| [failure-detection](failure-detection.md) | Detect failures on demand |
+| [false-calm](false-calm.md) | False calm |
+| [final-check](final-check.md) | The independent check |
+| [first-use](first-use.md) | First use |
+| [floor-probes](floor-probes.md) | The floor, measured in the same run |
+| [forgetting-producers](forgetting-producers.md) | Forgetting producers |
+| [forwarding](forwarding.md) | Forwarding: one hop, batches of writes, and expiries on the forwarder's clock |
+| [freeing-space](freeing-space.md) | Memory and disk that follow the live state |
+| [gossip-scheduler](gossip-scheduler.md) | Sharing a scarce gossip budget |
+| [gossip-storms](gossip-storms.md) | The traffic after a partition heals |
+| [gtfs-names](gtfs-names.md) | Stable names and silent misreads in the GTFS import |
+| [hedging](hedging.md) | Hedging against sending to both backups |
+| [json-responses](json-responses.md) | JSON responses |
+| [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
+| [live-topology](live-topology.md) | A process whose topology changes while it runs |
+| [load-generator](load-generator.md) | The load generator |
+| [local-cluster](local-cluster.md) | Running many nodes on one host |
+| [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
+| [migration](migration.md) | Migrating stored format 1 |
+| [mixing](mixing.md) | Mixing on long strips |
+| [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
+| [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
+| [ownership](ownership.md) | One log for each tile, and owners that confirm |
+| [packed-node](packed-node.md) | Making a packed node faster |
+| [packed-tail](packed-tail.md) | The slowest 1% of the packed city |
+| [page-faults](page-faults.md) | The first touch of a page |
+| [peer-addresses](peer-addresses.md) | Peer addresses that change, and the source of packets |
+| [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
+| [planted-bugs](planted-bugs.md) | Planted bugs |
+| [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
+| [purging](purging.md) | Purge with one watermark for each strip |
+| [reconciliation](reconciliation.md) | Finding differing cells after a restart |
+| [recovery-time](recovery-time.md) | The time to restart a node |
+| [reference-layout](reference-layout.md) | The city on 1,000 machines |
+| [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
+| [review](review.md) | Review: what the simulator could not see |
+| [roofline](roofline.md) | The roofline of one large machine |
+| [sheaf-research](sheaf-research.md) | What the design takes from the literature |
+| [simulator-cluster-state](simulator-cluster-state.md) | Simulating the cluster state and the controller |
+| [simulator-failover](simulator-failover.md) | The simulator against replication by tile |
+| [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
+| [simulator](simulator.md) | The simulator, and what it found |
+| [storage](storage.md) | Storage: a preallocated segment log |
+| [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
+| [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
+| [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
+| [topology-loading](topology-loading.md) | Loading the topology in every node |
+| [transport](transport.md) | Transport: encrypted datagrams on one socket |
+| [typescript-client](typescript-client.md) | The TypeScript client |
+| [verifying-controller-and-purge](verifying-controller-and-purge.md) | Verifying the controller and the purge from outside |
+| [verifying-failover](verifying-failover.md) | Verifying failover from outside |
+| [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
+| [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
+| [write-path](write-path.md) | A faster write path |

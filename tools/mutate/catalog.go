@@ -7,9 +7,10 @@ const (
 	agreementDirectory   = "internal/core/agreement/"
 	controllerDirectory  = "internal/core/controller/"
 	nodeDirectory        = "internal/core/node/"
+	sectionDirectory     = "internal/core/section/"
 	// runAtOnce replaces a call of AfterDurable with one that does not wait.
 	runAtOnce = "func(action func()) { action() }"
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
-var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations)
+var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations)

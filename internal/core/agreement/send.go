@@ -92,6 +92,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	var cells []*section.Cell
 	if cap(s.cells) <= maxRetainedCells {
+		clear(s.cells)
 		cells = s.cells[:0]
 	}
 	if e.received.ID != 0 {
@@ -109,9 +110,9 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	view := e.TakeView()
 	message := wire.Exchange{
 		Envelope: e.getEnvelope(), ID: e.nextID, Echo: e.received.ID, Version: e.versions.number(view.Digest), Digest: view.Digest,
-		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells(),
+		IsRound: e.hasDemand(), HasReaders: e.HasReaders(), IsPartial: len(cells) < e.backlog.CountCells() || e.step != nil,
 		IsLeased: isLeased, IsDelayed: e.isReplyDelayed, ConfirmID: e.getConfirmID(), ConfirmedID: e.confirmedID,
-		Credit: e.computeCredit(), Ranges: e.search, Cells: g.cells,
+		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells,
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	if message.Version == 0 && e.Overlap.IsCoordinator {
@@ -163,6 +164,7 @@ func (e *Edge) handleTimeout() {
 		e.noteFailure(sentAt)
 		e.awaitedID = 0
 		e.missCount++
+		e.repeatJoinRequests()
 	}
 	e.touch()
 }

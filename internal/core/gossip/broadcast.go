@@ -30,6 +30,8 @@ const (
 	minAckDelayAllowance = 10 * time.Millisecond
 	// maxDeliveries bounds the unacknowledged sends, and the identifiers remembered against duplicates.
 	maxDeliveries = 4096
+	// tileDeliveryCount more sends are allowed for each replica, which lets all of a node's tiles broadcast at once.
+	tileDeliveryCount = 32
 	// locateInterval limits the searches for the new owner of a bypassed tile.
 	locateInterval = time.Second
 )
@@ -62,15 +64,17 @@ type Broadcaster struct {
 	serial    uint64
 
 	// unsent collects this step's writes for each strip, in the order of unsentStrips.
-	unsent       map[*section.Strip][]section.Update
-	unsentStrips []*section.Strip
-	deliveries   map[wire.BroadcastID]*delivery
+	unsent           map[*section.Strip][]section.Update
+	unsentStrips     []*section.Strip
+	deliveries       map[wire.BroadcastID]*delivery
+	maxDeliveryCount int
 	// bypassedAt holds the time at which each node was last bypassed. The link's own
 	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
 	bypassedAt map[topology.NodeID]time.Duration
 	// seen and seenBefore are two generations of received broadcasts.
 	seen, seenBefore map[wire.BroadcastID]bool
-	scratch          []byte
+	contention
+	scratch []byte
 }
 
 type stripAddress struct {
@@ -93,13 +97,13 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial,
 		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
-		bypassedAt: map[topology.NodeID]time.Duration{},
+		bypassedAt: map[topology.NodeID]time.Duration{}, contention: contention{merges: map[mergeKey]*merge{}},
 	}
 }
 
 // SetTiles replaces the definitions of the tiles of which the node has a replica.
 func (b *Broadcaster) SetTiles(tiles []*topology.LocalTile) {
-	b.strips = map[stripAddress]*topology.LocalStrip{}
+	b.strips, b.maxDeliveryCount = map[stripAddress]*topology.LocalStrip{}, maxDeliveries+tileDeliveryCount*len(tiles)
 	for _, tile := range tiles {
 		for _, strip := range tile.Strips {
 			if len(strip.Members) >= MinWideStripSize {
@@ -135,19 +139,27 @@ func (b *Broadcaster) Flush() {
 		}
 		delete(b.unsent, strip)
 	}
+	clear(b.unsentStrips)
 	b.unsentStrips = b.unsentStrips[:0]
+	if b.clock.Now-b.windowStart >= contentionWindow {
+		b.roots = nil
+	}
 }
 
 // forward sends a broadcast to the children of message.Member.
 func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
 	for _, child := range sheaf.AppendBroadcastChildren(nil, len(strip.Members), int(message.Root), int(message.Member)) {
+		next := message
+		next.Member, next.HopCount = uint32(child), message.HopCount+1
+		b.beginDelivery(strip, next, updates)
+	}
+}
+
+func (b *Broadcaster) beginDelivery(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
+	if b.deliveries[message.BroadcastID] == nil {
 		d := &delivery{strip: strip, message: message, updates: updates}
-		d.message.Member = uint32(child)
-		d.message.HopCount++
-		if b.deliveries[d.message.BroadcastID] == nil {
-			b.clock.Init(&d.retryTimer, func() { b.retry(d) })
-			b.send(d)
-		}
+		b.clock.Init(&d.retryTimer, func() { b.retry(d) })
+		b.send(d)
 	}
 }
 
@@ -161,15 +173,23 @@ func (b *Broadcaster) send(d *delivery) {
 	}
 	peer := b.link.GetPeer(entry.Node.ID)
 	switch {
-	case len(b.deliveries) >= maxDeliveries || !b.link.Budgets[wire.ClassGossip].IsAvailable():
+	case d.message.Kind != wire.BroadcastWrites && len(b.deliveries) < b.maxDeliveryCount && !b.link.Budgets[wire.ClassGossip].IsAvailable():
+		// The overlaps would need far more of the budget for a contended cell.
+		b.deliveries[d.message.BroadcastID] = d
+		d.retryTimer.SetAfter(reportDelay)
+	case len(b.deliveries) >= b.maxDeliveryCount || !b.link.Budgets[wire.ClassGossip].IsAvailable():
 		// The scheduler decides how a scarce budget is spent.
 		b.relay.FallBack(d.updates)
 	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):
 		b.bypassedAt[peer.ID] = b.clock.Now
 		b.directory.Locate(entry, locateInterval)
+		if d.message.Kind == wire.BroadcastReport {
+			b.bypassCollector(d)
+			return
+		}
 		b.relay.FallBack(d.updates)
 		bypassed := d.message
-		bypassed.HopCount--
+		bypassed.HopCount -= min(bypassed.HopCount, 1)
 		b.forward(d.strip, bypassed, d.updates)
 	default:
 		b.scratch = d.message.Append(b.scratch[:0], wire.TypeBroadcast)
@@ -240,12 +260,19 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	}
 	updates, err := section.DecodeCells(nil, strip.Section, message.Cells, false)
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
-	if err != nil || !b.relay.LearnBroadcast(strip, updates, func() {
+	if err != nil {
+		return err
+	}
+	if updates = b.withholdContended(&message, updates); len(updates) == 0 {
+		b.acknowledge(sender, id, false)
+		return nil
+	}
+	if !b.relay.LearnBroadcast(strip, updates, func() {
 		if delaysAck {
 			b.acknowledge(sender, id, true)
 		}
 	}) {
-		return err
+		return nil
 	}
 	if !delaysAck {
 		b.acknowledge(sender, id, false)

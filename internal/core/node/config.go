@@ -73,8 +73,20 @@ type Config struct {
 	// why it is off (journal/hedging.md). Turn it on for lossy links between idle machines.
 	SendToBothBackups bool
 
+	// ProducerRetention is how long a tile remembers an idle producer at least, and so the retry window of a
+	// producer ID without a stamp. MaxProducerCount limits a tile's producers with a stamp, and a quarter of those
+	// without. ReceiptBytes is the size of a tile's receipts from which it drops old ones. Each costs memory and log.
+	ProducerRetention time.Duration
+	MaxProducerCount  int
+	ReceiptBytes      int
+	// PurgeDelay is the least age of a delete before its key is purged, which takes up to twice as long. A longer delay
+	// shows deletes for longer, and keeps the timestamps of a tile whose clock is further behind. It costs their memory.
+	PurgeDelay time.Duration
 	// HistoryBytes limits the superseded cell states that serve atVersion and rounds in flight.
 	HistoryBytes int
+	// ScanCellCount is the number of cells that a read, a watch's snapshot or a search visits before the node does other
+	// work. A larger value ends them a little sooner, and delays the commits and probes behind them.
+	ScanCellCount int
 	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
 	// saves snapshot traffic and costs memory on the owner and both backups.
 	MinSnapshotBytes int
@@ -96,7 +108,12 @@ func NewConfig(local *topology.Local) Config {
 		FailureTimeout:          150 * time.Millisecond,
 		HeartbeatInterval:       400 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,
+		ProducerRetention:       10 * time.Minute,
+		MaxProducerCount:        1 << 14,
+		ReceiptBytes:            1 << 20,
+		PurgeDelay:              20 * time.Second,
 		HistoryBytes:            68 << 20,
+		ScanCellCount:           20_000,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}

@@ -32,11 +32,6 @@ func (t *ownedTile) learn(updates []section.Update, isBroadcast bool, done func(
 	return true
 }
 
-func changesCell(update section.Update) bool {
-	current := update.Cell.Current().Register
-	return cell.Join(current, update.Register) != current
-}
-
 func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
 
 // admitUpdates calls done at once if every change is to an open strip, and otherwise after their commit. A
@@ -45,7 +40,15 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 	n, needsCommit := t.node, false
 	changed := n.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
-		if strip := update.Cell.Strip; changesCell(update) {
+		update.Resolve()
+		if strip, joined := update.Cell.Strip, update.GetJoined(); joined != update.Cell.Current().Register {
+			// A snapshot may trim the record of the floor, so each later record must hold no write that it has removed.
+			if joined.GetFloor() != 0 {
+				update.Register = joined
+			}
+			if isWide(strip) {
+				update.Register = update.Register.OmitKnown(update.Cell.Current().Register)
+			}
 			changed, t.strips[strip.Index].learnedAt = append(changed, update), n.clock.Now
 			needsCommit = needsCommit || t.strips[strip.Index].state != stripOpen || isWide(strip)
 		}
@@ -59,7 +62,7 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 		return true
 	}
 	defer clear(changed)
-	if t.CheckWritable() != nil {
+	if t.CheckWritable() != nil || slices.ContainsFunc(changed, t.mayBeDead) {
 		return false
 	}
 	n.record = append(n.record[:0], byte(stored.RecordCells))
@@ -70,6 +73,17 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 	}
 	t.Append(n.record, t.beginArrival(updates, done))
 	return true
+}
+
+// mayBeDead reports that a watermark which is about to commit could decide that a write of the update is dead. The log
+// would then hold a write that the tile has ignored. The sender repeats the update.
+func (t *ownedTile) mayBeDead(update section.Update) bool {
+	p := &t.strips[update.Cell.Strip.Index]
+	if !p.isRecordPending || p.nextWatermark <= update.Cell.Strip.Watermark {
+		return false
+	}
+	current := update.Cell.Current().Register
+	return cell.Join(current.RaiseFloor(p.nextWatermark), update.Register).Summarize().LiveCount < cell.Join(current, update.Register).Summarize().LiveCount
 }
 
 // relay implements gossip.Relay.

@@ -10,14 +10,20 @@ import (
 
 // A write must supersede everything that its tile has shown for the key. On a strip that the log marks as
 // open, an earlier owner may have shown cells that only the neighbour's log has. Such a strip is stale until
-// the new owner has synchronized with that neighbour, which takes a few round trips.
+// the new owner has synchronized with that neighbour, which takes a few round trips. So is a strip that the tile
+// has joined, until it has inherited a promise; see purge.go.
 
 // maxHoldDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
 const maxHoldDuration = 700 * time.Millisecond
 
+// maxJoinDuration is how long after a change of owner each write to a joined strip may wait so. The neighbours may
+// still be compiling the topology that added the tile.
+const maxJoinDuration = 10 * time.Second
+
 type staleStrips struct {
-	staleCount int
+	joinDeadline time.Duration
+	staleCount   int
 	// heldWrites keeps the order of all requests since the first that met a stale strip. holdTimer is armed
 	// while requests may be held. The server bounds their memory.
 	heldWrites []*WriteRequest
@@ -33,12 +39,18 @@ func (t *ownedTile) markStaleStrips() {
 	}
 	t.node.clock.Init(&t.holdTimer, t.releaseWrites)
 	t.holdTimer.SetAfter(maxHoldDuration)
+	if len(t.node.local.JoinRevisions) > 0 {
+		t.joinDeadline = t.node.clock.Now + maxJoinDuration
+	}
 }
 
 // HandleSynchronized implements agreement.Owner.
 func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 	isBehind := func(other *topology.LocalOverlap) bool { return !t.edges.Edges[other.Index].IsSynchronized() }
 	for _, strip := range overlap.Strips {
+		if wave := t.strips[strip.Index].wave; wave != nil {
+			wave.Poll()
+		}
 		if logging := &t.strips[strip.Index]; logging.isStale && !slices.ContainsFunc(strip.Overlaps, isBehind) {
 			logging.isStale = false
 			t.staleCount--
@@ -48,8 +60,8 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 }
 
 func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
-	for index := 0; t.staleCount > 0 && index < len(request.Writes); index++ {
-		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale {
+	for index := 0; (t.staleCount > 0 || len(t.node.local.JoinRevisions) > 0) && index < len(request.Writes); index++ {
+		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.needsPromise(t.section.Strips[strip.Index]) {
 			return strip
 		}
 	}
@@ -57,6 +69,11 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 }
 
 func (t *ownedTile) mustHold(request *WriteRequest) bool {
+	if !t.holdTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
+		if strip := t.findStaleStrip(request); strip != nil && t.needsPromise(t.section.Strips[strip.Index]) {
+			t.holdTimer.SetAfter(maxHoldDuration)
+		}
+	}
 	return len(t.heldWrites) > 0 || t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
 }
 

@@ -1,6 +1,8 @@
 package stored
 
 import (
+	"encoding/binary"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -27,6 +29,8 @@ const (
 	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Package
 	// migration defines it.
 	EntryFormat1
+	// EntryEmpty changes nothing. It lets an idle node begin a checkpoint, which follows a block.
+	EntryEmpty
 )
 
 // Entry is one frame of a disk block.
@@ -38,6 +42,7 @@ const (
 //	| EntryFloor: 1       | Tile: 8 | Floor: v |
 //	| EntryClusterState: 1 | 0: 8 | Data ...
 //	| EntryFormat1: 1     | node: 8 | Data ...
+//	| EntryEmpty: 1       | 0: 8 |
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
@@ -63,6 +68,10 @@ func (e *Entry) AppendFrame(block []byte) []byte {
 	case EntryFloor:
 		prefix = codec.AppendVarints(prefix, e.Floor)
 	}
+	// Growing by a quarter at a time, as append does, would allocate five times the size of a large block.
+	if size := binary.MaxVarintLen64 + len(prefix) + len(e.Data); cap(block)-len(block) < size {
+		block = append(make([]byte, 0, max(2*cap(block), len(block)+size)), block...)
+	}
 	return append(append(codec.AppendVarints(block, uint64(len(prefix)+len(e.Data))), prefix...), e.Data...)
 }
 
@@ -81,7 +90,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.Retention = ReadRetention(&d)
 	case EntryFloor:
 		e.Floor = d.ReadVarint()
-	case EntryClusterState, EntryFormat1:
+	case EntryClusterState, EntryFormat1, EntryEmpty:
 	default:
 		d.Fail()
 	}

@@ -79,7 +79,24 @@ func PrepareChange(state *State, next *topology.Topology, allowsDataLoss bool) (
 	}
 	change.BaseRevision, change.addsFields = current.Revision, difference.AddsFields
 	change.Document.FieldsRevision, change.Document.HasRemovals = current.FieldsRevision, current.HasRemovals || difference.DeletesData
+	change.Document.JoinRevisions = findJoins(previous.ListMemberships(), next.ListMemberships(), current)
 	return change, difference, nil
+}
+
+// findJoins returns the next Document.JoinRevisions, with 0 for the joins of this change. The tiles of a new strip are
+// its founders and do not join, unless a revision has deleted data: their logs may then hold an earlier strip of that name.
+func findJoins(previous, next map[topology.Membership]bool, current *Document) (joins map[topology.Membership]uint64) {
+	remains := map[topology.StripID]bool{}
+	for membership := range next {
+		remains[membership.Strip] = remains[membership.Strip] || previous[membership]
+	}
+	joins = map[topology.Membership]uint64{}
+	for membership := range next {
+		if revision := current.JoinRevisions[membership]; revision != 0 || !previous[membership] && (remains[membership.Strip] || current.HasRemovals) {
+			joins[membership] = revision
+		}
+	}
+	return joins
 }
 
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which
@@ -88,6 +105,10 @@ func (s *State) ApplyChange(change *Change) {
 	document, placements := *change.Document, slices.Clone(change.Placements)
 	if document.Revision = s.Revision; change.addsFields {
 		document.FieldsRevision = s.Revision
+	}
+	document.JoinRevisions = map[topology.Membership]uint64{}
+	for membership, revision := range change.Document.JoinRevisions {
+		document.JoinRevisions[membership] = cmp.Or(revision, s.Revision)
 	}
 	for index := range placements {
 		p, old := &placements[index], s.Find(placements[index].Tile)

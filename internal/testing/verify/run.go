@@ -33,6 +33,8 @@ type Options struct {
 	Load        workload.Options
 	// TileCount is the size of a local cluster, or the most tiles that the run uses of an attached one.
 	TileCount int
+	// PurgeDelay is the nodes' --purge-delay. For an attached cluster it may be 0, and no purge is then required.
+	PurgeDelay time.Duration
 	// HistoryPath, if set, keeps the history there.
 	HistoryPath string
 	Logger      *slog.Logger
@@ -54,8 +56,8 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Duration: 30 * time.Second, HealTimeout: time.Minute, TileCount: 10, NodeCount: 8, MachineCount: 4,
-		RepairDelay: 5 * time.Second,
-		Faults:      []string{FaultsAll}, Logger: slog.New(slog.DiscardHandler),
+		RepairDelay: 5 * time.Second, PurgeDelay: time.Second,
+		Faults: []string{FaultsAll}, Logger: slog.New(slog.DiscardHandler),
 		Load: workload.Options{
 			WritesPerSecond: 600, ReadsPerSecond: 600, KeysPerStrip: 6, WatchersPerTile: 1, HeartbeatInterval: 100 * time.Millisecond,
 		},
@@ -170,7 +172,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		BinaryPath: r.options.BinaryPath, TopologyPath: path, DataDirectory: r.directory, Bootstrap: true, RelayNetwork: true,
-		NodeFlags: []string{"--repair-delay", r.options.RepairDelay.String()},
+		NodeFlags: []string{"--repair-delay", r.options.RepairDelay.String(), "--purge-delay", r.options.PurgeDelay.String()},
 		// The nodes listen on loopback and must not pick up the credentials of another cluster.
 		Environment: []string{"SHEAF_CREDENTIALS="},
 	})
@@ -202,7 +204,7 @@ func recordAttachedCluster(ctx context.Context, r *run) error {
 }
 
 func (r *run) recordHistory(ctx context.Context) (err error) {
-	r.header.Seed = r.options.Seed
+	r.header.Seed, r.header.PurgeDelay, r.header.StartTime = r.options.Seed, r.options.PurgeDelay, time.Now()
 	if r.header.Strips, err = selectStrips(newRandom(r.options.Seed, streamTopology), r.header.Topology, r.options.TileCount); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
 //	P9 ownership.go         a tenure has one owner, inherits the log, and ends the answers of earlier ones
+//	P11 purge.go            a deleted key is purged, and its writes stay dead
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -59,6 +60,8 @@ type keyHistory struct {
 	verified map[cell.Register]bool
 	// returned holds, for each tile, the latest live version of each origin that a client has received from it.
 	returned map[string][]cell.Version
+	// purgedTimestamp is the highest floor of a purge that any replica has synced.
+	purgedTimestamp uint64
 	// isDeleted reports that a generation has dropped some of its values. It must then only converge.
 	isDeleted bool
 }
@@ -87,8 +90,8 @@ type Checker struct {
 	wipes       map[*sim.Node]wipe
 	// unhandledCount is the number of calls that have ended and are not yet recorded.
 	unhandledCount int
-	// logTails holds the last few bytes that each replica has written.
-	logTails map[replicaID][]byte
+	// logTails and purgeTails hold the last few bytes that each replica has written.
+	logTails, purgeTails map[replicaID][]byte
 	stateHistory
 }
 
@@ -118,6 +121,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		chains:      map[string]*chain{},
 		tiles:       map[cell.TileID]*tileHistory{},
 		wipes:       map[*sim.Node]wipe{},
+		purgeTails:  map[replicaID][]byte{},
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}
@@ -233,13 +237,18 @@ func findEntry(register cell.Register, origin cell.TileID) cell.Entry {
 }
 
 // includes reports whether upper holds or supersedes every write of lower, and revives none.
-func includes(upper, lower cell.Register) bool {
+func (k *keyHistory) includes(upper, lower cell.Register) bool {
 	if upper == lower {
 		return true
 	}
 	for entry := range lower.Entries() {
 		other := findEntry(upper, entry.Origin)
-		if other.Timestamp < entry.Timestamp || other.Timestamp == entry.Timestamp && other.IsLive() && other != entry {
+		if !entry.IsFloor() && (!k.covers(upper, entry.Version) || other.Timestamp == entry.Timestamp && other.IsLive() && other != entry) {
+			return false
+		}
+	}
+	for entry := range upper.Entries() {
+		if entry.IsLive() && entry.Timestamp <= lower.GetFloor() && !isLiveIn(lower, entry.Version) {
 			return false
 		}
 	}
@@ -258,17 +267,9 @@ func (k *keyHistory) findLastAcknowledged(tile cell.TileID, before time.Duration
 	return last
 }
 
-// isIncludedIn reports whether register lists the write, or has superseded it and lists another.
+// isIncludedIn reports whether register lists the write, or has superseded it and lists another unless that is purged.
 func (w *Write) isIncludedIn(register cell.Register) bool {
-	if findEntry(register, w.Version.Origin).Timestamp < w.Version.Timestamp {
-		return false
-	}
-	for entry := range register.Entries() {
-		if entry.IsLive() {
-			return true
-		}
-	}
-	return false
+	return w.history.covers(register, w.Version) && !w.hasLiveAncestor(register) && (register.Summarize().LiveCount > 0 || w.history.mayBePurged(w.Version))
 }
 
 func (c *Checker) formatVersion(version cell.Version) string {

@@ -45,20 +45,10 @@ between collections the p99 was 39 and 43 ms, against 29 and 40 in alternating r
 `O_DIRECT` was tried in a throwaway program on five machines. It saved 0 to 32% of a durable write's CPU, 7% at the median, which would be
 under 2% of a machine. It was not built.
 
-## Design
+## What replaced it
 
-`sheaf topology balance` measures the running cluster, so it needs no model of the load and knows nothing of the benchmark. A node's
-CPU time includes its work as a backup and as a neighbour, and the tunnel's and the disk's shares grow with it.
-
-It asks each node directly. The first version used a cluster survey, and one that began on the saturated machine took over from its
-children, opened TLS connections to most of the cluster and missed 31 of 200 nodes, while that node aborted writes. Four further surveys from
-that machine's nodes took 455 to 644 ms and missed none, so the cause is not established, and a change to the survey was dropped.
-
-Nodes move, and tiles do not, because a tile's data is in its node's log and moving a node was already safe. A generation may empty the
-disks of only one machine's nodes, which rules out swaps. Greedy moves off the busiest machine end with the busiest node nearly alone.
-
-A node cannot be split, so the busiest overlap's writer bounds the result. On a slow machine it alone leaves under 25% of idle time.
-The command assumes equal machines, so it will not move that node to a faster one.
+These runs led to an offline planner, `sheaf topology balance` (last in commit dc5f4d6), which moved whole nodes in a new generation and assumed
+equal machines. The controller now moves tiles in the running cluster; see [controller.md](controller.md).
 
 ## A mistake
 

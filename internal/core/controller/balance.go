@@ -218,7 +218,7 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 				best = target
 			}
 		}
-		if best == nil || !b.isMovable(p, tile) || best.predictUtilization(load, donor) > min(mean, (donor.load-load)/donor.coreCount) {
+		if best == nil || tile.report.LogBytes > maxMovedLogBytes || !b.isMovable(p, tile) || best.predictUtilization(load, donor) > min(mean, (donor.load-load)/donor.coreCount) {
 			continue
 		}
 		if added := chooseNode(best, nil); p.replace(tile, p.findReplica(tile, donor), added) {

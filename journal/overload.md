@@ -25,4 +25,5 @@ below the meter that counts uncompressed bodies.
 
 **Large overlaps.** A stop of the event loop now looks like a failure. With a million cells in one overlap, a step of the range search took 240 ms of CPU, and the list
 of a read or a watch's snapshot 50 ms. Both now visit 20,000 cells between two other inputs. `go test -run - -bench Stalls ./internal/testing/sim/scenario` then shows
-3 ms for the read and the watch, and still 64 ms for one event of a failover, which is not diagnosed; the growth of the hash table and the copy of the adopted log are not divided yet.
+2 to 3 ms for the watch, 2 to 73 ms for the read, and 54 to 96 ms for one event of a failover (five runs on a shared machine). The target of 20 ms is therefore missed. The
+likely cause, not confirmed, is single large allocations: the list, the hash table and the backlog each grow in one piece. A new owner also read its whole log at once; it now reads 128 KiB at a time.

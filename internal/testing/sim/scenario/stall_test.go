@@ -40,7 +40,8 @@ func (s *scenario) measureLongestEvent(duration time.Duration) (longest time.Dur
 // BenchmarkStalls reports how long the event loop stops for an overlap of a million cells, without the collector's
 // work. A stop as long as the failure timeout would make the node lose its tiles.
 func BenchmarkStalls(b *testing.B) {
-	s := startUncheckedLine(b, 1<<40)
+	// The simulator writes a checkpoint in one event, and the daemon on another goroutine.
+	s := startConfiguredLine(b, func(config *node.Config) { config.MinSnapshotBytes, config.MinCheckpointBytes = 1<<40, 1<<40 })
 	for batch := range 100 {
 		_, err := s.writeKeys(borderKey.Strip, batch*10_000, 10_000, "", 0)
 		s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))

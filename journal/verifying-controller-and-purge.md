@@ -40,9 +40,10 @@ A tile promised nothing while its strip's target was above its clock. Two machin
 one another, and no key of that strip was purged after the clocks had been corrected (seed 3029). One slow clock had the same effect, since the target kept
 moving. A tile now promises what its own clock allows.
 
-One run (seed 3030) broke the 2 s limit on agreement while the host had four runnable threads per core. Every overlap's rounds timed out then, the median write took 40 ms,
-and the traffic was flat, so the host is the likely cause. The limit was left as it is.
+Two runs (seeds 3030 and 3071) broke the 2 s limit on agreement after a partition, while the host had about four runnable threads per core. Rounds of many overlaps timed out then,
+the median write took 40 ms, and in the first the traffic was flat, so the host is the likely cause. The limit was left as it is.
 
 In seed 3055 the balancer began to replace a healthy replica 100 ms before the owner's machine was destroyed. A replacement passes through two voters, so the tile
 waited for the dead machine until that was started empty; nothing was lost. The promises list this exception, but the controller now causes it without any earlier fault. The
-faults that destroy a machine wait for the controller's copies to end. In seed 3061 a `move-tile` waited 64 s for the return delay of a node that had failed repeatedly.
+faults that destroy a machine wait for the controller's copies to end. In seed 3061 a `move-tile` waited 64 s for the return delay of a node that had failed repeatedly, and in seed 3076 the removal of a node did. Skipping the delay for the controller's moves would let the balancer
+give tiles to a flapping machine, so the delay is documented instead, and the check allows for it.

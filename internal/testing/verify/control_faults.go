@@ -21,6 +21,8 @@ import (
 const (
 	replicaCount = backupsPerNode + 1
 	pollInterval = 50 * time.Millisecond
+	// maxReturnDelay is how long a node that has failed repeatedly may have to wait for a tile.
+	maxReturnDelay = 64 * time.Second
 )
 
 // waitUntil polls condition until it holds or ctx ends.
@@ -35,7 +37,7 @@ func waitUntil(ctx context.Context, description string, condition func() bool) e
 
 // runCommand repeats an operator's command while it fails with unavailable, and then waits until isDone.
 func (i *injector) runCommand(ctx context.Context, description string, command func(context.Context, *client.Client) error, isDone func() bool) error {
-	return i.runDisturbed(ctx, func(ctx context.Context) error {
+	return i.runDisturbed(ctx, maxReturnDelay+i.options.HealTimeout, func(ctx context.Context) error {
 		var config client.Config
 		for _, node := range i.cluster.Nodes() {
 			config.Seeds = append(config.Seeds, node.ClientAddress())

@@ -21,8 +21,8 @@ import (
 const maxDisturbedWait = 5 * time.Second
 
 // runDisturbed runs an idempotent operation, even if ctx has ended. If that times out among the network's faults, it
-// runs again without them.
-func (i *injector) runDisturbed(ctx context.Context, operation func(context.Context) error) error {
+// runs again without them, for up to timeout.
+func (i *injector) runDisturbed(ctx context.Context, timeout time.Duration, operation func(context.Context) error) error {
 	deadline := time.Now().Add(maxDisturbedWait)
 	disturbedContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 	defer cancel()
@@ -31,7 +31,7 @@ func (i *injector) runDisturbed(ctx context.Context, operation func(context.Cont
 	}
 	i.networkMutex.Lock()
 	defer i.networkMutex.Unlock()
-	healedContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	healedContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	return operation(healedContext)
 }
@@ -39,7 +39,7 @@ func (i *injector) runDisturbed(ctx context.Context, operation func(context.Cont
 // spendRedundancy waits until one more machine may lose its disk, and notes that it is about to.
 func (i *injector) spendRedundancy(ctx context.Context, current *injection) (err error) {
 	if i.redundancyUnknown {
-		err = i.runDisturbed(ctx, func(ctx context.Context) error { return i.workload.WaitUntilRedundant(ctx, false) })
+		err = i.runDisturbed(ctx, i.options.HealTimeout, func(ctx context.Context) error { return i.workload.WaitUntilRedundant(ctx, false) })
 	}
 	i.redundancyUnknown, current.start = true, i.history.Now()
 	return err

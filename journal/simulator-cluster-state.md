@@ -46,8 +46,10 @@ The runs now keep such a node off, as the daemon's marker and the instruction to
 
 - A new tile whose replica dies before the log is created has no owner to report it, so the controller does not repair it. It also
   blocks the removal of nodes until that machine returns or the tile is removed.
-- Three joining nodes that are started with `--bootstrap` can create a tile of their file before it is applied. Its writes are dropped
-  when the generation arrives.
+- While a new cluster's state has reached only a few nodes and those are down, added nodes with a later file can create a second state. Each side then logs
+  the other's origin and ignores it. 2 of about 20,000 seeds reached this and failed.
+- If the only other voter of a declared-lost owner has just left the tile's placement, `declare-lost` does not end the wait, because that voter cannot own the tile.
+  The lost node must be started on an empty disk (not tested for this case). 1 of those seeds reached this and failed.
 - A node whose file or stored state has none of the cluster's other nodes cannot find the cluster. It needs the present file and an empty directory.
 - With a failure timeout below the round trip, a node that is only a backup of another finds that one silent about 18 times a second,
   since only acknowledgements of appends measure the round trip.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -113,6 +114,9 @@ func formatLoopbackAddress(port int) string {
 
 // CheckAddressFree returns an error unless address can be bound for both TCP and UDP.
 func CheckAddressFree(address string) error {
+	// A child that is forked meanwhile would keep the listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

@@ -47,12 +47,12 @@ Other thresholds for the receiving side failed: 13% kept tiles moving, and 18% l
 
 Known limits:
 
-- With two of six other seeds, the simulated test of three busy tiles on one node needs more than its 15 s.
-- Replacing a healthy replica leaves the tile with two voters until the copy ends. Moves of backups make that more frequent: 73 of the 98 moves of one run on 50 machines.
+- For about a third of the seeds, three busy tiles of one simulated node need a third round, and more than 15 s, to spread.
+- Replacing a healthy replica leaves the tile with two voters until the copy ends. Moves of backups make that more frequent: 66 of the 98 moves of one run on 50 machines.
 - When the load ends, tiles are evened by count, which undoes part of the placement for the next peak.
 - A packed node batches more as its core fills, so its CPU use understates differences in load.
 
 ## Measuring a rolling restart
 
-The first run sent `undrain` to the restarting node before it listened. A dozen machines stayed drained, the controller moved replicas off
+The first run sent `undrain` to the restarting node before it listened. Fourteen machines stayed drained, the controller moved replicas off
 them, and the p99 rose to 440 ms. That run says nothing about restarts, but it lost no write.

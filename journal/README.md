@@ -44,6 +44,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
 | [migration](migration.md) | Migrating stored format 1 |
 | [mixing](mixing.md) | Mixing on long strips |
+| [moving-trains](moving-trains.md) | A workload of moving trains |
 | [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
 | [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
 | [ownership](ownership.md) | One log for each tile, and owners that confirm |

@@ -20,6 +20,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [congestion](congestion.md) | Congestion control for repair |
 | [contended-keys](contended-keys.md) | A key that all tiles write at once |
 | [control-api](control-api.md) | The server and the client under a changing topology |
+| [controller](controller.md) | The controller |
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
 | [end-to-end-tests](end-to-end-tests.md) | End-to-end tests and the recovery targets |
@@ -44,6 +45,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
 | [migration](migration.md) | Migrating stored format 1 |
 | [mixing](mixing.md) | Mixing on long strips |
+| [moving-trains](moving-trains.md) | A workload of moving trains |
 | [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
 | [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
 | [ownership](ownership.md) | One log for each tile, and owners that confirm |

@@ -63,3 +63,8 @@ fell behind their load, and in a side-by-side run both versions did. `GOGC=400` 
 After a million keys were deleted and purged, the neighbour still had 273 MB resident with no cell. Its list of unlogged cells had only been resliced, so the array kept all of them.
 A test with weak pointers showed that stale elements of scratch lists also kept every cell of an ended tenure. With the lists cleared, the three nodes
 fall to 67, 44 and 32 MB instead of 85, 271 and 32 (`--purge-delay 2s`, 30 s after the last delete).
+
+## The cost on a quiet machine
+
+The packed city at 72e014e against dc5f4d6, three alternating runs: 290 MB against 482, 265 µs for each write against 226, and a p99 of 16.6 ms against 12.5. At 9c9d3ef, before
+the controller, the purge and this change, it was 716 MB and 252 µs in another comparison. The three changes were not measured apart.

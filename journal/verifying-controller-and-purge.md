@@ -47,3 +47,6 @@ In seed 3055 the balancer began to replace a healthy replica 100 ms before the o
 waited for the dead machine until that was started empty; nothing was lost. The promises list this exception, but the controller now causes it without any earlier fault. The
 faults that destroy a machine wait for the controller's copies to end. In seed 3061 a `move-tile` waited 64 s for the return delay of a node that had failed repeatedly, and in seed 3076 the removal of a node did. Skipping the delay for the controller's moves would let the balancer
 give tiles to a flapping machine, so the delay is documented instead, and the check allows for it.
+
+On real machines a partition also cuts the TCP connections between nodes, which the local relay does not. Forwarded writes then failed after 2.35 s. From the code, the wait for the
+next owner (1 s) begins only when the first attempt has failed (up to 2 s), and nothing bounds their sum. One deadline for all attempts of `forwardWrites` should fix it; that is not done.

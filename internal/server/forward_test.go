@@ -344,3 +344,16 @@ func TestReplicaAnswersOnlyReadsThatAcceptIt(t *testing.T) {
 		}
 	}
 }
+
+func TestForwardedWriteEndsWhileItsSilentOwnerKeepsTheTile(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
+	cluster.spare.server.ownerTimeout = minOwnerTimeout
+	cluster.west.freeze(t)
+	startTime := time.Now()
+	_, err := cluster.spare.client.Write(t.Context(), newSequencedRequest(1, newPositionWrite("train", 1)))
+	t.Logf("the write failed after %v", time.Since(startTime))
+	if failure, _ := errors.AsType[*connect.Error](err); failure == nil || failure.Code() != connect.CodeUnavailable || failure.Meta().Get(sheafv1.OutcomeHeader) != "" {
+		t.Errorf("error %v, expected unavailable with an unknown outcome", err)
+	}
+}

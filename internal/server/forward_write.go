@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,9 +20,9 @@ const (
 	// about a millisecond. A larger request goes alone.
 	maxBatchCount = 1024
 	maxBatchBytes = 256 << 10
-	// forwardedWriteTimeout is the time in which an owner answers every write. A batch gets a second more for
-	// each forwardedBytesPerSecond of its size.
-	forwardedWriteTimeout   = 2 * time.Second
+	// forwardedWriteTimeout ends all attempts of a write together, within the 2 s in which it must fail. It grows
+	// as the owner timeout exceeds minOwnerTimeout, and by a second for each forwardedBytesPerSecond of a batch.
+	forwardedWriteTimeout   = 1900 * time.Millisecond
 	forwardedBytesPerSecond = 1 << 20
 	// unrepeatableTimeout is how long a former owner may take to answer a write that cannot be sent again.
 	// After a handover it answers at once.
@@ -32,6 +33,12 @@ const (
 // returns the owner that committed the last of them, and an error if it gave up waiting for an owner.
 func (s *Server) forwardWrites(ctx context.Context, tile *tileOwner, writes []*pendingWrite) (owner node.Ownership, err error) {
 	s.metrics.forwardedRequests.WithLabelValues("write").Add(float64(len(writes)))
+	timeout := forwardedWriteTimeout + max(s.ownerTimeout-minOwnerTimeout, 0)
+	for _, write := range writes {
+		timeout += time.Duration(len(write.data)) * time.Second / forwardedBytesPerSecond
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilent)
+	defer cancel()
 	err = s.callOwner(ctx, tile, s.ownerTimeout, func(target *topology.Peer) (retryKind, error) {
 		if epoch := s.attemptWrites(ctx, tile, target, writes); epoch > 0 {
 			owner = node.Ownership{Node: target, Epoch: epoch}
@@ -65,18 +72,20 @@ func selectRetries(writes []*pendingWrite) (retries []*pendingWrite) {
 
 // attemptWrites sends writes to target once, and records their results. It returns the epoch in which any committed.
 func (s *Server) attemptWrites(ctx context.Context, tile *tileOwner, target *topology.Peer, writes []*pendingWrite) (epoch uint64) {
-	request, attempt, size := new(sheafv1.ForwardWritesRequest), s.newRemoteAttempt(ctx, tile, target), 0
+	request, attempt := new(sheafv1.ForwardWritesRequest), s.newRemoteAttempt(ctx, tile, target)
 	for _, write := range writes {
-		request.Requests, size = append(request.Requests, write.data), size+len(write.data)
+		request.Requests = append(request.Requests, write.data)
 	}
-	attempt.timeout = forwardedWriteTimeout + time.Duration(size)*time.Second/forwardedBytesPerSecond
 	if slices.ContainsFunc(writes, func(write *pendingWrite) bool { return write.request.Producer == "" }) {
 		attempt.supersededTimeout = unrepeatableTimeout
 	}
 	var response *sheafv1.ForwardWritesResponse
 	var err error
 	if s.owners.isSelfNode(target) {
-		response, err = s.handleForwardWrites(ctx, request)
+		if response, err = s.handleForwardWrites(ctx, request); err != nil && errors.Is(context.Cause(ctx), errSilent) {
+			message := fmt.Sprintf("node %q took over tile %q, but the write did not commit in time; the outcome is unknown", target.Name, tile.name)
+			err = unansweredError{&node.Error{Code: node.CodeUnavailable, Message: message}, true}
+		}
 	} else {
 		err = attempt.run(ctx, func(ctx context.Context) error {
 			result, err := s.forwardClients.writes.CallUnary(ctx, connect.NewRequest(request))

@@ -19,22 +19,13 @@ func beginResults(buffer []byte, origin cell.TileID) []byte {
 
 // appendResult appends the result of a write that superseded the live entries of previous.
 func appendResult(buffer []byte, version cell.Version, previous cell.Register) []byte {
-	buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, version.Timestamp), uint64(countSiblings(previous)))
+	buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, version.Timestamp), uint64(previous.Summarize().LiveCount))
 	for entry := range previous.Entries() {
 		if entry.IsLive() {
 			buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(entry.Origin)), entry.Timestamp)
 		}
 	}
 	return buffer
-}
-
-func countSiblings(register cell.Register) (count int) {
-	for entry := range register.Entries() {
-		if entry.IsLive() {
-			count++
-		}
-	}
-	return count
 }
 
 // All yields each write's version and its direct predecessors. The slice is reused between writes.

@@ -126,7 +126,7 @@ func hasSiblings(register cell.Register, versions []cell.Version) bool {
 			return false
 		}
 	}
-	return countSiblings(register) == len(versions)
+	return register.Summarize().LiveCount == len(versions)
 }
 
 func describeSiblings(key Key, register cell.Register) (descriptions []string) {

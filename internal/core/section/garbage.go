@@ -27,7 +27,7 @@ type garbage struct {
 // floor, which tells the sender so.
 func (s *Strip) join(held, received cell.Register) cell.Register {
 	joined := cell.Join(held, received)
-	if s.Watermark == 0 || len(joined) == len(held) && joined == held {
+	if s.Watermark == 0 || joined == held {
 		return joined
 	}
 	if oldest := received.Summarize().OldestLive; oldest == 0 || oldest > s.Watermark {

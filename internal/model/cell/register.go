@@ -171,13 +171,3 @@ func (r Register) OmitKnown(known Register) Register {
 	}
 	return Register(buffer)
 }
-
-// HasOrigin reports whether origin has written the key.
-func (r Register) HasOrigin(origin TileID) bool {
-	for ; len(r) > 0; r = r[r.firstSize():] {
-		if r.firstOrigin() == origin {
-			return true
-		}
-	}
-	return false
-}

@@ -53,3 +53,8 @@ grows with the number of tiles. `settled` still needs an answer from every node,
 
 The substitute for a write that was answered early went into the pool of requests without its completion function, and the next request that
 reused it was never submitted. Each test passed alone; two hung whenever the whole package ran.
+
+## One timeout for a forwarded write
+
+Each attempt had 2 s, and the wait for another owner came on top. On 24 machines, writes forwarded across a partition failed after 2.35 s, against P5's 2 s. All attempts now share
+1.9 s; against a frozen owner on loopback, one run took 1.906 s. The run on 24 machines has not been repeated.

@@ -47,3 +47,13 @@ new maps are differences of frames, so every loop closes without a calibration.
 
 Each route in turn was left out of a first import and added by `--extend`: the 29 of the New York subway with one tile for each station, with 2,000 tiles
 and with 100, and the 20 of Barcelona's FGC. All 107 results were additions only (one was empty), and a repeated import changed none of them.
+
+## Late corrections
+
+- **Removed data.** A removed strip's cells were only skipped at load, so adding its name again showed them. A tile that has skipped any now takes a snapshot at once. Refusing
+  every removed name for ever, and a record in the log that ends the old cells, were not built. The old cells still return if the name comes back before that snapshot ends.
+- **A new tile that was bootstrapped** before its generation was applied lost its acknowledged writes, because its log was older than the tile. Such a log is now kept unless
+  some revision has deleted data. After such a revision, or if the node installs a state that lacks the tile, it is still dropped.
+- **A stale lease.** A replica that had been released and added again waited out a lease that it had given to an earlier owner, so one move in the simulator took 105 ms instead
+  of 10. An append from a serving owner now ends that wait.
+- **A tile that joins a strip** refused its first writes while its neighbours compiled the topology. For 10 s, each such write now waits up to 700 ms.

@@ -1,4 +1,4 @@
-# Example Prometheus alert rules. They assume that the job "sheaf" scrapes every node; docs/metrics.md
+# Example Prometheus alert rules. They assume that the job "sheaf" scrapes every node; docs/operate/metrics.md
 # describes the metrics. A range must hold several samples at the default scrape interval of 1m.
 # Check changes with `promtool test rules alerts_test.yml`.
 groups:

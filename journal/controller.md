@@ -1,6 +1,6 @@
 # The controller
 
-The figures of the final version are in [Performance of the controller](../docs/performance-control.md).
+The figures of the final version are in [Performance of the controller](measurements/performance-control.md).
 
 ## The cluster state is one more replicated log
 

@@ -2,7 +2,7 @@
 
 The page must stay smooth with 40,000 overlaps, cost the cluster under 2% of its CPU, and never show
 unknown as agreed. All figures are from a VM with 32 AMD EPYC vCPUs under a load average of 75 to 130
-from other work; docs/dashboard.md has the commands.
+from other work; docs/operate/dashboard.md has the commands.
 
 ## Cost: the polling interval
 

@@ -1,6 +1,6 @@
 # Measuring failover
 
-docs/performance-failover.md has the final figures.
+journal/measurements/performance-failover.md has the final figures.
 
 ## Timing an outage
 

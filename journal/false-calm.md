@@ -64,7 +64,7 @@ The second run shows the smaller effects that remain:
 
 ## The whole city, against ground truth
 
-Those runs had 10 tiles. `sheaf bench calm` runs 2,000 in the simulator. Its figures are in [the manual](../docs/false-calm.md).
+Those runs had 10 tiles. `sheaf bench calm` runs 2,000 in the simulator. Its figures are in [the manual](measurements/false-calm.md).
 
 **One run for both policies.** The naive policy needs no switch in the product: a local tile read already returns the tile's
 cells and its last residual. Each overlap read is preceded by such a read at the same instant, so the two policies see the same

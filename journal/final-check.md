@@ -94,7 +94,7 @@ and rolls back machines, so the sentence was left as it is. The cause of those t
 ## The check of commit 1c4589a
 
 The check was repeated with new seeds, again without reading the implementation. The commands, faults and counts are in
-docs/verification.md at commit 30f4c50. No run reported a violation, and no rule was changed.
+docs/internals/verification.md at commit 30f4c50. No run reported a violation, and no rule was changed.
 
 - **Real machines.** The binary was built from aa350ce, which differs from 1c4589a only in documents. The load was a
   third of that of the 50-machine run, on half as many machines. The nodes' logs show 200 starts, exactly those that the
@@ -164,7 +164,7 @@ No run broke P1 to P5. Five statements of the manual were wrong or missing.
 All results are for the code of commit e8f4e55. Each is one run, and none found a violation.
 
 Two checkers were used. `sheaf verify` speaks plain gRPC and JSON. The *second checker* was written from this manual
-alone, shares no code with it, and is not in the repository. It uses the [Go client](../docs/client.md), with and without
+alone, shares no code with it, and is not in the repository. It uses the [Go client](../docs/develop/client.md), with and without
 retries, beside gRPC and JSON. Its load is unique values, deletes, texts of up to 64 KiB, pipelined bursts to one key,
 counters that racing clients increment with preconditions across three strips, and slow watchers. It checks P1 to P4,
 that a refused write has no effect, atomicity, and the Go client's promises of order, exactly-once and the age of events.
@@ -193,7 +193,7 @@ sheaf verify --topology city.json --credentials credentials --seed 8701 --tiles 
 | 152 to 158 | two machines cut off from the others and from the clients |
 
 Then, under the same loss and the second checker's load, `sheaf topology balance` moved two nodes to two other machines.
-The [roll-out](../docs/topology.md#moving-nodes) took about 45 s, and was followed by another power loss on all 24.
+The [roll-out](../docs/develop/topology.md#moving-nodes) took about 45 s, and was followed by another power loss on all 24.
 
 | Checker | Writes | Reads | Watch events | Violations |
 |---|---|---|---|---|
@@ -201,7 +201,7 @@ The [roll-out](../docs/topology.md#moving-nodes) took about 45 s, and was follow
 | second, during the faults | 159,637 | 104,749 | 1,469,735 | 0 |
 | second, during the roll-out | 91,570 | 64,505 | 765,320 | 0 |
 
-An attached run [does not judge every clause](../docs/verification.md#an-existing-cluster); the local runs judge the rest.
+An attached run [does not judge every clause](../docs/internals/verification.md#an-existing-cluster); the local runs judge the rest.
 
 ### One host
 
@@ -216,7 +216,7 @@ Each run lasted 75 s. Two at a time shared 6 cores of a busy 32-core AMD EPYC.
 | `--seed 8605 --tiles 20 --nodes 20 --machines 5 --watchers 2` | 32 | 51,217 | 50,280 | 364,091 | 0 |
 | `--seed 8606 --faults degraded --write-rate 1200 --read-rate 2000 --watchers 3 --heartbeat 50ms` | 32 | 91,929 | 142,280 | 603,560 | 0 |
 
-In the degraded run the agreed share was 99.4%, on cores that it shared. [False calm](../docs/false-calm.md) measures that share.
+In the degraded run the agreed share was 99.4%, on cores that it shared. [False calm](measurements/false-calm.md) measures that share.
 
 The second checker's faults were kills, pauses, restarts, wipes, rollbacks, a wipe together with a kill of every node,
 partitions, up to 25% loss, and dropped or reset client connections.
@@ -232,4 +232,4 @@ partitions, up to 25% loss, and dropped or reset client connections.
 
 In all of its runs, the Go client delivered no agreed event later than 256 ms after a newer version had been reported.
 
-The [simulator](../docs/simulator.md) passed seeds 9,000,001 to 9,060,000, with 3.2 million acknowledged writes and 76,186 lost disks.
+The [simulator](../docs/internals/simulator.md) passed seeds 9,000,001 to 9,060,000, with 3.2 million acknowledged writes and 76,186 lost disks.

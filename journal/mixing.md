@@ -1,7 +1,7 @@
 # Mixing on long strips
 
 Figures are from `sheaf bench mixing` on a 1,000-tile corridor in the simulator, which is deterministic, unless they
-say otherwise. docs/mixing.md has the present ones.
+say otherwise. journal/measurements/mixing.md has the present ones.
 
 ## The problem
 

@@ -7,7 +7,7 @@ and assumes fixed keys; this one keeps a few counters for each trip. A trip's pr
 value that returns is a step count that falls. Preconditions on every write check the versions.
 
 The year is compressed into 180 s. At the default purge delay, the deleted keys of two to three months would be present at any time, so the published
-run uses 1 s. The default was not measured at that rate. [The figures](../docs/performance-growth.md) are in the manual.
+run uses 1 s. The default was not measured at that rate. [The figures](measurements/performance-growth.md) are in the manual.
 
 **What the workloads found.**
 

@@ -1,6 +1,6 @@
 # The city on 1,000 machines
 
-The figures are in docs/performance-cluster.md, and the tuning that preceded them is in batching.md.
+The figures are in journal/measurements/performance-cluster.md, and the tuning that preceded them is in batching.md.
 
 ## Roofline
 

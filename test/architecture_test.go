@@ -10,9 +10,9 @@ import (
 
 const modulePrefix = "github.com/sarnhold-transit/sheafstore/"
 
-// readPackageRows returns the row of each package in the table of docs/architecture.md.
+// readPackageRows returns the row of each package in the table of docs/internals/architecture.md.
 func readPackageRows(t *testing.T) map[string]int {
-	_, table, _ := strings.Cut(string(must(os.ReadFile("../docs/architecture.md"))(t)), "| Package | Job |\n")
+	_, table, _ := strings.Cut(string(must(os.ReadFile("../docs/internals/architecture.md"))(t)), "| Package | Job |\n")
 	table, _, _ = strings.Cut(table, "\n\n")
 	rows, namePattern := map[string]int{}, regexp.MustCompile("`([^`]+)`")
 	for row, line := range strings.Split(table, "\n") {
@@ -32,7 +32,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 				return name
 			}
 		}
-		t.Fatalf("docs/architecture.md does not list %s", importPath)
+		t.Fatalf("docs/internals/architecture.md does not list %s", importPath)
 		return ""
 	}
 	listing := runProgram(t, "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../...").checkSuccess(modulePrefix)
@@ -44,7 +44,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 				continue
 			}
 			if other := findEntry(imported); other != entry && rows[other] <= rows[entry] {
-				t.Errorf("%s imports %s, which is not below it in docs/architecture.md", importer, imported)
+				t.Errorf("%s imports %s, which is not below it in docs/internals/architecture.md", importer, imported)
 			}
 		}
 	}

@@ -117,13 +117,13 @@ func TestMetricsAreDocumentedAndHoldNoRequestText(t *testing.T) {
 		t.Error("a label holds text from a request")
 	}
 
-	manual, err := os.ReadFile("../../docs/metrics.md")
+	manual, err := os.ReadFile("../../docs/operate/metrics.md")
 	requireNoError(t, err)
 	alerts, err := os.ReadFile("../../deploy/alerts.yml")
 	requireNoError(t, err)
 	for _, name := range regexp.MustCompile(`sheaf_\w+`).FindAllString(metrics+string(alerts), -1) {
 		if name = regexp.MustCompile(`_(bucket|sum|count)$`).ReplaceAllString(name, ""); !strings.Contains(string(manual), fmt.Sprintf("`%s`", name)) {
-			t.Errorf("docs/metrics.md does not list %s", name)
+			t.Errorf("docs/operate/metrics.md does not list %s", name)
 		}
 	}
 }

@@ -2,7 +2,7 @@
 
 These figures are for commit d250a01, before failover, on a 32-core AMD EPYC virtual machine, with Go 1.26 and ext4 on one virtio disk. Three one-tile nodes
 run on loopback, without TLS. **Other work kept the machine busy** (load average 50 to 130), so an idle machine is faster. A cell gives
-the median of three runs, and the worst in parentheses. [Performance](performance.md) has the figures under load.
+the median of three runs, and the worst in parentheses. [Performance](../../docs/reference/performance.md) has the figures under load.
 
 ## Calls
 
@@ -51,13 +51,13 @@ go test ./test -run '^$' -bench '^BenchmarkRecovery' -benchtime 3x
 | with an empty disk | until it acknowledges a write | 0.41 (0.46) | 3.2 (3.3) |
 | | until redundancy is restored | 0.62 (0.62) | 3.5 (3.6) |
 
-An empty disk is filled within the backup's [gossip budget](operations.md#node-settings), here the default of 10 MB/s. That takes most
+An empty disk is filled within the backup's [gossip budget](../../docs/operate/operations.md#node-settings), here the default of 10 MB/s. That takes most
 of the time for a million keys, and a higher budget shortens it.
 
 ## Memory and disk
 
 One client rewrites the integer keys of a border strip as fast as it can, at least five times over and a million writes in all. The
-figures are peaks in MB, and [Operations](operations.md#sizing) turns them into rules.
+figures are peaks in MB, and [Operations](../../docs/operate/operations.md#sizing) turns them into rules.
 
 ```sh
 go test ./test -run '^$' -bench Sizing -benchtime 1x -count 3

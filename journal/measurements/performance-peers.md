@@ -1,7 +1,7 @@
 # Against etcd, NATS and Valkey
 
 Each system runs one replication group on one machine: a million keys, fsync on two copies before the acknowledgement, and a watcher on
-another node. Only Sheafstore uses TLS, and only its watcher proves agreement. [peerbench](../peerbench/README.md) has the method and its limits.
+another node. Only Sheafstore uses TLS, and only its watcher proves agreement. [peerbench](../../peerbench/README.md) has the method and its limits.
 
 ## The loss of a leader
 
@@ -60,4 +60,4 @@ virtio disk. A cell gives the median of five runs, and the worst in parentheses.
 | acknowledgement | The median is 1.9 ms, and 1.6 ms at 5,000 writes/s: thread wake-ups on a VM, and an fsync of 0.35 ms on a disk that three nodes share. A garbage collection of the owner raises the p99 of the run that contains it. |
 | watcher | An agreed event needs one more message and the neighbour's fsync, about 1.4 ms. Valkey's replica notifies before its fsync. |
 
-The journal has [each change's gain](../journal/write-path.md) and [the earlier comparisons](../journal/peer-comparison.md).
+The journal has [each change's gain](../write-path.md) and [the earlier comparisons](../peer-comparison.md).

@@ -2,7 +2,7 @@
 
 No node sees the residual of the whole city, and its estimate for one overlap is as old as the last message. A store that
 takes an estimate of 0 for agreement reports borders as agreed while they differ. Sheafstore uses estimates only to schedule
-gossip: `AGREED` comes from a [round](architecture.md#gossip-and-agreement) that began after the read.
+gossip: `AGREED` comes from a [round](../../docs/internals/architecture.md#gossip-and-agreement) that began after the read.
 
 `sheaf-experiment calm` lets both policies answer the same reads, and exits with status 1 if the default is ever wrong.
 `sheaf-experiment calm --tiles 12 --duration 3s` is a first run of about a second.
@@ -54,7 +54,7 @@ The naive policy answers only the overlap reads. It needs no fault to be wrong: 
 neighbour, whose estimate is still 0.
 
 About 98% of the results are watch events, most of them heartbeats, so the 25,000 overlap reads of a run are the harder cases. The
-check can fail: before tiles failed over, it reported each of four [planted bugs](../journal/false-calm.md#the-whole-city-against-ground-truth) in the agreement round.
+check can fail: before tiles failed over, it reported each of four [planted bugs](../false-calm.md#the-whole-city-against-ground-truth) in the agreement round.
 
 ## Real processes
 
@@ -62,7 +62,7 @@ check can fail: before tiles failed over, it reported each of four [planted bugs
 sheaf-experiment calm --processes --seed 1
 ```
 
-This runs 12 one-tile nodes for 20 s under the clients and the checker of [`sheaf verify`](verification.md), with 5,000 further writes/s
+This runs 12 one-tile nodes for 20 s under the clients and the checker of [`sheaf verify`](../../docs/internals/verification.md), with 5,000 further writes/s
 to one overlap, half from each side. That checker sees only the client API, so the naive policy's count is a lower bound.
 
 | Seeds 1, 2 and 3 | Degraded | Healthy |
@@ -84,7 +84,7 @@ The last row shows what a shortage of CPU costs: a process that waits for a core
 
 ## The whole city
 
-`GetClusterStatus` reports `settled` if two consecutive waves find every overlap agreed at the same version ([API](api.md)).
+`GetClusterStatus` reports `settled` if two consecutive waves find every overlap agreed at the same version ([API](../../docs/develop/api.md)).
 This experiment runs the `sheaf` on `PATH`, or the one that `--binary` names, with `--failure-timeout 1m`, so that a paused node
 keeps its tiles. The figures are from commit d250a01.
 

@@ -1,6 +1,6 @@
 # Performance of the controller
 
-[Operations](operations.md) describes repair, balancing and `sheaf topology apply`. Latencies here are the p99 of write-to-agreed.
+[Operations](../../docs/operate/operations.md) describes repair, balancing and `sheaf topology apply`. Latencies here are the p99 of write-to-agreed.
 No write failed on real processes, and the check of every final cell and agreed value found nothing wrong.
 
 | Target | Result |

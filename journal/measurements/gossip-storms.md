@@ -19,7 +19,7 @@ The simulated figures are for 200 tiles and `--seed 1`, at commit fcd5975.
 | Repairing 10 keys of 100,000 costs under 2% of sending them all | Met. 0.03%, and 0.6% after both sides restart. |
 | An idle node takes under 0.2% of a core | **Missed narrowly** on a busy machine at commit d250a01: 0.21%. |
 
-**On a link with little spare capacity, give the classes priority by [DSCP](security.md#peer-port).**
+**On a link with little spare capacity, give the classes priority by [DSCP](../../docs/operate/security.md#peer-port).**
 
 ## What limits a repair
 
@@ -36,11 +36,11 @@ The simulated figures are for 200 tiles and `--seed 1`, at commit fcd5975.
 Pacing has a cost. A replica catches up in about the length of its outage, at most a minute, and longer at a gossip budget that
 binds. Until then the owner commits with its other replica alone, cannot hedge and reports no redundancy, and the tile does not
 return to its preferred node. If that other replica fails meanwhile, and the returning one had been excluded, the tile
-[refuses writes](promises.md) until it is back.
+[refuses writes](../../docs/reference/promises.md) until it is back.
 
 ## Congestion control
 
-It has no settings, and sends no packet in the steady state. [The journal](../journal/congestion.md) has the alternatives.
+It has no settings, and sends no packet in the steady state. [The journal](../congestion.md) has the alternatives.
 
 | Rule | Detail |
 |---|---|
@@ -53,7 +53,7 @@ It has no settings, and sends no packet in the steady state. [The journal](../jo
 
 ## The experiment
 
-Each tile has its own node, four to a machine, under the [city load](benchmarks.md#the-load) with a
+Each tile has its own node, four to a machine, under the [city load](../../docs/internals/benchmarks.md#the-load) with a
 watcher on every overlap. After 5 s, the preferred nodes of 15% of the tiles are cut off for 60 s, and 10 s follow the heal.
 Clients are never cut off, and follow each tile's owner. With a `--repair-delay` below `--cut`, the controller also [replaces replicas](performance-control.md) meanwhile.
 
@@ -117,7 +117,7 @@ sudo $storm --steady 2s --cut 5s --healed 3s --faults scattered --gossip-bytes-p
 
 The command runs in a network namespace of its own and needs `ip`, `nft` and `tc`. nftables counts
 each node's datagrams by DSCP and makes the cut, and HTB caps the links, so the counts omit what a full
-queue dropped. The final cells and the agreed events are checked as in [`sheaf bench`](benchmarks.md).
+queue dropped. The final cells and the agreed events are checked as in [`sheaf bench`](../../docs/internals/benchmarks.md).
 
 These figures are from commit d250a01, which had no failover. Each is the worst of seeds 1, 2 and 3, on a 32-core AMD EPYC virtual machine with a load average of 13 to 430
 from other work. That noise exceeds the p99 target, so only a large ratio means anything.

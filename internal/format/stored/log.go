@@ -1,4 +1,5 @@
-// Package stored defines stored format 2: the entries of a disk block, and the records of a tile's log.
+// Package stored defines stored format 3: the entries of a disk block, and the records of a tile's log.
+// It is a superset of format 2, because old records stay inside the replicated logs.
 package stored
 
 import (

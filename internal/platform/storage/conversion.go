@@ -2,16 +2,18 @@ package storage
 
 import "slices"
 
-// convertFormat replaces a store of the previous format with one checkpoint of the converted blocks.
+// convertFormat replaces a store of an earlier format with one checkpoint of the converted blocks.
 // The rename of the manifest is the only step that counts: before it the previous release can still
 // open the directory, and after it that release refuses the manifest's version.
-func (s *Store) convertFormat(previous *content) (*content, error) {
-	if s.options.ConvertFormat1 == nil {
-		return nil, ErrUnsupportedFormat
-	}
-	blocks, err := s.options.ConvertFormat1(previous.blocks)
-	if err != nil {
-		return nil, err
+func (s *Store) convertFormat(previous *content) (_ *content, err error) {
+	blocks := previous.blocks
+	if previous.version == 1 {
+		if s.options.ConvertFormat1 == nil {
+			return nil, ErrUnsupportedFormat
+		}
+		if blocks, err = s.options.ConvertFormat1(blocks); err != nil {
+			return nil, err
+		}
 	}
 	s.salt = previous.salt
 	start := Position{segment: previous.manifest.lastSegment + 1, offset: s.headerSize, sequence: previous.end.sequence}

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -13,7 +14,12 @@ import (
 )
 
 func TestConversionIsAtomicUnderEveryFault(t *testing.T) {
-	original, err := memdisk.Load(os.DirFS("../../../test/testdata/format-1/nodes/n0"))
+	t.Run("format 1", func(t *testing.T) { checkConversion(t, 1, storage.Identity{ClusterID: "example", NodeName: "n0"}) })
+	t.Run("format 2", func(t *testing.T) { checkConversion(t, 2, storage.Identity{ClusterID: "line", NodeName: "n003"}) })
+}
+
+func checkConversion(t *testing.T, version int, identity storage.Identity) {
+	original, err := memdisk.Load(os.DirFS(fmt.Sprintf("../../../test/testdata/format-%d/nodes/%s", version, identity.NodeName)))
 	requireNoError(t, err)
 	originalFiles := readFiles(t, original)
 	// The conversion marks each block, so a block that is converted twice or never shows.
@@ -25,11 +31,13 @@ func TestConversionIsAtomicUnderEveryFault(t *testing.T) {
 	}}
 	open := func(disk *memdisk.Disk, options storage.Options) (replayed blocks, recovery storage.Recovery, err error) {
 		defer disk.EndProcess()
-		_, recovery, err = storage.OpenDirectory(disk, storage.Identity{ClusterID: "example", NodeName: "n0"}, options, replayed.replay)
+		_, recovery, err = storage.OpenDirectory(disk, identity, options, replayed.replay)
 		return replayed, recovery, err
 	}
-	if _, _, err := open(original, storage.Options{}); !errors.Is(err, storage.ErrUnsupportedFormat) {
-		t.Fatalf("Open without a conversion returned %v, expected ErrUnsupportedFormat", err)
+	if version == 1 {
+		if _, _, err := open(original, storage.Options{}); !errors.Is(err, storage.ErrUnsupportedFormat) {
+			t.Fatalf("Open without a conversion returned %v, expected ErrUnsupportedFormat", err)
+		}
 	}
 	original.SetFull(true)
 	if _, _, err := open(original, options); !errors.Is(err, storage.ErrDiskFull) || !maps.EqualFunc(originalFiles, readFiles(t, original), bytes.Equal) {

@@ -35,9 +35,9 @@ import (
 //	|         8         |        8        |            8 + 8 + 8             |      8       |
 const (
 	magic = "SHEAFLOG"
-	// formatVersion also covers the content of the blocks. The files of format 1 have the same layout.
-	formatVersion         = 2
-	previousFormatVersion = 1
+	// formatVersion also covers the content of the blocks. The files of all formats have the same layout, and
+	// every block of format 2 is one of format 3.
+	formatVersion = 3
 
 	headerPrefixSize = len(magic) + 4 + 4
 	checksumSize     = 8
@@ -84,8 +84,8 @@ func decodeFileHeader(name string, data []byte) (header fileHeader, offset int, 
 		xxh3.Hash(data[:length]) != byteOrder.Uint64(data[length:]) {
 		return header, 0, newDamage(name, "the header checksum is wrong")
 	}
-	if header.version = byteOrder.Uint32(data[len(magic):]); header.version != formatVersion && header.version != previousFormatVersion {
-		return header, 0, fmt.Errorf("%w: file %s has version %d, expected %d", ErrUnsupportedFormat, name, header.version, formatVersion)
+	if header.version = byteOrder.Uint32(data[len(magic):]); header.version < 1 || header.version > formatVersion {
+		return header, 0, fmt.Errorf("%w: file %s has version %d, expected 1 to %d", ErrUnsupportedFormat, name, header.version, formatVersion)
 	}
 	fields := data[headerPrefixSize:length]
 	for _, value := range []*uint64{&header.salt, &header.number, &header.size} {

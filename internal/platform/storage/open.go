@@ -29,7 +29,7 @@ type Recovery struct {
 	SetAsidePrefix string
 	// TornBytes is the size of the incomplete block that was dropped from the end of the log.
 	TornBytes uint64
-	// IsConverted reports that the directory had format 1.
+	// IsConverted reports that the directory had an earlier format.
 	IsConverted bool
 }
 
@@ -96,9 +96,9 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 			return recovery, err
 		}
 	}
-	if found.version == previousFormatVersion {
+	if version := found.version; version != formatVersion {
 		if found, err = s.convertFormat(found); err != nil {
-			return recovery, fmt.Errorf("convert from format %d: %w", previousFormatVersion, err)
+			return recovery, fmt.Errorf("convert from format %d: %w", version, err)
 		}
 		recovery.IsConverted = true
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 type jsonResponse struct {
@@ -32,7 +33,7 @@ type jsonResponse struct {
 // postJSON calls a method over HTTP/1.1, as curl would.
 func (f *fixture) postJSON(node, method, body string) jsonResponse {
 	f.t.Helper()
-	response, err := http.Post(f.Node(node).URL()+"/sheaf.v1.SheafService/"+method, "application/json", strings.NewReader(body))
+	response, err := clustertest.HTTPClient.Post(f.Node(node).URL()+"/sheaf.v1.SheafService/"+method, "application/json", strings.NewReader(body))
 	checkNoError(f.t, err)
 	defer response.Body.Close()
 	var decoded any
@@ -276,7 +277,7 @@ func TestPagedReadListsEachKeyOnceWhileKeysAreAdded(t *testing.T) {
 
 func TestAnotherNodesTileIsAnsweredWithItsOwner(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
-	response, err := http.Post(f.Node("n0").URL()+"/sheaf.v1.SheafService/ReadTile", "application/json", strings.NewReader(`{"tile": "east"}`))
+	response, err := clustertest.HTTPClient.Post(f.Node("n0").URL()+"/sheaf.v1.SheafService/ReadTile", "application/json", strings.NewReader(`{"tile": "east"}`))
 	checkNoError(t, err)
 	checkNoError(t, response.Body.Close())
 	checkEqual(t, f.Node("n2").ClientAddress(), response.Header.Get("Sheaf-Owner"))
@@ -301,7 +302,7 @@ func TestWrongContentTypeIsExplained(t *testing.T) {
 		{"Write", "application/x-www-form-urlencoded", "application/json"},
 		{"Watch", "application/json", "application/connect+json"},
 	} {
-		response, err := http.Post(f.Node("n0").URL()+"/sheaf.v1.SheafService/"+test.method, test.contentType, strings.NewReader(`{"tile": "west"}`))
+		response, err := clustertest.HTTPClient.Post(f.Node("n0").URL()+"/sheaf.v1.SheafService/"+test.method, test.contentType, strings.NewReader(`{"tile": "west"}`))
 		checkNoError(t, err)
 		checkEqual(t, http.StatusUnsupportedMediaType, response.StatusCode)
 		checkContains(t, string(must(io.ReadAll(response.Body))(t)), test.expectedText)

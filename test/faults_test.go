@@ -15,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 func TestWipingEachNodeUnderLoadLosesNothing(t *testing.T) {
@@ -181,7 +182,7 @@ func TestBootstrapIsNeededOnceAndOtherwiseChangesNothing(t *testing.T) {
 		return nil
 	})
 	checkContains(t, f.postJSON("n0", "ReadTile", `{"tile": "west"}`).body, `"code":"unavailable"`)
-	response, err := http.Get(f.Node("n0").URL() + "/readyz")
+	response, err := clustertest.HTTPClient.Get(f.Node("n0").URL() + "/readyz")
 	checkNoError(t, err)
 	defer response.Body.Close()
 	checkEqual(t, http.StatusServiceUnavailable, response.StatusCode)

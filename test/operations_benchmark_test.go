@@ -64,7 +64,7 @@ func BenchmarkCalls(b *testing.B) {
 
 // postJSON receives the response and does not decode it.
 func postJSON(b *testing.B, node *localcluster.Node, method string, request []byte) {
-	response, err := http.Post(node.URL()+"/sheaf.v1.SheafService/"+method, "application/json", bytes.NewReader(request))
+	response, err := clustertest.HTTPClient.Post(node.URL()+"/sheaf.v1.SheafService/"+method, "application/json", bytes.NewReader(request))
 	checkNoError(b, err)
 	defer response.Body.Close()
 	must(io.Copy(io.Discard, response.Body))(b)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
 func startPurgingFixture(t *testing.T) *fixture {
@@ -94,7 +94,7 @@ func TestPurgedKeyCountsAsNeverWritten(t *testing.T) {
 	checkEqual(t, 1, len(f.readAgreed("east", "central-east").Cells))
 	var metrics []byte
 	for _, node := range f.Nodes() {
-		response, err := http.Get(node.URL() + "/metrics")
+		response, err := clustertest.HTTPClient.Get(node.URL() + "/metrics")
 		checkNoError(t, err)
 		metrics = append(metrics, must(io.ReadAll(response.Body))(t)...)
 		checkNoError(t, response.Body.Close())

@@ -30,19 +30,42 @@ type taskRunner struct {
 	phase atomic.Uint64
 }
 
+// taskQueue returns the channel of the goroutine that runs every task.
+//
+// The goroutine keeps its thread, since only a privileged process can raise a priority again. The thread must not
+// exit either. An exiting thread waits for the io_uring workers that it started earlier, so a SIGSTOP that stops
+// those workers first never completes (journal/incomplete-stop.md).
+var taskQueue = sync.OnceValue(func() chan<- func() {
+	queue := make(chan func())
+	go runTasks(queue)
+	return queue
+})
+
+func runTasks(queue chan func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// Tools report the main thread's priority as that of the process, so it stays locked until another thread has taken over.
+	if unix.Gettid() == unix.Getpid() {
+		go runTasks(queue)
+		queue <- func() {}
+		return
+	}
+	lowerThreadPriority()
+	for task := range queue {
+		task()
+	}
+}
+
 // run returns when task has.
 func (r *taskRunner) run(task func()) {
 	r.mutex.Lock()
 	r.phase.Add(1)
 	r.processors.setExtraCount(1)
 	isFinished := make(chan struct{})
-	go func() {
+	taskQueue() <- func() {
 		defer r.mutex.Unlock()
 		defer r.phase.Add(1)
 		defer r.processors.setExtraCount(0)
-		// The thread ends with the goroutine, since only a privileged process can raise its priority again.
-		runtime.LockOSThread()
-		lowerThreadPriority()
 		heap := newHeapReader()
 		allocatedBefore, liveBytes := heap.read()
 		task()
@@ -51,17 +74,16 @@ func (r *taskRunner) run(task func()) {
 		if allocatedBytes, _ := heap.read(); allocatedBytes-allocatedBefore > max(liveBytes/2, minReleasedBytes) {
 			debug.FreeOSMemory()
 		}
-	}()
+	}
 	<-isFinished
 }
 
-// lowerThreadPriority leaves the priority unchanged after a failure. It spares the main thread, which cannot end.
+// lowerThreadPriority leaves the priority unchanged after a failure.
 func lowerThreadPriority() {
 	const priorityOffset = 20 // getpriority(2) returns 20 - nice
-	if thread := unix.Gettid(); thread != unix.Getpid() {
-		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, thread); err == nil {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, thread, priorityOffset-priority+taskNiceIncrement)
-		}
+	thread := unix.Gettid()
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, thread); err == nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, thread, priorityOffset-priority+taskNiceIncrement)
 	}
 }
 

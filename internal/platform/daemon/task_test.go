@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // newTestRunner returns a runner that restores the present GOMAXPROCS.
@@ -38,6 +40,18 @@ func TestTaskHasItsOwnProcessorAndReturnsItsMemory(t *testing.T) {
 	runtime.ReadMemStats(&statistics)
 	if retainedBytes := statistics.HeapSys - statistics.HeapReleased; retainedBytes >= garbageBytes/2 {
 		t.Errorf("the heap retains %d bytes after a task with %d bytes of garbage", retainedBytes, garbageBytes)
+	}
+}
+
+// A SIGSTOP that arrives while a thread exits may never complete; see taskQueue.
+func TestTaskThreadDoesNotExit(t *testing.T) {
+	runner, threadIDs := newTestRunner(), map[int]bool{}
+	for range 10 {
+		runner.run(func() { threadIDs[unix.Gettid()] = true })
+	}
+	runner.waitUntilIdle()
+	if len(threadIDs) != 1 || threadIDs[unix.Getpid()] {
+		t.Errorf("10 tasks ran on the threads %v, expected one that is not the main thread", threadIDs)
 	}
 }
 

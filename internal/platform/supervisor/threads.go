@@ -13,7 +13,7 @@ const (
 	// node on 32 cores, against 10 (journal/local-cluster.md).
 	manyNodesThreshold = 500
 	// minThreadsPerNode includes the thread of this process that waits for the node.
-	minThreadsPerNode = 11
+	minThreadsPerNode = 12
 )
 
 // limitThreads returns the environment that nodeCount nodes need to fit in the host's thread IDs, or

@@ -13,11 +13,13 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
@@ -39,6 +41,8 @@ type Options struct {
 	// It adds a hop to each datagram, so it is off for
 	// measurements (journal/local-cluster.md).
 	RelayNetwork bool
+	// OperationTimeout bounds each operation of a Group. The default is defaultOperationTimeout.
+	OperationTimeout time.Duration
 }
 
 // Cluster is a set of node processes.
@@ -105,7 +109,10 @@ func (c *Cluster) SetTopology(path string) error {
 	}
 	for _, process := range c.processes.Nodes() {
 		if name := process.Name(); c.nodes[name] == nil {
-			c.nodes[name] = &Node{Node: process, savedDirectory: filepath.Join(c.options.DataDirectory, "saved", name)}
+			c.nodes[name] = &Node{
+				Node: process, savedDirectory: filepath.Join(c.options.DataDirectory, "saved", name),
+				operationTimeout: cmp.Or(c.options.OperationTimeout, defaultOperationTimeout),
+			}
 		}
 	}
 	c.topologyPath = path
@@ -156,7 +163,7 @@ func (c *Cluster) Network() *Network {
 // call Nodes().Stop first.
 func (c *Cluster) Close() {
 	if c.processes != nil {
-		c.processes.Close()
+		c.Nodes().mustFinish("Close", c.processes.Close)
 	}
 	if c.network != nil {
 		c.network.close()

@@ -3,15 +3,19 @@ package localcluster_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
@@ -86,6 +90,35 @@ func TestStartQuotesTheOutputOfAFailedNode(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "unknown flag: --no-such-flag") {
 		t.Errorf("error is %v", err)
 	}
+}
+
+func TestOperationsTimeOut(t *testing.T) {
+	t.Parallel()
+	var ports localcluster.PortAllocator
+	defer ports.Release()
+	cluster, err := localcluster.New(localcluster.Options{
+		BinaryPath:    clustertest.BuildBinary(t),
+		TopologyPath:  clustertest.WriteTopology(t, &ports, clustertest.ReadExampleTopology(t)),
+		DataDirectory: t.TempDir(), OperationTimeout: 100 * time.Millisecond,
+	})
+	clustertest.RequireNoError(t, err)
+	machine := cluster.Machine("m0")
+	defer machine.Processes().Kill()
+	clustertest.RequireNoError(t, machine.Processes().Start(t.Context()))
+	// One node of three never becomes ready.
+	if err := machine.WaitUntilReady(t.Context()); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("WaitUntilReady returned %v, expected a timeout", err)
+	}
+	// Pause blocks while another operation has the node's mutex.
+	_ = machine.Processes().Apply(func(*supervisor.Node) error {
+		defer func() {
+			if message := fmt.Sprint(recover()); !strings.Contains(message, "Pause did not finish within 100ms\nthreads of node n0: ") {
+				t.Errorf("Pause panicked with %q, expected a timeout and the threads of n0", message)
+			}
+		}()
+		machine.Pause()
+		return nil
+	})
 }
 
 func TestStartDoesNotMistakeAnotherClusterForItsOwn(t *testing.T) {

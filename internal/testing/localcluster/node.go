@@ -28,7 +28,8 @@ type Usage struct {
 type Node struct {
 	*supervisor.Node
 	// savedDirectory receives the copy that Save makes.
-	savedDirectory string
+	savedDirectory   string
+	operationTimeout time.Duration
 	// pausedProcess is the run that Pause has stopped, if any.
 	pausedProcess atomic.Pointer[supervisor.Process]
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -109,7 +108,7 @@ func TestAttachedClusterMayHoldEarlierData(t *testing.T) {
 // waitForWrites returns when node has committed enough writes to have overwritten its hot keys, or ctx has ended.
 func waitForWrites(ctx context.Context, node *localcluster.Node) {
 	const writeCount = 100
-	client := sheafv1connect.NewSheafServiceClient(http.DefaultClient, node.URL())
+	client := sheafv1connect.NewSheafServiceClient(clustertest.HTTPClient, node.URL())
 	for workload.Sleep(ctx, 20*time.Millisecond) {
 		if status, err := client.GetNodeStatus(ctx, &sheafv1.GetNodeStatusRequest{}); err == nil && status.GetCommittedWriteCount() >= writeCount {
 			return

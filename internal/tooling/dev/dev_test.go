@@ -196,7 +196,7 @@ func TestFaultEndpointChecksItsRequests(t *testing.T) {
 		if testCase.origin != "" {
 			request.Header.Set("Origin", testCase.origin)
 		}
-		response, err := http.DefaultClient.Do(request)
+		response, err := clustertest.HTTPClient.Do(request)
 		requireNoError(t, err)
 		body, _ := io.ReadAll(response.Body)
 		response.Body.Close()
@@ -223,7 +223,7 @@ func TestFaultsNeedTheWriteTokenEvenIfTheDirectoryLacksIt(t *testing.T) {
 			request, err := http.NewRequest(method, run.dashboardURL+"dev/faults", strings.NewReader(`{"action":"heal"}`))
 			requireNoError(t, err)
 			request.Header.Set("Authorization", "Bearer "+token)
-			response, err := http.DefaultClient.Do(request)
+			response, err := clustertest.HTTPClient.Do(request)
 			requireNoError(t, err)
 			response.Body.Close()
 			if response.StatusCode != expected[index] {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,7 +24,12 @@ const (
 	// waitTimeout is generous because it bounds a hang, not the speed of a busy machine.
 	waitTimeout  = time.Minute
 	pollInterval = 10 * time.Millisecond
+	// buildTimeout allows for an empty build cache. It also bounds the time for which a process has the build lock.
+	buildTimeout = 5 * time.Minute
 )
+
+// HTTPClient replaces http.DefaultClient, which would wait for a paused node forever.
+var HTTPClient = &http.Client{Timeout: waitTimeout}
 
 // sourceDirectories holds everything that the executable is built from.
 var sourceDirectories = []string{"api", "client", "cmd", "internal", "web/static"}
@@ -62,7 +68,9 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/sheaf")
+	ctx, cancel := context.WithTimeout(context.Background(), buildTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "./cmd/sheaf")
 	command.Dir = moduleDirectory
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build ./cmd/sheaf: %w\n%s", err, output)

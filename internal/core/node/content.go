@@ -98,3 +98,9 @@ func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {
 	view := n.store.TakeView(t.section.Strips[strip.Index : strip.Index+1])
 	return appendChanges(nil, &view, &section.View{})
 }
+
+// InspectIsStale reports that an owned tile may lack cells of strip which an earlier owner has shown, for the simulator's checks.
+func (n *Node) InspectIsStale(strip *topology.LocalStrip) bool {
+	t := n.getTile(strip.Tile)
+	return t != nil && t.strips[strip.Index].isStale
+}

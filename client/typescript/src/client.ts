@@ -1,5 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { type CallOptions as AttemptOptions, ConnectError } from "@connectrpc/connect";
+import { ConnectError } from "@connectrpc/connect";
+import { isWireError } from "./errors.js";
 import {
   type GetTopologyResponse,
   type ReadOverlapRequest,
@@ -12,7 +13,8 @@ import {
   WatchRequestSchema,
   type WriteResult,
 } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type CallOptions, type ClientOptions, Router, type Service, copyRequest, isWireError } from "./router.js";
+import { type CallOptions, type ClientOptions, Router, copyRequest } from "./router.js";
+import type { Service } from "./transport.js";
 import { Watch, defaultReadTimeoutMs } from "./watch.js";
 import { TileWriter, type WriteInit } from "./write.js";
 
@@ -72,12 +74,12 @@ export class Client {
     return this.#writersByTile.get(tile)?.session ?? "";
   }
 
-  #read<Request extends ReadOverlapRequest | ReadTileRequest, Response>(
+  #read<Request extends ReadOverlapRequest | ReadTileRequest, Response extends object>(
     request: Request,
-    getMethod: (service: Service) => (request: Request, options: AttemptOptions) => Promise<Response>,
+    getMethod: (service: Service) => (request: Request, options: CallOptions) => Promise<Response>,
     signal: AbortSignal | undefined,
   ): Promise<Response> {
-    const attempt = async (service: Service, options: AttemptOptions) => {
+    const attempt = async (service: Service, options: CallOptions) => {
       const session = request.session || request.allowStale ? "" : this.getSession(request.tile);
       try {
         return await getMethod(service)(session ? { ...request, session } : request, options);

@@ -1,23 +1,21 @@
 // Chooses the node for each attempt of a call. Every node forwards every call, so a stale choice costs only a hop.
 
 import { type DescMessage, type MessageInitShape, type MessageShape, create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { type CallOptions as AttemptOptions, type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-web";
-import { SheafService } from "./gen/sheaf/v1/sheaf_pb.js";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { CertificateFailures, isTransient, normalizeError } from "./errors.js";
+import { Suspicion } from "./suspicion.js";
+import { type Service, type TransportOptions, createService } from "./transport.js";
+import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
-export interface ClientOptions {
+export interface ClientOptions extends TransportOptions {
   /** The URLs of nodes or proxies, such as "https://node-1.example:8000". They are tried in this order. */
   seeds: string[];
-  /** The read or write token of a cluster with credentials. */
-  token?: string | undefined;
   /** Whether a tile's calls go to the address in Sheaf-Owner. Default true; set it to false if only the seeds are reachable. */
   followsOwner?: boolean;
   /** The time after which a call starts no further attempt. Default 10,000. */
   retryTimeoutMs?: number;
-  /** The silence of a node after which an attempt fails. Default 3,000. */
+  /** The time without a byte from the node after which an attempt fails. Default 3,000; Infinity disables it. */
   responseTimeoutMs?: number;
-  /** Replaces the global fetch, for example to trust another certificate authority. */
-  fetch?: typeof fetch;
 }
 
 export interface CallOptions {
@@ -25,21 +23,34 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
-export type Service = Client<typeof SheafService>;
+export interface AttemptOptions {
+  /** How long the request lets the node wait before it answers. */
+  serverTimeoutMs: number;
+  /** The usual time between two responses of a stream. */
+  intervalMs?: number;
+  /** Called, perhaps repeatedly, while the node is silent and the call should go to another. The attempt continues. */
+  onRedirect(): void;
+}
 
 /** The time for which the other URLs are preferred to one that has failed. */
 const failurePenaltyMs = 30_000;
-const minBackoffMs = 10;
-const maxBackoffMs = 500;
+/** Two nodes are asked for a tile's owner, since one may share the silent node's machine. */
+const locateNodeCount = 2;
+/** A LocateTile call waits this long for an election, which covers the nodes' default failure timeout. */
+const locateTimeoutMs = 250;
+const maxLocateRoundTripMs = 1_000;
 
 export class Router {
   readonly retryTimeoutMs: number;
   readonly responseTimeoutMs: number;
   readonly #options: ClientOptions;
   readonly #seeds: string[];
-  readonly #ownersByTile = new Map<string, string>();
+  readonly #ownersByTile = new Map<string, { url: string; epoch: bigint }>();
   readonly #failureTimesByUrl = new Map<string, number>();
-  readonly #servicesByUrl = new Map<string, Service>();
+  /** When a tile last changed its owner while a call to the URL was overdue. The node's other tiles fail over with it. */
+  readonly #failoverTimesByUrl = new Map<string, number>();
+  readonly #suspicionsByUrl = new Map<string, Suspicion>();
+  #locateCount = 0;
 
   constructor(options: ClientOptions) {
     if (options.seeds.length === 0 || !options.seeds.every((seed) => /^https?:\/\/./.test(seed))) {
@@ -58,107 +69,119 @@ export class Router {
   chooseUrl(tile: string): string {
     const penaltyStart = performance.now() - failurePenaltyMs;
     const getRank = (url: string) => Math.max(this.#failureTimesByUrl.get(url) ?? -Infinity, penaltyStart);
-    const owner = this.#ownersByTile.get(tile);
+    const owner = this.#options.followsOwner !== false && this.#ownersByTile.get(tile)?.url;
     return (owner ? [owner, ...this.#seeds] : this.#seeds).reduce((best, url) => (getRank(url) < getRank(best) ? url : best));
   }
 
-  getService(url: string): Service {
-    let service = this.#servicesByUrl.get(url);
-    if (!service) {
-      service = createClient(SheafService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: this.#options.fetch }));
-      this.#servicesByUrl.set(url, service);
-    }
-    return service;
+  /** Returns the service for one attempt at url. It fails a call whose node is silent, and records the owner that a response names. */
+  createAttempt(tile: string, url: string, { serverTimeoutMs, intervalMs = 0, onRedirect }: AttemptOptions): Service {
+    const suspicion = this.#suspicionsByUrl.get(url) ?? new Suspicion((overdueTile) => this.#locateOwner(overdueTile, url));
+    this.#suspicionsByUrl.set(url, suspicion);
+    return createService(url, this.#options, {
+      onHeaders: (headers) => this.#setOwner(tile, url, headers.get("Sheaf-Owner"), BigInt(headers.get("Sheaf-Epoch") ?? 0)),
+      waitForNode: (pending, uploadMs, signal) => {
+        const timeoutMs = intervalMs + uploadMs + serverTimeoutMs + this.responseTimeoutMs;
+        const result = waitWithTimeout(pending, timeoutMs, signal).then((value) => value ?? Promise.reject(new Error(`no byte arrived for ${Math.round(timeoutMs)} ms`)));
+        const isRedirected = this.#trackRoute(tile, url);
+        return suspicion.monitorWait(result, intervalMs + uploadMs, { tile, checkRoute: () => isRedirected() && onRedirect() });
+      },
+    });
   }
 
-  /** Returns the options that authorize an attempt at url and record the owner that its response names. */
-  createAttemptOptions(tile: string, url: string): AttemptOptions {
-    const { token, followsOwner = true } = this.#options;
-    return {
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
-      onHeader: (headers) => {
-        const address = headers.get("Sheaf-Owner");
-        if (address && followsOwner) {
-          this.#ownersByTile.set(tile, `${new URL(url).protocol}//${address}`);
-        }
-      },
+  /** Returns a function that reports whether what has been learned since this call is a reason to stop waiting for url. */
+  #trackRoute(tile: string, url: string): () => boolean {
+    const startTime = performance.now();
+    let firstOwner = this.#ownersByTile.get(tile)?.url;
+    const wasOwnerUnknown = firstOwner === undefined;
+    return () => {
+      const owner = this.#ownersByTile.get(tile)?.url;
+      firstOwner ??= owner;
+      if (owner !== firstOwner && owner !== url) {
+        this.#failoverTimesByUrl.set(url, performance.now());
+        this.#failureTimesByUrl.set(url, performance.now());
+      }
+      return (this.#failoverTimesByUrl.get(url) ?? -Infinity) > startTime || (wasOwnerUnknown && owner !== url && this.chooseUrl(tile) === owner);
     };
+  }
+
+  /** Asks nodes other than silentUrl to check the tile's owner. It returns once one names a newer owner, or after locateTimeoutMs. */
+  #locateOwner(tile: string, silentUrl: string): Promise<unknown> {
+    const owners = this.#options.followsOwner === false ? [] : Array.from(this.#ownersByTile.values(), ({ url }) => url);
+    const otherUrls = [...new Set([...this.#seeds, ...owners])].filter((url) => url !== silentUrl);
+    // A single URL may be that of a load balancer, which passes the call to another node.
+    const urls = otherUrls.length > 0 ? otherUrls : [silentUrl];
+    const getEpoch = () => this.#ownersByTile.get(tile)?.epoch ?? 0n;
+    const ownerChange = new Promise<void>((resolve) => {
+      const askNode = async (url: string) => {
+        const request = { tile, suspectedEpoch: getEpoch(), timeoutMs: locateTimeoutMs };
+        const { owner } = await createService(url, this.#options).locateTile(request, { timeoutMs: locateTimeoutMs + maxLocateRoundTripMs });
+        if (owner?.clientAddress && owner.epoch > getEpoch()) {
+          this.#setOwner(tile, url, owner.clientAddress, owner.epoch);
+          resolve();
+        }
+      };
+      for (let index = 0; tile !== "" && index < Math.min(locateNodeCount, urls.length); index++) {
+        // After a failure, the next round asks the next nodes.
+        askNode(urls[this.#locateCount++ % urls.length]).catch(() => {});
+      }
+    });
+    return waitWithTimeout(ownerChange, locateTimeoutMs);
+  }
+
+  #setOwner(tile: string, sourceUrl: string, address: string | null, epoch: bigint): void {
+    if (address) {
+      this.#ownersByTile.set(tile, { url: `${new URL(sourceUrl).protocol}//${address}`, epoch });
+    }
   }
 
   /** Returns the error of a failed attempt at url, and makes the next attempt prefer another node if that may help. */
   recordFailure(url: string, cause: unknown): ConnectError {
-    let error = ConnectError.from(cause);
-    // Connect gives a broken connection one of several codes, depending on the moment.
-    if (!isWireError(error)) {
-      error = new ConnectError(`node at ${url}: ${error.rawMessage}`, Code.Unavailable, undefined, undefined, cause);
-    }
+    const error = normalizeError(url, cause);
     if (error.code === Code.Unavailable || error.code === Code.DeadlineExceeded) {
       this.#failureTimesByUrl.set(url, performance.now());
     }
     return error;
   }
 
-  /** Repeats attempt until it succeeds, fails permanently or passes deadline. serverTimeoutMs is how long the request lets a node wait. */
-  async callWithRetries<Response>(
+  /**
+   * Repeats attempt until it succeeds, fails permanently or passes deadline. An attempt that was redirected continues
+   * until the call ends, so that a write can still learn that it was refused.
+   */
+  async callWithRetries<Response extends object>(
     tile: string,
-    attempt: (service: Service, options: AttemptOptions) => Promise<Response>,
+    attempt: (service: Service, options: CallOptions) => Promise<Response>,
     { signal, serverTimeoutMs = 0, deadline = performance.now() + this.retryTimeoutMs }: CallOptions & { serverTimeoutMs?: number; deadline?: number },
   ): Promise<Response> {
-    for (let failureCount = 0; ; failureCount++) {
-      checkSignal(signal);
-      const url = this.chooseUrl(tile);
-      const timeoutMs = Math.ceil(this.responseTimeoutMs + serverTimeoutMs);
-      try {
-        return await attempt(this.getService(url), { ...this.createAttemptOptions(tile, url), signal, timeoutMs });
-      } catch (cause) {
+    const certificateFailures = new CertificateFailures();
+    const controllers = new Set<AbortController>();
+    try {
+      for (let failureCount = 0; ; ) {
         checkSignal(signal);
-        const error = this.recordFailure(url, cause);
-        if (!isTransient(error) || performance.now() >= deadline) {
-          throw error;
+        const [url, controller] = [this.chooseUrl(tile), new AbortController()];
+        controllers.add(controller);
+        try {
+          const result = new Promise<Response | undefined>((resolve, reject) => {
+            const onRedirect = () => performance.now() < deadline && resolve(undefined);
+            attempt(this.createAttempt(tile, url, { serverTimeoutMs, onRedirect }), { signal: controller.signal }).then(resolve, reject);
+          });
+          const response = await waitWithTimeout(result, Infinity, signal);
+          if (response) {
+            return response;
+          }
+        } catch (cause) {
+          checkSignal(signal);
+          controllers.delete(controller);
+          const error = this.recordFailure(url, cause);
+          if (!isTransient(error) || certificateFailures.recordFailure(url, error) || performance.now() >= deadline) {
+            throw error;
+          }
+          await waitForRetry(failureCount++, signal);
         }
       }
-      await waitForRetry(failureCount, signal);
+    } finally {
+      controllers.forEach((controller) => controller.abort());
     }
   }
-}
-
-/** Reports whether a node or proxy sent the error. No other error has response headers. */
-export function isWireError(error: ConnectError): boolean {
-  return !error.metadata.keys().next().done;
-}
-
-export function isTransient(error: ConnectError): boolean {
-  return error.code === Code.Unavailable || error.code === Code.DeadlineExceeded || error.code === Code.ResourceExhausted;
-}
-
-/** Throws if signal is aborted. */
-export function checkSignal(signal: AbortSignal | undefined): void {
-  if (signal?.aborted) {
-    const code = signal.reason?.name === "TimeoutError" ? Code.DeadlineExceeded : Code.Canceled;
-    throw new ConnectError("the call's signal was aborted", code, undefined, undefined, signal.reason);
-  }
-}
-
-/** Returns the result of promise, or undefined once timeoutMs has passed. It throws as soon as signal is aborted. */
-export async function waitWithTimeout<Result>(promise: Promise<Result>, timeoutMs: number, signal: AbortSignal | undefined): Promise<Result | undefined> {
-  let endWait = () => {};
-  const timeout = new Promise<undefined>((resolve) => (endWait = () => resolve(undefined)));
-  // setTimeout treats a longer delay as 1 ms.
-  const timer = setTimeout(endWait, signal?.aborted ? 0 : Math.min(timeoutMs, 2 ** 31 - 1));
-  signal?.addEventListener("abort", endWait);
-  try {
-    const result = await Promise.race([promise, timeout]);
-    checkSignal(signal);
-    return result;
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", endWait);
-  }
-}
-
-export async function waitForRetry(failureCount: number, signal: AbortSignal | undefined): Promise<void> {
-  const backoffMs = Math.min(minBackoffMs * 2 ** failureCount, maxBackoffMs);
-  await waitWithTimeout(new Promise(() => {}), backoffMs * (0.5 + Math.random() / 2), signal);
 }
 
 /** Returns a deep copy, so that every attempt sends the same request, and one that cannot be encoded is never attempted. */

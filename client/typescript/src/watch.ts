@@ -1,6 +1,9 @@
 import { create } from "@bufbuild/protobuf";
+import { readClockMs } from "./clock.js";
+import { CertificateFailures, isTransient } from "./errors.js";
 import { type Cell, OverlapStatus, UnsettledReason, type WatchEvent, WatchEventSchema, type WatchRequest } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type Router, checkSignal, isTransient, waitForRetry, waitWithTimeout } from "./router.js";
+import type { Router } from "./router.js";
+import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
 const defaultHeartbeatIntervalMs = 250;
 export const defaultReadTimeoutMs = 100;
@@ -32,7 +35,7 @@ export class Watch {
   readonly #overlaps = new Map<string, { digest: bigint; isUnreachable: boolean }>();
   /** The age above which an event no longer counts as agreed. A heartbeat is a read, and may take the read timeout. */
   readonly #maxAgeMs: number;
-  readonly #silenceTimeoutMs: number;
+  readonly #heartbeatIntervalMs: number;
   #hasResponse = false;
   #failureCount = 0;
 
@@ -41,9 +44,8 @@ export class Watch {
     private readonly request: WatchRequest,
     private readonly signal: AbortSignal | undefined,
   ) {
-    const heartbeatIntervalMs = request.heartbeatIntervalMs || defaultHeartbeatIntervalMs;
-    this.#maxAgeMs = Math.max(heartbeatIntervalMs, request.timeoutMs || defaultReadTimeoutMs);
-    this.#silenceTimeoutMs = heartbeatIntervalMs + this.#maxAgeMs;
+    this.#heartbeatIntervalMs = request.heartbeatIntervalMs || defaultHeartbeatIntervalMs;
+    this.#maxAgeMs = Math.max(this.#heartbeatIntervalMs, request.timeoutMs || defaultReadTimeoutMs);
     for (const overlap of [...request.overlaps, ...Object.keys(request.resumeDigests)]) {
       this.#overlaps.set(overlap, { digest: request.resumeDigests[overlap] ?? 0n, isUnreachable: false });
     }
@@ -51,6 +53,7 @@ export class Watch {
 
   async *streamEvents(): AsyncGenerator<WatchEvent, never> {
     const openDeadline = performance.now() + this.router.retryTimeoutMs;
+    const certificateFailures = new CertificateFailures();
     for (;;) {
       checkSignal(this.signal);
       const url = this.router.chooseUrl(this.request.tile);
@@ -59,7 +62,7 @@ export class Watch {
       } catch (cause) {
         checkSignal(this.signal);
         const error = this.router.recordFailure(url, cause);
-        if (!this.#hasResponse && (!isTransient(error) || performance.now() >= openDeadline)) {
+        if (!this.#hasResponse && (!isTransient(error) || certificateFailures.recordFailure(url, error) || performance.now() >= openDeadline)) {
           throw error;
         }
         yield* this.#reportUnreachable();
@@ -71,27 +74,30 @@ export class Watch {
     }
   }
 
-  /** Runs one stream until it fails. It returns if the stream must be replaced because its responses are late. */
+  /** Runs one stream until it fails. It returns if the stream must be replaced because its responses are late or the tile has another owner. */
   async *#receiveEvents(url: string): AsyncGenerator<WatchEvent, void> {
     const { router, request, signal } = this;
     const resumeDigests = Object.fromEntries([...this.#overlaps].flatMap(([overlap, { digest }]) => (digest ? [[overlap, digest]] : [])));
     const controller = new AbortController();
+    const closeStream = () => controller.abort();
+    // The caller may abort signal without ever resuming this generator.
+    signal?.addEventListener("abort", closeStream);
     // The node started the stream no earlier than startTime, so a response left at or after startTime + elapsedMs.
-    let startTime = performance.now();
+    let startTime = readClockMs();
     let lateSince = Infinity;
     try {
-      const options = { ...router.createAttemptOptions(request.tile, url), signal: controller.signal };
-      const responses = router.getService(url).watch({ ...request, resumeDigests }, options)[Symbol.asyncIterator]();
-      while (performance.now() - lateSince < maxLateDurationMs) {
+      const service = router.createAttempt(request.tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
+      const responses = service.watch({ ...request, resumeDigests }, { signal: controller.signal })[Symbol.asyncIterator]();
+      while (readClockMs() - lateSince < maxLateDurationMs) {
         const pending = responses.next();
-        let result = await waitWithTimeout(pending, this.#silenceTimeoutMs, signal);
+        let result = await waitWithTimeout(pending, this.#heartbeatIntervalMs + this.#maxAgeMs, signal);
         if (!result) {
-          // The stream is kept for a while, because an overloaded node would have to send every snapshot again.
+          // The stream is kept until the response timeout, because an overloaded node would have to send every snapshot again.
           yield* this.#reportUnreachable();
-          result = await waitWithTimeout(pending, router.responseTimeoutMs, signal);
+          result = await waitWithTimeout(pending, Infinity, signal);
         }
         if (!result || result.done) {
-          throw new Error(result ? "the watch ended" : "the watch is silent");
+          throw new Error("the watch ended");
         }
         this.#hasResponse = true;
         this.#failureCount = 0;
@@ -99,18 +105,25 @@ export class Watch {
         const elapsedMs = Number(result.value.elapsedMs);
         // This follows a node whose clock is faster. A slower one makes responses look late, so the stream is replaced
         // before they count as stale.
-        startTime = Math.min(startTime, performance.now() - elapsedMs);
-        const getAgeMs = () => performance.now() - startTime - elapsedMs;
+        startTime = Math.min(startTime, readClockMs() - elapsedMs);
+        const getAgeMs = () => readClockMs() - startTime - elapsedMs;
         const isLate = getAgeMs() > 0.75 * this.#maxAgeMs && !events.some((event) => event.snapshot || event.partial);
-        lateSince = isLate ? Math.min(lateSince, performance.now()) : Infinity;
+        lateSince = isLate ? Math.min(lateSince, readClockMs()) : Infinity;
         for (const event of events) {
           this.#overlaps.set(event.overlap, { digest: event.partial ? 0n : event.digest, isUnreachable: event.reason === UnsettledReason.NODE_UNREACHABLE });
           const isStale = event.status === OverlapStatus.AGREED && getAgeMs() > this.#maxAgeMs;
           yield isStale ? { ...event, status: OverlapStatus.UNSETTLED, reason: UnsettledReason.TIMEOUT, version: 0n } : event;
         }
       }
+    } catch (cause) {
+      checkSignal(signal);
+      if (!controller.signal.aborted) {
+        throw cause;
+      }
+      yield* this.#reportUnreachable();
     } finally {
-      controller.abort();
+      signal?.removeEventListener("abort", closeStream);
+      closeStream();
     }
   }
 

@@ -1,12 +1,17 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { type Cell, type WriteRequest, WriteRequestSchema, type WriteResult, type WriteSchema } from "./gen/sheaf/v1/sheaf_pb.js";
-import { type Router, copyRequest, waitWithTimeout } from "./router.js";
+import { isCertificateError, isTransient, isWireError } from "./errors.js";
+import { type Cell, type WriteRequest, WriteRequestSchema, type WriteResponse, type WriteResult, type WriteSchema } from "./gen/sheaf/v1/sheaf_pb.js";
+import { type CallOptions, type Router, copyRequest } from "./router.js";
+import type { Service } from "./transport.js";
+import { waitWithTimeout } from "./wait.js";
 
 export type WriteInit = MessageInitShape<typeof WriteSchema>;
 
 /** Half of the time after which a tile forgets a producer. A retry with a forgotten ID cannot learn its outcome. */
 const maxProducerIdleMs = 5 * 60_000;
+/** How long a refused write waits for the answers to its redirected attempts, without which its outcome is unknown. */
+const lateAnswerTimeoutMs = 500;
 
 /** The error of every failed write. */
 export class WriteFailure extends Error {
@@ -44,6 +49,33 @@ export function createPrecondition(cell: Cell | undefined): WriteInit["precondit
   return { versions: (cell ? [cell, ...cell.conflicts] : []).flatMap((sibling) => sibling.version ?? []) };
 }
 
+/** The attempts of one request. A refusal covers only its own attempt. */
+class WriteAttempts {
+  #unrefusedCount = 0;
+  #completion: Promise<unknown> = Promise.resolve();
+
+  get mayHaveCommitted(): boolean {
+    return this.#unrefusedCount > 0;
+  }
+
+  sendAttempt(service: Service, request: WriteRequest, options: CallOptions): Promise<WriteResponse> {
+    const earlierCompletion = this.#completion;
+    this.#unrefusedCount++;
+    const response = service.write(request, options).catch(async (cause: unknown) => {
+      const error = ConnectError.from(cause);
+      if (error.metadata.get("Sheaf-Outcome") === "refused" || isCertificateError(error)) {
+        this.#unrefusedCount--;
+      }
+      if (isWireError(error) && !isTransient(error)) {
+        await waitWithTimeout(earlierCompletion, lateAnswerTimeoutMs, options.signal);
+      }
+      throw cause;
+    });
+    this.#completion = Promise.allSettled([earlierCompletion, response]);
+    return response;
+  }
+}
+
 /**
  * Sends the requests of one tile one at a time, with one producer. The tile never applies a sequence below a
  * committed one, so a request that failed with an unknown outcome cannot overtake a later one.
@@ -73,7 +105,7 @@ export class TileWriter {
   async #writeAfter(predecessor: Promise<unknown>, writes: WriteInit[], signal: AbortSignal | undefined): Promise<WriteResult[]> {
     const { retryTimeoutMs } = this.router;
     const deadline = performance.now() + retryTimeoutMs;
-    const progress = { mayHaveCommitted: false };
+    const attempts = new WriteAttempts();
     try {
       const request = copyRequest(WriteRequestSchema, { tile: this.tile, writes });
       if (!(await waitWithTimeout(predecessor.then(() => true), retryTimeoutMs, signal))) {
@@ -82,27 +114,18 @@ export class TileWriter {
       if (this.#idleSince !== undefined && Date.now() - this.#idleSince > maxProducerIdleMs) {
         this.#replaceProducer(0);
       }
-      return await this.#sendRequest(request, progress, deadline, signal);
+      return await this.#sendRequest(request, attempts, deadline, signal);
     } catch (cause) {
-      throw new WriteFailure(progress.mayHaveCommitted ? "unknown" : "refused", ConnectError.from(cause));
+      throw new WriteFailure(attempts.mayHaveCommitted ? "unknown" : "refused", ConnectError.from(cause));
     }
   }
 
-  async #sendRequest(request: WriteRequest, progress: { mayHaveCommitted: boolean }, deadline: number, signal: AbortSignal | undefined): Promise<WriteResult[]> {
+  async #sendRequest(request: WriteRequest, attempts: WriteAttempts, deadline: number, signal: AbortSignal | undefined): Promise<WriteResult[]> {
     request.producerId = `@${this.#producerStamp}:${this.#producerName}`;
     request.sequence = ++this.#sequence;
     this.#idleSince = undefined;
     try {
-      const response = await this.router.callWithRetries(
-        this.tile,
-        (service, options) =>
-          service.write(request, options).catch((cause: unknown) => {
-            // A refusal covers only its own attempt.
-            progress.mayHaveCommitted ||= ConnectError.from(cause).metadata.get("Sheaf-Outcome") !== "refused";
-            throw cause;
-          }),
-        { signal, deadline },
-      );
+      const response = await this.router.callWithRetries(this.tile, (service, options) => attempts.sendAttempt(service, request, options), { signal, deadline });
       this.session = response.session;
       this.#idleSince = Date.now();
       return response.results;
@@ -114,10 +137,10 @@ export class TileWriter {
       }
       this.#replaceProducer(Number(watermark));
       // A new ID would apply the request twice if an earlier attempt has committed.
-      if (progress.mayHaveCommitted || performance.now() >= deadline) {
+      if (attempts.mayHaveCommitted || performance.now() >= deadline) {
         throw cause;
       }
-      return this.#sendRequest(request, progress, deadline, signal);
+      return this.#sendRequest(request, attempts, deadline, signal);
     }
   }
 

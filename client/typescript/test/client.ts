@@ -1,6 +1,7 @@
 // Runs against the cluster of examples/topology.json that TestTypeScriptClient starts. The last test kills a node.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
@@ -8,6 +9,7 @@ import * as sheaf from "@sarnhold-transit/sheafstore";
 import { type Cell, Client, type ClientOptions, Code, OverlapStatus, UnsettledReason, type WatchEvent, createPut } from "@sarnhold-transit/sheafstore";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
+import { hangTimeoutMs, waitUntil } from "./wait.js";
 
 const setup = JSON.parse(process.env.SHEAF_TEST_SETUP!) as {
   pidsByUrl: Record<string, number>;
@@ -18,8 +20,6 @@ const setup = JSON.parse(process.env.SHEAF_TEST_SETUP!) as {
   otherOrigin: string;
 };
 const seeds = Object.keys(setup.pidsByUrl);
-/** Only a hang reaches this timeout, even on a busy machine. */
-const hangTimeoutMs = 60_000;
 const overlap = { tile: "west", overlap: "west-central" };
 
 function createClient(options: Partial<ClientOptions> = {}): Client {
@@ -32,12 +32,6 @@ function createPosition(key: string, value: bigint, precondition?: sheaf.WriteIn
 
 async function readCell(client: Client, key: string): Promise<Cell | undefined> {
   return (await client.readOverlap(overlap)).cells.find((cell) => cell.key === key);
-}
-
-async function waitUntil(isDone: () => boolean | Promise<boolean>): Promise<void> {
-  for (const deadline = performance.now() + hangTimeoutMs; !(await isDone()); await sleep(10)) {
-    assert(performance.now() < deadline, `timeout while waiting for ${isDone}`);
-  }
 }
 
 /** Keeps the events and the cells of a watch of the overlap, until the test ends. */
@@ -202,6 +196,23 @@ test("an event that waited behind a slow loop is not agreed", async () => {
   await events.return();
 });
 
+test("an untrusted certificate fails a call without further retries, and is named", () => {
+  const script = `
+    import { Client } from "@sarnhold-transit/sheafstore";
+    const client = new Client({ seeds: ${JSON.stringify(seeds)}, retryTimeoutMs: Infinity });
+    for (const call of [client.write("west", []), client.getTopology(), client.watch({ tile: "west" }).next()].map((result) => result.catch(String))) {
+      console.log(await call);
+    }`;
+  const output = execFileSync(process.execPath, ["--input-type=module", "--eval", script], { env: {}, encoding: "utf8", timeout: hangTimeoutMs });
+  assert.match(output, /^WriteFailure: write refused(.*unable to verify the first certificate.*NODE_EXTRA_CA_CERTS\n){3}$/);
+});
+
+test("responseTimeoutMs may be Infinity", async () => {
+  const client = createClient({ responseTimeoutMs: Infinity });
+  await client.write("west", createPosition("unlimited", 1n));
+  assert.equal((await readCell(client, "unlimited"))?.value?.kind.value, 1n);
+});
+
 test("a browser can call the cluster only from an allowed origin", async (t) => {
   const bundle = await build({ entryPoints: ["dist/index.js"], bundle: true, write: false, globalName: "sheaf" });
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PATH });
@@ -247,6 +258,34 @@ test("a silent watch turns unsettled, and resumes at another node without a snap
   await watch.waitUntilAgreed("silent", 1n);
   assert(!watch.events.some((event) => event.snapshot));
 });
+
+for (const followsOwner of [true, false]) {
+  for (const kind of ["write", "read", "watch", "first write"]) {
+    // The response timeout exceeds the test's, so only the report to the other nodes can end the attempt at the frozen one.
+    test(`a ${kind} leaves a frozen owner without a timeout, with followsOwner ${followsOwner}`, { timeout: hangTimeoutMs }, async (t) => {
+      const key = `frozen ${kind} ${followsOwner}`;
+      const writer = createClient();
+      await writer.write("west", createPosition(key, 1n));
+      const ownerUrl = writer.getUrl("west");
+      const client = createClient({ seeds: [ownerUrl, ...seeds], followsOwner, responseTimeoutMs: 10 * hangTimeoutMs });
+      const watch = kind === "watch" ? startWatch(client, t.signal) : undefined;
+      await (kind === "first write" || (watch?.waitUntilAgreed(key, 1n) ?? readCell(client, key)));
+      process.kill(setup.pidsByUrl[ownerUrl], "SIGSTOP");
+      t.after(() => process.kill(setup.pidsByUrl[ownerUrl], "SIGCONT"));
+      const startTime = performance.now();
+      if (watch) {
+        watch.events.length = 0;
+        await waitUntil(() => watch.events.some((event) => event.reason === UnsettledReason.NODE_UNREACHABLE));
+        await watch.waitUntilAgreed(key, 1n);
+      } else if (kind === "read") {
+        assert.equal((await readCell(client, key))?.value?.kind.value, 1n);
+      } else {
+        assert.equal((await client.write("west", createPosition(key, 2n)))[0].supersedes.length, 1);
+      }
+      t.diagnostic(`${Math.round(performance.now() - startTime)} ms`);
+    });
+  }
+}
 
 test("writes and a watch continue when the owner is killed", async (t) => {
   const client = createClient();

@@ -1,0 +1,57 @@
+// Sends the requests of one attempt, and exposes each wait for the node's next bytes.
+
+import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+import { SheafService } from "./gen/sheaf/v1/sheaf_pb.js";
+
+export type Service = Client<typeof SheafService>;
+
+export interface TransportOptions {
+  /** The read or write token of a cluster with credentials. */
+  token?: string | undefined;
+  /** Replaces the global fetch, for example to trust another certificate authority. */
+  fetch?: typeof fetch;
+}
+
+export interface ResponseMonitor {
+  /** Awaits the response's headers or its next chunk, or throws. The request may need uploadMs to reach the node. */
+  waitForNode<Result extends object>(pending: Promise<Result>, uploadMs: number, signal: AbortSignal): Promise<Result>;
+  /** Takes the headers of a response with the status 200. */
+  onHeaders?(headers: Headers): void;
+}
+
+/** fetch does not report the progress of an upload, so it is assumed to reach 1.2 Mbit/s, which a node requires of the largest one. */
+const minUploadBytesPerMs = 150;
+
+export function createService(url: string, { token, fetch: send = fetch }: TransportOptions, monitor: ResponseMonitor = { waitForNode: (pending) => pending }): Service {
+  const fetchResponse: typeof fetch = async (input, init) => {
+    const [headers, signal, byteCount] = [new Headers(init!.headers), init!.signal!, (init!.body as Uint8Array).length];
+    if (token) {
+      headers.set("Authorization", `Bearer ${token}`);
+    }
+    const response = await monitor.waitForNode(send(input, { ...init, headers }), byteCount / minUploadBytesPerMs, signal);
+    const body = response.body && monitorBody(response.body, signal, monitor);
+    if (response.status === 413) {
+      throw new ConnectError(`HTTP 413: the request of ${byteCount} bytes exceeds the size limit of ${url}`, Code.InvalidArgument, { "Sheaf-Outcome": "refused" });
+    }
+    if (response.ok) {
+      monitor.onHeaders?.(response.headers);
+    }
+    return new Response(body, response);
+  };
+  return createClient(SheafService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchResponse }));
+}
+
+function monitorBody(body: ReadableStream<Uint8Array>, signal: AbortSignal, monitor: ResponseMonitor): ReadableStream<Uint8Array> {
+  const reader = body.getReader();
+  // The fetch of Node.js 20 links signal to the request weakly, so after a garbage collection only this closes the connection.
+  const cancel = () => reader.cancel().catch(() => {});
+  signal.addEventListener("abort", cancel);
+  const pull = async (controller: ReadableStreamDefaultController<Uint8Array>) => {
+    const { done, value } = await monitor.waitForNode(reader.read(), 0, signal);
+    // A cancelled reader reports a normal end, which would make a truncated message look complete.
+    signal.throwIfAborted();
+    return done ? controller.close() : controller.enqueue(value);
+  };
+  return new ReadableStream({ pull, cancel }, { highWaterMark: 0 });
+}

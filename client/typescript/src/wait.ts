@@ -1,0 +1,40 @@
+// Waits that a timeout or an AbortSignal can end.
+
+import { Code, ConnectError } from "@connectrpc/connect";
+
+const minBackoffMs = 10;
+const maxBackoffMs = 500;
+
+/** Throws if signal is aborted. */
+export function checkSignal(signal: AbortSignal | undefined): void {
+  if (signal?.aborted) {
+    const code = signal.reason?.name === "TimeoutError" ? Code.DeadlineExceeded : Code.Canceled;
+    throw new ConnectError("the call's signal was aborted", code, undefined, undefined, signal.reason);
+  }
+}
+
+/** Like setTimeout, which however treats a delayMs of 2^31 or more, such as Infinity, as 1 ms. */
+export function startTimer(callback: () => void, delayMs: number): ReturnType<typeof setTimeout> {
+  return setTimeout(callback, Math.min(delayMs, 2 ** 31 - 1));
+}
+
+/** Returns the result of promise, or undefined once timeoutMs has passed. It throws as soon as signal is aborted. */
+export async function waitWithTimeout<Result>(promise: Promise<Result>, timeoutMs: number, signal?: AbortSignal): Promise<Result | undefined> {
+  let endWait = () => {};
+  const timeout = new Promise<undefined>((resolve) => (endWait = () => resolve(undefined)));
+  const timer = startTimer(endWait, signal?.aborted ? 0 : timeoutMs);
+  signal?.addEventListener("abort", endWait);
+  try {
+    const result = await Promise.race([promise, timeout]);
+    checkSignal(signal);
+    return result;
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", endWait);
+  }
+}
+
+export async function waitForRetry(failureCount: number, signal: AbortSignal | undefined): Promise<void> {
+  const backoffMs = Math.min(minBackoffMs * 2 ** failureCount, maxBackoffMs);
+  await waitWithTimeout(new Promise(() => {}), backoffMs * (0.5 + Math.random() / 2), signal);
+}

@@ -1,0 +1,142 @@
+// Checks streams, slow links, proxies and suspensions against scripted nodes. It needs node --expose-gc.
+
+import assert from "node:assert/strict";
+import { existsSync, readFileSync } from "node:fs";
+import { type ServerResponse, createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type DescMessage, type MessageInitShape, create, toBinary } from "@bufbuild/protobuf";
+import { encodeEnvelope } from "@connectrpc/connect/protocol";
+import * as sheaf from "@sarnhold-transit/sheafstore";
+import { Client, Code, OverlapStatus } from "@sarnhold-transit/sheafstore";
+import { hangTimeoutMs, waitUntil } from "./wait.js";
+
+const overlap = { tile: "west", overlap: "west-central" };
+const cells = Array.from({ length: 1000 }, (_, index) => ({ key: `key-${index}` }));
+
+/** Returns the URL of a server that passes each call to respond, until the test ends. */
+async function startNode(t: TestContext, respond: (response: ServerResponse, method: string) => unknown): Promise<string> {
+  const server = createServer((request, response) => {
+    const method = request.url!.split("/").at(-1)!;
+    request.resume();
+    respond(response.setHeader("Content-Type", method === "Watch" ? "application/connect+proto" : "application/proto"), method);
+  });
+  await new Promise<void>((resolve) => server.listen(0, "127.0.0.1", resolve));
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+function encodeMessage<Schema extends DescMessage>(schema: Schema, message: MessageInitShape<Schema>): Uint8Array {
+  return toBinary(schema, create(schema, message));
+}
+
+function encodeAgreedEvent(event: { snapshot?: boolean; cells?: typeof cells } = {}): Uint8Array {
+  return encodeEnvelope(0, encodeMessage(sheaf.WatchResponseSchema, { events: [{ overlap: overlap.overlap, status: OverlapStatus.AGREED, ...event }] }));
+}
+
+async function collectGarbage(): Promise<void> {
+  // A weak reference is kept until the end of the task that last used it.
+  await sleep(10);
+  gc!();
+  await sleep(10);
+}
+
+test("an event that waited during a suspension is not agreed", async (t) => {
+  const url = await startNode(t, (response) => response.write(Buffer.concat([encodeAgreedEvent(), encodeAgreedEvent()])));
+  const events = new Client({ seeds: [url] }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs });
+  t.after(() => events.return());
+  assert.equal((await events.next()).value?.status, OverlapStatus.AGREED);
+  // A suspension advances the wall clock, and not performance.now().
+  const readWallClock = Date.now;
+  t.mock.method(Date, "now", () => readWallClock() + 2 * hangTimeoutMs);
+  assert.equal((await events.next()).value?.status, OverlapStatus.UNSETTLED);
+});
+
+for (const ending of ["break", "abort"]) {
+  test(`${ending} closes a watch's stream after a garbage collection`, async (t) => {
+    let isClosed = false;
+    const url = await startNode(t, (response) => response.on("close", () => (isClosed = true)).write(encodeAgreedEvent()));
+    const controller = new AbortController();
+    const events = new Client({ seeds: [url] }).watch({ tile: "west", heartbeatIntervalMs: 2 * hangTimeoutMs }, controller);
+    await events.next();
+    await collectGarbage();
+    if (ending === "break") {
+      await events.return();
+    } else {
+      controller.abort();
+    }
+    await waitUntil(() => isClosed);
+    if (ending === "abort") {
+      await assert.rejects(events.next(), { code: Code.Canceled });
+    }
+  });
+}
+
+test("an abort closes a call that has no response yet, after a garbage collection", async (t) => {
+  let state = "new";
+  const url = await startNode(t, (response) => {
+    state = "open";
+    response.on("close", () => (state = "closed"));
+  });
+  const controller = new AbortController();
+  const call = new Client({ seeds: [url], responseTimeoutMs: 2 * hangTimeoutMs }).getTopology(controller);
+  await waitUntil(() => state === "open");
+  await collectGarbage();
+  controller.abort();
+  await assert.rejects(call, { code: Code.Canceled });
+  await waitUntil(() => state === "closed");
+});
+
+test("a steady transfer that outlasts responseTimeoutMs is not a silence", async (t) => {
+  const chunkCount = 200;
+  const url = await startNode(t, async (response, method) => {
+    const body = method === "Watch" ? encodeAgreedEvent({ snapshot: true, cells }) : encodeMessage(sheaf.ReadOverlapResponseSchema, { cells });
+    for (let index = 0; index < chunkCount; index++, await sleep(10)) {
+      response.write(body.subarray((index * body.length) / chunkCount, ((index + 1) * body.length) / chunkCount));
+    }
+    return method === "Watch" || response.end();
+  });
+  const client = new Client({ seeds: [url], responseTimeoutMs: 1000, retryTimeoutMs: 1 });
+  const events = client.watch({ tile: "west" });
+  const [response, event] = await Promise.all([client.readOverlap(overlap), events.next()]);
+  await events.return();
+  assert.deepEqual([response.cells.length, event.value?.cells.length], [cells.length, cells.length]);
+});
+
+test("a transfer that stops between two cells fails, and is not returned in part", async (t) => {
+  const url = await startNode(t, (response) => response.write(encodeMessage(sheaf.ReadOverlapResponseSchema, { status: OverlapStatus.AGREED, cells })));
+  await assert.rejects(new Client({ seeds: [url], responseTimeoutMs: 100, retryTimeoutMs: 1 }).readOverlap(overlap), { code: Code.Unavailable });
+});
+
+test("a proxy's HTTP 413 refuses a write, which is not retried", async (t) => {
+  let writeCount = 0;
+  const url = await startNode(t, (response, method) => {
+    writeCount += Number(method === "Write");
+    response.writeHead(413, { "Content-Type": "text/html" }).end("<h1>Too large</h1>");
+  });
+  await assert.rejects(new Client({ seeds: [url] }).write("west", []), { outcome: "refused", code: Code.InvalidArgument, message: /\d+ bytes exceeds the size limit/ });
+  assert.equal(writeCount, 1);
+});
+
+for (const expectedOutcome of ["refused", "unknown"]) {
+  test(`a redirected write that the owner refuses is ${expectedOutcome} if the first node ${expectedOutcome === "refused" ? "refuses it too" : "stays silent"}`, async (t) => {
+    const refuseWrite = (response: ServerResponse) =>
+      response.writeHead(400, { "Content-Type": "application/json", "Sheaf-Outcome": "refused" }).end('{"code":"failed_precondition"}');
+    let heldResponse: ServerResponse | undefined;
+    const slowUrl = await startNode(t, (response, method) => method === "Write" && (heldResponse = response));
+    const ownerUrl: string = await startNode(t, async (response, method) => {
+      await waitUntil(() => heldResponse !== undefined);
+      if (method === "LocateTile") {
+        return response.end(encodeMessage(sheaf.LocateTileResponseSchema, { owner: { clientAddress: new URL(ownerUrl).host, epoch: 1n } }));
+      }
+      return (expectedOutcome === "refused" ? [response, heldResponse!] : [response]).forEach(refuseWrite);
+    });
+    const client = new Client({ seeds: [slowUrl, ownerUrl], responseTimeoutMs: hangTimeoutMs });
+    await assert.rejects(client.write("west", []), { outcome: expectedOutcome, code: Code.FailedPrecondition });
+  });
+}
+
+test("package.json names the type declarations, for compilers that ignore exports", () => {
+  assert(existsSync(JSON.parse(readFileSync("package.json", "utf8")).types));
+});

@@ -99,6 +99,9 @@ func (s *Server) callOwner(ctx context.Context, tile *tileOwner, timeout time.Du
 		if !s.waitForChange(ctx, tile, view, remaining) && isLast {
 			return hideRedirection(tile, err)
 		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 	}
 }
 

@@ -255,7 +255,7 @@ func TestStreamSurvivesChangesOfOwner(t *testing.T) {
 
 func TestOnlyRefusedAndSequencedWritesAreSentAgain(t *testing.T) {
 	unknown, refused := &node.Error{Code: node.CodeUnavailable}, &node.Error{Code: node.CodeUnavailable, IsRefused: true, IsNotOwner: true}
-	writesByLetter := map[rune]pendingWrite{
+	writesByLetter := map[rune]*pendingWrite{
 		'c': {}, 'r': {err: refused}, 'u': {err: unknown}, 's': {err: unknown, request: node.WriteRequest{Producer: "p"}},
 		'i': {err: &node.Error{Code: node.CodeInvalidArgument, IsRefused: true}}, 'p': {err: &node.Error{Code: node.CodeFailedPrecondition, IsRefused: true}},
 	}
@@ -264,7 +264,7 @@ func TestOnlyRefusedAndSequencedWritesAreSentAgain(t *testing.T) {
 	} {
 		var writes []*pendingWrite
 		for _, letter := range letters {
-			writes = append(writes, new(writesByLetter[letter]))
+			writes = append(writes, &pendingWrite{err: writesByLetter[letter].err, request: writesByLetter[letter].request})
 		}
 		var actual []int
 		for _, retry := range selectRetries(writes) {

@@ -20,29 +20,28 @@ const (
 	// about a millisecond. A larger request goes alone.
 	maxBatchCount = 1024
 	maxBatchBytes = 256 << 10
-	// forwardedWriteTimeout ends all attempts of a write together, within the 2 s in which it must fail. It grows
-	// as the owner timeout exceeds minOwnerTimeout, and by a second for each forwardedBytesPerSecond of a batch.
-	forwardedWriteTimeout   = 1900 * time.Millisecond
-	forwardedBytesPerSecond = 1 << 20
 	// unrepeatableTimeout is how long a former owner may take to answer a write that cannot be sent again.
 	// After a handover it answers at once.
 	unrepeatableTimeout = 500 * time.Millisecond
 )
 
-// forwardWrites gives each of writes, which are for one tile and in order, its response or its error. It
-// returns the owner that committed the last of them, and an error if it gave up waiting for an owner.
-func (s *Server) forwardWrites(ctx context.Context, tile *tileOwner, writes []*pendingWrite) (owner node.Ownership, err error) {
-	s.metrics.forwardedRequests.WithLabelValues("write").Add(float64(len(writes)))
-	timeout := forwardedWriteTimeout + max(s.ownerTimeout-minOwnerTimeout, 0)
-	for _, write := range writes {
-		timeout += time.Duration(len(write.data)) * time.Second / forwardedBytesPerSecond
+var errNotSent = &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: "the write reached its deadline before it could be forwarded to the tile's owner"}
+
+// forwardWrites gives each of writes, which are for one tile and in order, its response or its error, by the
+// earliest of their deadlines. It returns an error if it gave up waiting for an owner.
+func (s *Server) forwardWrites(ctx context.Context, tile *tileOwner, writes []*pendingWrite) error {
+	now := s.backend.Now()
+	for ; len(writes) > 0 && writes[0].deadline <= now; writes = writes[1:] {
+		writes[0].recordFailure(errNotSent)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilent)
+	if len(writes) == 0 {
+		return nil
+	}
+	s.metrics.forwardedRequests.WithLabelValues("write").Add(float64(len(writes)))
+	ctx, cancel := context.WithTimeoutCause(ctx, writes[0].deadline-now, errSilent)
 	defer cancel()
-	err = s.callOwner(ctx, tile, s.ownerTimeout, func(target *topology.Peer) (retryKind, error) {
-		if epoch := s.attemptWrites(ctx, tile, target, writes); epoch > 0 {
-			owner = node.Ownership{Node: target, Epoch: epoch}
-		}
+	return s.callOwner(ctx, tile, s.ownerTimeout, func(target *topology.Peer) (retryKind, error) {
+		s.attemptWrites(ctx, tile, target, writes)
 		lastError := writes[len(writes)-1].err
 		if writes = selectRetries(writes); len(writes) == 0 {
 			if isTimeout(lastError) && !tile.view.Load().isSuperseded(target) {
@@ -52,7 +51,6 @@ func (s *Server) forwardWrites(ctx context.Context, tile *tileOwner, writes []*p
 		}
 		return classifyRetry(writes[0].err), writes[0].err
 	})
-	return owner, err
 }
 
 // selectRetries returns the failed writes that may be sent again, in order. Such a write has been refused or has
@@ -70,8 +68,8 @@ func selectRetries(writes []*pendingWrite) (retries []*pendingWrite) {
 	return retries
 }
 
-// attemptWrites sends writes to target once, and records their results. It returns the epoch in which any committed.
-func (s *Server) attemptWrites(ctx context.Context, tile *tileOwner, target *topology.Peer, writes []*pendingWrite) (epoch uint64) {
+// attemptWrites sends writes to target once, and records their results.
+func (s *Server) attemptWrites(ctx context.Context, tile *tileOwner, target *topology.Peer, writes []*pendingWrite) {
 	request, attempt := new(sheafv1.ForwardWritesRequest), s.newRemoteAttempt(ctx, tile, target)
 	for _, write := range writes {
 		request.Requests = append(request.Requests, write.data)
@@ -98,54 +96,14 @@ func (s *Server) attemptWrites(ctx context.Context, tile *tileOwner, target *top
 	if err == nil && len(response.Responses) != len(writes) {
 		err = fmt.Errorf("node %q sent %d responses, expected %d", target.Name, len(response.Responses), len(writes))
 	}
+	owner := attempt.confirmOwner(response.GetEpoch())
 	for index, write := range writes {
 		if err != nil {
 			write.recordFailure(err)
 		} else if failure, isRefused := codec.DecodeWriteError(response.Responses[index]); failure != nil {
 			write.recordFailure(attempt.convertFailure(failure, isRefused))
 		} else {
-			write.response, write.err = response.Responses[index], nil
+			write.response, write.owner, write.err = response.Responses[index], owner, nil
 		}
 	}
-	return attempt.confirmOwner(response.GetEpoch()).Epoch
-}
-
-func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.ForwardWritesRequest) (*sheafv1.ForwardWritesResponse, error) {
-	if len(request.Requests) > maxBatchCount {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the batch has %d requests; the limit is %d", len(request.Requests), maxBatchCount))
-	}
-	writes, response := make([]pendingWrite, len(request.Requests)), new(sheafv1.ForwardWritesResponse)
-	var admitted []*node.WriteRequest
-	// With one snapshot, a new definition of the tile cannot refuse a request and admit a later one.
-	snapshot := s.owners.snapshot.Load()
-	// Only the event loop changes completedCount, and the response until completion is closed.
-	completion, completedCount, startTime := make(chan struct{}), 0, s.backend.Now()
-	for index, data := range request.Requests {
-		write := &writes[index]
-		if write.err = s.admitWrite(snapshot, write, data, false); write.err != nil {
-			continue
-		}
-		write.request.Done = func(results node.WriteResults, err error) {
-			if s.completeWrite(write, results, err); err == nil {
-				response.Epoch = write.tile.ownEpoch.Load()
-			}
-			if completedCount++; completedCount == len(admitted) {
-				close(completion)
-			}
-		}
-		admitted = append(admitted, &write.request)
-	}
-	if len(admitted) > 0 {
-		s.backend.Submit(func(n *node.Node) { submitWrites(n, admitted) })
-		select {
-		case <-completion:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	for index := range writes {
-		writes[index].startTime = startTime
-		response.Responses = append(response.Responses, s.appendWriteResponse(nil, &writes[index], s.backend.Now()))
-	}
-	return response, nil
 }

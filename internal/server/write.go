@@ -1,13 +1,13 @@
 package server
 
 import (
-	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
@@ -16,6 +16,12 @@ import (
 const (
 	requestOverheadBytes = 256
 	writeOverheadBytes   = 96
+)
+
+// maxPooledWriteCount and maxPooledDataBytes are the largest capacities of a request's buffers that are kept for reuse.
+const (
+	maxPooledWriteCount = 256
+	maxPooledDataBytes  = 16 << 10
 )
 
 // pendingWrite is a write request from its arrival until its response.
@@ -29,15 +35,51 @@ type pendingWrite struct {
 	data []byte
 	// size is the memory that the request holds, and has reserved of limits.pendingWriteBytes. It counts
 	// data and its decoded form once.
-	size      int
-	startTime time.Duration
+	size int
+
+	pipeline *writePipeline
+	// ordinal is the index of the request in its pipeline.
+	ordinal uint64
+	// startTime and deadline are node times. No attempt is forwarded or awaited after deadline.
+	startTime, deadline time.Duration
+	// done is handleLocalResult, bound once.
+	done       func(node.WriteResults, error)
+	isComplete atomic.Bool
 
 	// The result is err, or else response if the request was forwarded, or else results.
 	err      error
 	response []byte
 	results  node.WriteResults
+	// owner has committed the request, if err is nil.
+	owner node.Ownership
 	// unknownOutcome is the error of the first attempt that may have taken effect.
 	unknownOutcome error
+}
+
+// pendingWritePool halves the garbage of a write, and with it the collections of a busy node.
+var pendingWritePool sync.Pool
+
+func acquireWrite() *pendingWrite {
+	write, isPooled := pendingWritePool.Get().(*pendingWrite)
+	if !isPooled {
+		write = new(pendingWrite)
+		write.done = write.handleLocalResult
+	}
+	return write
+}
+
+// release returns a complete request to pendingWritePool.
+func (w *pendingWrite) release() {
+	writes := w.request.Writes
+	clear(writes)
+	*w = pendingWrite{data: w.data[:0], done: w.done}
+	if cap(writes) <= maxPooledWriteCount {
+		w.request.Writes = writes[:0]
+	}
+	if cap(w.data) > maxPooledDataBytes {
+		w.data = nil
+	}
+	pendingWritePool.Put(w)
 }
 
 // admitWrite decodes data into pending and reserves its memory. It returns only refusals.
@@ -77,25 +119,45 @@ func (s *Server) needsForwarding(pending *pendingWrite, err error) bool {
 	return classifyRetry(err) != retryNever && (isRefused || pending.request.Producer != "") && !s.owners.isSelfNode(pending.tile.view.Load().Node)
 }
 
-// completeWrite records the final result of an admitted request.
-func (s *Server) completeWrite(pending *pendingWrite, results node.WriteResults, err error) {
-	s.limits.pendingWriteBytes.release(pending.size)
-	if pending.results, pending.err = results, err; err == nil {
+// handleLocalResult runs in the event loop. The node does not use a request after calling its Done.
+func (w *pendingWrite) handleLocalResult(results node.WriteResults, err error) {
+	s, relay := w.pipeline.server, w.pipeline.relay
+	if relay != nil && s.needsForwarding(w, err) {
+		w.recordFailure(err)
+		relay.enqueue(w, true)
 		return
 	}
-	// A refusal says nothing about an earlier attempt, unless it tells the fate of the sequence.
-	if code, _ := codec.ClassifyError(err); pending.unknownOutcome != nil && code != connect.CodeAborted && code != connect.CodeAlreadyExists {
-		pending.err = pending.unknownOutcome
-	}
-	pending.err = s.addOwner(pending.tile.name, pending.err)
+	w.results, w.owner = results, s.owners.getOwnOwnership(w.tile)
+	w.finish(err)
 }
 
-// submitWrites runs in the event loop.
-func submitWrites(n *node.Node, requests []*node.WriteRequest) {
-	n.PrefetchWrites(requests)
-	for _, request := range requests {
-		n.Write(request)
+// finish records the result of an admitted request's last attempt.
+func (w *pendingWrite) finish(err error) {
+	pipeline := w.pipeline
+	pipeline.server.limits.pendingWriteBytes.release(w.size)
+	if err != nil {
+		// A refusal says nothing about an earlier attempt, unless it tells the fate of the sequence.
+		if code, _ := codec.ClassifyError(err); w.unknownOutcome != nil && code != connect.CodeAborted && code != connect.CodeAlreadyExists {
+			err = w.unknownOutcome
+		}
+		err = pipeline.server.addOwner(w.tile.name, err)
 	}
+	mayBeBlocked := w.ordinal > 0 && isRefusedAsUnavailable(err)
+	w.err = err
+	w.isComplete.Store(true) // From here on w may be released.
+	if mayBeBlocked {
+		pipeline.scheduleBlockingCheck()
+	}
+	pipeline.hasProgress.notify()
+}
+
+// isRefusedAsUnavailable excludes the refusal of a node that is not the owner, whose earlier writes may be about to commit.
+func isRefusedAsUnavailable(err error) bool {
+	if err == nil || isNotOwner(err) {
+		return false
+	}
+	code, isRefused := codec.ClassifyError(err)
+	return isRefused && code == connect.CodeUnavailable
 }
 
 // appendWriteResponse appends the sheaf.v1.WriteResponse of a complete request, as of the node time now.
@@ -108,48 +170,4 @@ func (s *Server) appendWriteResponse(buffer []byte, write *pendingWrite, now tim
 	}
 	s.metrics.writeLatency.observe(now - write.startTime)
 	return codec.AppendWriteResults(buffer, s.owners.getTopology(), &write.request, write.results)
-}
-
-func (s *Server) handleWrite(ctx context.Context, message *encodedWriteRequest) (*encodedMessage, error) {
-	current, pending := getCall(ctx), &pendingWrite{startTime: s.backend.Now(), data: message.data}
-	if err := s.admitWrite(s.owners.snapshot.Load(), pending, message.data, current.mayForward()); err != nil {
-		return nil, err
-	}
-	current.clearRefused()
-	var owner node.Ownership
-	isForwarded := current.mayForward() && !s.owners.isLocal(pending)
-	if !isForwarded {
-		completion := make(chan struct{})
-		pending.request.Done = func(results node.WriteResults, err error) {
-			if owner, isForwarded = s.owners.getOwnOwnership(pending.tile), current.mayForward() && s.needsForwarding(pending, err); isForwarded {
-				pending.recordFailure(err)
-			} else {
-				s.completeWrite(pending, results, err)
-			}
-			close(completion)
-		}
-		s.backend.Submit(func(n *node.Node) { n.Write(&pending.request) })
-		select {
-		case <-completion:
-		case <-ctx.Done():
-			go func() {
-				if <-completion; isForwarded {
-					s.completeWrite(pending, "", pending.err)
-				}
-			}()
-			return nil, ctx.Err()
-		}
-	}
-	if isForwarded {
-		owner, _ = s.forwardWrites(ctx, pending.tile, []*pendingWrite{pending}) // The write has its own error.
-		s.completeWrite(pending, "", hideRedirection(pending.tile, pending.err))
-	}
-	if pending.err != nil {
-		if _, isRefused := codec.ClassifyError(pending.err); isRefused {
-			markRefused(current.writer, current.request)
-		}
-		return nil, pending.err
-	}
-	setOwnerHeaders(current.writer.Header(), owner)
-	return &encodedMessage{(*sheafv1.WriteResponse)(nil), s.appendWriteResponse(nil, pending, s.backend.Now())}, nil
 }

@@ -21,14 +21,12 @@ type connectWriteConnection struct {
 }
 
 func (s *Server) handleWriteStream(ctx context.Context, connectStream *connect.BidiStream[encodedWriteRequest, encodedMessage]) error {
-	stream, current := newWriteStream(s), getCall(ctx)
+	current := getCall(ctx)
+	stream := s.newWriteStream(ctx, current.mayForward())
 	stream.connection = &connectWriteConnection{connection: connectStream.Conn(), call: current}
-	if current.mayForward() {
-		stream.relay = &writeRelay{stream: stream, ctx: ctx, queues: map[*tileOwner][]*streamWrite{}}
-	}
 	current.clearRefused()
 	current.body.stopDeadline()
-	current.body.beforeWait = stream.submitBatch
+	current.body.beforeWait = stream.submitReceived
 	if err := connectStream.Conn().Send(nil); err != nil { // only the response headers
 		return err
 	}
@@ -71,7 +69,7 @@ func convertReceiveError(err error) error {
 
 func (c *connectWriteConnection) interruptInput() { _ = c.call.body.Close() }
 
-func (c *connectWriteConnection) sendResponses(writes []*streamWrite, appendResponse func([]byte, *streamWrite) []byte) (err error) {
+func (c *connectWriteConnection) sendResponses(writes []*pendingWrite, appendResponse func([]byte, *pendingWrite) []byte) (err error) {
 	response := acquireResponse((*sheafv1.WriteResponse)(nil))
 	defer releaseResponse(response)
 	c.call.writer.cork()

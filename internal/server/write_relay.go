@@ -11,30 +11,30 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 )
 
-// writeRelay forwards the requests of one write stream that this node cannot commit.
+// writeRelay forwards the requests of one writePipeline that this node cannot commit.
 //
 // Each such tile has a queue and a goroutine, with one batch in flight. While a tile has a queue, all of its
-// requests join it. Only the event loop chooses between the queue and the node, so the requests of one tile
-// keep their order through any change of owner.
+// requests join it. After the first request, only the event loop chooses between the queue and the node, so the
+// requests of one tile keep their order through any change of owner.
 type writeRelay struct {
-	stream *writeStream
-	// ctx is that of the stream's call.
+	pipeline *writePipeline
+	// ctx is that of the pipeline's call.
 	ctx context.Context
 	// queueCount is len(queues), which spares the requests for this node's own tiles the mutex.
 	queueCount atomic.Int32
 
 	mutex  sync.Mutex
-	queues map[*tileOwner][]*streamWrite
+	queues map[*tileOwner][]*pendingWrite
 }
 
-// divert queues write, and reports so, unless it should go to this node. It runs in the event loop.
-func (r *writeRelay) divert(write *streamWrite) bool {
-	isLocal := r.stream.server.owners.isLocal(&write.pendingWrite)
+// divert queues write, and reports so, unless it should go to this node.
+func (r *writeRelay) divert(write *pendingWrite) bool {
+	isLocal := r.pipeline.server.owners.isLocal(write)
 	return (!isLocal || r.queueCount.Load() > 0) && r.enqueue(write, !isLocal)
 }
 
-// enqueue adds write to the queue of its tile, and reports whether there is one. It runs in the event loop.
-func (r *writeRelay) enqueue(write *streamWrite, createsQueue bool) bool {
+// enqueue adds write to the queue of its tile, and reports whether there is one.
+func (r *writeRelay) enqueue(write *pendingWrite, createsQueue bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	queue, exists := r.queues[write.tile]
@@ -42,9 +42,12 @@ func (r *writeRelay) enqueue(write *streamWrite, createsQueue bool) bool {
 		if !createsQueue {
 			return false
 		}
-		if err := r.stream.server.limits.forwardedTiles.reserve(1); err != nil {
-			write.finish("", err)
+		if err := r.pipeline.server.limits.forwardedTiles.reserve(1); err != nil {
+			write.finish(err)
 			return true
+		}
+		if r.queues == nil {
+			r.queues = map[*tileOwner][]*pendingWrite{}
 		}
 		r.queueCount.Add(1)
 		go r.forwardQueue(write.tile)
@@ -55,48 +58,45 @@ func (r *writeRelay) enqueue(write *streamWrite, createsQueue bool) bool {
 
 // takeWrites removes the first batch of the tile's queue, or with takesAll the whole queue. The queue ceases
 // to exist if it was empty or takesAll is set.
-func (r *writeRelay) takeWrites(tile *tileOwner, takesAll bool) []*streamWrite {
+func (r *writeRelay) takeWrites(tile *tileOwner, takesAll bool) []*pendingWrite {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	queue := r.queues[tile]
 	// A deposed owner fails its pending writes after it has refused later ones.
-	slices.SortFunc(queue, func(a, b *streamWrite) int { return cmp.Compare(a.ordinal, b.ordinal) })
+	slices.SortFunc(queue, func(a, b *pendingWrite) int { return cmp.Compare(a.ordinal, b.ordinal) })
 	if takesAll || len(queue) == 0 {
 		delete(r.queues, tile)
 		r.queueCount.Add(-1)
-		r.stream.server.limits.forwardedTiles.release(1)
+		r.pipeline.server.limits.forwardedTiles.release(1)
 		return queue
 	}
-	count, _ := measureBatch(queue[:min(len(queue), maxBatchCount)], maxBatchBytes, func(write **streamWrite) int { return len((*write).data) })
+	count, _ := measureBatch(queue[:min(len(queue), maxBatchCount)], maxBatchBytes, func(write **pendingWrite) int { return len((*write).data) })
 	r.queues[tile] = queue[count:]
 	return queue[:count]
 }
 
 // forwardQueue returns when the tile's queue has ceased to exist.
 func (r *writeRelay) forwardQueue(tile *tileOwner) {
-	s := r.stream.server
+	s := r.pipeline.server
 	for {
 		batch := r.takeWrites(tile, false)
 		if len(batch) == 0 {
 			return
 		}
-		writes := make([]*pendingWrite, len(batch))
-		for index, write := range batch {
-			writes[index] = &write.pendingWrite
-		}
-		owner, err := s.forwardWrites(r.ctx, tile, writes)
+		err := s.forwardWrites(r.ctx, tile, batch)
+		isOwner := slices.ContainsFunc(batch, func(write *pendingWrite) bool { return s.owners.isSelfNode(write.owner.Node) })
 		for _, write := range batch {
-			write.finish("", hideRedirection(tile, write.err))
+			write.finish(hideRedirection(tile, write.err))
 		}
 		switch {
 		case err != nil:
 			refusal := &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: fmt.Sprintf("an earlier request of this stream failed: %v", err)}
 			for _, write := range r.takeWrites(tile, true) {
-				write.finish("", refusal)
+				write.finish(refusal)
 			}
 			return
-		case s.owners.isSelfNode(owner.Node):
-			s.backend.Submit(func(n *node.Node) { r.stream.startWrites(n, r.takeWrites(tile, true)) })
+		case isOwner:
+			s.backend.Submit(func(n *node.Node) { r.pipeline.startWrites(n, r.takeWrites(tile, true)) })
 			return
 		}
 	}

@@ -28,8 +28,8 @@ type upgradedWriteConnection struct {
 }
 
 func (s *Server) serveUpgradedWrites(connection *upgradedConnection, reader *bufio.Reader) {
-	stream := newWriteStream(s)
-	stream.connection = &upgradedWriteConnection{connection: connection, reader: reader, receivingBytes: s.limits.receivingBytes, beforeWait: stream.submitBatch}
+	stream := s.newWriteStream(context.Background(), false)
+	stream.connection = &upgradedWriteConnection{connection: connection, reader: reader, receivingBytes: s.limits.receivingBytes, beforeWait: stream.submitReceived}
 	// The client retries its unanswered requests whatever ended the stream, so no cause is reported.
 	_ = stream.serve(context.Background())
 }
@@ -71,7 +71,7 @@ func (c *upgradedWriteConnection) interruptInput() {
 	_ = c.connection.SetWriteDeadline(time.Now().Add(transferTimeout))
 }
 
-func (c *upgradedWriteConnection) sendResponses(writes []*streamWrite, appendResponse func([]byte, *streamWrite) []byte) error {
+func (c *upgradedWriteConnection) sendResponses(writes []*pendingWrite, appendResponse func([]byte, *pendingWrite) []byte) error {
 	output := acquireResponse(nil)
 	defer releaseResponse(output)
 	output.data = output.data[:0]

@@ -154,17 +154,17 @@ func TestShutdownWaitsForAnUpgradedWriteStream(t *testing.T) {
 func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local := loadExampleTopology(t)
-		stream := newWriteStream(New(Config{Owners: NewOwners(local), Backend: &testNode{startTime: time.Now()}}))
+		stream := New(Config{Owners: NewOwners(local), Backend: &testNode{startTime: time.Now()}}).newWriteStream(t.Context(), false)
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		stream.connection = &upgradedWriteConnection{connection: serverEnd, reader: bufio.NewReader(serverEnd), beforeWait: stream.submitBatch}
+		stream.connection = &upgradedWriteConnection{connection: serverEnd, reader: bufio.NewReader(serverEnd), beforeWait: stream.submitReceived}
 		go func() { _ = stream.serve(t.Context()) }()
 		client, request := testWriteStream{clientEnd}, encodeRequest(t, newPositionWrite("train", 1))
 		client.sendBytes(t, slices.Concat(request, request, request))
 		synctest.Wait()
 		writes, startTime := slices.Clone(stream.queue), time.Now()
 
-		writes[1].complete("", &node.Error{Code: node.CodeUnavailable, IsRefused: true})
+		writes[1].handleLocalResult("", &node.Error{Code: node.CodeUnavailable, IsRefused: true})
 		client.checkResponse(t, "unavailable", 0)
 		client.checkResponse(t, "unavailable", 0)
 		if delay := time.Since(startTime); delay < maxBlockingDuration || delay > 100*time.Millisecond {
@@ -172,8 +172,8 @@ func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 		}
 		// The late outcome of the first request is dropped, and the third still gets its own.
 		time.Sleep(time.Second)
-		writes[0].complete("", nil)
-		writes[2].complete("", &node.Error{Code: node.CodeAborted, IsRefused: true})
+		writes[0].handleLocalResult("", nil)
+		writes[2].handleLocalResult("", &node.Error{Code: node.CodeAborted, IsRefused: true})
 		client.checkResponse(t, "aborted", 0)
 		if usage := stream.server.limits.pendingWriteBytes.usage.Load(); usage != 0 {
 			t.Errorf("%d bytes of writes are pending, expected 0", usage)
@@ -181,11 +181,11 @@ func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 		// Later requests reuse the memory of those that were answered.
 		client.sendBytes(t, bytes.Repeat(request, 10))
 		synctest.Wait()
-		if slices.ContainsFunc(stream.queue, func(write *streamWrite) bool { return write.request.Done == nil }) {
+		if slices.ContainsFunc(stream.queue, func(write *pendingWrite) bool { return write.request.Done == nil }) {
 			t.Error("a later request was not submitted")
 		}
 		for _, write := range slices.Clone(stream.queue) {
-			write.complete("", &node.Error{Code: node.CodeAborted, IsRefused: true})
+			write.handleLocalResult("", &node.Error{Code: node.CodeAborted, IsRefused: true})
 		}
 		for range 10 {
 			client.checkResponse(t, "aborted", 0)

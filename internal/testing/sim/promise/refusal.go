@@ -89,8 +89,8 @@ func (c *Checker) watchDeadlines(request *Request, attempt *Attempt) {
 	}
 	c.cluster.Schedule(maxRefusalDuration, func() {
 		// A retry gets the outcome of its earlier attempt, whose abort needs the disk.
-		isAnswered := attempt.Outcome == OutcomeRefused ||
-			request.Producer != "" && (attempt.Outcome != OutcomePending && len(request.attempts) > 1 || owner.DiskBlockedUntil > limit)
+		isRetry := attempt != request.attempts[0]
+		isAnswered := attempt.Outcome == OutcomeRefused || isRetry && (attempt.Outcome != OutcomePending || owner.DiskBlockedUntil > limit)
 		if since := c.getIsolationStart(owner, request.tile); !isAnswered && owner.HasRunSince(limit) && since < limit {
 			c.cluster.Failf("P5: %v is %v after %v, expected a refusal: %s has had no backup in reach since %v",
 				request, attempt.Outcome, maxRefusalDuration, owner, since)

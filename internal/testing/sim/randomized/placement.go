@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	// placementTimeout also covers the longest backoff before a tile returns to its preferred node.
+	// maxReturnTime covers the longest backoff before a tile returns to its preferred node. It counts from the latest
+	// revision, and placementTimeout bounds a series of revisions.
+	maxReturnTime    = 70 * time.Second
 	placementTimeout = 150 * time.Second
 	// The time limits of runTimedOperations. maxRepairTime counts from the end of the repair delay.
 	maxCommandTime = 30 * time.Second
@@ -66,19 +68,31 @@ func (r *run) findUnrepairedTile(lost *sim.Machine, exists func(tile string) boo
 
 // checkPlacement requires that the controller finishes its work, and that every node follows it.
 func (r *run) checkPlacement() {
+	state, changedAt := r.cluster.State, r.cluster.Now()
 	r.waitFor(placementTimeout, "cluster state: expected a stable placement", func() string {
-		for _, n := range r.listMembers() {
-			if obstacle := r.findStaleNode(n); obstacle != "" {
-				return obstacle
-			}
+		if state != r.cluster.State {
+			state, changedAt = r.cluster.State, r.cluster.Now()
 		}
-		for index := range r.cluster.State.Placements {
-			if obstacle := r.findUnfinishedPlacement(&r.cluster.State.Placements[index]); obstacle != "" {
-				return r.cluster.DescribeTile(r.cluster.State.Placements[index].Tile) + " " + obstacle
-			}
+		deviation := r.findPlacementDeviation()
+		if deviation != "" && r.cluster.Now()-changedAt > maxReturnTime {
+			r.cluster.Failf("cluster state: no placement has changed for %v, but %s", maxReturnTime, deviation)
 		}
-		return ""
+		return deviation
 	})
+}
+
+func (r *run) findPlacementDeviation() string {
+	for _, n := range r.listMembers() {
+		if deviation := r.findStaleNode(n); deviation != "" {
+			return deviation
+		}
+	}
+	for index := range r.cluster.State.Placements {
+		if deviation := r.findUnfinishedPlacement(&r.cluster.State.Placements[index]); deviation != "" {
+			return r.cluster.DescribeTile(r.cluster.State.Placements[index].Tile) + " " + deviation
+		}
+	}
+	return ""
 }
 
 // findStaleNode requires the latest revision, and exactly the replicas that this places on n.
@@ -111,7 +125,8 @@ func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string 
 		return "is still being created, copied or moved"
 	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
 		return "lacks a third replica"
-	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && len(placement.Replicas) > 2 && owner != pinned:
+	case pinned != nil && !isDrained(pinned) && !pinned.Machine.IsDisabled && owner != pinned &&
+		(len(placement.Replicas) > 2 || slices.Contains(placement.Replicas, pinned.ID)):
 		return fmt.Sprintf("is pinned to %s, but %s owns it", pinned, owner)
 	case isDrained(owner) && r.countMachines() > 0:
 		return fmt.Sprintf("is owned by %s, which is drained", owner)

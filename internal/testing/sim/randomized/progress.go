@@ -65,8 +65,12 @@ func (r *run) checkPurge() {
 		return
 	}
 	r.PurgeCheckCount++
-	// With cold backups, a learned purge enters the log only when its strip is sealed.
-	r.waitFor(2*progressTimeout, "P11: expected every deleted key to be purged", r.checker.FindUnpurged)
+	timeout := progressTimeout
+	if r.hasColdBackups {
+		// A learned purge then enters the log only when its strip is sealed.
+		timeout *= 2
+	}
+	r.waitFor(timeout, "P11: expected every deleted key to be purged", r.checker.FindUnpurged)
 	r.waitUntilNone("P2: expected convergence after the purge", r.checker.FindDivergence)
 	r.checker.CheckConvergedState()
 }

@@ -41,6 +41,7 @@ type run struct {
 	hasFutureClock bool
 	// hasDefaultLimits keeps the default budgets and failure timeout, to which the time limits apply.
 	hasDefaultLimits bool
+	hasColdBackups   bool
 
 	// duration is the length of the phase with clients and faults, during which isActive is set.
 	duration time.Duration
@@ -123,7 +124,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	if !r.hasDefaultLimits && r.random.IntN(4) == 0 {
 		r.failureTimeout = 20 * time.Millisecond
 	}
-	hasColdBackups := r.random.IntN(8) == 0
+	r.hasColdBackups = r.random.IntN(8) == 0
 	hasSmallBudgets, alwaysBootstraps := !r.hasDefaultLimits && r.random.IntN(4) == 0, r.random.IntN(4) == 0
 	sendsToBoth, disablesShortcuts := r.random.IntN(4) == 0, r.random.IntN(8) == 0
 	scanCellCount := 20_000
@@ -139,7 +140,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
-		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, hasColdBackups
+		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups
 		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
 		// The operator declares a new cluster only with its first file.
 		config.Bootstrap = config.Bootstrap || alwaysBootstraps && config.Topology.Generation == 1

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,9 @@ import (
 // maxQueuedReplyCount limits the replies that wait for a client which sends and does not receive. At
 // the limit the connection is not read, and TCP slows the client.
 const maxQueuedReplyCount = 1024
+
+// finalWriteTimeout bounds how long a client that does not receive can delay the close of its connection.
+const finalWriteTimeout = time.Second
 
 // multiplexer serves the reads and watches of one upgraded connection with two goroutines. The receiver
 // starts calls. The event loop queues their results. The sender encodes whatever is queued and writes once.
@@ -58,13 +62,13 @@ func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *b
 	}
 	m.responseMemory = s.limits.responseBytes.newHolder(connection.progress.Load, m.disconnect)
 	defer m.responseMemory.close()
-	// The client repeats its open calls after any failure of the connection, so no cause is reported.
 	ctx, cancel := context.WithCancel(s.lifetime)
-	context.AfterFunc(ctx, m.disconnect)
+	context.AfterFunc(ctx, func() { time.AfterFunc(finalWriteTimeout, m.disconnect) })
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		m.sendOutput(ctx)
 		cancel()
+		m.disconnect()
 	})
 	m.receiveFrames(ctx, multiplex.NewReader(reader, multiplex.MaxRequestBytes))
 	cancel()
@@ -227,6 +231,7 @@ func (m *multiplexer) sendOutput(ctx context.Context) {
 		select {
 		case <-m.hasOutput:
 		case <-ctx.Done():
+			m.reportShutdown()
 			return
 		}
 		m.mutex.Lock()
@@ -240,6 +245,22 @@ func (m *multiplexer) sendOutput(ctx context.Context) {
 		clear(replies)
 		clear(responses)
 	}
+}
+
+// reportShutdown ends each watch with the cause, if the server is stopping. The client repeats its other
+// open calls when the connection closes.
+func (m *multiplexer) reportShutdown() {
+	cause := context.Cause(m.server.lifetime)
+	if cause == nil {
+		return
+	}
+	var replies []reply
+	m.mutex.Lock()
+	for callID := range m.watches {
+		replies = append(replies, m.newErrorReply(multiplex.KindWatch, callID, connect.NewError(connect.CodeUnavailable, cause)))
+	}
+	m.mutex.Unlock()
+	_ = m.sendReplies(replies) // The connection closes next.
 }
 
 // sendReplies releases every reply, even if it fails.

@@ -193,8 +193,8 @@ func TestSlowMultiplexedWatchIsCoalescedAndBlocksNoOther(t *testing.T) {
 	}
 	west.server.endLifetime(errShuttingDown)
 	for range 2 {
-		if err := <-results; connect.CodeOf(err) != connect.CodeUnavailable {
-			t.Errorf("the watch ended with %v, expected unavailable", err)
+		if err := <-results; connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), errShuttingDown.Error()) {
+			t.Errorf("the watch ended with %v, expected unavailable and %q", err, errShuttingDown)
 		}
 	}
 	waitUntil(t, "the node has no watch", func() bool { return west.countWatches(t) == 0 })

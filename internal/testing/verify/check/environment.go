@@ -55,8 +55,6 @@ type environment struct {
 	cuts  []cut
 	// possibleCuts: some link may have been cut. possibleLoss: every link may have lost or delayed messages.
 	possibleCuts, possibleLoss intervals
-	// topologyChanges follow one another, so they need no merge.
-	topologyChanges intervals
 	// end is when the last probe ended.
 	end            time.Duration
 	externalFaults bool
@@ -140,9 +138,6 @@ func (e *environment) addFault(record *history.Record) {
 	}
 	for _, faultCut := range fault.Cuts {
 		e.cuts, e.possibleCuts = append(e.cuts, cut{faultCut, certain, possible}), append(e.possibleCuts, possible)
-	}
-	if fault.Topology != nil {
-		e.topologyChanges = append(e.topologyChanges, possible)
 	}
 	if fault.Lossy {
 		e.possibleCuts, e.possibleLoss = append(e.possibleCuts, possible), append(e.possibleLoss, possible)

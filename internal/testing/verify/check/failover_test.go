@@ -200,7 +200,10 @@ func TestAvailable(t *testing.T) {
 		{"every round times out", violated, timeOutRounds(false)},
 		{"rounds time out between agreed ones", nil, timeOutRounds(true)},
 		{"an overlap is never agreed", violated, readMismatch(history.Fault{})},
-		{"an overlap is not agreed during a topology change", nil, func(s *scenario) { readMismatch(history.Fault{Topology: s.header.Topology})(s) }},
+		{"an overlap is not agreed during a cut and a topology change", nil, func(s *scenario) {
+			readMismatch(history.Fault{Topology: s.header.Topology, Cuts: []history.Cut{{Senders: []string{spare}, Receivers: []string{east}}}})(s)
+		}},
+		{"an overlap is not agreed for 3 s of a topology change", violated, func(s *scenario) { readMismatch(history.Fault{Topology: s.header.Topology})(s) }},
 		{"a forwarded watch never finds the new owner", violated, whileWestIsDown(func(s *scenario) {
 			first := len(s.records)
 			s.openWatch(0).Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE

@@ -42,6 +42,8 @@ type tileFacts struct {
 	tenures []*tenure
 	// scopeEnds holds, for each scope, the times at which one of its spans may have ended.
 	scopeEnds [scopeCount]intervals
+	// ownerChanges holds the times at which another node may have become the owner.
+	ownerChanges intervals
 	// availability caches findAvailability.
 	availability *availability
 }
@@ -67,14 +69,18 @@ func (t *tileFacts) addConfirmation(record *history.Record) {
 	}
 }
 
-// computeScopeEnds ends the indexing. Between two tenures, any number of epochs may have gone unseen.
+// computeScopeEnds ends the indexing. Any node may have won an epoch that lies between two tenures.
 func (t *tileFacts) computeScopeEnds(e *environment) {
 	var changes, losses intervals
 	from := time.Duration(0)
-	for _, tenure := range t.tenures {
+	for index, tenure := range t.tenures {
 		changes = append(changes, interval{from, tenure.firstEnd})
+		if index == 0 || t.tenures[index-1].owner != tenure.owner || t.tenures[index-1].epoch+1 != tenure.epoch {
+			t.ownerChanges = append(t.ownerChanges, interval{from, tenure.firstEnd})
+		}
 		from = tenure.last.Start
 	}
+	t.ownerChanges = append(t.ownerChanges, interval{from, forever}).merge()
 	for _, name := range t.replicas {
 		losses = append(losses, e.findNode(name).possibleDiskLoss...)
 	}
@@ -89,6 +95,11 @@ func (t *tileFacts) findSpan(scope scope, from, to time.Duration) (int, bool) {
 // keptEpoch reports whether the tile certainly had one epoch from from to to.
 func (t *tileFacts) keptEpoch(from, to time.Duration) bool {
 	return !t.scopeEnds[scopeEpoch].intersects(from, to)
+}
+
+// keptOwner reports whether the tile certainly had one owner, and lost no disk, from from to to.
+func (t *tileFacts) keptOwner(from, to time.Duration) bool {
+	return t.keptEpoch(from, to) || !t.ownerChanges.intersects(from, to) && !t.scopeEnds[scopeDisks].intersects(from, to)
 }
 
 // listOwners returns the nodes that may have owned the tile from from to to.

@@ -155,11 +155,13 @@ func (c *checker) checkBothTilesHeld(r *read, overlap *model.Overlap) {
 	}
 }
 
-// checkHeld requires a tile's own state to include all that the tile was shown or reported to hold in its
-// epoch. A new owner may have to learn the cells of other tiles again.
+// checkHeld requires a tile's own state to include all that the tile was shown or reported to hold. A new
+// owner may have to learn the cells of a two-tile strip again, but those of a wide strip commit before they are shown.
 func (c *checker) checkHeld(r *read) {
 	c.countCase(RuleHeld)
-	if missing := c.findUnseenHeldIn(scopeEpoch, r, r.tile); missing != nil {
+	wide := *r
+	wide.keys = slices.DeleteFunc(slices.Clone(r.keys), func(k *key) bool { return len(k.strip.Tiles) <= 2 })
+	if missing := cmp.Or(c.findUnseenHeldIn(scopeEpoch, r, r.tile), c.findUnseenHeldIn(scopeDisks, &wide, r.tile)); missing != nil {
 		c.addViolation(RuleHeld, r.record, "tile %q has %v for %s, which lacks %s: an earlier read showed it there or reported it as agreed",
 			r.tile.Name, r.view[missing.key], missing.key, missing)
 	} else if c.findUnseenHeldIn(scopeDisks, r, r.tile) != nil {

@@ -57,7 +57,7 @@ func (c *checker) mayTakeEffect(request *request, instant time.Duration) bool {
 		return true
 	}
 	// Every attempt failed by commit timeout or was refused. A backup that holds the request may become the owner.
-	return !c.environment.tiles[request.tile].keptEpoch(request.start, instant)
+	return !c.environment.tiles[request.tile].keptOwner(request.start, instant)
 }
 
 // describeFailure says why a request must have no effect.
@@ -70,6 +70,6 @@ func (r *request) describeFailure() string {
 	case r.hasLostResponse:
 		return fmt.Sprintf("was not sent until %v", r.start)
 	default:
-		return fmt.Sprintf("was sent at %v and failed by commit timeout, with no new epoch since", r.start)
+		return fmt.Sprintf("was sent at %v and failed by commit timeout, with no other owner and no lost disk since", r.start)
 	}
 }

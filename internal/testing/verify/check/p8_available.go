@@ -131,13 +131,8 @@ func (c *checker) checkReadService(record *history.Record, tile *model.Tile) {
 	}
 }
 
-// checkAgreementService requires an overlap to be agreed at times while both of its tiles are served, unless
-// their owners run generations of the topology that define it differently.
+// checkAgreementService requires an overlap to be agreed at times while both of its tiles are served.
 func (c *checker) checkAgreementService(record *history.Record, tile *model.Tile, overlap *model.Overlap, isAgreed bool) {
-	if record.Response.(*sheafv1.ReadOverlapResponse).GetReason() == sheafv1.UnsettledReason_UNSETTLED_REASON_TOPOLOGY_MISMATCH &&
-		c.environment.topologyChanges.intersects(record.Start, record.End) {
-		return
-	}
 	c.checkService(record, service{tile: tile, operation: "agree", subject: overlap.Name}, c.newObligation(tile, overlap.Tiles[:]), !isAgreed)
 }
 

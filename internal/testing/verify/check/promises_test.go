@@ -125,6 +125,11 @@ func TestAgreed(t *testing.T) {
 			s.changeOwner(central, east, func() {})
 			s.readLocal(central)
 		}},
+		{"a new epoch lacks a cell of a wide strip in an unsettled read", []Rule{RuleHeld}, func(s *scenario) {
+			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
+			s.changeOwner(central, east, func() {})
+			s.readLocal(central)
+		}},
 		{"a new epoch agrees without a cell that the tile showed", []Rule{RuleHeld}, func(s *scenario) {
 			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
 			s.changeOwner(central, east, func() {})
@@ -228,6 +233,16 @@ func TestRefusal(t *testing.T) {
 		{"a new owner revives a write after its commit timeout", nil, func(s *scenario) {
 			w := s.write(west, firstKey, 1).timeOut()
 			s.changeOwner(west, east, func() {})
+			s.readLocal(west, newCell(w))
+		}},
+		{"a restarted owner revives a write after its commit timeout", []Rule{RuleNoEffect}, func(s *scenario) {
+			w := s.write(west, firstKey, 1).timeOut()
+			s.changeOwner(west, west, func() {})
+			s.readLocal(west, newCell(w))
+		}},
+		{"a wiped owner revives a write after its commit timeout", nil, func(s *scenario) {
+			w := s.write(west, firstKey, 1).timeOut()
+			s.wipe(west)
 			s.readLocal(west, newCell(w))
 		}},
 		{"a running node fails a write late", []Rule{RuleFailureDeadline}, func(s *scenario) {

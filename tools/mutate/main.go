@@ -4,7 +4,7 @@
 //	go run ./tools/mutate [flags] [MUTATION...]
 //
 // It exits with status 1 if no check detects some mutation, if the scenario that a mutation names passes,
-// or if a check fails on the unchanged code.
+// or if a check fails on the unchanged code. With -checks scenarios alone, it plants only the mutations that name a scenario.
 package main
 
 import (
@@ -85,6 +85,10 @@ func runMutations(ctx context.Context, s *settings, checkNames, mutationNames []
 	mutations, err := selectByName(append([]mutation{control}, catalog...), func(m mutation) string { return m.name }, mutationNames)
 	if err != nil {
 		return err
+	}
+	if len(mutationNames) == 0 && slices.Equal(checkNames, []string{"scenarios"}) {
+		mutations = slices.DeleteFunc(mutations, func(m mutation) bool { return m != control && m.scenario == "" })
+		log.Printf("%d of %d mutations name a scenario; the others need the other checks", len(mutations)-1, len(catalog))
 	}
 	moduleDirectory, err := findModuleDirectory(ctx)
 	if err != nil {

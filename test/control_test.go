@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -21,9 +22,22 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
-// startControlledFixture starts the example with spareCount further machines, which host no tile, and waits for
-// a controller. Balancing is off, so that each placement is the result of a command or of a repair.
+// startControlledFixture turns balancing off, so that each placement is the result of a command or of a repair.
 func startControlledFixture(t *testing.T, spareCount int, options localcluster.Options) *fixture {
+	t.Helper()
+	options.NodeFlags = append(options.NodeFlags, "--disable-balancing")
+	return startFixtureWithSpares(t, spareCount, options)
+}
+
+// runWithAndWithoutBalancing runs test on the fixtures of startControlledFixture and startFixtureWithSpares.
+func runWithAndWithoutBalancing(t *testing.T, spareCount int, options localcluster.Options, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	t.Run("balancing=off", func(t *testing.T) { test(t, startControlledFixture(t, spareCount, options)) })
+	t.Run("balancing=on", func(t *testing.T) { test(t, startFixtureWithSpares(t, spareCount, options)) })
+}
+
+// startFixtureWithSpares starts the example with spareCount further machines, which host no tile, and waits for a controller.
+func startFixtureWithSpares(t *testing.T, spareCount int, options localcluster.Options) *fixture {
 	t.Helper()
 	file := must(topology.Load(exampleTopologyPath))(t)
 	for index := 3; index < 3+spareCount; index++ {
@@ -33,7 +47,7 @@ func startControlledFixture(t *testing.T, spareCount int, options localcluster.O
 		}
 		file.Nodes = append(file.Nodes, spare)
 	}
-	options.TopologyPath, options.NodeFlags = writeTopologyFile(t, file), append(options.NodeFlags, "--disable-balancing")
+	options.TopologyPath = writeTopologyFile(t, file)
 	f := startFixture(t, options)
 	f.waitForController()
 	return f
@@ -315,6 +329,9 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 	observer, idleStore := f.connect(client.Config{CallOptions: []connect.ClientOption{connect.WithInterceptors(countFetches)}}), f.connect(client.Config{})
 	must(observer.GetAddress(f.ctx, "west"))(t)
 	stopAndCheck, load, watch := f.startLoad(), f.startCounterLoad(f.store), f.startStatusWatch("n1", "west")
+	// The client fetches the topology once, and again for each rerouteDelay that an outage lasts.
+	const rerouteDelay = time.Second
+	maxFetchCount := 1
 	for _, node := range []string{"n1", "n3", "n4", "n5"} {
 		f.runControlCommand("cluster", "move-tile", "west", node).checkSuccess(fmt.Sprintf("node %q owns", node))
 		checkEqual(t, true, slices.ContainsFunc(must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).Tiles, func(tile *sheafv1.TileStatus) bool {
@@ -326,11 +343,12 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 			}
 			return nil
 		})
-		load.reportOutage("move to " + node)
+		maxFetchCount += int(load.reportOutage("move to "+node) / rerouteDelay)
 	}
 	fetchMutex.Lock()
-	// A move that is slow on a busy host makes the client fetch the topology again.
-	checkEqual(t, true, fetchCount < 4)
+	if fetchCount > maxFetchCount {
+		t.Errorf("the client fetched the topology %d times, expected at most %d", fetchCount, maxFetchCount)
+	}
 	fetchMutex.Unlock()
 	must(idleStore.Write(f.ctx, "west", newPositionWrite("west-depot", "late", 1)))(t)
 
@@ -342,7 +360,10 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 }
 
 func TestDrainedMachineCanStopUnderLoad(t *testing.T) {
-	f := startControlledFixture(t, 0, localcluster.Options{})
+	runWithAndWithoutBalancing(t, 0, localcluster.Options{}, drainMachinesInTurn)
+}
+
+func drainMachinesInTurn(t *testing.T, f *fixture) {
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	for _, node := range f.Nodes().Names() {
 		machine := f.Node(node).Machine()
@@ -360,7 +381,10 @@ func TestDrainedMachineCanStopUnderLoad(t *testing.T) {
 }
 
 func TestDestroyedMachinesAreRepairedInTurnUnderLoad(t *testing.T) {
-	f := startControlledFixture(t, 3, localcluster.Options{NodeFlags: []string{"--repair-delay", "2s"}})
+	runWithAndWithoutBalancing(t, 3, localcluster.Options{NodeFlags: []string{"--repair-delay", "2s"}}, destroyMachinesInTurn)
+}
+
+func destroyMachinesInTurn(t *testing.T, f *fixture) {
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
 	for _, node := range []string{"n0", "n1", "n2"} {
 		checkNoError(t, f.selectNodes(node).Wipe())

@@ -147,8 +147,8 @@ func (l *counterLoad) waitForWrites() (writes []counterWrite) {
 }
 
 // reportOutage waits for the end of an outage and for the writes sent during it. It checks that each
-// superseded exactly the one before, and logs the longest delays.
-func (l *counterLoad) reportOutage(event string) {
+// superseded exactly the one before, and logs the longest delays. It returns that of an acknowledgement.
+func (l *counterLoad) reportOutage(event string) time.Duration {
 	t := l.f.t
 	t.Helper()
 	l.waitForWrites()
@@ -164,6 +164,7 @@ func (l *counterLoad) reportOutage(event string) {
 		}
 	}
 	t.Logf("%s: acknowledged after at most %v, agreed at west after %v and at central after %v", event, delays[0], delays[1], delays[2])
+	return delays[0]
 }
 
 func (f *fixture) waitUntilOwner(tile, node string) {

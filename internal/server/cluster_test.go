@@ -183,7 +183,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
 		config.Bootstrap, config.OnOwnerChange = true, member.owners.Update
-		config.OnTopologyChange, config.DisableBalancing = member.owners.SetTopology, true
+		config.OnTopologyChange, config.DisableBalancing = member.owners.SetTopology, !options.failsOver
 		config.LoadTopology = func() (*topology.Topology, error) { return compiled, nil }
 		if !options.failsOver {
 			config.FailureTimeout = time.Minute

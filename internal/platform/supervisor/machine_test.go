@@ -55,7 +55,7 @@ func (m machineProcess) stop(t *testing.T) {
 // newMachineCommand keeps the machine's data beside the topology file.
 func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
 	return exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
-		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234", "--disable-balancing")
+		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234")
 }
 
 func startMachine(t *testing.T, path, name string) machineProcess {

@@ -1,7 +1,6 @@
 package citysim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -50,7 +49,7 @@ func applyLine(tb testing.TB, c *City) time.Duration {
 	return c.Now() - startedAt
 }
 
-// startLoadedCity fails tb if a write is refused. A client would repeat one whose outcome is unknown.
+// startLoadedCity fails tb if a write fails.
 func startLoadedCity(tb testing.TB, tileCount int) *City {
 	settings, workload := sim.NewOptions(1), bench.NewWorkload(tileCount)
 	// This is the time to compile the outline of 2,000 tiles. One key for each strip shortens the preload.
@@ -61,9 +60,7 @@ func startLoadedCity(tb testing.TB, tileCount int) *City {
 	}
 	c.StartLoad(Clients{SendWrite: func(gateway *Gateway, write bench.Write) {
 		gateway.SendWrites([]bench.Write{write}, func(_ node.WriteResults, err error) {
-			if failure, _ := errors.AsType[*node.Error](err); failure != nil && !failure.IsRefused {
-				tb.Logf("write to tile %q: %v", write.Tile, err)
-			} else if err != nil {
+			if err != nil {
 				tb.Errorf("write to tile %q: %v", write.Tile, err)
 			}
 		})

@@ -148,20 +148,46 @@ func TestBusyOverlapEndsItsRepairAtTheSmallestWindow(t *testing.T) {
 	}
 }
 
+// startProbeCount keeps the overlap of the first leaf busy, and counts the probes of the congestion window.
+func (s *star) startProbeCount(probeCount *int) {
+	s.repeatAction(10*time.Millisecond, func() { s.writeKeys(s.hub, s.leaves[0], generate.FieldPosition, 20, s.drawPosition) })
+	s.Network.Intercept = func(packet *sim.Packet) bool {
+		for _, part := range packet.Split() {
+			if part.MessageType() == wire.TypePing && part.Class != wire.ClassCommit {
+				*probeCount++
+			}
+		}
+		return false
+	}
+}
+
+// A failover ends the outage in less than a second, so the backlog does not wait for the congestion window.
+func TestFailoverBeginsNoRepair(t *testing.T) {
+	t.Parallel()
+	s := startStar(t, 1, nil)
+	leaf, probeCount := s.leaves[0], 0
+	s.startProbeCount(&probeCount)
+	s.RunFor(time.Second)
+	paused := leaf.Node
+	paused.Pause()
+	s.RunFor(500 * time.Millisecond)
+	isDrained := s.RunUntil(100*time.Millisecond, func() bool { return s.hub.Node.StateMachine().Summarize().BacklogCellCount == 0 })
+	if owner := s.GetOwner(leaf.Tile.Name); !isDrained || owner == paused {
+		t.Errorf("the owner is %s and isDrained is %t, expected a backup and an empty backlog within 600ms", owner, isDrained)
+	}
+	s.RunFor(1500 * time.Millisecond)
+	paused.Resume()
+	if s.RunFor(5 * time.Second); probeCount > 0 || s.GetOwner(leaf.Tile.Name) != paused || s.Err() != nil {
+		t.Errorf("%d probes and the owner %s, expected none and %s; simulator error: %v", probeCount, s.GetOwner(leaf.Tile.Name), paused, s.Err())
+	}
+}
+
 func TestPauseBeginsNoRepair(t *testing.T) {
 	t.Parallel()
 	// The leaf keeps its tile through both pauses.
 	s := startStar(t, 1, func(config *node.Config) { config.FailureTimeout = 5 * time.Second })
 	leaf, probeCount := s.leaves[0], 0
-	s.repeatAction(10*time.Millisecond, func() { s.writeKeys(s.hub, leaf, generate.FieldPosition, 20, s.drawPosition) })
-	s.Network.Intercept = func(packet *sim.Packet) bool {
-		for _, part := range packet.Split() {
-			if part.MessageType() == wire.TypePing && part.Class != wire.ClassCommit {
-				probeCount++
-			}
-		}
-		return false
-	}
+	s.startProbeCount(&probeCount)
 	for _, pause := range []time.Duration{500 * time.Millisecond, 2 * time.Second} {
 		s.RunFor(time.Second)
 		leaf.Node.Pause()

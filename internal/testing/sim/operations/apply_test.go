@@ -70,7 +70,7 @@ func TestDeadMachineIsReplacedInOneChange(t *testing.T) {
 	compiled := compile(t, next)
 	r.AddNodes(compiled)[0].Start()
 	r.apply(next, false)
-	r.waitUntil("the new node to hold every tile and the cluster state", func() bool { return r.countReplicas(r.Nodes[3]) == 7 })
+	r.require(r.RunUntil(time.Second, func() bool { return r.countReplicas(r.Nodes[3]) == 7 }), "the new node to hold every tile and the cluster state within 1 s")
 	r.awaitSettled()
 	r.requireAvailable(300 * time.Millisecond)
 	r.requireConvergence()

@@ -75,6 +75,22 @@ func TestClusterThatDoublesEvensItsLoadAndThenRests(t *testing.T) {
 	r.requireConvergence()
 }
 
+func TestBalancingDelaysAWriteOnlyByAHandover(t *testing.T) {
+	t.Parallel()
+	// The clients keep writeInterval, so a datagram costs less than in the slow rings.
+	r := startRing(t, makeRingFile(1, 3, 36), func(options *sim.Options) { options.DatagramCost = 100 * time.Microsecond })
+	file := makeRingFile(2, 3, 36)
+	for index := 3; index < 6; index++ {
+		addNode(file, index)
+	}
+	r.apply(file, false)
+	for deadline := r.Now() + time.Minute; r.measureImbalance() > 1.2; {
+		r.require(r.Now() < deadline && r.Err() == nil, "the busiest node to be within 20%% of the mean")
+	}
+	r.RunFor(15 * time.Second)
+	r.requireAvailable(handoverGap)
+}
+
 func TestBusyTilesAreSpreadAndOneThatOutweighsAllOthersStays(t *testing.T) {
 	t.Parallel()
 	r := startSlowRing(t, makeRingFile(1, 6, 24))

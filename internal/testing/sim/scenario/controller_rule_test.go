@@ -120,16 +120,19 @@ func TestReplicaDoesNotFollowAReleasedOwner(t *testing.T) {
 }
 
 func TestAllMachinesOfATileCanBeDrained(t *testing.T) {
-	s := startPlacement(t, "abcde")
-	committed := s.commit(s.a, privateKey)
-	for _, n := range []*sim.Node{s.c, s.b, s.a} {
-		s.awaitOperation(s.beginDrain(n))
+	for _, disablesBalancing := range []bool{true, false} {
+		s := newReplicaSet(t, "abcde", 1, func(config *node.Config) { config.DisableBalancing = disablesBalancing })
+		s.startAll()
+		committed := s.commit(s.a, privateKey)
+		for _, n := range []*sim.Node{s.c, s.b, s.a} {
+			s.awaitOperation(s.beginDrain(n))
+		}
+		for _, n := range []*sim.Node{s.c, s.b, s.a} {
+			n.Machine.LosePower()
+		}
+		s.requireLive(s.a, privateKey, committed)
+		s.commit(s.a, privateKey)
 	}
-	for _, n := range []*sim.Node{s.c, s.b, s.a} {
-		n.Machine.LosePower()
-	}
-	s.requireLive(s.a, privateKey, committed)
-	s.commit(s.a, privateKey)
 }
 
 func TestPresentGenerationCancelsAnInterruptedRemoval(t *testing.T) {

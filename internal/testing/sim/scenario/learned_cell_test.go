@@ -178,4 +178,6 @@ func TestLoggingLearnedCellsAbortsNoWriteOnASlowLink(t *testing.T) {
 	s.RunFor(2 * time.Second)
 	s.require(failedCount == 0 && s.Err() == nil, fmt.Sprintf("no failed write, but %d failed; simulator error: %v", failedCount, s.Err()))
 	s.require(getLogBytes() > (cellCount+writeCount)*textBytes, "the log to hold the learned cells")
+	result := uncheckedScenario{s.scenario}.readOverlap("c", "c-f")
+	s.require(result.Status == node.StatusAgreed && len(result.Cells) == cellCount, fmt.Sprintf("an agreed read of %d cells, but it has status %v and %d", cellCount, result.Status, len(result.Cells)))
 }

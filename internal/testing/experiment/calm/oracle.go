@@ -86,18 +86,33 @@ func hashCell(key keyID, register cell.Register) uint64 {
 	return xxh3.HashStringSeed(string(register), uint64(key))
 }
 
-// checkHeld accepts any cell if the tile has changed its owner since beganAt, or has none. The owner that took
-// part in the round has then dropped its cells, and its successor may lack the learned ones until its first round.
+// checkHeld accepts any cell while the tile has no owner. One that has taken over since beganAt may lack the
+// neighbour's writes on a strip that its log marks as open.
 func (r *replica) checkHeld(shown *node.Cell, beganAt time.Duration) error {
 	owner, tile := r.gateway.GetOwner()
-	if r.gateway.OwnerChangedAt >= beganAt || !owner.StateMachine().IsServing(tile) {
+	if !owner.StateMachine().IsServing(tile) {
 		return nil
 	}
-	held := owner.StateMachine().InspectCell(node.Key{Strip: tile.Strips[r.strip.Index], Field: shown.Field, Name: shown.Name})
-	if held != shown.Register && cell.Join(held, shown.Register) != held {
+	strip := tile.Strips[r.strip.Index]
+	held := owner.StateMachine().InspectCell(node.Key{Strip: strip, Field: shown.Field, Name: shown.Name})
+	isHeld := held == shown.Register || cell.Join(held, shown.Register) == held
+	if !isHeld && r.gateway.OwnerChangedAt >= beganAt && owner.StateMachine().InspectIsStale(strip) {
+		isHeld = findLatestTimestamp(held, tile.ID) >= findLatestTimestamp(shown.Register, tile.ID)
+	}
+	if !isHeld {
 		return fmt.Errorf("not held: tile %q lacks the reported cell of strip %q, field %q, key %q", r.strip.Tile.Name, r.strip.Name, shown.Field.Name, shown.Name)
 	}
 	return nil
+}
+
+// findLatestTimestamp returns 0 unless register lists a write of origin.
+func findLatestTimestamp(register cell.Register, origin cell.TileID) uint64 {
+	for entry := range register.Entries() {
+		if entry.Origin == origin {
+			return entry.Timestamp
+		}
+	}
+	return 0
 }
 
 func (r *replica) describeMissingWrite(write *acknowledgement, beganAt time.Duration) error {

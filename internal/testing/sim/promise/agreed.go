@@ -151,6 +151,8 @@ type sideState struct {
 	// tenure is 0 unless the latest tenure serves.
 	tenure uint64
 	cells  Cells
+	// staleStrips lists the strips whose learned cells the tenure has yet to fetch from the neighbour.
+	staleStrips []string
 }
 
 func listStripNames(strips []*topology.LocalStrip) []string {
@@ -165,14 +167,14 @@ func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideSta
 	for index, tile := range []string{overlap.Tile.Name, overlap.Neighbour} {
 		if number := c.cluster.GetOwner(tile).GetTenure(tile); number == c.GetLatestTenure(tile) {
 			cells, _ := c.Inspect(tile, listStripNames(overlap.Strips)...)
-			sides[index] = sideState{tile, number, cells}
+			sides[index] = sideState{tile, number, cells, c.listStaleStrips(tile)}
 		}
 	}
 	return sides
 }
 
-// checkHeld checks P3(a) for each tile: it held no more than the version when the read began and, if it
-// has kept its owner, no less now.
+// checkHeld checks P3(a) for each tile: it held no more than the version when the read began, and no less now.
+// Only a new owner may lack cells, and only those of other tiles on a strip that its log marks as open.
 func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 	for index, after := range c.inspectSides(seen.Overlap) {
 		for _, history := range listUndeleted(seen.keys) {
@@ -181,7 +183,12 @@ func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s held %s before the read began",
 					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), before[index].tile, c.formatRegister(held))
 			}
-			if held := after.cells[history.Key]; after.cells != nil && after.tenure == before[index].tenure && !history.includes(held, agreed) {
+			held := after.cells[history.Key]
+			isHeld := history.includes(held, agreed)
+			if own := findEntry(agreed, topology.NewTileID(after.tile)); after.tenure != before[index].tenure && slices.Contains(after.staleStrips, history.Strip) {
+				isHeld = history.covers(held, own.Version)
+			}
+			if after.cells != nil && !isHeld {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s holds only %s",
 					seen.Version, seen.Overlap.Name, history.Key, c.formatRegister(agreed), after.tile, c.formatRegister(held))
 			}

@@ -125,7 +125,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}
-	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, fieldTypes: map[string]cell.Kind{}, narrowStrips: map[string]bool{}}
+	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, fieldTypes: map[string]cell.Kind{}}
 	c.recordGeneration()
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkBudget,
@@ -191,6 +191,7 @@ func (c *Checker) scheduleHandling(handle func()) {
 }
 
 func (c *Checker) handleProcessEnd(n *sim.Node) {
+	c.recordHeldCells(n)
 	for _, open := range c.getRecord(n).openCalls {
 		c.scheduleHandling(open.abandon)
 	}

@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -19,9 +18,8 @@ type stateHistory struct {
 	// latestState, which may be nil, and latestTopology are the cluster's as of the previous check.
 	latestState    *clusterstate.State
 	latestTopology *topology.Topology
-	// fieldTypes includes the removed fields. narrowStrips holds the strips that some generation did not make wide.
-	fieldTypes   map[string]cell.Kind
-	narrowStrips map[string]bool
+	// fieldTypes includes the removed fields.
+	fieldTypes map[string]cell.Kind
 }
 
 // checkRevision requires that a revision has one content, and checks a new one against its predecessor.
@@ -125,11 +123,6 @@ func (c *Checker) recordGeneration() {
 	c.latestTopology = c.cluster.Topology
 	for _, field := range c.latestTopology.Fields {
 		c.fieldTypes[field.Name] = field.Type
-	}
-	for _, tile := range c.latestTopology.DefineTiles(isAnyTile, 0) {
-		for _, strip := range tile.Strips {
-			c.narrowStrips[strip.Name] = c.narrowStrips[strip.Name] || len(strip.Members) < gossip.MinWideStripSize
-		}
 	}
 	for _, history := range c.keys {
 		for _, write := range history.writes {

@@ -17,6 +17,8 @@ type tileHistory struct {
 	electees map[uint64]*sim.Node
 	// holders lists the nodes that have ever stored a header, or that one has listed.
 	holders []*sim.Node
+	// lastHeld is what the latest owner held when its process ended.
+	lastHeld Cells
 }
 
 type tenure struct {
@@ -78,20 +80,47 @@ func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number u
 		c.TakeoverCount++
 	}
 	cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
+	staleStrips, lastHeld := c.listStaleStrips(tile.Name), history.lastHeld
+	history.lastHeld = nil
 	for _, key := range c.listKeys(tile.Strips) {
 		if write := key.findLastAcknowledged(tile.ID, c.cluster.Now()); write != nil && !write.isIncludedIn(cells[key.Key]) {
 			c.cluster.Failf("P1: %s takes over %s with %s = %s, which lacks its acknowledged %v", n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), write)
 		}
-		// A later generation may have widened a strip whose cells were still in the neighbour's log alone.
-		if c.narrowStrips[key.Strip] || key.isDeleted {
+		if slices.Contains(staleStrips, key.Strip) || key.isDeleted {
 			continue
+		}
+		if held := lastHeld[key.Key]; !key.includes(cells[key.Key], held) {
+			c.cluster.Failf("P3(a): %s takes over %s with %s = %s, but an owner held %s when it stopped, and the strip is not open",
+				n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), c.formatRegister(held))
 		}
 		for _, version := range key.returned[tile.Name] {
 			if !key.covers(cells[key.Key], version) {
-				c.cluster.Failf("P3(c): %s takes over %s with %s = %s, but the tile had returned %s on that wide strip",
+				c.cluster.Failf("P3(c): %s takes over %s with %s = %s, but the tile had returned %s, and the strip is not open",
 					n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), c.formatVersion(version))
 			}
 		}
+	}
+}
+
+// listStaleStrips returns the strips that the log marked as open when the tile's owner took over, and that it has not yet synchronized.
+func (c *Checker) listStaleStrips(tileName string) (names []string) {
+	owner, tile := c.getTile(nil, tileName)
+	for index := 0; tile != nil && index < len(tile.Strips); index++ {
+		if owner.StateMachine().InspectIsStale(tile.Strips[index]) {
+			names = append(names, tile.Strips[index].Name)
+		}
+	}
+	return names
+}
+
+// recordHeldCells notes what the ending process of n could show, whether or not a client has read it.
+func (c *Checker) recordHeldCells(n *sim.Node) {
+	for _, tile := range n.Local.Tiles {
+		if number := n.GetTenure(tile.Name); number == 0 || number != c.GetLatestTenure(tile.Name) {
+			continue
+		}
+		cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
+		c.getTileHistory(tile.ID).lastHeld = cells
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
 )
 
 const (
@@ -76,6 +77,8 @@ type Client struct {
 	transport      *transport
 	router         *router
 	producerPrefix string
+	// clock measures the age of events.
+	clock *bootclock.Clock
 
 	tileWriters sync.Map // tile name to *tileWriter
 
@@ -109,6 +112,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:         config,
 		transport:      transport,
+		clock:          bootclock.New(bootclock.System{}),
 		producerPrefix: rand.Text()[:producerPrefixLength],
 		streams:        map[endpoint]*writeStream{},
 		reads:          map[readKey]*readGroup{},

@@ -34,7 +34,7 @@ const (
 // A watch of all overlaps gains those that a later topology adds; a removed one stays unsettled. If the tile or
 // a named overlap is removed, Watch reports each overlap as unsettled and returns not_found.
 //
-// An agreed event that has waited for longer than a heartbeat interval, in transit or behind a slow
+// An agreed event that has waited for longer than a heartbeat interval, in transit, in a suspend or behind a slow
 // handle, is delivered as unsettled with the reason TIMEOUT. The wait is counted from the stream's fastest
 // response, so a watch that takes longer than that interval to open is unsettled for one more. Watch replaces
 // a stream whose events stay late for 2 s, or whose node's clock falls behind.
@@ -103,6 +103,9 @@ func (w *watch) getOverlap(name string) *watchedOverlap {
 	return overlap
 }
 
+// readClock returns a time that includes suspends of this machine. Only differences of its results have a meaning.
+func (w *watch) readClock() time.Time { return time.Unix(0, 0).Add(w.client.clock.Now()) }
+
 func (w *watch) updateResumeDigests() {
 	if w.request.ResumeDigests == nil {
 		w.request.ResumeDigests = map[string]uint64{}
@@ -140,7 +143,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	}
 
 	w.updateResumeDigests()
-	requestTime := time.Now()
+	requestTime, suspendedDuration := w.readClock(), w.client.clock.SuspendedDuration()
 	stream, err := openStream(ctx, w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
 	if err != nil {
 		return convertError(err)
@@ -149,7 +152,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		cancel()
 		_ = stream.Close()
 	}()
-	w.clock.startStream(requestTime, time.Now())
+	w.clock.startStream(requestTime, w.readClock())
 	parts := partialEvents{}
 	for isFirst := true; stream.Receive(); {
 		events := parts.joinEvents(stream.Msg().Events)
@@ -160,8 +163,12 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		if monitor.pause(); ctx.Err() != nil {
 			break
 		}
-		elapsed := time.Duration(stream.Msg().ElapsedMs) * time.Millisecond
-		needsBaseline := w.clock.recordResponse(time.Now(), elapsed, slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
+		now, elapsed := w.readClock(), time.Duration(stream.Msg().ElapsedMs)*time.Millisecond
+		// The first response gives the baseline, so nothing would reveal that it and those behind it predate a suspend.
+		if isFirst && w.client.clock.SuspendedDuration() != suspendedDuration {
+			return nil
+		}
+		needsBaseline := w.clock.recordResponse(now, elapsed, slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
 		if isFirst {
 			isFirst, w.backoff = false, backoff{}
 			w.route.recordSuccess()
@@ -199,7 +206,7 @@ func (p partialEvents) joinEvents(events []*sheafv1.WatchEvent) []*sheafv1.Watch
 
 func (w *watch) deliverEvents(events []*sheafv1.WatchEvent) {
 	for _, event := range events {
-		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && w.clock.isStale(time.Now()) {
+		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && w.clock.isStale(w.readClock()) {
 			event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0
 			event.Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
@@ -84,7 +85,7 @@ type daemon struct {
 // cannot continue. It adjusts the Go runtime's settings, so a process should run only one node.
 func Run(ctx context.Context, config Config) error {
 	d := &daemon{
-		config: config, logger: config.Node.Logger, loop: newEventLoop(), owners: server.NewOwners(config.File.Local),
+		config: config, logger: config.Node.Logger, loop: newEventLoop(bootclock.System{}), owners: server.NewOwners(config.File.Local),
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
 	d.topology.Store(config.File.Local)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
 )
@@ -32,6 +33,8 @@ const maxWaitDuration = time.Hour
 // of packets and disk records grow with the load and no timer delays a lone write. The loop sleeps on
 // the peer socket itself; other goroutines queue a function and interrupt that sleep.
 type eventLoop struct {
+	// clock gives the node time. It was 0 at startTime.
+	clock      *bootclock.Clock
 	startTime  time.Time
 	transport  *transport.Transport
 	metrics    *metrics
@@ -61,14 +64,20 @@ type eventLoop struct {
 	isClosed bool
 }
 
-func newEventLoop() *eventLoop {
-	l := &eventLoop{startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
+func newEventLoop(clocks bootclock.Source) *eventLoop {
+	l := &eventLoop{clock: bootclock.New(clocks), startTime: time.Now(), metrics: newMetrics(), stopCauses: make(chan error, 1), exited: make(chan struct{})}
 	l.usage = newUsageMeter(&l.tasks)
 	return l
 }
 
 // Now returns the node time.
-func (l *eventLoop) Now() time.Duration { return time.Since(l.startTime) }
+func (l *eventLoop) Now() time.Duration { return l.clock.Now() }
+
+// convertDeadline returns the node time deadline on Go's monotonic clock, which omits suspends. Equal deadlines give
+// equal results, so that the transport does not arm its timer again.
+func (l *eventLoop) convertDeadline(deadline time.Duration) time.Time {
+	return l.startTime.Add(min(deadline-l.clock.SuspendedDuration(), l.now.Sub(l.startTime)+maxWaitDuration))
+}
 
 // Submit queues function for the loop. It does not block.
 func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }
@@ -123,7 +132,7 @@ func (l *eventLoop) run() {
 	var busySince time.Time
 	for {
 		l.now = time.Now()
-		l.node.SetTime(l.now.Sub(l.startTime), l.now)
+		l.node.SetTime(l.Now(), l.now)
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
 		l.transport.Receive(l.now, l.deliverDatagram)
 		l.runSubmitted()
@@ -200,7 +209,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.disk.startWrite(&output)
 	}
 	l.transport.Send(l.now, output.Datagrams)
-	return l.startTime.Add(min(output.Deadline, l.now.Sub(l.startTime)+maxWaitDuration))
+	return l.convertDeadline(output.Deadline)
 }
 
 // stopNode fails the node's open requests and tells Run. Only the loop may call it.

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package bootclock
+
+import "time"
+
+// ReadBootClock implements Source with the wall clock. A step forwards then counts as a suspend, which only makes
+// events expire early, and a step backwards is ignored.
+func (System) ReadBootClock() time.Duration { return time.Duration(time.Now().UnixNano()) }

@@ -74,7 +74,8 @@ func applyTopology(run *controlRun, options client.ApplyOptions) (summary string
 			difference = response.Difference
 			if !run.printsJSON {
 				printTopologyDifference(run.output, &topology.Difference{
-					Changes: difference.Changes, Refusals: difference.Refusals, RedefinedOverlapCount: int(difference.RedefinedOverlapCount),
+					Changes: difference.Changes, Refusals: difference.Refusals, Warnings: difference.Warnings,
+					RedefinedOverlapCount: int(difference.RedefinedOverlapCount),
 				})
 			}
 		}
@@ -100,7 +101,14 @@ func printTopologyDifference(output io.Writer, difference *topology.Difference) 
 	if difference.RedefinedOverlapCount > 0 {
 		fmt.Fprintf(output, "overlaps that are unsettled until both of their tiles have the new generation: %d\n", difference.RedefinedOverlapCount)
 	}
+	printWarnings(output, difference.Warnings)
 	for _, refusal := range difference.Refusals {
 		fmt.Fprintln(output, "unsafe:", escapeText(refusal))
+	}
+}
+
+func printWarnings(output io.Writer, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(output, "warning:", escapeText(warning))
 	}
 }

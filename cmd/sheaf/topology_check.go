@@ -45,6 +45,7 @@ func newTopologyCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			printWarnings(command.ErrOrStderr(), compiled.ListWarnings())
 			if isJSON {
 				return writeTopologyReport(output, topologyCheckReport{Valid: true, Summary: compiled.Summarize()})
 			}

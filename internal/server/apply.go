@@ -77,7 +77,7 @@ func (s *Server) prepareChange(state *clusterstate.State, request *sheafv1.Apply
 	}
 	return change, &sheafv1.TopologyDifference{
 		PreviousGeneration: state.Document.Generation, Generation: file.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
-		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData,
+		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData, Warnings: difference.Warnings,
 	}, nil
 }
 

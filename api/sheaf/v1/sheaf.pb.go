@@ -2647,8 +2647,10 @@ type TopologyDifference struct {
 	// The existing overlaps that are unsettled until both of their tiles have the new definition.
 	RedefinedOverlapCount uint32 `protobuf:"varint,5,opt,name=redefined_overlap_count,json=redefinedOverlapCount,proto3" json:"redefined_overlap_count,omitempty"`
 	DeletesData           bool   `protobuf:"varint,6,opt,name=deletes_data,json=deletesData,proto3" json:"deletes_data,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// What is valid but may be unintended, such as a cluster of two machines.
+	Warnings      []string `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TopologyDifference) Reset() {
@@ -2721,6 +2723,13 @@ func (x *TopologyDifference) GetDeletesData() bool {
 		return x.DeletesData
 	}
 	return false
+}
+
+func (x *TopologyDifference) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type ApplyTopologyResponse struct {
@@ -4278,6 +4287,8 @@ type GetClusterStatusResponse struct {
 	UnreachableNodes []string        `protobuf:"bytes,8,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// Every node answered with redundancy_restored, so one more machine may lose its disk.
 	RedundancyRestored bool `protobuf:"varint,9,opt,name=redundancy_restored,json=redundancyRestored,proto3" json:"redundancy_restored,omitempty"`
+	// With two machines no tile can fail over, even if redundancy_restored is set.
+	MachineCount uint32 `protobuf:"varint,40,opt,name=machine_count,json=machineCount,proto3" json:"machine_count,omitempty"`
 	// The nodes that are not READY or lack redundancy; with include_nodes, all that answered.
 	Nodes               []*GetNodeStatusResponse `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Overlaps            []*OverlapState          `protobuf:"bytes,11,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
@@ -4404,6 +4415,13 @@ func (x *GetClusterStatusResponse) GetRedundancyRestored() bool {
 		return x.RedundancyRestored
 	}
 	return false
+}
+
+func (x *GetClusterStatusResponse) GetMachineCount() uint32 {
+	if x != nil {
+		return x.MachineCount
+	}
+	return 0
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*GetNodeStatusResponse {
@@ -4733,7 +4751,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\vdelete_data\x18\x03 \x01(\bR\n" +
-	"deleteData\"\xf6\x01\n" +
+	"deleteData\"\x92\x02\n" +
 	"\x12TopologyDifference\x12/\n" +
 	"\x13previous_generation\x18\x01 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
 	"\n" +
@@ -4742,7 +4760,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x03(\tR\achanges\x12\x1a\n" +
 	"\brefusals\x18\x04 \x03(\tR\brefusals\x126\n" +
 	"\x17redefined_overlap_count\x18\x05 \x01(\rR\x15redefinedOverlapCount\x12!\n" +
-	"\fdeletes_data\x18\x06 \x01(\bR\vdeletesData\"\xb9\x01\n" +
+	"\fdeletes_data\x18\x06 \x01(\bR\vdeletesData\x12\x1a\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\"\xb9\x01\n" +
 	"\x15ApplyTopologyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.sheaf.v1.CommandProgressR\bprogress\x12<\n" +
 	"\n" +
@@ -4876,7 +4895,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\apassive\x18\x04 \x01(\bR\apassive\x12\x1d\n" +
 	"\n" +
 	"nodes_only\x18\x05 \x01(\bR\tnodesOnly\x12%\n" +
-	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xd4\t\n" +
+	"\x0einclude_strips\x18\x06 \x01(\bR\rincludeStrips\"\xf9\t\n" +
 	"\x18GetClusterStatusResponse\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\x12'\n" +
 	"\x0ftopology_digest\x18\x1e \x01(\x06R\x0etopologyDigest\x12\x16\n" +
@@ -4888,7 +4907,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\a \x01(\rR\tnodeCount\x12+\n" +
 	"\x11unreachable_nodes\x18\b \x03(\tR\x10unreachableNodes\x12/\n" +
-	"\x13redundancy_restored\x18\t \x01(\bR\x12redundancyRestored\x125\n" +
+	"\x13redundancy_restored\x18\t \x01(\bR\x12redundancyRestored\x12#\n" +
+	"\rmachine_count\x18( \x01(\rR\fmachineCount\x125\n" +
 	"\x05nodes\x18\n" +
 	" \x03(\v2\x1f.sheaf.v1.GetNodeStatusResponseR\x05nodes\x122\n" +
 	"\boverlaps\x18\v \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\x121\n" +

@@ -29,6 +29,9 @@ type Topology struct {
 	tileIndexes  nameIndex[cell.TileID]
 	overlapTiles [][2]int
 	strips       map[StripID]*stripRecord
+	// undeclaredNodes and undeclaredNodesByTile hold the names that replaceUndeclaredNodes has taken out of File.
+	undeclaredNodes       map[string]bool
+	undeclaredNodesByTile map[string]string
 }
 
 // Compile validates file and indexes it. An invalid file gives a *ValidationError with every problem.
@@ -63,6 +66,12 @@ func ParseTopology(data []byte) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Compile accepts any generation, because it also reads what a cluster has stored.
+	if file.Generation > maxFileGeneration {
+		var problems problemList
+		problems.add(entry{}, ".generation", "generation is %d, expected at most 2^63, so that later generations remain", file.Generation)
+		return nil, problems.asError()
+	}
 	return Compile(file)
 }
 
@@ -73,6 +82,7 @@ func newValidator(file *File) *validator {
 		strips: make(map[StripID]*stripRecord, len(file.Tiles)+len(file.Overlaps)),
 	}}
 	v.checkHeader()
+	v.replaceUndeclaredNodes()
 	v.checkNodes()
 	v.checkFields()
 	v.checkTiles()

@@ -12,6 +12,8 @@ type Difference struct {
 	Changes []string `json:"changes"`
 	// Refusals lists the changes that could lose data or redundancy, each with its reason.
 	Refusals []string `json:"refusals"`
+	// Warnings is the next generation's Topology.ListWarnings.
+	Warnings []string `json:"warnings"`
 	// RedefinedOverlapCount counts the existing overlaps whose definition changes. Each is unsettled
 	// until the owners of both tiles have the new one.
 	RedefinedOverlapCount int `json:"redefined_overlap_count"`
@@ -36,7 +38,10 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	}
 	if next.File.Generation <= previous.File.Generation {
 		d.addRefusal("generation is %d, expected more than %d", next.File.Generation, previous.File.Generation)
+	} else if limit := max(previous.File.Generation+1, maxGenerationJump); next.File.Generation > limit {
+		d.addRefusal("generation is %d, expected at most %d, so that later generations remain", next.File.Generation, limit)
 	}
+	d.Warnings = next.ListWarnings()
 	d.compareNodes()
 	d.compareFields()
 	d.compareTiles()
@@ -137,6 +142,9 @@ func (d *differ) compareTiles() {
 	for _, name := range listNames(d.previous.RoutesByTile, d.next.RoutesByTile) {
 		previous, next := d.previous.RoutesByTile[name], d.next.RoutesByTile[name]
 		switch {
+		case previous == nil && d.next.undeclaredNodesByTile[name] != "":
+			d.addRefusal("tile %q is added on node %q, which is not declared", name, d.next.undeclaredNodesByTile[name])
+			continue
 		case previous == nil:
 			d.addChange("tile %q is added on node %q", name, next.Node.Name)
 			continue

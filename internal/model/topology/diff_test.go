@@ -2,6 +2,8 @@ package topology
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -38,6 +40,9 @@ func TestDiffClassifiesChanges(t *testing.T) {
 		{safe, `node "n6" is removed`, func(f *File) { f.Nodes = f.Nodes[:6] }},
 		{safe, `field "speed" is added`, func(f *File) { f.Fields = append(f.Fields, FieldSpec{Name: "speed", Type: "number"}) }},
 		{safe, `field "occupancy": merge changes`, func(f *File) { f.Fields[2].Merge = "min" }},
+		{safe, `node "n2" is removed`, func(f *File) { f.Nodes = slices.Delete(f.Nodes, 2, 3) }},
+		{unsafe, `tile "north" is added on node "n9", which is not declared`, func(f *File) { f.Tiles = append(f.Tiles, TileSpec{Name: "north", Node: "n9"}) }},
+		{unsafe, `generation is 18446744073709551615, expected at most 4611686018427387904`, func(f *File) { f.Generation = math.MaxUint64 }},
 		{unsafe, `cluster_id changes`, func(f *File) { f.ClusterID = "other" }},
 		{unsafe, `generation is 1, expected more than 1`, func(f *File) { f.Generation = 1 }},
 		{deletion, `tile "east" is removed`, func(f *File) { f.Tiles, f.Overlaps = f.Tiles[:2], f.Overlaps[:1] }},
@@ -88,4 +93,20 @@ func TestDiffCountsOverlapsThatAWideStripRedefines(t *testing.T) {
 	if difference := Diff(mustCompile(t, parseExample(t)), mustCompile(t, next), false); difference.RedefinedOverlapCount != 2 || len(difference.Changes) != 1 {
 		t.Errorf("difference is %+v, expected one change that redefines both overlaps", difference)
 	}
+}
+
+func TestHighestGenerationJumpHasASuccessor(t *testing.T) {
+	previous := mustCompile(t, parseExample(t))
+	for generation := uint64(maxGenerationJump); generation < maxGenerationJump+2; generation++ {
+		next, err := ParseTopology(editExample(t, `"generation": 1`, fmt.Sprint(`"generation": `, generation)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if refusals := Diff(previous, next, false).Refusals; len(refusals) > 0 {
+			t.Errorf("generation %d is refused: %q", generation, refusals)
+		}
+		previous = next
+	}
+	_, err := ParseTopology(editExample(t, `"generation": 1`, `"generation": 18446744073709551615`))
+	assertErrorContains(t, err, "expected at most 2^63")
 }

@@ -18,6 +18,10 @@ const (
 	BackupCount = 2
 	// MinResidualUnit keeps the square of a difference of 2^63, in residual units, finite.
 	MinResidualUnit = 1e-100
+	// A generation must always have a successor. It may jump as far as maxGenerationJump, which admits timestamps
+	// in nanoseconds, and from there it increases by 1, so it does not reach maxFileGeneration.
+	maxGenerationJump = 1 << 62
+	maxFileGeneration = 1 << 63
 )
 
 var (

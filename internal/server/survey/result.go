@@ -73,6 +73,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		UnknownResidualCount:  overlapCount - min(r.total.KnownResidualCount, overlapCount),
 		WorstOverlaps:         selectWorst(append(r.selectCurrent(report.WorstOverlaps, 0), substitutes...)),
 		NodeCount:             uint32(len(local.Nodes)),
+		MachineCount:          uint32(topology.CountMachines(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
 		VacantNodes:           r.vacantNodes,
 		RedundancyRestored:    int(report.RedundantNodeCount)+len(r.vacantNodes) == len(local.Nodes) && len(r.owners) == len(local.Routes),

@@ -13,6 +13,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
 func init() { commandConstructors = append(commandConstructors, newStatusCommand) }
@@ -23,6 +24,10 @@ const (
 	// waitRoundTimeout lets a survey of --wait outlast a short pause of a node. Some node of a large cluster
 	// may be paused at all times, and a survey ends as soon as the last one has answered.
 	waitRoundTimeout = time.Second
+	// A survey starts a round on every overlap at once, and the nodes may share a few busy cores. The last round
+	// therefore gets roundTimeoutPerOverlap for each overlap, which is 4 s for a city (journal/cluster-status.md).
+	roundTimeoutPerOverlap = 100 * time.Microsecond
+	maxRoundTimeout        = 10 * time.Second
 	// waitProgressInterval spaces the progress lines of --wait.
 	waitProgressInterval = 2 * time.Second
 )
@@ -134,6 +139,8 @@ type statusSurvey struct {
 	config client.Config
 	flags  *statusFlags
 	store  *client.Client
+	// scaledTimeoutMs is 0 until fetchStatus has had to repeat a survey.
+	scaledTimeoutMs uint32
 }
 
 func (s *statusSurvey) close() {
@@ -154,7 +161,7 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 	if s.flags.waits {
 		request.TimeoutMs = uint32(waitRoundTimeout.Milliseconds())
 	}
-	if status, err = s.store.GetClusterStatus(ctx, request); err != nil {
+	if status, err = s.fetchStatus(ctx, request); err != nil {
 		return nil, err
 	}
 	if machine != "" {
@@ -175,6 +182,22 @@ func (s *statusSurvey) run(ctx context.Context) (status *sheafv1.GetClusterStatu
 		}
 	} else if s.flags.waits {
 		return status, checkSettled(status)
+	}
+	return status, nil
+}
+
+// fetchStatus surveys the cluster. If that finds a fault which the timeout may have caused in a cluster
+// of this size, it surveys again with a timeout that suits the size.
+func (s *statusSurvey) fetchStatus(ctx context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
+	request.TimeoutMs = max(request.TimeoutMs, s.scaledTimeoutMs)
+	status, err := s.store.GetClusterStatus(ctx, request)
+	if err != nil || status.UnsettledOverlapCount == 0 && status.RedundancyRestored {
+		return status, err
+	}
+	timeout := min(time.Duration(status.OverlapCount)*roundTimeoutPerOverlap, maxRoundTimeout)
+	if timeoutMs := uint32(timeout.Milliseconds()); timeout > survey.DefaultTimeout && timeoutMs > request.TimeoutMs {
+		s.scaledTimeoutMs, request.TimeoutMs = timeoutMs, timeoutMs
+		return s.store.GetClusterStatus(ctx, request)
 	}
 	return status, nil
 }

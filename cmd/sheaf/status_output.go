@@ -38,7 +38,7 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 		rows = append(rows, []string{"not on the preferred node", formatShortList(moves)})
 	}
 	rows = append(rows, []string{"failovers, handovers", fmt.Sprintf("%d, %d", status.FailoverCount, status.HandoverCount)})
-	rows = append(rows, []string{"redundancy restored", formatYesNo(status.RedundancyRestored)})
+	rows = append(rows, []string{"redundancy restored", formatRedundancy(status)})
 	if err := printRows(output, append(rows, listControllerRows(status)...)); err != nil {
 		return err
 	}
@@ -58,6 +58,13 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 		return err
 	}
 	return printWaitingTiles(output, status.Nodes)
+}
+
+func formatRedundancy(status *sheafv1.GetClusterStatusResponse) string {
+	if status.RedundancyRestored && status.MachineCount == 2 {
+		return "data only (warning: with 2 machines no tile can fail over; add a third)"
+	}
+	return formatYesNo(status.RedundancyRestored)
 }
 
 func listControllerRows(status *sheafv1.GetClusterStatusResponse) [][]string {

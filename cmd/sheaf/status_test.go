@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+)
+
+// busyCity is a healthy cluster whose 40,000 rounds take 2 s in all.
+type busyCity struct {
+	sheafv1connect.UnimplementedSheafServiceHandler
+}
+
+func (busyCity) GetTopology(context.Context, *sheafv1.GetTopologyRequest) (*sheafv1.GetTopologyResponse, error) {
+	return &sheafv1.GetTopologyResponse{ClusterId: "city", Generation: 1}, nil
+}
+
+func (busyCity) GetClusterStatus(_ context.Context, request *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
+	const overlapCount, roundsPerMs = 40_000, 20
+	agreedCount := min(overlapCount, roundsPerMs*cmp.Or(request.TimeoutMs, 200))
+	return &sheafv1.GetClusterStatusResponse{OverlapCount: overlapCount, UnsettledOverlapCount: overlapCount - agreedCount, RedundancyRestored: true}, nil
+}
+
+func TestStatusWaitsForTheRoundsOfALargeCluster(t *testing.T) {
+	_, handler := sheafv1connect.NewSheafServiceHandler(busyCity{})
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	var output strings.Builder
+	command := newStatusCommand()
+	command.SetArgs([]string{"--address", server.Listener.Addr().String()})
+	command.SetOut(&output)
+	if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(output.String(), "40000 of 40000") {
+		t.Errorf("status gave error %v and %s, expected every overlap agreed", err, &output)
+	}
+}
+
+func TestStatusWarnsAboutTwoMachines(t *testing.T) {
+	for machineCount, expected := range map[uint32]string{2: "data only .warning", 3: "yes\n"} {
+		var output strings.Builder
+		err := printClusterStatus(&output, &sheafv1.GetClusterStatusResponse{RedundancyRestored: true, MachineCount: machineCount})
+		if err != nil || !regexp.MustCompile("redundancy restored +"+expected).MatchString(output.String()) {
+			t.Errorf("%d machines gave error %v and %s, expected %q", machineCount, err, &output, expected)
+		}
+	}
+}

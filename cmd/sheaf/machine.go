@@ -23,6 +23,9 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newMachineCommand) }
 
+// noNodeExitStatus is EX_CONFIG of sysexits.h. deploy/sheaf.service does not restart after it.
+const noNodeExitStatus = 78
+
 // singleNodeFlagNames lists the flags of sheaf node that must not be given to several nodes or repeated
 // on every restart.
 var singleNodeFlagNames = []string{"topology", "name", "data-dir", "bootstrap", "trust-local-disk", "pprof-address", "machine", "peer-listen-address"}
@@ -56,7 +59,8 @@ func newMachineCommand() *cobra.Command {
 			"those of 'sheaf node' and apply to every node. The nodes log to standard error.\n\n" +
 			"The nodes are those that FILE lists and those that have data in DIR. A restart does not apply a changed FILE.\n" +
 			"SIGHUP starts the nodes that FILE adds to this machine, and submits FILE as 'sheaf topology apply' does, which\n" +
-			"needs the write token. A node that is removed exits and is not restarted. SIGTERM and SIGINT stop the nodes.",
+			"needs the write token. A node that is removed exits and is not restarted. SIGTERM and SIGINT stop the nodes.\n" +
+			"The exit status is 78 if the machine has no node, as after its removal.",
 		Example: "  sheaf machine --topology city.json --name m0 --data-dir /var/lib/sheaf --credentials /etc/sheaf/credentials",
 		Args:    cobra.NoArgs,
 	}
@@ -92,7 +96,11 @@ func newMachineCommand() *cobra.Command {
 		options.Apply = func(ctx context.Context, clientAddresses []string, content []byte, isDryRun bool) error {
 			return submitTopology(ctx, options.Logger, clientAddresses, content, isDryRun)
 		}
-		return supervisor.RunMachine(command.Context(), options)
+		err = supervisor.RunMachine(command.Context(), options)
+		if errors.Is(err, supervisor.ErrNoNode) {
+			return &cli.ExitError{Err: err, Status: noNodeExitStatus}
+		}
+		return err
 	}
 	return command
 }
@@ -110,6 +118,9 @@ func submitTopology(ctx context.Context, logger *slog.Logger, clientAddresses []
 		if difference := response.Difference; difference != nil {
 			if refusals = difference.Refusals; !isDryRun {
 				logger.Info("applying the topology", "generation", difference.Generation, "change_count", len(difference.Changes))
+				for _, warning := range difference.Warnings {
+					logger.Warn(warning)
+				}
 			}
 		}
 		if detail := response.Progress.GetDetail(); detail != "" && detail != loggedDetail {

@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -31,6 +32,17 @@ func ExecuteCommand(root *cobra.Command) {
 	stop()
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		if exit, hasStatus := errors.AsType[*ExitError](err); hasStatus {
+			os.Exit(exit.Status)
+		}
 		os.Exit(1)
 	}
 }
+
+// ExitError makes ExecuteCommand exit with Status instead of 1.
+type ExitError struct {
+	Err    error
+	Status int
+}
+
+func (e *ExitError) Error() string { return e.Err.Error() }

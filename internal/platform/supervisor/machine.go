@@ -30,6 +30,9 @@ type MachineOptions struct {
 // ErrRefused means that a topology file may not follow the cluster's topology.
 var ErrRefused = errors.New("the cluster refuses the file")
 
+// ErrNoNode means that a machine is not, or no longer, part of the cluster.
+var ErrNoNode = errors.New("the topology has no node")
+
 // machine supervises the nodes of one machine.
 type machine struct {
 	MachineOptions
@@ -137,6 +140,9 @@ func (m *machine) startNodes(ctx context.Context) error {
 		if !m.supervisor.logIfRetired(node) {
 			remaining = append(remaining, node)
 		}
+	}
+	if len(remaining) == 0 {
+		return fmt.Errorf("%w on machine %q: the cluster has removed the nodes %q, or has them on another machine", ErrNoNode, m.Machine, nodes.Names())
 	}
 	if len(errs) == len(nodes) {
 		return errors.Join(errs...)

@@ -1,6 +1,8 @@
 package supervisor_test
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -54,7 +57,11 @@ func (m machineProcess) stop(t *testing.T) {
 
 // newMachineCommand keeps the machine's data beside the topology file.
 func newMachineCommand(t *testing.T, path, name string) *exec.Cmd {
-	return exec.Command(clustertest.BuildBinary(t), "machine", "--topology", path, "--name", name,
+	binaryPath := clustertest.BuildBinary(t)
+	// The timeout bounds each Wait. t.Context would kill the machine before the cleanup has stopped it.
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
+	t.Cleanup(cancel)
+	return exec.CommandContext(ctx, binaryPath, "machine", "--topology", path, "--name", name,
 		"--data-dir", filepath.Join(filepath.Dir(path), name), "--bootstrap", "--gossip-packets-per-second", "1234")
 }
 
@@ -225,6 +232,31 @@ func TestMachineDoesNotRestartARemovedNode(t *testing.T) {
 		}
 		machines[0].stop(t)
 		machines[0] = startMachine(t, path, "m0")
+	}
+}
+
+func TestSystemdDoesNotRestartARemovedMachine(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	next := *file
+	next.Generation, next.Nodes = 2, file.Nodes[:4]
+	machines[0].reload(t, path, &next)
+	machines[0].waitUntilLogged(t, "with 2 machines no tile can fail over")
+	machines[0].waitUntilLogged(t, "reload complete")
+	clustertest.WaitUntil(t, "the nodes of m2 exit", func() bool { return len(machines[2].listNodePIDs(t)) == 0 })
+	machines[2].stop(t)
+	if status := waitUntilRedundant(t, &next); status.MachineCount != 2 {
+		t.Errorf("machine_count is %d, expected 2", status.MachineCount)
+	}
+	unit, err := os.ReadFile("../../../deploy/sheaf.service")
+	clustertest.RequireNoError(t, err)
+	for _, directoryState := range []string{"kept", "deleted"} {
+		command := newMachineCommand(t, path, "m2")
+		output, _ := command.CombinedOutput()
+		if setting := fmt.Sprintf("RestartPreventExitStatus=%d\n", command.ProcessState.ExitCode()); !strings.Contains(string(unit), setting) {
+			t.Errorf("data directory %s: the unit lacks %q; the output is %s", directoryState, setting, output)
+		}
+		clustertest.RequireNoError(t, os.RemoveAll(filepath.Join(filepath.Dir(path), "m2")))
 	}
 }
 

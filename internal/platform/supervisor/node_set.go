@@ -71,8 +71,8 @@ func NewNodeSet(options Options, entries []topology.NodeSpec) (*NodeSet, error) 
 	}
 	s.addNodes(entries, options.Bootstrap)
 	if machines := s.MachineNames(); options.Machine != "" && !slices.Contains(machines, options.Machine) {
-		return nil, fmt.Errorf("the topology has no node on machine %q; its machines include %q",
-			options.Machine, machines[:min(len(machines), maxQuotedMachineCount)])
+		return nil, fmt.Errorf("%w on machine %q; its machines include %q",
+			ErrNoNode, options.Machine, machines[:min(len(machines), maxQuotedMachineCount)])
 	}
 	environment, err := limitThreads(len(s.nodes))
 	if err != nil {

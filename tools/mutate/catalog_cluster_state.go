@@ -43,7 +43,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"remove-voter-without-partner", "A voter is removed although a remaining one has not answered", replicationDirectory + "quorum.go",
-		"member.Node != change.removed && b.findVote(member.Node) == nil", "member.Node != change.removed && member.Node == waived",
+		"member.IsVoter && b.findVote(member.Node) == nil", "member.Node == change.added && b.findVote(member.Node) == nil",
 		"TestVoterIsNotRemovedUnlessBothOthersAnswer",
 	},
 	{

@@ -35,7 +35,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"no-fencing", "A fenced replica accepts appends of its old epoch", replicationDirectory + "backup.go",
-		"case epoch.Number < max(l.fence.Number, l.floor):", "case epoch == l.header.Epoch && epoch.Number < l.fence.Number:\nl.fence.Number = epoch.Number\ncase epoch.Number < max(l.fence.Number, l.floor):",
+		"case epoch.Number < max(l.fence.Number, l.getFloor()):", "case epoch == l.header.Epoch && epoch.Number < l.fence.Number:\nl.fence.Number = epoch.Number\ncase epoch.Number < max(l.fence.Number, l.getFloor()):",
 		"TestFenceRejectsDelayedAppend",
 	},
 	{
@@ -55,7 +55,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"unverified-majority-elects", "Any two voters are a quorum", replicationDirectory + "quorum.go",
-		"case v.Nonce == member.Nonce:", "case v.Nonce != 0:",
+		"if v.Nonce != member.Nonce {", "if v.Nonce == 0 {",
 		"TestUnverifiedMajorityDoesNotElect",
 	},
 	{
@@ -65,7 +65,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"verify-after-catch-up", "A returning voter is verified only once it holds the header", replicationDirectory + "quorum.go",
-		"case v.Nonce == member.Nonce:", "case v.Nonce == member.Nonce && v.Log.Header.GetMember(v.Node).Nonce == v.Nonce:",
+		"if v.Nonce != member.Nonce {", "if v.Nonce != member.Nonce || v.Log.Header.GetMember(v.Node).Nonce != v.Nonce {",
 		"TestReturningVoterIsVerifiedBeforeCatchUp",
 	},
 	{
@@ -75,12 +75,12 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"fence-accepts-equal-number", "A replica accepts a second candidate for its fence's number", replicationDirectory + "backup.go",
-		"query.Number > max(l.fence.Number, l.floor)", "query.Number >= max(l.fence.Number, l.floor)",
+		"query.Number > max(l.fence.Number, l.getFloor())", "query.Number >= max(l.fence.Number, l.getFloor())",
 		"TestFenceRefusesEqualNumberOfOtherCandidate",
 	},
 	{
-		"non-voter-campaigns", "A candidate need not be a voter of the adopted log", replicationDirectory + "election.go",
-		"case !header.GetMember(l.host.self.Node).IsVoter:", "case false:",
+		"non-voter-campaigns", "A candidate need not be a voter of the adopted log", replicationDirectory + "quorum.go",
+		"if !next.GetMember(candidate).IsVoter {", "if false {",
 		"TestCandidateMustBeVoterOfGreatestLog",
 	},
 	{
@@ -95,17 +95,17 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"inclusion-awaits-nobody", "A change to three voters commits on the owner and the new voter", replicationDirectory + "quorum.go",
-		"member.IsAwaited = member.IsVoter", "member.IsAwaited = member.IsVoter && canRemove",
+		"members[index].IsVoter = true, ", "members[index].IsVoter = change.removed != 0, ",
 		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
 	},
 	{
 		"drop-inherited-change", "A candidate takes an incomplete change of voters for complete", replicationDirectory + "quorum.go",
-		"member.IsVoter = member.IsVoter || lacksVoter", "member.IsVoter, member.IsAwaited = member.IsVoter || lacksVoter, false",
+		"IsVoter = false, next", "IsVoter = true, next",
 		"TestInclusionCommitsNothingUntilBothOldVotersHoldIt",
 	},
 	{
 		"trust-incomplete-change", "An incomplete change needs no quorum of the old voters", replicationDirectory + "quorum.go",
-		"len(missing) == 0 && header.IsChanging()", "false",
+		"previousCount >= 2", "previousCount >= 0",
 		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
 	},
 	{
@@ -129,13 +129,13 @@ var ownershipMutations = []mutation{
 		"TestOldDiskAndReleasedReplicaDoNotElect",
 	},
 	{
-		"ignore-placement", "A wiped replica that was released votes for an old header", replicationDirectory + "quorum.go",
-		"case v.Log.Header.Epoch.Number == 0 && (", "case false && (",
+		"ignore-disk-id", "A wiped replica that was released votes for an old header", replicationDirectory + "quorum.go",
+		"v.DiskID != member.DiskID || ", "",
 		"TestOldDiskAndReleasedReplicaDoNotElect",
 	},
 	{
 		"release-forgets-fence", "A released replica accepts lower epochs", replicationDirectory + "backup.go",
-		"case epoch.Number < max(l.fence.Number, l.floor):", "case l.floor > 0 && l.isEmpty() && epoch.Number < l.floor:\nl.fence, l.floor = stored.Fence{}, 0\ncase epoch.Number < max(l.fence.Number, l.floor):",
+		"case epoch.Number < max(l.fence.Number, l.getFloor()):", "case l.isReleased() && epoch.Number < l.getFloor():\nl.fence = stored.Fence{}\ncase epoch.Number < max(l.fence.Number, l.getFloor()):",
 		"TestReleasedReplicaRefusesDeposedOwner",
 	},
 	{
@@ -160,7 +160,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"declaration-completes-exclusion", "A waiver completes a change to two voters", replicationDirectory + "quorum.go",
-		"member.IsVoter = member.IsVoter || lacksVoter", "_ = lacksVoter",
+		".IsVoter || lacksPartner", ".IsVoter",
 		"TestDeclarationDoesNotCompleteExclusion",
 	},
 	{

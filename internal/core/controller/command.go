@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -158,10 +157,11 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, thirdMachineAdvice)
 	case !target.isAlive:
 		return nil, fmt.Sprintf("waiting for node %q to report to the controller", node.Name), nil
-	case placement.Goal == node.ID:
+	case placement.Goal == node.ID && placement.SkipsReturnDelay:
 		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
 	}
-	p.edit(route.ID).Goal = node.ID
+	placement = p.edit(route.ID)
+	placement.Goal, placement.SkipsReturnDelay = node.ID, true
 	c.balancer.movedAt[route.ID] = c.Clock.Now
 	return p.next, "", nil
 }
@@ -229,13 +229,8 @@ func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring
 	isRetiring := func(node topology.NodeID) bool { return slices.Contains(retiring, node) }
 	for index := 0; len(retiring) > 0 && index < len(change.Placements); index++ {
 		placement := c.state.Find(change.Placements[index].Tile)
-		if placement == nil {
-			continue
-		}
-		// Without a report, a placement that changed may still have the node as a voter.
-		report := c.getCurrentReport(placement.Tile)
-		if slices.ContainsFunc(placement.Replicas, isRetiring) || report == nil && placement.Revision != 0 ||
-			report != nil && slices.ContainsFunc(report.Voters, func(voter wire.VoterReport) bool { return isRetiring(voter.Node) }) {
+		// Until its release, a removed replica may be a voter, or become one under an owner with an earlier revision.
+		if placement != nil && (slices.ContainsFunc(placement.Replicas, isRetiring) || placement.RemovalRevision != 0) {
 			count++
 		}
 	}

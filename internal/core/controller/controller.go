@@ -7,13 +7,12 @@
 //	A -> controller   Report(X is silent)             repeated only when something changes
 //	controller        commits placement [A B D]       after the repair delay; Added is D
 //	all nodes         pull the revision               A copies the log to D, and makes it a voter
-//	A -> controller   Report(A, B and D are ready)
-//	controller        commits Added = 0               which frees the slot for another copy
+//	A -> controller   Report(D is ready, floor n)     epoch n does not need X
+//	controller        commits Added = 0, Floor = n    which frees the slot for another copy, and releases X
 //
 // Invariants:
 //
 //  1. A placement changes only on a report of its present revision, and keeps two of the voters that this names.
-//     An empty replica's placement therefore always leads a candidate to the latest log.
 //  2. The replicas of a tile are on different machines.
 //  3. At most one revision is uncommitted.
 package controller
@@ -41,6 +40,8 @@ const (
 	idlePlanInterval = time.Second
 	// snapshotGrowthFactor is the length of the log, in whole states, at which the next revision is written whole.
 	snapshotGrowthFactor = 3
+	// maxNotifiedOwnerCount bounds the nodes that NotifyOwners makes fetch one revision from the controller's node.
+	maxNotifiedOwnerCount = 16
 )
 
 // Host is the node as the controller sees it.
@@ -145,6 +146,15 @@ func (c *Controller) HandleReport(message link.Message) error {
 	return nil
 }
 
+// ReadFloor passes done the floor of tile as of some time after this call, unless the controller cannot be confirmed.
+func (c *Controller) ReadFloor(tile cell.TileID, done func(floor uint64)) {
+	c.owner.Confirm(func(isConfirmed bool) {
+		if placement := c.state.Find(tile); isConfirmed && placement != nil {
+			done(placement.Floor)
+		}
+	})
+}
+
 // recordReport returns false for a report that is older than the node's latest.
 func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wire.Report) bool {
 	now, record := c.Clock.Now, c.getNodeRecord(node)
@@ -205,6 +215,21 @@ func (c *Controller) Finish(err error) {
 	}
 	c.state = next
 	c.Host.OfferState(next)
+}
+
+// NotifyOwners shows the installed revision to the owners of the tiles that changed after previousRevision. If a
+// failed node separates an owner from the tree that spreads revisions, each step would otherwise take a reportInterval.
+func (c *Controller) NotifyOwners(previousRevision uint64) {
+	isNotified := map[topology.NodeID]bool{c.Host.Topology().Self.ID: true}
+	for _, placement := range c.state.Placements {
+		if placement.Revision <= max(previousRevision, c.state.Document.Revision) || len(isNotified) > maxNotifiedOwnerCount {
+			continue
+		}
+		if report := c.getCurrentReport(placement.Tile); report != nil && !isNotified[report.owner] {
+			isNotified[report.owner] = true
+			c.Link.SendPong(c.Link.GetPeer(report.owner))
+		}
+	}
 }
 
 func (c *Controller) plan() {

@@ -166,12 +166,17 @@ func (p *plan) hasCopySlot(tile tileModel) bool {
 	return tile.Added != 0 || p.copyCount < maxCopyCount && (p.copyCount < maxMassFailureCopyCount || !p.isMassFailure())
 }
 
-// edit returns the tile's placement in the next revision.
-func (p *plan) edit(tile cell.TileID) *clusterstate.Placement {
+// editState returns the next revision.
+func (p *plan) editState() *clusterstate.State {
 	if p.next == nil {
 		p.next = p.state.BeginRevision()
 	}
-	placement := p.next.Find(tile)
+	return p.next
+}
+
+// edit returns the tile's placement in the next revision.
+func (p *plan) edit(tile cell.TileID) *clusterstate.Placement {
+	placement := p.editState().Find(tile)
 	placement.Revision, placement.Replicas = p.next.Revision, slices.Clone(placement.Replicas)
 	return placement
 }
@@ -205,6 +210,7 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 	placement := p.edit(tile.Tile)
 	placement.Replicas, placement.Added = slices.DeleteFunc(placement.Replicas, func(node topology.NodeID) bool { return node == removed }), 0
 	if removed != 0 {
+		placement.RemovalRevision = placement.Revision
 		p.nodesByID[removed].replicaCount--
 		p.nodesByID[removed].machine.replicaCount--
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -45,14 +46,18 @@ type Source interface {
 	CountBackupMessages() uint64
 	// SearchState asks a few more nodes for their revision.
 	SearchState()
+	// AfterDurable calls done once the installed cluster state is on disk.
+	AfterDurable(done func())
 }
 
 // Reporter tells the controller when the node's tiles or its load have changed, so that the controller's work
 // follows the changes and not the heartbeats.
 type Reporter struct {
 	// HasCurrentState reports that a confirmed controller has answered this process, and that the node has
-	// installed the revision which it showed then.
+	// stored the revision which it showed then.
 	HasCurrentState bool
+	// stateFloor is the value of wire.Report.StateFloor.
+	stateFloor uint64
 
 	link      *link.Link
 	clock     *timer.Clock
@@ -113,6 +118,11 @@ func (r *Reporter) CheckSoon() {
 	r.timer.SetNoLaterThan(r.clock.Now + time.Duration(r.random.Int64N(int64(busyCheckInterval))))
 }
 
+// HandleState reacts to a revision that the node has installed.
+func (r *Reporter) HandleState(state *clusterstate.State) {
+	r.source.AfterDurable(func() { r.stateFloor = state.Find(topology.StateTile).Floor })
+}
+
 // SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages.
 func (r *Reporter) SetUsage(usage Usage) {
 	elapsed, previous := r.clock.Now-r.sampledAt, r.usage
@@ -137,7 +147,7 @@ func (r *Reporter) SetUsage(usage Usage) {
 }
 
 func (r *Reporter) makeReport() wire.Report {
-	report := wire.Report{Load: uint64(r.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed), Tiles: r.source.ListOwnedTiles()}
+	report := wire.Report{Load: uint64(r.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed), StateFloor: r.stateFloor, Tiles: r.source.ListOwnedTiles()}
 	rates, total := make([]float64, len(report.Tiles)), r.backupUsage.value+1
 	for index, tile := range report.Tiles {
 		if usage := r.tileUsage[tile.Tile]; usage != nil {
@@ -155,8 +165,9 @@ func hasLoadChanged(previous, current uint64) bool {
 }
 
 func hasChanged(previous, current *wire.Report) bool {
-	return hasLoadChanged(previous.Load, current.Load) || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
-		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
+	return hasLoadChanged(previous.Load, current.Load) || previous.StateFloor != current.StateFloor || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
+		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.Floor == b.Floor &&
+			slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
 	})
 }
 
@@ -196,7 +207,9 @@ func (r *Reporter) HandleAck(message link.Message) error {
 	if err := ack.Decode(message.Body); err != nil || message.Revision > r.link.Revision {
 		return err
 	}
-	r.HasCurrentState = r.HasCurrentState || r.firstStamp <= ack.Stamp && ack.Stamp <= r.sent.Stamp
+	if !r.HasCurrentState && r.firstStamp <= ack.Stamp && ack.Stamp <= r.sent.Stamp {
+		r.source.AfterDurable(func() { r.HasCurrentState = true })
+	}
 	if ack.Stamp == r.sent.Stamp {
 		r.isAcknowledged, r.missCount = true, 0
 	}

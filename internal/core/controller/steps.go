@@ -28,6 +28,37 @@ func (p *plan) advanceTiles() {
 		case !p.retire(tile) && !p.replaceDrained(tile):
 			p.approachGoal(tile)
 		}
+		p.release(tile)
+	}
+	p.raiseMajorityFloor()
+}
+
+// release commits the floor that the owner has proposed. A replica that this plan removes needs a later one.
+func (p *plan) release(tile tileModel) {
+	if tile.report.Floor == 0 {
+		return
+	}
+	placement := p.edit(tile.Tile)
+	if placement.Floor = max(placement.Floor, tile.report.Floor); placement.RemovalRevision == tile.RemovalRevision {
+		placement.RemovalRevision = 0
+	}
+}
+
+// raiseMajorityFloor records that all nodes of a majority of the machines have stored the floor of the cluster state's log.
+func (p *plan) raiseMajorityFloor() {
+	floor, machineCount := p.state.Find(topology.StateTile).Floor, 0
+	for _, machine := range p.machines {
+		if !slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return p.nodes[node.ID].StateFloor < floor }) {
+			machineCount++
+		}
+	}
+	switch {
+	case floor == p.state.MajorityFloor:
+	case 2*machineCount > len(p.machines):
+		p.editState().MajorityFloor = floor
+	default:
+		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf(
+			"%d of %d machines know that the cluster state has moved, and redundancy needs a majority; start or remove the others", machineCount, len(p.machines))})
 	}
 }
 
@@ -77,7 +108,9 @@ func (p *plan) retire(tile tileModel) bool {
 		others := slices.DeleteFunc(slices.Clone(tile.Replicas), func(other topology.NodeID) bool { return other == id })
 		if target := p.chooseReplica(others, tile.report.owner); target != nil || len(retiring) == 1 && len(others) >= p.countRemainingMachines() {
 			if id == tile.report.owner {
-				p.preferAnother(tile)
+				if p.preferAnother(tile); !tile.SkipsReturnDelay {
+					p.edit(tile.Tile).SkipsReturnDelay = true
+				}
 			} else {
 				p.replace(tile, id, target)
 			}
@@ -136,20 +169,16 @@ func (p *plan) preferAnother(tile tileModel) {
 // approachGoal moves a tile towards the node that it is pinned to, or that an operator or the balancer chose.
 func (p *plan) approachGoal(tile tileModel) {
 	goal, owner := p.nodesByID[cmp.Or(p.local.RoutesByID[tile.Tile].PinnedNode, tile.Goal)], p.nodesByID[tile.report.owner]
-	if goal == nil || owner == nil {
+	if owner == nil {
 		return
 	}
-	if !goal.isEligible || goal == owner && tile.Replicas[0] == goal.ID {
-		if tile.Goal != 0 {
-			p.edit(tile.Tile).Goal = 0
-		}
+	if goal == nil || !goal.isEligible || goal == owner && tile.Replicas[0] == goal.ID {
+		p.endMove(tile)
 		return
 	}
 	if !p.canEverMove(tile.Placement, goal) {
 		p.note(kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, thirdMachineAdvice), 0)
-		if tile.Goal != 0 {
-			p.edit(tile.Tile).Goal = 0
-		}
+		p.endMove(tile)
 		return
 	}
 	goal.machine.isChanging, owner.machine.isChanging = true, true
@@ -165,6 +194,13 @@ func (p *plan) approachGoal(tile tileModel) {
 		p.preferAnother(tile)
 	case p.replace(tile, removed, goal):
 		p.prefer(tile.Tile, goal.ID)
+	}
+}
+
+func (p *plan) endMove(tile tileModel) {
+	if tile.Goal != 0 || tile.SkipsReturnDelay {
+		placement := p.edit(tile.Tile)
+		placement.Goal, placement.SkipsReturnDelay = 0, false
 	}
 }
 

@@ -124,6 +124,9 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local) 
 	n.state = state
 	n.setTopology(local, nil)
 	n.syncer.SetState(state, local, previous)
+	if n.reporter.HandleState(state); n.controller != nil {
+		n.controller.NotifyOwners(previous.Revision)
+	}
 	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerTenure)
 }
 

@@ -116,4 +116,6 @@ func (n *reportSource) ListOwnedTiles() (reports []wire.TileReport) {
 
 func (n *reportSource) SearchState() { n.syncer.Search(n.local) }
 
+func (n *reportSource) AfterDurable(done func()) { n.disk.AfterDurable(done) }
+
 func (n *reportSource) CountBackupMessages() uint64 { return 2 * n.host.BackupAppendCount }

@@ -113,4 +113,10 @@ func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenu
 	n.directory.Observe(tile, node, tenure)
 }
 
+func (n *eventHandler) ReadFloor(tile cell.TileID, done func(floor uint64)) {
+	if n.controller != nil {
+		n.controller.ReadFloor(tile, done)
+	}
+}
+
 func (n *eventHandler) Fail(err error) { (*Node)(n).Stop(err) }

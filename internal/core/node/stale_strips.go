@@ -74,11 +74,17 @@ func (t *ownedTile) mustHold(request *WriteRequest) bool {
 			t.holdTimer.SetAfter(maxHoldDuration)
 		}
 	}
-	return len(t.heldWrites) > 0 || t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
+	// A tile that is no longer writable refuses its held requests first, so that request does not wait behind them (P5).
+	t.releaseWrites()
+	return len(t.heldWrites) > 0 || t.waitsForStrip(request)
+}
+
+func (t *ownedTile) waitsForStrip(request *WriteRequest) bool {
+	return t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
 }
 
 func (t *ownedTile) releaseWrites() {
-	for len(t.heldWrites) > 0 && (!t.holdTimer.IsArmed() || t.findStaleStrip(t.heldWrites[0]) == nil) {
+	for len(t.heldWrites) > 0 && !t.waitsForStrip(t.heldWrites[0]) {
 		request := t.heldWrites[0]
 		t.heldWrites[0], t.heldWrites = nil, t.heldWrites[1:]
 		t.write(request)

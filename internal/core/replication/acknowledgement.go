@@ -38,9 +38,10 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	before := f.summarize()
 	f.updatePosition(&ack, from.nonce)
 	f.restartTimers()
-	if f.member.IsAwaited && f.isInstalled && f.member.Nonce == f.nonce {
-		o.recordChangeHeld(f)
+	if l.header.IsChanging() && !f.member.IsHolder && f.isInstalled && f.member.Nonce == f.nonce {
+		o.addHolder(f)
 	}
+	f.isDue = f.isDue || f.lacksCompletion() && len(f.inFlight) == 0
 	if f.summarize() != before {
 		o.isReviewDue = true
 	}
@@ -70,6 +71,7 @@ func (f *follower) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	end, previous := f.owner.log.log.end, f.progress
 	hasLostLog := ack.Next < f.received || nonce != f.nonce
 	f.nonce, f.ack, f.canOwn, f.isInstalled, f.lastAckStamp, f.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.Stamp, 0
+	f.isChanging = ack.IsChanging
 	if f.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
 		f.isDue, f.inFlight = true, f.inFlight[:0]
 		if previous != followerSilent {

@@ -26,10 +26,10 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
 		// The datagram has made one of the two nodes ask for the later cluster state.
 		return nil
-	case epoch.Number < max(l.fence.Number, l.floor):
+	case epoch.Number < max(l.fence.Number, l.getFloor()):
 		from.send(l.describe(&wire.Query{}).Append(nil))
 		return nil
-	case epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
+	case l.isReleased() || epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
 		return nil
 	}
 	// A number has one winner, so a fence for another candidate with this number binds nothing any longer.
@@ -65,7 +65,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		l.noteCommitted(epoch)
 		h.Application.ObserveOwner(l.tile, from.node.ID, header.Tenure)
 	}
-	ack.CanOwn = l.canOwn()
+	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()
 	h.Disk.AfterDurable(func() {
 		h.message = ack.Append(h.message[:0])
 		from.send(h.message)
@@ -82,6 +82,9 @@ func selectNewData(request *wire.Append, end uint64) (data []byte, hasGap bool) 
 }
 
 func (l *Log) extend(request *wire.Append, ack *wire.AppendAck) {
+	if request.HasHeader && l.header.IsChanging() && !request.Header.IsChanging() {
+		l.replaceHeader(request.Header)
+	}
 	data, hasGap := selectNewData(request, l.log.end)
 	if len(data) > 0 {
 		l.write(stored.Entry{Type: stored.EntryAppend, Offset: l.log.end, CommitEnd: request.CommitEnd, Data: data})
@@ -109,7 +112,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 		return
 	}
 	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {
-		staged.header.RemoveAwaited(self.Node)
+		staged.header.AddHolder(self.Node)
 	}
 	l.install(staged.header, staged.splice)
 	l.raiseCommitEnd(request.CommitEnd)
@@ -164,7 +167,7 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 
 // grantFence accepts only a greater number. The candidate then has one failure timeout for its first append.
 func (l *Log) grantFence(from sender, query *wire.Query) {
-	if query.Number > max(l.fence.Number, l.floor) {
+	if query.Number > max(l.fence.Number, l.getFloor()) {
 		l.follow(from)
 		l.raiseFence(stored.Fence{Number: query.Number, Candidate: from.getProcess()})
 		l.electionTimer.SetAfter(l.host.FailureTimeout)
@@ -174,10 +177,10 @@ func (l *Log) grantFence(from sender, query *wire.Query) {
 func (l *Log) describe(query *wire.Query) *wire.Answer {
 	h := l.host
 	answer := &wire.Answer{
-		Tile: l.tile, Round: query.Round, Fence: l.fence, Floor: l.floor, Log: l.getState(), Lost: l.lost,
-		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase != phaseQuery,
+		Tile: l.tile, Round: query.Round, Fence: l.fence, Floor: l.getFloor(), Log: l.getState(), DiskID: h.diskID, Lost: l.lost,
+		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseFloor,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
-		MinRevision: l.getMinRevision(), Revision: l.getRevision(), Placement: l.listPlacement(),
+		MinRevision: l.getMinRevision(), Placement: l.listPlacement(),
 	}
 	if suspect := h.getContact(query.Suspect); suspect != nil {
 		suspect.suspect()
@@ -210,30 +213,7 @@ func (h *Host) handleFetch(from sender, body []byte) error {
 	return nil
 }
 
-// handleRelease stores a floor, and then drops a replica that no later epoch has fenced.
-func (h *Host) handleRelease(from sender, body []byte) error {
-	var release wire.Release
-	if err := release.Decode(body); err != nil {
-		return err
-	}
-	l := h.GetLog(release.Tile)
-	if release.Floor > l.floor {
-		l.write(stored.Entry{Type: stored.EntryFloor, Floor: release.Floor})
-	}
-	if l.holdsNothing() {
-		return nil
-	}
-	if l.fence.Number > release.Floor {
-		// If that election has failed, the owner needs a higher epoch to release the replica.
-		from.send(l.describe(&wire.Query{}).Append(nil))
-		return nil
-	}
-	h.Logger.Info("dropping a released replica", "tile", l.getName(), "floor", release.Floor)
-	l.drop()
-	return nil
-}
-
-// drop deletes the log, and keeps the fence and the floor.
+// drop deletes the log, and keeps the fence.
 func (l *Log) drop() {
 	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil {
 		previous.ownChangeCount++

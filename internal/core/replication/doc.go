@@ -22,7 +22,16 @@
 //	B -> C  Append(header)        C installs it
 //	C -> B  AppendAck             the epoch commits; B serves once the lease that B and C gave A has ended
 //
-// quorum.go has the rules that decide whether the answers suffice, and which voters the epoch gets.
+// Change of voters. One epoch adds, excludes or replaces a voter, and its header lists both sets. The change is
+// complete once two verified voters of each set have stored that same epoch. Until then a candidate needs a quorum
+// of both. To replace B with D, which has copied the log, A wins an election in which C and D answer, and then:
+//
+//	A -> B, C, D  Append(header)  the voters are A, C and D, the previous voters A, B and C, and A is a holder
+//	C -> A        AppendAck       this completes the change, as would those of B and D together
+//	A -> D        Append(header)  the completed header, without B
+//
+// quorum.go has the rules that decide whether the answers suffice, and which voters the epoch gets. floor.go keeps
+// a set of voters that has been replaced from electing.
 //
 // Invariants:
 //

@@ -30,6 +30,8 @@ type electionPhase uint8
 const (
 	// phaseQuery collects nonces and raises no fence, so one bad link cannot depose a working owner.
 	phaseQuery electionPhase = iota
+	// phaseFloor is skipped unless the quorum needs a wiped voter.
+	phaseFloor
 	phasePersistFence
 	phaseFence
 	phaseFetch
@@ -61,6 +63,7 @@ type election struct {
 	// obstacle says what the election waits for, unless it is an answer.
 	obstacle string
 
+	floorCheck
 	adoption
 }
 
@@ -78,12 +81,12 @@ func (e *election) end() {
 	e.retryTimer.Stop()
 }
 
-// drawRound returns a random value other than 0 and releaseCheckRound.
+// drawRound returns a random value other than 0 and leaderCheckRound.
 func (h *Host) drawRound() uint64 { return h.Random.Uint64() | 2 }
 
 func (e *election) beginRound() {
 	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.drawRound(), 0, 0
-	e.ballot, e.targets, e.adoption = ballot{}, e.log.listReplicas(), adoption{}
+	e.ballot, e.targets, e.floorCheck, e.adoption = ballot{}, e.log.listReplicas(), floorCheck{}, adoption{}
 	e.addOwnVote()
 	e.sendQueries()
 }
@@ -131,6 +134,8 @@ func (e *election) handleTimeout() {
 	switch {
 	case e.phase == phaseFetch && e.attemptCount < maxFetchAttemptCount:
 		e.continueFetch()
+	case e.phase == phaseFloor && e.attemptCount < roundAttemptCount:
+		e.sendFloorQueries()
 	case e.phase != phaseFetch && e.attemptCount < roundAttemptCount:
 		e.sendQueries()
 		e.advance()
@@ -185,7 +190,7 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	} else if l.owner != nil && answer.Fence.Number > l.header.Epoch.Number {
 		l.owner.isOutranked = true
 		l.owner.review()
-	} else if answer.Round == releaseCheckRound && l.leader.contact == from.contact && !answer.IsOwner {
+	} else if answer.Round == leaderCheckRound && l.leader.contact == from.contact && !answer.IsOwner {
 		l.loseLeader()
 	}
 	return nil
@@ -234,20 +239,22 @@ func (e *election) planEpoch() []stored.Member {
 	greatest, header := e.findGreatest()
 	e.obstacle = ""
 	switch {
-	case e.isBelowFloor(&header) && (header.Epoch.Number != 0 || l.route == nil || !l.route.IsNew):
-		e.obstacle = "its replicas have moved to nodes that this one cannot reach or does not know yet"
 	case header.Epoch.Number == 0:
 		return e.planCreation()
+	case e.isBelowFloor(&header):
+		e.obstacle = belowFloorObstacle
 	case len(e.listMissing(&header)) > 0:
+	case e.phase == phaseFence && len(e.listWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
 	case l.owner != nil:
 		return e.planMembers(&header, e.approveChange(), l.listPlacement())
-	case !header.GetMember(l.host.self.Node).IsVoter:
-		e.obstacle = "this node is not a voter"
 	case l.loadError != nil:
 		e.obstacle = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
 	case !l.canOwn() || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:
 		e.obstacle = "this node is stopping, has a stalled disk, or is still fetching the cluster state"
 	default:
+		if !header.GetMember(l.host.self.Node).IsVoter {
+			e.obstacle = "this node is not a voter"
+		}
 		return e.planMembers(&header, voterChange{}, l.listPlacement())
 	}
 	return nil
@@ -297,13 +304,21 @@ func (e *election) advance() {
 		h := e.log.host
 		e.retryTimer.SetNoLaterThan(h.Clock.Now + max(h.FailureTimeout/silenceProbeCount, 2*(h.Clock.Now-e.sentAt)))
 	case e.log.owner != nil:
-		if e.log.owner.isOutranked || e.log.fence.Number > e.log.header.Epoch.Number || !slices.Equal(members, e.log.header.Members) {
+		if e.log.owner.needsEpoch() || !repeatsMembers(&e.log.header, members) {
 			e.change = e.approveChange()
-			e.persistFence()
+			e.checkFloor()
 		}
-	case !slices.ContainsFunc(e.votes[1:], func(v vote) bool { return v.HasLeader }) && !e.defersToOthers():
-		e.persistFence()
+	case !e.hasMemberWithLeader() && !e.defersToOthers():
+		e.checkFloor()
 	}
+}
+
+// repeatsMembers reports that an epoch with members would have no voter, nonce or holder that header lacks.
+func repeatsMembers(header *stored.Header, members []stored.Member) bool {
+	return slices.EqualFunc(header.Members, members, func(present, next stored.Member) bool {
+		next.IsHolder = next.IsHolder || present.IsHolder
+		return next == present
+	})
 }
 
 // awaitsSlowerAnswer gives every node that is not silent one timeout. Only those that answer are fenced,

@@ -58,11 +58,11 @@ type follower struct {
 	ack    wire.Grant
 	canOwn bool
 	// isInstalled reports that it durably holds the present epoch up to received; otherwise it has only staged that much.
-	// hasHeader reports that it has at least staged the epoch's header.
-	isInstalled, hasHeader bool
-	received, next         uint64
-	catchUpEnd             uint64
-	pacing                 pacing
+	// hasHeader reports that it has at least staged the epoch's header. isChanging repeats wire.AppendAck.IsChanging.
+	isInstalled, hasHeader, isChanging bool
+	received, next                     uint64
+	catchUpEnd                         uint64
+	pacing                             pacing
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -141,8 +141,16 @@ func (f *follower) isVerified() bool {
 
 // canCommit reports whether a new record may count on the replica.
 func (f *follower) canCommit() bool {
-	return f.isVerified() && !f.isLost && (f.progress == followerReplicating || f.progress == followerProbing)
+	return f.isVerified() && f.canAcknowledge()
 }
+
+// canAcknowledge reports that the replica is neither out of reach nor catching up.
+func (f *follower) canAcknowledge() bool {
+	return !f.isLost && (f.progress == followerReplicating || f.progress == followerProbing)
+}
+
+// lacksCompletion reports that the replica's copy of the header does not show that the change of voters is complete.
+func (f *follower) lacksCompletion() bool { return f.isChanging && !f.owner.log.header.IsChanging() }
 
 // isResponsive reports that the replica has answered an append, and has not fallen silent since.
 func (f *follower) isResponsive() bool {
@@ -275,7 +283,7 @@ func (f *follower) sendAppend(size uint64, isCatchUp bool) {
 	o, l, h := f.owner, f.owner.log, f.host
 	h.data = l.log.read(h.data[:0], f.next, f.next+size)
 	request := wire.Append{
-		Tile: l.tile, HasHeader: !f.hasHeader, Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
+		Tile: l.tile, HasHeader: !f.hasHeader || f.lacksCompletion(), Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
 		Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: f.next, Data: h.data,
 	}
 	if request.MinRevision = l.getMinRevision(); request.HasHeader {

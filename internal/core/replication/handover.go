@@ -76,6 +76,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 // tenure began has not just lost the tile, so it waits only if it has failed.
 func (o *Owner) getReturnTime(f *follower) time.Duration {
 	switch {
+	case o.log.route.SkipsReturnDelay:
 	case f.node.ID == o.firstPreferred:
 		return max(f.changedAt, o.servingSince) + f.getReturnDelay()
 	case f.hasFailed:
@@ -196,9 +197,7 @@ func (o *Owner) hasAlternative(leaving *follower) bool {
 func (o *Owner) updateMayLeave() {
 	for _, f := range o.followers {
 		isExcluded := f.member.Node == 0 && o.epoch == epochCommitted
-		isUnknown := slices.ContainsFunc(o.followers, func(other *follower) bool {
-			return other.lastAckStamp == 0 && other.progress != followerSilent && !other.isSilent()
-		})
+		isUnknown := slices.ContainsFunc(o.followers, (*follower).isUnheard)
 		if mayLeave := f.isLeaving() && (isExcluded || !isUnknown && !o.hasAlternative(f)); mayLeave != f.mayLeave {
 			f.mayLeave = mayLeave
 			f.markDue()

@@ -59,6 +59,8 @@ type Application interface {
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
 	// Complain makes the other replicas of a tile check its owner.
 	Complain(cell.TileID)
+	// ReadFloor passes done the floor of a tile, if this node is the controller and can confirm that after the call.
+	ReadFloor(tile cell.TileID, done func(floor uint64))
 	// Fail reports that the node cannot go on.
 	Fail(err error)
 }
@@ -92,6 +94,9 @@ type Host struct {
 	Counters
 
 	self stored.Process
+	// diskID identifies the data directory. hasReplayed reports that this held an entry of a replica, or its ID.
+	diskID      uint64
+	hasReplayed bool
 	// logs and contacts are in order of creation, which keeps the node deterministic.
 	logs           []*Log
 	logsByTile     map[cell.TileID]*Log
@@ -134,12 +139,21 @@ func (h *Host) GetLog(tile cell.TileID) *Log {
 
 // Replay performs a stored entry.
 func (h *Host) Replay(entry *stored.Entry) error {
+	if h.hasReplayed = true; entry.Type == stored.EntryDisk {
+		h.diskID = entry.DiskID
+		return nil
+	}
 	return h.GetLog(entry.Tile).apply(entry)
 }
 
 // Start looks for the owner of each tile. It fails if the topology would drop stored data.
 func (h *Host) Start() error {
 	h.startedAt, h.isStarted = h.Clock.Now, true
+	// A directory of format 2 keeps the ID 0, under which the headers of that format list it.
+	if !h.hasReplayed {
+		h.diskID = h.Random.Uint64() | 1
+		h.Disk.Append(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID})
+	}
 	h.addPlacedLogs()
 	for _, l := range h.logs {
 		if err := l.checkTopology(); err != nil {
@@ -165,6 +179,9 @@ func (h *Host) ResumeCreations() {
 
 // HandleMessage handles a message of this package.
 func (h *Host) HandleMessage(message link.Message) error {
+	if message.Type == wire.TypeFloorQuery || message.Type == wire.TypeFloorAnswer {
+		return h.handleFloorMessage(message)
+	}
 	from := h.getContact(message.Peer.ID)
 	if from == nil {
 		return nil
@@ -186,8 +203,6 @@ func (h *Host) HandleMessage(message link.Message) error {
 		return h.handleFetch(sender, message.Body)
 	case wire.TypeFetchReply:
 		return h.handleFetchReply(sender, message.Body)
-	case wire.TypeRelease:
-		return h.handleRelease(sender, message.Body)
 	default:
 		return codec.ErrMalformed
 	}
@@ -261,6 +276,9 @@ func (h *Host) Capture() iter.Seq[*stored.Entry] {
 		clones[index].log = l.log.clone()
 	}
 	return func(yield func(*stored.Entry) bool) {
+		if !yield(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID}) {
+			return
+		}
 		buffer := make([]byte, 0, min(checkpointChunkSize, byteCount))
 		for index := range clones {
 			if !clones[index].visitEntries(tiles[index], buffer, yield) {

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// releaseCheckInterval is how often a replica that the topology no longer places asks to be released.
-	releaseCheckInterval = time.Second
-	// releaseCheckRound is the round of that query. No election draws it.
-	releaseCheckRound = 1
+	// leaderCheckInterval is how often a replica asks a leader of whose end it would not hear; see mustCheckLeader.
+	leaderCheckInterval = time.Second
+	// leaderCheckRound is the round of that query. No election draws it.
+	leaderCheckRound = 1
 )
 
 // ErrNotOwner refuses a record at a node that does not own the tile, or is handing it over.
@@ -106,6 +106,11 @@ func (l *Log) install(header stored.Header, plan splice) {
 	l.staged = nil
 }
 
+// replaceHeader stores a copy of the present epoch's header that has more proof of its change of voters.
+func (l *Log) replaceHeader(header stored.Header) {
+	l.install(header, splice{Retention: l.getRetention(), offset: l.log.end})
+}
+
 func (l *Log) markDirty() {
 	if !l.isDirty {
 		l.isDirty, l.host.dirtyLogs = true, append(l.host.dirtyLogs, l)
@@ -159,7 +164,7 @@ func (l *Log) follow(leader sender) {
 		l.setLeader(leader)
 	}
 	if l.mustCheckLeader() {
-		l.electionTimer.SetNoLaterThan(l.host.Clock.Now + releaseCheckInterval)
+		l.electionTimer.SetNoLaterThan(l.host.Clock.Now + leaderCheckInterval)
 	} else {
 		l.electionTimer.Stop()
 	}
@@ -174,14 +179,14 @@ func (l *Log) mustCheckLeader() bool {
 func (l *Log) holdsNothing() bool { return l.isEmpty() && l.staged == nil }
 
 // campaign looks for the tile's owner, and takes the tile over if it has none. A replica that must check its
-// leader keeps that meanwhile, and only gives it the occasion to release the replica or to deny that it is the owner.
+// leader keeps that meanwhile, and only gives it the occasion to deny that it is the owner.
 func (l *Log) campaign() {
 	if l.owner != nil || l.election != nil || !l.isPlaced && l.holdsNothing() {
 		return
 	}
 	if l.leader.contact != nil && l.mustCheckLeader() && l.leader.state == contactAlive {
-		l.leader.send((&wire.Query{Tile: l.tile, Round: releaseCheckRound}).Append(nil))
-		l.electionTimer.SetAfter(releaseCheckInterval)
+		l.leader.send((&wire.Query{Tile: l.tile, Round: leaderCheckRound}).Append(nil))
+		l.electionTimer.SetAfter(leaderCheckInterval)
 		return
 	}
 	l.electionTimer.Stop()
@@ -241,14 +246,17 @@ func (h *Host) DeclareLost(machine string) (tileCount int) {
 			if node.node.Machine != machine {
 				continue
 			}
+			isRepeated := l.lost == node.node.ID
 			l.lost, l.lostAt = node.node.ID, l.fence.Number
 			if l.tile != topology.StateTile {
 				tileCount++
 			}
+			// An earlier answer may come from a disk whose fault has been repaired since, which would be a second fault.
+			if e := l.election; e != nil && (e.phase == phaseQuery || e.phase <= phaseFence && !isRepeated) {
+				e.beginRound()
+			}
 			if l.owner != nil {
 				l.owner.review()
-			} else if l.election != nil && l.election.phase == phaseQuery {
-				l.election.beginRound()
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -62,24 +61,44 @@ func (o *Owner) review() {
 
 // isAsPreferred reports that the preferred node owns the tile, and that the placed nodes are its verified voters.
 func (o *Owner) isAsPreferred() bool {
-	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() && o.epoch == epochCommitted && !o.isFenced() && !o.isOutranked &&
+	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() && o.epoch == epochCommitted && !o.needsEpoch() &&
 		!slices.ContainsFunc(o.followers, func(f *follower) bool { return !f.isPlaced || !f.isVerified() || !f.isCurrent() || f.isLeaving() })
+}
+
+// needsEpoch reports that the tile needs a new epoch even if its members stay the same: the present one is fenced, or
+// is too old to be the floor that releases a removed replica. A replica that is about to answer causes an epoch anyway.
+func (o *Owner) needsEpoch() bool {
+	l := o.log
+	return o.isOutranked || o.isFenced() || l.header.Revision < l.route.RemovalRevision && l.hasOnlyPlacedVoters() &&
+		!slices.ContainsFunc(o.followers, (*follower).isUnheard)
+}
+
+// isUnheard reports that the replica has neither answered this owner nor fallen silent.
+func (f *follower) isUnheard() bool {
+	return f.lastAckStamp == 0 && f.progress != followerSilent && !f.isSilent()
 }
 
 // chooseChange returns the next change of voters, and whether the tile needs a new epoch with or without one.
 func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	l := o.log
-	isDue = o.isOutranked || o.isFenced() || l.lost != 0 && !o.canCommit()
+	isDue = o.needsEpoch() || l.lost != 0 && !o.canCommit()
 	for _, f := range o.followers {
-		isDue = isDue || f.member.IsVoter && f.isResponsive() && f.nonce != f.member.Nonce
+		isDue = isDue || f.member.Node != 0 && f.isResponsive() && f.nonce != f.member.Nonce
 	}
 	// The file of a node that has no cluster state may name nodes which that state lacks.
 	if l.header.IsChanging() || l.tile == topology.StateTile && o.host.Topology.Revision == 0 {
 		return change, isDue
 	}
 	for _, f := range o.followers {
-		if l.header.CountVoters() == 2 && !f.member.IsVoter && f.isPlaced && f.isResponsive() && !f.isLeaving() {
+		if f.member.IsVoter || !f.isPlaced || !f.isAvailable() {
+			continue
+		}
+		if l.header.CountVoters() == 2 {
 			return voterChange{added: f.node.ID}, true
+		}
+		// A voter that moves is replaced in one epoch, once its replacement has the log.
+		if index := slices.IndexFunc(o.followers, func(other *follower) bool { return !other.isPlaced && o.hasPartnerBesides(other) }); index >= 0 && f.isCurrent() {
+			return voterChange{added: f.node.ID, removed: o.followers[index].node.ID}, true
 		}
 	}
 	// A voter that the topology no longer has gets no follower, and so is removed once the others suffice.
@@ -91,40 +110,44 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	return change, isDue
 }
 
-func (o *Owner) shouldExclude(node topology.NodeID) bool {
-	f := o.findFollower(node)
-	hasPartner := slices.ContainsFunc(o.followers, func(other *follower) bool {
+// hasPartnerBesides reports that the owner can commit without f.
+func (o *Owner) hasPartnerBesides(f *follower) bool {
+	return slices.ContainsFunc(o.followers, func(other *follower) bool {
 		return other != f && other.isVerified() && other.isCurrent() && !other.isLeaving()
 	})
+}
+
+func (o *Owner) shouldExclude(node topology.NodeID) bool {
+	f := o.findFollower(node)
 	switch {
-	case !hasPartner || o.host.isLeaving || o.host.Topology.Revision == 0 && (f == nil || !f.isPlaced):
+	case !o.hasPartnerBesides(f) || o.host.isLeaving || o.host.Topology.Revision == 0 && (f == nil || !f.isPlaced):
 		return false
 	case f == nil || f.isLeaving() || f.isSilent() && o.host.Clock.Now-f.changedAt >= exclusionTimeout:
 		return true
 	}
-	// A replica that moves leaves only once its replacement has the log.
-	return !f.isPlaced && !slices.ContainsFunc(o.followers, func(other *follower) bool { return other.isPlaced && !other.isCurrent() })
+	// A healthy voter leaves without a replacement only if the placement has none.
+	return !f.isPlaced && !slices.ContainsFunc(o.followers, func(other *follower) bool { return other.isPlaced && (!other.member.IsVoter || !other.isCurrent()) })
 }
 
-// recordChangeHeld notes that an awaited voter holds the change. The proof need not be durable: it is a
-// fact about that voter's disk, whose own copy of the header says the same.
-func (o *Owner) recordChangeHeld(f *follower) {
+// addHolder notes that f has stored the epoch of a change. Commits need not wait until this proof is durable: it is a
+// fact about the holders' disks, from which a candidate that needs both quorums gets the whole log.
+func (o *Owner) addHolder(f *follower) {
 	l, header := o.log, o.log.header
-	header.RemoveAwaited(f.node.ID)
+	header.AddHolder(f.node.ID)
 	o.queueTail()
-	l.install(header, splice{Retention: l.getRetention(), offset: l.log.end})
+	l.replaceHeader(header)
+	o.unsyncedHolderCount++
+	o.host.Disk.AfterDurable(func() { o.unsyncedHolderCount-- })
 	if !header.IsChanging() {
 		o.host.Logger.Info("changed the voters of a tile", "tile", l.getName(), "epoch", header.Epoch.Number, "voter_count", header.CountVoters())
 	}
 	o.updateFollowers()
 }
 
-// handleQuery reacts to a replica that looks for the owner: it has restarted, or is no longer needed.
+// handleQuery reacts to a replica that looks for the owner: it may have restarted.
 func (o *Owner) handleQuery(from sender) {
 	if f := o.findFollower(from.node.ID); f != nil {
 		f.beginProbing()
 		f.askAgain()
-	} else if o.epoch == epochCommitted {
-		from.send((&wire.Release{Tile: o.log.tile, Floor: o.log.header.Epoch.Number}).Append(nil))
 	}
 }

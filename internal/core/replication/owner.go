@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -69,6 +70,8 @@ type Owner struct {
 	firstPreferred topology.NodeID
 	// isOutranked reports that a replica has a higher fence, so that only a new epoch can use it again.
 	isOutranked bool
+	// unsyncedHolderCount counts the holders whose addition to the header is not durable yet.
+	unsyncedHolderCount int
 
 	followers []*follower
 	// primary is the follower that gets each record at once.
@@ -169,14 +172,16 @@ func (o *Owner) CheckWritable() error {
 }
 
 func (o *Owner) canCommit() bool {
-	canCommit := false
-	for _, f := range o.followers {
-		if f.member.IsAwaited && !f.canCommit() {
-			return false
-		}
-		canCommit = canCommit || f.canCommit()
+	if header := &o.log.header; header.IsChanging() && !header.HasTwoOfEachSet(o.canHold) {
+		return false
 	}
-	return canCommit
+	return slices.ContainsFunc(o.followers, (*follower).canCommit)
+}
+
+// canHold reports that member is a holder of the change of voters, or is about to become one.
+func (o *Owner) canHold(member stored.Member) bool {
+	f := o.findFollower(member.Node)
+	return member.IsHolder || f != nil && f.nonce == member.Nonce && f.canAcknowledge()
 }
 
 // CountPendingBytes returns the length of the uncommitted records.
@@ -252,14 +257,11 @@ func (o *Owner) advanceCommit() {
 	var backedEnd uint64
 	isBacked := false
 	for _, f := range o.followers {
-		if f.member.IsAwaited {
-			return
-		}
 		if f.isInstalled && f.isVerified() {
 			backedEnd, isBacked = max(backedEnd, f.received), true
 		}
 	}
-	if !isBacked || o.epoch == epochWriting || o.phase == ownerStopped {
+	if !isBacked || o.log.header.IsChanging() || o.epoch == epochWriting || o.phase == ownerStopped {
 		return
 	}
 	if o.epoch != epochCommitted {

@@ -57,9 +57,9 @@ func (f *follower) startPacing() bool {
 	return true
 }
 
-// isNeeded reports that commits, a handover or another replica's exit wait for this one.
+// isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.
 func (f *follower) isNeeded() bool {
-	return f.host.isLeaving || !slices.ContainsFunc(f.owner.followers, func(other *follower) bool {
+	return f.host.isLeaving || f.member.WasVoter && !f.member.IsHolder || !slices.ContainsFunc(f.owner.followers, func(other *follower) bool {
 		return other != f && other.canCommit() && !other.isSilent() && !other.isLeaving()
 	})
 }

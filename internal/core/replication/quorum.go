@@ -54,11 +54,7 @@ func (b *ballot) findGreatest() (greatest *vote, header stored.Header) {
 	}
 	header = greatest.Log.Header
 	for _, v := range b.votes {
-		for _, member := range greatest.Log.Header.Members {
-			if member.IsAwaited && v.Log.Header.Epoch == header.Epoch && !v.Log.Header.GetMember(member.Node).IsAwaited {
-				header.RemoveAwaited(member.Node)
-			}
-		}
+		header.MergeHolders(&v.Log.Header)
 	}
 	return greatest, header
 }
@@ -77,45 +73,56 @@ func (b *ballot) getWaived(header *stored.Header) topology.NodeID {
 	return lost
 }
 
+// listRequired returns the members of each set of voters that lacks two verified answers. Such a set is a quorum
+// only as a whole, because at most one of its members has lost its disk. A change of voters has two sets.
+func (b *ballot) listRequired(header *stored.Header) []stored.Member {
+	voterCount, previousCount := 0, 0
+	for _, v := range b.votes {
+		member := header.GetMember(v.Node)
+		if v.Nonce != member.Nonce {
+			continue
+		}
+		if member.IsVoter {
+			voterCount++
+		}
+		if member.WasVoter {
+			previousCount++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(header.Members), func(member stored.Member) bool {
+		return (!member.IsVoter || voterCount >= 2) && (!member.WasVoter || previousCount >= 2)
+	})
+}
+
 // listMissing returns the nodes whose answers would complete a quorum of header, or nothing if there is one.
-// During a change of voters it needs a quorum of the previous set too.
-func (b *ballot) listMissing(header *stored.Header) []topology.NodeID {
+func (b *ballot) listMissing(header *stored.Header) (missing []topology.NodeID) {
 	waived := b.getWaived(header)
-	missing := b.listMissingOfSet(header, waived, func(member stored.Member) bool { return member.IsVoter })
-	if len(missing) == 0 && header.IsChanging() {
-		return b.listMissingOfSet(header, waived, func(member stored.Member) bool { return member.WasVoter })
+	for _, member := range b.listRequired(header) {
+		if member.Node != waived && b.findVote(member.Node) == nil {
+			missing = append(missing, member.Node)
+		}
 	}
 	return missing
 }
 
-// listMissingOfSet accepts two verified members, or all members, of which at most one has lost its disk.
-func (b *ballot) listMissingOfSet(header *stored.Header, waived topology.NodeID, isInSet func(stored.Member) bool) (missing []topology.NodeID) {
-	verifiedCount := 0
-	require := func(node topology.NodeID) {
-		if node != waived && b.findVote(node) == nil && !slices.Contains(missing, node) {
-			missing = append(missing, node)
+// listWiped returns the required members that answer from another disk than header lists. They count only after a
+// floor check. All directories of format 2 have DiskID 0, so there an empty log is the only sign of a wipe.
+func (b *ballot) listWiped(header *stored.Header) (wiped []topology.NodeID) {
+	for _, member := range b.listRequired(header) {
+		if v := b.findVote(member.Node); v != nil && (v.DiskID != member.DiskID || v.DiskID == 0 && v.Log.Header.Epoch.Number == 0) {
+			wiped = append(wiped, member.Node)
 		}
 	}
-	for _, member := range header.Members {
-		if !isInSet(member) {
-			continue
-		}
-		switch v := b.findVote(member.Node); {
-		case v == nil:
-			require(member.Node)
-		case v.Nonce == member.Nonce:
-			verifiedCount++
-		case v.Log.Header.Epoch.Number == 0 && (v.Revision > header.Revision || !slices.Contains(v.Placement, v.Node)):
-			// It may have been released, and have lost its floor with its disk. Its cluster state names the replicas since.
-			for _, node := range v.Placement {
-				require(node)
-			}
-		}
-	}
-	if verifiedCount >= 2 {
-		return nil
-	}
-	return missing
+	return wiped
+}
+
+// hasMemberWithLeader reports that a member other than the candidate still follows a leader. A former member does
+// not count, since no owner tells it when a tenure ends.
+func (b *ballot) hasMemberWithLeader() bool {
+	_, header := b.findGreatest()
+	return slices.ContainsFunc(b.votes[1:], func(v vote) bool {
+		return v.HasLeader && (header.GetMember(v.Node).Node != 0 || header.Epoch.Number == 0)
+	})
 }
 
 // isBelowFloor reports that a replica knows of a committed epoch above header, so that its voters have moved on.
@@ -131,49 +138,65 @@ func (b *ballot) getNextNumber() (number uint64) {
 	return number
 }
 
-// voterChange adds one voter to two, or removes one of three. The zero value changes nothing.
+// voterChange adds one voter to two, removes one of three, or replaces one of three. The zero value changes nothing.
 type voterChange struct{ added, removed topology.NodeID }
 
 // planMembers returns the members of the epoch that follows header, which has a quorum. It makes change
-// only if the rules permit it. It returns nil if the epoch could never commit.
+// only if the rules permit it. It returns nil if the epoch could never commit, or if the candidate is not among its voters.
 func (b *ballot) planMembers(header *stored.Header, change voterChange, placement []topology.NodeID) []stored.Member {
-	waived, next := b.getWaived(header), stored.Header{Members: slices.Clone(header.Members)}
-	lacksVoter := header.GetMember(waived).IsVoter
-	if lacksVoter && header.CountVoters() == 2 && !header.IsChanging() {
-		index := slices.IndexFunc(placement, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter && b.findVote(node) != nil })
+	candidate, waived, next := b.votes[0].Node, b.getWaived(header), stored.Header{Members: slices.Clone(header.Members)}
+	lacksPartner := header.GetMember(waived).IsVoter && header.CountVoters() == 2
+	switch {
+	case header.IsChanging():
+		for index := range next.Members {
+			// The holders of different epochs do not add up. A waiver leads only towards three voters.
+			next.Members[index].IsHolder, next.Members[index].IsVoter = false, next.Members[index].IsVoter || lacksPartner
+		}
+	case lacksPartner:
+		index := slices.IndexFunc(b.votes, func(v vote) bool { return !header.GetMember(v.Node).IsVoter && slices.Contains(placement, v.Node) })
 		if index < 0 {
 			return nil
 		}
-		change = voterChange{added: placement[index]}
+		next.Members = beginChange(next.Members, voterChange{added: b.votes[index].Node})
+	case b.permitsChange(header, change):
+		next.Members = beginChange(next.Members, change)
 	}
-	canAdd := header.CountVoters() == 2 && b.findVote(change.added) != nil && !header.GetMember(change.added).IsVoter
-	// A removal waits for both remaining voters, so it does not begin unless they have answered.
-	canRemove := header.CountVoters() == 3 && header.GetMember(change.removed).IsVoter && change.removed != b.votes[0].Node &&
-		!slices.ContainsFunc(header.Members, func(member stored.Member) bool {
-			return member.Node != change.removed && b.findVote(member.Node) == nil
-		})
-	for index := range next.Members {
-		switch member := &next.Members[index]; {
-		case header.IsChanging():
-			// A waiver leads only towards three voters, and never completes a removal.
-			member.IsVoter = member.IsVoter || lacksVoter
-		case canAdd || canRemove:
-			member.WasVoter, member.IsVoter = true, !canRemove || member.Node != change.removed
-			member.IsAwaited = member.IsVoter
-		}
-	}
-	if canAdd && !header.IsChanging() {
-		next.Members = append(next.Members, stored.Member{Process: stored.Process{Node: change.added}, IsVoter: true})
+	if !next.GetMember(candidate).IsVoter {
+		return nil
 	}
 	for index := range next.Members {
 		if v := b.findVote(next.Members[index].Node); v != nil {
-			next.Members[index].Nonce = v.Nonce
+			next.Members[index].Nonce, next.Members[index].DiskID = v.Nonce, v.DiskID
 		}
 	}
 	// The candidate fsyncs the header before it sends it.
-	next.RemoveAwaited(b.votes[0].Node)
-	next.RemoveAwaited(waived)
+	next.AddHolder(candidate)
+	// Of two voters, the one that is not lost is in every quorum. The two sets of a replacement have no such member.
+	if len(next.Members) <= 3 {
+		next.AddHolder(waived)
+	}
 	return next.Members
+}
+
+// permitsChange reports that change leads to another set of two or three voters, all of which have answered.
+func (b *ballot) permitsChange(header *stored.Header, change voterChange) bool {
+	next := stored.Header{Members: beginChange(slices.Clone(header.Members), change)}
+	isValid := header.CountVoters() == 3 && next.CountVoters() == 2
+	if change.added != 0 {
+		isValid = next.CountVoters() == 3 && !header.GetMember(change.added).IsVoter
+	}
+	return isValid && !slices.ContainsFunc(next.Members, func(member stored.Member) bool { return member.IsVoter && b.findVote(member.Node) == nil })
+}
+
+// beginChange turns the voters of a complete header into the members of an incomplete change.
+func beginChange(members []stored.Member, change voterChange) []stored.Member {
+	for index := range members {
+		members[index].WasVoter, members[index].IsVoter = true, members[index].Node != change.removed
+	}
+	if change.added != 0 {
+		members = append(members, stored.Member{Process: stored.Process{Node: change.added}, IsVoter: true})
+	}
+	return members
 }
 
 // planFirstMembers returns the members of a log's first epoch, or nil unless every placed node has answered
@@ -184,7 +207,7 @@ func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored
 		if v == nil || len(v.Placement) > 0 && !slices.Equal(v.Placement, placement) {
 			return nil
 		}
-		members = append(members, stored.Member{Process: v.Process, IsVoter: true})
+		members = append(members, stored.Member{Process: v.Process, DiskID: v.DiskID, IsVoter: true})
 	}
 	return members
 }
@@ -213,8 +236,9 @@ func (b *ballot) rankCandidate(tile cell.TileID, successor, preferred topology.N
 		}
 		return score
 	}
+	isEligible := func(v *vote) bool { return v.CanOwn && header.GetMember(v.Node).IsVoter }
 	for index := range b.votes {
-		if v := &b.votes[index]; v.CanOwn && header.GetMember(v.Node).IsVoter && (!b.votes[0].CanOwn || getScore(v) > getScore(&b.votes[0])) {
+		if v := &b.votes[index]; isEligible(v) && (!isEligible(&b.votes[0]) || getScore(v) > getScore(&b.votes[0])) {
 			rank++
 		}
 	}

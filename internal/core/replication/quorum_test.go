@@ -12,14 +12,14 @@ import (
 )
 
 // In these tests a node is a letter. A header is written as its members: "A" is a voter, "a" a previous voter
-// that the change removes, "+D" a voter that it adds, and "B?" an awaited one. Each is listed with nonce 1.
+// that the change removes, "+D" a voter that it adds, and "B!" a holder. Each is listed with nonce 1 and disk ID 1.
 func parseHeader(number uint64, members string) stored.Header {
 	header := stored.Header{Epoch: stored.Epoch{Number: number}}
 	for field := range strings.FieldsSeq(members) {
-		name := strings.Trim(field, "+?")
+		name := strings.Trim(field, "+!")
 		header.Members = append(header.Members, stored.Member{
-			Process: stored.Process{Node: topology.NodeID(strings.ToUpper(name)[0]), Nonce: 1}, IsVoter: name == strings.ToUpper(name),
-			WasVoter: strings.Contains(members, "?") && field[0] != '+', IsAwaited: strings.HasSuffix(field, "?"),
+			Process: stored.Process{Node: topology.NodeID(strings.ToUpper(name)[0]), Nonce: 1}, DiskID: 1, IsVoter: name == strings.ToUpper(name),
+			WasVoter: strings.Contains(members, "!") && field[0] != '+', IsHolder: strings.HasSuffix(field, "!"),
 		})
 	}
 	return header
@@ -32,10 +32,11 @@ func formatMembers(members []stored.Member) string {
 		switch {
 		case !member.IsVoter:
 			field = strings.ToLower(field)
-		case member.IsAwaited:
-			field += "?"
 		case !member.WasVoter && (&stored.Header{Members: members}).IsChanging():
 			field = "+" + field
+		}
+		if member.IsHolder {
+			field += "!"
 		}
 		fields = append(fields, field)
 	}
@@ -48,7 +49,7 @@ var placement = []topology.NodeID{'A', 'B', 'C'}
 func makeBallot(header stored.Header, voters string, lost topology.NodeID) *ballot {
 	b := new(ballot)
 	for field := range strings.FieldsSeq(voters) {
-		answer := &wire.Answer{Log: wire.LogState{Header: header}, Lost: lost, Placement: placement, CanOwn: true}
+		answer := &wire.Answer{Log: wire.LogState{Header: header}, DiskID: 1, Lost: lost, Placement: placement, CanOwn: true}
 		b.setVote(vote{Process: stored.Process{Node: topology.NodeID(field[0]), Nonce: uint64(len(field))}, Answer: answer})
 	}
 	return b
@@ -66,18 +67,26 @@ func TestQuorumAndNextVoters(t *testing.T) {
 		{name: "majority with a restarted voter", header: "A B C", voters: "B C'"},
 		{name: "all voters after a power cut", header: "A B C", voters: "A' B' C'", expected: "A B C"},
 		{name: "one of two voters", header: "A B", voters: "B C"},
-		{name: "exclusion awaits the other common voter", header: "A B C", voters: "A B", change: voterChange{removed: 'C'}, expected: "A B? c"},
-		{name: "inclusion awaits the other common voter", header: "A B", voters: "A B C'", change: voterChange{added: 'C'}, expected: "A B? +C"},
+		{name: "exclusion awaits the other common voter", header: "A B C", voters: "A B", change: voterChange{removed: 'C'}, expected: "A! B c"},
+		{name: "inclusion awaits the other common voter", header: "A B", voters: "A B C'", change: voterChange{added: 'C'}, expected: "A! B +C"},
 		{name: "no inclusion of a node that did not answer", header: "A B", voters: "A B", change: voterChange{added: 'C'}, expected: "A B"},
 		{name: "no exclusion from two voters", header: "A B", voters: "A B", change: voterChange{removed: 'B'}, expected: "A B"},
-		{name: "incomplete exclusion needs the previous set", header: "A B? c", voters: "A' B'"},
-		{name: "incomplete inclusion needs the previous set", header: "A B? +C", voters: "A C"},
-		{name: "incomplete change is inherited", header: "A B? c", voters: "A B", change: voterChange{added: 'C'}, expected: "A B? c"},
-		{name: "awaited candidate completes the change", header: "A B? c", voters: "B A", expected: "A B"},
+		{name: "incomplete exclusion needs the previous set", header: "A! B c", voters: "A' B'"},
+		{name: "incomplete inclusion needs the previous set", header: "A! B +C", voters: "A C"},
+		{name: "incomplete change is inherited", header: "A! B c", voters: "A B", change: voterChange{added: 'C'}, expected: "A! B c"},
+		{name: "holders start again with each epoch", header: "A! B c", voters: "B A", expected: "A B! c"},
+		{name: "replacement", header: "A B C", voters: "A C D'", change: voterChange{'D', 'B'}, expected: "A! b C +D"},
+		{name: "no replacement unless every next voter has answered", header: "A B C", voters: "A B D'", change: voterChange{'D', 'B'}, expected: "A B C"},
+		{name: "incomplete replacement without its owner", header: "A! b C +D", voters: "D B C", expected: "A b C +D!"},
+		{name: "incomplete replacement needs the previous set", header: "A! b C +D", voters: "C D"},
+		{name: "incomplete replacement needs the next set", header: "A! b C +D", voters: "C B"},
+		{name: "declared voter is no holder of a replacement", header: "A! b C +D", voters: "C' B' D'", lost: 'A', expected: "A b C! +D"},
+		{name: "declaration lets the third replica add itself", header: "A B", voters: "C' B'", lost: 'A', expected: "A! B +C!"},
+		{name: "candidate that is no voter", header: "A B", voters: "C A B"},
 		{name: "declaration completes a cold start", header: "A B C", voters: "A' B'", lost: 'C', expected: "A B C"},
 		{name: "declaration adds the third replica", header: "A B", voters: "A' C'", lost: 'B', expected: "A B C"},
 		{name: "declaration without a third replica", header: "A B", voters: "A", lost: 'B'},
-		{name: "declaration undoes an incomplete exclusion", header: "A B? c", voters: "A' C'", lost: 'B', expected: "A B C"},
+		{name: "declaration undoes an incomplete exclusion", header: "A! B c", voters: "A' C'", lost: 'B', expected: "A B C"},
 		{name: "declaration excludes no other voter", header: "A B C", voters: "A B", lost: 'C', change: voterChange{removed: 'B'}, expected: "A B C"},
 	} {
 		header := parseHeader(5, test.header)
@@ -109,7 +118,7 @@ func TestEpochListsTheNoncesThatAnswered(t *testing.T) {
 }
 
 func TestGreatestLogIsByEpochThenLength(t *testing.T) {
-	b := makeBallot(parseHeader(5, "A B? c"), "A B C", 0)
+	b := makeBallot(parseHeader(5, "A! B c"), "A B C", 0)
 	b.votes[0].Log.End, b.votes[1].Log.End, b.votes[2].Log.End = 20, 10, 900
 	b.votes[1].Log.Header, b.votes[2].Log.Header = parseHeader(5, "A B"), parseHeader(4, "A B C")
 	if greatest, header := b.findGreatest(); greatest.Node != 'A' || formatMembers(header.Members) != "A B" {
@@ -121,9 +130,25 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 	header := parseHeader(5, "A X")
 	b := makeBallot(header, "A' X'", 0)
 	former := b.findVote('X')
-	former.Log = wire.LogState{}
-	if missing := b.listMissing(&header); !slices.Equal(missing, []topology.NodeID{'B', 'C'}) {
-		t.Errorf("with a wiped former replica the missing nodes are %c, expected B and C", missing)
+	for _, test := range []struct {
+		name                     string
+		listedDiskID, diskID     uint64
+		isEmpty, needsFloorCheck bool
+	}{
+		{"restart", 1, 1, false, false},
+		{"wipe", 1, 2, true, true},
+		{"wipe and refill by a deposed owner", 1, 2, false, true},
+		{"restart on a directory of format 2", 0, 0, false, false},
+		{"wipe before the upgrade", 0, 0, true, true},
+		{"wipe and refill after the upgrade", 0, 2, false, true},
+	} {
+		header.Members[1].DiskID, former.DiskID, former.Log.Header = test.listedDiskID, test.diskID, header
+		if test.isEmpty {
+			former.Log = wire.LogState{}
+		}
+		if wiped := b.listWiped(&header); (len(wiped) > 0) != test.needsFloorCheck {
+			t.Errorf("%s: the wiped voters are %c, expected a floor check: %t", test.name, wiped, test.needsFloorCheck)
+		}
 	}
 	if former.Floor = 6; !b.isBelowFloor(&header) || b.getNextNumber() != 7 {
 		t.Errorf("with floor 6 the log is below it: %t, and the next number is %d; expected true and 7", b.isBelowFloor(&header), b.getNextNumber())

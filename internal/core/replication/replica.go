@@ -19,10 +19,10 @@ const (
 // replica is one copy of one tile's log, as it will be on disk after the pending group commits.
 type replica struct {
 	fence stored.Fence
-	// floor is the number of a committed epoch that does not need this replica. Lower epochs are refused.
-	floor       uint64
-	header      stored.Header
-	snapshotEnd uint64
+	// format2Floor is from a release in stored format 2, whose cluster state holds no floors.
+	format2Floor uint64
+	header       stored.Header
+	snapshotEnd  uint64
 	// commitEnd is an offset up to which the log is known to be committed. It is stored only lazily.
 	commitEnd uint64
 	log       pagedLog
@@ -47,7 +47,7 @@ func (r *replica) apply(entry *stored.Entry) error {
 	case stored.EntryFence:
 		isValid, r.fence = entry.Fence.Number >= r.fence.Number, entry.Fence
 	case stored.EntryFloor:
-		r.floor = entry.Floor
+		r.format2Floor = entry.Floor
 	case stored.EntryInstall:
 		if entry.Offset == entry.Start {
 			r.log = newPagedLog(entry.Start)
@@ -79,7 +79,7 @@ func (r *replica) apply(entry *stored.Entry) error {
 // visitEntries yields entries that recreate r, and reports whether yield accepted them all. It reuses buffer.
 func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stored.Entry) bool) bool {
 	if !yield(&stored.Entry{Type: stored.EntryFence, Tile: tile, Fence: r.fence}) ||
-		!yield(&stored.Entry{Type: stored.EntryFloor, Tile: tile, Floor: r.floor}) ||
+		r.format2Floor != 0 && !yield(&stored.Entry{Type: stored.EntryFloor, Tile: tile, Floor: r.format2Floor}) ||
 		!yield(&stored.Entry{Type: stored.EntryInstall, Tile: tile, Header: r.header, Retention: r.getRetention(), Offset: r.log.start}) {
 		return false
 	}

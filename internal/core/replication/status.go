@@ -27,7 +27,7 @@ type Status struct {
 	// HasOwner reports that this node serves the tile, or follows a node that does.
 	IsOwned, HasOwner, IsWritable bool
 	// IsRedundant reports that this replica is verified and holds all that had committed when its process
-	// started and, at the owner, that every placed replica is counted and current.
+	// started, that every removed replica is released and, at the owner, that every placed replica is counted and current.
 	IsRedundant bool
 	// Backups is set only at the owner.
 	Backups []BackupState
@@ -98,7 +98,7 @@ func (l *Log) getStatus(check Check) Status {
 	status := Status{Tile: l.tile, IsOwned: o != nil && o.phase != ownerStarting, HasOwner: l.HasOwner(), Detail: l.DescribeWait()}
 	status.IsWritable = status.Detail == ""
 	placement := l.listPlacement()
-	status.IsRedundant = status.IsWritable && l.isPlaced && l.committedEpoch == header.Epoch && l.staged == nil &&
+	status.IsRedundant = status.IsWritable && l.isPlaced && l.route.RemovalRevision == 0 && l.committedEpoch == header.Epoch && l.staged == nil &&
 		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placement) &&
 		!slices.ContainsFunc(placement, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
 	for index := 0; o != nil && index < len(o.followers); index++ {
@@ -169,7 +169,7 @@ func (l *Log) DescribeWait() string {
 // Describe returns the owner's report to the controller, without its load.
 func (o *Owner) Describe() wire.TileReport {
 	l, now := o.log, o.host.Clock.Now
-	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start}
+	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, Floor: o.proposeFloor()}
 	isStable := o.epoch == epochCommitted && !o.isFenced()
 	for _, member := range l.header.Members {
 		f := o.findFollower(member.Node)

@@ -49,6 +49,11 @@ func (l *Log) followTopology() {
 	case !l.isEmpty() && l.isRemoved(l.header.Revision), l.staged != nil && l.isRemoved(l.staged.header.Revision):
 		h.Logger.Info("dropping the replica of a removed tile", "tile", l.getName())
 		l.drop()
+	case l.isReleased() && !l.holdsNothing():
+		h.Logger.Info("dropping a released replica", "tile", l.getName(), "floor", l.getFloor())
+		l.drop()
+	case o != nil && l.header.Epoch.Number < l.getFloor():
+		l.stepDown()
 	case o != nil && l.isPlaced:
 		o.updateFollowers()
 		o.reviewSoon()
@@ -57,7 +62,7 @@ func (l *Log) followTopology() {
 	case !l.isPlaced && l.holdsNothing():
 		l.becomeBackup(ErrNotOwner)
 		l.setLeader(sender{})
-	case l.election != nil && (l.election.phase == phaseQuery || !l.isPlaced):
+	case l.election != nil && (l.election.phase <= phaseFloor || !l.isPlaced):
 		l.election.beginRound()
 	case l.leader.contact == nil:
 		l.campaign()
@@ -73,13 +78,6 @@ func (l *Log) isRemoved(revision uint64) bool {
 	}
 	// Without a removal, an earlier log is that of a new tile whose nodes were given Bootstrap.
 	return revision < l.route.CreatedRevision && l.host.Topology.HasRemovals
-}
-
-func (l *Log) getRevision() uint64 {
-	if l.route == nil {
-		return l.host.Topology.Revision
-	}
-	return l.route.Revision
 }
 
 // getMinRevision returns the revision that defines every cell which the replica may hold.

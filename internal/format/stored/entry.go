@@ -22,7 +22,7 @@ const (
 	EntryAppend
 	// EntryTrim sets the replica's Retention.
 	EntryTrim
-	// EntryFloor sets the replica's Floor.
+	// EntryFloor sets the replica's Floor. It comes from format 2, whose cluster state holds no floors.
 	EntryFloor
 	// EntryClusterState belongs to no tile. Data is a delta of package clusterstate.
 	EntryClusterState
@@ -31,6 +31,8 @@ const (
 	EntryFormat1
 	// EntryEmpty changes nothing. It lets an idle node begin a checkpoint, which follows a block.
 	EntryEmpty
+	// EntryDisk belongs to no tile. It sets the DiskID of the data directory.
+	EntryDisk
 )
 
 // Entry is one frame of a disk block.
@@ -43,14 +45,15 @@ const (
 //	| EntryClusterState: 1 | 0: 8 | Data ...
 //	| EntryFormat1: 1     | node: 8 | Data ...
 //	| EntryEmpty: 1       | 0: 8 |
+//	| EntryDisk: 1        | 0: 8 | DiskID: 8 |
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
 	Fence  Fence
 	Header Header
 	Retention
-	Offset, CommitEnd, Floor uint64
-	Data                     []byte
+	Offset, CommitEnd, Floor, DiskID uint64
+	Data                             []byte
 }
 
 // AppendFrame appends e as a frame.
@@ -67,6 +70,8 @@ func (e *Entry) AppendFrame(block []byte) []byte {
 		prefix = AppendRetention(prefix, e.Retention)
 	case EntryFloor:
 		prefix = codec.AppendVarints(prefix, e.Floor)
+	case EntryDisk:
+		prefix = codec.AppendFixed(prefix, e.DiskID)
 	}
 	// Growing by a quarter at a time, as append does, would allocate five times the size of a large block.
 	if size := binary.MaxVarintLen64 + len(prefix) + len(e.Data); cap(block)-len(block) < size {
@@ -90,6 +95,8 @@ func (e *Entry) Decode(frame []byte) error {
 		e.Retention = ReadRetention(&d)
 	case EntryFloor:
 		e.Floor = d.ReadVarint()
+	case EntryDisk:
+		e.DiskID = d.ReadFixed()
 	case EntryClusterState, EntryFormat1, EntryEmpty:
 	default:
 		d.Fail()

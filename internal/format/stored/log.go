@@ -55,13 +55,17 @@ type Ancestor struct {
 // Member is a voter of an epoch, or a voter of the set that an incomplete change replaces. It is verified
 // while its node runs with Nonce.
 //
-//	| Process | flags: 1 |
+//	| Process | flags: 1 | DiskID: 8, if flagged |
+//
+// The flags are IsVoter, WasVoter, a bit that only format 2 sets, IsHolder, and the presence of DiskID.
 type Member struct {
 	Process
+	// DiskID identifies the data directory on which Process ran. It is 0 for a directory that format 2 created.
+	DiskID  uint64
 	IsVoter bool
-	// WasVoter marks the previous voters while a change is incomplete. IsAwaited marks those voters of both
-	// sets that this copy of the header does not prove to hold the change.
-	WasVoter, IsAwaited bool
+	// While a change is incomplete, WasVoter marks the previous voters, and IsHolder the members that this copy of
+	// the header proves to have stored the epoch while they were verified.
+	WasVoter, IsHolder bool
 }
 
 // Header describes the epoch of a log.
@@ -102,22 +106,54 @@ func (h *Header) CountVoters() (count int) {
 
 // IsChanging reports that the header describes an incomplete change of voters.
 func (h *Header) IsChanging() bool {
-	return slices.ContainsFunc(h.Members, func(member Member) bool { return member.IsAwaited })
+	return slices.ContainsFunc(h.Members, func(member Member) bool { return member.WasVoter })
 }
 
-// RemoveAwaited records that node holds the change, and completes it if no other is awaited. It replaces
-// Members, so copies of the header are unaffected.
-func (h *Header) RemoveAwaited(node topology.NodeID) {
+// HasTwoOfEachSet reports whether isCounted holds for two voters and, during a change, for two previous voters.
+func (h *Header) HasTwoOfEachSet(isCounted func(Member) bool) bool {
+	voterCount, previousCount := 0, 0
+	for _, member := range h.Members {
+		if member.IsVoter && isCounted(member) {
+			voterCount++
+		}
+		if member.WasVoter && isCounted(member) {
+			previousCount++
+		}
+	}
+	return voterCount >= 2 && (previousCount >= 2 || !h.IsChanging())
+}
+
+// AddHolder records that node has stored the epoch, and completes a change of which two voters of each set are
+// holders. It replaces Members, so copies of the header are unaffected.
+func (h *Header) AddHolder(node topology.NodeID) {
+	if !h.IsChanging() {
+		return
+	}
 	h.Members = slices.Clone(h.Members)
 	for index := range h.Members {
-		h.Members[index].IsAwaited = h.Members[index].IsAwaited && h.Members[index].Node != node
+		h.Members[index].IsHolder = h.Members[index].IsHolder || h.Members[index].Node == node
 	}
-	if h.IsChanging() {
+	if !h.HasTwoOfEachSet(func(member Member) bool { return member.IsHolder }) {
 		return
 	}
 	h.Members = slices.DeleteFunc(h.Members, func(member Member) bool { return !member.IsVoter })
 	for index := range h.Members {
-		h.Members[index].WasVoter = false
+		h.Members[index].WasVoter, h.Members[index].IsHolder = false, false
+	}
+}
+
+// MergeHolders adds the proof in other, if that is a copy of the same epoch's header.
+func (h *Header) MergeHolders(other *Header) {
+	if other.Epoch != h.Epoch {
+		return
+	}
+	if !other.IsChanging() {
+		h.Members = other.Members
+	}
+	for _, member := range other.Members {
+		if member.IsHolder {
+			h.AddHolder(member.Node)
+		}
 	}
 }
 
@@ -172,7 +208,10 @@ func AppendHeader(buffer []byte, h *Header) []byte {
 	buffer = codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.Tenure, h.Revision)
 	buffer = codec.AppendVarints(buffer, h.BaseLength, uint64(len(h.Members)))
 	for _, member := range h.Members {
-		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, member.IsAwaited)
+		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, false, member.IsHolder, member.DiskID != 0)
+		if member.DiskID != 0 {
+			buffer = codec.AppendFixed(buffer, member.DiskID)
+		}
 	}
 	buffer = codec.AppendVarints(buffer, uint64(len(h.Ancestors)))
 	for _, ancestor := range h.Ancestors {
@@ -186,7 +225,10 @@ func ReadHeader(d *codec.Decoder) Header {
 	header := Header{Epoch: ReadEpoch(d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), BaseLength: d.ReadVarint()}
 	for range d.ReadCount(17) {
 		member := Member{Process: readProcess(d)}
-		d.ReadFlags(&member.IsVoter, &member.WasVoter, &member.IsAwaited)
+		var hasDiskID bool
+		if d.ReadFlags(&member.IsVoter, &member.WasVoter, new(bool), &member.IsHolder, &hasDiskID); hasDiskID {
+			member.DiskID = d.ReadFixed()
+		}
 		header.Members = append(header.Members, member)
 	}
 	for range d.ReadCount(3) {

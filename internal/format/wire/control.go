@@ -28,18 +28,21 @@ func (m *StateRequest) Decode(body []byte) error {
 
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Stamp.
 //
-//	| type: 1 | Stamp: v | Load: v | CoreCount: v | Speed: v | count: v | Tiles |
+//	| type: 1 | Stamp: v | Load: v | CoreCount: v | Speed: v | StateFloor: v | count: v | Tiles |
 type Report struct {
 	// Stamp is as in Probe.
 	Stamp uint64
 	// Load is the node's CPU use, in millionths of a core. Speed is that of its cores, or 0.
 	Load, CoreCount, Speed uint64
-	Tiles                  []TileReport
+	// StateFloor is the floor of the cluster state's log that the node has durably stored.
+	StateFloor uint64
+	Tiles      []TileReport
 }
 
 // TileReport describes a tile as its owner sees it.
 //
-//	| Tile: 8 | Tenure: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v | count: v | (Voter: 8, IsReady: 1) ... |
+//	| Tile: 8 | Tenure: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v |
+//	| Floor: v | count: v | (Voter: 8, IsReady: 1) ... |
 type TileReport struct {
 	Tile cell.TileID
 	// Revision is that of the placement which the owner follows. Load is the tile's part of Report.Load.
@@ -49,6 +52,8 @@ type TileReport struct {
 	SilentFor time.Duration
 	// LogBytes is what a new owner must load.
 	LogBytes uint64
+	// Floor, unless 0, is the number of a committed epoch that needs none of the replicas that the placement has lost.
+	Floor uint64
 	// Voters includes the owner, and the previous voters during a change.
 	Voters []VoterReport
 }
@@ -61,10 +66,10 @@ type VoterReport struct {
 
 // Append appends the encoding of m as a TypeReport or a TypeReportAck.
 func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
-	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, uint64(len(m.Tiles)))
+	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, m.StateFloor, uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
 		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
-		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, uint64(len(tile.Voters)))
+		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.Floor, uint64(len(tile.Voters)))
 		for _, voter := range tile.Voters {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
@@ -75,11 +80,11 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 // Decode reads a message without its type byte.
 func (m *Report) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	*m = Report{Stamp: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint()}
+	*m = Report{Stamp: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), StateFloor: d.ReadVarint()}
 	for range d.ReadCount(21) {
 		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
 		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond
-		tile.LogBytes = d.ReadVarint()
+		tile.LogBytes, tile.Floor = d.ReadVarint(), d.ReadVarint()
 		for range d.ReadCount(9) {
 			voter := VoterReport{Node: readNode(&d)}
 			d.ReadFlags(&voter.IsReady)

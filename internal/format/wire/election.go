@@ -64,7 +64,7 @@ type LogState struct {
 // Round 0 it rejects an Append.
 //
 //	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | Floor: v | LogState | LeaseWait in microseconds: v |
-//	| Lost: 8 | MinRevision: v | Revision: v | count: v | Placement: 8 ... |
+//	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... |
 type Answer struct {
 	Tile cell.TileID
 	// IsOwner means that the sender owns the tile. HasLeader means that it follows a node that still
@@ -80,12 +80,13 @@ type Answer struct {
 	Log                LogState
 	// LeaseWait is the time for which an earlier owner may still hold a lease that the sender knows of.
 	LeaseWait time.Duration
+	// DiskID identifies the sender's data directory.
+	DiskID uint64
 	// Lost, unless 0, is the node that an operator has declared lost to this process.
 	Lost topology.NodeID
 	// MinRevision is the revision of the cluster state that defines every cell of its log.
 	MinRevision uint64
-	// Placement lists the tile's replicas as of Revision, its last change that the sender knows of.
-	Revision  uint64
+	// Placement lists the tile's replicas in the sender's cluster state.
 	Placement []topology.NodeID
 }
 
@@ -94,7 +95,8 @@ func (m *Answer) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.Floor)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
-	buffer = codec.AppendVarints(codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.Lost), m.MinRevision, m.Revision, uint64(len(m.Placement)))
+	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
+	buffer = codec.AppendVarints(codec.AppendFixed(buffer, m.Lost), m.MinRevision, uint64(len(m.Placement)))
 	for _, node := range m.Placement {
 		buffer = codec.AppendFixed(buffer, node)
 	}
@@ -108,13 +110,33 @@ func (m *Answer) Decode(body []byte) error {
 	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent)
 	m.Round, m.Fence, m.Floor = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
-	m.LeaseWait, m.Lost, m.MinRevision, m.Revision = readDuration(&d), readNode(&d), d.ReadVarint(), d.ReadVarint()
+	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()
 	for range d.ReadCount(8) {
 		m.Placement = append(m.Placement, readNode(&d))
 	}
 	if m.Log.SnapshotEnd > m.Log.End {
 		d.Fail()
 	}
+	return d.Err
+}
+
+// Floor asks for the floor of a tile as a TypeFloorQuery, and returns it in Number as a TypeFloorAnswer.
+//
+//	| type: 1 | Tile: 8 | Round: 8 | Number: v |
+type Floor struct {
+	Tile          cell.TileID
+	Round, Number uint64
+}
+
+// Append appends the encoding of m as a TypeFloorQuery or a TypeFloorAnswer.
+func (m *Floor) Append(buffer []byte, messageType MessageType) []byte {
+	return codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Round), m.Number)
+}
+
+// Decode reads a message without its type byte.
+func (m *Floor) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	*m = Floor{readTile(&d), d.ReadFixed(), d.ReadVarint()}
 	return d.Err
 }
 

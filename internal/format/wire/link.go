@@ -30,7 +30,8 @@ const (
 	TypeCompressed
 	TypeProbe
 	TypeProbeReply
-	TypeRelease
+	TypeFloorQuery
+	TypeFloorAnswer
 	TypeLocate
 	TypeOwner
 	TypeStateRequest

@@ -155,14 +155,16 @@ type AppendAck struct {
 	HasGap bool
 	// IsEmpty means that the replica holds no epoch at all. CanOwn means that it could take the tile over.
 	IsEmpty, CanOwn bool
-	Epoch           stored.Epoch
-	Next            uint64
+	// IsChanging means that the installed copy of the header describes an incomplete change of voters.
+	IsChanging bool
+	Epoch      stored.Epoch
+	Next       uint64
 	Grant
 }
 
 // Append appends the encoding of m.
 func (m *AppendAck) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn, m.IsChanging)
 	return m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next))
 }
 
@@ -170,29 +172,8 @@ func (m *AppendAck) Append(buffer []byte) []byte {
 func (m *AppendAck) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Tile = readTile(&d)
-	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn)
+	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn, &m.IsChanging)
 	m.Epoch, m.Next = stored.ReadEpoch(&d), d.ReadVarint()
 	m.read(&d)
-	return d.Err
-}
-
-// Release tells a node that is neither a voter nor placed to store a floor and drop its replica.
-//
-//	| type: 1 | Tile: 8 | Floor: v |
-type Release struct {
-	Tile cell.TileID
-	// Floor is the number of a committed epoch without the receiver.
-	Floor uint64
-}
-
-// Append appends the encoding of m.
-func (m *Release) Append(buffer []byte) []byte {
-	return codec.AppendVarints(appendTile(buffer, TypeRelease, m.Tile), m.Floor)
-}
-
-// Decode reads a message without its type byte.
-func (m *Release) Decode(body []byte) error {
-	d := codec.Decoder{Input: body}
-	*m = Release{readTile(&d), d.ReadVarint()}
 	return d.Err
 }

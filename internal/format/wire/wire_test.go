@@ -44,7 +44,7 @@ func listEncodings() []encoding {
 	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, 99, 2, 120 * time.Millisecond}
 	header := stored.Header{
 		Epoch: epoch, Tenure: 2, Revision: 7, BaseLength: 400,
-		Members: []stored.Member{{Process: fence.Candidate, IsVoter: true, IsAwaited: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},
+		Members: []stored.Member{{Process: fence.Candidate, DiskID: 3, IsVoter: true, IsHolder: true}, {WasVoter: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},
 	}
 	ranges, envelope := &Ranges{Depth: 2, Requests: []uint64{17}, Summaries: []RangeSummary{{Prefix: 18}}}, Envelope{Side{8, true}, 3, 4}
 	encodeRecord := func(r *stored.Record) []byte { return r.Append(nil) }
@@ -57,10 +57,10 @@ func listEncodings() []encoding {
 		newEncoding(Answer{7, true, false, true, false, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 7, 8, []topology.NodeID{5, 6}}, encodeBody),
 		newEncoding(Fetch{7, 9, 4, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
 		newEncoding(Append{7, true, false, true, header, 99, retention, 7, 380, 400, data}, encodeBody),
-		newEncoding(AppendAck{7, false, true, true, false, true, epoch, 404, grant}, encodeBody),
+		newEncoding(AppendAck{7, false, true, true, false, true, true, epoch, 404, grant}, encodeBody),
 		newEncoding(StateRequest{7}, encodeBody),
-		newEncoding(Report{1, 2, 3, 4, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, []VoterReport{{6, true}}}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
-		newEncoding(Release{7, 3}, encodeBody),
+		newEncoding(Report{1, 2, 3, 4, 5, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, []VoterReport{{6, true}}}}}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
+		newEncoding(Floor{7, 9, 3}, func(m *Floor) []byte { return m.Append(nil, TypeFloorAnswer)[1:] }),
 		newEncoding(Owner{7, 5, 3}, func(m *Owner) []byte { return m.Append(nil, TypeLocate)[1:] }),
 		newEncoding(Exchange{envelope, true, false, true, true, false, true, 4, 3, 1 << 42, cell.Digest{High: 1, Low: 2}, 4, 2, 900, 2.5, ranges, []Bound{{1, 2, 3, 4, true, false}, {5, 6, 7, 8, false, true}}, data}, encodeBody),
 		newEncoding(Mismatch{envelope, true}, encodeBody),

@@ -16,9 +16,11 @@ import (
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerTenure: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
+//	           | MajorityFloor*: v |
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
+//	           | Floor*: v | RemovalRevision*: v | SkipsReturnDelay*: 1 |
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
@@ -128,6 +130,7 @@ func appendHeader(buffer []byte, s *State) []byte {
 		buffer = codec.AppendBytes(buffer, machine)
 	}
 	buffer = appendNodes(buffer, s.Retiring)
+	buffer = codec.AppendVarints(buffer, s.MajorityFloor)
 	return buffer
 }
 
@@ -137,12 +140,16 @@ func readHeader(d *deltaDecoder, s *State) {
 		s.Drained = append(s.Drained, string(d.ReadBytes()))
 	}
 	s.Retiring = readNodes(d)
+	if !d.isFormat2 {
+		s.MajorityFloor = d.ReadVarint()
+	}
 }
 
 func appendPlacement(buffer []byte, p *Placement) []byte {
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, p.Tile), p.Revision, p.DefinitionRevision, p.CreatedRevision)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendFixed(buffer, p.Definition), p.Goal), p.Added)
 	buffer = appendNodes(codec.AppendFlags(buffer, p.IsNew), p.Replicas)
+	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.Floor, p.RemovalRevision), p.SkipsReturnDelay)
 	return buffer
 }
 
@@ -154,6 +161,13 @@ func readPlacement(d *deltaDecoder) Placement {
 	d.ReadFlags(&p.IsNew)
 	if p.Replicas = readNodes(d); len(p.Replicas) < 2 {
 		d.Fail()
+	}
+	if d.isFormat2 {
+		// Any change may have removed a replica, so the tile needs a first floor.
+		p.RemovalRevision = p.Revision
+	} else {
+		p.Floor, p.RemovalRevision = d.ReadVarint(), d.ReadVarint()
+		d.ReadFlags(&p.SkipsReturnDelay)
 	}
 	return p
 }

@@ -25,6 +25,8 @@ type State struct {
 	// Drained lists machines in order. Retiring lists the nodes that the next topology removes.
 	Drained  []string
 	Retiring []topology.NodeID
+	// MajorityFloor is the floor of topology.StateTile that a majority of the machines has stored.
+	MajorityFloor uint64
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.
@@ -32,6 +34,8 @@ type Placement struct {
 	Tile                                          cell.TileID
 	Revision, DefinitionRevision, CreatedRevision uint64
 	Definition                                    uint64
+	Floor, RemovalRevision                        uint64
+	SkipsReturnDelay                              bool
 	// Replicas has the preferred owner first.
 	Replicas []topology.NodeID
 	// Goal, unless 0, is the node to which the tile is moving. Added, unless 0, is a replica that is being built.
@@ -81,6 +85,7 @@ func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 			replicas = append(replicas, local.NodesByID[node])
 		}
 		route.Node, route.Replicas = replicas[start], slices.Clip(replicas[start:])
+		route.Floor, route.RemovalRevision, route.SkipsReturnDelay = p.Floor, p.RemovalRevision, p.SkipsReturnDelay
 		route.Revision, route.DefinitionRevision, route.CreatedRevision, route.Definition, route.IsNew = p.Revision, p.DefinitionRevision, p.CreatedRevision, p.Definition, p.IsNew
 	}
 	for index := range routes {

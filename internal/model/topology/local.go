@@ -85,6 +85,11 @@ type Route struct {
 	Definition uint64
 	// IsNew reports that the tile has been added, and that its log may not exist yet.
 	IsNew bool
+	// Floor is the number of a committed epoch that needs no released replica. RemovalRevision is the last revision
+	// that took a node out of Replicas, or 0 once all such nodes are released.
+	Floor, RemovalRevision uint64
+	// SkipsReturnDelay reports that an operator's command waits for Node to own the tile.
+	SkipsReturnDelay bool
 	// Location is longitude and latitude, or nil.
 	Location []float64
 	// Labels is free text by label name, or nil.

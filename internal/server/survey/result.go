@@ -58,6 +58,21 @@ func (r *waveResult) isAgreedEverywhere() bool {
 		int(r.total.AgreedOverlapCount) == r.local.OverlapCount
 }
 
+// isRedundancyRestored reports whether every node that is not vacant is redundant, which implies that the replicas of
+// the vacant ones are released, and every tile has an owner. Once the cluster state's log has moved, the machines
+// without a vacant node must also be a majority, since only they are known to still store its floor.
+func (r *waveResult) isRedundancyRestored() bool {
+	machines, vacantMachines := map[string]bool{}, map[string]bool{}
+	for _, node := range r.local.Nodes {
+		machines[node.Machine] = true
+		if _, isVacant := slices.BinarySearch(r.vacantNodes, node.Name); isVacant {
+			vacantMachines[node.Machine] = true
+		}
+	}
+	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
+		(2*len(vacantMachines) < len(machines) || r.local.StateRoute.Floor == 0)
+}
+
 // newResponse returns the status that the wave shows, without Settled.
 func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *sheafv1.GetClusterStatusResponse {
 	local, report := r.local, r.report
@@ -76,7 +91,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		MachineCount:          uint32(topology.CountMachines(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
 		VacantNodes:           r.vacantNodes,
-		RedundancyRestored:    int(report.RedundantNodeCount)+len(r.vacantNodes) == len(local.Nodes) && len(r.owners) == len(local.Routes),
+		RedundancyRestored:    r.isRedundancyRestored(),
 		Nodes:                 report.Nodes,
 		Traffic:               report.Traffic,
 		WriteLatency:          &sheafv1.LatencyHistogram{UpperBoundsSeconds: LatencyBoundsSeconds[:], Counts: report.WriteLatencyCounts},

@@ -50,8 +50,8 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.Probe)
 	case wire.TypeProbeReply:
 		message = new(wire.ProbeReply)
-	case wire.TypeRelease:
-		message = new(wire.Release)
+	case wire.TypeFloorQuery, wire.TypeFloorAnswer:
+		message = new(wire.Floor)
 	case wire.TypeLocate, wire.TypeOwner:
 		message = new(wire.Owner)
 	case wire.TypeFetch, wire.TypeFetchReply:

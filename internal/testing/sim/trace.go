@@ -61,8 +61,8 @@ func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any)
 	case *wire.AppendAck:
 		return fmt.Sprintf("%s append-ack %d.%d next %d%s%s%s", c.DescribeTile(m.Tile), m.Epoch.Number, m.Epoch.AbortCount, m.Next,
 			describeFlag(!m.IsInstalled, "staged"), describeFlag(m.HasGap, "gap"), describeFlag(m.NeedsHeader, "needs-header"))
-	case *wire.Release:
-		return fmt.Sprintf("%s release, floor %d", c.DescribeTile(m.Tile), m.Floor)
+	case *wire.Floor:
+		return fmt.Sprintf("%s floor %d%s", c.DescribeTile(m.Tile), m.Number, describeFlag(messageType == wire.TypeFloorQuery, "query"))
 	case *wire.Owner:
 		return fmt.Sprintf("%s owner %s, tenure %d%s", c.DescribeTile(m.Tile), c.describeNode(m.Node), m.Tenure, describeFlag(messageType == wire.TypeLocate, "locate"))
 	}
@@ -107,18 +107,20 @@ func (c *Cluster) describeTileReports(reports []wire.TileReport) (description st
 }
 
 func (c *Cluster) describePlacement(p *clusterstate.Placement) string {
-	return fmt.Sprintf("places %s on %v%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), describeFlag(p.Goal != 0, "goal "+c.describeNode(p.Goal)),
+	return fmt.Sprintf("places %s on %v with floor %d%s%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), p.Floor, describeFlag(p.RemovalRevision != 0, "unreleased"),
+		describeFlag(p.Goal != 0, "goal "+c.describeNode(p.Goal)),
 		describeFlag(p.Added != 0, "added "+c.describeNode(p.Added)), describeFlag(p.IsNew, "new"), describeFlag(p.DefinitionRevision == p.Revision, "redefined"))
 }
 
-// describeHeader marks a member with "?" unless it is verified, and with "+", "-" or "!" if a change adds, removes or awaits it.
+// describeHeader marks a member with "?" unless it is verified, with "+" or "-" if a change adds or removes it, and with "!" if it is a holder.
 func (c *Cluster) describeHeader(header *stored.Header) string {
 	var members []string
 	for _, member := range header.Members {
 		description := c.describeNode(member.Node)
-		switch {
-		case member.IsAwaited:
+		if member.IsHolder {
 			description += "!"
+		}
+		switch {
 		case !member.IsVoter:
 			description += "-"
 		case header.IsChanging() && !member.WasVoter:

@@ -55,7 +55,7 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 }
 
 // HasVerifiedMajority reports that the latest header at the running replicas of a tile lists two of their
-// processes as voters, and describes no incomplete change. P8 then has no exception.
+// processes in each of its sets of voters. P8 then has no exception.
 func (c *Checker) HasVerifiedMajority(tile string) bool {
 	var latest stored.Header
 	for _, n := range c.getTileHistory(topology.NewTileID(tile)).holders {
@@ -63,11 +63,13 @@ func (c *Checker) HasVerifiedMajority(tile string) bool {
 			latest = state.header
 		}
 	}
-	verifiedCount := 0
-	for _, member := range latest.Members {
-		if n := c.cluster.GetNodeByID(member.Node); n.IsRunning() && n.Nonce == member.Nonce {
-			verifiedCount++
+	for _, n := range c.getTileHistory(topology.NewTileID(tile)).holders {
+		if state := c.getRecord(n).replicas[topology.NewTileID(tile)]; state != nil {
+			latest.MergeHolders(&state.header)
 		}
 	}
-	return verifiedCount >= 2 && !latest.IsChanging()
+	return latest.HasTwoOfEachSet(func(member stored.Member) bool {
+		n := c.cluster.GetNodeByID(member.Node)
+		return n.IsRunning() && n.Nonce == member.Nonce
+	})
 }

@@ -157,7 +157,7 @@ func (r *run) changeReplicas(tile cell.TileID) {
 			r.moveTile(tile, r.pickNode())
 			r.scheduleWhileActive(r.drawFaultDuration(), func() { r.injectFaultAt(victim, pick(r.random, r.loseDisk, r.crashNode)) })
 			if r.random.IntN(2) == 0 {
-				r.applyFilter(&filter{from: victim, to: r.pickNode(), messageType: pick(r.random, wire.TypeAppend, wire.TypeRelease, wire.TypeStateDelta)})
+				r.applyFilter(&filter{from: victim, to: r.pickNode(), messageType: pick(r.random, wire.TypeAppend, wire.TypeReport, wire.TypeStateDelta)})
 			}
 		})
 	}

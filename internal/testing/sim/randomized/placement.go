@@ -221,16 +221,30 @@ func (r *run) checkTimedRepair() {
 	lost.LosePower()
 	r.runClients(r.repairDelay)
 	r.awaitRedundancy()
+	// Redundancy needs the floor of the cluster state on a majority of the machines, so the operator must keep one.
+	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineMajority(func(n *sim.Node) bool { return n.Machine.IsDisabled })
 	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
-		if obstacle := r.findUnrepairedTile(lost, func(string) bool { return true }); obstacle != "" || r.isRedundant {
+		if obstacle := r.findUnrepairedTile(lost, func(string) bool { return true }); obstacle != "" || r.isRedundant || mustRemove {
 			return obstacle
 		}
 		return fmt.Sprint(r.unconfirmed, " do not report it")
 	})
-	next := r.layout.cloneAsNext()
-	if next.removeNodesOf(lost.Name); r.random.IntN(2) == 0 && r.cluster.Err() == nil {
+	if next.removeNodesOf(lost.Name); (r.random.IntN(2) == 0 || mustRemove) && r.cluster.Err() == nil {
 		compiled := next.compile()
 		r.addFile(next, compiled)
 		r.applyInTime(compiled)
+		r.requireRedundancy()
 	}
+}
+
+// hasMachineMajority reports that most machines of the latest generation have no node for which isAbsent holds.
+func (r *run) hasMachineMajority(isAbsent func(*sim.Node) bool) bool {
+	machines, absent := map[*sim.Machine]bool{}, map[*sim.Machine]bool{}
+	for _, peer := range r.cluster.Topology.Nodes {
+		n := r.cluster.GetNodeByID(peer.ID)
+		if machines[n.Machine] = true; isAbsent(n) {
+			absent[n.Machine] = true
+		}
+	}
+	return 2*len(absent) < len(machines)
 }

@@ -112,18 +112,17 @@ func TestDelayedAppendOfDeadProcessDoesNotPreventElection(t *testing.T) {
 }
 
 // b misses its release, and still follows a when another node has taken the tile over.
-func TestUnplacedReplicaIsReleasedByLaterOwner(t *testing.T) {
+func TestUnplacedReplicaIsReleasedUnderLaterOwner(t *testing.T) {
 	s, d, _ := startMovableSet(t)
-	releases := hold[wire.Release](s.scenario, nil, s.b)
+	withheld := s.withholdState(s.b)
 	s.replaceBackup(s.b, d)
 	s.RunFor(settleTime)
 
 	s.a.StallDisk(time.Hour)
 	s.requireWrite(2*time.Second, nil)
 	s.a.StallDisk(0)
-	hold[wire.Release](s.scenario, s.a, s.b)
-	s.remove(releases)
-	s.require(s.RunUntil(1500*time.Millisecond, func() bool { return s.disks[s.b].floor > 0 }), "the new owner to release b")
+	s.remove(withheld)
+	s.require(s.RunUntil(1500*time.Millisecond, func() bool { return s.disks[s.b].Epoch.Number == 0 }), "b to drop its replica")
 }
 
 // A slow network stretches the probes that find a backup silent, which must not delay the refusals.

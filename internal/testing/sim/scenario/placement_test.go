@@ -34,7 +34,11 @@ func (s replicaSet) replaceBackup(removed, added *sim.Node) {
 
 func (s replicaSet) awaitRelease(n *sim.Node) {
 	s.t.Helper()
-	s.waitUntil(n.Name+" to drop its replica", func() bool { return s.disks[n].floor > 0 && s.disks[n].Epoch.Number == 0 })
+	s.waitUntil(n.Name+" to drop its replica", func() bool { return n.Local.RoutesByTile[soleTile].Floor > 0 && s.disks[n].Epoch.Number == 0 })
+}
+
+func proposesFloor(m *wire.Report) bool {
+	return slices.ContainsFunc(m.Tiles, func(tile wire.TileReport) bool { return tile.Floor != 0 })
 }
 
 // takeImageWithoutC returns a disk of a on which a and b are the only voters.
@@ -64,21 +68,15 @@ func TestOnlyPartnerCanBeReplaced(t *testing.T) {
 
 // On its old disk, a has a header whose voters are a and b, and b no longer has a log that refutes it.
 func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
-	for name, isWiped := range map[string]bool{"the floor forbids it": false, "the cluster state of a wiped replica forbids it": true} {
+	for name, isWiped := range map[string]bool{"the floor forbids it": false, "the disk ID of a wiped replica forbids it": true} {
 		t.Run(name, func(t *testing.T) {
 			s, d, _ := startMovableSet(t)
 			image := s.takeImageWithoutC()
-			// Unless it is wiped, b keeps the revision that places it, so only its floor shows that the replicas have moved.
-			withheld := s.withholdState(s.b)
 			s.replaceBackup(s.b, d)
 			committed := s.commit(s.a, privateKey)
-			s.b.Stop()
-			s.b.Start()
-			if s.awaitRelease(s.b); isWiped {
-				s.remove(withheld)
-				hold[wire.Release](s.scenario, nil, s.b)
+			s.awaitRelease(s.b)
+			if isWiped {
 				s.b.Machine.Wipe()
-				s.startAll()
 			}
 
 			s.b.Stop()
@@ -111,15 +109,16 @@ func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
 	s.requireKept(committed)
 }
 
-// Until b stores the floor, an old disk of a could elect with b's old replica.
+// Until the floor is committed, an old disk of a could elect with a wiped b.
 func TestRedundancyNeedsTheFloor(t *testing.T) {
 	s, d, _ := startMovableSet(t)
 	image := s.takeImageWithoutC()
-	release := hold[wire.Release](s.scenario, nil, s.b)
-	s.replaceBackup(s.b, d)
+	release := hold(s.scenario, nil, nil, proposesFloor)
+	s.beginMove(d)
+	s.awaitOwner(d, soleTile)
 	committed := s.commit(s.a, privateKey)
 	s.RunFor(settleTime)
-	s.require(release.hasMatched() && s.isRedundant(s.a) && !s.isRedundant(s.b), "no redundancy at b before its release")
+	s.require(release.hasMatched() && !s.isRedundant(s.a) && !s.isRedundant(s.b) && !s.isRedundant(d), "no redundancy before the release of b")
 	s.remove(release)
 	s.startAll()
 

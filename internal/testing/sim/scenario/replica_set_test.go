@@ -31,7 +31,6 @@ type replicaSet struct {
 type syncedReplica struct {
 	stored.Header
 	fence stored.Fence
-	floor uint64
 }
 
 // makePlacementFile places the tile on the first three of the nodes that placement names by one letter each.
@@ -83,8 +82,6 @@ func (r *syncedReplica) applyEntry(frame []byte) error {
 		r.Header = entry.Header
 	case stored.EntryFence:
 		r.fence = entry.Fence
-	case stored.EntryFloor:
-		r.floor = entry.Floor
 	}
 	return err
 }

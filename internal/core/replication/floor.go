@@ -1,0 +1,177 @@
+package replication
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// "All voters have answered" is a quorum because at most one of them has lost its disk. That does not hold for a set
+// that has been replaced: its members may be wiped one after the other, and are never repaired. The cluster state
+// therefore holds a floor for each log, below which no epoch is adopted (journal/voters-and-disks.md).
+//
+//	controller        commits placement [A C D] in revision r, which removes B
+//	A                 commits epoch n, whose header has revision r and the voters A, C and D
+//	A -> controller   Report(floor n)      once C or D has stored the completed header too
+//	controller        commits floor n      B is released, and the tile may report redundancy
+//
+// If A now returns with an old disk, on which A and B are the voters, and B with an empty one:
+//
+//	A -> B            Query
+//	B -> A            Answer               its disk ID differs from the one in A's header
+//	A -> controller   FloorQuery           sent after the nonces were collected, and so after B's wipe
+//	controller -> A   FloorAnswer(n)       from a confirmed read; A's epoch is lower, so it does not fence
+//
+// The cluster state's own log has no controller to ask. Its floor counts as stored once a majority of the machines has
+// it, and a candidate asks half of the machines, which intersects every majority.
+
+const (
+	// floorRetryInterval covers the round trip to the controller and the controller's confirmation.
+	floorRetryInterval = 250 * time.Millisecond
+	belowFloorObstacle = "its replicas have moved to nodes that this one cannot reach or does not know yet"
+)
+
+// floorCheck is the state of phaseFloor.
+type floorCheck struct {
+	// checkedNumber is the number of the epoch that has passed the check, or 0.
+	checkedNumber uint64
+	// For the cluster state's log, pendingMachines holds the machines whose answer would count, of which
+	// missingMachineCount must still answer.
+	pendingMachines     map[string]bool
+	missingMachineCount int
+}
+
+// getFloor returns the number below which the replica refuses every epoch.
+func (l *Log) getFloor() uint64 {
+	if l.route == nil {
+		return l.format2Floor
+	}
+	return max(l.format2Floor, l.route.Floor)
+}
+
+// isReleased reports that no epoch needs the replica. An epoch that lists it again has a later revision than the node.
+func (l *Log) isReleased() bool {
+	return !l.isPlaced && l.route != nil && l.route.Floor != 0 && l.route.RemovalRevision == 0
+}
+
+// hasOnlyPlacedVoters reports that no change of voters is incomplete, and that the placement has every voter.
+func (l *Log) hasOnlyPlacedVoters() bool {
+	placedCount := 0
+	for _, node := range l.route.Replicas {
+		if l.header.GetMember(node.ID).IsVoter {
+			placedCount++
+		}
+	}
+	return placedCount == len(l.header.Members) && !l.header.IsChanging()
+}
+
+// proposeFloor returns the value of wire.TileReport.Floor. The header's revision keeps every later candidate from
+// adding a removed replica again. Two copies of the completed header keep one crash from making that replica needed.
+func (o *Owner) proposeFloor() uint64 {
+	l := o.log
+	if l.route.RemovalRevision == 0 || l.header.Revision < l.route.RemovalRevision || !l.hasOnlyPlacedVoters() || o.epoch != epochCommitted {
+		return 0
+	}
+	for _, f := range o.followers {
+		if f.isVerified() && f.isInstalled && !f.isChanging && o.unsyncedHolderCount == 0 {
+			return l.header.Epoch.Number
+		}
+	}
+	return 0
+}
+
+// checkFloor ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
+func (e *election) checkFloor() {
+	local := e.log.host.Topology
+	_, header := e.findGreatest()
+	wiped := e.listWiped(&header)
+	if local.Revision == 0 && e.log.tile != topology.StateTile {
+// No replica moves before there is a cluster state.
+e.checkedNumber = header.Epoch.Number
+}
+	if len(wiped) == 0 || e.checkedNumber != 0 {
+		e.persistFence()
+		return
+	}
+	e.phase, e.round, e.attemptCount = phaseFloor, e.log.host.drawRound(), 0
+	e.obstacle = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
+	if e.log.tile == topology.StateTile {
+		e.obstacle = "a replica has lost its disk, so half of the machines must confirm that the cluster state has not moved; start them"
+		e.pendingMachines = map[string]bool{}
+		for _, node := range local.Nodes {
+			e.pendingMachines[node.Machine] = true
+		}
+		// A majority without a machine that is declared lost still intersects every half of the others.
+		if lost := local.NodesByID[cmp.Or(e.getWaived(&header), e.log.lost)]; lost != nil {
+			delete(e.pendingMachines, lost.Machine)
+		}
+		e.missingMachineCount = (len(e.pendingMachines) + 1) / 2
+		for _, id := range wiped {
+			if node := local.NodesByID[id]; node != nil {
+				delete(e.pendingMachines, node.Machine)
+			}
+		}
+	}
+	e.sendFloorQueries()
+}
+
+func (e *election) sendFloorQueries() {
+	h, isStateLog := e.log.host, e.log.tile == topology.StateTile
+	nodes, query := h.Topology.StateRoute.Replicas, (&wire.Floor{Tile: e.log.tile, Round: e.round}).Append(nil, wire.TypeFloorQuery)
+	if isStateLog {
+		nodes = h.Topology.Nodes
+	}
+	for _, node := range nodes {
+		if !isStateLog || e.pendingMachines[node.Machine] {
+			h.Link.Send(h.Link.GetPeer(node.ID), wire.ClassCommit, query)
+		}
+	}
+	e.retryTimer.SetAfter(floorRetryInterval)
+}
+
+// handleFloorMessage handles a query or an answer, which may come from this node itself.
+func (h *Host) handleFloorMessage(message link.Message) error {
+	var floor wire.Floor
+	if err := floor.Decode(message.Body); err != nil {
+		return err
+	}
+	peer, stateLog := message.Peer, h.GetLog(topology.StateTile)
+	sendAnswer := func(number uint64) {
+		floor.Number = number
+		h.Link.Send(peer, wire.ClassCommit, floor.Append(nil, wire.TypeFloorAnswer))
+	}
+	switch {
+	case message.Type == wire.TypeFloorAnswer:
+		if l, from := h.logsByTile[floor.Tile], h.Topology.NodesByID[peer.ID]; l != nil && l.election != nil && from != nil {
+			l.election.handleFloorAnswer(from, &floor)
+		}
+	case floor.Tile != topology.StateTile:
+		stateLog.Suspect()
+		h.Application.ReadFloor(floor.Tile, sendAnswer)
+	default:
+		sendAnswer(stateLog.getFloor())
+	}
+	return nil
+}
+
+func (e *election) handleFloorAnswer(from *topology.Peer, floor *wire.Floor) {
+	if e.phase != phaseFloor || floor.Round != e.round {
+		return
+	}
+	_, header := e.findGreatest()
+	if header.Epoch.Number < floor.Number {
+		e.obstacle, e.round, e.attemptCount = belowFloorObstacle, 0, roundAttemptCount
+		return
+	}
+	if e.pendingMachines[from.Machine] {
+		delete(e.pendingMachines, from.Machine)
+		e.missingMachineCount--
+	}
+	if e.missingMachineCount == 0 {
+		e.checkedNumber, e.obstacle = header.Epoch.Number, ""
+		e.persistFence()
+	}
+}

@@ -1,0 +1,41 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// Tile c has joined a strip, so a write to it is held until a neighbour answers. That must not delay a later refusal.
+func TestHeldWriteDoesNotDelayTheRefusalOfAnIsolatedOwner(t *testing.T) {
+	nodes := []topology.NodeSpec{makeNode("a", "a", "b", "c"), makeNode("b", "b", "c", "a"), makeNode("c", "c", "a", "b")}
+	line := []topology.StripSpec{{Name: "line"}}
+	overlaps := []topology.OverlapSpec{{Name: "a--b", Tiles: []string{"a", "b"}, Strips: line}, {Name: "b--c", Tiles: []string{"b", "c"}, Strips: line}}
+	s := newScenario(t, makeFile(nodes, overlaps[0]), 1, nil)
+	s.startAll()
+	c := s.GetNode("c")
+	hold[wire.Exchange](s, nil, c)
+	extended := makeFile(nodes, overlaps...)
+	extended.Generation = 2
+	s.awaitOperation(s.beginApply(extended))
+	s.RunFor(time.Second)
+
+	s.isolate(c)
+	submit := func(strip string) *promise.Attempt {
+		request := makeRequest(c, promise.Key{Strip: strip, Field: "note", Name: "k"})
+		request.Node = c
+		return s.checker.SubmitWrite(request, nil)
+	}
+	s.RunFor(600 * time.Millisecond)
+	first := submit("line")
+	s.RunFor(410 * time.Millisecond)
+	second := submit("c")
+	s.RunFor(100 * time.Millisecond)
+	s.require(first.Outcome == promise.OutcomeRefused && second.Outcome == promise.OutcomeRefused,
+		fmt.Sprintf("two refused writes, but they are %v and %v", first.Outcome, second.Outcome))
+	s.requireConvergence()
+}

@@ -17,8 +17,32 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 )
 
-// previousBinaryVariable names the environment variable with the path of the previous release's executable.
-const previousBinaryVariable = "SHEAF_PREVIOUS_BINARY"
+// The last commits that wrote each earlier stored format.
+const (
+	format1Commit = "dc5f4d6"
+	format2Commit = "c8d0076"
+)
+
+// releaseFixture is a cluster that an earlier release has created.
+type releaseFixture struct {
+	*fixture
+	releasePath string
+}
+
+// startRelease starts the nodes through a symbolic link, so that a later start can use another executable.
+func startRelease(t *testing.T, commit string, options localcluster.Options) *releaseFixture {
+	t.Helper()
+	releasePath := clustertest.BuildRelease(t, commit)
+	options.BinaryPath = filepath.Join(t.TempDir(), "sheaf")
+	checkNoError(t, os.Symlink(releasePath, options.BinaryPath))
+	return &releaseFixture{startFixture(t, options), releasePath}
+}
+
+// installWorkingTree makes later starts and commands use the executable of the working tree.
+func (f *releaseFixture) installWorkingTree() {
+	f.t.Helper()
+	checkNoError(f.t, errors.Join(os.Remove(f.options.BinaryPath), os.Symlink(clustertest.BuildBinary(f.t), f.options.BinaryPath)))
+}
 
 func (f *fixture) waitForLogText(node string, expectedParts ...string) {
 	f.t.Helper()
@@ -34,14 +58,14 @@ func (f *fixture) waitForLogText(node string, expectedParts ...string) {
 }
 
 func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
-	previousPath := os.Getenv(previousBinaryVariable)
-	if previousPath == "" {
-		t.Skipf("$%s is not set, expected the absolute path of the previous release's executable", previousBinaryVariable)
+	t.Parallel()
+	for commit, refusal := range map[string]string{format1Commit: "rejected a peer handshake", format2Commit: "needs a stop of the whole cluster"} {
+		t.Run(commit, func(t *testing.T) { checkPartialUpgrade(t, startRelease(t, commit, localcluster.Options{}), refusal) })
 	}
-	// Nodes start through a symbolic link, so that a later start can use the other release.
-	linkPath := filepath.Join(t.TempDir(), "sheaf")
-	checkNoError(t, os.Symlink(previousPath, linkPath))
-	f := startFixture(t, localcluster.Options{BinaryPath: linkPath})
+}
+
+// checkPartialUpgrade expects the release's nodes to log refusal about an upgraded peer.
+func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
 	const keyCount = 20_000
 	tiles := map[string]string{"west": "west-depot", "central": "line-a"}
 	for tile, strip := range tiles {
@@ -50,13 +74,13 @@ func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 	// This adds snapshots, trimmed logs and checkpoints.
 	text := f.overwriteText(12)
 	f.waitUntilRedundant()
-	checkNoError(t, errors.Join(os.Remove(linkPath), os.Symlink(clustertest.BuildBinary(t), linkPath)))
+	f.installWorkingTree()
 
 	checkNoError(t, f.selectNodes("n0").Stop())
 	checkNoError(t, f.selectNodes("n0").Start(f.ctx))
 	for _, name := range []string{"n1", "n2"} {
 		f.waitForLogText("n0", "needs a stop of the whole cluster", name)
-		f.waitForLogText(name, "rejected a peer handshake", "n0")
+		f.waitForLogText(name, refusal, "n0")
 	}
 	// Every datagram needs a session.
 	request := must(http.NewRequestWithContext(f.ctx, http.MethodGet, f.Node("n0").URL()+"/metrics", nil))(t)
@@ -86,7 +110,7 @@ func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 		return files
 	}
 	expected := readFiles()
-	runProgram(t, previousPath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
-		checkFailure("unsupported format", "version 2")
+	runProgram(t, f.releasePath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
+		checkFailure("unsupported format", "version 3")
 	checkEqual(t, expected, readFiles())
 }

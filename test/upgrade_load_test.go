@@ -1,0 +1,229 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+func TestUpgradeOfALoadedClusterKeepsEveryAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	origins := map[string]func(*testing.T) *releaseFixture{
+		"format 1": func(t *testing.T) *releaseFixture { return startReleasedCity(t, format1Commit) },
+		"format 2": func(t *testing.T) *releaseFixture { return startReleasedCity(t, format2Commit) },
+		"format 2 after changes": func(t *testing.T) *releaseFixture {
+			f := startReleasedCity(t, format2Commit, "--purge-delay", "200ms")
+			f.changeCluster()
+			return f
+		},
+	}
+	stops := map[string]func(*releaseFixture){
+		"stopped": func(f *releaseFixture) { checkNoError(f.t, f.Nodes().Stop()) },
+		"killed with a lost disk": func(f *releaseFixture) {
+			f.Nodes().Kill()
+			checkNoError(f.t, f.Nodes()[:1].Wipe())
+		},
+		"killed before and during the migration": func(f *releaseFixture) {
+			f.Nodes().Kill()
+			f.interruptMigration()
+		},
+	}
+	for originName, start := range origins {
+		for stopName, stop := range stops {
+			t.Run(originName+", "+stopName, func(t *testing.T) { start(t).checkUpgradeUnderLoad(stop) })
+		}
+	}
+}
+
+// startReleasedCity returns a cluster with credentials, in which the release's own bench has written every strip.
+func startReleasedCity(t *testing.T, commit string, nodeFlags ...string) *releaseFixture {
+	t.Helper()
+	city := must(generate.Generate(generate.Options{TileCount: 24, Deployment: generate.Deployment{NodeCount: 4, MachineCount: 4}}))(t)
+	f := startRelease(t, commit, localcluster.Options{
+		TopologyPath: writeTopologyFile(t, city), CredentialsDirectory: filepath.Join(t.TempDir(), "credentials"), NodeFlags: nodeFlags,
+	})
+	f.runReleasedBench()
+	return f
+}
+
+func (f *releaseFixture) runReleasedCommand(arguments ...string) commandResult {
+	f.t.Helper()
+	return runProgram(f.t, f.releasePath, append(arguments, "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory)...)
+}
+
+func (f *releaseFixture) runReleasedBench() {
+	f.t.Helper()
+	f.runReleasedCommand("bench", "--warmup", "0s", "--duration", "1s", "--keys-per-strip", "4").checkSuccess(" 0 violations", "(0 refused, 0 unknown)")
+}
+
+func (f *releaseFixture) checkUpgradeUnderLoad(stop func(*releaseFixture)) {
+	t := f.t
+	expectedCells := f.readSettledCells()
+	load, versions := f.startRecordedLoad(50), map[string]uint64{}
+	for _, overlap := range f.topology.Overlaps[:10] {
+		versions[overlap.Name] = f.readAgreed(overlap.Tiles[0], overlap.Name).Version
+	}
+	f.waitUntilRedundant()
+	f.installWorkingTree()
+	stop(f)
+	load.stop()
+
+	f.restart(f.Nodes().Names()...)
+	actualCells := f.readSettledCells()
+	load.checkWrites(actualCells)
+	load.checkProducers()
+	for tile, cells := range actualCells {
+		earlier := maps.Clone(cells)
+		maps.DeleteFunc(earlier, func(_ string, cell *sheafv1.Cell) bool { return strings.HasPrefix(cell.Key, recordedKeyPrefix) })
+		checkSameCells(t, expectedCells[tile], earlier)
+	}
+	for _, overlap := range f.topology.Overlaps[:len(versions)] {
+		if actual := f.readAgreed(overlap.Tiles[1], overlap.Name).Version; actual <= versions[overlap.Name] {
+			t.Errorf("overlap %s has version %d, expected more than %d", overlap.Name, actual, versions[overlap.Name])
+		}
+	}
+	for _, node := range f.Nodes() {
+		// A node sets aside the files that it cannot read, and the other replicas would hide that.
+		checkEqual(t, 0, len(must(filepath.Glob(filepath.Join(node.DataDirectory(), "damaged-*")))(t)))
+	}
+
+	// The converted directories survive another crash, with the loss of another disk.
+	f.Nodes().Kill()
+	checkNoError(t, f.Nodes()[1:2].Wipe())
+	f.restart(f.Nodes().Names()...)
+	for tile, cells := range f.readSettledCells() {
+		checkSameCells(t, actualCells[tile], cells)
+	}
+	f.checkReleasedPrograms()
+	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addBranch(file, "after-upgrade") })).checkSuccess("is applied")
+	f.write("after-upgrade", newPositionWrite(f.listStrips("after-upgrade")[0], "train", 1))
+}
+
+// checkReleasedPrograms runs the previous release's clients against the upgraded nodes.
+func (f *releaseFixture) checkReleasedPrograms() {
+	f.t.Helper()
+	f.runReleasedBench()
+	overlap := f.topology.Overlaps[0]
+	writer, reader, strip := overlap.Tiles[0], overlap.Tiles[1], overlap.Strips[0].Name
+	f.runReleasedCommand("put", writer, strip, "position", "from-release", "7").checkSuccess("@" + writer)
+	f.runReleasedCommand("get", reader, "--overlap", overlap.Name, "--require-agreed", "--timeout", "5s").checkSuccess("from-release")
+	f.runReleasedCommand("delete", reader, strip, "position", "from-release").checkSuccess("@" + writer)
+	f.runReleasedCommand("status", "--wait").checkSuccess()
+}
+
+func checkSameCells(t testing.TB, expected, actual map[string]*sheafv1.Cell) {
+	t.Helper()
+	// The comparison that prints a difference is too slow for every cell of a city.
+	if !maps.EqualFunc(expected, actual, func(a, b *sheafv1.Cell) bool { return proto.Equal(a, b) }) {
+		checkEqual(t, expected, actual)
+	}
+}
+
+// readSettledCells waits until the cluster is settled and redundant, and returns the cells of each tile.
+func (f *fixture) readSettledCells() map[string]map[string]*sheafv1.Cell {
+	f.t.Helper()
+	f.runControlCommand("status", "--wait").checkSuccess()
+	cellsByTile := map[string]map[string]*sheafv1.Cell{}
+	for _, tile := range f.topology.Tiles {
+		cellsByTile[tile.Name] = f.readLocalCells(tile.Name)
+	}
+	return cellsByTile
+}
+
+// interruptMigration starts and kills all nodes repeatedly. The lifetimes range from before a node opens its
+// directory until after the first elections.
+func (f *releaseFixture) interruptMigration() {
+	for lifetime := 10 * time.Millisecond; lifetime < time.Second; lifetime += lifetime / 3 {
+		ctx, cancel := context.WithTimeout(f.ctx, lifetime)
+		var processes sync.WaitGroup
+		for _, node := range f.Nodes() {
+			processes.Go(func() {
+				command := exec.CommandContext(ctx, f.options.BinaryPath, "node", "--topology", f.TopologyPath(), "--name", node.Name(),
+					"--data-dir", node.DataDirectory(), "--credentials", f.options.CredentialsDirectory)
+				if output, err := command.CombinedOutput(); ctx.Err() == nil {
+					f.t.Errorf("node %s exited by itself: %v\n%s", node.Name(), err, output)
+				}
+			})
+		}
+		processes.Wait()
+		cancel()
+	}
+}
+
+// addBranch adds a tile that joins every strip of the first overlap.
+func addBranch(file *topology.File, tile string) {
+	branch := topology.OverlapSpec{Name: tile, Tiles: []string{file.Overlaps[0].Tiles[0], tile}}
+	for _, strip := range file.Overlaps[0].Strips {
+		branch.Strips = append(branch.Strips, topology.StripSpec{Name: strip.Name})
+	}
+	file.Tiles, file.Overlaps = append(file.Tiles, topology.TileSpec{Name: tile, Node: file.Nodes[1].Name}), append(file.Overlaps, branch)
+}
+
+// changeCluster adds and removes nodes, tiles and strips, uses the names of removed ones again, moves tiles and purges keys.
+func (f *releaseFixture) changeCluster() {
+	f.t.Helper()
+	apply := func(change func(*topology.File)) {
+		f.t.Helper()
+		path := f.editGeneration(change)
+		checkNoError(f.t, f.Nodes().Start(f.ctx))
+		f.runControlCommand("topology", "apply", "--delete-data", path).checkSuccess("is applied")
+		f.waitUntilRedundant()
+	}
+	writeStrips := func(tile, key string) {
+		f.t.Helper()
+		for _, strip := range f.listStrips(tile) {
+			f.write(tile, newPositionWrite(strip, key, 1), client.Put(strip, "acceleration", key, client.Number(0.5)))
+		}
+	}
+	apply(func(file *topology.File) {
+		f.appendNode(file, "added", "added")
+		file.Fields = append(file.Fields, topology.FieldSpec{Name: "acceleration", Type: "number"})
+		for _, tile := range []string{"kept", "reused", "removed"} {
+			addBranch(file, tile)
+			file.Tiles[len(file.Tiles)-1].PrivateStrips = []string{tile}
+		}
+	})
+	for _, tile := range []string{"kept", "reused", "removed"} {
+		writeStrips(tile, "first-"+tile)
+	}
+	apply(func(file *topology.File) {
+		file.Tiles, file.Overlaps = file.Tiles[:len(file.Tiles)-2], file.Overlaps[:len(file.Overlaps)-2]
+		replaceNodeName(file, file.Nodes[0].Name, "added")
+	})
+	apply(func(file *topology.File) {
+		addBranch(file, "reused")
+		file.Tiles[len(file.Tiles)-1].PrivateStrips = []string{"reused"}
+	})
+	writeStrips("reused", "second")
+	for index, node := range f.topology.Nodes {
+		f.runControlCommand("cluster", "move-tile", f.topology.Tiles[index].Name, node.Name).checkSuccess()
+	}
+
+	for _, strip := range f.listStrips("kept") {
+		f.write("kept", newPositionWrite(strip, "purged", 1))
+		f.write("kept", client.Delete(strip, "position", "purged"))
+	}
+	waitUntil(f.t, func() error {
+		for _, tile := range f.topology.Tiles {
+			if slices.ContainsFunc(slices.Collect(maps.Values(f.readLocalCells(tile.Name))), (*sheafv1.Cell).GetDeleted) {
+				return fmt.Errorf("tile %s has not purged every deleted key", tile.Name)
+			}
+		}
+		return nil
+	})
+}

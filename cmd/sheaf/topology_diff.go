@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/gtfs"
 )
 
 func init() {
@@ -27,6 +28,7 @@ func newTopologyDiffCommand() *cobra.Command {
 				return err
 			}
 			difference := topology.Diff(previous, next, allowsDataLoss)
+			difference.Refusals = append(difference.Refusals, gtfs.CheckAdditions(previous, next)...)
 			var err error
 			if isJSON {
 				err = writeTopologyReport(command.OutOrStdout(), difference)

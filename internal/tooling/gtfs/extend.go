@@ -3,9 +3,9 @@ package gtfs
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
@@ -13,65 +13,30 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
-// followTiles merges the stations and subdivides the tracks as current does. A new track gets pieces no longer
-// than the longest existing one.
-func (t *tiling) followTiles(current *topology.Topology) {
-	t.followStations(current)
-	countsByPrefix := map[string]int{}
-	for _, spec := range current.File.Tiles {
-		if index := strings.LastIndex(spec.Name, ".1of"); index >= 0 {
-			countsByPrefix[spec.Name[:index]], _ = strconv.Atoi(spec.Name[index+len(".1of"):])
-		}
+// maxListedMismatchCount keeps the error short when every ID of a feed has changed.
+const maxListedMismatchCount = 50
+
+// followTopology names, merges and subdivides the tiles as current does, and returns the lines under their deployed names.
+func (t *tiling) followTopology(current *topology.Topology) ([]*line, error) {
+	if mismatches := t.followStations(current.File); len(mismatches) > 0 {
+		return nil, newMismatchError("stop IDs do not match the deployed stations", mismatches,
+			"Restore the IDs in the feed, or correct the stop_ids label, name label and location of these tiles")
 	}
-	existing := indexOverlaps(current.File)
-	pieceCounts, maxPieceLength := make([]int, len(t.links)), 0.0
-	for index, whole := range t.links {
-		pieceCounts[index] = countsByPrefix[t.getPiecePrefix(whole)]
-		if _, isUndivided := existing[t.getOverlapName(whole)]; isUndivided {
-			pieceCounts[index] = 1
-		}
-		if pieceCounts[index] > 0 && len(countsByPrefix) > 0 {
-			maxPieceLength = max(maxPieceLength, whole.length/float64(pieceCounts[index]))
-		}
+	t.followTracks(current)
+	lines := t.listLines()
+	if mismatches := t.followLines(lines, current.File); len(mismatches) > 0 {
+		return nil, newMismatchError("route IDs do not match the deployed lines", mismatches,
+			"Restore the IDs in routes.txt and trips.txt, or remove the strips of the lines that have been replaced")
 	}
-	for index, whole := range t.links {
-		if pieceCounts[index] <= 0 && maxPieceLength > 0 {
-			pieceCounts[index] = int(min(math.Ceil(whole.length/maxPieceLength), generate.MaxTileCount))
-		}
-		pieceCounts[index] = max(pieceCounts[index], 1)
-	}
-	t.splitLinks(pieceCounts)
+	return lines, nil
 }
 
-// followStations gives each station the tile whose stop_ids label lists it, even if the feed has renamed it.
-func (t *tiling) followStations(current *topology.Topology) {
-	namesByStop := map[string]string{}
-	for _, spec := range current.File.Tiles {
-		for id := range strings.SplitSeq(spec.Labels["stop_ids"], ",") {
-			namesByStop[id] = spec.Name
-		}
+func newMismatchError(summary string, mismatches []string, advice string) error {
+	listed := mismatches
+	if len(listed) > maxListedMismatchCount {
+		listed = append(listed[:maxListedMismatchCount], fmt.Sprintf("and %d more", len(mismatches)-maxListedMismatchCount))
 	}
-	indexesByName, absorbers := map[string]int{}, map[int]int{}
-	for index, station := range t.tiles {
-		indexesByName[station.name] = index
-	}
-	for index := range t.tiles {
-		station, name := &t.tiles[index], ""
-		for _, id := range station.stations[0].memberIDs {
-			name = cmp.Or(name, namesByStop[id])
-		}
-		if name == "" || current.RoutesByTile[station.name] != nil {
-			continue
-		}
-		if absorber, exists := indexesByName[name]; exists {
-			absorbers[index] = absorber
-		} else {
-			station.name, indexesByName[name] = name, index
-		}
-	}
-	if len(absorbers) > 0 {
-		t.mergeTiles(absorbers)
-	}
+	return fmt.Errorf("the feed's %s (mismatches: %d):\n  %s\n%s", summary, len(mismatches), strings.Join(listed, "\n  "), advice)
 }
 
 func indexOverlaps(file *topology.File) map[string]int {
@@ -89,7 +54,7 @@ type extension struct {
 
 // extendTopology returns the next generation of current: all of its entries unchanged, and those of imported that
 // it lacks. Without any of those, it returns the same generation.
-func extendTopology(current *topology.Topology, imported *topology.File) (*topology.File, error) {
+func extendTopology(current *topology.Topology, imported *topology.File, mergedLabels map[string]map[string]string) (*topology.File, error) {
 	compiled, err := topology.Compile(imported)
 	if err != nil {
 		return nil, err
@@ -103,6 +68,13 @@ func extendTopology(current *topology.Topology, imported *topology.File) (*topol
 				return cmp.Compare(measureDistance(spec.Location, a.Location), measureDistance(spec.Location, b.Location))
 			}).Node
 			next.Tiles, hasAdditions = append(next.Tiles, spec), true
+		}
+	}
+	for index, spec := range next.Tiles {
+		// Without labels, the stations that were merged into a tile cannot be found in another feed.
+		if labels := mergedLabels[spec.Name]; labels != nil && spec.Labels[stopIDLabel] == "" {
+			maps.Copy(labels, spec.Labels)
+			next.Tiles[index].Labels, hasAdditions = labels, true
 		}
 	}
 	indexes := indexOverlaps(current.File)

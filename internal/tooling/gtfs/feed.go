@@ -45,9 +45,12 @@ type stop struct {
 func compareIDs(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) }
 
 type route struct {
-	id, name  string
-	routeType int
+	// name is shortName, or else the long name.
+	id, name, shortName string
+	routeType           int
 }
+
+func compareRoutes(a, b *route) int { return strings.Compare(a.id, b.id) }
 
 type trip struct {
 	route   *route
@@ -193,7 +196,8 @@ func isRail(routeType int) bool {
 func (f *feed) readRoutes(routeTypes []int) error {
 	hasRail := false
 	err := f.readTable("routes.txt", []string{"route_id", "route_type"}, func(r *row) error {
-		entry := &route{id: r.get("route_id"), name: cmp.Or(r.get("route_short_name"), r.get("route_long_name")), routeType: r.getInteger("route_type")}
+		entry := &route{id: r.get("route_id"), shortName: r.get("route_short_name"), routeType: r.getInteger("route_type")}
+		entry.name = cmp.Or(entry.shortName, r.get("route_long_name"))
 		hasRail = hasRail || isRail(entry.routeType)
 		return addEntry(f.routes, r, "route_id", entry, func(a, b *route) bool { return *a == *b })
 	})

@@ -30,6 +30,8 @@ const (
 	minJunctionDegree   = 3
 	centimetresPerMetre = 100
 	routeStripPrefix    = "line-"
+	borderStripPrefix   = "border-"
+	depotStripPrefix    = "depot-"
 )
 
 // Options describes an import. Zero values select the defaults.
@@ -95,11 +97,8 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 		return nil, nil, errors.New(strings.Join(append([]string{"no imported trip visits two different stations"}, source.notes...), "; "))
 	}
 	plan := newTiling(foldExpressTracks(tracks))
-	if tileCount := cmp.Or(options.TileCount, min(len(plan.tiles), defaultMaxTileCount)); options.Current != nil {
-		plan.followTiles(options.Current)
-	} else if tileCount > len(plan.tiles) {
-		plan.subdivide(tileCount)
-	} else if err := plan.coarsen(tileCount); err != nil {
+	lines, err := plan.arrangeTiles(options)
+	if err != nil {
 		return nil, nil, err
 	}
 
@@ -107,14 +106,27 @@ func Import(files fs.FS, options Options) (file *topology.File, notes []string, 
 	plan.addTiles(file)
 	plan.addOverlaps(file)
 	plan.addJunctionStrips(file)
-	plan.addRouteStrips(file)
+	addLineStrips(file, lines)
 	if err := options.Deploy(file); err != nil {
 		return nil, nil, err
 	}
 	if options.Current != nil {
-		file, err = extendTopology(options.Current, file)
+		file, err = extendTopology(options.Current, file, plan.buildMergedLabels())
 	}
 	return file, source.notes, err
+}
+
+// arrangeTiles merges or subdivides the tiles as options require, and returns the lines through them.
+func (t *tiling) arrangeTiles(options Options) ([]*line, error) {
+	if options.Current != nil {
+		return t.followTopology(options.Current)
+	}
+	if tileCount := cmp.Or(options.TileCount, min(len(t.tiles), defaultMaxTileCount)); tileCount > len(t.tiles) {
+		t.subdivide(tileCount)
+	} else if err := t.coarsen(tileCount); err != nil {
+		return nil, err
+	}
+	return t.listLines(), nil
 }
 
 // addTiles lists the tiles by location, so that each node gets a compact region.
@@ -128,7 +140,7 @@ func (t *tiling) addTiles(file *topology.File) {
 			Name:          t.tiles[index].name,
 			Location:      generate.NewLocation(locations[index][0], locations[index][1]),
 			Labels:        t.tiles[index].buildLabels(),
-			PrivateStrips: []string{"depot-" + t.tiles[index].name},
+			PrivateStrips: []string{depotStripPrefix + t.tiles[index].name},
 		})
 	}
 }
@@ -148,7 +160,7 @@ func (t *tiling) addOverlaps(file *topology.File) {
 	for _, current := range t.links {
 		tiles := []string{t.tiles[current.Tail].name, t.tiles[current.Head].name}
 		overlap := topology.OverlapSpec{Name: t.getOverlapName(current), Tiles: tiles}
-		addPositionStrip(&overlap, "border-"+overlap.Name, sheaf.Map{}, sheaf.Map{Reversed: true, Offset: current.getCentimetres()})
+		addPositionStrip(&overlap, borderStripPrefix+overlap.Name, sheaf.Map{}, sheaf.Map{Reversed: true, Offset: current.getCentimetres()})
 		file.Overlaps = append(file.Overlaps, overlap)
 	}
 }
@@ -190,28 +202,52 @@ func (t *tiling) addJunctionStrips(file *topology.File) {
 	}
 }
 
-// addRouteStrips adds a strip for each connected part of each route. Each overlap's offset is the
-// difference of two chainages, so loops close.
-func (t *tiling) addRouteStrips(file *topology.File) {
+// line is a connected part of a route. It becomes a strip.
+type line struct {
+	route *route
+	name  string
+	// tiles and links are indexes in the tiling. chainages holds those of each link's tail and head.
+	tiles, links []int
+	chainages    [][2]sheaf.Map
+}
+
+// listLines returns the lines in order of route_id.
+func (t *tiling) listLines() (lines []*line) {
 	linksByRoute := map[*route][]int{}
 	for index, current := range t.links {
 		for served := range current.routes {
 			linksByRoute[served] = append(linksByRoute[served], index)
 		}
 	}
-	for _, served := range slices.SortedFunc(maps.Keys(linksByRoute), func(a, b *route) int { return strings.Compare(a.id, b.id) }) {
+	for _, served := range slices.SortedFunc(maps.Keys(linksByRoute), compareRoutes) {
 		links := linksByRoute[served]
 		graph, tiles := t.buildGraph(links)
 		chainages := t.computeChainages(graph, links)
-		roots := graph.BuildForest(0).ListRoots()
-		hasSeveralParts := slices.Max(roots) > 0
-		for position, edge := range graph.Edges {
-			name := routeStripPrefix + makeName(served.name, served.id)
-			if hasSeveralParts {
-				// A root is the first tile of its part, and stations precede added tiles.
-				name += "." + makeKey(t.tiles[tiles[roots[edge.Tail]]].stations[0].id)
+		roots, linesByRoot := graph.BuildForest(0).ListRoots(), map[int]*line{}
+		for vertex, root := range roots {
+			if linesByRoot[root] == nil {
+				part := &line{route: served, name: routeStripPrefix + makeName(served.name, served.id)}
+				if hasSeveralParts := slices.Max(roots) > 0; hasSeveralParts {
+					// A root is the first tile of its part, and stations precede added tiles.
+					part.name += "." + makeKey(t.tiles[tiles[root]].stations[0].id)
+				}
+				linesByRoot[root], lines = part, append(lines, part)
 			}
-			addPositionStrip(&file.Overlaps[links[position]], name, chainages[edge.Tail], chainages[edge.Head])
+			linesByRoot[root].tiles = append(linesByRoot[root].tiles, tiles[vertex])
+		}
+		for position, edge := range graph.Edges {
+			part := linesByRoot[roots[edge.Tail]]
+			part.links, part.chainages = append(part.links, links[position]), append(part.chainages, [2]sheaf.Map{chainages[edge.Tail], chainages[edge.Head]})
+		}
+	}
+	return lines
+}
+
+// addLineStrips adds a strip for each of lines. Each overlap's offset is the difference of two chainages, so loops close.
+func addLineStrips(file *topology.File, lines []*line) {
+	for _, current := range lines {
+		for position, index := range current.links {
+			addPositionStrip(&file.Overlaps[index], current.name, current.chainages[position][0], current.chainages[position][1])
 		}
 	}
 }

@@ -38,6 +38,14 @@ func makeName(displayName, id string) string {
 	return makeKey(id)
 }
 
+// splitName returns the two halves of a result of makeName. A name that is only a key also serves as the slug.
+func splitName(name string) (slug, key string) {
+	if slug, key, hasSlug := strings.Cut(name, "_"); hasSlug && slug != "" {
+		return slug, key
+	}
+	return makeSlug(name), name
+}
+
 // makeSlug returns the lower-case words of text, without accents and joined by hyphens, so that the
 // result needs no quotes in a shell.
 func makeSlug(text string) string {

@@ -36,9 +36,20 @@ func (t *tile) buildLabels() map[string]string {
 		stopIDs = append(stopIDs, station.memberIDs...)
 	}
 	return map[string]string{
-		"name":     strings.ToValidUTF8(strings.Join(names, " / "), "\uFFFD"),
-		"stop_ids": strings.ToValidUTF8(strings.Join(stopIDs, ","), "\uFFFD"),
+		nameLabel:   strings.ToValidUTF8(strings.Join(names, nameSeparator), "\uFFFD"),
+		stopIDLabel: strings.ToValidUTF8(strings.Join(stopIDs, stopIDSeparator), "\uFFFD"),
 	}
+}
+
+// buildMergedLabels returns the labels of each tile with several stations.
+func (t *tiling) buildMergedLabels() map[string]map[string]string {
+	labels := map[string]map[string]string{}
+	for _, current := range t.tiles {
+		if len(current.stations) > 1 {
+			labels[current.name] = current.buildLabels()
+		}
+	}
+	return labels
 }
 
 // link joins two tiles. It becomes an overlap.
@@ -80,7 +91,20 @@ func (t *tiling) subdivide(tileCount int) {
 		}
 		pieceCounts[longest]++
 	}
-	t.splitLinks(pieceCounts)
+	innerNames := make([][]string, len(t.links))
+	for index, whole := range t.links {
+		innerNames[index] = listInnerNames(t.getPiecePrefix(whole), pieceCounts[index])
+	}
+	t.splitLinks(innerNames)
+}
+
+// listInnerNames names the tiles that divide a link. pieceCount is part of each name, so that another tile count
+// cannot move a name along the track.
+func listInnerNames(prefix string, pieceCount int) (names []string) {
+	for number := 1; number < pieceCount; number++ {
+		names = append(names, fmt.Sprintf("%s.%dof%d", prefix, number, pieceCount))
+	}
+	return names
 }
 
 // getPiecePrefix returns how the names of the tiles that subdivide whole begin.
@@ -92,18 +116,14 @@ func (t *tiling) getOverlapName(current link) string {
 	return t.tiles[current.Tail].name + "--" + t.tiles[current.Head].name
 }
 
-// splitLinks divides each link into equal pieces. pieceCounts is parallel to the links.
-func (t *tiling) splitLinks(pieceCounts []int) {
+// splitLinks divides each link into equal pieces, with a tile for each of its innerNames, which is parallel to the links.
+func (t *tiling) splitLinks(innerNames [][]string) {
 	var pieces []link
 	for index, whole := range t.links {
-		piece := link{Edge: whole.Edge, length: whole.length / float64(pieceCounts[index]), routes: whole.routes}
-		for number := 1; number < pieceCounts[index]; number++ {
+		piece := link{Edge: whole.Edge, length: whole.length / float64(len(innerNames[index])+1), routes: whole.routes}
+		for position, name := range innerNames[index] {
 			piece.Head = len(t.tiles)
-			t.tiles = append(t.tiles, tile{
-				// The piece count is part of the name, so another tile count cannot move a name along the track.
-				name:     fmt.Sprintf("%s.%dof%d", t.getPiecePrefix(whole), number, pieceCounts[index]),
-				location: whole.path.findPoint(float64(number) * piece.length),
-			})
+			t.tiles = append(t.tiles, tile{name: name, location: whole.path.findPoint(float64(position+1) * piece.length)})
 			pieces = append(pieces, piece)
 			piece.Tail = piece.Head
 		}

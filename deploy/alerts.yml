@@ -12,8 +12,13 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           description: Its tiles have moved to their backups, and get new replicas after the repair delay if a spare machine exists. Restart the node, or remove it from the topology.
 
+      # Nodes are scraped at different times, so after a handover the latest samples of both owners may lack the
+      # tile. The range, which must exceed the scrape interval, keeps the former owner's count until then.
+      # The absent term keeps the alert firing when no node is left to report.
       - alert: SheafTilesUnavailable
-        expr: sum by (job) (sheaf_owned_tiles - sheaf_unwritable_tiles) < max by (job) (sheaf_topology_tiles)
+        expr: |
+          sum by (job) (max_over_time((sheaf_owned_tiles - sheaf_unwritable_tiles)[75s:5s])) < max by (job) (sheaf_topology_tiles)
+            or 0 * absent(sheaf_topology_tiles{job="sheaf"})
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -118,12 +123,12 @@ groups:
           description: A node takes a new generation from any peer, so one that lags is cut off from its peers. `sheaf status` lists it.
 
       - alert: SheafNoController
-        expr: max by (job) (sheaf_controller) == 0
+        expr: max by (job) (sheaf_controller) == 0 or absent(sheaf_controller{job="sheaf"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The cluster has no controller
-          description: "Tiles are still served and fail over, but no lost replica is rebuilt. `sheaf status` names the nodes that the controller needs."
+          description: "Tiles with two running replicas are still served, but no lost replica is rebuilt. `sheaf status` names the nodes that the controller needs."
 
       - alert: SheafControllerBlocked
         expr: sheaf_controller_activity_tiles{kind="blocked"} > 0

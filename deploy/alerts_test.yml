@@ -75,3 +75,31 @@ tests:
       - {series: 'sheaf_controller{job="sheaf", instance="n1"}', values: 1x30}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
+
+  - name: the critical alerts keep firing when the last node dies
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sheaf", instance="n0"}', values: 1x9 0x20}
+      - {series: 'sheaf_owned_tiles{job="sheaf", instance="n0"}', values: 1x9 stale}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf", instance="n0"}', values: 1x9 stale}
+      - {series: 'sheaf_topology_tiles{job="sheaf", instance="n0"}', values: 3x9 stale}
+      - {series: 'sheaf_controller{job="sheaf", instance="n0"}', values: 0x9 stale}
+    promql_expr_test:
+      - expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing", severity="critical"}[19m30s]))
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="SheafTilesUnavailable"}', value: 20}
+          - {labels: '{alertname="SheafNoController"}', value: 20}
+
+  - name: no alert fires for handovers between staggered scrapes
+    # n0 hands a tile over just before each of its scrapes, and n1 is scraped 30s later.
+    interval: 30s
+    input_series:
+      - {series: 'sheaf_owned_tiles{job="sheaf", instance="n0"}', values: 4 _ 4 _ 3 _ 2 _ 1 _ 0 _ 0 _ 0}
+      - {series: 'sheaf_owned_tiles{job="sheaf", instance="n1"}', values: 0 0 _ 0 _ 1 _ 2 _ 3 _ 4 _ 4}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf", instance="n0"}', values: 0x14}
+      - {series: 'sheaf_unwritable_tiles{job="sheaf", instance="n1"}', values: 0x14}
+      - {series: 'sheaf_topology_tiles{job="sheaf", instance="n0"}', values: 4x14}
+      - {series: 'sheaf_controller{job="sheaf", instance="n0"}', values: 1x14}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[7m])', eval_time: 7m, exp_samples: []}

@@ -112,3 +112,10 @@ The five trials on 2,000 processes above found the idle city settled four times 
 111, commit d250a01 found it settled in 3 of 12 trials, and the first survey of each run listed 17 and 3 running nodes. I suspected a
 regression, but the earlier commit 2b5f663, run directly afterwards, found it settled in 1 of 5 (and listed none). Rounds that wait
 200 ms for a core time out. That errs towards "not settled", and `--wait` still exited within 1.2 s of convergence.
+
+## The round timeout of `sheaf status`
+
+A survey starts a round on every overlap at once, so the last round waits for all the others. With the city on 12 nodes that shared six busy cores, five
+surveys with the fixed 200 ms found 7,661 to 33,583 of 40,000 healthy overlaps agreed. The command now repeats a survey that found a fault, with 100 µs for each
+overlap of the cluster; five runs that alternated with the former found all 40,000. The time is not divided by the number of nodes, because they may share cores.
+A longer default in the server was rejected: released clients derive their own timeout from the request, and would give up while a survey waits for a dead node.

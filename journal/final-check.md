@@ -193,7 +193,7 @@ sheaf verify --topology city.json --credentials credentials --seed 8701 --tiles 
 | 152 to 158 | two machines cut off from the others and from the clients |
 
 Then, under the same loss and the second checker's load, `sheaf topology balance` moved two nodes to two other machines.
-The [roll-out](../docs/develop/topology.md#moving-nodes) took about 45 s, and was followed by another power loss on all 24.
+The roll-out took about 45 s, and was followed by another power loss on all 24.
 
 | Checker | Writes | Reads | Watch events | Violations |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Builds a static binary, a release archive and a Debian package for each architecture into dist/.
-# It needs Go, and otherwise only tar, gzip and coreutils.
+# It needs Go, npm, tar and gzip. DEBEMAIL sets the address of the package's maintainer.
 #
 # Usage: scripts/release.sh [GOARCH...]    (default: this host's architecture)
 set -eu
@@ -8,6 +8,7 @@ umask 022
 cd "$(dirname "$0")/.."
 
 nfpm_version=v2.47.0
+export SHEAF_MAINTAINER="Sarnhold Transit <${DEBEMAIL:-sheafstore@sarnhold-transit.example}>"
 host_architecture=$(go env GOHOSTARCH)
 [ $# -gt 0 ] || set -- "$host_architecture"
 
@@ -28,10 +29,12 @@ for shell in bash zsh fish; do
 done
 # The go command stamps the tag, or a pseudo-version for an untagged commit. Outside Git there is none.
 version=$("$staging_directory/sheaf" version | cut -d ' ' -f 2 | sed 's/^v//; s/^(devel)$/0.0.0-devel/')
-mkdir "$staging_directory/examples"
-cp examples/topology.json "$staging_directory/examples"
-cp -R README.md CHANGELOG.md docs deploy "$staging_directory"
-cp --parents api/sheaf/v1/sheaf.proto "$staging_directory"
+tar --create --exclude=node_modules --exclude=dist --exclude='.*' --exclude=package-lock.json \
+  README.md CHANGELOG.md api/sheaf/v1/sheaf.proto deploy docs examples journal | tar --extract -C "$staging_directory"
+# The dispatcher example depends on the packed TypeScript client instead of its source.
+mkdir "$staging_directory/client"
+client_archive=$(cd client/typescript && npm ci --no-audit --no-fund >&2 && npm pack --silent --pack-destination "../../$staging_directory/client")
+sed -i "s|client/typescript|client/$client_archive|" "$staging_directory/examples/dispatcher/package.json"
 scripts/print-notices.sh >"$staging_directory/THIRD_PARTY_NOTICES"
 # cp keeps the modes of the checkout, which follow the umask under which it was made.
 chmod -R u=rwX,go=rX "$staging_directory"
@@ -39,7 +42,7 @@ chmod -R u=rwX,go=rX "$staging_directory"
 cat >"$changelog_path" <<EOF
 - semver: $(echo "$version" | sed 's/-/~/')
   date: $(date -u +%Y-%m-%dT%H:%M:%SZ)
-  packager: Sarnhold Transit <>
+  packager: $SHEAF_MAINTAINER
   deb: {urgency: medium, distributions: [stable]}
   changes: [{note: /usr/share/doc/sheafstore/CHANGELOG.md lists the changes.}]
 EOF

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
-// startNginx returns the address of an nginx that has only proxy_pass, and balances over the nodes.
+// startNginx returns the address of an nginx that has proxy_pass and deploy/nginx.conf, and balances over the nodes.
 func (f *fixture) startNginx(listenOptions string, nodes ...string) string {
 	f.t.Helper()
 	path, err := exec.LookPath("nginx")
@@ -33,9 +34,9 @@ func (f *fixture) startNginx(listenOptions string, nodes ...string) string {
 		http {
 			access_log off; client_body_temp_path body; proxy_temp_path proxy;
 			fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-			upstream localhost { %s }
-			server { listen %s %s; location / { proxy_pass http://localhost; } }
-		}`, upstreams, address, listenOptions), 0o600))
+			upstream sheaf { %s }
+			server { listen %s %s; location / { proxy_pass http://sheaf; include %q; } }
+		}`, upstreams, address, listenOptions, must(filepath.Abs("../deploy/nginx.conf"))(f.t)), 0o600))
 	command := exec.CommandContext(f.ctx, path, "-p", directory, "-c", configPath, "-e", "error.log")
 	checkNoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() }) // The end of f.ctx kills it.
@@ -57,6 +58,13 @@ func TestClientWorksThroughNginx(t *testing.T) {
 			store := must(client.Connect(f.ctx, client.Config{Routes: routes, RetryTimeout: hangTimeout}))(t)
 			defer store.Close()
 			must(store.GetTopology(f.ctx))(t)
+
+			// The request has 2 MiB, which is more than nginx accepts by default.
+			var largeWrites []*sheafv1.Write
+			for index := range 32 {
+				largeWrites = append(largeWrites, client.Put("west-depot", "note", fmt.Sprint(index), client.Text(strings.Repeat("x", 64<<10))))
+			}
+			must(store.Write(f.ctx, "west", largeWrites...))(t)
 
 			const writeCount = 5000
 			var unfinished sync.WaitGroup

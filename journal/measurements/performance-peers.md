@@ -1,7 +1,7 @@
 # Against etcd, NATS and Valkey
 
 Each system runs one replication group on one machine: a million keys, fsync on two copies before the acknowledgement, and a watcher on
-another node. Only Sheafstore uses TLS, and only its watcher proves agreement. [peerbench](../../peerbench/README.md) has the method and its limits.
+another node. Only Sheafstore uses TLS, and only its watcher proves agreement. peerbench (`peerbench/README.md`) has the method and its limits.
 
 ## The loss of a leader
 

@@ -3,7 +3,7 @@ name: sheafstore
 version: ${SHEAF_VERSION}
 arch: ${SHEAF_ARCHITECTURE}
 section: database
-maintainer: Sarnhold Transit
+maintainer: ${SHEAF_MAINTAINER}
 description: |-
   replicated store that keeps overlapping tiles consistent
   Sheafstore replicates the state that neighbouring map tiles share, gossips
@@ -19,11 +19,15 @@ contents:
   - {src: dist/staging/completions/sheaf.fish, dst: /usr/share/fish/vendor_completions.d/sheaf.fish}
   - {src: dist/staging/README.md, dst: /usr/share/doc/sheafstore/README.md}
   - {src: dist/staging/CHANGELOG.md, dst: /usr/share/doc/sheafstore/CHANGELOG.md}
-  - {src: dist/staging/THIRD_PARTY_NOTICES, dst: /usr/share/doc/sheafstore/copyright}
+  - {src: dist/staging/THIRD_PARTY_NOTICES, dst: /usr/share/doc/sheafstore/THIRD_PARTY_NOTICES}
+  - {src: scripts/debian/copyright, dst: /usr/share/doc/sheafstore/copyright, file_info: {mode: 0644}}
+  - {src: scripts/debian/lintian-overrides, dst: /usr/share/lintian/overrides/sheafstore, file_info: {mode: 0644}}
+  - {src: dist/staging/client, dst: /usr/share/doc/sheafstore/client, type: tree}
+  - {src: dist/staging/journal, dst: /usr/share/doc/sheafstore/journal, type: tree}
   - {src: dist/staging/api, dst: /usr/share/doc/sheafstore/api, type: tree}
   - {src: dist/staging/docs, dst: /usr/share/doc/sheafstore/docs, type: tree}
   - {src: dist/staging/examples, dst: /usr/share/doc/sheafstore/examples, type: tree}
-  - {src: dist/staging/deploy/alerts.yml, dst: /usr/share/doc/sheafstore/deploy/alerts.yml}
+  - {src: dist/staging/deploy, dst: /usr/share/doc/sheafstore/deploy, type: tree}
 # procps has /bin/kill, which the unit runs for a reload.
 depends: [passwd, procps]
 scripts:

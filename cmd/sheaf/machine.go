@@ -28,7 +28,7 @@ const noNodeExitStatus = 78
 
 // singleNodeFlagNames lists the flags of sheaf node that must not be given to several nodes or repeated
 // on every restart.
-var singleNodeFlagNames = []string{"topology", "name", "data-dir", "bootstrap", "trust-local-disk", "pprof-address", "machine", "peer-listen-address"}
+var singleNodeFlagNames = []string{"topology", "name", "data-dir", "bootstrap", "recreate-lost-logs", "trust-local-disk", "pprof-address", "machine", "peer-listen-address"}
 
 // addNodeFlags adds the other flags of sheaf node to command, and returns a function that lists those
 // that were set, as arguments of sheaf node.

@@ -182,7 +182,7 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	t.Cleanup(stopLoops)
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
-		config.Bootstrap, config.OnOwnerChange = true, member.owners.Update
+		config.Bootstrap, config.TopologyDigest, config.OnOwnerChange = true, file.ComputeDigest(), member.owners.Update
 		config.OnTopologyChange, config.DisableBalancing = member.owners.SetTopology, !options.failsOver
 		config.LoadTopology = func() (*topology.Topology, error) { return compiled, nil }
 		if !options.failsOver {

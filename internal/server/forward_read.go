@@ -25,7 +25,7 @@ const (
 
 // forwardRead runs the read at the tile's owner. If none answers and the read allows it, a replica does.
 func (s *Server) forwardRead(ctx context.Context, read *readCall) error {
-	readTimeout, _, err := codec.ResolveReadOptions(read.tile.route.Load(), read.message)
+	readTimeout, _, err := codec.ResolveReadOptions(s.owners.getTopology().Origin, read.tile.route.Load(), read.message)
 	if err != nil {
 		return err
 	}

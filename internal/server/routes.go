@@ -29,7 +29,7 @@ func (s *Server) newHandler() http.Handler {
 	)
 	mux := http.NewServeMux()
 	handle := func(path string, kind callKind, required permission, handler http.Handler) {
-		mux.Handle(path, s.requirePermission(required, s.admitCall(kind, handler)))
+		mux.Handle(path, s.requirePermission(required, s.rejectOtherClusters(s.admitCall(kind, handler))))
 	}
 
 	path := sheafv1connect.SheafServiceWriteProcedure
@@ -54,6 +54,8 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleLocateTile, options))
 	path = sheafv1connect.SheafServiceDeclareLostProcedure
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleDeclareLost, options))
+	path = sheafv1connect.SheafServiceInitClusterProcedure
+	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleInitCluster, options))
 	path = sheafv1connect.SheafServiceGetTopologyFileProcedure
 	handle(path, unaryCall, permissionRead, connect.NewUnaryHandlerSimple(path, s.handleGetTopologyFile, options))
 	path = sheafv1connect.SheafServiceApplyTopologyProcedure

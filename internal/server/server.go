@@ -140,7 +140,7 @@ func New(config Config) *Server {
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
-	s.peers = peer.NewClient(s.dialNode, clientTLS)
+	s.peers = peer.NewClient(s.dialNode, clientTLS, s.owners.getTopology)
 	s.httpServer.Handler = s.newHandler()
 	s.forwardClients, s.surveyor = newForwardClients(s.peers), survey.NewSurveyor(s.owners.getTopology, s.surveyNode, s.peers)
 	return s

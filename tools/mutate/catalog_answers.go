@@ -100,7 +100,7 @@ var answerMutations = []mutation{
 	{
 		"reuse-tenure", "A log that was created again keeps a tenure that its neighbour has seen", agreementDirectory + "receive.go",
 		" || !e.neighbour.checkProcess(received.Nonce)", "",
-		"TestBootstrapAfterLosingEveryCopyRejoinsTheNeighbours",
+		"TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours",
 	},
 	{
 		"trust-stale-digest", "A read reuses the last agreement if the local digest is unchanged", agreementDirectory + "read.go",

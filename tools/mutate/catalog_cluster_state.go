@@ -3,19 +3,29 @@ package main
 // clusterStateMutations break the rules of the cluster state's creation, its revisions and the controller.
 var clusterStateMutations = []mutation{
 	{
-		"create-state-without-owner", "New nodes that are a majority of their file create a cluster state", nodeDirectory + "state_creation.go",
-		"case !c.hasSeenOwner && ", "case false && ",
+		"create-without-all-nodes", "Three nodes of a file create a cluster", "internal/core/creation/creation.go",
+		"len(c.votes) == len(c.Topology.Nodes)", "len(c.votes) == min(3, len(c.Topology.Nodes))",
 		"TestNewNodesCreateNoSecondClusterState",
 	},
 	{
-		"create-state-without-majority", "A minority of the nodes creates a cluster state", nodeDirectory + "state_creation.go",
-		"return 2*count > len(n.local.Nodes)", "return count > 0",
-		"TestNewNodesCreateNoSecondClusterState",
+		"create-from-different-files", "The creator ignores that a node has another file", "internal/core/creation/creation.go",
+		"answer.FileDigest != c.Answer.FileDigest", "false",
+		"TestBootstrapWaitsForEqualFiles",
 	},
 	{
-		"file-overrides-state", "A node owns a tile by its file although a peer has a cluster state", nodeDirectory + "events.go",
-		"!n.isFetchingFirstState() && ", "",
-		"TestNodeDoesNotOwnWithItsFileOnceAPeerHasAClusterState",
+		"create-after-one-round", "The creator does not confirm that all nodes are still empty", "internal/core/creation/creation.go",
+		"c.prepared = state", "c.prepared = state\nc.Host.InstallFirstState(state)",
+		"TestStateThatMovesBetweenAnswersIsFound",
+	},
+	{
+		"accept-delayed-first-state", "A node that has answered as empty takes a state that was in flight", "internal/core/statesync/statesync.go",
+		"s.round++", "",
+		"TestDelayedStateOfAWipedCreatorIsIgnored",
+	},
+	{
+		"admit-other-cluster", "A node exchanges datagrams with a node of another cluster", "internal/model/topology/admission.go",
+		"!l.IsForeign(version.Origin) && ", "",
+		"TestDirectoryOfAnotherClusterIsRefused",
 	},
 	{
 		"state-not-stored", "A node installs a revision without storing it", nodeDirectory + "cluster_state.go",

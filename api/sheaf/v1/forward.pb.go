@@ -21,6 +21,120 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TryAddressesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any other node refuses the call.
+	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	ClientAddress string `protobuf:"bytes,3,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	// Identifies the datagrams that the caller sends to peer_address.
+	ProbeToken    uint64 `protobuf:"fixed64,4,opt,name=probe_token,json=probeToken,proto3" json:"probe_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryAddressesRequest) Reset() {
+	*x = TryAddressesRequest{}
+	mi := &file_sheaf_v1_forward_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryAddressesRequest) ProtoMessage() {}
+
+func (x *TryAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_forward_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryAddressesRequest.ProtoReflect.Descriptor instead.
+func (*TryAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *TryAddressesRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TryAddressesRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *TryAddressesRequest) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *TryAddressesRequest) GetProbeToken() uint64 {
+	if x != nil {
+		return x.ProbeToken
+	}
+	return 0
+}
+
+type TryAddressesResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	HasReceivedProbe bool                   `protobuf:"varint,1,opt,name=has_received_probe,json=hasReceivedProbe,proto3" json:"has_received_probe,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TryAddressesResponse) Reset() {
+	*x = TryAddressesResponse{}
+	mi := &file_sheaf_v1_forward_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryAddressesResponse) ProtoMessage() {}
+
+func (x *TryAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_forward_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryAddressesResponse.ProtoReflect.Descriptor instead.
+func (*TryAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TryAddressesResponse) GetHasReceivedProbe() bool {
+	if x != nil {
+		return x.HasReceivedProbe
+	}
+	return false
+}
+
 type ForwardWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded WriteRequests.
@@ -31,7 +145,7 @@ type ForwardWritesRequest struct {
 
 func (x *ForwardWritesRequest) Reset() {
 	*x = ForwardWritesRequest{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[0]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +157,7 @@ func (x *ForwardWritesRequest) String() string {
 func (*ForwardWritesRequest) ProtoMessage() {}
 
 func (x *ForwardWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[0]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +170,7 @@ func (x *ForwardWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWritesRequest.ProtoReflect.Descriptor instead.
 func (*ForwardWritesRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{0}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ForwardWritesRequest) GetRequests() [][]byte {
@@ -78,7 +192,7 @@ type ForwardWritesResponse struct {
 
 func (x *ForwardWritesResponse) Reset() {
 	*x = ForwardWritesResponse{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[1]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -90,7 +204,7 @@ func (x *ForwardWritesResponse) String() string {
 func (*ForwardWritesResponse) ProtoMessage() {}
 
 func (x *ForwardWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[1]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -103,7 +217,7 @@ func (x *ForwardWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWritesResponse.ProtoReflect.Descriptor instead.
 func (*ForwardWritesResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{1}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ForwardWritesResponse) GetResponses() [][]byte {
@@ -134,7 +248,7 @@ type ForwardWatchRequest struct {
 
 func (x *ForwardWatchRequest) Reset() {
 	*x = ForwardWatchRequest{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[2]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +260,7 @@ func (x *ForwardWatchRequest) String() string {
 func (*ForwardWatchRequest) ProtoMessage() {}
 
 func (x *ForwardWatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[2]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +273,7 @@ func (x *ForwardWatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWatchRequest.ProtoReflect.Descriptor instead.
 func (*ForwardWatchRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{2}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForwardWatchRequest) GetWatch() *WatchRequest {
@@ -194,7 +308,7 @@ type DowngradedEvent struct {
 
 func (x *DowngradedEvent) Reset() {
 	*x = DowngradedEvent{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +320,7 @@ func (x *DowngradedEvent) String() string {
 func (*DowngradedEvent) ProtoMessage() {}
 
 func (x *DowngradedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[3]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +333,7 @@ func (x *DowngradedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DowngradedEvent.ProtoReflect.Descriptor instead.
 func (*DowngradedEvent) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{3}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DowngradedEvent) GetOverlap() string {
@@ -249,7 +363,7 @@ type ForwardWatchResponse struct {
 
 func (x *ForwardWatchResponse) Reset() {
 	*x = ForwardWatchResponse{}
-	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +375,7 @@ func (x *ForwardWatchResponse) String() string {
 func (*ForwardWatchResponse) ProtoMessage() {}
 
 func (x *ForwardWatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_forward_proto_msgTypes[4]
+	mi := &file_sheaf_v1_forward_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +388,7 @@ func (x *ForwardWatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardWatchResponse.ProtoReflect.Descriptor instead.
 func (*ForwardWatchResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{4}
+	return file_sheaf_v1_forward_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardWatchResponse) GetEvents() []*WatchEvent {
@@ -302,7 +416,15 @@ var File_sheaf_v1_forward_proto protoreflect.FileDescriptor
 
 const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\n" +
-	"\x16sheaf/v1/forward.proto\x12\bsheaf.v1\x1a\x14sheaf/v1/sheaf.proto\"2\n" +
+	"\x16sheaf/v1/forward.proto\x12\bsheaf.v1\x1a\x14sheaf/v1/sheaf.proto\"\x94\x01\n" +
+	"\x13TryAddressesRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x1f\n" +
+	"\vprobe_token\x18\x04 \x01(\x06R\n" +
+	"probeToken\"D\n" +
+	"\x14TryAddressesResponse\x12,\n" +
+	"\x12has_received_probe\x18\x01 \x01(\bR\x10hasReceivedProbe\"2\n" +
 	"\x14ForwardWritesRequest\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"K\n" +
 	"\x15ForwardWritesResponse\x12\x1c\n" +
@@ -320,10 +442,11 @@ const file_sheaf_v1_forward_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\x12\x1f\n" +
 	"\vexpiries_ns\x18\x03 \x03(\x03R\n" +
-	"expiriesNs2\xb5\x01\n" +
+	"expiriesNs2\x84\x02\n" +
 	"\x0eForwardService\x12P\n" +
 	"\rForwardWrites\x12\x1e.sheaf.v1.ForwardWritesRequest\x1a\x1f.sheaf.v1.ForwardWritesResponse\x12Q\n" +
-	"\fForwardWatch\x12\x1d.sheaf.v1.ForwardWatchRequest\x1a\x1e.sheaf.v1.ForwardWatchResponse(\x010\x01B=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
+	"\fForwardWatch\x12\x1d.sheaf.v1.ForwardWatchRequest\x1a\x1e.sheaf.v1.ForwardWatchResponse(\x010\x01\x12M\n" +
+	"\fTryAddresses\x12\x1d.sheaf.v1.TryAddressesRequest\x1a\x1e.sheaf.v1.TryAddressesResponseB=Z;github.com/sarnhold-transit/sheafstore/api/sheaf/v1;sheafv1b\x06proto3"
 
 var (
 	file_sheaf_v1_forward_proto_rawDescOnce sync.Once
@@ -337,26 +460,30 @@ func file_sheaf_v1_forward_proto_rawDescGZIP() []byte {
 	return file_sheaf_v1_forward_proto_rawDescData
 }
 
-var file_sheaf_v1_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_sheaf_v1_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_sheaf_v1_forward_proto_goTypes = []any{
-	(*ForwardWritesRequest)(nil),  // 0: sheaf.v1.ForwardWritesRequest
-	(*ForwardWritesResponse)(nil), // 1: sheaf.v1.ForwardWritesResponse
-	(*ForwardWatchRequest)(nil),   // 2: sheaf.v1.ForwardWatchRequest
-	(*DowngradedEvent)(nil),       // 3: sheaf.v1.DowngradedEvent
-	(*ForwardWatchResponse)(nil),  // 4: sheaf.v1.ForwardWatchResponse
-	(*WatchRequest)(nil),          // 5: sheaf.v1.WatchRequest
-	(*WatchEvent)(nil),            // 6: sheaf.v1.WatchEvent
+	(*TryAddressesRequest)(nil),   // 0: sheaf.v1.TryAddressesRequest
+	(*TryAddressesResponse)(nil),  // 1: sheaf.v1.TryAddressesResponse
+	(*ForwardWritesRequest)(nil),  // 2: sheaf.v1.ForwardWritesRequest
+	(*ForwardWritesResponse)(nil), // 3: sheaf.v1.ForwardWritesResponse
+	(*ForwardWatchRequest)(nil),   // 4: sheaf.v1.ForwardWatchRequest
+	(*DowngradedEvent)(nil),       // 5: sheaf.v1.DowngradedEvent
+	(*ForwardWatchResponse)(nil),  // 6: sheaf.v1.ForwardWatchResponse
+	(*WatchRequest)(nil),          // 7: sheaf.v1.WatchRequest
+	(*WatchEvent)(nil),            // 8: sheaf.v1.WatchEvent
 }
 var file_sheaf_v1_forward_proto_depIdxs = []int32{
-	5, // 0: sheaf.v1.ForwardWatchRequest.watch:type_name -> sheaf.v1.WatchRequest
-	3, // 1: sheaf.v1.ForwardWatchRequest.downgraded_events:type_name -> sheaf.v1.DowngradedEvent
-	6, // 2: sheaf.v1.ForwardWatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	0, // 3: sheaf.v1.ForwardService.ForwardWrites:input_type -> sheaf.v1.ForwardWritesRequest
-	2, // 4: sheaf.v1.ForwardService.ForwardWatch:input_type -> sheaf.v1.ForwardWatchRequest
-	1, // 5: sheaf.v1.ForwardService.ForwardWrites:output_type -> sheaf.v1.ForwardWritesResponse
-	4, // 6: sheaf.v1.ForwardService.ForwardWatch:output_type -> sheaf.v1.ForwardWatchResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
+	7, // 0: sheaf.v1.ForwardWatchRequest.watch:type_name -> sheaf.v1.WatchRequest
+	5, // 1: sheaf.v1.ForwardWatchRequest.downgraded_events:type_name -> sheaf.v1.DowngradedEvent
+	8, // 2: sheaf.v1.ForwardWatchResponse.events:type_name -> sheaf.v1.WatchEvent
+	2, // 3: sheaf.v1.ForwardService.ForwardWrites:input_type -> sheaf.v1.ForwardWritesRequest
+	4, // 4: sheaf.v1.ForwardService.ForwardWatch:input_type -> sheaf.v1.ForwardWatchRequest
+	0, // 5: sheaf.v1.ForwardService.TryAddresses:input_type -> sheaf.v1.TryAddressesRequest
+	3, // 6: sheaf.v1.ForwardService.ForwardWrites:output_type -> sheaf.v1.ForwardWritesResponse
+	6, // 7: sheaf.v1.ForwardService.ForwardWatch:output_type -> sheaf.v1.ForwardWatchResponse
+	1, // 8: sheaf.v1.ForwardService.TryAddresses:output_type -> sheaf.v1.TryAddressesResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -374,7 +501,7 @@ func file_sheaf_v1_forward_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_forward_proto_rawDesc), len(file_sheaf_v1_forward_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2323,6 +2323,78 @@ func (x *LocateTileResponse) GetGeneration() uint64 {
 	return 0
 }
 
+type InitClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitClusterRequest) Reset() {
+	*x = InitClusterRequest{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitClusterRequest) ProtoMessage() {}
+
+func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
+func (*InitClusterRequest) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{27}
+}
+
+type InitClusterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitClusterResponse) Reset() {
+	*x = InitClusterResponse{}
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitClusterResponse) ProtoMessage() {}
+
+func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
+func (*InitClusterResponse) Descriptor() ([]byte, []int) {
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{28}
+}
+
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
@@ -2332,7 +2404,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2416,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[27]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2429,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{27}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclareLostRequest) GetMachine() string {
@@ -2377,7 +2449,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2461,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[28]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2474,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{28}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeclareLostResponse) GetTileCount() uint32 {
@@ -2420,7 +2492,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2504,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[29]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2517,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{29}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
 }
 
 type GetTopologyFileResponse struct {
@@ -2460,7 +2532,7 @@ type GetTopologyFileResponse struct {
 
 func (x *GetTopologyFileResponse) Reset() {
 	*x = GetTopologyFileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2544,7 @@ func (x *GetTopologyFileResponse) String() string {
 func (*GetTopologyFileResponse) ProtoMessage() {}
 
 func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[30]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2557,7 @@ func (x *GetTopologyFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{30}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTopologyFileResponse) GetFile() []byte {
@@ -2524,7 +2596,7 @@ type CommandProgress struct {
 
 func (x *CommandProgress) Reset() {
 	*x = CommandProgress{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2608,7 @@ func (x *CommandProgress) String() string {
 func (*CommandProgress) ProtoMessage() {}
 
 func (x *CommandProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[31]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2621,7 @@ func (x *CommandProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandProgress.ProtoReflect.Descriptor instead.
 func (*CommandProgress) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{31}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommandProgress) GetComplete() bool {
@@ -2587,7 +2659,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2671,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[32]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2684,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{32}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ApplyTopologyRequest) GetFile() []byte {
@@ -2655,7 +2727,7 @@ type TopologyDifference struct {
 
 func (x *TopologyDifference) Reset() {
 	*x = TopologyDifference{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2739,7 @@ func (x *TopologyDifference) String() string {
 func (*TopologyDifference) ProtoMessage() {}
 
 func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[33]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2752,7 @@ func (x *TopologyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyDifference.ProtoReflect.Descriptor instead.
 func (*TopologyDifference) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{33}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TopologyDifference) GetPreviousGeneration() uint64 {
@@ -2745,7 +2817,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2829,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[34]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2842,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{34}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ApplyTopologyResponse) GetProgress() *CommandProgress {
@@ -2804,7 +2876,7 @@ type MoveTileRequest struct {
 
 func (x *MoveTileRequest) Reset() {
 	*x = MoveTileRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2888,7 @@ func (x *MoveTileRequest) String() string {
 func (*MoveTileRequest) ProtoMessage() {}
 
 func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[35]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2901,7 @@ func (x *MoveTileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileRequest.ProtoReflect.Descriptor instead.
 func (*MoveTileRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{35}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveTileRequest) GetTile() string {
@@ -2855,7 +2927,7 @@ type MoveTileResponse struct {
 
 func (x *MoveTileResponse) Reset() {
 	*x = MoveTileResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2939,7 @@ func (x *MoveTileResponse) String() string {
 func (*MoveTileResponse) ProtoMessage() {}
 
 func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[36]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2952,7 @@ func (x *MoveTileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTileResponse.ProtoReflect.Descriptor instead.
 func (*MoveTileResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{36}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveTileResponse) GetProgress() *CommandProgress {
@@ -2899,7 +2971,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2983,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[37]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +2996,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{37}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DrainRequest) GetMachine() string {
@@ -2943,7 +3015,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3027,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[38]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3040,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{38}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrainResponse) GetProgress() *CommandProgress {
@@ -2987,7 +3059,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3071,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[39]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3084,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{39}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UndrainRequest) GetMachine() string {
@@ -3031,7 +3103,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3115,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[40]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3128,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{40}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UndrainResponse) GetProgress() *CommandProgress {
@@ -3080,7 +3152,7 @@ type ControllerActivity struct {
 
 func (x *ControllerActivity) Reset() {
 	*x = ControllerActivity{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3164,7 @@ func (x *ControllerActivity) String() string {
 func (*ControllerActivity) ProtoMessage() {}
 
 func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[41]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3177,7 @@ func (x *ControllerActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerActivity.ProtoReflect.Descriptor instead.
 func (*ControllerActivity) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{41}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ControllerActivity) GetKind() string {
@@ -3147,7 +3219,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3231,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[42]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3244,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{42}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ControllerStatus) GetNode() string {
@@ -3239,7 +3311,7 @@ type FieldDefinition struct {
 
 func (x *FieldDefinition) Reset() {
 	*x = FieldDefinition{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3323,7 @@ func (x *FieldDefinition) String() string {
 func (*FieldDefinition) ProtoMessage() {}
 
 func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[43]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3336,7 @@ func (x *FieldDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldDefinition.ProtoReflect.Descriptor instead.
 func (*FieldDefinition) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{43}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FieldDefinition) GetName() string {
@@ -3315,7 +3387,7 @@ type OverlapRoute struct {
 
 func (x *OverlapRoute) Reset() {
 	*x = OverlapRoute{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3399,7 @@ func (x *OverlapRoute) String() string {
 func (*OverlapRoute) ProtoMessage() {}
 
 func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[44]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3412,7 @@ func (x *OverlapRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapRoute.ProtoReflect.Descriptor instead.
 func (*OverlapRoute) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{44}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OverlapRoute) GetName() string {
@@ -3384,7 +3456,7 @@ type FieldRestriction struct {
 
 func (x *FieldRestriction) Reset() {
 	*x = FieldRestriction{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3468,7 @@ func (x *FieldRestriction) String() string {
 func (*FieldRestriction) ProtoMessage() {}
 
 func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[45]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3481,7 @@ func (x *FieldRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldRestriction.ProtoReflect.Descriptor instead.
 func (*FieldRestriction) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{45}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FieldRestriction) GetStrip() string {
@@ -3445,7 +3517,7 @@ type RestrictionMap struct {
 
 func (x *RestrictionMap) Reset() {
 	*x = RestrictionMap{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3529,7 @@ func (x *RestrictionMap) String() string {
 func (*RestrictionMap) ProtoMessage() {}
 
 func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[46]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3542,7 @@ func (x *RestrictionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictionMap.ProtoReflect.Descriptor instead.
 func (*RestrictionMap) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{46}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RestrictionMap) GetScale() int32 {
@@ -3509,7 +3581,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3593,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[47]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3606,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{47}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetTopologyResponse) GetClusterId() string {
@@ -3615,7 +3687,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3699,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[48]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3712,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{48}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
 }
 
 type BackupStatus struct {
@@ -3659,7 +3731,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3743,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[49]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3756,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{49}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BackupStatus) GetNode() string {
@@ -3751,7 +3823,7 @@ type TileStatus struct {
 
 func (x *TileStatus) Reset() {
 	*x = TileStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3835,7 @@ func (x *TileStatus) String() string {
 func (*TileStatus) ProtoMessage() {}
 
 func (x *TileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[50]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3848,7 @@ func (x *TileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TileStatus.ProtoReflect.Descriptor instead.
 func (*TileStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{50}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TileStatus) GetTile() string {
@@ -3851,7 +3923,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3935,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[51]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3948,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{51}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TrafficStatus) GetClass() string {
@@ -3926,7 +3998,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4010,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[52]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4023,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{52}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -4004,7 +4076,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4088,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[53]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4101,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{53}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetNodeStatusResponse) GetNode() string {
@@ -4200,7 +4272,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4284,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[54]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4297,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{54}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetClusterStatusRequest) GetTimeoutMs() uint32 {
@@ -4319,7 +4391,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4403,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sheaf_v1_sheaf_proto_msgTypes[55]
+	mi := &file_sheaf_v1_sheaf_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4416,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{55}
+	return file_sheaf_v1_sheaf_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetClusterStatusResponse) GetSettled() bool {
@@ -4730,7 +4802,9 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\v2\x13.sheaf.v1.TileRouteR\x05route\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\".\n" +
+	"generation\"\x14\n" +
+	"\x12InitClusterRequest\"\x15\n" +
+	"\x13InitClusterResponse\".\n" +
 	"\x12DeclareLostRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\"4\n" +
 	"\x13DeclareLostResponse\x12\x1d\n" +
@@ -4956,7 +5030,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x14\n" +
 	"\x10NODE_STATE_READY\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_READ_ONLY\x10\x032\xa2\t\n" +
+	"\x14NODE_STATE_READ_ONLY\x10\x032\xee\t\n" +
 	"\fSheafService\x128\n" +
 	"\x05Write\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse\x12B\n" +
 	"\vWriteStream\x12\x16.sheaf.v1.WriteRequest\x1a\x17.sheaf.v1.WriteResponse(\x010\x01\x12J\n" +
@@ -4969,7 +5043,8 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\vWatchOwners\x12\x1c.sheaf.v1.WatchOwnersRequest\x1a\x1d.sheaf.v1.WatchOwnersResponse0\x01\x12G\n" +
 	"\n" +
 	"LocateTile\x12\x1b.sheaf.v1.LocateTileRequest\x1a\x1c.sheaf.v1.LocateTileResponse\x12J\n" +
-	"\vDeclareLost\x12\x1c.sheaf.v1.DeclareLostRequest\x1a\x1d.sheaf.v1.DeclareLostResponse\x12V\n" +
+	"\vDeclareLost\x12\x1c.sheaf.v1.DeclareLostRequest\x1a\x1d.sheaf.v1.DeclareLostResponse\x12J\n" +
+	"\vInitCluster\x12\x1c.sheaf.v1.InitClusterRequest\x1a\x1d.sheaf.v1.InitClusterResponse\x12V\n" +
 	"\x0fGetTopologyFile\x12 .sheaf.v1.GetTopologyFileRequest\x1a!.sheaf.v1.GetTopologyFileResponse\x12R\n" +
 	"\rApplyTopology\x12\x1e.sheaf.v1.ApplyTopologyRequest\x1a\x1f.sheaf.v1.ApplyTopologyResponse0\x01\x12C\n" +
 	"\bMoveTile\x12\x19.sheaf.v1.MoveTileRequest\x1a\x1a.sheaf.v1.MoveTileResponse0\x01\x12:\n" +
@@ -4989,7 +5064,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -5022,37 +5097,39 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(*WatchOwnersResponse)(nil),      // 28: sheaf.v1.WatchOwnersResponse
 	(*LocateTileRequest)(nil),        // 29: sheaf.v1.LocateTileRequest
 	(*LocateTileResponse)(nil),       // 30: sheaf.v1.LocateTileResponse
-	(*DeclareLostRequest)(nil),       // 31: sheaf.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),      // 32: sheaf.v1.DeclareLostResponse
-	(*GetTopologyFileRequest)(nil),   // 33: sheaf.v1.GetTopologyFileRequest
-	(*GetTopologyFileResponse)(nil),  // 34: sheaf.v1.GetTopologyFileResponse
-	(*CommandProgress)(nil),          // 35: sheaf.v1.CommandProgress
-	(*ApplyTopologyRequest)(nil),     // 36: sheaf.v1.ApplyTopologyRequest
-	(*TopologyDifference)(nil),       // 37: sheaf.v1.TopologyDifference
-	(*ApplyTopologyResponse)(nil),    // 38: sheaf.v1.ApplyTopologyResponse
-	(*MoveTileRequest)(nil),          // 39: sheaf.v1.MoveTileRequest
-	(*MoveTileResponse)(nil),         // 40: sheaf.v1.MoveTileResponse
-	(*DrainRequest)(nil),             // 41: sheaf.v1.DrainRequest
-	(*DrainResponse)(nil),            // 42: sheaf.v1.DrainResponse
-	(*UndrainRequest)(nil),           // 43: sheaf.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 44: sheaf.v1.UndrainResponse
-	(*ControllerActivity)(nil),       // 45: sheaf.v1.ControllerActivity
-	(*ControllerStatus)(nil),         // 46: sheaf.v1.ControllerStatus
-	(*FieldDefinition)(nil),          // 47: sheaf.v1.FieldDefinition
-	(*OverlapRoute)(nil),             // 48: sheaf.v1.OverlapRoute
-	(*FieldRestriction)(nil),         // 49: sheaf.v1.FieldRestriction
-	(*RestrictionMap)(nil),           // 50: sheaf.v1.RestrictionMap
-	(*GetTopologyResponse)(nil),      // 51: sheaf.v1.GetTopologyResponse
-	(*GetNodeStatusRequest)(nil),     // 52: sheaf.v1.GetNodeStatusRequest
-	(*BackupStatus)(nil),             // 53: sheaf.v1.BackupStatus
-	(*TileStatus)(nil),               // 54: sheaf.v1.TileStatus
-	(*TrafficStatus)(nil),            // 55: sheaf.v1.TrafficStatus
-	(*LatencyHistogram)(nil),         // 56: sheaf.v1.LatencyHistogram
-	(*GetNodeStatusResponse)(nil),    // 57: sheaf.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 58: sheaf.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 59: sheaf.v1.GetClusterStatusResponse
-	nil,                              // 60: sheaf.v1.WatchRequest.ResumeDigestsEntry
-	nil,                              // 61: sheaf.v1.TileRoute.LabelsEntry
+	(*InitClusterRequest)(nil),       // 31: sheaf.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 32: sheaf.v1.InitClusterResponse
+	(*DeclareLostRequest)(nil),       // 33: sheaf.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),      // 34: sheaf.v1.DeclareLostResponse
+	(*GetTopologyFileRequest)(nil),   // 35: sheaf.v1.GetTopologyFileRequest
+	(*GetTopologyFileResponse)(nil),  // 36: sheaf.v1.GetTopologyFileResponse
+	(*CommandProgress)(nil),          // 37: sheaf.v1.CommandProgress
+	(*ApplyTopologyRequest)(nil),     // 38: sheaf.v1.ApplyTopologyRequest
+	(*TopologyDifference)(nil),       // 39: sheaf.v1.TopologyDifference
+	(*ApplyTopologyResponse)(nil),    // 40: sheaf.v1.ApplyTopologyResponse
+	(*MoveTileRequest)(nil),          // 41: sheaf.v1.MoveTileRequest
+	(*MoveTileResponse)(nil),         // 42: sheaf.v1.MoveTileResponse
+	(*DrainRequest)(nil),             // 43: sheaf.v1.DrainRequest
+	(*DrainResponse)(nil),            // 44: sheaf.v1.DrainResponse
+	(*UndrainRequest)(nil),           // 45: sheaf.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 46: sheaf.v1.UndrainResponse
+	(*ControllerActivity)(nil),       // 47: sheaf.v1.ControllerActivity
+	(*ControllerStatus)(nil),         // 48: sheaf.v1.ControllerStatus
+	(*FieldDefinition)(nil),          // 49: sheaf.v1.FieldDefinition
+	(*OverlapRoute)(nil),             // 50: sheaf.v1.OverlapRoute
+	(*FieldRestriction)(nil),         // 51: sheaf.v1.FieldRestriction
+	(*RestrictionMap)(nil),           // 52: sheaf.v1.RestrictionMap
+	(*GetTopologyResponse)(nil),      // 53: sheaf.v1.GetTopologyResponse
+	(*GetNodeStatusRequest)(nil),     // 54: sheaf.v1.GetNodeStatusRequest
+	(*BackupStatus)(nil),             // 55: sheaf.v1.BackupStatus
+	(*TileStatus)(nil),               // 56: sheaf.v1.TileStatus
+	(*TrafficStatus)(nil),            // 57: sheaf.v1.TrafficStatus
+	(*LatencyHistogram)(nil),         // 58: sheaf.v1.LatencyHistogram
+	(*GetNodeStatusResponse)(nil),    // 59: sheaf.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),  // 60: sheaf.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 61: sheaf.v1.GetClusterStatusResponse
+	nil,                              // 62: sheaf.v1.WatchRequest.ResumeDigestsEntry
+	nil,                              // 63: sheaf.v1.TileRoute.LabelsEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5079,75 +5156,77 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	2,  // 21: sheaf.v1.OverlapState.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 22: sheaf.v1.ReadTileResponse.cells:type_name -> sheaf.v1.Cell
 	18, // 23: sheaf.v1.ReadTileResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	60, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
+	62, // 24: sheaf.v1.WatchRequest.resume_digests:type_name -> sheaf.v1.WatchRequest.ResumeDigestsEntry
 	1,  // 25: sheaf.v1.WatchEvent.status:type_name -> sheaf.v1.OverlapStatus
 	2,  // 26: sheaf.v1.WatchEvent.reason:type_name -> sheaf.v1.UnsettledReason
 	13, // 27: sheaf.v1.WatchEvent.cells:type_name -> sheaf.v1.Cell
 	21, // 28: sheaf.v1.WatchResponse.events:type_name -> sheaf.v1.WatchEvent
-	61, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
+	63, // 29: sheaf.v1.TileRoute.labels:type_name -> sheaf.v1.TileRoute.LabelsEntry
 	26, // 30: sheaf.v1.WatchOwnersResponse.owners:type_name -> sheaf.v1.TileOwner
 	25, // 31: sheaf.v1.WatchOwnersResponse.routes:type_name -> sheaf.v1.TileRoute
 	26, // 32: sheaf.v1.LocateTileResponse.owner:type_name -> sheaf.v1.TileOwner
 	25, // 33: sheaf.v1.LocateTileResponse.route:type_name -> sheaf.v1.TileRoute
-	35, // 34: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
-	37, // 35: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
-	35, // 36: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
-	35, // 37: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	35, // 38: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
-	45, // 39: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
-	49, // 40: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	50, // 41: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	37, // 34: sheaf.v1.ApplyTopologyResponse.progress:type_name -> sheaf.v1.CommandProgress
+	39, // 35: sheaf.v1.ApplyTopologyResponse.difference:type_name -> sheaf.v1.TopologyDifference
+	37, // 36: sheaf.v1.MoveTileResponse.progress:type_name -> sheaf.v1.CommandProgress
+	37, // 37: sheaf.v1.DrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	37, // 38: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
+	47, // 39: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
+	51, // 40: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	52, // 41: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
 	24, // 42: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
 	25, // 43: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	47, // 44: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	48, // 45: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	53, // 46: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	49, // 44: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	50, // 45: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	55, // 46: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
 	3,  // 47: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	53, // 48: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	55, // 49: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	54, // 50: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	55, // 48: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	57, // 49: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	56, // 50: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
 	18, // 51: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	57, // 52: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	59, // 52: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
 	18, // 53: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	55, // 54: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	56, // 55: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	56, // 56: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	57, // 54: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	58, // 55: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	58, // 56: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
 	26, // 57: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	46, // 58: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	48, // 58: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
 	8,  // 59: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
 	8,  // 60: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
 	14, // 61: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
 	17, // 62: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
 	20, // 63: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
 	23, // 64: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	52, // 65: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	58, // 66: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	54, // 65: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	60, // 66: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
 	27, // 67: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
 	29, // 68: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	31, // 69: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	33, // 70: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	36, // 71: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	39, // 72: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	41, // 73: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	43, // 74: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	11, // 75: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 76: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 77: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 78: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 79: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	51, // 80: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	57, // 81: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	59, // 82: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 83: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 84: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	32, // 85: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	34, // 86: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	38, // 87: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	40, // 88: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	42, // 89: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	44, // 90: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	75, // [75:91] is the sub-list for method output_type
-	59, // [59:75] is the sub-list for method input_type
+	33, // 69: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 70: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	35, // 71: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	38, // 72: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	41, // 73: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	43, // 74: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	45, // 75: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	11, // 76: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 77: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 78: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 79: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 80: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	53, // 81: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	59, // 82: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	61, // 83: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 84: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 85: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 86: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 87: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	36, // 88: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	40, // 89: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	42, // 90: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	44, // 91: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	46, // 92: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	76, // [76:93] is the sub-list for method output_type
+	59, // [59:76] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
 	59, // [59:59] is the sub-list for extension extendee
 	0,  // [0:59] is the sub-list for field type_name
@@ -5173,7 +5252,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

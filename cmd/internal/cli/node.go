@@ -70,7 +70,8 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 	flags.StringVar(&f.topologyPath, "topology", "", "topology `file`; ignored once the node has the cluster state")
 	flags.StringVar(&f.name, "name", "", "name of this `node` in the topology")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` of the node's log; created if missing")
-	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "permit a start when neither the node nor its backups have a record of its log")
+	flags.BoolVar(&settings.Bootstrap, "bootstrap", false, "create the cluster once every node of the file runs and is empty")
+	flags.BoolVar(&settings.RecreateLostLogs, "recreate-lost-logs", false, "create a tile again, empty, if none of its replicas has its log")
 	flags.BoolVar(&settings.TrustLocalDisk, "trust-local-disk", false,
 		"declare the local logs current and start with one replica missing; prefer 'sheaf cluster declare-lost'")
 	flags.DurationVar(&settings.FailureTimeout, "failure-timeout", defaults.FailureTimeout,
@@ -131,7 +132,7 @@ func (f *nodeFlags) loadConfig(command *cobra.Command, logOutput io.Writer) (dae
 	config.RepairDelay, config.DisableBalancing = f.settings.RepairDelay, f.settings.DisableBalancing
 	config.PurgeDelay = f.settings.PurgeDelay
 	config.Logger = logger.With("node", f.name)
-	config.Bootstrap, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.TrustLocalDisk
+	config.Bootstrap, config.RecreateLostLogs, config.TrustLocalDisk = f.settings.Bootstrap, f.settings.RecreateLostLogs, f.settings.TrustLocalDisk
 	config.ProbeInterval, config.FailureTimeout = f.settings.ProbeInterval, f.settings.FailureTimeout
 	config.DisableShortcuts, config.SendToBothBackups = f.settings.DisableShortcuts, f.settings.SendToBothBackups
 	for _, budget := range []struct {

@@ -60,7 +60,7 @@ func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization
 	f.Controller = New(Options{Host: f, Clock: new(timer.Clock), Logger: slog.New(slog.DiscardHandler), RepairDelay: fleetRepairDelay})
 	compiled, err := topology.Compile(file)
 	f.check(err)
-	state, err := clusterstate.Create(compiled, 1)
+	state, err := clusterstate.Create(compiled, clusterstate.CreationOptions{Origin: 1})
 	f.check(err)
 	f.local, err = state.Document.LocalizeOutline("n0")
 	f.check(err)

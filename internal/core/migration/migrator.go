@@ -103,6 +103,9 @@ func (m *Migrator) Start() error {
 	return nil
 }
 
+// HasReplicas reports whether the node holds data of format 1.
+func (m *Migrator) HasReplicas() bool { return len(m.replicas) > 0 }
+
 // checkTopology requires that each tile in a replica of owner's log still prefers owner. Another preferred
 // node would find no data for the tile, and would create it empty.
 func (m *Migrator) checkTopology(owner topology.NodeID, r *replica) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -26,7 +27,7 @@ var ErrRemoved = clusterstate.ErrRemoved
 type clusterState struct {
 	// state is the installed one, and offered a later one that waits for its outline. Each may be nil.
 	state, offered *clusterstate.State
-	// startRevision is the one with which the process started.
+	// startRevision is the first one that the process has installed.
 	startRevision uint64
 	// placed lists the routes of the tiles that local places on the node.
 	placed []*topology.Route
@@ -35,7 +36,8 @@ type clusterState struct {
 
 	syncer   *statesync.Syncer
 	reporter *controller.Reporter
-	creation stateCreation
+	// creator is nil once the node has a state.
+	creator *creation.Creator
 }
 
 // Topology returns the node's present topology.
@@ -55,9 +57,6 @@ func captureState(state *clusterstate.State) iter.Seq[*stored.Entry] {
 // loadState installs the stored state, with all definitions, before the node starts.
 func (n *Node) loadState() error {
 	state := n.state
-	if state == nil {
-		return nil
-	}
 	outline, err := state.Document.LocalizeOutline(n.local.Self.Name)
 	if err != nil {
 		return err
@@ -107,7 +106,9 @@ func (n *Node) storeOffered(outline *topology.Local) {
 	state := n.offered
 	n.disk.Append(&stored.Entry{Type: stored.EntryClusterState, Data: state.AppendDelta(nil, n.state.GetRevision())})
 	n.offered = nil
-	n.installState(state, outline)
+	if n.installState(state, outline); n.creator != nil {
+		n.stopCreator()
+	}
 }
 
 func (n *Node) installState(state *clusterstate.State, outline *topology.Local) {
@@ -184,7 +185,7 @@ func (n *Node) setTiles(previous *topology.Local) {
 
 func (n *Node) hasDefinition(tile cell.TileID) bool {
 	definition := n.local.TilesByID[tile]
-	return definition != nil && !n.hasWrongFields && (n.local.Revision == 0 || definition.Definition == n.local.RoutesByID[tile].Definition)
+	return definition != nil && !n.hasWrongFields && definition.Definition == n.local.RoutesByID[tile].Definition
 }
 
 // makeDefinitionTask returns nil if the node lacks no definition, or is already compiling some.

@@ -11,15 +11,20 @@ import (
 
 // Config holds the settings of a node. Start from NewConfig.
 type Config struct {
-	// Topology is from the node's file. It counts only until the node has a cluster state.
+	// Topology is from the node's file. It creates a cluster, and otherwise only names the peers to ask for the state.
 	Topology *topology.Local
+	// TopologyDigest is the file's topology.File.ComputeDigest.
+	TopologyDigest uint64
 	// LoadTopology returns the whole file. Only the node that creates the cluster state calls it, in a task.
 	LoadTopology func() (*topology.Topology, error)
 	Logger       *slog.Logger
 	// Seed is the source of the start nonce and timer offsets. It must differ on every start.
 	Seed [32]byte
-	// Bootstrap permits a node with an empty disk to create the logs of which no replica has a record.
+	// Bootstrap permits the creation of a cluster once every node of the file is empty and has the same file.
 	Bootstrap bool
+	// RecreateLostLogs permits the node to create a log again of which no replica has a record. The tile then
+	// lacks its acknowledged writes, except those that its neighbours hold.
+	RecreateLostLogs bool
 	// TrustLocalDisk declares that the local logs are current, so their first elections may lack one voter.
 	// Acknowledged writes are lost if the declaration is false.
 	TrustLocalDisk bool

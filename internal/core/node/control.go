@@ -45,7 +45,7 @@ func (s *ownedState) OfferState(state *clusterstate.State) {
 
 func (s *ownedState) Activate(owner *replication.Owner) {
 	n := s.node
-	s.owner, n.controller, n.creation.first = owner, s, nil
+	s.owner, n.controller = owner, s
 	s.Controller.Activate(owner)
 	if n.claimTenure(topology.StateTile, owner.Tenure()) {
 		n.directory.Observe(topology.StateTile, n.local.Self.ID, owner.Tenure())
@@ -65,7 +65,9 @@ func (s *ownedState) PrepareHandover() {}
 func (n *Node) Control(request *ControlRequest) {
 	if n.controller == nil {
 		err := newRefusal(CodeUnavailable, "node %q is not the controller", n.local.Self.Name)
-		if err.IsNotOwner = true; n.local.IsPlaced(topology.StateTile) && n.host.GetLog(topology.StateTile).DescribeWait() != "" {
+		if err.IsNotOwner = true; n.creator != nil {
+			err.Message += ": " + n.creator.DescribeWait()
+		} else if n.local.IsPlaced(topology.StateTile) && n.host.GetLog(topology.StateTile).DescribeWait() != "" {
 			err.Message += ": " + n.host.GetLog(topology.StateTile).DescribeWait()
 		}
 		request.Done(controller.Progress{}, err)

@@ -20,7 +20,15 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	if n.err != nil {
 		return nil
 	}
+	if n.creator != nil {
+		return (*Node)(n).handleMessageWhileEmpty(message)
+	}
 	switch message.Type {
+	case wire.TypeCreationQuery:
+		n.link.SendPong(message.Peer)
+		return nil
+	case wire.TypeCreationAnswer:
+		return nil
 	case wire.TypeExchange:
 		return (*Node)(n).skipUndefined(message, n.engine.HandleExchange(message))
 	case wire.TypeMismatch:
@@ -38,10 +46,6 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeReportAck:
 		return n.reporter.HandleAck(message)
 	case wire.TypeOwner, wire.TypeLocate:
-		// An owner that is named under revision 0 tells the receiver that it may create the cluster state.
-		if n.isFetchingFirstState() && message.Type == wire.TypeLocate {
-			return nil
-		}
 		return n.directory.HandleMessage(message)
 	case wire.TypeMigration:
 		return n.migrator.HandleMessage(message)
@@ -75,8 +79,6 @@ func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 	}
 	if tile == topology.StateTile {
 		n.reporter.CheckSoon()
-	} else {
-		n.creation.noteOwner()
 	}
 	n.engine.HandleOwnerChange(entry)
 	(*Node)(n).reportOwner(tile)
@@ -88,14 +90,8 @@ func (n *eventHandler) HandleComplaint(tile cell.TileID) {
 	}
 }
 
-func (n *eventHandler) isFetchingFirstState() bool {
-	return n.state == nil && n.syncer.SeenRevision > 0
-}
-
-// CanLoad is false at a node that runs on its file although a peer has a cluster state, since the file may be wrong.
-// The cluster state's own log needs no file, and may hold the only copy if that peer is lost.
 func (n *eventHandler) CanLoad(tile cell.TileID) bool {
-	return tile == topology.StateTile || !n.isFetchingFirstState() && (*Node)(n).hasDefinition(tile)
+	return tile == topology.StateTile || (*Node)(n).hasDefinition(tile)
 }
 
 func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachine {

@@ -15,9 +15,9 @@ import (
 // GetSeed implements replication.Application.
 func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, obstacle string) {
 	if id == topology.StateTile {
-		return n.creation.getSeed((*Node)(n))
+		return replication.Seed{Records: codec.AppendBytes(nil, n.state.AppendDelta(nil, 0)), MinNumber: n.state.ControllerTenure + 1}, ""
 	}
-	if n.local.RoutesByID[id].CreatedRevision != 0 {
+	if route := n.local.RoutesByID[id]; route.IsNew || route.CreatedRevision != 0 {
 		return seed, ""
 	}
 	tile := n.local.TilesByID[id]

@@ -99,7 +99,7 @@ func New(config Config) *Node {
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
 		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
-		Bootstrap: config.Bootstrap, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
+		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
 	})
 	n.migrator = migration.New(migration.Options{Host: (*eventHandler)(n), Topology: local, Link: n.link, Clock: &n.clock, Disk: n.disk, Logger: config.Logger})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))
@@ -109,7 +109,7 @@ func New(config Config) *Node {
 		Scheduler:      gossip.NewScheduler(config.GossipPolicy, &n.link.Budgets[wire.ClassGossip], &n.clock),
 	})
 	n.broadcaster = gossip.NewBroadcaster(n.directory, n.link, &n.clock, (*relay)(n), n.random.Uint64())
-	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n))
+	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
 	n.setTiles(nil)
 	n.checkpointer.node, n.auditor.node = n, n
@@ -154,12 +154,20 @@ func (n *Node) Start() error {
 	n.auditor.start()
 	n.clock.Init(&n.compactionTimer, n.compactState)
 	n.compactionTimer.SetAfter(compactionInterval)
+	n.reporter.CheckSoon()
+	if n.state == nil {
+		return n.startEmpty()
+	}
 	if err := n.loadState(); err != nil {
 		return err
 	}
+	n.startReplicas()
+	return nil
+}
+
+func (n *Node) startReplicas() {
 	n.connectPeers()
-	n.reporter.CheckSoon()
-	return n.host.Start()
+	n.host.Start()
 }
 
 // CompleteDiskWrite reports that the last Output.DiskWrite is durable.

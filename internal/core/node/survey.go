@@ -90,6 +90,9 @@ func (n *Node) State() (State, string) {
 	if n.err != nil {
 		return StateRecovering, n.err.Error()
 	}
+	if n.creator != nil {
+		return StateRecovering, n.creator.DescribeWait()
+	}
 	local, state, detail := n.local, StateReady, ""
 	for _, route := range n.placed {
 		log := n.host.GetLog(route.ID)

@@ -270,8 +270,8 @@ func (e *election) planCreation() []stored.Member {
 	if e.seed, e.obstacle = h.Application.GetSeed(l.tile); e.obstacle != "" {
 		return nil
 	}
-	if !h.Bootstrap && !l.route.IsNew && !e.seed.IsPermitted {
-		e.obstacle = "neither this node nor its backups have a record of its log; if the node is new, start it with --bootstrap, and otherwise check --data-dir here and on its backups"
+	if !h.RecreateLostLogs && !l.route.IsNew && !e.seed.IsPermitted {
+		e.obstacle = "neither this node nor its backups have a record of its log; check --data-dir here and on its backups, and if all three copies are lost, start this node with --recreate-lost-logs"
 		return nil
 	}
 	return members

@@ -77,12 +77,12 @@ func (c *testCluster) listRunning() []*testNode {
 	return slices.DeleteFunc([]*testNode{c.a, c.b, c.c}, func(n *testNode) bool { return n.host == nil })
 }
 
-func (n *testNode) start(bootstrap bool) {
+func (n *testNode) start(createsLogs bool) {
 	c, clock := n.cluster, &timer.Clock{Now: n.cluster.now}
 	nonce := c.random.Uint64()
 	n.owner, n.host = nil, NewHost(Options{
 		Topology: n.local, Logger: slog.New(slog.DiscardHandler), Application: n, Clock: clock, Link: link.New(n.local.Self.ID, clock, n, nonce),
-		Disk: groupcommit.NewWriter(clock), Random: c.random, Nonce: nonce, FailureTimeout: failureTimeout, HeartbeatInterval: 400 * time.Millisecond, Bootstrap: bootstrap,
+		Disk: groupcommit.NewWriter(clock), Random: c.random, Nonce: nonce, FailureTimeout: failureTimeout, HeartbeatInterval: 400 * time.Millisecond, RecreateLostLogs: createsLogs,
 	})
 	for _, block := range n.blocks {
 		c.check(codec.VisitFrames(block, func(frame []byte) error {
@@ -91,7 +91,7 @@ func (n *testNode) start(bootstrap bool) {
 			return n.host.Replay(&entry)
 		}))
 	}
-	c.check(n.host.Start())
+	n.host.Start()
 }
 
 func (n *testNode) crash() { n.host, n.owner = nil, nil }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"iter"
 	"log/slog"
 	"math/rand/v2"
@@ -43,7 +42,7 @@ type Seed struct {
 	Records []byte
 	// MinNumber is a lower bound for the number of the first epoch.
 	MinNumber uint64
-	// IsPermitted means that the log needs no permission to bootstrap.
+	// IsPermitted permits the creation although the tile is not new.
 	IsPermitted bool
 }
 
@@ -76,8 +75,8 @@ type Options struct {
 	Random      *rand.Rand
 	Nonce       uint64
 
-	FailureTimeout, HeartbeatInterval            time.Duration
-	Bootstrap, TrustLocalDisk, SendToBothBackups bool
+	FailureTimeout, HeartbeatInterval                   time.Duration
+	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool
 }
 
 // Counters counts events since the node started.
@@ -146,8 +145,8 @@ func (h *Host) Replay(entry *stored.Entry) error {
 	return h.GetLog(entry.Tile).apply(entry)
 }
 
-// Start looks for the owner of each tile. It fails if the topology would drop stored data.
-func (h *Host) Start() error {
+// Start looks for the owner of each tile.
+func (h *Host) Start() {
 	h.startedAt, h.isStarted = h.Clock.Now, true
 	// A directory of format 2 keeps the ID 0, under which the headers of that format list it.
 	if !h.hasReplayed {
@@ -156,16 +155,10 @@ func (h *Host) Start() error {
 	}
 	h.addPlacedLogs()
 	for _, l := range h.logs {
-		if err := l.checkTopology(); err != nil {
-			return fmt.Errorf("the topology would drop stored data: %w", err)
-		}
-	}
-	for _, l := range h.logs {
 		// The previous process may have granted a lease just before it ended.
 		l.mayHaveGranted = true
 		l.followTopology()
 	}
-	return nil
 }
 
 // ResumeCreations continues the elections that may have waited for Application.GetSeed.

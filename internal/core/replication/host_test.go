@@ -102,15 +102,15 @@ func TestWipedOwnerFetchesItsLog(t *testing.T) {
 	c.a.expectRecords(large)
 }
 
-func TestEmptyReplicasNeedPermissionToBootstrap(t *testing.T) {
+func TestEmptyReplicasNeedPermissionToRecreateTheLog(t *testing.T) {
 	c := newTestCluster(t)
 	for _, n := range c.listRunning() {
 		n.blocks = nil
 		n.start(false)
 	}
 	c.runFor(5 * time.Second)
-	if detail := c.a.getLog().DescribeWait(); c.a.owner != nil || !strings.Contains(detail, "--bootstrap") {
-		t.Errorf("detail is %q, expected no owner and advice about --bootstrap", detail)
+	if detail := c.a.getLog().DescribeWait(); c.a.owner != nil || !strings.Contains(detail, "--recreate-lost-logs") {
+		t.Errorf("detail is %q, expected no owner and advice about --recreate-lost-logs", detail)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -21,7 +22,7 @@ func (h *Host) SetTopology(local *topology.Local) {
 		return true
 	})
 	h.addPlacedLogs()
-	affectsAll := !slices.Equal(previous.DrainedMachines, local.DrainedMachines) || previous.Generation != local.Generation || previous.Revision == 0
+	affectsAll := !slices.Equal(previous.DrainedMachines, local.DrainedMachines) || previous.Generation != local.Generation
 	for _, l := range h.logs {
 		old := previous.RoutesByID[l.tile]
 		l.route, l.isPlaced = local.RoutesByID[l.tile], local.IsPlaced(l.tile)
@@ -94,14 +95,22 @@ func (l *Log) canOwn() bool {
 	return l.isPlaced && !h.isLeaving && !h.Disk.IsStalled() && l.loadError == nil && h.Application.CanLoad(l.tile)
 }
 
-// checkTopology refuses a file that has no definition for some stored cells, while no cluster state overrides it.
-func (l *Log) checkTopology() error {
-	switch h := l.host; {
-	case l.log.end == 0 || h.Topology.Revision != 0 || l.tile == topology.StateTile:
-	case l.route == nil:
-		return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
-	case l.isPlaced:
-		return h.Application.NewStateMachine(l.tile).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end)))
+// CheckOldLogs prepares the logs that format 2 stored before its node had a cluster state. It refuses a file, which
+// may become the first state, that has no definition for some stored cells.
+func (h *Host) CheckOldLogs() error {
+	for _, l := range h.logs {
+		switch {
+		case l.log.end == 0:
+		case l.tile == topology.StateTile:
+			// Unless another node has installed this log's state, the cluster gets a new one, with another origin.
+			l.write(stored.Entry{Type: stored.EntryInstall})
+		case l.route == nil:
+			return fmt.Errorf("node %q holds the log of a tile (ID %x) that is removed or renamed", h.Topology.Self.Name, l.tile)
+		case l.isPlaced:
+			if err := h.Application.NewStateMachine(l.tile).Load(trimPartialRecord(l.log.read(nil, l.log.start, l.log.end))); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -8,9 +8,11 @@ package statesync
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -34,10 +36,8 @@ type Handler interface {
 
 // Syncer is one node's part.
 type Syncer struct {
-	// SeenRevision is the highest that any peer has shown.
-	SeenRevision uint64
-
 	link    *link.Link
+	clock   *timer.Clock
 	handler Handler
 	// state is the installed one, and offered the newest one known. Each may be nil.
 	state, offered *clusterstate.State
@@ -45,12 +45,15 @@ type Syncer struct {
 	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
 	source, alternative *link.Peer
 	attemptCount        int
+	requestedAt         time.Duration
 	searchOffset        int
 	retryTimer          timer.Timer
 	transfers           []transfer
-	// reply is the latest delta sent, which began at replyFrom.
+	// round identifies the requests of a node without a state whose replies still count.
+	round uint64
+	// reply is the latest delta sent, which answered repliedTo.
 	reply     []byte
-	replyFrom uint64
+	repliedTo wire.StateRequest
 }
 
 type transfer struct {
@@ -58,9 +61,9 @@ type transfer struct {
 	*link.Transfer
 }
 
-// New returns a syncer without a state.
-func New(l *link.Link, clock *timer.Clock, handler Handler) *Syncer {
-	s := &Syncer{link: l, handler: handler}
+// New returns a syncer without a state. round must be random.
+func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Syncer {
+	s := &Syncer{link: l, clock: clock, handler: handler, round: round}
 	clock.Init(&s.retryTimer, s.request)
 	return s
 }
@@ -109,9 +112,17 @@ func (s *Syncer) Search(local *topology.Local) {
 	}
 }
 
+// ConfirmEmpty reports whether the node has no state and fetches none. If so, the deltas in flight no longer count.
+func (s *Syncer) ConfirmEmpty() bool {
+	if s.offered != nil || s.retryTimer.IsArmed() {
+		return false
+	}
+	s.round++
+	return true
+}
+
 // HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
 func (s *Syncer) HandleRevision(peer *link.Peer) {
-	s.SeenRevision = max(s.SeenRevision, peer.Revision)
 	if peer != s.source {
 		s.alternative = peer
 	}
@@ -123,14 +134,19 @@ func (s *Syncer) HandleRevision(peer *link.Peer) {
 
 // request ends after a few attempts without an alternative. The next datagram with a higher revision starts again.
 func (s *Syncer) request() {
-	if s.attemptCount > 0 && s.attemptCount%attemptsPerPeer == 0 || s.source.Revision <= s.offered.GetRevision() {
+	isSilent := s.alternative != nil && s.source.LastHeardAt <= s.requestedAt
+	if s.attemptCount > 0 && (isSilent || s.attemptCount%attemptsPerPeer == 0) || s.source.Revision <= s.offered.GetRevision() {
 		s.source, s.alternative = s.alternative, nil
 	}
 	if s.source == nil || s.source.Revision <= s.offered.GetRevision() {
 		return
 	}
-	s.link.Send(s.source, wire.ClassCommit, (&wire.StateRequest{Revision: s.offered.GetRevision()}).Append(nil))
-	s.attemptCount++
+	request := wire.StateRequest{Revision: s.offered.GetRevision()}
+	if s.offered == nil {
+		request.Round = s.round
+	}
+	s.link.Send(s.source, wire.ClassCommit, request.Append(nil))
+	s.attemptCount, s.requestedAt = s.attemptCount+1, s.clock.Now
 	s.retryTimer.SetAfter(s.source.RoundTrip.GetTimeout(s.attemptCount))
 }
 
@@ -144,8 +160,8 @@ func (s *Syncer) HandleRequest(message link.Message) error {
 	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == message.Peer }) {
 		return nil
 	}
-	if s.reply == nil || s.replyFrom != request.Revision {
-		s.reply, s.replyFrom = s.state.AppendDelta([]byte{byte(wire.TypeStateDelta)}, request.Revision), request.Revision
+	if s.reply == nil || s.repliedTo != request {
+		s.reply, s.repliedTo = s.state.AppendDelta(codec.AppendVarints([]byte{byte(wire.TypeStateDelta)}, request.Round), request.Revision), request
 	}
 	if len(s.reply) <= wire.MaxMessageSize {
 		s.link.Send(message.Peer, wire.ClassCommit, s.reply)
@@ -160,7 +176,11 @@ func (s *Syncer) HandleRequest(message link.Message) error {
 
 // HandleDelta offers the state that a delta leads to.
 func (s *Syncer) HandleDelta(message link.Message) error {
-	next, err := s.offered.ApplyDelta(message.Body)
+	d := codec.Decoder{Input: message.Body}
+	if round := d.ReadVarint(); d.Err != nil || s.offered == nil && round != s.round {
+		return d.Err
+	}
+	next, err := s.offered.ApplyDelta(d.Input)
 	if errors.Is(err, clusterstate.ErrGap) {
 		return nil
 	}

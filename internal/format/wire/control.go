@@ -8,21 +8,24 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// StateRequest asks for the cluster state after Revision. The reply is a TypeStateDelta followed by a delta of
-// package clusterstate.
+// StateRequest asks for the cluster state after Revision. The reply is a TypeStateDelta followed by Round and a
+// delta of package clusterstate.
 //
-//	| type: 1 | Revision: v |
-type StateRequest struct{ Revision uint64 }
+//	| type: 1 | Revision: v | Round: v |
+type StateRequest struct {
+	// Round is 0 unless Revision is.
+	Revision, Round uint64
+}
 
 // Append appends the encoding of m.
 func (m *StateRequest) Append(buffer []byte) []byte {
-	return codec.AppendVarints(append(buffer, byte(TypeStateRequest)), m.Revision)
+	return codec.AppendVarints(append(buffer, byte(TypeStateRequest)), m.Revision, m.Round)
 }
 
 // Decode reads a message without its type byte.
 func (m *StateRequest) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.Revision = d.ReadVarint()
+	m.Revision, m.Round = d.ReadVarint(), d.ReadVarint()
 	return d.Err
 }
 

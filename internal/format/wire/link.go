@@ -40,6 +40,8 @@ const (
 	TypeReportAck
 	// TypeMigration is followed by a message of package migration.
 	TypeMigration
+	TypeCreationQuery
+	TypeCreationAnswer
 )
 
 // Header begins every datagram. One frame for each message follows it.

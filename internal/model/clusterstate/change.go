@@ -44,16 +44,6 @@ func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
 	return change, nil
 }
 
-// Create returns the first revision, which places every tile as the file does.
-func Create(first *topology.Topology, origin uint64) (*State, error) {
-	change, err := newChange(first, 0)
-	if err != nil {
-		return nil, err
-	}
-	change.Document.Revision = 1
-	return &State{Revision: 1, Origin: origin, Document: change.Document, Placements: change.Placements}, nil
-}
-
 // PrepareChange checks next against the state's topology. It returns no change if the difference has refusals.
 // The state's own generation with equal content gives an empty difference, so that a command can be repeated.
 func PrepareChange(state *State, next *topology.Topology, allowsDataLoss bool) (*Change, *topology.Difference, error) {

@@ -14,7 +14,7 @@ import (
 // State is one revision. It is immutable once it is shared.
 type State struct {
 	Revision uint64
-	// Origin is random. It tells apart two states that were created independently.
+	// Origin is the cluster's random ID.
 	Origin   uint64
 	Document *Document
 	// Placements is in order of Tile, so that of topology.StateTile is first.
@@ -71,7 +71,7 @@ func (s *State) BeginRevision() *State {
 // the state's document. Nodes and fields that previous has alike keep their identity.
 func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 	local := *outline
-	local.Revision, local.DrainedMachines = s.Revision, s.Drained
+	local.Origin, local.Revision, local.DrainedMachines = s.Origin, s.Revision, s.Drained
 	local.OverlapCount, local.FieldsRevision, local.HasRemovals = int(s.Document.OverlapCount), s.Document.FieldsRevision, s.Document.HasRemovals
 	local.JoinRevisions = s.Document.JoinRevisions
 	if outline != previous {

@@ -33,7 +33,7 @@ func addField(file *topology.File) {
 // makeHistory returns revision 1, then one that moves a tile, one that adds a field, and one that drains a machine.
 func makeHistory(t testing.TB) []*State {
 	t.Helper()
-	first, err := Create(compileCity(t, 1, nil), 7)
+	first, err := Create(compileCity(t, 1, nil), CreationOptions{Origin: 7, HasOldData: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,8 +23,8 @@ type (
 type Local struct {
 	ClusterID  string
 	Generation uint64
-	// Revision is that of the cluster state, or 0 if Local comes from a file.
-	Revision uint64
+	// Origin and Revision are those of the cluster state, or 0 if Local comes from a file.
+	Origin, Revision uint64
 	// FieldsRevision is the revision that last added a field. HasRemovals reports that a revision has deleted data.
 	FieldsRevision uint64
 	HasRemovals    bool
@@ -83,7 +83,7 @@ type Route struct {
 	Revision, DefinitionRevision, CreatedRevision uint64
 	// Definition is the LocalTile.Definition that the cluster state prescribes, or 0 if Local comes from a file.
 	Definition uint64
-	// IsNew reports that the tile has been added, and that its log may not exist yet.
+	// IsNew reports that the tile's log may not exist yet, and permits its creation.
 	IsNew bool
 	// Floor is the number of a committed epoch that needs no released replica. RemovalRevision is the last revision
 	// that took a node out of Replicas, or 0 once all such nodes are released.

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/go-json-experiment/json"
+	"github.com/zeebo/xxh3"
 )
 
 // Write prints the file as JSON with one node, field, tile or overlap on each line, so that line
@@ -30,6 +31,13 @@ func (f *File) Write(output io.Writer) error {
 		return fmt.Errorf("write topology: %w", writer.err)
 	}
 	return nil
+}
+
+// ComputeDigest returns a hash of the content, which does not depend on the file's formatting.
+func (f *File) ComputeDigest() uint64 {
+	hasher := xxh3.New()
+	_ = f.Write(hasher) // A hasher never fails, and a file that has been parsed can be encoded.
+	return hasher.Sum64()
 }
 
 // documentWriter keeps the first error and writes nothing after it.

@@ -15,7 +15,8 @@ import (
 type TopologyFile struct {
 	Local *topology.Local
 	// Load returns the whole file, which takes far more memory than a node keeps.
-	Load func() (*topology.Topology, error)
+	Load   func() (*topology.Topology, error)
+	digest uint64
 	// absence, unless nil, says that the file lacks the node. Local.Self then has only its name.
 	absence error
 }
@@ -30,7 +31,7 @@ func ReadTopologyFile(path, nodeName string) (TopologyFile, error) {
 	if err != nil {
 		return TopologyFile{}, fmt.Errorf("%s: %w", path, err)
 	}
-	file := TopologyFile{Load: func() (*topology.Topology, error) { return topology.LoadTopology(path) }}
+	file := TopologyFile{digest: compiled.File.ComputeDigest(), Load: func() (*topology.Topology, error) { return topology.LoadTopology(path) }}
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // a pipe can be read only once
 		file.Load = func() (*topology.Topology, error) { return topology.ParseTopology(content) }
 	}

@@ -101,12 +101,16 @@ func (e *endpoint) getPeer(id topology.NodeID) *peer {
 	if node == nil || id == e.topology.Self.ID {
 		return nil
 	}
+	return e.addPeer(node)
+}
+
+func (e *endpoint) addPeer(node *topology.Peer) *peer {
 	created := &peer{
 		Peer:            node,
 		peerAddress:     parsePeerAddress(node.PeerAddress),
 		responseLimiter: rate.NewLimiter(responsesPerSecond, responseBurst),
 	}
-	e.peers[id] = created
+	e.peers[node.ID] = created
 	return created
 }
 
@@ -197,7 +201,7 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 	switch p := e.getPeer(h.sender); {
 	case p != nil && h.kind == kindData:
 		payload = e.receiveData(p, h, packet, source)
-	case p != nil && h.kind == kindInitiation:
+	case h.kind == kindInitiation && h.sender != e.topology.Self.ID:
 		e.receiveInitiation(p, h, packet, source)
 	case p != nil && h.kind == kindResponse:
 		e.receiveResponse(p, h, packet, source)

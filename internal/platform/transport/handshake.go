@@ -13,7 +13,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// The handshake is Noise_IXpsk0_25519_AESGCM_SHA256. Each side's payload is its certificate.
+// The handshake is Noise_IXpsk0_25519_AESGCM_SHA256. Each side's payload is an introduction.
 //
 //	initiation  -> psk, e, s
 //	response    <- e, ee, se, s, es
@@ -37,7 +37,7 @@ const (
 	// protocolVersion covers the transport and every message above it. Increase it when nodes of the
 	// previous release would misread a message; that upgrade then needs a stop of the whole cluster.
 	protocolVersion = 2
-	// versionErrorInterval is the least time between two log records about one peer's protocol version.
+	// versionErrorInterval is the least time between two log records about one peer's protocol version or cluster.
 	versionErrorInterval = time.Minute
 
 	// The initiation is retransmitted unchanged, after an interval that doubles between these bounds.
@@ -145,7 +145,7 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 func (e *endpoint) newInitiation(p *peer) *initiation {
 	request := header{kind: kindInitiation, sessionIndex: rand.Uint32() & sessionIndexMask, counter: e.protocolVersion, sender: e.topology.Self.ID}
 	state := e.newHandshakeState(request, p.ID)
-	packet, _, _, err := state.WriteMessage(request.append(nil), e.identity.Certificate)
+	packet, _, _, err := state.WriteMessage(request.append(nil), e.introduceSelf())
 	if err != nil {
 		panic(err) // the first message depends on no input from the peer
 	}
@@ -169,15 +169,28 @@ func (e *endpoint) reconnect(p *peer) {
 	e.connect(p)
 }
 
+// receiveInitiation takes a nil p for a sender that the topology lacks.
 func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source netip.AddrPort) {
 	state := e.newHandshakeState(h, e.topology.Self.ID)
-	certificate, _, _, err := state.ReadMessage(nil, packet[headerSize:])
+	payload, _, _, err := state.ReadMessage(nil, packet[headerSize:])
+	sender := decodeIntroduction(payload)
+	if p == nil && err == nil {
+		p = e.addLaterPeer(h.sender, &sender, state.PeerStatic())
+	}
+	if p == nil {
+		e.counters.drop(dropUnauthenticated, 1)
+		return
+	}
 	if err != nil {
 		e.rejectHandshake(p, source, err)
 		return
 	}
 	if h.counter != e.protocolVersion {
 		e.rejectVersion(p, h.counter, source)
+		return
+	}
+	if e.topology.IsForeign(sender.Origin) {
+		e.rejectForeignPeer(p, sender.Origin, source)
 		return
 	}
 	initiatorKey := string(state.PeerEphemeral())
@@ -193,18 +206,18 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.counters.drop(dropRateLimited, 1)
 		return
 	}
-	if !e.identity.VerifyCertificate(p.Name, state.PeerStatic(), certificate) {
+	if !e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
 		e.rejectHandshake(p, source, errInvalidCertificate)
 		return
 	}
 	response := newResponseHeader(h, e.topology.Self.ID).append(nil)
-	response, fromInitiator, toInitiator, err := state.WriteMessage(response, e.identity.Certificate)
+	response, fromInitiator, toInitiator, err := state.WriteMessage(response, e.introduceSelf())
 	if err != nil {
 		e.rejectHandshake(p, source, err)
 		return
 	}
 	s := newSession(h.sessionIndex, toInitiator, fromInitiator, e.now)
-	s.initiatorKey, s.response = initiatorKey, response
+	s.initiatorKey, s.response, s.peerOrigin = initiatorKey, response, sender.Origin
 	p.unconfirmedSessions = appendSession(p.unconfirmedSessions, s)
 	e.outbox.pushHandshake(source, response)
 }
@@ -215,8 +228,10 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		e.counters.drop(dropReplayed, 1)
 		return
 	}
-	certificate, toResponder, fromResponder, err := i.state.ReadMessage(nil, packet[headerSize:])
-	if err == nil && !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), certificate) {
+	// The responder has compared the origins, and setTopology has discarded an initiation with an earlier one.
+	payload, toResponder, fromResponder, err := i.state.ReadMessage(nil, packet[headerSize:])
+	sender := decodeIntroduction(payload)
+	if err == nil && !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), sender.certificate) {
 		err = errInvalidCertificate
 	}
 	if err != nil {
@@ -228,6 +243,7 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		return
 	}
 	s := newSession(i.index, toResponder, fromResponder, e.now)
+	s.peerOrigin = sender.Origin
 	// source itself may be another interface of the peer, which no route need reach.
 	e.adoptSession(p, s, p.addresses.selectAddress(getFamily(source)))
 	if s.sentCount == 0 {

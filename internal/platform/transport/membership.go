@@ -20,9 +20,17 @@ func (e *endpoint) setTopology(local *topology.Local) {
 			}
 		}
 	}
+	hasNewVersion := e.topology.GetClusterVersion() != local.GetClusterVersion()
+	hasNewOrigin := e.topology.Origin != local.Origin
 	e.topology = local
 	e.updatePeer(e.self, local.Self)
 	for id, p := range e.peers {
+		if hasNewVersion {
+			p.initiation = nil
+		}
+		if hasNewOrigin {
+			p.keepSessionsOf(local.Origin)
+		}
 		if node := local.NodesByID[id]; node != nil {
 			e.updatePeer(p, node)
 		} else {

@@ -18,12 +18,13 @@ const (
 	dropSendError                         // the kernel refused the packet
 	dropUnsendable                        // oversized, or addressed to this node or to none
 	dropProtocolVersion                   // an initiation from a release with another protocolVersion
+	dropOtherCluster                      // an initiation with another origin
 	dropReasonCount
 )
 
 var dropReasonNames = [dropReasonCount]string{
 	"unauthenticated", "unknown_session", "replayed", "rate_limited", "receive_overflow", "no_session", "send_error", "unsendable",
-	"protocol_version",
+	"protocol_version", "other_cluster",
 }
 
 // counters are atomic because metrics are collected on other goroutines.

@@ -27,6 +27,8 @@ type session struct {
 	// latter differs from the topology's while the peer runs a newer generation on another host.
 	address   netip.AddrPort
 	createdAt time.Time
+	// peerOrigin is the one that the peer has shown in the handshake.
+	peerOrigin uint64
 	// hasReceived is true once the peer has proved that it uses the session.
 	hasReceived bool
 

@@ -48,9 +48,9 @@ type ReadOptions interface {
 }
 
 // ResolveReadOptions validates the timeout and the session of a read of the tile.
-func ResolveReadOptions(route *topology.Route, options ReadOptions) (timeout time.Duration, minPosition uint64, err error) {
+func ResolveReadOptions(origin uint64, route *topology.Route, options ReadOptions) (timeout time.Duration, minPosition uint64, err error) {
 	if timeout, err = ResolveTimeout(options.GetTimeoutMs(), defaultReadTimeout); err == nil {
-		minPosition, err = decodeSession(route, options.GetSession())
+		minPosition, err = decodeSession(origin, route, options.GetSession())
 	}
 	return timeout, minPosition, err
 }
@@ -65,7 +65,7 @@ func ResolveReadOverlap(local *topology.Local, message *sheafv1.ReadOverlapReque
 	if request.Overlap, err = resolveOverlap(local, tile, message.Overlap); err != nil {
 		return nil, err
 	}
-	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.RoutesByID[tile.ID], message); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.RoutesByID[tile.ID], message); err != nil {
 		return nil, err
 	}
 	return request, nil
@@ -93,7 +93,7 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.RoutesByID[tile.ID], message); err != nil {
+	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.RoutesByID[tile.ID], message); err != nil {
 		return nil, err
 	}
 	if request.Page, err = decodePageToken(request, message.PageToken); err != nil {

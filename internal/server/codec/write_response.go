@@ -23,7 +23,7 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 		buffer = endMessage(buffer, start)
 	}
 	buffer = appendVarint(buffer, tagResponseOutcome, uint64(sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED))
-	return appendSession(buffer, request.Tile.ID, request.Position)
+	return appendSession(buffer, local.Origin, request.Tile.ID, request.Position)
 }
 
 func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin cell.TileID) string {

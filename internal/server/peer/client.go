@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -37,13 +38,14 @@ var WithoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
 
 // Client is a connect.HTTPClient for requests whose context comes from Call.Attach.
 type Client struct {
-	scheme    string
-	transport *http.Transport
+	scheme      string
+	transport   *http.Transport
+	getTopology func() *topology.Local
 }
 
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
-func NewClient(dial DialFunction, tlsConfig *tls.Config) *Client {
-	client := &Client{scheme: "https", transport: &http.Transport{
+func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
+	client := &Client{scheme: "https", getTopology: getTopology, transport: &http.Transport{
 		DialContext:         dial.dialHedged,
 		TLSClientConfig:     tlsConfig.Clone(),
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -104,6 +106,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, call.Address, ""
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
+	request.Header.Set(clusterHeader, GetCluster(c.getTopology()).String())
 	if call.Authorization != "" {
 		request.Header.Set("Authorization", call.Authorization)
 	}

@@ -104,7 +104,7 @@ func startCluster(t testing.TB, nodeCount, overlapCount int) *testCluster {
 		member := &testNode{cluster: cluster, local: local, connections: make(chan net.Conn)}
 		member.tile = local.Tiles[slices.IndexFunc(local.Tiles, func(tile *topology.LocalTile) bool { return local.RoutesByID[tile.ID].Node == self })]
 		member.claims = []claim{{tile: member.tile, epoch: 1}}
-		member.Surveyor = NewSurveyor(func() *topology.Local { return member.local }, member.surveyNode, peer.NewClient(cluster.dial, nil))
+		member.Surveyor = NewSurveyor(func() *topology.Local { return member.local }, member.surveyNode, peer.NewClient(cluster.dial, nil, func() *topology.Local { return member.local }))
 		server := &http.Server{Protocols: new(http.Protocols)}
 		server.Protocols.SetUnencryptedHTTP2(true)
 		server.Handler = connect.NewServerStreamHandler(sheafv1connect.SurveyServiceSurveySubtreeProcedure, member.serveSubtree)

@@ -109,6 +109,8 @@ type Cluster struct {
 	machinesByName map[string]*Machine
 	// pastOwners lists the nodes that have ever served each tile.
 	pastOwners map[string][]*Node
+	// digests caches that of each file.
+	digests map[*topology.Topology]uint64
 	// placements holds the latest replicas of each tile that a cluster state has had.
 	placements map[cell.TileID][]topology.NodeID
 	// controller is the node that took the cluster state with the highest tenure.
@@ -125,14 +127,11 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 		nodesByID:      map[topology.NodeID]*Node{},
 		machinesByName: map[string]*Machine{},
 		pastOwners:     map[string][]*Node{},
+		digests:        map[*topology.Topology]uint64{},
 		placements:     map[cell.TileID][]topology.NodeID{},
 	}
 	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
 	c.SetTopology(compiled)
-	for _, route := range compiled.Routes {
-		n := c.nodesByID[route.Node.ID]
-		n.firstTiles = append(n.firstTiles, route.Tile)
-	}
 	return c
 }
 

@@ -21,6 +21,9 @@ const (
 // GetController returns the node that has taken the cluster state with the highest tenure, running or not, or nil.
 func (c *Cluster) GetController() *Node { return c.controller }
 
+// IsCreated reports that some log has had an owner. Before that, crashes can erase every copy of the first revision.
+func (c *Cluster) IsCreated() bool { return c.controller != nil || len(c.pastOwners) > 0 }
+
 // Operation is a command that the cluster repeats, as the CLI does, until it is complete or refused.
 type Operation struct {
 	// Progress is from the latest answer.
@@ -101,6 +104,9 @@ type offeredTopology struct {
 
 // recordState notes a state that a node has installed.
 func (c *Cluster) recordState(state *clusterstate.State) {
+	if c.State != nil && state.Origin != c.State.Origin && !c.IsCreated() {
+		c.State = nil
+	}
 	previous := c.State
 	if state.GetRevision() <= previous.GetRevision() {
 		return

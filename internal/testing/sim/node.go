@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"time"
 
@@ -55,8 +54,6 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
-	// firstTiles lists the tiles of the first generation that prefer the node. It starts with Bootstrap until all exist.
-	firstTiles []string
 }
 
 func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {
@@ -172,7 +169,10 @@ func (n *Node) makeConfig() (config node.Config, err error) {
 	}
 	config = node.NewConfig(n.Local)
 	config.LoadTopology = func() (*topology.Topology, error) { return file, nil }
-	config.Bootstrap = slices.ContainsFunc(n.firstTiles, func(tile string) bool { return len(c.pastOwners[tile]) == 0 })
+	if c.digests[file] == 0 {
+		c.digests[file] = file.File.ComputeDigest()
+	}
+	config.TopologyDigest, config.Bootstrap = c.digests[file], !c.IsCreated()
 	binary.LittleEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if c.IsTracing() {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime}))

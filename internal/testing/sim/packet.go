@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Packet is a datagram in the network.
@@ -12,13 +13,15 @@ type Packet struct {
 	From, To *Node
 	Class    wire.Class
 	Payload  []byte
+	// Version is what the sender has shown in the handshake.
+	Version topology.ClusterVersion
 }
 
 // Split returns one packet for each message of p.
 func (p *Packet) Split() (packets []*Packet) {
 	header, frames, _ := wire.DecodeHeader(p.Payload)
 	_ = codec.VisitFrames(frames, func(frame []byte) error {
-		packets = append(packets, &Packet{p.From, p.To, p.Class, codec.AppendBytes(header.Append(nil), frame)})
+		packets = append(packets, &Packet{p.From, p.To, p.Class, codec.AppendBytes(header.Append(nil), frame), p.Version})
 		return nil
 	})
 	return packets

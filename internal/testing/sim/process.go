@@ -34,7 +34,7 @@ type process struct {
 	startTime time.Duration
 	// tenures holds the tenure of each tile that the process serves.
 	tenures map[string]uint64
-	// The transport accepts datagrams from the nodes of the topology and, for a while, from removedNodes.
+	// removedNodes holds those that the transport still accepts.
 	removedNodes map[topology.NodeID]bool
 	// endActions wait for the end of a process that is leaving.
 	endActions []func()
@@ -68,11 +68,20 @@ func (p *process) submit(input func(*node.Node)) {
 	p.scheduleFlush()
 }
 
+// admits applies the transport's rule.
+func (p *process) admits(packet *Packet) bool {
+	local := p.node.Local
+	return local.AdmitsPeer(packet.From.ID, packet.Version) || p.removedNodes[packet.From.ID] && !local.IsForeign(packet.Version.Origin)
+}
+
 func (p *process) receive(packet *Packet) {
-	if len(p.queuedInputs) >= maxQueuedInputs || p.node.Local.NodesByID[packet.From.ID] == nil && !p.removedNodes[packet.From.ID] {
+	if len(p.queuedInputs) >= maxQueuedInputs || !p.admits(packet) {
 		return
 	}
 	p.submit(func(machine *node.Node) {
+		if !p.admits(packet) {
+			return
+		}
 		if p.cluster.IsTracing() {
 			p.cluster.Tracef(p.node.Name, "receives from %s: %s", packet.From, packet)
 		}

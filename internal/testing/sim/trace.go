@@ -37,6 +37,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case nil:
 		return map[wire.MessageType]string{
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
+			wire.TypeCreationQuery: "creation-query", wire.TypeCreationAnswer: "creation-answer",
 		}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)

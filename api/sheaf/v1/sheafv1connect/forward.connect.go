@@ -39,6 +39,9 @@ const (
 	// ForwardServiceForwardWatchProcedure is the fully-qualified name of the ForwardService's
 	// ForwardWatch RPC.
 	ForwardServiceForwardWatchProcedure = "/sheaf.v1.ForwardService/ForwardWatch"
+	// ForwardServiceTryAddressesProcedure is the fully-qualified name of the ForwardService's
+	// TryAddresses RPC.
+	ForwardServiceTryAddressesProcedure = "/sheaf.v1.ForwardService/TryAddresses"
 )
 
 // ForwardServiceClient is a client for the sheaf.v1.ForwardService service.
@@ -48,6 +51,8 @@ type ForwardServiceClient interface {
 	ForwardWrites(context.Context, *v1.ForwardWritesRequest) (*v1.ForwardWritesResponse, error)
 	// ForwardWatch is Watch with the expiry of each agreed event on the caller's clock.
 	ForwardWatch(context.Context) (*connect.BidiStreamForClientSimple[v1.ForwardWatchRequest, v1.ForwardWatchResponse], error)
+	// TryAddresses makes the called node listen for a while on the addresses that the next topology gives it.
+	TryAddresses(context.Context, *v1.TryAddressesRequest) (*v1.TryAddressesResponse, error)
 }
 
 // NewForwardServiceClient constructs a client for the sheaf.v1.ForwardService service. By default,
@@ -73,6 +78,12 @@ func NewForwardServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(forwardServiceMethods.ByName("ForwardWatch")),
 			connect.WithClientOptions(opts...),
 		),
+		tryAddresses: connect.NewClient[v1.TryAddressesRequest, v1.TryAddressesResponse](
+			httpClient,
+			baseURL+ForwardServiceTryAddressesProcedure,
+			connect.WithSchema(forwardServiceMethods.ByName("TryAddresses")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -80,6 +91,7 @@ func NewForwardServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type forwardServiceClient struct {
 	forwardWrites *connect.Client[v1.ForwardWritesRequest, v1.ForwardWritesResponse]
 	forwardWatch  *connect.Client[v1.ForwardWatchRequest, v1.ForwardWatchResponse]
+	tryAddresses  *connect.Client[v1.TryAddressesRequest, v1.TryAddressesResponse]
 }
 
 // ForwardWrites calls sheaf.v1.ForwardService.ForwardWrites.
@@ -96,6 +108,15 @@ func (c *forwardServiceClient) ForwardWatch(ctx context.Context) (*connect.BidiS
 	return c.forwardWatch.CallBidiStreamSimple(ctx)
 }
 
+// TryAddresses calls sheaf.v1.ForwardService.TryAddresses.
+func (c *forwardServiceClient) TryAddresses(ctx context.Context, req *v1.TryAddressesRequest) (*v1.TryAddressesResponse, error) {
+	response, err := c.tryAddresses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ForwardServiceHandler is an implementation of the sheaf.v1.ForwardService service.
 type ForwardServiceHandler interface {
 	// ForwardWrites submits requests for one tile in order and in one step, so that a change of owner
@@ -103,6 +124,8 @@ type ForwardServiceHandler interface {
 	ForwardWrites(context.Context, *v1.ForwardWritesRequest) (*v1.ForwardWritesResponse, error)
 	// ForwardWatch is Watch with the expiry of each agreed event on the caller's clock.
 	ForwardWatch(context.Context, *connect.BidiStream[v1.ForwardWatchRequest, v1.ForwardWatchResponse]) error
+	// TryAddresses makes the called node listen for a while on the addresses that the next topology gives it.
+	TryAddresses(context.Context, *v1.TryAddressesRequest) (*v1.TryAddressesResponse, error)
 }
 
 // NewForwardServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -124,12 +147,20 @@ func NewForwardServiceHandler(svc ForwardServiceHandler, opts ...connect.Handler
 		connect.WithSchema(forwardServiceMethods.ByName("ForwardWatch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	forwardServiceTryAddressesHandler := connect.NewUnaryHandlerSimple(
+		ForwardServiceTryAddressesProcedure,
+		svc.TryAddresses,
+		connect.WithSchema(forwardServiceMethods.ByName("TryAddresses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sheaf.v1.ForwardService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ForwardServiceForwardWritesProcedure:
 			forwardServiceForwardWritesHandler.ServeHTTP(w, r)
 		case ForwardServiceForwardWatchProcedure:
 			forwardServiceForwardWatchHandler.ServeHTTP(w, r)
+		case ForwardServiceTryAddressesProcedure:
+			forwardServiceTryAddressesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -145,4 +176,8 @@ func (UnimplementedForwardServiceHandler) ForwardWrites(context.Context, *v1.For
 
 func (UnimplementedForwardServiceHandler) ForwardWatch(context.Context, *connect.BidiStream[v1.ForwardWatchRequest, v1.ForwardWatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.ForwardService.ForwardWatch is not implemented"))
+}
+
+func (UnimplementedForwardServiceHandler) TryAddresses(context.Context, *v1.TryAddressesRequest) (*v1.TryAddressesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.ForwardService.TryAddresses is not implemented"))
 }

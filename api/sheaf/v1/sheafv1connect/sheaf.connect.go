@@ -62,6 +62,9 @@ const (
 	// SheafServiceDeclareLostProcedure is the fully-qualified name of the SheafService's DeclareLost
 	// RPC.
 	SheafServiceDeclareLostProcedure = "/sheaf.v1.SheafService/DeclareLost"
+	// SheafServiceInitClusterProcedure is the fully-qualified name of the SheafService's InitCluster
+	// RPC.
+	SheafServiceInitClusterProcedure = "/sheaf.v1.SheafService/InitCluster"
 	// SheafServiceGetTopologyFileProcedure is the fully-qualified name of the SheafService's
 	// GetTopologyFile RPC.
 	SheafServiceGetTopologyFileProcedure = "/sheaf.v1.SheafService/GetTopologyFile"
@@ -101,6 +104,9 @@ type SheafServiceClient interface {
 	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
 	// must be called on every other node, and holds until the called node restarts.
 	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
+	// InitCluster creates a new cluster without the nodes that do not run. It needs the write token, and must be
+	// called on the running node with the greatest name.
+	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
 	GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error)
 	// ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
@@ -190,6 +196,12 @@ func NewSheafServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(sheafServiceMethods.ByName("DeclareLost")),
 			connect.WithClientOptions(opts...),
 		),
+		initCluster: connect.NewClient[v1.InitClusterRequest, v1.InitClusterResponse](
+			httpClient,
+			baseURL+SheafServiceInitClusterProcedure,
+			connect.WithSchema(sheafServiceMethods.ByName("InitCluster")),
+			connect.WithClientOptions(opts...),
+		),
 		getTopologyFile: connect.NewClient[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse](
 			httpClient,
 			baseURL+SheafServiceGetTopologyFileProcedure,
@@ -236,6 +248,7 @@ type sheafServiceClient struct {
 	watchOwners      *connect.Client[v1.WatchOwnersRequest, v1.WatchOwnersResponse]
 	locateTile       *connect.Client[v1.LocateTileRequest, v1.LocateTileResponse]
 	declareLost      *connect.Client[v1.DeclareLostRequest, v1.DeclareLostResponse]
+	initCluster      *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	getTopologyFile  *connect.Client[v1.GetTopologyFileRequest, v1.GetTopologyFileResponse]
 	applyTopology    *connect.Client[v1.ApplyTopologyRequest, v1.ApplyTopologyResponse]
 	moveTile         *connect.Client[v1.MoveTileRequest, v1.MoveTileResponse]
@@ -330,6 +343,15 @@ func (c *sheafServiceClient) DeclareLost(ctx context.Context, req *v1.DeclareLos
 	return nil, err
 }
 
+// InitCluster calls sheaf.v1.SheafService.InitCluster.
+func (c *sheafServiceClient) InitCluster(ctx context.Context, req *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {
+	response, err := c.initCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetTopologyFile calls sheaf.v1.SheafService.GetTopologyFile.
 func (c *sheafServiceClient) GetTopologyFile(ctx context.Context, req *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error) {
 	response, err := c.getTopologyFile.CallUnary(ctx, connect.NewRequest(req))
@@ -384,6 +406,9 @@ type SheafServiceHandler interface {
 	// DeclareLost tells the called node that a machine's disk will never return. It needs the write token,
 	// must be called on every other node, and holds until the called node restarts.
 	DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error)
+	// InitCluster creates a new cluster without the nodes that do not run. It needs the write token, and must be
+	// called on the running node with the greatest name.
+	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	// GetTopologyFile returns the topology in the called node's copy of the cluster state.
 	GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error)
 	// ApplyTopology checks and applies the next generation, and waits until every reachable node has it.
@@ -469,6 +494,12 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(sheafServiceMethods.ByName("DeclareLost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sheafServiceInitClusterHandler := connect.NewUnaryHandlerSimple(
+		SheafServiceInitClusterProcedure,
+		svc.InitCluster,
+		connect.WithSchema(sheafServiceMethods.ByName("InitCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	sheafServiceGetTopologyFileHandler := connect.NewUnaryHandlerSimple(
 		SheafServiceGetTopologyFileProcedure,
 		svc.GetTopologyFile,
@@ -523,6 +554,8 @@ func NewSheafServiceHandler(svc SheafServiceHandler, opts ...connect.HandlerOpti
 			sheafServiceLocateTileHandler.ServeHTTP(w, r)
 		case SheafServiceDeclareLostProcedure:
 			sheafServiceDeclareLostHandler.ServeHTTP(w, r)
+		case SheafServiceInitClusterProcedure:
+			sheafServiceInitClusterHandler.ServeHTTP(w, r)
 		case SheafServiceGetTopologyFileProcedure:
 			sheafServiceGetTopologyFileHandler.ServeHTTP(w, r)
 		case SheafServiceApplyTopologyProcedure:
@@ -584,6 +617,10 @@ func (UnimplementedSheafServiceHandler) LocateTile(context.Context, *v1.LocateTi
 
 func (UnimplementedSheafServiceHandler) DeclareLost(context.Context, *v1.DeclareLostRequest) (*v1.DeclareLostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.DeclareLost is not implemented"))
+}
+
+func (UnimplementedSheafServiceHandler) InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sheaf.v1.SheafService.InitCluster is not implemented"))
 }
 
 func (UnimplementedSheafServiceHandler) GetTopologyFile(context.Context, *v1.GetTopologyFileRequest) (*v1.GetTopologyFileResponse, error) {

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
@@ -106,34 +104,4 @@ func TestStripThatIsRemovedAndAddedAgainIsEmpty(t *testing.T) {
 	r.RunFor(time.Second)
 	cells, isServed := r.checker.Inspect("t0", "depot")
 	r.require(isServed && len(cells) == 0, "an empty strip, but it has %v", cells)
-}
-
-func TestWriteToANewTileWhoseNodesWereBootstrappedSurvivesTheApply(t *testing.T) {
-	r := startRing(t, makeRingFile(1, 4, 4), nil)
-	file := makeRingFile(2, 4, 4)
-	for index := 4; index < 7; index++ {
-		addNode(file, index)
-	}
-	file.Nodes[4].Backups = []string{"n5", "n6"}
-	file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: "n4", PrivateStrips: []string{"added"}})
-	// The checker knows only the tiles of the applied topology.
-	r.OnTenureBegin = nil
-	r.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
-	for _, n := range r.AddNodes(compile(t, file)) {
-		n.Start()
-	}
-	owner, isCommitted := r.Nodes[4], false
-	r.waitUntil("the new tile to have an owner", func() bool { return owner.GetTenure("added") != 0 })
-	getKey := func() node.Key {
-		return node.Key{Strip: owner.Local.TilesByName["added"].Strips[0], Field: owner.Local.Fields[0], Name: "k"}
-	}
-	owner.Submit(func(machine *node.Node) {
-		machine.Write(&node.WriteRequest{
-			Tile: getKey().Strip.Tile, Writes: []node.Write{{Key: getKey(), Value: cell.NewText("kept")}}, Done: func(_ node.WriteResults, err error) { isCommitted = err == nil },
-		})
-	})
-	r.waitUntil("the write to commit", func() bool { return isCommitted })
-	r.apply(file, false)
-	r.awaitSettled()
-	r.require(owner.StateMachine().InspectCell(getKey()) != "", "the write to be kept")
 }

@@ -18,12 +18,19 @@ type stateHistory struct {
 	// latestState, which may be nil, and latestTopology are the cluster's as of the previous check.
 	latestState    *clusterstate.State
 	latestTopology *topology.Topology
+	// lostOrigins lists the first revisions that crashes have erased before their use. They must not reappear.
+	lostOrigins []uint64
 	// fieldTypes includes the removed fields.
 	fieldTypes map[string]cell.Kind
 }
 
 // checkRevision requires that a revision has one content, and checks a new one against its predecessor.
 func (c *Checker) checkRevision(n *sim.Node, state *clusterstate.State) {
+	if lost := c.latestState; lost != nil && lost.Origin != state.Origin && !c.cluster.IsCreated() && !slices.Contains(c.lostOrigins, state.Origin) &&
+		!slices.ContainsFunc(c.cluster.Nodes, func(other *sim.Node) bool { return other.IsRunning() && other.Local.Origin == lost.Origin }) {
+		c.latestState, c.lostOrigins = nil, append(c.lostOrigins, lost.Origin)
+		clear(c.contents)
+	}
 	content := state.AppendDelta(nil, 0)
 	if known, exists := c.contents[state.Revision]; exists && !bytes.Equal(known, content) {
 		c.cluster.Failf("cluster state: %s installs revision %d with a second content", n, state.Revision)

@@ -180,7 +180,7 @@ func (r *run) checkLossOfMachine() {
 	// Only all of its replicas together create a log.
 	exists := func(tile string) bool { return r.checker.GetLatestTenure(tile) != 0 }
 	r.checkServiceOf(exists)
-	if r.repairDelay < progressTimeout && r.cluster.State != nil {
+	if r.repairDelay < progressTimeout && r.cluster.GetController() != nil {
 		r.waitUntilNone("P10: expected a repair", func() string { return r.findUnrepairedTile(lost, exists) })
 	}
 	lost.IsDisabled = false

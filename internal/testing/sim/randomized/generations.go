@@ -142,7 +142,7 @@ func (r *run) changeTopology() {
 // state exists, all must have the same.
 func (r *run) replaceFile() {
 	machine := r.pickVictim().Machine
-	if r.cluster.State == nil {
+	if !r.cluster.IsCreated() {
 		return
 	}
 	file := pick(r.random, r.cluster.Topology, pick(r.random, r.files...))

@@ -184,10 +184,12 @@ func TestElectionRestartsWhenItsSourceFails(t *testing.T) {
 	s.submitAt(s.a)
 	s.RunFor(10 * time.Millisecond)
 	fetches := hold[wire.Fetch](s.scenario, nil, s.a)
+	// The answers of b and c alone would be a quorum.
+	fromB, fromC := hold(s.scenario, s.b, s.c, isFenced), hold(s.scenario, s.c, s.b, isFenced)
 	s.a.Leave(nil)
 	s.waitUntil("a fetch from a", fetches.hasMatched)
 	s.a.Crash()
-	s.remove(appends)
+	s.remove(appends, fromB, fromC)
 	s.requireWrite(maxOutage, s.a)
 }
 

@@ -18,22 +18,20 @@ func TestNewNodesCreateNoSecondClusterState(t *testing.T) {
 		next       string
 		bootstraps bool
 	}{
-		"they are a majority":               {"abcdvwxyz", false},
-		"they have bootstrapped their tile": {"abcdxyz", true},
+		"they are a majority":   {"abcdvwxyz", false},
+		"they have --bootstrap": {"abcdxyz", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startPlacement(t, "abcd")
 			file := makePlacementFile(2, test.next)
 			file.Tiles = append(file.Tiles, topology.TileSpec{Name: "z", Node: "z"})
 			s.Options.Configure = withoutBalancing(func(config *node.Config) { config.Bootstrap = test.bootstraps })
-			// The checker does not know the tile yet.
-			s.OnTenureBegin = nil
 			for _, n := range s.AddNodes(s.compile(file)) {
 				n.Start()
 			}
 			s.RunFor(settleTime)
 			z := s.GetNode("z")
-			s.require(z.Local.Revision == 0 && isOwner(z, "z") == test.bootstraps, "z to have no cluster state, and a tile only if it bootstraps")
+			s.require(z.Local.Revision == 0 && !isOwner(z, "z"), "z to have no cluster state and no tile")
 			s.awaitOperation(s.beginApply(file))
 			s.requireConvergence()
 		})
@@ -62,19 +60,6 @@ func TestFileDoesNotMoveTheClusterState(t *testing.T) {
 		n.Crash()
 	}
 	s.awaitOperation(s.beginDrain(s.b))
-}
-
-// The others have seen the controller's revision, and have only its log.
-func TestClusterStateSurvivesTheOnlyNodeThatInstalledIt(t *testing.T) {
-	s := newReplicaSet(t, "abc", 1, nil)
-	withheld := s.withholdState(nil)
-	s.StartAll()
-	s.waitUntil("a cluster state", func() bool { return s.State != nil })
-	s.RunFor(time.Second)
-	s.c.Machine.LosePower()
-	s.remove(withheld)
-	s.waitUntil("a to have the cluster state", func() bool { return s.a.Local.Revision != 0 })
-	s.requireConvergence()
 }
 
 // A file that was never applied gives the tile another strip, whose acknowledged cells the next owner would drop.

@@ -20,6 +20,7 @@ func (s replicaSet) connectDeposedOwnerToWipedVoter() (*promise.Write, *rule) {
 	s.isolate(s.b)
 	s.c.Start()
 	s.a.Resume()
+	s.awaitState(s.c)
 	return committed, observe(s.scenario, s.c, s.a, isInstalled)
 }
 
@@ -98,7 +99,7 @@ func (s replicaSet) overtakeC(rules ...*rule) *promise.Write {
 
 // If c listed the nonce of the wiped a, the two would commit in an epoch below that of b.
 func TestAnswerOfProcessThatStartedDuringElectionIsIgnored(t *testing.T) {
-	s := startReplicaSet(t)
+	s := startPlacement(t, "abcxyz")
 	rivals := s.beginElectionOfC()
 	fence, answer := hold(s.scenario, s.c, s.a, isFence), hold(s.scenario, s.b, s.c, isFenced)
 	s.waitUntil("c to fence b", func() bool { return fence.hasMatched() && answer.hasMatched() })
@@ -108,6 +109,7 @@ func TestAnswerOfProcessThatStartedDuringElectionIsIgnored(t *testing.T) {
 	s.a.Machine.Wipe()
 	s.isolate(s.b)
 	s.a.Start()
+	s.awaitState(s.a)
 	lateAnswer := observe(s.scenario, s.a, s.c, isFenced)
 	s.deliver(fence)
 	s.waitUntil("the new process of a to accept the old fence", lateAnswer.hasMatched)

@@ -20,22 +20,6 @@ func (s *scenario) requireDetail(n *sim.Node, expected string) {
 	s.require(strings.Contains(detail, expected), "the status to mention "+expected+", but it is: "+detail)
 }
 
-func TestNodeWithoutAnyRecordNeedsBootstrap(t *testing.T) {
-	s := startReplicaSet(t)
-	for _, machine := range s.Machines {
-		machine.Wipe()
-	}
-	// The loss of all disks exceeds the fault model: the new logs reuse the first tenure and the first revision.
-	s.OnTenureBegin, s.OnInstall = nil, nil
-	s.RunFor(10 * time.Millisecond)
-	s.requireNoOwner(s.Nodes...)
-	s.requireDetail(s.a, "--bootstrap")
-
-	s.a.Stop()
-	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
-	s.start(s.a)
-}
-
 func TestTrustedDiskRecoversWithOneBackup(t *testing.T) {
 	s := startReplicaSet(t)
 	committed := s.commit(s.a, privateKey)
@@ -66,13 +50,9 @@ func TestFileThatWouldDropDataDropsNone(t *testing.T) {
 		"renamed tile":  func(file *topology.File) { file.Tiles[0].Name = "renamed" },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newReplicaSet(t, "abcxyz", 1, nil)
-			for _, n := range []*sim.Node{s.a, s.b, s.c} {
-				n.Start()
-			}
-			s.awaitOwner(s.a, soleTile)
+			s := startPlacement(t, "abcxyz")
 			committed := s.commit(s.a, privateKey)
-			s.a.Stop()
+			s.removeStoredState(s.a)
 
 			var refusal error
 			s.OnFatalError = func(_ *sim.Node, err error) { refusal = err }
@@ -116,7 +96,7 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 }
 
 // The new log begins at the first tenure again, which the neighbour has seen, or has seen surpassed.
-func TestBootstrapAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
+func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 	for name, restartCount := range map[string]int{"equal tenure": 0, "lower tenure": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := startLine(t, "m-f", noSnapshots)
@@ -136,6 +116,13 @@ func TestBootstrapAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 				n.Machine.Wipe()
 			}
 			s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
+			s.StartAll()
+			s.require(!s.RunUntil(settleTime, func() bool { return isOwner(s.c, "c") }), "--bootstrap to create no empty tile")
+			s.requireDetail(s.c, "--recreate-lost-logs")
+			s.Options.Configure = func(config *node.Config) { config.RecreateLostLogs = true }
+			for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
+				n.Stop()
+			}
 			s.StartAll()
 			s.waitUntil("c to rise above the lost tenure", func() bool { return s.c.GetTenure("c") > lostTenure })
 			s.awaitWrite(s.c, expected)

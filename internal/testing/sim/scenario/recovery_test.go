@@ -86,20 +86,20 @@ func TestFenceDoesNotMakeEmptyLogTheGreatest(t *testing.T) {
 	s.requireKept(committed)
 }
 
-// The machines of the cluster state are down, since a revision would also keep a from creating the log.
+// No report reaches the controller, whose next revision would also keep a from creating the log.
 func TestAnswersToEarlierStartAreIgnored(t *testing.T) {
 	s := newReplicaSet(t, "abcxyz", 1, nil)
 	emptyAnswers := observe(s.scenario, nil, s.a, func(m *wire.Answer) bool { return !m.HasLeader })
-	s.b.Start()
-	s.c.Start()
+	hold[wire.Report](s.scenario, nil, nil)
+	s.StartAll()
 	s.start(s.a)
 	s.remove(emptyAnswers)
 	committed := s.commit(s.a, privateKey)
 
 	s.a.Machine.Wipe()
-	s.Options.Configure = func(config *node.Config) { config.Bootstrap = true }
 	queries, fences := hold[wire.Query](s.scenario, nil, nil), observe(s.scenario, s.a, nil, isFence)
 	s.a.Start()
+	s.awaitState(s.a)
 	s.waitUntil("a query", queries.hasMatched)
 	s.deliver(emptyAnswers)
 	s.requireNoOwner(s.a)

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+)
+
+// startEmpty starts a node that has no cluster state. Until it has fetched or created one, it runs no replica.
+func (n *Node) startEmpty() error {
+	config := &n.config
+	if err := n.host.CheckOldLogs(); err != nil {
+		return fmt.Errorf("the topology would drop stored data: %w", err)
+	}
+	n.creator = creation.Start(creation.Options{
+		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Topology: n.local, LoadTopology: config.LoadTopology,
+		Answer: wire.CreationAnswer{FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, HasOldData: n.migrator.HasReplicas() || len(n.host.ListHeldTiles()) > 0},
+	})
+	n.syncer.Search(n.local)
+	return nil
+}
+
+// stopCreator starts the replicas of a node that has just installed its first state.
+func (n *Node) stopCreator() {
+	creator := n.creator
+	n.creator, n.startRevision = nil, n.state.Revision
+	n.startReplicas()
+	creator.Stop(n.state)
+}
+
+// handleMessageWhileEmpty drops everything that concerns a tile.
+func (n *Node) handleMessageWhileEmpty(message link.Message) error {
+	switch message.Type {
+	case wire.TypeStateDelta:
+		return n.syncer.HandleDelta(message)
+	case wire.TypeCreationQuery:
+		return n.creator.HandleQuery(message)
+	case wire.TypeCreationAnswer:
+		return n.creator.HandleAnswer(message)
+	default:
+		return nil
+	}
+}
+
+// InitCluster creates the cluster without the nodes that do not answer. done is not called if the node stops first.
+func (n *Node) InitCluster(done func(error)) {
+	finish := func(err error) {
+		if err != nil {
+			err = newRefusal(CodeFailedPrecondition, "%v", err)
+		}
+		done(err)
+	}
+	if n.creator == nil {
+		finish(creation.ErrExists)
+	} else {
+		n.creator.Init(finish)
+	}
+}
+
+// ConfirmEmpty implements creation.Host.
+func (n *eventHandler) ConfirmEmpty() bool { return n.syncer.ConfirmEmpty() }
+
+// InstallFirstState implements creation.Host.
+func (n *eventHandler) InstallFirstState(state *clusterstate.State) {
+	n.config.Logger.Info("creating the cluster", "origin", fmt.Sprintf("%016x", state.Origin))
+	n.syncer.Offer(state)
+}
+
+// RunTask implements creation.Host.
+func (n *eventHandler) RunTask(task func() (finish func())) {
+	n.tasks = append(n.tasks, func() func(*Node) {
+		finish := task()
+		return func(n *Node) {
+			if n.err == nil {
+				finish()
+			}
+		}
+	})
+}

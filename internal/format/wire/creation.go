@@ -1,0 +1,47 @@
+package wire
+
+import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
+
+// CreationQuery asks whether the receiver has no cluster state.
+//
+//	| type: 1 | Round: 8 | Obstacle ...
+type CreationQuery struct {
+	Round uint64
+	// Obstacle says what the sender waits for, so that the receiver's status can repeat it.
+	Obstacle string
+}
+
+// Append appends the encoding of m.
+func (m *CreationQuery) Append(buffer []byte) []byte {
+	return append(codec.AppendFixed(append(buffer, byte(TypeCreationQuery)), m.Round), m.Obstacle...)
+}
+
+// Decode reads a message without its type byte.
+func (m *CreationQuery) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	m.Round, m.Obstacle = d.ReadFixed(), string(d.ReadRest())
+	return d.Err
+}
+
+// CreationAnswer states that the sender has no cluster state.
+//
+//	| type: 1 | Round: 8 | FileDigest: 8 | flags: 1 |
+type CreationAnswer struct {
+	Round, FileDigest uint64
+	// Bootstraps repeats --bootstrap. HasOldData reports logs that an earlier release wrote without a cluster state.
+	Bootstraps, HasOldData bool
+}
+
+// Append appends the encoding of m.
+func (m *CreationAnswer) Append(buffer []byte) []byte {
+	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(TypeCreationAnswer)), m.Round), m.FileDigest)
+	return codec.AppendFlags(buffer, m.Bootstraps, m.HasOldData)
+}
+
+// Decode reads a message without its type byte.
+func (m *CreationAnswer) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	m.Round, m.FileDigest = d.ReadFixed(), d.ReadFixed()
+	d.ReadFlags(&m.Bootstraps, &m.HasOldData)
+	return d.Err
+}

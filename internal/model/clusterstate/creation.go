@@ -1,0 +1,48 @@
+package clusterstate
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// CreationOptions holds what the first revision depends on beside the file.
+type CreationOptions struct {
+	Origin uint64
+	// HasOldData reports that an earlier release has created the tiles. They then stay where the file places them.
+	HasOldData bool
+	// IsAbsent, unless nil, selects the nodes that get no new replica.
+	IsAbsent func(topology.NodeID) bool
+}
+
+// Create returns the first revision, which places every tile as the file does, except on absent nodes.
+func Create(first *topology.Topology, options CreationOptions) (*State, error) {
+	change, err := newChange(first, 0)
+	if err != nil {
+		return nil, err
+	}
+	change.Document.Revision = 1
+	for index := range change.Placements {
+		p := &change.Placements[index]
+		if p.IsNew = !options.HasOldData || p.Tile == topology.StateTile; p.IsNew && options.IsAbsent != nil {
+			p.replaceAbsent(first, index, options.IsAbsent)
+		}
+		if len(p.Replicas) < 2 {
+			return nil, errors.New("the nodes that answer are on 1 machine, expected at least 2")
+		}
+	}
+	return &State{Revision: 1, Origin: options.Origin, Document: change.Document, Placements: change.Placements}, nil
+}
+
+// replaceAbsent takes the replacements from the nodes at startIndex and after, as far as other machines have any.
+func (p *Placement) replaceAbsent(first *topology.Topology, startIndex int, isAbsent func(topology.NodeID) bool) {
+	count := len(p.Replicas)
+	p.Replicas = slices.DeleteFunc(p.Replicas, isAbsent)
+	for offset := 0; offset < len(first.Nodes) && len(p.Replicas) < count; offset++ {
+		node := first.Nodes[(startIndex+offset)%len(first.Nodes)]
+		if !isAbsent(node.ID) && !slices.ContainsFunc(p.Replicas, func(id topology.NodeID) bool { return first.NodesByID[id].Machine == node.Machine }) {
+			p.Replicas = append(p.Replicas, node.ID)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package topology
+
+// ClusterVersion is what a node tells its peers about its cluster state. It is zero while the node has none.
+type ClusterVersion struct {
+	// Origin is the cluster's random ID. Unlike File.ClusterID, it tells apart two clusters from one file.
+	Origin, Generation uint64
+}
+
+// GetClusterVersion returns the node's own version.
+func (l *Local) GetClusterVersion() ClusterVersion {
+	if l.Origin == 0 {
+		return ClusterVersion{}
+	}
+	return ClusterVersion{l.Origin, l.Generation}
+}
+
+// IsForeign reports that origin is that of another cluster. A node without a state belongs to none yet.
+func (l *Local) IsForeign(origin uint64) bool {
+	return origin != 0 && l.Origin != 0 && origin != l.Origin
+}
+
+// AdmitsPeer reports whether the node exchanges datagrams with peer. A peer that it does not know may have been
+// added by a later generation, and may be the only source of that.
+func (l *Local) AdmitsPeer(peer NodeID, version ClusterVersion) bool {
+	return !l.IsForeign(version.Origin) && (l.NodesByID[peer] != nil || version.Generation > l.GetClusterVersion().Generation)
+}

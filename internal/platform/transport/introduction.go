@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// introduction is the payload of a handshake message.
+//
+//	| Origin: 8 | Generation: v | name: bytes | certificate ...
+//
+// Invariant: no session connects two nodes with different origins. A handshake between them is refused, and a node
+// that gets its origin ends the sessions whose peer has not shown the same. Datagrams therefore need not carry it.
+type introduction struct {
+	topology.ClusterVersion
+	name        string
+	certificate []byte
+}
+
+func (e *endpoint) introduceSelf() []byte {
+	version := e.topology.GetClusterVersion()
+	payload := codec.AppendVarints(codec.AppendFixed(nil, version.Origin), version.Generation)
+	return append(codec.AppendBytes(payload, e.topology.Self.Name), e.identity.Certificate...)
+}
+
+// decodeIntroduction returns no certificate if payload is malformed.
+func decodeIntroduction(payload []byte) introduction {
+	d := codec.Decoder{Input: payload}
+	decoded := introduction{topology.ClusterVersion{Origin: d.ReadFixed(), Generation: d.ReadVarint()}, string(d.ReadBytes()), d.ReadRest()}
+	if d.Err != nil {
+		return introduction{}
+	}
+	return decoded
+}
+
+// addLaterPeer admits a node that only a later generation has, for long enough to fetch that. It may return nil.
+func (e *endpoint) addLaterPeer(id topology.NodeID, sender *introduction, publicKey []byte) *peer {
+	if topology.NewNodeID(sender.name) != id || !e.topology.AdmitsPeer(id, sender.ClusterVersion) || !e.identity.VerifyCertificate(sender.name, publicKey, sender.certificate) {
+		return nil
+	}
+	p := e.addPeer(&topology.Peer{ID: id, Name: sender.name})
+	p.needsLookup, p.expiresAt = false, e.now.Add(removalGracePeriod)
+	return p
+}
+
+func (p *peer) keepSessionsOf(origin uint64) {
+	isOther := func(s *session) bool { return s.peerOrigin != origin }
+	p.sessions, p.unconfirmedSessions = slices.DeleteFunc(p.sessions, isOther), slices.DeleteFunc(p.unconfirmedSessions, isOther)
+}
+
+func (e *endpoint) rejectForeignPeer(p *peer, origin uint64, source netip.AddrPort) {
+	e.counters.drop(dropOtherCluster, 1)
+	if e.now.Before(p.nextVersionErrorAt) {
+		return
+	}
+	p.nextVersionErrorAt = e.now.Add(versionErrorInterval)
+	e.logger.Error("refused a peer of another cluster; one of the two nodes runs on a wrong data directory or has a wrong address",
+		"peer", p.Name, "source", source, "peer_origin", fmt.Sprintf("%016x", origin), "origin", fmt.Sprintf("%016x", e.topology.Origin))
+}

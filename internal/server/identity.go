@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+)
+
+// isTileProcedure holds the calls that a node forwards to a tile's owner.
+var isTileProcedure = map[string]bool{
+	sheafv1connect.ForwardServiceForwardWritesProcedure: true,
+	sheafv1connect.ForwardServiceForwardWatchProcedure:  true,
+	sheafv1connect.SheafServiceReadOverlapProcedure:     true,
+	sheafv1connect.SheafServiceReadTileProcedure:        true,
+}
+
+// rejectOtherClusters refuses the calls of another cluster's nodes. A caller without a cluster state has only its
+// file's word for the cluster that it calls, so it may survey nodes and pass commands on, but reaches no tile.
+func (s *Server) rejectOtherClusters(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, isNode := peer.ReadCluster(request.Header)
+		local, detail := s.owners.getTopology(), ""
+		switch {
+		case isNode && (caller.Name != local.ClusterID || local.IsForeign(caller.Origin)):
+			detail = fmt.Sprintf("node %q belongs to cluster %v, expected %v; one of the two nodes runs on a wrong data directory or has a wrong address", local.Self.Name, peer.GetCluster(local), caller)
+		case isNode && caller.Origin == 0 && isTileProcedure[request.URL.Path]:
+			detail = "the called node has no cluster state yet; 'sheaf status' says what it waits for"
+		default:
+			next.ServeHTTP(writer, request)
+			return
+		}
+		// The caller then looks for the tile's next owner.
+		refusal := toConnectError(&node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: detail})
+		refusal.Meta().Set(sheafv1.NotOwnerHeader, "true")
+		s.refuseRequest(writer, request, refusal)
+	})
+}
+
+func (s *Server) handleInitCluster(ctx context.Context, _ *sheafv1.InitClusterRequest) (*sheafv1.InitClusterResponse, error) {
+	ctx, cancel := s.withLifetime(ctx)
+	defer cancel(nil)
+	return callNode(ctx, s, func(n *node.Node, done func(*sheafv1.InitClusterResponse, error)) {
+		n.InitCluster(func(err error) { done(new(sheafv1.InitClusterResponse), err) })
+	})
+}

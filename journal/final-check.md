@@ -201,7 +201,7 @@ The roll-out took about 45 s, and was followed by another power loss on all 24.
 | second, during the faults | 159,637 | 104,749 | 1,469,735 | 0 |
 | second, during the roll-out | 91,570 | 64,505 | 765,320 | 0 |
 
-An attached run [does not judge every clause](../docs/internals/verification.md#an-existing-cluster); the local runs judge the rest.
+An attached run [does not judge every clause](../docs/internals/testing.md#verification); the local runs judge the rest.
 
 ### One host
 
@@ -232,4 +232,4 @@ partitions, up to 25% loss, and dropped or reset client connections.
 
 In all of its runs, the Go client delivered no agreed event later than 256 ms after a newer version had been reported.
 
-The [simulator](../docs/internals/simulator.md) passed seeds 9,000,001 to 9,060,000, with 3.2 million acknowledged writes and 76,186 lost disks.
+The [simulator](../docs/internals/testing.md#simulator) passed seeds 9,000,001 to 9,060,000, with 3.2 million acknowledged writes and 76,186 lost disks.

@@ -15,7 +15,7 @@ In format 1 a node had one log for all of its tiles, and only that node could ow
 A log for each tile would cost a packed node an fsync, a datagram and a heartbeat for each tile. The replicas of a node therefore share one group commit, and
 each pair of nodes shares one `contact`: liveness, confirmations, leases and a window of two batches in flight.
 
-The log for each node, commit dc5f4d6, is the comparison for this cost; docs/reference/performance.md has both. No variant with groups of tiles was built.
+The log for each node, commit dc5f4d6, is the comparison for this cost; measurements/performance-packed.md has both. No variant with groups of tiles was built.
 
 ## Reads
 

@@ -1,7 +1,7 @@
 # Planted bugs
 
 The simulator and `sheaf verify` passed, which would also be true of checks that look at nothing. `go run ./tools/mutate`
-tests the checks. docs/internals/verification.md has the present table.
+tests the checks. measurements/verification.md has the table.
 
 ## How to plant them
 

@@ -23,7 +23,7 @@ heartbeats and 0.17 overlap reads for each write at the city's rate. The VM has 
 
 Commit d250a01 and the tag `baseline` ran alternately, each with its own generator. A cell is the median of three runs, with the worst in
 parentheses. **The machine was busy** (load average 60 to 390), and tracing adds to each system call. The rates and CPU times are therefore
-worse than those of docs/reference/performance.md, and the packed counts, which depend on the size of the batches, hold only for these rates.
+worse than those of measurements/performance-packed.md, and the packed counts, which depend on the size of the batches, hold only for these rates.
 
 ## One process for each tile, lightly loaded
 

@@ -62,7 +62,7 @@ check can fail: before tiles failed over, it reported each of four [planted bugs
 sheaf-experiment calm --processes --seed 1
 ```
 
-This runs 12 one-tile nodes for 20 s under the clients and the checker of [`sheaf verify`](../../docs/internals/verification.md), with 5,000 further writes/s
+This runs 12 one-tile nodes for 20 s under the clients and the checker of [`sheaf verify`](../../docs/internals/testing.md#verification), with 5,000 further writes/s
 to one overlap, half from each side. That checker sees only the client API, so the naive policy's count is a lower bound.
 
 | Seeds 1, 2 and 3 | Degraded | Healthy |

@@ -53,7 +53,7 @@ It has no settings, and sends no packet in the steady state. [The journal](../co
 
 ## The experiment
 
-Each tile has its own node, four to a machine, under the [city load](../../docs/internals/benchmarks.md#the-load) with a
+Each tile has its own node, four to a machine, under the [city load](../../docs/internals/testing.md#benchmarks) with a
 watcher on every overlap. After 5 s, the preferred nodes of 15% of the tiles are cut off for 60 s, and 10 s follow the heal.
 Clients are never cut off, and follow each tile's owner. With a `--repair-delay` below `--cut`, the controller also [replaces replicas](performance-control.md) meanwhile.
 
@@ -117,7 +117,7 @@ sudo $storm --steady 2s --cut 5s --healed 3s --faults scattered --gossip-bytes-p
 
 The command runs in a network namespace of its own and needs `ip`, `nft` and `tc`. nftables counts
 each node's datagrams by DSCP and makes the cut, and HTB caps the links, so the counts omit what a full
-queue dropped. The final cells and the agreed events are checked as in [`sheaf bench`](../../docs/internals/benchmarks.md).
+queue dropped. The final cells and the agreed events are checked as in [`sheaf bench`](../../docs/internals/testing.md#benchmarks).
 
 These figures are from commit d250a01, which had no failover. Each is the worst of seeds 1, 2 and 3, on a 32-core AMD EPYC virtual machine with a load average of 13 to 430
 from other work. That noise exceeds the p99 target, so only a large ratio means anything.

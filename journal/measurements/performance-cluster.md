@@ -1,15 +1,15 @@
 # Performance on many machines
 
-The reference layout runs one process for each of the city's 2,000 tiles. [Performance](../../docs/reference/performance.md)
+The reference layout runs one process for each of the city's 2,000 tiles. [Performance](performance-packed.md)
 has the figures for one machine. **The figures on this page predate failover.** [Performance of failover](performance-failover.md) has later ones, for 50 machines.
 
 ## Method
 
 - **Machines.** One-core AMD EPYC virtual machines with 4 GiB, MTU 1500 and a round trip of 2 ms or more. Their
   traffic passes through a tunnel that runs on the same core. Their speeds differ by up to a factor of two.
-- **Load.** The [city load](../../docs/internals/benchmarks.md#the-load) from 64 four-core machines, with TLS, encrypted datagrams and
+- **Load.** The [city load](../../docs/internals/testing.md#benchmarks) from 64 four-core machines, with TLS, encrypted datagrams and
   fsync. Every run checked all 2,129,575 final cells and every agreed value, and found nothing wrong.
-- **Floor.** In the same runs, [probes](../../docs/internals/benchmarks.md#the-floor) took the least path that any correct system needs, through the same loaded machines.
+- **Floor.** In the same runs, [probes](../../docs/internals/testing.md#benchmarks) took the least path that any correct system needs, through the same loaded machines.
 - **Placement.** *As generated* is by geography. *Balanced* is a new cluster on the result of
   that commit's offline planner, `sheaf topology balance --steps 10000`, measured under the same load: twice for 500 machines, with 384 and 144 moves,
   and once for 936, with 438. It holds only while the same borders stay busy.

@@ -1,13 +1,13 @@
 # Performance of failover
 
 An outage runs from the fault until a write to the tile is acknowledged and a dispatcher's watch has it agreed.
-[Benchmarks](../../docs/internals/benchmarks.md#outages) describes how it is timed, and [Peers](performance-peers.md#the-loss-of-a-leader) compares it with etcd and NATS.
+[Benchmarks](../../docs/internals/testing.md#benchmarks) describes how it is timed, and [Peers](performance-peers.md#the-loss-of-a-leader) compares it with etcd and NATS.
 
 ## Method
 
 - **Machines.** 50 one-core virtual machines with 4 GiB, MTU 1500 and a round trip of 2 ms or more. Their traffic passes through a tunnel that runs on
   the same core, and their speeds differ by up to a factor of two. Under the load the mean core is 45% busy with a process for each tile, and the busiest 80%.
-- **Load.** A tenth of the [city load](../../docs/internals/benchmarks.md#the-load), which gives a machine as much as the whole city does on 500: 200 tiles placed by geography and 6,000 writes/s
+- **Load.** A tenth of the [city load](../../docs/internals/testing.md#benchmarks), which gives a machine as much as the whole city does on 500: 200 tiles placed by geography and 6,000 writes/s
   from six four-core machines, with TLS, encrypted datagrams and fsync. Every run checked all 214,900 final cells and every agreed value, and found nothing wrong.
 - **Layouts.** *For each tile* runs four processes on a machine, and *for each machine* one process with four tiles.
 - **Version.** Commit 9c9d3ef with default settings. It alternated with dc5f4d6, which has no failover; each had its own client.

@@ -13,7 +13,7 @@ with Go 1.26. Sizes are sums over the nodes. A cell gives the median of three ru
 
 ## A year of trips
 
-A line with a train every 4 minutes in each direction, for 18 hours a day, has 197,100 trips in a year. The [workload](../../docs/internals/benchmarks.md#moving-trains) runs them
+A line with a train every 4 minutes in each direction, for 18 hours a day, has 197,100 trips in a year. The [workload](../../docs/internals/testing.md#benchmarks) runs them
 in 180 s on 16 tiles, each in its own process: 16,400 handovers and 50,000 writes a second. Each gateway restarts 12 times. Time is compressed, so the purge delay is 1 s,
 which stands for two days. At the default of 20 s, this rate would keep more deleted keys at any time.
 

@@ -2,7 +2,7 @@
 
 These figures are for commit d250a01, before failover, on a 32-core AMD EPYC virtual machine, with Go 1.26 and ext4 on one virtio disk. Three one-tile nodes
 run on loopback, without TLS. **Other work kept the machine busy** (load average 50 to 130), so an idle machine is faster. A cell gives
-the median of three runs, and the worst in parentheses. [Performance](../../docs/reference/performance.md) has the figures under load.
+the median of three runs, and the worst in parentheses. [Performance](performance-packed.md) has the figures under load.
 
 ## Calls
 
@@ -71,3 +71,18 @@ go test ./test -run '^$' -bench Sizing -benchtime 1x -count 3
 | | disk | 70 (90) | 121 (126) | 658 (674) |
 | the other backup: log alone | resident memory | 57 (61) | 96 (102) | 370 (449) |
 | | disk | 64 (87) | 94 (107) | 600 (636) |
+
+## Topology files
+
+The worst of three runs on a shared 32-core AMD EPYC machine under other load, for
+`generate --tiles 2000` (40,000 overlaps, 8 MB):
+
+| operation | time | peak memory |
+|---|---|---|
+| a node loads the file, on one core | 0.39 s | 61 MB, of which 1.8 MB stays live |
+| the same at 20,000 tiles and 400,000 overlaps | 3.7 s | 525 MB, of which 8.1 MB stays live |
+| `check` | 0.54 s | 89 MB |
+| `calibrate`, with an error in every `position` offset | 0.60 s | 88 MB |
+
+`go test ./internal/tooling/generate -run '^$' -bench LoadLocal -cpu 1` times the first two. The last two are
+from commit d250a01.

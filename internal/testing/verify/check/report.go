@@ -15,7 +15,7 @@ import (
 // Rule names one checked clause.
 type Rule string
 
-// The rules. docs/internals/verification.md states each one.
+// The rules. ../README.md states each one.
 const (
 	RuleSecondMachine      Rule = "P1 second machine"
 	RuleNeverLost          Rule = "P1 never lost"

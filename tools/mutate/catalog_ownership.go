@@ -168,4 +168,74 @@ var ownershipMutations = []mutation{
 		" || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:", " || greatest == nil:",
 		"TestNodeWithOlderDefinitionDoesNotOwn",
 	},
+	{
+		"move-through-two-voters", "A move excludes the old voter before it adds the new one", replicationDirectory + "membership.go",
+		"voterChange{added: f.node.ID, removed: ", "voterChange{removed: ",
+		"TestOneFailureAtAnyStepOfAMoveLeavesTheTileWritable",
+	},
+	{
+		"inherit-holders", "The holders of an earlier epoch count towards a change of voters", replicationDirectory + "quorum.go",
+		"IsVoter = false, next", "IsVoter = next.Members[index].IsHolder, next",
+		"TestHoldersOfDifferentEpochsDoNotCompleteAChange",
+	},
+	{
+		"elect-without-next-voters", "An incomplete change needs no quorum of the new voters", replicationDirectory + "quorum.go",
+		"voterCount >= 2)", "voterCount >= 2 || header.IsChanging())",
+		"TestIncompleteReplacementNeedsAQuorumOfBothSets",
+	},
+	{
+		"declared-voter-holds-replacement", "A voter that was declared lost counts as a holder of a replacement", replicationDirectory + "quorum.go",
+		"len(next.Members) <= 3", "len(next.Members) <= 4",
+		"TestDeclaredVoterIsNoHolderOfAReplacement",
+	},
+	{
+		"release-before-second-copy", "A replica is released while only the owner knows that its replacement is complete", replicationDirectory + "floor.go",
+		" && !f.isChanging", "",
+		"TestReplacedVoterIsReleasedOnlyOnceTwoVotersKnowTheCompletion",
+	},
+	{
+		"floor-predates-removal", "The floor is an epoch from before the placement lost the replica", replicationDirectory + "floor.go",
+		" || l.header.Revision < l.route.RemovalRevision", "",
+		"TestFloorIsAnEpochWithTheRevisionOfTheRemoval",
+	},
+	{
+		"empty-log-identifies-wipe", "Only a voter with an empty log counts as wiped", replicationDirectory + "quorum.go",
+		"v.DiskID != member.DiskID || v.DiskID == 0 && ", "",
+		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",
+	},
+	{
+		"ignore-floor-answer", "A candidate goes on although the controller's floor is higher", replicationDirectory + "floor.go",
+		"header.Epoch.Number < floor.Number", "false",
+		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",
+	},
+	{
+		"reuse-floor-answer", "The floor from an earlier election counts", replicationDirectory + "floor.go",
+		" || floor.Round != e.round", "",
+		"TestFloorCheckNeedsACurrentRead",
+	},
+	{
+		"unconfirmed-floor", "A deposed controller answers with its floor", controllerDirectory + "controller.go",
+		"isConfirmed && placement != nil", "placement != nil",
+		"TestFloorCheckNeedsACurrentRead",
+	},
+	{
+		"wiped-voter-witnesses-floor", "A wiped voter counts among the machines that confirm the cluster state's floor", replicationDirectory + "floor.go",
+		"range wiped {", "range wiped[:0] {",
+		"TestWipedVoterIsNoWitnessOfTheClusterStatesFloor",
+	},
+	{
+		"redundant-before-release", "A tile reports redundancy before its floor is committed", replicationDirectory + "status.go",
+		" && l.route.RemovalRevision == 0", "",
+		"TestRedundancyNeedsTheFloor",
+	},
+	{
+		"redundant-without-majority", "Half of the machines suffice to store the cluster state's floor", controllerDirectory + "steps.go",
+		"2*machineCount > len", "2*machineCount >= len",
+		"TestRedundancyNeedsTheClusterStatesFloorOnAMajorityOfTheMachines",
+	},
+	{
+		"remove-unreleased-node", "A node leaves the topology before its replicas are released", controllerDirectory + "command.go",
+		" || placement.RemovalRevision != 0", "",
+		"TestRemovedNodeIsNotTheOnlyOtherVoter",
+	},
 }

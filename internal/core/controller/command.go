@@ -29,6 +29,8 @@ type Progress struct {
 	Detail          string
 	Activities      []Activity
 	DrainedMachines []string
+	// PendingDrains holds, for each drained machine that cannot stop yet, the number of tiles that still need it.
+	PendingDrains map[string]int
 	// MoveCount is the number of moves and replacements that this controller has begun.
 	MoveCount uint64
 }
@@ -71,6 +73,12 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 func (c *Controller) describe(command Command) (Progress, error) {
 	state := c.state
 	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: c.activities, DrainedMachines: state.Drained, MoveCount: c.moveCount}
+	progress.PendingDrains = map[string]int{}
+	for _, machine := range state.Drained {
+		if tileCount, detail := c.describeDrain(machine); detail != "" || c.Host.Topology().Revision != state.Revision {
+			progress.PendingDrains[machine] = tileCount
+		}
+	}
 	next, detail, err := c.examine(command)
 	if progress.Detail = detail; next != nil {
 		progress.Detail = "waiting for the next revision of the cluster state"
@@ -105,7 +113,8 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	case !slices.ContainsFunc(local.Nodes, func(node *topology.Peer) bool { return node.Machine == machine }):
 		return nil, "", fmt.Errorf("machine %q is %w", machine, ErrUnknownName)
 	case command.Drain != "" && isDrained:
-		return nil, c.describeDrain(machine), nil
+		_, detail = c.describeDrain(machine)
+		return nil, detail, nil
 	case command.Drain != "":
 		next = c.state.BeginRevision()
 		next.Drained = slices.Insert(slices.Clone(next.Drained), index, machine)
@@ -116,9 +125,9 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	return next, "", nil
 }
 
-// describeDrain returns "" once every tile with a replica on machine has its owner elsewhere, and two ready
+// describeDrain returns no detail once every tile with a replica on machine has its owner elsewhere, and two ready
 // voters on machines that are not drained.
-func (c *Controller) describeDrain(machine string) string {
+func (c *Controller) describeDrain(machine string) (tileCount int, detail string) {
 	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
 	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
 	for _, placement := range c.state.Placements {
@@ -128,17 +137,20 @@ func (c *Controller) describeDrain(machine string) string {
 				readyCount++
 			}
 		}
-		switch {
-		case report != nil && isThere(report.owner):
+		switch isOwned := report != nil && isThere(report.owner); {
+		case !isOwned && (readyCount >= 2 || !slices.ContainsFunc(placement.Replicas, isThere) && placement.Added == 0):
+		case placement.Tile == topology.StateTile:
+			detail = fmt.Sprintf("the cluster state still needs machine %q", machine)
+		case isOwned:
 			ownedCount++
-		case readyCount < 2 && (slices.ContainsFunc(placement.Replicas, isThere) || placement.Added != 0):
+		default:
 			neededCount++
 		}
 	}
 	if ownedCount+neededCount == 0 {
-		return ""
+		return 0, detail
 	}
-	return fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready replicas on machines that are not drained", machine, ownedCount, neededCount)
+	return ownedCount + neededCount, fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready replicas on machines that are not drained", machine, ownedCount, neededCount)
 }
 
 func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (next *clusterstate.State, detail string, err error) {

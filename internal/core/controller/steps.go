@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -22,7 +23,7 @@ func (p *plan) advanceTiles() {
 		case tile.IsNew:
 			p.edit(tile.Tile).IsNew = false
 		case tile.Added != 0 && !tile.isReady(tile.Added):
-			p.note(kindCopy, "building replicas", 0)
+			p.note(tile.Tile, kindCopy, "building replicas", 0)
 		case tile.Added != 0:
 			p.edit(tile.Tile).Added = 0
 		case !p.retire(tile) && !p.replaceDrained(tile):
@@ -78,7 +79,7 @@ func (p *plan) repair(tile tileModel) {
 		delay = min(delay, newReplicaTimeout)
 	}
 	if remaining := tile.report.silentSince + delay - p.Clock.Now; remaining > 0 {
-		p.note(kindWait, fmt.Sprintf("machine %q is silent; its replicas are rebuilt elsewhere after the repair delay", silent.Machine), remaining)
+		p.note(tile.Tile, kindWait, fmt.Sprintf("machine %q is silent; its replicas are rebuilt elsewhere after the repair delay", silent.Machine), remaining)
 		return
 	}
 	if p.hasCopySlot(tile) {
@@ -86,13 +87,13 @@ func (p *plan) repair(tile tileModel) {
 		case target == nil && silent.isRetiring:
 			return
 		case target == nil:
-			p.note(kindBlocked, fmt.Sprintf("machine %q is silent, and no other machine is free to take its replicas; add one", silent.Machine), 0)
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is silent, and no other machine is free to take its replicas; add one", silent.Machine), 0)
 			return
 		case p.replace(tile, silent.ID, target):
 			p.Logger.Info("replacing a silent replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "silent", silent.Name, "replacement", target.Name)
 		}
 	}
-	p.note(kindRepair, fmt.Sprintf("replacing the replicas of machine %q", silent.Machine), 0)
+	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", silent.Machine), 0)
 }
 
 // retire moves one replica off a node that the next topology removes, and reports whether the tile has one.
@@ -114,11 +115,11 @@ func (p *plan) retire(tile tileModel) bool {
 			} else {
 				p.replace(tile, id, target)
 			}
-			p.note(kindRetire, fmt.Sprintf("moving the replicas of node %q, which is being removed", p.nodesByID[id].Name), 0)
+			p.note(tile.Tile, kindRetire, fmt.Sprintf("moving the replicas of node %q, which is being removed", p.nodesByID[id].Name), 0)
 			return true
 		}
 	}
-	p.note(kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas", p.nodesByID[retiring[0]].Name), 0)
+	p.note(tile.Tile, kindBlocked, fmt.Sprintf("node %q is being removed, but no running node on another machine can take its replicas", p.nodesByID[retiring[0]].Name), 0)
 	return true
 }
 
@@ -177,12 +178,12 @@ func (p *plan) approachGoal(tile tileModel) {
 		return
 	}
 	if !p.canEverMove(tile.Placement, goal) {
-		p.note(kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, thirdMachineAdvice), 0)
+		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, thirdMachineAdvice), 0)
 		p.endMove(tile)
 		return
 	}
 	goal.machine.isChanging, owner.machine.isChanging = true, true
-	p.note(kindMove, "moving tiles to other nodes", 0)
+	p.note(tile.Tile, kindMove, "moving tiles to other nodes", 0)
 	if slices.Contains(tile.Replicas, goal.ID) {
 		if tile.Replicas[0] != goal.ID {
 			p.prefer(tile.Tile, goal.ID)
@@ -260,14 +261,17 @@ type activityLog struct {
 // maxActivityCount bounds the list when many machines are silent.
 const maxActivityCount = 20
 
-func (l *activityLog) note(kind, detail string, remaining time.Duration) {
+// note records an activity of a log. That of the cluster state counts as no tile.
+func (l *activityLog) note(tile cell.TileID, kind, detail string, remaining time.Duration) {
 	index := slices.IndexFunc(l.noted, func(a Activity) bool { return a.Detail == detail })
-	switch {
-	case index >= 0:
+	if index < 0 {
+		if index = len(l.noted); index >= maxActivityCount {
+			return
+		}
+		l.noted, l.remaining = append(l.noted, Activity{Kind: kind, Detail: detail}), append(l.remaining, remaining)
+	}
+	if l.remaining[index] = min(l.remaining[index], remaining); tile != topology.StateTile {
 		l.noted[index].TileCount++
-		l.remaining[index] = min(l.remaining[index], remaining)
-	case len(l.noted) < maxActivityCount:
-		l.noted, l.remaining = append(l.noted, Activity{kind, detail, 1}), append(l.remaining, remaining)
 	}
 }
 

@@ -89,9 +89,9 @@ func (e *election) checkFloor() {
 	_, header := e.findGreatest()
 	wiped := e.listWiped(&header)
 	if local.Revision == 0 && e.log.tile != topology.StateTile {
-// No replica moves before there is a cluster state.
-e.checkedNumber = header.Epoch.Number
-}
+		// No replica moves before there is a cluster state.
+		e.checkedNumber = header.Epoch.Number
+	}
 	if len(wiped) == 0 || e.checkedNumber != 0 {
 		e.persistFence()
 		return

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -152,6 +153,21 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 	}
 	if former.Floor = 6; !b.isBelowFloor(&header) || b.getNextNumber() != 7 {
 		t.Errorf("with floor 6 the log is below it: %t, and the next number is %d; expected true and 7", b.isBelowFloor(&header), b.getNextNumber())
+	}
+}
+
+// Format 2 marked the voters that a change awaits. Here A and B are the voters, B is awaited, and C is being excluded.
+func TestIncompleteChangeOfFormat2StaysIncomplete(t *testing.T) {
+	encoding := []byte{5, 0, 5, 0, 0, 3}
+	for index, flags := range []byte{0b011, 0b111, 0b010} {
+		encoding = append(codec.AppendFixed(codec.AppendFixed(encoding, placement[index]), uint64(1)), flags)
+	}
+	decoder := codec.Decoder{Input: append(encoding, 0)}
+	header := stored.ReadHeader(&decoder)
+	missing := makeBallot(header, "A' B'", 0).listMissing(&header)
+	next := formatMembers(makeBallot(header, "A' B' C'", 0).planMembers(&header, voterChange{}, placement))
+	if decoder.Err != nil || !slices.Equal(missing, []topology.NodeID{'C'}) || next != "A! B c" {
+		t.Errorf("error %v, missing nodes %c and next members %q, expected no error, C and %q", decoder.Err, missing, next, "A! B c")
 	}
 }
 

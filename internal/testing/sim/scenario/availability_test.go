@@ -78,6 +78,29 @@ func TestHandoverToFailedSuccessorIsNotAwaited(t *testing.T) {
 	}
 }
 
+// The preferred node fails at ten times in the last 500 ms before it would get its tile back.
+func TestReturnToFailedPreferredNodeIsNotAwaited(t *testing.T) {
+	startReturn := func() replicaSet {
+		s := startReplicaSet(t)
+		s.a.Crash()
+		s.elect(s.b)
+		s.a.Start()
+		return s
+	}
+	undisturbed := startReturn()
+	undisturbed.waitUntil("b to resign", func() bool { return !isOwner(undisturbed.b, soleTile) })
+	returnDelay := undisturbed.Now() - undisturbed.a.RunningSince
+	for lead := 50 * time.Millisecond; lead <= 500*time.Millisecond; lead += 50 * time.Millisecond {
+		s := startReturn()
+		s.RunFor(returnDelay - lead)
+		s.require(isOwner(s.b, soleTile), "b to own the tile still")
+		s.a.Crash()
+		for range 300 {
+			s.requireWrite(maxOutage/2, s.a)
+		}
+	}
+}
+
 // The owner still sends appends, and hears nothing.
 func TestInboundCutOfBusyOwnerFailsOverInTime(t *testing.T) {
 	s := startReplicaSet(t)

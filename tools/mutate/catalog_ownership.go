@@ -220,7 +220,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"wiped-voter-witnesses-floor", "A wiped voter counts among the machines that confirm the cluster state's floor", replicationDirectory + "floor.go",
-		"range wiped {", "range wiped[:0] {",
+		"range e.listWiped(header) {", "range e.listWiped(header)[:0] {",
 		"TestWipedVoterIsNoWitnessOfTheClusterStatesFloor",
 	},
 	{

@@ -213,7 +213,16 @@ func (c *contact) handleProbeTimeout() {
 func (c *contact) shareSuspicion() {
 	isTold := map[*topology.Peer]bool{c.node: true, c.host.Topology.Self: true}
 	for _, l := range c.host.logs {
-		if l.leader.contact == c && l.route != nil && slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return !isTold[node] }) {
+		if l.leader.contact != c || l.route == nil {
+			continue
+		}
+		// A complaint reaches only the placed replicas, and a quorum may need the voter that is being replaced.
+		for _, other := range l.listReplicas() {
+			if other != c && !slices.Contains(l.route.Replicas, other.node) {
+				other.send((&wire.Query{Tile: l.tile, Round: leaderCheckRound}).Append(nil))
+			}
+		}
+		if slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return !isTold[node] }) {
 			c.host.Application.Complain(l.tile)
 			for _, node := range l.route.Replicas {
 				isTold[node] = true

@@ -2,9 +2,11 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -85,14 +87,12 @@ func (o *Owner) proposeFloor() uint64 {
 
 // checkFloor ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
 func (e *election) checkFloor() {
-	local := e.log.host.Topology
 	_, header := e.findGreatest()
-	wiped := e.listWiped(&header)
-	if local.Revision == 0 && e.log.tile != topology.StateTile {
+	if e.log.host.Topology.Revision == 0 && e.log.tile != topology.StateTile {
 		// No replica moves before there is a cluster state.
 		e.checkedNumber = header.Epoch.Number
 	}
-	if len(wiped) == 0 || e.checkedNumber != 0 {
+	if len(e.listWiped(&header)) == 0 || e.checkedNumber != 0 {
 		e.persistFence()
 		return
 	}
@@ -100,22 +100,34 @@ func (e *election) checkFloor() {
 	e.obstacle = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
 	if e.log.tile == topology.StateTile {
 		e.obstacle = "a replica has lost its disk, so half of the machines must confirm that the cluster state has not moved; start them"
-		e.pendingMachines = map[string]bool{}
-		for _, node := range local.Nodes {
-			e.pendingMachines[node.Machine] = true
-		}
-		// A majority without a machine that is declared lost still intersects every half of the others.
-		if lost := local.NodesByID[cmp.Or(e.getWaived(&header), e.log.lost)]; lost != nil {
-			delete(e.pendingMachines, lost.Machine)
-		}
-		e.missingMachineCount = (len(e.pendingMachines) + 1) / 2
-		for _, id := range wiped {
-			if node := local.NodesByID[id]; node != nil {
-				delete(e.pendingMachines, node.Machine)
-			}
-		}
+		e.selectMachines(&header)
 	}
 	e.sendFloorQueries()
+}
+
+// selectMachines sets pendingMachines and missingMachineCount.
+func (e *election) selectMachines(header *stored.Header) {
+	local := e.log.host.Topology
+	e.pendingMachines = map[string]bool{}
+	for _, node := range local.Nodes {
+		e.pendingMachines[node.Machine] = true
+	}
+	// A set of two voters has changed without a verified one only if that was declared lost, and has kept running. Three
+	// machines, which have no spare for its replica, accept that risk, since they would otherwise wait for the excluded one.
+	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 &&
+		slices.ContainsFunc(e.votes, func(v vote) bool { return header.GetMember(v.Node).Process == v.Process })
+	// A majority without a machine that is declared lost still intersects every half of the others.
+	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
+		delete(e.pendingMachines, lost.Machine)
+	}
+	if e.missingMachineCount = (len(e.pendingMachines) + 1) / 2; isPairIntact {
+		e.missingMachineCount = 1
+	}
+	for _, id := range e.listWiped(header) {
+		if node := local.NodesByID[id]; node != nil {
+			delete(e.pendingMachines, node.Machine)
+		}
+	}
 }
 
 func (e *election) sendFloorQueries() {

@@ -63,13 +63,14 @@ func (o *Owner) beginHandoverIfDue() bool {
 		o.resign(successor.node)
 		return true
 	}
-	isReturn := successor.node == o.log.route.Node && successor.isReliable() && now >= o.getReturnTime(successor)
+	isReturn := successor.node == o.log.route.Node && now >= o.getReturnTime(successor)
 	if isReturn && now-successor.peer.LastHeardAt > successor.getProbeInterval() {
 		// A return is optional, so the tile does not stop for a node that may have just failed.
 		isReturn = false
 		successor.beginProbing()
 		o.reviewTimer.SetNoLaterThan(now + successor.getProbeInterval()/2)
 	}
+	isReturn = isReturn && successor.isReliable()
 	if !isReturn && !h.isLeaving && !h.Topology.IsDrained(h.Topology.Self) || o.epoch != epochCommitted || !h.acquireHandoverSlot(o.log) {
 		return false
 	}

@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
@@ -21,8 +20,6 @@ import (
 const (
 	replicaCount = backupsPerNode + 1
 	pollInterval = 50 * time.Millisecond
-	// maxReturnDelay is how long a node that has failed repeatedly may have to wait for a tile.
-	maxReturnDelay = 64 * time.Second
 )
 
 // waitUntil polls condition until it holds or ctx ends.
@@ -37,24 +34,24 @@ func waitUntil(ctx context.Context, description string, condition func() bool) e
 
 // runCommand repeats an operator's command while it fails with unavailable, and then waits until isDone.
 func (i *injector) runCommand(ctx context.Context, description string, command func(context.Context, *client.Client) error, isDone func() bool) error {
-	return i.runDisturbed(ctx, maxReturnDelay+i.options.HealTimeout, func(ctx context.Context) error {
-		var config client.Config
-		for _, node := range i.cluster.Nodes() {
-			config.Seeds = append(config.Seeds, node.ClientAddress())
-		}
-		operator, err := client.Connect(ctx, config)
-		if err != nil {
-			return err
-		}
-		defer operator.Close()
-		for err = command(ctx, operator); connect.CodeOf(err) == connect.CodeUnavailable && workload.Sleep(ctx, pollInterval); {
-			err = command(ctx, operator)
-		}
-		if err != nil {
-			return fmt.Errorf("the command failed before %s: %w", description, err)
-		}
-		return waitUntil(ctx, description, isDone)
-	})
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	defer cancel()
+	var config client.Config
+	for _, node := range i.cluster.Nodes() {
+		config.Seeds = append(config.Seeds, node.ClientAddress())
+	}
+	operator, err := client.Connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	for err = command(ctx, operator); connect.CodeOf(err) == connect.CodeUnavailable && workload.Sleep(ctx, pollInterval); {
+		err = command(ctx, operator)
+	}
+	if err != nil {
+		return fmt.Errorf("the command failed before %s: %w", description, err)
+	}
+	return waitUntil(ctx, description, isDone)
 }
 
 // changeTopology applies the next generation under load, and then extends the load to what it added.
@@ -154,19 +151,6 @@ func (i *injector) drainMachine(ctx context.Context, current *injection) error {
 		func() bool { return !slices.Contains(i.workload.GetController(ctx).GetDrainedMachines(), name) })
 }
 
-// waitUntilVotersRest waits until the cluster is redundant and the controller changes no tile's voters. A machine
-// that dies during such a change is an exception to P8, and its tile would wait for it.
-func (i *injector) waitUntilVotersRest(ctx context.Context) error {
-	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
-	defer cancel()
-	return waitUntil(ctx, "the controller copies no replica", func() bool {
-		return !slices.ContainsFunc(i.workload.GetController(ctx).GetActivities(), func(a *sheafv1.ControllerActivity) bool { return a.GetKind() == "copy" })
-	})
-}
-
 // waitForRepair requires the controller to replace every replica on nodes, and redundancy to be restored without them.
 func (i *injector) waitForRepair(ctx context.Context, current *injection, nodes localcluster.Group) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.RepairDelay+i.options.HealTimeout)
@@ -197,7 +181,7 @@ func (i *injector) destroyInTurn(ctx context.Context, parent *injection, nodeNam
 	if len(nodeNames) == 0 {
 		return nil
 	}
-	if err := i.waitUntilVotersRest(ctx); err != nil {
+	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
 		return err
 	}
 	return i.injectStep(ctx, parent, func(step *injection) error {

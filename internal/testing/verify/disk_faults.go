@@ -16,30 +16,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
-// maxDisturbedWait is how long network faults continue during a wait or a command. A replica's catch-up after a
-// cut is paced, so it may never end in the gaps between them.
-const maxDisturbedWait = 5 * time.Second
-
-// runDisturbed runs an idempotent operation, even if ctx has ended. If that times out among the network's faults, it
-// runs again without them, for up to timeout.
-func (i *injector) runDisturbed(ctx context.Context, timeout time.Duration, operation func(context.Context) error) error {
-	deadline := time.Now().Add(maxDisturbedWait)
-	disturbedContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
-	defer cancel()
-	if err := operation(disturbedContext); err == nil || time.Until(deadline) > pollInterval {
-		return err
-	}
-	i.networkMutex.Lock()
-	defer i.networkMutex.Unlock()
-	healedContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-	defer cancel()
-	return operation(healedContext)
-}
-
 // spendRedundancy waits until one more machine may lose its disk, and notes that it is about to.
 func (i *injector) spendRedundancy(ctx context.Context, current *injection) (err error) {
 	if i.redundancyUnknown {
-		err = i.runDisturbed(ctx, i.options.HealTimeout, func(ctx context.Context) error { return i.workload.WaitUntilRedundant(ctx, false) })
+		err = i.waitUntilRedundant(ctx, i.options.HealTimeout)
 	}
 	i.redundancyUnknown, current.start = true, i.history.Now()
 	return err

@@ -197,7 +197,7 @@ func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *inject
 // keepMachineDead wipes a machine, runs during without it, and then replaces it.
 func (i *injector) keepMachineDead(ctx context.Context, current *injection, during func()) error {
 	i.pauseNetworkFaults(ctx, current)()
-	if err := i.waitUntilVotersRest(ctx); err != nil {
+	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
 		return err
 	}
 	current.start = i.history.Now()

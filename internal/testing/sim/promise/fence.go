@@ -14,6 +14,8 @@ type replicaState struct {
 	header stored.Header
 	// awaitsEpoch is set from a higher fence until an epoch with its number.
 	awaitsEpoch bool
+	// servedTenure is the highest tenure that had served the tile when the fence was stored.
+	servedTenure uint64
 }
 
 // checkFence requires that a fenced replica takes nothing from an earlier epoch. A write would be lost
@@ -29,7 +31,9 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 	case stored.EntryFence:
 		isBroken = entry.Fence.Number < state.fence.Number
 		state.fence, state.awaitsEpoch = entry.Fence, entry.Fence.Number > state.header.Epoch.Number
+		state.servedTenure = c.getTileHistory(entry.Tile).findTenureBefore(c.cluster.Now()).number
 	case stored.EntryInstall:
+		c.checkAdoption(n, entry, state)
 		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
 		isBroken = number != 0 && state.awaitsEpoch && state.fence.Candidate.Node != n.ID
 		c.recordHeader(n, entry)
@@ -39,6 +43,19 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 	}
 	if isBroken {
 		c.cluster.Failf("P1: %s changes its replica of %s for an epoch below its fence %d", n, c.cluster.DescribeTile(entry.Tile), state.fence.Number)
+	}
+}
+
+// checkAdoption requires that the winner of an election continues the latest tenure. It shows an election by
+// replaced replicas even if no client uses their owner.
+func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replicaState) {
+	header := &entry.Header
+	if !state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
+		return
+	}
+	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedTenure {
+		c.cluster.Failf("P9: %s wins an election of %s with the log of epoch %d, but tenure %d had already served",
+			n, c.cluster.DescribeTile(entry.Tile), adopted, state.servedTenure)
 	}
 }
 

@@ -121,7 +121,7 @@ func (r *run) findUnfinishedPlacement(placement *clusterstate.Placement) string 
 		owner, pinned = r.cluster.GetOwner(route.Tile), r.cluster.GetNodeByID(route.PinnedNode)
 	}
 	switch preferred := r.cluster.GetNodeByID(placement.Replicas[0]); {
-	case placement.Goal != 0 || placement.Added != 0 || placement.IsNew:
+	case placement.Goal != 0 || placement.Added != 0 || placement.RemovalRevision != 0 || placement.IsNew:
 		return "is still being created, copied or moved"
 	case len(placement.Replicas) < min(r.countMachines(), topology.BackupCount+1):
 		return "lacks a third replica"
@@ -141,9 +141,9 @@ func (r *run) runTimedOperations() {
 	r.isActive, r.largeProbability = false, 0
 	r.waitUntilRedundant()
 	r.takeImages()
-	for step := 0; step < 4 && r.cluster.Err() == nil; step++ {
+	for step := 0; step < 6 && r.cluster.Err() == nil; step++ {
 		r.runClients(sim.Latency{Max: time.Second}.Draw(r.random))
-		pick(r.random, r.checkTimedApply, r.checkTimedApply, r.checkTimedDrain, r.checkTimedRepair, r.checkTimedRepair)()
+		pick(r.random, r.checkTimedApply, r.checkTimedApply, r.checkTimedDrain, r.checkTimedRepair, r.checkTimedRepair, r.checkTimedMove, r.checkTimedMove)()
 		r.checkService(service{timeout: progressTimeout})
 		r.waitUntilRedundant()
 		r.checkPlacement()

@@ -22,7 +22,7 @@ type Result struct {
 	DiskLossCount, GenerationCount, StartCount, DeclarationCount, TimedFaultCount int
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
-	PurgeCheckCount                                                                                    int
+	PurgeCheckCount, RevivalCount, MoveFaultCount                                                      int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
 }
@@ -81,6 +81,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	case 6:
 		runFaults, machineCount, r.hasDefaultLimits = r.runTimedOperations, pick(r.random, 4, 5, 6), true
 		r.repairDelay = pick(r.random, time.Second, 3*time.Second)
+	case 7:
+		runFaults, machineCount, r.hasDefaultLimits = r.runRepairs, pick(r.random, 4, 5, 5, 7), true
+		r.repairDelay = pick(r.random, 100*time.Millisecond, 3*time.Second)
 	}
 	first := drawLayout(r.random, machineCount, hasControllerMachines)
 	compiled, err := topology.Compile(first.makeFile())

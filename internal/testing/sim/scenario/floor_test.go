@@ -116,7 +116,7 @@ func TestWipedVoterIsNoWitnessOfTheClusterStatesFloor(t *testing.T) {
 	s.awaitOperation(s.Control(controller.Command{}))
 }
 
-// For all that b knows, it has been replaced on machines that were added since, and only c could say so.
+// The restarted b may have an old disk, and may have been replaced on machines that were added since, and only c could say so.
 func TestWipedVoterOfThreeMachinesWaitsForTheThirdOrADeclaration(t *testing.T) {
 	for name, repair := range map[string]func(replicaSet){
 		"start":       func(s replicaSet) { s.c.Start() },
@@ -128,6 +128,7 @@ func TestWipedVoterOfThreeMachinesWaitsForTheThirdOrADeclaration(t *testing.T) {
 			s.RunFor(settleTime)
 			committed := s.commit(s.a, privateKey)
 			s.a.Machine.Wipe()
+			s.b.Crash()
 			s.requireNoOwner(s.a, s.b)
 			s.requireDetail(s.b, "has lost its disk")
 			repair(s)

@@ -15,8 +15,7 @@ var restartFaults = map[string]func(*sim.Machine){"power loss": (*sim.Machine).L
 func TestOwnerRestartsWithoutExcludedVoter(t *testing.T) {
 	for name, fail := range restartFaults {
 		t.Run(name, func(t *testing.T) {
-			// A wiped voter needs the controller.
-			s := startPlacement(t, "abcxyz")
+			s := startReplicaSet(t)
 			s.excludeC()
 			committed := s.commit(s.a, privateKey)
 			fail(s.a.Machine)

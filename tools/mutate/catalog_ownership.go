@@ -205,7 +205,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"ignore-floor-answer", "A candidate goes on although the controller's floor is higher", replicationDirectory + "floor.go",
-		"header.Epoch.Number < floor.Number", "false",
+		" < floor.Number {", " < min(floor.Number, 1) {",
 		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",
 	},
 	{

@@ -85,8 +85,8 @@ func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 }
 
 func (n *eventHandler) HandleComplaint(tile cell.TileID) {
-	if n.local.IsPlaced(tile) && !n.config.IgnoresComplaints {
-		n.host.GetLog(tile).Suspect()
+	if !n.config.IgnoresComplaints {
+		n.host.SuspectOwner(tile)
 	}
 }
 

@@ -88,11 +88,9 @@ func (o *Owner) proposeFloor() uint64 {
 // checkFloor ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
 func (e *election) checkFloor() {
 	_, header := e.findGreatest()
-	if e.log.host.Topology.Revision == 0 && e.log.tile != topology.StateTile {
-		// No replica moves before there is a cluster state.
-		e.checkedNumber = header.Epoch.Number
-	}
-	if len(e.listWiped(&header)) == 0 || e.checkedNumber != 0 {
+	// Replicas that are all empty may be the replaced ones of an old placement.
+	isRecreation := header.Epoch.Number == 0 && !e.log.route.IsNew && !e.seed.IsPermitted
+	if len(e.listWiped(&header)) == 0 && !isRecreation {
 		e.persistFence()
 		return
 	}
@@ -120,8 +118,12 @@ func (e *election) selectMachines(header *stored.Header) {
 	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
 		delete(e.pendingMachines, lost.Machine)
 	}
-	if e.missingMachineCount = (len(e.pendingMachines) + 1) / 2; isPairIntact {
+	switch e.missingMachineCount = (len(e.pendingMachines) + 1) / 2; {
+	case isPairIntact:
 		e.missingMachineCount = 1
+	case header.Epoch.Number == 0:
+		// No header names the wiped voters, so one more machine makes up for the latest disk fault.
+		e.missingMachineCount = min(e.missingMachineCount+1, len(e.pendingMachines))
 	}
 	for _, id := range e.listWiped(header) {
 		if node := local.NodesByID[id]; node != nil {
@@ -174,7 +176,7 @@ func (e *election) handleFloorAnswer(from *topology.Peer, floor *wire.Floor) {
 		return
 	}
 	_, header := e.findGreatest()
-	if header.Epoch.Number < floor.Number {
+	if cmp.Or(header.Epoch.Number, e.log.getFloor()) < floor.Number {
 		e.obstacle, e.round, e.attemptCount = belowFloorObstacle, 0, roundAttemptCount
 		return
 	}

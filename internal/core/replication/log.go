@@ -212,6 +212,13 @@ func (l *Log) Suspect() {
 	}
 }
 
+// SuspectOwner calls Log.Suspect if the node has a replica of tile. One that is no longer placed may still be a voter.
+func (h *Host) SuspectOwner(tile cell.TileID) {
+	if l := h.logsByTile[tile]; l != nil {
+		l.Suspect()
+	}
+}
+
 // Outrank ends the ownership, and keeps later epochs above number. A neighbour knows of that tenure, so
 // either this node is deposed, or the log was created again after the loss of all its replicas.
 func (l *Log) Outrank(number uint64) {

@@ -85,8 +85,7 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	for _, f := range o.followers {
 		isDue = isDue || f.member.Node != 0 && f.isResponsive() && f.nonce != f.member.Nonce
 	}
-	// The file of a node that has no cluster state may name nodes which that state lacks.
-	if l.header.IsChanging() || l.tile == topology.StateTile && o.host.Topology.Revision == 0 {
+	if l.header.IsChanging() {
 		return change, isDue
 	}
 	for _, f := range o.followers {
@@ -120,7 +119,7 @@ func (o *Owner) hasPartnerBesides(f *follower) bool {
 func (o *Owner) shouldExclude(node topology.NodeID) bool {
 	f := o.findFollower(node)
 	switch {
-	case !o.hasPartnerBesides(f) || o.host.isLeaving || o.host.Topology.Revision == 0 && (f == nil || !f.isPlaced):
+	case !o.hasPartnerBesides(f) || o.host.isLeaving:
 		return false
 	case f == nil || f.isLeaving() || f.isSilent() && o.host.Clock.Now-f.changedAt >= exclusionTimeout:
 		return true

@@ -50,7 +50,8 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 // replaced replicas even if no client uses their owner.
 func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replicaState) {
 	header := &entry.Header
-	if !state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
+	// The replicas of a removed tile answer without their logs, but store no further epoch, so none commits.
+	if c.cluster.State.Find(entry.Tile) == nil || !state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
 		return
 	}
 	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedTenure {

@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `d0b58e1055f6cb26e4aff6bf709bd5382ceb7774`, tagged `baseline`: the first that runs the main job end to end.
+Commit `d0b58e1055f6cb26e4aff6bf709bd5382ceb7774`: the first that runs the main job end to end.
 Later versions are measured against it with these command lines.
 
 ```sh

@@ -21,7 +21,7 @@ It runs `sheaf bench` for 6 s. For 4 of them, `perf stat` counts the nodes' syst
 own metrics count allocations. Everything is divided by the acknowledged writes, so it includes the reads and the heartbeats: 2.7 watch
 heartbeats and 0.17 overlap reads for each write at the city's rate. The VM has no cycle counter, so CPU time stands in for cycles.
 
-Commit d250a01 and the tag `baseline` ran alternately, each with its own generator. A cell is the median of three runs, with the worst in
+Commit d250a01 and d0b58e1 ran alternately, each with its own generator. A cell is the median of three runs, with the worst in
 parentheses. **The machine was busy** (load average 60 to 390), and tracing adds to each system call. The rates and CPU times are therefore
 worse than those of measurements/performance-packed.md, and the packed counts, which depend on the size of the batches, hold only for these rates.
 
@@ -31,7 +31,7 @@ worse than those of measurements/performance-packed.md, and the packed counts, w
 acknowledgement and a push, and send five messages. Three disks are written, each with one call. Each arrival and each fsync wakes one
 thread, which at the prices above is 4 × 61 + 3 × 92 µs.
 
-| per write | floor | d250a01 | `baseline` |
+| per write | floor | d250a01 | d0b58e1 |
 |---|---|---|---|
 | CPU, µs | 520 | 2,120 (2,250) | 4,150 (4,160) |
 | fsyncs | 3 | 3.2 (3.2) | 3.2 (3.2) |
@@ -64,7 +64,7 @@ near zero. The useful bounds are the machine's:
 | fsyncs | 0.44 | 0.044 |
 | CPU, if the generator leaves 24 cores | 400 µs | 40 µs |
 
-| per write | 60,000/s, d250a01 | `baseline` | saturation, d250a01 | `baseline` |
+| per write | 60,000/s, d250a01 | d0b58e1 | saturation, d250a01 | d0b58e1 |
 |---|---|---|---|---|
 | acknowledged writes/s | 59,800 (59,700) | 53,600 (42,700) | 304,000 (278,000) | 85,500 (82,300) |
 | CPU, µs | 178 (197) | 209 (258) | 38 (40) | 121 (136) |

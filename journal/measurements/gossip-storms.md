@@ -19,7 +19,7 @@ The simulated figures are for 200 tiles and `--seed 1`, at commit fcd5975.
 | Repairing 10 keys of 100,000 costs under 2% of sending them all | Met. 0.03%, and 0.6% after both sides restart. |
 | An idle node takes under 0.2% of a core | **Missed narrowly** on a busy machine at commit d250a01: 0.21%. |
 
-**On a link with little spare capacity, give the classes priority by [DSCP](../../docs/operate/security.md#peer-port).**
+**On a link with little spare capacity, give the classes priority by [DSCP](../../docs/operate/security.md#ports).**
 
 ## What limits a repair
 

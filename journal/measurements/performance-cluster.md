@@ -75,7 +75,7 @@ A tenth of the city with the whole busiest overlap, on 50 machines as generated:
 `--rate 5500 --busiest-rate 5000 --duration 12s` from six generators. Both tiles of that overlap share a core. The versions
 alternated three times, each with its own client.
 
-| | `e8f4e55` | `baseline` |
+| | `e8f4e55` | d0b58e1 |
 |---|---|---|
 | Write-to-agreed p50, ms | 12 (14) | 49 (62) |
 | Write-to-agreed p99, ms | 63 (76) | 471 (692) |

@@ -1,14 +1,14 @@
-// Calls to the node that served the page. It forwards reads to the owner of the tile.
+// Calls to the node that served the page. It forwards reads to the owner of the tile. The page uses the
+// TypeScript client's transport and not its Client, because it must show a failure instead of retrying it.
 
-import { Code, ConnectError, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-web";
-import { SheafService } from "./gen/sheaf/v1/sheaf_pb";
+import { Code, ConnectError } from "../../client/typescript/src/index";
+import { createService, type Service } from "../../client/typescript/src/transport";
 
-export function createHeaders(token: string): Record<string, string> {
-  return token === "" ? {} : { Authorization: `Bearer ${token}` };
+export * from "../../client/typescript/src/gen/sheaf/v1/sheaf_pb";
+
+export function createNodeService(token: string): Service {
+  return createService("/", { token });
 }
-
-export const client = createClient(SheafService, createConnectTransport({ baseUrl: "/", useBinaryFormat: true }));
 
 /** A failed call, in a form that can cross a worker boundary. */
 export interface Failure {

@@ -1,6 +1,6 @@
 // Pairs the cells of the two sides of an overlap.
 
-import type { Cell, Conflict, Value } from "./gen/sheaf/v1/sheaf_pb";
+import type { Cell, Conflict, Value } from "./api";
 
 export interface Row {
   /** A cell of either side, for the strip, field and key. */

@@ -2,7 +2,7 @@
 
 import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { formatAmount, formatCount } from "./format";
-import type { ControllerActivity, ControllerStatus } from "./gen/sheaf/v1/sheaf_pb";
+import type { ControllerActivity, ControllerStatus } from "./api";
 import type { Probe } from "./model";
 
 /** The CSS classes of the kinds of activity that make no progress. */

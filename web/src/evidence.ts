@@ -11,7 +11,7 @@
 // Without 1 there is no state at all, and everything is unknown. Without 2 the overlap is unsettled.
 
 import type { Timing } from "./clock";
-import { UnsettledReason } from "./gen/sheaf/v1/sheaf_pb";
+import { UnsettledReason } from "./api";
 import { NodeCondition, OverlapCondition, TileCondition, type ClusterState, type Graph, type Probe, type Survey, type TileReport } from "./model";
 
 /** With the interval of the page's check, a frozen node shows within 3 s. */

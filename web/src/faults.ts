@@ -1,6 +1,5 @@
 // The fault controls, which exist only on the port of `sheaf dev`. They depend on no node.
 
-import { createHeaders } from "./api";
 import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { getToken } from "./token";
 
@@ -86,6 +85,10 @@ export class FaultControls {
     this.onApplied();
     await this.refreshActiveFaults();
   }
+}
+
+function createHeaders(token: string): Record<string, string> {
+  return token === "" ? {} : { Authorization: `Bearer ${token}` };
 }
 
 function renderActiveFaults({ cutNodes = [], pausedNodes = [], killedMachines = [] }: ActiveFaults): Child[] {

@@ -1,6 +1,6 @@
 // Text for numbers and enums. An unknown number is a dash, never a zero.
 
-import { UnsettledReason } from "./gen/sheaf/v1/sheaf_pb";
+import { UnsettledReason } from "./api";
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const integerFormat = new Intl.NumberFormat("en");

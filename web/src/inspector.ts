@@ -1,12 +1,11 @@
 // Shows both sides of the selected overlap, each read from the node that owns it.
 
-import { client, createHeaders, describeFailure } from "./api";
+import { createNodeService, describeFailure, OverlapStatus, UnsettledReason, type Cell, type Conflict, type ReadOverlapResponse } from "./api";
 import { readClockMs, type Timing } from "./clock";
 import { compareSides, formatValue, type Row } from "./comparison";
 import { createElement, type Child } from "./dom";
 import { maxProbeAgeMs, type Observation } from "./evidence";
 import { formatCount, formatReason } from "./format";
-import { OverlapStatus, UnsettledReason, type Cell, type Conflict, type ReadOverlapResponse } from "./gen/sheaf/v1/sheaf_pb";
 import { selectPage } from "./list";
 import { OverlapCondition, type ClusterState, type Graph } from "./model";
 import { foldText } from "./search";
@@ -29,10 +28,10 @@ const refreshIntervalMs = 1000;
 export async function inspectOverlap(graph: Graph, overlap: number, listener: InspectionListener, signal: AbortSignal): Promise<void> {
   const sides = listOverlapTiles(graph, overlap).map((tile) => graph.tiles[tile].name);
   const readSide = (tile: string, atVersion = 0n): Promise<SideResult> =>
-    client
+    createNodeService(getToken())
       .readOverlap(
         { tile, overlap: graph.overlapNames[overlap], atVersion, allowStale: true, passive: true },
-        { headers: createHeaders(getToken()), timeoutMs: maxProbeAgeMs, signal },
+        { timeoutMs: maxProbeAgeMs, signal },
       )
       .catch((cause) => describeFailure(cause).message);
 

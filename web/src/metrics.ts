@@ -1,6 +1,6 @@
 // Rates and percentiles from the cumulative counters of two surveys.
 
-import type { GetClusterStatusResponse, GetNodeStatusResponse, LatencyHistogram } from "./gen/sheaf/v1/sheaf_pb";
+import type { GetClusterStatusResponse, GetNodeStatusResponse, LatencyHistogram } from "./api";
 
 /** NaN means unknown and is drawn as a gap. */
 export interface Metrics {

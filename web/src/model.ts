@@ -1,7 +1,7 @@
 // The data that the status worker hands to the page. Per-overlap data is held in typed arrays,
 // indexed alike, because 40,000 objects would take longer than a frame to copy between threads.
 
-import type { ControllerStatus } from "./gen/sheaf/v1/sheaf_pb";
+import type { ControllerStatus } from "./api";
 import type { Metrics } from "./metrics";
 
 /** Unknown is 0, so that an overlap about which nothing was written is never shown as agreed. */

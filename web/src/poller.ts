@@ -1,6 +1,6 @@
 // Decides when to probe the nodes and when to survey the overlaps. A hidden page does neither.
 
-import { client, createHeaders, describeFailure, type Failure } from "./api";
+import { createNodeService, describeFailure, type Failure } from "./api";
 import { readClockMs, type Timing } from "./clock";
 import { computeMaxSurveyAgeMs, computeSurveyIntervalMs, maxProbeAgeMs } from "./evidence";
 import type { Probe, SurveyRequest, SurveyResult } from "./model";
@@ -59,7 +59,7 @@ export class Poller {
     const [requestMs, token] = [readClockMs(), getToken()];
     let probe: Probe;
     try {
-      probe = createProbe(await client.getClusterStatus({ passive: true, nodesOnly: true }, { headers: createHeaders(token), timeoutMs: maxProbeAgeMs }));
+      probe = createProbe(await createNodeService(token).getClusterStatus({ passive: true, nodesOnly: true }, { timeoutMs: maxProbeAgeMs }));
     } catch (cause) {
       this.hasChanged = true;
       this.handleFailure(describeFailure(cause), token);

@@ -1,6 +1,6 @@
 // Reduces a cluster status to the state of the nodes and the owners of the tiles.
 
-import { NodeState, type GetClusterStatusResponse } from "./gen/sheaf/v1/sheaf_pb";
+import { NodeState, type GetClusterStatusResponse } from "./api";
 import { NodeCondition, type Probe } from "./model";
 
 export function createProbe(status: GetClusterStatusResponse): Probe {

@@ -1,6 +1,6 @@
 // Turns API responses into the arrays that the page draws.
 
-import { OverlapStatus, type GetClusterStatusResponse, type GetTopologyResponse, type OverlapState } from "./gen/sheaf/v1/sheaf_pb";
+import { OverlapStatus, type GetClusterStatusResponse, type GetTopologyResponse, type OverlapState } from "./api";
 import { computePositions } from "./layout";
 import { computeMetrics } from "./metrics";
 import { OverlapCondition, type Graph, type Survey, type SurveyResult } from "./model";

@@ -6,7 +6,7 @@ import { createServer, type IncomingMessage, type ServerResponse } from "node:ht
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
-import * as api from "../src/gen/sheaf/v1/sheaf_pb";
+import * as api from "../src/api";
 import { createPage, waitUntil } from "./page";
 
 type CallKind = "probe" | "survey" | "read";

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { compareSides } from "../src/comparison";
 import { Evidence } from "../src/evidence";
-import { CellSchema, GetClusterStatusResponseSchema, GetTopologyResponseSchema, LatencyHistogramSchema, OverlapStatus } from "../src/gen/sheaf/v1/sheaf_pb";
+import { CellSchema, GetClusterStatusResponseSchema, GetTopologyResponseSchema, LatencyHistogramSchema, OverlapStatus } from "../src/api";
 import { computePositions } from "../src/layout";
 import { computeMetrics, computePercentile } from "../src/metrics";
 import { OverlapCondition } from "../src/model";

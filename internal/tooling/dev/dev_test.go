@@ -278,12 +278,13 @@ func TestDashboardInBrowser(t *testing.T) {
 	const webDirectory = "../../../web"
 	_, nodeErr := exec.LookPath("npm")
 	_, moduleErr := os.Stat(filepath.Join(webDirectory, "node_modules"))
+	_, clientErr := os.Stat(filepath.Join(webDirectory, "../client/typescript/node_modules"))
 	chromiumPath, chromiumErr := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM_PATH"), "chromium"))
-	if err := errors.Join(nodeErr, moduleErr, chromiumErr); err != nil {
+	if err := errors.Join(nodeErr, moduleErr, clientErr, chromiumErr); err != nil {
 		if os.Getenv("SHEAF_REQUIRE_BROWSER") != "" {
 			t.Fatal(err)
 		}
-		t.Skipf("needs Node.js, 'npm --prefix web ci', and Chromium on PATH or in CHROMIUM_PATH: %v", err)
+		t.Skipf("needs Node.js, 'npm ci' in client/typescript and web, and Chromium on PATH or in CHROMIUM_PATH: %v", err)
 	}
 	options := newExampleOptions(t)
 	options.TrainCount = new(0)

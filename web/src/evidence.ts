@@ -97,7 +97,7 @@ export class Evidence {
     return tiles.map(({ name, nodeIndex }) => {
       const ownerName = owners.get(name) ?? surveyedOwners?.get(name) ?? nodes[nodeIndex].name;
       const owner = failingNodes.get(ownerName)?.condition === NodeCondition.Unreachable ? undefined : nodeIndexes.get(ownerName);
-      const { isReadOnly = false, detail = "" } = failingTiles.get(name) ?? {};
+      const { isReadOnly = false, detail = "" } = failingTiles.get(name)?.find(({ node }) => owner === undefined || node === ownerName) ?? {};
       const isMoved = owner !== undefined && owner !== nodeIndex;
       const servingCondition = isReadOnly ? TileCondition.ReadOnly : isMoved ? TileCondition.Moved : TileCondition.OnPreferredNode;
       return { condition: owner === undefined ? TileCondition.Ownerless : servingCondition, owner, isMoved, detail };

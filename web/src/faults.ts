@@ -6,6 +6,8 @@ import { getToken } from "./token";
 const faultsPath = "/dev/faults";
 const refreshIntervalMs = 1000;
 const listTimeoutMs = 5000;
+/** A message describes one instant. The list of active faults shows what still holds. */
+const messageDurationMs = 10_000;
 
 /** Empty to let `sheaf dev` choose. */
 export interface FaultTarget {
@@ -23,6 +25,7 @@ export class FaultControls {
   private readonly panel = findElement("faults");
   private readonly message = findElement("fault-message");
   private target: FaultTarget = {};
+  private messageTimer = 0;
   private readonly pendingActions = new Set<string>();
 
   constructor(
@@ -65,22 +68,27 @@ export class FaultControls {
     return true;
   }
 
+  private showMessage(text: string, isError: boolean): void {
+    clearTimeout(this.messageTimer);
+    this.message.classList.toggle("error", isError);
+    this.message.textContent = text;
+  }
+
   private async applyFault(action: string, machine: string | undefined): Promise<void> {
     if (this.pendingActions.has(action)) return;
     this.pendingActions.add(action);
-    this.message.textContent = "Applying…";
+    this.showMessage("Applying…", false);
     try {
       const response = await fetch(faultsPath, {
         method: "POST",
         headers: { "Content-Type": "application/json", ...createHeaders(getToken()) },
         body: JSON.stringify({ action, machine, ...this.target }),
       });
-      this.message.classList.toggle("error", !response.ok);
-      this.message.textContent = await response.text();
+      this.showMessage(await response.text(), !response.ok);
     } catch (cause) {
-      this.message.classList.add("error");
-      this.message.textContent = `sheaf dev did not answer: ${cause}`;
+      this.showMessage(`sheaf dev did not answer: ${cause}`, true);
     }
+    this.messageTimer = window.setTimeout(() => this.showMessage("", false), messageDurationMs);
     this.pendingActions.delete(action);
     this.onApplied();
     await this.refreshActiveFaults();

@@ -8,21 +8,32 @@ import { maxProbeAgeMs, type Observation } from "./evidence";
 import { formatCount, formatReason } from "./format";
 import { selectPage } from "./list";
 import { OverlapCondition, type ClusterState, type Graph } from "./model";
-import { foldText } from "./search";
+import { foldText, listFoldedForms } from "./search";
 import { formatFragment, getTitle, listOverlapTiles } from "./selection";
 import { renderText } from "./text";
 import { getToken } from "./token";
 
 /** A response, or the message of the error. */
-export type SideResult = ReadOverlapResponse | string;
+type SideResult = ReadOverlapResponse | string;
+
+/** One read of both sides. */
+export interface Reading {
+  results: SideResult[];
+  requestMs: number;
+}
 
 export interface InspectionListener {
   onObservation(observation: Observation, timing: Timing): void;
-  /** results is undefined while the page is hidden. */
-  onResults(results: SideResult[] | undefined): void;
+  /** reading is undefined while the page is hidden. */
+  onReading(reading: Reading | undefined): void;
 }
 
 const refreshIntervalMs = 1000;
+
+/** A later survey may find the overlap agreed, but not with the cells of an expired reading, such as one from before a suspension. */
+export function hasExpired(reading: Reading | undefined): boolean {
+  return reading !== undefined && readClockMs() - reading.requestMs > refreshIntervalMs + maxProbeAgeMs;
+}
 
 /** Reads both sides until signal is aborted. A failure is reported at once, and an agreement when both sides have confirmed it. */
 export async function inspectOverlap(graph: Graph, overlap: number, listener: InspectionListener, signal: AbortSignal): Promise<void> {
@@ -35,8 +46,7 @@ export async function inspectOverlap(graph: Graph, overlap: number, listener: In
       )
       .catch((cause) => describeFailure(cause).message);
 
-  async function readBothSides(): Promise<SideResult[]> {
-    const requestMs = readClockMs();
+  async function readBothSides(requestMs: number): Promise<SideResult[]> {
     const reportResult = (result: SideResult) => {
       const { reason, residual = NaN } = typeof result === "string" ? { reason: UnsettledReason.NODE_UNREACHABLE } : result;
       if (!signal.aborted) listener.onObservation({ isAgreed: isAgreed(result), reason, residual }, { requestMs, responseMs: readClockMs() });
@@ -59,8 +69,9 @@ export async function inspectOverlap(graph: Graph, overlap: number, listener: In
   }
 
   while (!signal.aborted) {
-    const results = document.hidden ? undefined : await readBothSides();
-    if (!signal.aborted) listener.onResults(results);
+    const requestMs = readClockMs();
+    const reading = document.hidden ? undefined : { results: await readBothSides(requestMs), requestMs };
+    if (!signal.aborted) listener.onReading(reading);
     await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
   }
 }
@@ -70,17 +81,18 @@ function isAgreed(result: SideResult): result is ReadOverlapResponse & { version
 }
 
 /** Shows the rows whose key, field or strip contains filter. */
-export function renderComparison(graph: Graph, state: ClusterState | undefined, overlap: number, results: SideResult[] | undefined, filter: string): Child[] {
-  if (state === undefined || results === undefined) return [createElement("p", "note", "Reading both sides…")];
+export function renderComparison(graph: Graph, state: ClusterState | undefined, overlap: number, reading: Reading | undefined, filter: string): Child[] {
+  if (state === undefined || reading === undefined) return [createElement("p", "note", "Reading both sides…")];
+  const { results } = reading;
   const rows = compareSides(results.map((result) => (typeof result === "string" ? undefined : result.cells)));
   const headings = listOverlapTiles(graph, overlap).map((index, side) => {
     const [tile, { owner }] = [{ kind: "tile", index } as const, state.tiles[index]];
     const link = createElement("a", "", renderText(getTitle(graph, tile)));
     link.href = link.dataset.key = formatFragment(graph, tile);
-    return createElement("th", "", link, createElement("small", "", owner === undefined ? "no owner" : `on ${graph.nodes[owner].name}`), ...renderStatus(state, overlap, results[side]));
+    return createElement("th", "", link, createElement("small", "", owner === undefined ? "no owner" : `on ${graph.nodes[owner].name}`), ...renderStatus(state, overlap, results[side], hasExpired(reading)));
   });
   const folded = foldText(filter);
-  const isMatch = (text: string) => (folded === "" ? text.includes(filter) : foldText(text).includes(folded));
+  const isMatch = (text: string) => (folded === "" ? text.includes(filter) : listFoldedForms(text).some((form) => form.includes(folded)));
   const matches = rows.filter(({ identity: { key, field, strip } }) => [key, field, strip].some(isMatch));
   const summary = [
     `${formatCount(rows.length)} keys`,
@@ -102,9 +114,10 @@ export function renderComparison(graph: Graph, state: ClusterState | undefined, 
 }
 
 /** A side is agreed only while the whole overlap is. */
-function renderStatus(state: ClusterState, overlap: number, result: SideResult): Child[] {
+function renderStatus(state: ClusterState, overlap: number, result: SideResult, isExpired: boolean): Child[] {
   if (typeof result === "string") return [createElement("span", "badge failure", "no answer"), createElement("small", "", result)];
   const { version, reason } = result;
+  if (isAgreed(result) && isExpired) return [createElement("span", "badge unknown", "stale"), createElement("small", "", "reading again")];
   if (isAgreed(result) && state.conditions[overlap] === OverlapCondition.Agreed) {
     return [createElement("span", "badge agreed", "agreed"), createElement("small", "", `version ${version}`)];
   }

@@ -7,7 +7,7 @@ import { Evidence } from "./evidence";
 import { FaultControls } from "./faults";
 import { formatAge, formatCount } from "./format";
 import { addToHistory, clearHistory } from "./history";
-import { inspectOverlap, renderComparison, type InspectionListener, type SideResult } from "./inspector";
+import { hasExpired, inspectOverlap, renderComparison, type InspectionListener, type Reading } from "./inspector";
 import { listenToPagers, resetPage } from "./list";
 import { MapView } from "./map";
 import type { ClusterState, Graph, SurveyResult } from "./model";
@@ -29,8 +29,10 @@ let ownerLog = new OwnerLog();
 let failureMessage = "";
 /** What the URL names, or undefined if the graph lacks it. */
 let selection: Selection | undefined;
+let scrolledFragment = "";
 let inspection = new AbortController();
-let sideResults: SideResult[] | undefined;
+let reading: Reading | undefined;
+let showsExpiredReading = false;
 
 const createPanels = () => new Panels(graph!, state);
 const controllerPanel = new ControllerPanel();
@@ -55,6 +57,7 @@ const faultControls = new FaultControls(
   (token) => tokenDialog.handleRejection(token),
 );
 const searchBox = new SearchBox(
+  () => graph,
   (match) => createPanels().renderEntry(match, true),
   (match) => navigateTo(formatFragment(graph!, match), true),
 );
@@ -83,7 +86,7 @@ function handleSurvey(result: SurveyResult, timing: Timing): void {
   renderCluster();
   if (selection === undefined && location.hash !== "") applyFragment(true);
   else if (selection?.kind === "node") map.setSelection(selection, false);
-  searchBox.setGraph(graph);
+  searchBox.resumeSubmit();
 }
 
 function refreshState(): void {
@@ -97,7 +100,8 @@ function refreshState(): void {
   const cause = evidence?.isSuperseded ? "The topology has changed" : "Stale";
   const text = evidence === undefined ? "Waiting for the first survey." : `${cause}: no overlap is known to be agreed. The last survey was requested ${age} ago.`;
   updateChildren(banner, [failureMessage === "" ? text : `${text} The request failed: ${failureMessage}`]);
-  controllerPanel.setProbe(state && evidence!.probe);
+  controllerPanel.setState(state && evidence!.probe, state?.tiles ?? []);
+  if (hasExpired(reading) !== showsExpiredReading) renderSelection();
   if (state === previous) return;
   if (state !== undefined) ownerLog.addState(graph!, state);
   renderCluster();
@@ -125,6 +129,7 @@ function renderLists(): void {
 
 function renderSelection(): void {
   if (graph === undefined) return;
+  showsExpiredReading = hasExpired(reading);
   const hasFragment = location.hash !== "";
   findElement("selection").hidden = !hasFragment;
   findElement("overview").hidden = hasFragment;
@@ -134,7 +139,7 @@ function renderSelection(): void {
   faultControls.setTarget({ tile: tile === undefined ? undefined : graph.tiles[tile].name, node: node === undefined ? undefined : graph.nodes[node].name });
   const panels = createPanels();
   let body: Child[] = [createElement("p", "note", "This cluster has nothing with the name in the URL.")];
-  if (selection?.kind === "overlap") body = renderComparison(graph, state, selection.index, sideResults, keyFilter.value);
+  if (selection?.kind === "overlap") body = renderComparison(graph, state, selection.index, reading, keyFilter.value);
   else if (selection !== undefined) body = panels.renderMembers(selection);
   updateChildren(findElement("selection-kind"), [selection?.kind ?? "Not found"]);
   updateChildren(findElement("selection-name"), selection ? [renderText(getTitle(graph, selection))] : []);
@@ -148,14 +153,22 @@ function navigateTo(fragment: string | undefined, revealsSelection: boolean): vo
   applyFragment(revealsSelection);
 }
 
+/** Shows the start of a new selection. A new generation selects the same fragment again, and keeps the position. */
+function scrollToSelection(): void {
+  if (location.hash === scrolledFragment) return;
+  scrolledFragment = location.hash;
+  Object.assign(findElement("selection"), { scrollTop: 0 }).scrollIntoView({ block: "nearest" });
+}
+
 function applyFragment(revealsSelection: boolean): void {
   if (graph === undefined) return;
   const target = parseFragment(graph, location.hash);
-  [selection, sideResults, keyFilter.value] = [target, undefined, ""];
+  [selection, reading, keyFilter.value] = [target, undefined, ""];
   inspection.abort();
   resetPage("selection");
   map.setSelection(target, revealsSelection);
   renderSelection();
+  scrollToSelection();
   if (target?.kind !== "overlap") return;
   inspection = new AbortController();
   const listener: InspectionListener = {
@@ -163,8 +176,8 @@ function applyFragment(revealsSelection: boolean): void {
       evidence?.addObservation(target.index, observation, timing);
       refreshState();
     },
-    onResults(results) {
-      sideResults = results;
+    onReading(nextReading) {
+      reading = nextReading;
       renderSelection();
     },
   };
@@ -186,7 +199,11 @@ document.addEventListener("click", (event) => {
   findElement("selection-name").focus();
 });
 findElement("selection-close").onclick = closeSelection;
-findElement("selection").onkeydown = (event) => void (event.key === "Escape" && event.target !== keyFilter && closeSelection());
+document.addEventListener("keydown", ({ key, target, defaultPrevented }) => {
+  // Escape first closes the matches or the token dialog, or clears the filter.
+  const isHandled = defaultPrevented || document.querySelector("dialog[open]") !== null || (target === keyFilter && keyFilter.value !== "");
+  if (key === "Escape" && !isHandled && location.hash !== "") closeSelection();
+});
 keyFilter.oninput = () => {
   resetPage("selection");
   renderSelection();

@@ -302,7 +302,6 @@ export class MapView {
       ArrowDown: () => this.panBy(0, -keyboardPanPixels),
       "+": () => this.zoomAtCentre(1.6),
       "-": () => this.zoomAtCentre(1 / 1.6),
-      Escape: () => this.onSelect(undefined),
     };
     this.overlay.onkeydown = (event) => {
       if (!(event.key in actions) || event.ctrlKey || event.metaKey) return;

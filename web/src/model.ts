@@ -73,15 +73,19 @@ export interface Probe {
   lowestGeneration: bigint;
   overlapCount: number;
   nodeCount: number;
-  isRedundancyRestored: boolean;
+  /** "Rebuilding" if the nodes report full redundancy, but the controller still replaces or copies replicas. */
+  redundancy: "Full" | "Rebuilding" | "Reduced";
+  /** By machine. Only "drained" means that the machine can stop. */
+  drainStates: Map<string, "drained" | "draining" | "drain unconfirmed">;
   /** By name, the nodes that are not ready. */
   failingNodes: Map<string, NodeReport>;
-  failingTiles: Map<string, { isReadOnly: boolean; detail: string }>;
+  /** By tile, what its replicas report. A deposed owner reports that it is read-only. */
+  failingTiles: Map<string, { node: string; isReadOnly: boolean; detail: string }[]>;
   /** By tile, the owners that are not the preferred node; "" is no owner. */
   owners: Map<string, string>;
   failoverCount: number;
   handoverCount: number;
-  /** Differs between two probes if the revision, an owner, or a node's condition or redundancy, does. */
+  /** Differs between two probes if the revision, an owner, a drain, or a node's condition or redundancy, does. */
   signature: string;
 }
 

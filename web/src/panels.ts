@@ -29,7 +29,7 @@ export function renderSummary(state: ClusterState | undefined): Child[] {
     renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed`),
     renderCount("unsettled", overlapCount - agreedCount, "unsettled"),
     renderFigure(readyCount < nodes.length ? "failure" : "", `${formatCount(readyCount)}/${formatCount(nodes.length)}`, "nodes ready"),
-    renderFigure(probe.isRedundancyRestored ? "" : "unsettled", probe.isRedundancyRestored ? "Full" : "Reduced", "redundancy"),
+    renderFigure(probe.redundancy === "Full" ? "" : "unsettled", probe.redundancy, "redundancy"),
     renderCount("failure", tiles.filter((tile) => tile.owner === undefined).length, "without owner"),
     renderCount("moved", tiles.filter((tile) => tile.isMoved).length, "moved"),
     Object.assign(renderCount("", probe.failoverCount, "failovers"), {
@@ -136,7 +136,7 @@ export class Panels {
     if (kind === "strip") return formatAmount(graph.strips[index].overlaps.length, "overlap");
     if (kind === "node") {
       const { machine } = graph.nodes[index];
-      return joinParts(`machine ${machine}`, state?.probe.controller?.drainedMachines.includes(machine) && "drained", state?.nodes[index].detail);
+      return joinParts(`machine ${machine}`, state?.probe.drainStates.get(machine), state?.nodes[index].detail);
     }
     if (kind === "tile") {
       const [{ name, nodeIndex }, { owner, detail } = { owner: undefined, detail: "" }] = [graph.tiles[index], state?.tiles[index]];

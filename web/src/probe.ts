@@ -4,7 +4,7 @@ import { NodeState, type GetClusterStatusResponse } from "./api";
 import { NodeCondition, type Probe } from "./model";
 
 export function createProbe(status: GetClusterStatusResponse): Probe {
-  const { topologyDigest, revision, controller, lowestRevision, lowestGeneration, overlapCount, nodeCount, redundancyRestored: isRedundancyRestored } = status;
+  const { topologyDigest, revision, controller, lowestRevision, lowestGeneration, overlapCount, nodeCount } = status;
   const owners: Probe["owners"] = new Map(status.movedTiles.map(({ tile, node }) => [tile, node]));
   for (const tile of status.ownerlessTiles) owners.set(tile, "");
   const failingNodes: Probe["failingNodes"] = new Map();
@@ -13,20 +13,25 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
   for (const name of status.unreachableNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: vacantNodes.has(name) ? "holds no replica" : "" });
   for (const { node, state, detail, tiles } of status.nodes) {
     if (state !== NodeState.READY) failingNodes.set(node, { condition: state === NodeState.READ_ONLY ? NodeCondition.ReadOnly : NodeCondition.Recovering, detail });
-    // The report of a tile's owner replaces those of its backups, and that of a deposed owner does not.
     for (const { tile, owned, writable, detail } of tiles) {
-      const isOwner = owned && (owners.get(tile) ?? node) === node;
-      if (isOwner || !failingTiles.has(tile)) failingTiles.set(tile, { isReadOnly: isOwner && !writable, detail });
+      failingTiles.set(tile, [...(failingTiles.get(tile) ?? []), { node, isReadOnly: owned && !writable, detail }]);
     }
   }
   const [failoverCount, handoverCount] = [Number(status.failoverCount), Number(status.handoverCount)];
+  const isRebuilding = controller?.activities.some(({ kind }) => kind === "repair" || kind === "copy");
+  const redundancy = !status.redundancyRestored ? "Reduced" : isRebuilding ? "Rebuilding" : "Full";
+  const drainStates: Probe["drainStates"] = new Map(
+    controller?.drainedMachines.map((machine) => [machine, controller.node === "" ? "drain unconfirmed" : Object.hasOwn(controller.pendingDrains, machine) ? "draining" : "drained"]),
+  );
   const signature = JSON.stringify([
     `${topologyDigest} ${revision}`,
     [...failingNodes].map(([name, { condition }]) => [name, condition]),
     status.nodes.filter((node) => !node.redundancyRestored).map(({ node }) => node),
     [...owners].sort(),
     failoverCount,
+    redundancy,
+    [...drainStates],
   ]);
-  const control = { revision, controller, lowestRevision, lowestGeneration };
-  return { ...control, topologyDigest, overlapCount, nodeCount, isRedundancyRestored, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
+  const control = { revision, controller, lowestRevision, lowestGeneration, drainStates };
+  return { ...control, topologyDigest, overlapCount, nodeCount, redundancy, failingNodes, failingTiles, owners, failoverCount, handoverCount, signature };
 }

@@ -6,9 +6,17 @@ import { listNames, selectionKinds, type Selection } from "./selection";
 /** Letters that Unicode does not decompose into a base letter and an accent. */
 const baseLetters: Record<string, string> = { ß: "ss", æ: "ae", œ: "oe", ø: "o", đ: "d", ł: "l", ı: "i" };
 
-/** Removes case and accents, and turns punctuation into single spaces. */
+const apostrophePattern = /['’‘ʼʻ`´]/g;
+
+/** Returns the forms of text that a query may match. An apostrophe may be left out, or typed as a space. */
+export function listFoldedForms(text: string): string[] {
+  return text.search(apostrophePattern) < 0 ? [foldText(text)] : [foldText(text), foldText(text.replace(apostrophePattern, " "))];
+}
+
+/** Removes case, accents and apostrophes, and turns other punctuation into single spaces. */
 export function foldText(text: string): string {
   return text
+    .replace(apostrophePattern, "")
     .normalize("NFKD")
     .toLowerCase()
     .replace(/[\p{M}\p{Cf}]/gu, "")
@@ -30,7 +38,7 @@ export class SearchIndex {
     this.entries = selectionKinds.flatMap((kind) =>
       listNames(graph, kind).map((name, index) => {
         const aliases = kind === "tile" ? Object.values(graph.tiles[index].labels) : kind === "node" ? [graph.nodes[index].machine] : [];
-        return { selection: { kind, index }, name, texts: [name, ...aliases].map(foldText) };
+        return { selection: { kind, index }, name, texts: [name, ...aliases].flatMap(listFoldedForms) };
       }),
     );
   }

@@ -10,13 +10,14 @@ export class SearchBox {
   private readonly form = findElement("search-form");
   private readonly input = findElement<HTMLInputElement>("search");
   private readonly list = findElement("matches");
-  private graph?: Graph;
   private index?: SearchIndex;
+  /** They hold indexes into index.graph, and are invalid in any other graph. */
   private matches: Selection[] = [];
   /** Enter was pressed before the graph had arrived. */
   private isSubmitPending = false;
 
   constructor(
+    private readonly getGraph: () => Graph | undefined,
     private readonly renderMatch: (match: Selection) => Child,
     private readonly onSelect: (match: Selection) => void,
   ) {
@@ -34,10 +35,9 @@ export class SearchBox {
     document.addEventListener("focusin", (event) => this.form.contains(event.target as Node) || this.closeMatches());
   }
 
-  setGraph(graph: Graph): void {
-    if (graph === this.graph) return;
-    this.graph = graph;
-    if (!this.list.hidden || this.isSubmitPending) this.openMatches();
+  /** Completes a search that was submitted before the graph had arrived. */
+  resumeSubmit(): void {
+    if (this.isSubmitPending) this.openMatches();
   }
 
   closeMatches(): void {
@@ -46,18 +46,23 @@ export class SearchBox {
 
   renderMatches(): void {
     if (this.list.hidden) return;
-    const children = this.graph === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, "Nothing has this name or label.", this.renderMatch);
+    if (this.index?.graph !== this.getGraph()) this.updateMatches();
+    const children = this.index === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, "Nothing has this name or label.", this.renderMatch);
     updateChildren(this.list, children);
   }
 
+  private updateMatches(): void {
+    const graph = this.getGraph();
+    if (graph !== undefined && this.index?.graph !== graph) this.index = new SearchIndex(graph);
+    this.matches = this.index?.findMatches(this.input.value.trim()) ?? [];
+  }
+
   private openMatches(): void {
-    const query = this.input.value.trim();
-    this.list.hidden = query === "";
-    if (this.graph !== undefined && this.index?.graph !== this.graph) this.index = new SearchIndex(this.graph);
-    this.matches = this.index?.findMatches(query) ?? [];
+    this.list.hidden = this.input.value.trim() === "";
+    this.updateMatches();
     resetPage("matches");
     this.renderMatches();
-    if (!this.isSubmitPending || this.graph === undefined) return;
+    if (!this.isSubmitPending || this.index === undefined) return;
     this.isSubmitPending = false;
     if (this.matches.length > 0) this.onSelect(this.matches[0]);
   }

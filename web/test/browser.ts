@@ -2,24 +2,20 @@
 // runs examples/topology.json with credentials, and sets the environment. The steps share one page.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { spawn } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { createPage, hasAgreedPixel, submitInput, waitUntil } from "./page";
+import { API_ADDRESS, DASHBOARD_URL, SHEAF_PATH, SHEAF_TOKEN, page, postFault, putValue, runSheaf, waitForText } from "./dev_cluster";
+import { hasAgreedPixel, submitInput, waitUntil } from "./page";
 
-const { DASHBOARD_URL = "", API_ADDRESS = "", SHEAF_PATH = "", SHEAF_TOKEN = "" } = process.env;
 const markupText = "<img src=x>";
 
-const page = await createPage();
 const problems: string[] = [];
 page.on("pageerror", (error) => problems.push(error.message));
 page.on("console", (message) => /Content.Security.Policy/i.test(message.text()) && problems.push(message.text()));
 page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" || problems.push(request.url()));
 
-const waitForText = (selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor();
 const waitUntilAgreed = () => waitForText("#summary", /^2of 2 overlaps agreed.*3\/3nodes readyFullredundancy0without owner0moved/);
-const runSheaf = (...words: string[]) => execFileSync(SHEAF_PATH, [...words, "--address", API_ADDRESS], { encoding: "utf8" });
-const putValue = (...words: string[]) => runSheaf("put", ...words);
 
 const waitForAgreedPixels = (isExpected: boolean) => waitUntil(`the map has agreed pixels: ${isExpected}`, async () => (await hasAgreedPixel(page)) === isExpected);
 
@@ -72,7 +68,7 @@ test("a double click injects one fault, and a reloaded page lists it", async () 
 
 test("healing works on a page that is opened while every node is paused", async () => {
   for (const node of ["n0", "n1", "n2"]) {
-    await page.request.post(`${DASHBOARD_URL}dev/faults`, { headers: { Authorization: `Bearer ${SHEAF_TOKEN}` }, data: { action: "pause", node } });
+    await postFault({ action: "pause", node });
   }
   await page.evaluate(() => sessionStorage.clear());
   await page.reload();
@@ -124,5 +120,28 @@ test("an open page follows a drain and a new generation", async () => {
   await waitForText("#cluster", "generation 2 · 4 tiles");
   await waitForText("#summary", /^3of 3 overlaps agreed/);
   await waitForText("#owner-changes", "east from n2 to");
+  assert.deepEqual(problems, []);
+});
+
+test("faults work on a tile that a new generation added", async () => {
+  await page.goto(`${DASHBOARD_URL}#tile=airport`);
+  await waitForText("#fault-target", "at node n1");
+  await page.click("text=Cut off district");
+  await waitForText("#active-faults", "Cut off: n1");
+  await postFault({ action: "pause", tile: "airport" });
+  await waitForText("#active-faults", "Paused: n1");
+  await postFault({ action: "heal" });
+});
+
+test("a drain that waits for another machine is not shown as drained", async (context) => {
+  runSheaf("cluster", "undrain", "m2");
+  await waitForText("#summary", "3/3nodes readyFullredundancy");
+  await postFault({ action: "kill", machine: "m1" });
+  const drain = spawn(SHEAF_PATH, ["cluster", "drain", "m2", "--address", API_ADDRESS], { stdio: "ignore" });
+  context.after(() => drain.kill());
+  await waitForText("#controller", "drain machine m2 cannot stop yet4 of 4 tiles left");
+  assert.doesNotMatch(await page.innerText("#controller"), /Drained|5 tiles/);
+  await page.click("button[value=heal]");
+  await waitForText("#controller", "Drained: m2");
   assert.deepEqual(problems, []);
 });

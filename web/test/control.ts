@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { MockCluster, openDashboard } from "./mock_cluster";
+import { submitInput } from "./page";
 
 test("the controller's activities show their progress, and its absence is explained", async (context) => {
   const cluster = new MockCluster(4, 3, 4);
@@ -24,7 +25,7 @@ test("the controller's activities show their progress, and its absence is explai
 
   cluster.status = { controller: { ...controller, node: "" }, lowestRevision: 9n };
   await page.clock.runFor(1000);
-  await waitForText("#controller", /^none It needs two of n0, n1, n2.*revision 9Drained: m3$/);
+  await waitForText("#controller", /^none It needs two of n0, n1, n2.*revision 9Drain unconfirmed: m3$/);
   cluster.heldKinds = ["probe", "survey"];
   await page.clock.runFor(4000);
   await waitForText("#controller", /^Unknown.$/);
@@ -68,4 +69,61 @@ test("a new generation adds and removes tiles and nodes, and keeps the changes o
   await waitForText("#selection-kind", "Not found");
   await page.click("#selection-close");
   await waitForText("#owner-changes", /^[\d:]+ t0 from n0 to n1$/);
+});
+
+test("open search results follow a generation that removes tiles", async (context) => {
+  const cluster = new MockCluster(5, 4, 2);
+  const { page, waitForText } = await openDashboard(context, cluster);
+  const errors: Error[] = [];
+  page.on("pageerror", (error) => errors.push(error));
+  await page.fill("#search", "o");
+  await waitForText("#matches", "o3agreed");
+  Object.assign(cluster, { generation: 2n, revision: 2n, topologyDigest: 2n, tileCount: 2, overlapCount: 1, cutOverlaps: new Set(["o0"]) });
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "0of 1");
+  assert.deepEqual(await page.locator("#matches :is(.name, .badge)").allTextContents(), ["overlapo0", "unsettled"]);
+  await submitInput(page, "#search", "o3");
+  await waitForText("#matches", "Nothing has this name");
+  assert.deepEqual(errors, []);
+});
+
+test("a drain shows its progress, also beside a selection, and is drained only once it is complete", async (context) => {
+  const cluster = new MockCluster(4, 3, 4);
+  const setPendingDrains = (pendingDrains: Record<string, number>) => (cluster.status = { controller: { node: "n0", drainedMachines: ["m3"], pendingDrains } });
+  setPendingDrains({ m3: 4 });
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await submitInput(page, "#search", "n3");
+  await waitForText("#controller", /^active.*drain machine m3 cannot stop yet4 of 4 tiles left$/);
+  setPendingDrains({ m3: 1 });
+  await page.clock.runFor(1000);
+  await waitForText("#controller", "1 of 4 tiles left");
+  await waitForText("#selection-state", /draining$/);
+  assert.doesNotMatch(await page.innerText("#sidebar"), /drained/i);
+  setPendingDrains({});
+  await page.clock.runFor(1000);
+  await waitForText("#controller", /^idle.*Drained: m3$/);
+  await waitForText("#selection-state", /drained$/);
+});
+
+test("without a controller, the panel counts the tiles that can be written", async (context) => {
+  const nodes = [{ node: "n0", tiles: [{ tile: "t0", owned: true, writable: false }] }];
+  const cluster = Object.assign(new MockCluster(), { unreachableNodes: ["n1"], ownerlessTiles: ["t1"], status: { controller: {}, nodes } });
+  const { waitForText } = await openDashboard(context, cluster);
+  await waitForText("#controller", "0 of 2 tiles can be written");
+});
+
+test("redundancy is not full while the controller builds replicas", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openDashboard(context, cluster);
+  for (const [kind, expected] of [["repair", "Rebuilding"], ["move", "Full"], ["copy", "Rebuilding"]]) {
+    cluster.status = { redundancyRestored: true, controller: { node: "n0", activities: [{ kind, tileCount: 1 }] } };
+    await page.clock.runFor(1000);
+    await waitForText("#summary", `${expected}redundancy`);
+  }
+});
+
+test("a deposed owner's report does not make a tile read-only on its new preferred node", async (context) => {
+  const tiles = ["t0", "t1"].map((tile) => ({ tile, owned: true, writable: false, detail: "no backup" }));
+  const { waitForText } = await openDashboard(context, Object.assign(new MockCluster(), { status: { nodes: [{ node: "n1", tiles }] } }));
+  await waitForText("#failing-tiles", /^t1read-onlyowner n1 on machine m1 · no backup$/);
 });

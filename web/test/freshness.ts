@@ -101,3 +101,19 @@ test("another cluster of the same ID and generation replaces the first entirely"
   await waitForText("#summary", "1of 1");
   await waitForText(".sides thead", /other0.*other1/);
 });
+
+test("after a suspension, a new survey does not show the cells of an old read as agreed", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  cluster.heldKinds = ["read"];
+  // A suspension advances the wall clock, and neither performance.now() nor the timers.
+  await page.clock.setSystemTime(7_200_000);
+  await waitForText("#banner", "Stale");
+  await assertSelectionNotAgreed(page);
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "1of 1");
+  assert.doesNotMatch(await page.innerText(".sides"), /agreed/);
+  cluster.releaseResponses();
+  await page.clock.runFor(1000);
+  await waitForText(".sides thead", /agreed.*agreed/);
+});

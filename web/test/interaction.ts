@@ -120,9 +120,9 @@ test("a tile without an owner is unsettled, and a tile that has failed over is a
   await waitForText("#failing-nodes", "n0unreachable");
 });
 
-for (const [width, height] of [[1280, 720], [1024, 768], [768, 1024]]) {
+for (const [width, height] of [[1280, 720], [1024, 768], [768, 1024], [600, 960], [960, 600]]) {
   test(`the page fits ${width}x${height}`, async (context) => {
-    const cluster = Object.assign(createDistrict(), { unreachableNodes: ["n1"] });
+    const cluster = Object.assign(createDistrict(), { unreachableNodes: ["n1"], faultMessage: "" });
     const { page, waitForText } = await openDashboard(context, cluster, { viewport: { width, height } });
     await submitInput(page, "#search", "o0");
     await waitForText(".sides", "t0");
@@ -144,4 +144,53 @@ test("a malformed or dismissed token can be replaced", async (context) => {
   await waitForText("#token-error", "rejected");
   await submitInput(page, "#token", "secret");
   await waitForText("#summary", "1of 1");
+});
+
+const createNotes = (firstText: string) => Array.from({ length: 40 }, (_, index) => createNote(`key-${100 + index}`, index === 0 ? firstText : "x"));
+
+/** Reports whether the centre of the element is in the viewport, and neither clipped nor covered. */
+const isOnScreen = (page: Page, selector: string) =>
+  page.locator(selector).evaluate((element) => {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+  });
+
+for (const [width, height] of [[1280, 720], [600, 960], [960, 600], [390, 700]]) {
+  test(`at ${width}x${height}, the table's header stays in view, and a new selection starts on screen`, async (context) => {
+    const { page, waitForText } = await openDashboard(context, Object.assign(createDistrict(), { cells: createNotes("x") }), { viewport: { width, height } });
+    await submitInput(page, "#search", "o0");
+    await waitForText(".sides", "key-139");
+    assert.ok(await isOnScreen(page, "#selection-name"));
+    await page.locator(".sides tbody tr").last().evaluate((row) => row.scrollIntoView({ block: "end" }));
+    assert.ok(await isOnScreen(page, ".sides thead"));
+    await submitInput(page, "#search", "n1");
+    await waitForText("#selection-name", "n1");
+    assert.ok(await isOnScreen(page, "#selection-name"));
+  });
+}
+
+test("a long text leaves the next key in view", async (context) => {
+  const { page, waitForText } = await openDashboard(context, Object.assign(new MockCluster(), { cells: createNotes("closed ".repeat(8000)) }));
+  await submitInput(page, "#search", "o0");
+  await waitForText(".sides", "key-101");
+  assert.ok(await isOnScreen(page, "text=key-101"));
+});
+
+test("Escape closes the matches, and then a selection that a search made", async (context) => {
+  const { page, waitForText } = await openDashboard(context, new MockCluster());
+  await submitInput(page, "#search", "t0");
+  await waitForText("#selection-name", "t0");
+  await page.fill("#search", "t");
+  for (const isSelectionExpected of [true, false]) {
+    await page.keyboard.press("Escape");
+    assert.deepEqual([await page.isVisible("#matches"), await page.isVisible("#selection")], [false, isSelectionExpected]);
+  }
+});
+
+test("a fault's message clears", async (context) => {
+  const { page, waitForText } = await openDashboard(context, Object.assign(new MockCluster(), { faultMessage: "Paused node n0." }));
+  await page.click("text=Pause node");
+  await waitForText("#fault-message", "Paused node n0.");
+  await page.clock.runFor(10_000);
+  assert.equal(await page.textContent("#fault-message"), "");
 });

@@ -21,8 +21,10 @@ export class MockCluster {
   /** By tile, the preferred nodes that differ from the default. */
   placements: Record<string, string> = {};
   /** Further fields of every cluster status. */
-  status: Pick<MessageInitShape<typeof api.GetClusterStatusResponseSchema>, "controller" | "lowestRevision" | "lowestGeneration" | "vacantNodes"> = {};
+  status: Pick<MessageInitShape<typeof api.GetClusterStatusResponseSchema>, "controller" | "lowestRevision" | "lowestGeneration" | "vacantNodes" | "redundancyRestored" | "nodes"> = {};
   token = "";
+  /** The response to every fault, or undefined for a page without fault controls. */
+  faultMessage?: string;
   /** The label "name" of the first tiles. */
   labels: string[] = [];
   /** The cells of both sides of every overlap. */
@@ -50,7 +52,7 @@ export class MockCluster {
 
   async handleRequest(request: IncomingMessage, response: ServerResponse): Promise<void> {
     const name = request.url!.split("/").at(-1) || "index.html";
-    if (name === "faults") return void response.writeHead(404).end();
+    if (name === "faults") return void response.writeHead(this.faultMessage === undefined ? 404 : 200).end(request.method === "GET" ? "{}" : this.faultMessage);
     if (request.method === "GET") return void response.setHeader("Content-Type", contentTypes[name.split(".").at(-1)!]).end(await readFile(`static/${name}`));
     const respond = <Schema extends DescMessage>(schema: Schema, message: MessageInitShape<Schema>, kind?: CallKind) => {
       const send = () => void response.setHeader("Content-Type", "application/proto").end(toBinary(schema, create(schema, message)));

@@ -57,6 +57,13 @@ test("a search ignores case, accents, punctuation and the order of words, and ra
   assert.deepEqual(actual, [[2, 1, 0], [0, 1], [3], [], [3]]);
 });
 
+test("an apostrophe may be typed, left out or replaced by a space", () => {
+  const topology = create(GetTopologyResponseSchema, { tiles: ["Prince's Bay", "L’Hospitalet"].map((name, index) => ({ name: `t${index}`, labels: { name } })) });
+  const index = new SearchIndex(new Surveyor(topology).addStatus(create(GetClusterStatusResponseSchema), 0).graph!);
+  const actual = ["princes bay", "prince’s bay", "lhospitalet", "l'hospitalet", "l hospitalet"].map((query) => index.findMatches(query).map((match) => match.index));
+  assert.deepEqual(actual, [[0], [0], [1], [1], [1]]);
+});
+
 test("invisible characters are escaped, and nothing else is", () => {
   const texts = ["a b", " a ", "a\u00a0b", "a\n b", "\u200fa\u200b", "\u00e9", "e\u0301", "שלום 駅"];
   assert.deepEqual(texts.map(escapeText), ["a b", "␣a␣", "a\\u{A0}b", "a\\n␣b", "\\u{200F}a\\u{200B}", "\u00e9", "e\\u{301}", "שלום 駅"]);

@@ -45,7 +45,12 @@ type devRun struct {
 
 func newExampleOptions(t *testing.T) Options {
 	t.Helper()
-	content, err := os.ReadFile(exampleTopologyPath)
+	return newOptions(t, exampleTopologyPath)
+}
+
+func newOptions(t *testing.T, topologyPath string) Options {
+	t.Helper()
+	content, err := os.ReadFile(topologyPath)
 	requireNoError(t, err)
 	ports := &localcluster.PortAllocator{}
 	t.Cleanup(ports.Release)
@@ -272,9 +277,21 @@ func TestTrainIsHandedOverInEachTilesCoordinates(t *testing.T) {
 	}
 }
 
-// TestDashboardInBrowser runs web/test/browser.ts against a secured cluster without trains.
 func TestDashboardInBrowser(t *testing.T) {
 	t.Parallel()
+	runBrowserTests(t, "test", newExampleOptions(t))
+}
+
+func TestDistrictsInBrowser(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t, "testdata/districts.json")
+	options.NodeFlags = []string{"--repair-delay", "5s", "--disable-balancing"}
+	runBrowserTests(t, "test:districts", options)
+}
+
+// runBrowserTests runs a script of web/package.json against a secured cluster without trains.
+func runBrowserTests(t *testing.T, script string, options Options) {
+	t.Helper()
 	const webDirectory = "../../../web"
 	_, nodeErr := exec.LookPath("npm")
 	_, moduleErr := os.Stat(filepath.Join(webDirectory, "node_modules"))
@@ -286,11 +303,10 @@ func TestDashboardInBrowser(t *testing.T) {
 		}
 		t.Skipf("needs Node.js, 'npm ci' in client/typescript and web, and Chromium on PATH or in CHROMIUM_PATH: %v", err)
 	}
-	options := newExampleOptions(t)
 	options.TrainCount = new(0)
 	token := addCredentials(t, &options)
 	run := startDev(t, options)
-	command := exec.CommandContext(t.Context(), "npm", "--prefix", webDirectory, "--silent", "test")
+	command := exec.CommandContext(t.Context(), "npm", "--prefix", webDirectory, "--silent", "run", script)
 	command.Env = append(os.Environ(), "CHROMIUM_PATH="+chromiumPath, "DASHBOARD_URL="+run.dashboardURL, "API_ADDRESS="+run.apiAddress,
 		"SHEAF_PATH="+clustertest.BuildBinary(t), "SHEAF_CREDENTIALS="+options.CredentialsDirectory, "SHEAF_TOKEN="+token)
 	if output, err := command.CombinedOutput(); err != nil {

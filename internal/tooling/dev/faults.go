@@ -21,8 +21,8 @@ const (
 	nodesPerDistrictNode = 3
 	// maxListedNodeCount keeps a message about a large district short.
 	maxListedNodeCount = 8
-	// redundancyCheckTimeout bounds how long a wipe can delay other faults.
-	redundancyCheckTimeout = 20 * time.Second
+	// queryTimeout bounds how long one fault's calls to the cluster can delay other faults.
+	queryTimeout = 20 * time.Second
 )
 
 var errNoObserver = errors.New("every node is paused or killed")
@@ -90,10 +90,12 @@ func (f *faultInjector) listActiveFaults() activeFaults {
 func (f *faultInjector) applyFault(ctx context.Context, fault Fault) (string, error) {
 	f.faultMutex.Lock()
 	defer f.faultMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
 	if fault.Action == "heal" {
 		return f.healCluster(), nil
 	}
-	node, err := f.resolveTarget(fault)
+	node, err := f.resolveTarget(ctx, fault)
 	if err != nil {
 		return "", err
 	}
@@ -123,29 +125,49 @@ func (f *faultInjector) applyFault(ctx context.Context, fault Fault) (string, er
 	}
 }
 
-func (f *faultInjector) resolveTarget(fault Fault) (*localcluster.Node, error) {
-	route := f.network.RoutesByTile[fault.Tile]
+func (f *faultInjector) resolveTarget(ctx context.Context, fault Fault) (*localcluster.Node, error) {
 	switch {
-	case fault.Tile != "" && route == nil:
-		return nil, fmt.Errorf("tile %q is not in the topology", fault.Tile)
 	case fault.Machine != "":
 		if nodes := f.cluster.Machine(fault.Machine); len(nodes) > 0 {
 			return nodes[0], nil
 		}
 		return nil, fmt.Errorf("machine is %q, expected one of %s", fault.Machine, formatNames(f.cluster.MachineNames()))
 	case fault.Node != "":
-		if f.network.NodesByName[fault.Node] == nil {
-			return nil, fmt.Errorf("node %q is not in the topology", fault.Node)
-		}
-		return f.cluster.Node(fault.Node), nil
-	case route != nil:
-		return f.cluster.Node(route.Node.Name), nil
+		return f.resolveNode(fault.Node)
+	case fault.Tile != "":
+		return f.resolvePreferredNode(ctx, fault.Tile)
 	}
 	nodes := slices.DeleteFunc(f.cluster.Nodes(), func(node *localcluster.Node) bool { return !isResponsive(node) })
 	if len(nodes) == 0 {
 		return nil, errNoObserver
 	}
 	return nodes[rand.IntN(len(nodes))], nil
+}
+
+// resolveNode fails also for a node that a later generation added, because another process runs it.
+func (f *faultInjector) resolveNode(name string) (*localcluster.Node, error) {
+	if node := f.cluster.Node(name); node != nil {
+		return node, nil
+	}
+	return nil, fmt.Errorf("node is %q, expected one that this 'sheaf dev' runs: %s", name, formatNames(f.cluster.Nodes().Names()))
+}
+
+// resolvePreferredNode asks the cluster, because the tile may have been added or moved since the start.
+func (f *faultInjector) resolvePreferredNode(ctx context.Context, tile string) (*localcluster.Node, error) {
+	observer := f.selectObserver()
+	if observer == nil {
+		return nil, errNoObserver
+	}
+	routing, err := f.store.Service(observer.ClientAddress()).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("look up tile %q: %w", tile, err)
+	}
+	for _, route := range routing.Tiles {
+		if route.Name == tile {
+			return f.resolveNode(route.Node)
+		}
+	}
+	return nil, fmt.Errorf("tile %q is not in the topology", tile)
 }
 
 func formatNames(names []string) string {
@@ -171,12 +193,12 @@ func (f *faultInjector) setKilled(machine string, isKilled bool) {
 	}
 }
 
-// cutOffDistrict isolates node and the nodes around tile, which defaults to the node's first.
+// cutOffDistrict isolates node and the nodes around tile or, if the initial topology lacks that, around the node's first tile.
 func (f *faultInjector) cutOffDistrict(node, tile string) (string, error) {
 	if f.cluster.Network() == nil {
 		return "", errors.New("cutting off needs the relay, which is off because the topology has peer addresses other than IPv4 loopback")
 	}
-	if index := slices.IndexFunc(f.network.Routes, func(route topology.Route) bool { return route.Node.Name == node }); tile == "" && index >= 0 {
+	if index := slices.IndexFunc(f.network.Routes, func(route topology.Route) bool { return route.Node.Name == node }); f.network.RoutesByTile[tile] == nil && index >= 0 {
 		tile = f.network.Routes[index].Tile
 	}
 	names := f.network.listNearestNodes(node, tile, len(f.network.Nodes)/nodesPerDistrictNode)
@@ -193,8 +215,6 @@ func (f *faultInjector) wipeNode(ctx context.Context, node *localcluster.Node) (
 	if observer == nil {
 		return "", fmt.Errorf("node %s was not wiped: no other node is running", node.Name())
 	}
-	ctx, cancel := context.WithTimeout(ctx, redundancyCheckTimeout)
-	defer cancel()
 	status, err := f.store.Service(observer.ClientAddress()).GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{})
 	if err != nil {
 		return "", fmt.Errorf("check redundancy before wiping node %s: %w", node.Name(), err)
@@ -204,6 +224,9 @@ func (f *faultInjector) wipeNode(ctx context.Context, node *localcluster.Node) (
 	}
 	if err := (localcluster.Group{node}).Wipe(); err != nil {
 		return "", err
+	}
+	if slices.Contains(f.listActiveFaults().KilledMachines, node.Machine()) {
+		return fmt.Sprintf("Deleted the data of node %s. It stays down until machine %s is started.", node.Name(), node.Machine()), nil
 	}
 	return fmt.Sprintf("Killed node %s and deleted its data. It restarts and recovers from the other replicas.", node.Name()), nil
 }

@@ -84,7 +84,7 @@ func (r *railNetwork) chooseTrainCount(requested *int) int {
 func (r *railNetwork) listNearestNodes(first, tile string, nodeCount int) []string {
 	nodes := []string{first}
 	queue, isQueued := []string{tile}, map[string]bool{tile: true}
-	for ; tile != "" && len(queue) > 0 && len(nodes) < nodeCount; queue = queue[1:] {
+	for ; r.RoutesByTile[tile] != nil && len(queue) > 0 && len(nodes) < nodeCount; queue = queue[1:] {
 		if node := r.RoutesByTile[queue[0]].Node.Name; !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}

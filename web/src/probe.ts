@@ -19,7 +19,8 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
   }
   const [failoverCount, handoverCount] = [Number(status.failoverCount), Number(status.handoverCount)];
   const isRebuilding = controller?.activities.some(({ kind }) => kind === "repair" || kind === "copy");
-  const redundancy = !status.redundancyRestored ? "Reduced" : isRebuilding ? "Rebuilding" : "Full";
+  // On two machines, no tile can fail over.
+  const redundancy = !status.redundancyRestored || status.machineCount === 2 ? "Reduced" : isRebuilding ? "Rebuilding" : "Full";
   const drainStates: Probe["drainStates"] = new Map(
     controller?.drainedMachines.map((machine) => [machine, controller.node === "" ? "drain unconfirmed" : Object.hasOwn(controller.pendingDrains, machine) ? "draining" : "drained"]),
   );

@@ -112,7 +112,7 @@ test("without a controller, the panel counts the tiles that can be written", asy
   await waitForText("#controller", "0 of 2 tiles can be written");
 });
 
-test("redundancy is not full while the controller builds replicas", async (context) => {
+test("redundancy is not full while the controller builds replicas, or on two machines", async (context) => {
   const cluster = new MockCluster();
   const { page, waitForText } = await openDashboard(context, cluster);
   for (const [kind, expected] of [["repair", "Rebuilding"], ["move", "Full"], ["copy", "Rebuilding"]]) {
@@ -120,6 +120,9 @@ test("redundancy is not full while the controller builds replicas", async (conte
     await page.clock.runFor(1000);
     await waitForText("#summary", `${expected}redundancy`);
   }
+  cluster.status = { redundancyRestored: true, machineCount: 2 };
+  await page.clock.runFor(1000);
+  await waitForText("#summary", "Reducedredundancy");
 });
 
 test("a deposed owner's report does not make a tile read-only on its new preferred node", async (context) => {

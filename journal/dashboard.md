@@ -2,7 +2,7 @@
 
 The page must stay smooth with 40,000 overlaps, cost the cluster under 2% of its CPU, and never show
 unknown as agreed. All figures are from a VM with 32 AMD EPYC vCPUs under a load average of 75 to 130
-from other work; docs/operate/dashboard.md has the commands.
+from other work; the commands are under Measurements.
 
 ## Cost: the polling interval
 
@@ -47,3 +47,38 @@ design reached the refresh rate, and it needs no GPU.
 - The first version moved the dashboard to a node outside a cut. Surveys use the client ports, which
   the relay does not touch, so any node sees both sides, and that code was deleted.
 - Markers for 2,000 tiles hid the boundary of a partition. Ready tiles now get none in a dense view.
+
+## False statements
+
+| The page said | Cause | Fix |
+|---|---|---|
+| "agreed" in frozen search results, after a tile was removed | The matches were indexes into the old graph. Rendering them threw before the search box received the new one. | The box reads the current graph at each render, so no order of updates matters. |
+| "agreed" beside cells from before a suspension | The page turned stale correctly, but the next survey revived the old read's badge. | A read has an age of its own. |
+| "Drained" while the drain waited | `drained_machines` lists requests. | The controller reports `pending_drains`, from the rule that ends `sheaf cluster drain`. Deriving it from the owners in the page would miss a tile that needs the machine as its only backup. |
+| "read-only" for a writable tile | After a repair the new owner is the preferred node, which a status omits, so any node's claim passed as the owner's. | Reports are kept by node, and chosen after the owner is resolved. |
+
+## One generated API
+
+The page had its own committed copy of the generated API, 2,607 lines. It now imports the TypeScript client's types, transport and clock.
+The cost is that the bundle embeds the descriptor, so each change of the API's fields needs a rebuild. The page holds no watch, so the clock is the only
+part of the client's freshness rule that it can share.
+
+## Measurements
+
+Measured on a VM with 32 AMD EPYC vCPUs that was busy with other work (load average 75 to 115), on 2,000 tiles and 40,000 overlaps packed into 16 nodes. Each figure is the worst of three runs, on the release before failover. A survey now costs more, because each round also confirms its owners.
+
+| | |
+|---|---|
+| frame interval while dragging and zooming, in headless Chromium without a GPU | p50 16.7 ms, p99 16.8 ms, maximum 33 ms |
+| frame interval at rest, surveys included | p50 16.7 ms, p99 16.8 ms, maximum 50 ms |
+| one survey of an idle cluster | 2.0 MB and 0.85 CPU-seconds over all nodes |
+| the surveys of one open page | 0.085 of a core: 0.3% of that machine |
+
+```sh
+sheaf topology generate --shape city --tiles 2000 --overlaps 40000 --nodes 16 --machines 8 > city.json
+sheaf dev --topology city.json &
+npm --prefix client/typescript ci && npm --prefix web ci
+CHROMIUM_PATH=$(command -v chromium) npm --prefix web run measure -- http://127.0.0.1:6800/ 12
+```
+
+The CPU figure is the growth of the nodes' CPU time over five surveys with `--trains 0`, less that of an equal interval without. The probes are not included. Pages on one node share a survey only if they ask within the same 500 ms.

@@ -10,7 +10,7 @@ failover that costs no timeout. Nodes forward every call, so a small client can 
 | A watch's age counts from its request | The Go client's baseline from the fastest response | The bound needs no state across streams, and a standing queue cannot pass for latency. A link whose opening takes longer than the heartbeat interval stays unsettled. |
 | Parts of a large event are yielded as they come | Joining them | They are unsettled, so the caller's rule is the same. |
 | API types are generated by `npm ci` | Committing a second copy | They cannot be out of date. |
-| The dashboard keeps its plain Connect client | Using this client | It calls only the node that served it, mostly for status, and must show a failure instead of retrying it. |
+| The dashboard shares only the types, the transport and the clock | Using `Client` | It calls only the node that served it, mostly for status, and must show a failure instead of retrying it. |
 
 Connect for the web reports a broken connection with several codes. Only an error that a node sent has response headers, which is how
 the client tells them apart.

@@ -29,13 +29,23 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 		return err
 	}
 	var change *clusterstate.Change
+	var nodes []*topology.Peer
 	var difference *sheafv1.TopologyDifference
-	err := s.runDocumentTask(ctx, func(state *clusterstate.State) (err error) {
-		change, difference, err = s.prepareChange(state, request)
+	err := s.runDocumentTask(ctx, func(state *clusterstate.State) error {
+		next, err := s.compileFile(request.File)
+		if err == nil {
+			nodes = next.Nodes
+			change, difference, err = prepareChange(state, next, request)
+		}
 		return err
 	})
 	if err != nil {
 		return err
+	}
+	if len(difference.Refusals) == 0 {
+		if err := s.checkNewAddresses(ctx, nodes); err != nil {
+			return err
+		}
 	}
 	isComplete := request.DryRun && len(difference.Refusals) == 0
 	if err := send(&sheafv1.ApplyTopologyResponse{Difference: difference, Progress: &sheafv1.CommandProgress{Complete: isComplete}}); err != nil || isComplete {
@@ -58,10 +68,9 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 	return send(&sheafv1.ApplyTopologyResponse{Progress: progress, UnreachableNodes: r.unreachableNodes})
 }
 
-// prepareChange returns no change if the difference has refusals.
-func (s *Server) prepareChange(state *clusterstate.State, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
+func (s *Server) compileFile(content []byte) (*topology.Topology, error) {
 	var next *topology.Topology
-	file, err := topology.Parse(request.File)
+	file, err := topology.Parse(content)
 	if err == nil {
 		next, err = topology.Compile(file)
 	}
@@ -69,14 +78,19 @@ func (s *Server) prepareChange(state *clusterstate.State, request *sheafv1.Apply
 		err = errors.New("it has addresses other than loopback, but the cluster runs without credentials")
 	}
 	if err != nil {
-		return nil, nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the topology file is invalid: %w", err))
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the topology file is invalid: %w", err))
 	}
+	return next, nil
+}
+
+// prepareChange returns no change if the difference has refusals.
+func prepareChange(state *clusterstate.State, next *topology.Topology, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
 	change, difference, err := clusterstate.PrepareChange(state, next, request.DeleteData)
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInternal, err)
 	}
 	return change, &sheafv1.TopologyDifference{
-		PreviousGeneration: state.Document.Generation, Generation: file.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
+		PreviousGeneration: state.Document.Generation, Generation: next.File.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
 		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData, Warnings: difference.Warnings,
 	}, nil
 }

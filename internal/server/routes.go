@@ -72,6 +72,8 @@ func (s *Server) newHandler() http.Handler {
 	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelopeBytes)))
 	path = sheafv1connect.ForwardServiceForwardWatchProcedure
 	handle(path, bidiStreamCall, permissionRead, connect.NewBidiStreamHandler(path, s.handleForwardWatch, options))
+	path = sheafv1connect.ForwardServiceTryAddressesProcedure
+	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleTryAddresses, options))
 
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
 	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)

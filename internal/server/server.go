@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
@@ -50,6 +51,10 @@ type Config struct {
 	Backend Backend
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
 	Owners *Owners
+	// FileNodes holds the nodes of the topology file, whose addresses are also dialed for a node that does not answer.
+	FileNodes map[topology.NodeID]*topology.Peer
+	// TryAddresses makes the node listen on two more addresses for a while, and reports whether a probe has arrived.
+	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
 	Logger         *slog.Logger
@@ -71,6 +76,8 @@ type Server struct {
 	allowedOrigins  []string
 	softwareVersion string
 	owners          *Owners
+	fileNodes       map[topology.NodeID]*topology.Peer
+	tryAddresses    func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
 	// ownerTimeout is how long requests wait for a tile that has no owner in reach.
 	ownerTimeout time.Duration
 	// suspicionDelay is the silence of an owner after which its replicas are asked to check it, and the
@@ -104,6 +111,8 @@ func New(config Config) *Server {
 		allowedOrigins:  config.AllowedOrigins,
 		softwareVersion: config.SoftwareVersion,
 		owners:          config.Owners,
+		fileNodes:       config.FileNodes,
+		tryAddresses:    config.TryAddresses,
 		failureTimeout:  config.FailureTimeout,
 		ownerTimeout:    max(minOwnerTimeout, ownerTimeoutFactor*config.FailureTimeout),
 		suspicionDelay:  min(max(config.FailureTimeout/suspicionDivisor, time.Millisecond), maxSuspicionDelay),
@@ -140,7 +149,7 @@ func New(config Config) *Server {
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
-	s.peers = peer.NewClient(s.dialNode, clientTLS, s.owners.getTopology)
+	s.peers = peer.NewClient(peer.DialFunction(s.dialNode).WithAlternative(s.findFileAddress), clientTLS, s.owners.getTopology)
 	s.httpServer.Handler = s.newHandler()
 	s.forwardClients, s.surveyor = newForwardClients(s.peers), survey.NewSurveyor(s.owners.getTopology, s.surveyNode, s.peers)
 	return s

@@ -67,12 +67,14 @@ type Config struct {
 }
 
 type daemon struct {
-	config  Config
-	logger  *slog.Logger
-	loop    *eventLoop
-	server  *server.Server
-	owners  *server.Owners
-	sockets sockets
+	config                 Config
+	logger                 *slog.Logger
+	loop                   *eventLoop
+	server                 *server.Server
+	owners                 *server.Owners
+	peerPorts, clientPorts *portSet
+	// loggedPortError is the last error of updatePorts.
+	loggedPortError string
 	// topology is the node's latest. topologyChanges receives a value after it has changed.
 	topology        atomic.Pointer[topology.Local]
 	topologyChanges chan struct{}
@@ -129,17 +131,15 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if d.loop.transport, err = d.openTransport(local, &identity.Peer); err != nil {
+	if err := d.openTransport(local, &identity.Peer); err != nil {
 		return err
 	}
 	defer d.loop.transport.Close()
-	listener, err := d.listenForClients(local)
-	if err != nil {
-		return err
-	}
 	d.server = server.New(server.Config{
 		Backend:         d.loop,
 		Owners:          d.owners,
+		FileNodes:       d.listFileNodes(),
+		TryAddresses:    d.tryAddresses,
 		FailureTimeout:  d.config.Node.FailureTimeout,
 		Logger:          d.logger,
 		Security:        newSecurity(identity),
@@ -149,14 +149,17 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
-	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
-		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks)
 	go d.loop.run()
 	defer d.loop.close()
-	d.startServing(listener)
 	defer d.shutDown()
+	d.clientPorts = d.newClientPorts()
+	if err := d.clientPorts.start(local, d.config.File.Local); err != nil {
+		return err
+	}
+	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
+		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
 	return d.supervise(ctx)
 }
 
@@ -171,11 +174,9 @@ func (d *daemon) supervise(ctx context.Context) error {
 			return nil
 		case <-checks.C:
 			d.loop.Submit(d.logWait)
-			if d.sockets.loggedFailure != "" {
-				d.followAddresses()
-			}
+			d.updatePorts()
 		case <-d.topologyChanges:
-			d.followAddresses()
+			d.updatePorts()
 		case err := <-d.serveErrors:
 			return err
 		case err := <-d.loop.stopCauses:
@@ -246,13 +247,18 @@ func (d *daemon) shutDown() {
 	}
 }
 
-func (d *daemon) openTransport(local *topology.Local, identity *credentials.PeerIdentity) (*transport.Transport, error) {
+func (d *daemon) openTransport(local *topology.Local, identity *credentials.PeerIdentity) error {
 	if address := d.config.PeerListenAddress; address != "" && d.config.CredentialsDirectory == "" && !topology.IsLoopbackAddress(address) {
-		return nil, fmt.Errorf("--peer-listen-address is %q, expected a loopback address unless --credentials is given", address)
+		return fmt.Errorf("--peer-listen-address is %q, expected a loopback address unless --credentials is given", address)
 	}
-	connection, err := d.listenForPeers(local)
-	if err != nil {
-		return nil, err
+	d.peerPorts = d.newPeerPorts(transport.Config{Topology: local, FileNodes: d.listFileNodes(), Identity: identity, Logger: d.logger})
+	return d.peerPorts.start(local, d.config.File.Local)
+}
+
+// listFileNodes returns the file's nodes, whose addresses are tried for silent peers, unless those need credentials.
+func (d *daemon) listFileNodes() map[topology.NodeID]*topology.Peer {
+	if file := d.config.File.Local; d.config.CredentialsDirectory != "" || file.IsLoopback() {
+		return file.NodesByID
 	}
-	return transport.New(connection, transport.Config{Topology: local, Identity: identity, Logger: d.logger})
+	return nil
 }

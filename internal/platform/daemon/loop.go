@@ -221,3 +221,20 @@ func (l *eventLoop) stopNode(cause error) {
 	l.node.Stop(cause)
 	l.stopCauses <- cause
 }
+
+// call runs function on the loop's goroutine, or directly before that has started, and waits for it or for the loop's end.
+func (l *eventLoop) call(function func()) {
+	if l.tuner == nil {
+		function()
+		return
+	}
+	hasRun := make(chan struct{})
+	l.Submit(func(*node.Node) {
+		function()
+		close(hasRun)
+	})
+	select {
+	case <-hasRun:
+	case <-l.exited:
+	}
+}

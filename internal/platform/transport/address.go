@@ -15,6 +15,8 @@ import (
 const (
 	// lookupInterval is the least time between two lookups of one peer's host name.
 	lookupInterval = time.Second
+	// addressTimeout exceeds any round trip, and leaves the second address half of the queueTimeout.
+	addressTimeout = 500 * time.Millisecond
 	// lookupTimeout lets the resolver try a second name server after the first has timed out.
 	lookupTimeout = 15 * time.Second
 )
@@ -52,6 +54,8 @@ func (a *addressPair) selectAddress(preferredFamily int) netip.AddrPort {
 
 // peerAddress is the resolved form of a node's peer_address.
 type peerAddress struct {
+	// hostPort is that of the cluster state or of the file.
+	hostPort string
 	// addresses is empty until the first lookup succeeds, if needsLookup is set.
 	addresses addressPair
 	// needsLookup is set for a host name, and for an IPv6 zone, whose interface index can change.
@@ -60,6 +64,8 @@ type peerAddress struct {
 	// isLookupObsolete is set if the lookup in progress is for an earlier peer_address.
 	isLookupObsolete bool
 	nextLookupAt     time.Time
+	// unansweredSince is zero unless a handshake waits for this address.
+	unansweredSince time.Time
 }
 
 type lookupResult struct {
@@ -69,11 +75,41 @@ type lookupResult struct {
 }
 
 func parsePeerAddress(hostPort string) (parsed peerAddress) {
+	parsed.hostPort = hostPort
 	address, err := netip.ParseAddrPort(hostPort)
 	if parsed.needsLookup = err != nil || address.Addr().Zone() != ""; !parsed.needsLookup {
 		parsed.addresses.add(address)
 	}
 	return parsed
+}
+
+// setAddress directs the next handshake to hostPort.
+func (e *endpoint) setAddress(p *peer, hostPort string) {
+	isLookingUp := p.isLookingUp
+	p.peerAddress, p.initiation = parsePeerAddress(hostPort), nil
+	p.isLookingUp, p.isLookupObsolete = isLookingUp, isLookingUp
+	e.lookUpAddress(p)
+}
+
+// findOtherAddress returns "" unless the cluster state and the file disagree on the peer's address.
+func (e *endpoint) findOtherAddress(p *peer) string {
+	if p.hostPort != p.PeerAddress {
+		return p.PeerAddress
+	}
+	if listed := e.fileNodes[p.ID]; listed != nil && listed.PeerAddress != p.hostPort {
+		return listed.PeerAddress
+	}
+	return ""
+}
+
+// alternateAddress runs while a handshake is unanswered, and gives each address addressTimeout in turn.
+func (e *endpoint) alternateAddress(p *peer) {
+	if other := e.findOtherAddress(p); other != "" && !p.unansweredSince.IsZero() && e.now.Sub(p.unansweredSince) >= addressTimeout && !p.isLookingUp {
+		e.setAddress(p, other)
+	}
+	if p.unansweredSince.IsZero() || p.isLookingUp && p.nextLookupAt.IsZero() {
+		p.unansweredSince = e.now
+	}
 }
 
 // checkSilence runs before each send. If the session's address stays silent, the peer's address may
@@ -85,7 +121,9 @@ func (e *endpoint) checkSilence(p *peer) {
 		}
 		e.lookUpAddress(p)
 		e.lookUpAddress(e.self)
-		e.connectIfMoved(p)
+		if e.connectIfMoved(p); e.findOtherAddress(p) != "" {
+			e.connect(p)
+		}
 	}
 	p.silenceDeadline = e.now.Add(silenceTimeout)
 }
@@ -101,7 +139,7 @@ func (e *endpoint) connectIfMoved(p *peer) {
 func (e *endpoint) lookUpAddress(p *peer) {
 	if p.needsLookup && !p.isLookingUp && !e.now.Before(p.nextLookupAt) {
 		p.isLookingUp = true
-		e.startLookup(p.Peer)
+		e.startLookup(p.ID, p.hostPort)
 	}
 }
 
@@ -125,7 +163,7 @@ func (e *endpoint) completeLookup(result lookupResult) {
 		e.connectIfMoved(p)
 	} else if p != e.self { // behind address translation, a node need not resolve its own name
 		e.warningLimiter.Do(func() {
-			e.logger.Warn("cannot resolve a peer address", "peer", p.Name, "peer_address", p.PeerAddress, "error", result.err)
+			e.logger.Warn("cannot resolve a peer address", "peer", p.Name, "peer_address", p.hostPort, "error", result.err)
 		})
 	}
 }

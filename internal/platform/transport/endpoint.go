@@ -38,7 +38,8 @@ type endpoint struct {
 	// protocolVersion is the constant of that name, except in tests.
 	protocolVersion uint32
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
-	startLookup func(*topology.Peer)
+	startLookup func(peer topology.NodeID, hostPort string)
+	fileNodes   map[topology.NodeID]*topology.Peer
 
 	now    time.Time
 	outbox outbox
@@ -78,7 +79,7 @@ type peer struct {
 	expiresAt time.Time
 }
 
-func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logger *slog.Logger, startLookup func(*topology.Peer)) *endpoint {
+func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logger *slog.Logger, startLookup func(topology.NodeID, string)) *endpoint {
 	return &endpoint{
 		topology:         local,
 		identity:         identity,
@@ -176,7 +177,7 @@ func (e *endpoint) stopWaiting(p *peer) []wire.Datagram {
 func (e *endpoint) adoptSession(p *peer, s *session, address netip.AddrPort) {
 	s.address = address
 	p.sessions = appendSession(p.sessions, s)
-	p.initiation, p.silenceDeadline = nil, time.Time{}
+	p.initiation, p.silenceDeadline, p.unansweredSince = nil, time.Time{}, time.Time{}
 	e.counters.sessionCount.Add(1)
 	for _, datagram := range e.stopWaiting(p) {
 		e.pushData(s, datagram.Class, datagram.Payload)

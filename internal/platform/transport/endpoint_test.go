@@ -70,7 +70,7 @@ func newTestNetwork(t testing.TB) *testNetwork {
 
 func (n *testNetwork) restart(index int) {
 	config := newTestConfig(n.t, index, n.addresses[0].String(), n.addresses[1].String())
-	n.endpoints[index] = newEndpoint(config.Topology, config.Identity, config.Logger, func(*topology.Peer) { n.lookupCount++ })
+	n.endpoints[index] = newEndpoint(config.Topology, config.Identity, config.Logger, func(topology.NodeID, string) { n.lookupCount++ })
 	n.endpoints[index].now = n.now
 }
 

@@ -120,7 +120,7 @@ func (e *endpoint) requestInitiation(p *peer) {
 
 // transmitInitiation sends the initiation if it is due, and returns when to call it again.
 func (e *endpoint) transmitInitiation(p *peer) time.Time {
-	if p.addresses.isEmpty() {
+	if e.alternateAddress(p); p.addresses.isEmpty() {
 		e.lookUpAddress(p)
 		return e.now.Add(maxRetransmitInterval)
 	}

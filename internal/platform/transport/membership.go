@@ -45,10 +45,7 @@ func (e *endpoint) updatePeer(p *peer, node *topology.Peer) {
 	if p.Peer, p.expiresAt = node, (time.Time{}); !hasMoved {
 		return
 	}
-	isLookingUp := p.isLookingUp
-	p.peerAddress, p.initiation = parsePeerAddress(node.PeerAddress), nil
-	p.isLookingUp, p.isLookupObsolete = isLookingUp, isLookingUp
-	e.lookUpAddress(p)
+	e.setAddress(p, node.PeerAddress)
 	e.connectIfMoved(p)
 }
 

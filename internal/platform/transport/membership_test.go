@@ -55,3 +55,63 @@ func TestLookupOfAFormerAddressIsDiscarded(t *testing.T) {
 	n.advanceClock(0)
 	n.expectReceived(1, "queued")
 }
+
+func TestSilentPeerIsTriedAtTheAddressOfTheFile(t *testing.T) {
+	n := newConnectedNetwork(t)
+	stateAddress, fileAddress := n.addresses[1], netip.MustParseAddrPort("127.0.0.2:2")
+	n.endpoints[0].fileNodes = newTestConfig(t, 0, n.addresses[0].String(), fileAddress.String()).Topology.NodesByID
+	for _, address := range []netip.AddrPort{fileAddress, stateAddress} {
+		n.addresses[1] = address
+		n.send(0, "lost")
+		n.advanceClock(silenceTimeout)
+		n.send(0, "lost")
+		n.advanceClock(addressTimeout)
+		n.expectReceived(1)
+		n.expectConnected()
+	}
+}
+
+func (n *testNetwork) setVersion(index int, origin, generation uint64) {
+	local := *n.endpoints[index].topology
+	local.Origin, local.Generation = origin, generation
+	n.endpoints[index].setTopology(&local)
+}
+
+func (n *testNetwork) expectDisconnected() {
+	n.t.Helper()
+	for index := range n.endpoints {
+		n.send(index, "refused")
+		n.expectReceived(1 - index)
+	}
+	n.advanceClock(queueTimeout)
+}
+
+func TestNodesOfDifferentClustersGetNoSession(t *testing.T) {
+	n := newTestNetwork(t)
+	n.setVersion(0, 7, 1)
+	n.send(0, "to an empty node")
+	n.expectReceived(1, "to an empty node")
+	n.setVersion(1, 9, 1)
+	n.expectDisconnected()
+	if n.endpoints[0].counters.droppedPackets[dropOtherCluster].Load() == 0 {
+		t.Error("no packet was counted as one of another cluster")
+	}
+
+	n.restart(1)
+	n.setVersion(1, 7, 1)
+	n.send(1, "same cluster")
+	n.expectReceived(0, "same cluster")
+}
+
+func TestUnknownPeerIsAdmittedOnlyWithALaterGeneration(t *testing.T) {
+	n := newTestNetwork(t)
+	n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
+	n.setVersion(0, 7, 2)
+	for _, version := range []topology.ClusterVersion{{}, {Origin: 7, Generation: 2}, {Origin: 9, Generation: 3}} {
+		n.setVersion(1, version.Origin, version.Generation)
+		n.expectDisconnected()
+	}
+	n.setVersion(1, 7, 3)
+	n.send(1, "added")
+	n.expectReceived(0, "added")
+}

@@ -41,6 +41,7 @@ var ClassCodePoints = [wire.ClassCount]uint32{wire.ClassCommit: 46, wire.ClassAg
 // It makes the system calls itself because x/net's ReadBatch allocates an address for each packet and
 // cannot poll. They are raw calls: they never block, and an ordinary one wakes the runtime's monitor thread.
 type socket struct {
+	address    string
 	descriptor uintptr
 	isIPv6     bool
 	canSegment bool
@@ -73,7 +74,7 @@ func newSocket(connection *net.UDPConn, counters *counters) (*socket, error) {
 	if err = errors.Join(err, controlErr); err != nil {
 		return nil, err
 	}
-	s := &socket{descriptor: uintptr(descriptor), counters: counters, isWildcard: connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified()}
+	s := &socket{address: connection.LocalAddr().String(), descriptor: uintptr(descriptor), counters: counters, isWildcard: connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified()}
 	if err = s.configure(descriptor); err == nil {
 		// The buffer is mapped outside the Go heap, which would clear it and count it towards its goal.
 		s.receiveBuffer, err = unix.Mmap(-1, 0, receiveBatchSize*maxMessageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)

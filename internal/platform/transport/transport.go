@@ -8,12 +8,14 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,18 +34,22 @@ const maxLookupResultCount = 64
 // Config holds the settings of a Transport.
 type Config struct {
 	Topology *topology.Local
-	Identity *credentials.PeerIdentity
-	Logger   *slog.Logger
+	// FileNodes holds the nodes of the topology file, whose addresses are also tried for a peer that is silent.
+	FileNodes map[topology.NodeID]*topology.Peer
+	Identity  *credentials.PeerIdentity
+	Logger    *slog.Logger
 }
 
 // Transport is a node's socket and its sessions with other nodes.
 type Transport struct {
-	socket *socket
-	// formerSocket, unless nil, only receives, until formerSocketDeadline.
-	formerSocket         *socket
-	formerSocketDeadline time.Time
-	endpoint             *endpoint
-	poller               *poller
+	// socket is the one of sockets that sends.
+	socket  *socket
+	sockets []*socket
+	// probe is the packet that ExpectProbe waits for.
+	probe            []byte
+	hasReceivedProbe bool
+	endpoint         *endpoint
+	poller           *poller
 	// timerDeadline is the time of the next handshake retransmission, or zero.
 	timerDeadline time.Time
 
@@ -57,11 +63,11 @@ type Transport struct {
 func New(connection *net.UDPConn, config Config) (*Transport, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	t := &Transport{lookupResults: make(chan lookupResult, maxLookupResultCount), cancelLookups: cancel}
-	t.endpoint = newEndpoint(config.Topology, config.Identity, config.Logger, func(peer *topology.Peer) {
+	t.endpoint = newEndpoint(config.Topology, config.Identity, config.Logger, func(peer topology.NodeID, hostPort string) {
 		t.lookups.Go(func() {
-			addresses, err := resolveAddress(ctx, peer.PeerAddress)
+			addresses, err := resolveAddress(ctx, hostPort)
 			select {
-			case t.lookupResults <- lookupResult{peer: peer.ID, addresses: addresses, err: err}:
+			case t.lookupResults <- lookupResult{peer: peer, addresses: addresses, err: err}:
 				t.Interrupt()
 			case <-ctx.Done():
 			}
@@ -80,6 +86,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 		config.Logger.Info("the peer socket's receive buffer is small, so a pause under load will drop packets; raise net.core.rmem_max",
 			"actual_bytes", t.socket.receiveBufferBytes, "requested_bytes", socketBufferBytes)
 	}
+	t.sockets, t.endpoint.fileNodes = []*socket{t.socket}, config.FileNodes
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil
 }
@@ -90,38 +97,58 @@ func (t *Transport) SetTopology(now time.Time, local *topology.Local) {
 	t.endpoint.setTopology(local)
 }
 
-// ReplaceSocket takes over connection as New does, and sends from it. The sessions continue, and the present
-// socket receives until formerDeadline. The handler of Receive must not call it.
-func (t *Transport) ReplaceSocket(connection *net.UDPConn, formerDeadline time.Time) error {
-	replacement, err := newSocket(connection, &t.endpoint.counters)
+// AddSocket takes over connection as New does, and also receives from it. The handler of Receive must not call
+// this or the next two methods, whose address is the LocalAddr of a connection.
+func (t *Transport) AddSocket(connection *net.UDPConn) error {
+	added, err := newSocket(connection, &t.endpoint.counters)
 	if err != nil {
 		return fmt.Errorf("configure the peer socket: %w", err)
 	}
-	if err := t.poller.addSocket(int(replacement.descriptor)); err != nil {
-		return errors.Join(fmt.Errorf("poll the peer socket: %w", err), replacement.close())
+	if err := t.poller.addSocket(int(added.descriptor)); err != nil {
+		return errors.Join(fmt.Errorf("poll the peer socket: %w", err), added.close())
 	}
-	t.closeFormerSocket()
-	t.socket, t.formerSocket, t.formerSocketDeadline = replacement, t.socket, formerDeadline
+	t.sockets = append(t.sockets, added)
 	return nil
 }
 
-func (t *Transport) closeFormerSocket() {
-	if t.formerSocket != nil {
-		_ = t.formerSocket.close() // The descriptor is released whatever the result.
-		t.formerSocket = nil
+// SendFrom selects the socket that sends. The sessions continue.
+func (t *Transport) SendFrom(address string) { t.socket = t.sockets[t.findSocket(address)] }
+
+// CloseSocket closes a socket that does not send. Peers may still send to it, so each gets a new handshake.
+func (t *Transport) CloseSocket(address string) {
+	index := t.findSocket(address)
+	_ = t.sockets[index].close() // The descriptor is released whatever the result.
+	t.sockets = slices.Delete(t.sockets, index, index+1)
+	for _, p := range t.endpoint.peers {
+		if p.getSendingSession() != nil {
+			t.endpoint.connect(p)
+		}
 	}
 }
 
-func (t *Transport) readBatch() bool {
-	return t.socket.readBatch() || t.formerSocket != nil && t.formerSocket.readBatch()
+func (t *Transport) findSocket(address string) int {
+	return slices.IndexFunc(t.sockets, func(s *socket) bool { return s.address == address })
 }
+
+// ExpectProbe reports whether the address probe with token has arrived since the first call with that token.
+func (t *Transport) ExpectProbe(token uint64) bool {
+	if probe := wire.AppendAddressProbe(nil, token); !bytes.Equal(probe, t.probe) {
+		t.probe, t.hasReceivedProbe = probe, false
+	}
+	return t.hasReceivedProbe
+}
+
+func (t *Transport) readBatch() bool { return slices.ContainsFunc(t.sockets, (*socket).readBatch) }
 
 // Close closes the socket. Call it once.
 func (t *Transport) Close() error {
 	t.cancelLookups()
 	t.lookups.Wait()
-	t.closeFormerSocket()
-	return errors.Join(t.poller.close(), t.socket.close())
+	err := t.poller.close()
+	for _, s := range t.sockets {
+		err = errors.Join(err, s.close())
+	}
+	return err
 }
 
 // Wait blocks until a packet arrives, deadline passes or Interrupt is called. It may return early.
@@ -144,15 +171,14 @@ func (t *Transport) Receive(now time.Time, handle func(peer topology.NodeID, pay
 		t.endpoint.completeLookup(<-t.lookupResults)
 	}
 	handlePacket := func(packet []byte, source netip.AddrPort) {
-		if peer, payload := t.endpoint.receive(packet, source); len(payload) > 0 {
+		if len(packet) > 0 && bytes.Equal(packet, t.probe) {
+			t.hasReceivedProbe = true
+		} else if peer, payload := t.endpoint.receive(packet, source); len(payload) > 0 {
 			handle(peer, payload)
 		}
 	}
-	t.socket.deliverAll(handlePacket)
-	if t.formerSocket != nil {
-		if t.formerSocket.deliverAll(handlePacket); !now.Before(t.formerSocketDeadline) {
-			t.closeFormerSocket()
-		}
+	for _, s := range t.sockets {
+		s.deliverAll(handlePacket)
 	}
 }
 

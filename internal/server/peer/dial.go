@@ -51,3 +51,38 @@ func (dial DialFunction) dialHedged(ctx context.Context, network, address string
 		}
 	}
 }
+
+// WithAlternative returns a function that dials findAlternative(address) too, unless address connects within
+// dialHedgeInterval.
+func (dial DialFunction) WithAlternative(findAlternative func(address string) string) DialFunction {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		alternative := findAlternative(address)
+		if alternative == address {
+			return dial(ctx, network, address)
+		}
+		firstContext, cancelFirst := context.WithCancel(ctx)
+		defer cancelFirst()
+		second := make(chan dialResult, 1)
+		hedge := time.AfterFunc(dialHedgeInterval, func() {
+			connection, err := dial(ctx, network, alternative)
+			if second <- (dialResult{connection, err}); err == nil {
+				cancelFirst()
+			}
+		})
+		connection, err := dial(firstContext, network, address)
+		switch isHedged := !hedge.Stop(); {
+		case err != nil && !isHedged:
+			return dial(ctx, network, alternative)
+		case err != nil:
+			result := <-second
+			return result.connection, result.err
+		case isHedged:
+			go func() {
+				if result := <-second; result.err == nil {
+					_ = result.connection.Close() // Nothing was sent on it.
+				}
+			}()
+		}
+		return connection, nil
+	}
+}

@@ -1,0 +1,89 @@
+package test
+
+import (
+	"net"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+)
+
+func exchangeAddresses(file *topology.File) {
+	a, b := &file.Nodes[0], &file.Nodes[1]
+	a.PeerAddress, a.ClientAddress, b.PeerAddress, b.ClientAddress = b.PeerAddress, b.ClientAddress, a.PeerAddress, a.ClientAddress
+}
+
+// occupyPeerAddress keeps every node from listening on address until the test ends.
+func (f *fixture) occupyPeerAddress(address string) {
+	connection := must(net.ListenPacket("udp", address))(f.t)
+	f.t.Cleanup(func() { _ = connection.Close() })
+}
+
+func (f *fixture) waitUntilAtOwnAddresses() {
+	f.t.Helper()
+	f.runCommand("status", "--wait", "--timeout", "1m", "--topology", f.TopologyPath()).checkSuccess()
+	f.store = f.connect(client.Config{})
+	for _, node := range f.topology.Nodes {
+		checkEqual(f.t, node.Name, must(f.store.GetNodeStatus(f.ctx, node.ClientAddress))(f.t).Node)
+	}
+}
+
+func TestAddressesThatDoNotReachTheirNodeAreRefused(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	exchanged, occupied := f.cloneTopology(), f.cloneTopology()
+	exchangeAddresses(exchanged)
+	f.assignAddresses(&occupied.Nodes[0], "occupied")
+	f.occupyPeerAddress(occupied.Nodes[0].PeerAddress)
+	for _, file := range []*topology.File{exchanged, occupied} {
+		file.Generation++
+		f.applyFile(writeTopologyFile(t, file)).checkFailure("nothing was applied", "address already in use")
+	}
+	checkEqual(t, f.topology.Generation, must(f.store.GetNodeStatus(f.ctx, f.Node("n2").ClientAddress()))(t).Generation)
+	f.writeKeys("west", "west-depot", 1)
+}
+
+// The node listens behind a relay, so it does not notice that nothing forwards the new address.
+func TestPeerAddressThatLosesDatagramsIsRefused(t *testing.T) {
+	f := startFixture(t, localcluster.Options{RelayNetwork: true})
+	file := f.cloneTopology()
+	file.Generation++
+	f.assignAddresses(&file.Nodes[0], "not forwarded")
+	f.occupyPeerAddress(file.Nodes[0].PeerAddress)
+	f.applyFile(writeTopologyFile(t, file)).checkFailure("no datagram for peer_address " + file.Nodes[0].PeerAddress)
+}
+
+// The two nodes start on their stored addresses, and each then needs the other's.
+func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
+	f := startFixture(t, withoutBalancing)
+	f.applyGeneration(func(file *topology.File) {
+		f.appendNode(file, "n3", "m3")
+		f.appendNode(file, "n4", "m4")
+		file.Nodes = append(file.Nodes[3:], file.Nodes[:3]...)
+	})
+	f.restart("n3", "n4")
+	f.waitUntilRedundant()
+	checkNoError(t, f.selectNodes("n3", "n4").Stop())
+	f.applyGeneration(exchangeAddresses)
+	checkNoError(t, f.selectNodes("n3", "n4").Start(f.ctx))
+	f.waitUntilAtOwnAddresses()
+}
+
+func TestStoppedClusterIsRenumbered(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.writeKeys("west", "west-depot", 10)
+	f.Nodes().Kill()
+	path := f.editGeneration(func(file *topology.File) {
+		for index, node := range file.Nodes {
+			f.occupyPeerAddress(node.PeerAddress)
+			f.assignAddresses(&file.Nodes[index], "moved "+node.Name)
+		}
+	})
+	checkNoError(t, f.Nodes().Start(f.ctx))
+	f.waitUntilAtOwnAddresses()
+	f.runCommand("topology", "apply", path, "--topology", path).checkSuccess("is applied")
+	f.Nodes().Kill()
+	checkNoError(t, f.Nodes().Start(f.ctx))
+	f.waitUntilAtOwnAddresses()
+	f.checkKeys("west", "west-depot", 10)
+}

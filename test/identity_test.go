@@ -1,0 +1,59 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+)
+
+func TestInitCreatesTheClusterWithoutAMissingNode(t *testing.T) {
+	f := newFixture(t, localcluster.Options{})
+	checkNoError(t, f.selectNodes("n0", "n1").Start(f.ctx, "--bootstrap"))
+	f.store = f.connect(client.Config{})
+	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return strings.Contains(status.Detail, "sheaf cluster init")
+	})
+	f.runCommand("status", "--topology", f.TopologyPath()).checkSuccess(`waiting for node "n2"`)
+
+	arguments := []string{"cluster", "init", "--topology", f.TopologyPath()}
+	f.runCommand(arguments...).checkSuccess("2 of 3 nodes", `"n2"`)
+	f.runCommand(arguments...).checkFailure("exists already")
+	f.writeKeys("east", "east-bridge", 10)
+	checkNoError(t, f.selectNodes("n2").Start(f.ctx, "--bootstrap"))
+	f.waitUntilRedundant()
+	f.selectNodes("n0").Kill()
+	f.checkKeys("east", "east-bridge", 10)
+}
+
+func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.write("west", newPositionWrite("west-depot", "trial", 1))
+	trialSession, trialDirectory := f.store.GetSession("west"), filepath.Join(t.TempDir(), "trial")
+	f.Nodes().Kill()
+	checkNoError(t, os.CopyFS(trialDirectory, os.DirFS(f.Node("n2").DataDirectory())))
+	checkNoError(t, f.Nodes().Wipe())
+	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.waitUntilRedundant()
+	f.writeKeys("west", "west-depot", 10)
+	checkContains(t, f.postJSON("n0", "ReadTile", fmt.Sprintf(`{"tile": "west", "session": %q}`, trialSession)).body, "of this cluster")
+
+	checkNoError(t, f.selectNodes("n2").Wipe())
+	checkNoError(t, os.CopyFS(f.Node("n2").DataDirectory(), os.DirFS(trialDirectory)))
+	checkNoError(t, f.selectNodes("n2").Start(f.ctx))
+	waitUntil(t, func() error {
+		if log := must(os.ReadFile(f.Node("n0").LogPath()))(t); !strings.Contains(string(log), "refused a peer of another cluster") {
+			return fmt.Errorf("the log does not name the other cluster:\n%s", log)
+		}
+		return getError(f.store.GetNodeStatus(f.ctx, f.Node("n2").ClientAddress()))
+	})
+	checkContains(t, f.postJSON("n2", "ReadTile", `{"tile": "west"}`).body, `node \"n0\" belongs to cluster`)
+	f.runCommand("status", "--address", f.Node("n0").ClientAddress()).checkSuccess("n2")
+	f.checkKeys("west", "west-depot", 10)
+	checkEqual(t, 10, len(f.readLocalCells("west")))
+}

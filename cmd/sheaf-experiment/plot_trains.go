@@ -43,8 +43,7 @@ func newPlotTrainsCommand() *cobra.Command {
 				}
 				charts = append(charts, chart)
 			}
-			_, err := command.OutOrStdout().Write(plot.Render(charts...))
-			return err
+			return plot.Write(command.OutOrStdout(), charts...)
 		},
 	}
 }

@@ -1,29 +1,28 @@
-// Package plot draws the line charts of the experiments as SVG. It exists because the experiments are
-// commands of the shipped binary, and a plotting library would add its fonts and rasteriser to that.
+// Package plot draws the line charts of the experiments as SVG, with gonum/plot.
 package plot
 
 import (
+	"bytes"
 	"fmt"
-	"html"
+	"image/color"
+	"io"
+	"math"
 	"os"
-	"strings"
+	"slices"
+
+	gonumplot "gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 )
 
-// The layout of one chart, in pixels.
-const (
-	width, height                      = 860, 300
-	frameLeft, frameRight              = 70, 660
-	frameTop, frameBottom              = 36, 252
-	legendLeft, legendRowHeight        = frameRight + 14, 20
-	gridColor, textColor, guideColor   = "#e2e2e2", "#222222", "#666666"
-	legendSampleWidth, pointMarkRadius = 20, 3
-)
-
-// seriesColors is the Okabe-Ito palette, which readers with colour-vision deficiency can distinguish.
-var seriesColors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#000000"}
+// The layout of one chart, in points.
+const width, height, legendWidth = 720, 250, 170
 
 // Point is one sample. A point that its axes cannot show, such as NaN, interrupts the line.
-type Point struct{ X, Y float64 }
+type Point = plotter.XY
 
 // Series is one line with its entry in the legend.
 type Series struct {
@@ -33,6 +32,19 @@ type Series struct {
 	IsDashed bool
 }
 
+// Axis describes one dimension. Its range covers the points and the guides; a linear Y axis includes 0.
+type Axis struct {
+	Label         string
+	IsLogarithmic bool
+	Guides        []Guide
+}
+
+// Guide is a labelled line across the chart, such as a target or the time of an event.
+type Guide struct {
+	Value float64
+	Label string
+}
+
 // Chart is one set of axes.
 type Chart struct {
 	Title  string
@@ -40,88 +52,101 @@ type Chart struct {
 	Series []Series
 }
 
-// Render returns an SVG document with the charts in one column.
-func Render(charts ...Chart) []byte {
-	var svg strings.Builder
-	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %[1]d %[2]d" width="%[1]d" height="%[2]d" font-family="sans-serif" font-size="12" fill="%s">`+"\n",
-		width, height*len(charts), textColor)
-	svg.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
+// Write writes an SVG document with the charts in one column.
+func Write(output io.Writer, charts ...Chart) error {
+	document := vgsvg.New(width, height*vg.Length(len(charts)))
+	canvas := draw.New(document)
+	canvas.SetColor(color.White)
+	canvas.Fill(canvas.Path())
 	for index, chart := range charts {
-		fmt.Fprintf(&svg, `<g transform="translate(0 %d)">`+"\n", index*height)
-		chart.draw(&svg)
-		svg.WriteString("</g>\n")
+		if err := chart.draw(draw.Tiles{Rows: len(charts), Cols: 1, PadY: 12}.At(canvas, 0, index)); err != nil {
+			return fmt.Errorf("chart %q: %w", chart.Title, err)
+		}
 	}
-	svg.WriteString("</svg>\n")
-	return []byte(svg.String())
+	_, err := document.WriteTo(output)
+	return err
 }
 
-// WriteFile renders the charts into the file at path.
+// WriteFile writes the charts to the file at path.
 func WriteFile(path string, charts ...Chart) error {
-	return os.WriteFile(path, Render(charts...), 0o644)
+	var document bytes.Buffer
+	if err := Write(&document, charts...); err != nil {
+		return err
+	}
+	return os.WriteFile(path, document.Bytes(), 0o644)
 }
 
-func drawText(svg *strings.Builder, x, y float64, attributes, text string) {
-	fmt.Fprintf(svg, `<text x="%.1f" y="%.1f" %s>%s</text>`+"\n", x, y, attributes, html.EscapeString(text))
-}
-
-func drawLine(svg *strings.Builder, x1, y1, x2, y2 float64, attributes string) {
-	fmt.Fprintf(svg, `<path d="M%.1f %.1fL%.1f %.1f" %s/>`+"\n", x1, y1, x2, y2, attributes)
-}
-
-func (c Chart) draw(svg *strings.Builder) {
-	var xValues, yValues []float64
-	for _, series := range c.Series {
-		for _, point := range series.Points {
-			xValues, yValues = append(xValues, point.X), append(yValues, point.Y)
-		}
-	}
-	x, y := newScale(c.X, xValues, frameLeft, frameRight), newScale(c.Y, append(yValues, 0), frameBottom, frameTop)
-	const grid, guide = `stroke="` + gridColor + `"`, `stroke="` + guideColor + `" stroke-dasharray="2 3"`
-	drawText(svg, frameLeft, frameTop-16, `font-size="14" font-weight="bold"`, c.Title)
-	drawText(svg, (frameLeft+frameRight)/2, frameBottom+36, `text-anchor="middle"`, c.X.Label)
-	drawText(svg, -(frameTop+frameBottom)/2, 16, `text-anchor="middle" transform="rotate(-90)"`, c.Y.Label)
-	for _, tick := range x.ticks {
-		drawLine(svg, x.project(tick), frameTop, x.project(tick), frameBottom, grid)
-		drawText(svg, x.project(tick), frameBottom+16, `text-anchor="middle"`, formatTick(tick))
-	}
-	for _, tick := range y.ticks {
-		drawLine(svg, frameLeft, y.project(tick), frameRight, y.project(tick), grid)
-		drawText(svg, frameLeft-6, y.project(tick)+4, `text-anchor="end"`, formatTick(tick))
-	}
-	for _, g := range c.X.Guides {
-		drawLine(svg, x.project(g.Value), frameTop, x.project(g.Value), frameBottom, guide)
-		drawText(svg, x.project(g.Value)-4, frameTop+12, `text-anchor="end" fill="`+guideColor+`"`, g.Label)
-	}
-	for _, g := range c.Y.Guides {
-		drawLine(svg, frameLeft, y.project(g.Value), frameRight, y.project(g.Value), guide)
-		drawText(svg, frameRight-4, y.project(g.Value)-4, `text-anchor="end" fill="`+guideColor+`"`, g.Label)
-	}
+func (c Chart) draw(canvas draw.Canvas) error {
+	figure, legend := gonumplot.New(), gonumplot.NewLegend()
+	figure.Title.Text, legend.Top, legend.Left, legend.Padding = c.Title, true, true, 4
+	figure.Add(plotter.NewGrid())
 	for index, series := range c.Series {
-		series.draw(svg, index, x, y)
+		style := draw.LineStyle{Color: plotutil.DarkColors[index%len(plotutil.DarkColors)], Width: 1.4}
+		if series.IsDashed {
+			style.Dashes = plotutil.Dashes(1)
+		}
+		legend.Add(series.Name, &plotter.Line{LineStyle: style})
+		for _, points := range c.splitAtGaps(series.Points) {
+			figure.Add(&plotter.Line{XYs: points, LineStyle: style})
+			if series.HasMarks {
+				figure.Add(&plotter.Scatter{XYs: points, GlyphStyle: draw.GlyphStyle{Color: style.Color, Radius: 2, Shape: draw.CircleGlyph{}}})
+			}
+		}
 	}
+	if !c.Y.IsLogarithmic {
+		figure.Y.Min = min(figure.Y.Min, 0)
+	}
+	c.X.configure(&figure.X)
+	c.Y.configure(&figure.Y)
+	var guides plotter.XYLabels
+	addGuide := func(label string, start, end Point) {
+		figure.Add(&plotter.Line{XYs: []Point{start, end}, LineStyle: draw.LineStyle{Color: color.Black, Width: 1, Dashes: plotutil.Dashes(2)}})
+		guides.XYs, guides.Labels = append(guides.XYs, start), append(guides.Labels, label)
+	}
+	for _, guide := range c.X.Guides {
+		addGuide(guide.Label, Point{X: guide.Value, Y: figure.Y.Max}, Point{X: guide.Value, Y: figure.Y.Min})
+	}
+	for _, guide := range c.Y.Guides {
+		addGuide(guide.Label, Point{X: figure.X.Min, Y: guide.Value}, Point{X: figure.X.Max, Y: guide.Value})
+	}
+	labels, err := plotter.NewLabels(guides)
+	if err != nil {
+		return err
+	}
+	figure.Add(labels)
+	figure.Draw(draw.Crop(canvas, 0, -legendWidth, 0, 0))
+	legend.Draw(draw.Crop(canvas, width-legendWidth+10, 0, 0, -20))
+	return nil
 }
 
-func (s Series) draw(svg *strings.Builder, index int, x, y scale) {
-	color := seriesColors[index%len(seriesColors)]
-	stroke := `fill="none" stroke-width="1.8" stroke-linejoin="round" stroke="` + color + `"`
-	if s.IsDashed {
-		stroke += ` stroke-dasharray="6 4"`
-	}
-	var path strings.Builder
-	command := 'M'
-	for _, point := range s.Points {
-		if !x.canShow(point.X) || !y.canShow(point.Y) {
-			command = 'M'
-			continue
+// splitAtGaps returns the runs of consecutive points that the axes can show.
+func (c Chart) splitAtGaps(points []Point) (runs [][]Point) {
+	for len(points) > 0 {
+		end := slices.IndexFunc(points, func(point Point) bool { return !c.X.canShow(point.X) || !c.Y.canShow(point.Y) })
+		if end < 0 {
+			return append(runs, points)
 		}
-		fmt.Fprintf(&path, "%c%.1f %.1f", command, x.project(point.X), y.project(point.Y))
-		command = 'L'
-		if s.HasMarks {
-			fmt.Fprintf(svg, `<circle cx="%.1f" cy="%.1f" r="%d" fill="%s"/>`+"\n", x.project(point.X), y.project(point.Y), pointMarkRadius, color)
-		}
+		runs, points = append(runs, points[:end]), points[end+1:]
 	}
-	fmt.Fprintf(svg, `<path d="%s" %s/>`+"\n", &path, stroke)
-	row := float64(frameTop + 8 + index*legendRowHeight)
-	drawLine(svg, legendLeft, row, legendLeft+legendSampleWidth, row, stroke)
-	drawText(svg, legendLeft+legendSampleWidth+6, row+4, "", s.Name)
+	return runs
+}
+
+func (a Axis) canShow(value float64) bool {
+	return plotter.CheckFloats(value) == nil && (value > 0 || !a.IsLogarithmic)
+}
+
+// configure applies a to an axis whose range covers the points.
+func (a Axis) configure(axis *gonumplot.Axis) {
+	axis.Label.Text = a.Label
+	for _, guide := range a.Guides {
+		axis.Min, axis.Max = min(axis.Min, guide.Value), max(axis.Max, guide.Value)
+	}
+	if axis.Min > axis.Max {
+		axis.Min, axis.Max = 1, 1
+	}
+	if a.IsLogarithmic {
+		// Only powers of ten have labels.
+		axis.Min, axis.Max = math.Pow(10, math.Floor(math.Log10(axis.Min))), math.Pow(10, math.Floor(math.Log10(axis.Max))+1)
+		axis.Scale, axis.Tick.Marker = gonumplot.LogScale{}, gonumplot.LogTicks{Prec: -1}
+	}
 }

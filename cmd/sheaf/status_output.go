@@ -86,8 +86,22 @@ func listControllerRows(status *sheafv1.GetClusterStatusResponse) [][]string {
 		description = fmt.Sprintf("%s, active (%d moves so far)", controller.Node, controller.MoveCount)
 	}
 	rows := [][]string{{"topology", generation}, {"controller", description}}
-	if len(controller.DrainedMachines) > 0 {
-		rows = append(rows, []string{"drained machines", strings.Join(controller.DrainedMachines, ", ")})
+	var drained, draining []string
+	for _, machine := range controller.DrainedMachines {
+		switch tileCount, isPending := controller.PendingDrains[machine]; {
+		case controller.Node == "":
+			draining = append(draining, machine+" (unconfirmed)")
+		case isPending:
+			draining = append(draining, fmt.Sprintf("%s (tiles left: %d)", machine, tileCount))
+		default:
+			drained = append(drained, machine)
+		}
+	}
+	if len(drained) > 0 {
+		rows = append(rows, []string{"drained machines", strings.Join(drained, ", ")})
+	}
+	if len(draining) > 0 {
+		rows = append(rows, []string{"draining machines", strings.Join(draining, ", ")})
 	}
 	return rows
 }

@@ -174,6 +174,11 @@ func (s *Server) queryController(ctx context.Context, timeout time.Duration) <-c
 		local := s.owners.getTopology()
 		status := survey.NewControllerStatus(local)
 		status.Node, status.MoveCount = local.Self.Name, progress.MoveCount
+		// Both come from one revision, because a machine that only the first lists counts as safe to stop.
+		status.DrainedMachines, status.PendingDrains = progress.DrainedMachines, make(map[string]uint32)
+		for machine, tileCount := range progress.PendingDrains {
+			status.PendingDrains[machine] = uint32(tileCount)
+		}
 		for _, activity := range progress.Activities {
 			status.Activities = append(status.Activities, &sheafv1.ControllerActivity{Kind: activity.Kind, Detail: activity.Detail, TileCount: uint32(activity.TileCount)})
 		}

@@ -2,9 +2,10 @@
 // runs examples/topology.json with credentials, and sets the environment. The steps share one page.
 
 import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { API_ADDRESS, DASHBOARD_URL, SHEAF_TOKEN, page, postFault, putValue, runSheaf, waitForText } from "./dev_cluster";
+import { API_ADDRESS, DASHBOARD_URL, SHEAF_PATH, SHEAF_TOKEN, page, postFault, putValue, runSheaf, waitForText } from "./dev_cluster";
 import { hasAgreedPixel, submitInput, waitUntil } from "./page";
 
 const markupText = "<img src=x>";
@@ -130,4 +131,19 @@ test("faults work on a tile that a new generation added", async () => {
   await postFault({ action: "pause", tile: "airport" });
   await waitForText("#active-faults", "Paused: n1");
   await postFault({ action: "heal" });
+});
+
+test("a drain that waits for another machine is not shown as drained", async (context) => {
+  runSheaf("cluster", "undrain", "m2");
+  await waitForText("#summary", "3/3nodes readyFullredundancy");
+  await postFault({ action: "kill", machine: "m1" });
+  const drain = spawn(SHEAF_PATH, ["cluster", "drain", "m2", "--address", API_ADDRESS], { stdio: "ignore" });
+  context.after(() => drain.kill());
+  await waitForText("#controller", "drain machine m2 cannot stop yet4 of 4 tiles left");
+  await waitForText("#controller", '"m1" is silent');
+  assert.doesNotMatch(await page.innerText("#controller"), /Drained|5 tiles/);
+  assert.match(String(spawnSync(SHEAF_PATH, ["status", "--address", API_ADDRESS]).stdout), /draining machines +m2 \(tiles left: 4\)/);
+  await page.click("button[value=heal]");
+  await waitForText("#controller", "Drained: m2");
+  assert.deepEqual(problems, []);
 });

@@ -2,6 +2,9 @@ package test
 
 import (
 	"net"
+	"net/netip"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -20,10 +23,20 @@ func (f *fixture) occupyPeerAddress(address string) {
 	f.t.Cleanup(func() { _ = connection.Close() })
 }
 
+// occupyClientAddress binds address without listening, so that connections to it are refused.
+func (f *fixture) occupyClientAddress(address string) {
+	parsed, descriptor := netip.MustParseAddrPort(address), must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))(f.t)
+	f.t.Cleanup(func() { _ = syscall.Close(descriptor) })
+	// The option admits the bind beside connections in TIME_WAIT, and would then admit a node's.
+	checkNoError(f.t, syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	checkNoError(f.t, syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: parsed.Addr().As4(), Port: int(parsed.Port())}))
+	checkNoError(f.t, syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 0))
+}
+
 func (f *fixture) waitUntilAtOwnAddresses() {
 	f.t.Helper()
-	f.runCommand("status", "--wait", "--timeout", "1m", "--topology", f.TopologyPath()).checkSuccess()
-	f.store = f.connect(client.Config{})
+	f.runCommand("status", "--wait", "--timeout", "1m", "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory).checkSuccess()
+	f.store = f.connect(client.Config{CredentialsDirectory: f.options.CredentialsDirectory})
 	for _, node := range f.topology.Nodes {
 		checkEqual(f.t, node.Name, must(f.store.GetNodeStatus(f.ctx, node.ClientAddress))(f.t).Node)
 	}
@@ -69,19 +82,23 @@ func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
 	f.waitUntilAtOwnAddresses()
 }
 
+// The hosts change too, so the nodes' new certificates do not name the addresses of the cluster state.
 func TestStoppedClusterIsRenumbered(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
+	f := startFixture(t, localcluster.Options{CredentialsDirectory: t.TempDir()})
 	f.writeKeys("west", "west-depot", 10)
 	f.Nodes().Kill()
 	path := f.editGeneration(func(file *topology.File) {
-		for index, node := range file.Nodes {
-			f.occupyPeerAddress(node.PeerAddress)
-			f.assignAddresses(&file.Nodes[index], "moved "+node.Name)
+		for index, former := range file.Nodes {
+			f.occupyPeerAddress(former.PeerAddress)
+			f.occupyClientAddress(former.ClientAddress)
+			node := &file.Nodes[index]
+			f.assignAddresses(node, "moved "+node.Name)
+			node.ClientAddress = strings.Replace(node.ClientAddress, "127.0.0.1", "127.0.0.2", 1)
 		}
 	})
 	checkNoError(t, f.Nodes().Start(f.ctx))
 	f.waitUntilAtOwnAddresses()
-	f.runCommand("topology", "apply", path, "--topology", path).checkSuccess("is applied")
+	f.runCommand("topology", "apply", path, "--address", f.topology.Nodes[0].ClientAddress, "--credentials", f.options.CredentialsDirectory).checkSuccess("is applied")
 	f.Nodes().Kill()
 	checkNoError(t, f.Nodes().Start(f.ctx))
 	f.waitUntilAtOwnAddresses()

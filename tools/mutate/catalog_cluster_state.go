@@ -23,6 +23,11 @@ var clusterStateMutations = []mutation{
 		"TestDelayedStateOfAWipedCreatorIsIgnored",
 	},
 	{
+		"any-two-create-a-log", "Two empty replicas create a log although one has restarted", replicationDirectory + "backup.go",
+		"h.isFounder && ", "",
+		"TestRestartedReplicaDoesNotProveThatALogIsNew",
+	},
+	{
 		"admit-other-cluster", "A node exchanges datagrams with a node of another cluster", "internal/model/topology/admission.go",
 		"!l.IsForeign(version.Origin) && ", "",
 		"TestDirectoryOfAnotherClusterIsRefused",

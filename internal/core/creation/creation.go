@@ -65,6 +65,7 @@ type Options struct {
 	Link         *link.Link
 	Clock        *timer.Clock
 	Random       *rand.Rand
+	Nonce        uint64
 	Topology     *topology.Local
 	LoadTopology func() (*topology.Topology, error)
 	// Answer is this node's, without a round.
@@ -89,6 +90,8 @@ type Creator struct {
 	timer                   timer.Timer
 	// prepared, unless nil, is the state that previousVotes permit.
 	prepared *clusterstate.State
+	// foundedOrigin is that of the latest state which was prepared while this process ran.
+	foundedOrigin uint64
 	// reportedObstacle is that of the creator's latest query.
 	reportedObstacle string
 	// finishInit is nil unless Init is in progress.
@@ -113,6 +116,9 @@ func (c *Creator) Stop(installed *clusterstate.State) {
 	c.endInit(ErrExists)
 	c.round = 0
 }
+
+// IsFounder reports that the process is older than the cluster of state.
+func (c *Creator) IsFounder(state *clusterstate.State) bool { return c.foundedOrigin == state.Origin }
 
 // Init creates the cluster on the nodes that answer. It fails if one of them comes later in the file, so that
 // nodes which reach each other never have two creators.
@@ -147,10 +153,14 @@ func (c *Creator) sendQueries() {
 		c.endRound()
 		return
 	}
-	nodes, query := c.Topology.Nodes, (&wire.CreationQuery{Round: c.round, Obstacle: c.describeObstacle()}).Append(nil)
+	nodes, query := c.Topology.Nodes, wire.CreationQuery{Round: c.round, Obstacle: c.describeObstacle()}
+	if c.prepared != nil {
+		query.Origin = c.prepared.Origin
+	}
 	for count := 0; count < batchCount && c.nextIndex < len(nodes); c.nextIndex++ {
 		if node := nodes[c.nextIndex]; !c.hasVoted(node) || c.attemptCount%maxInitAttemptCount == 2 && node != c.Topology.Self {
-			c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, query)
+			query.ReceiverNonce = c.previousVotes[node.ID].nonce
+			c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, query.Append(nil))
 			count++
 		}
 	}
@@ -176,6 +186,9 @@ func (c *Creator) HandleQuery(message link.Message) error {
 	c.deferTo(message.Peer.ID)
 	if message.Peer.ID == c.Topology.StateRoute.Node.ID {
 		c.reportedObstacle = query.Obstacle
+	}
+	if query.ReceiverNonce == c.Nonce && query.Origin != 0 {
+		c.foundedOrigin = query.Origin
 	}
 	answer := c.Answer
 	answer.Round = query.Round
@@ -247,7 +260,7 @@ func (c *Creator) prepare() {
 	}}
 	// No answer has an even round. It only shows whether Init or Stop has run meanwhile.
 	round := options.Origin + 1
-	c.prepared, c.round = nil, round
+	c.prepared, c.round, c.foundedOrigin = nil, round, options.Origin
 	c.Host.RunTask(func() func() {
 		var state *clusterstate.State
 		compiled, err := load()

@@ -16,7 +16,7 @@ func (n *Node) startEmpty() error {
 		return fmt.Errorf("the topology would drop stored data: %w", err)
 	}
 	n.creator = creation.Start(creation.Options{
-		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Topology: n.local, LoadTopology: config.LoadTopology,
+		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Nonce: n.host.Nonce, Topology: n.local, LoadTopology: config.LoadTopology,
 		Answer: wire.CreationAnswer{FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, HasOldData: n.migrator.HasReplicas() || len(n.host.ListHeldTiles()) > 0},
 	})
 	n.syncer.Search(n.local)
@@ -27,7 +27,7 @@ func (n *Node) startEmpty() error {
 func (n *Node) stopCreator() {
 	creator := n.creator
 	n.creator, n.startRevision = nil, n.state.Revision
-	n.startReplicas()
+	n.startReplicas(creator.IsFounder(n.state))
 	creator.Stop(n.state)
 }
 

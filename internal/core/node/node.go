@@ -161,13 +161,13 @@ func (n *Node) Start() error {
 	if err := n.loadState(); err != nil {
 		return err
 	}
-	n.startReplicas()
+	n.startReplicas(false)
 	return nil
 }
 
-func (n *Node) startReplicas() {
+func (n *Node) startReplicas(isFounder bool) {
 	n.connectPeers()
-	n.host.Start()
+	n.host.Start(isFounder)
 }
 
 // CompleteDiskWrite reports that the last Output.DiskWrite is durable.

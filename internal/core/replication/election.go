@@ -260,23 +260,6 @@ func (e *election) planEpoch() []stored.Member {
 	return nil
 }
 
-func (e *election) planCreation() []stored.Member {
-	l, h := e.log, e.log.host
-	members := e.planFirstMembers(l.listPlacement())
-	if members == nil || l.route.Node != h.Topology.Self || !l.canOwn() {
-		e.obstacle = "no replica has its log, and the preferred node creates it only once all replicas answer with the same placement"
-		return nil
-	}
-	if e.seed, e.obstacle = h.Application.GetSeed(l.tile); e.obstacle != "" {
-		return nil
-	}
-	if !h.RecreateLostLogs && !l.route.IsNew && !e.seed.IsPermitted {
-		e.obstacle = "neither this node nor its backups have a record of its log; check --data-dir here and on its backups, and if all three copies are lost, start this node with --recreate-lost-logs"
-		return nil
-	}
-	return members
-}
-
 // approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too.
 func (e *election) approveChange() voterChange {
 	removed := e.log.owner.findFollower(e.change.removed)

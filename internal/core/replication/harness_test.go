@@ -91,7 +91,7 @@ func (n *testNode) start(createsLogs bool) {
 			return n.host.Replay(&entry)
 		}))
 	}
-	n.host.Start()
+	n.host.Start(false)
 }
 
 func (n *testNode) crash() { n.host, n.owner = nil, nil }

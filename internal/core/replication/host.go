@@ -111,8 +111,8 @@ type Host struct {
 	flushCount uint64
 	startedAt  time.Duration
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
-	pendingBytes         uint64
-	isStarted, isLeaving bool
+	pendingBytes                    uint64
+	isStarted, isLeaving, isFounder bool
 
 	// data and message are scratch buffers.
 	data, message []byte
@@ -145,9 +145,9 @@ func (h *Host) Replay(entry *stored.Entry) error {
 	return h.GetLog(entry.Tile).apply(entry)
 }
 
-// Start looks for the owner of each tile.
-func (h *Host) Start() {
-	h.startedAt, h.isStarted = h.Clock.Now, true
+// Start looks for the owner of each tile. isFounder reports that the process ran before the cluster was created.
+func (h *Host) Start(isFounder bool) {
+	h.startedAt, h.isStarted, h.isFounder = h.Clock.Now, true, isFounder
 	// A directory of format 2 keeps the ID 0, under which the headers of that format list it.
 	if !h.hasReplayed {
 		h.diskID = h.Random.Uint64() | 1

@@ -199,19 +199,6 @@ func beginChange(members []stored.Member, change voterChange) []stored.Member {
 	return members
 }
 
-// planFirstMembers returns the members of a log's first epoch, or nil unless every placed node has answered
-// and none places the tile differently. A node with an older topology may not know the tile.
-func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored.Member) {
-	for _, node := range placement {
-		v := b.findVote(node)
-		if v == nil || len(v.Placement) > 0 && !slices.Equal(v.Placement, placement) {
-			return nil
-		}
-		members = append(members, stored.Member{Process: v.Process, DiskID: v.DiskID, IsVoter: true})
-	}
-	return members
-}
-
 // getSpreadScore orders nodes differently for each tile. It is below 2^61.
 func getSpreadScore(node topology.NodeID, tile cell.TileID) uint64 {
 	return (uint64(node) ^ uint64(tile)) % (1 << 61)

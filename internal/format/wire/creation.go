@@ -4,22 +4,25 @@ import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
 
 // CreationQuery asks whether the receiver has no cluster state.
 //
-//	| type: 1 | Round: 8 | Obstacle ...
+//	| type: 1 | Round: 8 | Origin: 8 | ReceiverNonce: 8 | Obstacle ...
 type CreationQuery struct {
 	Round uint64
+	// Origin, unless 0, is that of a state which was prepared after the process with ReceiverNonce had answered.
+	Origin, ReceiverNonce uint64
 	// Obstacle says what the sender waits for, so that the receiver's status can repeat it.
 	Obstacle string
 }
 
 // Append appends the encoding of m.
 func (m *CreationQuery) Append(buffer []byte) []byte {
-	return append(codec.AppendFixed(append(buffer, byte(TypeCreationQuery)), m.Round), m.Obstacle...)
+	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(TypeCreationQuery)), m.Round), m.Origin)
+	return append(codec.AppendFixed(buffer, m.ReceiverNonce), m.Obstacle...)
 }
 
 // Decode reads a message without its type byte.
 func (m *CreationQuery) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.Round, m.Obstacle = d.ReadFixed(), string(d.ReadRest())
+	m.Round, m.Origin, m.ReceiverNonce, m.Obstacle = d.ReadFixed(), d.ReadFixed(), d.ReadFixed(), string(d.ReadRest())
 	return d.Err
 }
 

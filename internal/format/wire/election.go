@@ -74,10 +74,12 @@ type Answer struct {
 	CanOwn bool
 	// FindsSuspectSilent concerns Query.Suspect.
 	FindsSuspectSilent bool
-	Round              uint64
-	Fence              stored.Fence
-	Floor              uint64
-	Log                LogState
+	// IsFounder means that the tile is as old as the cluster, and that the process is older.
+	IsFounder bool
+	Round     uint64
+	Fence     stored.Fence
+	Floor     uint64
+	Log       LogState
 	// LeaseWait is the time for which an earlier owner may still hold a lease that the sender knows of.
 	LeaseWait time.Duration
 	// DiskID identifies the sender's data directory.
@@ -92,7 +94,7 @@ type Answer struct {
 
 // Append appends the encoding of m.
 func (m *Answer) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.Floor)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
 	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
@@ -107,7 +109,7 @@ func (m *Answer) Append(buffer []byte) []byte {
 func (m *Answer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Answer{Tile: readTile(&d)}
-	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent)
+	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder)
 	m.Round, m.Fence, m.Floor = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()

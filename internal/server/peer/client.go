@@ -46,14 +46,13 @@ type Client struct {
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
 	client := &Client{scheme: "https", getTopology: getTopology, transport: &http.Transport{
-		DialContext:         dial.dialHedged,
-		TLSClientConfig:     tlsConfig.Clone(),
-		TLSHandshakeTimeout: handshakeTimeout,
-		IdleConnTimeout:     idleConnectionTimeout,
-		MaxConnsPerHost:     maxConnectionCount,
-		DisableCompression:  true,
-		Protocols:           new(http.Protocols),
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: streamWindowBytes},
+		DialContext:        dial.dialHedged,
+		DialTLSContext:     DialFunction(dial.dialHedged).withTLS(tlsConfig),
+		IdleConnTimeout:    idleConnectionTimeout,
+		MaxConnsPerHost:    maxConnectionCount,
+		DisableCompression: true,
+		Protocols:          new(http.Protocols),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: streamWindowBytes},
 	}}
 	if tlsConfig == nil {
 		client.scheme = "http"

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 )
@@ -60,11 +61,18 @@ func (dial DialFunction) WithAlternative(findAlternative func(address string) st
 		if alternative == address {
 			return dial(ctx, network, address)
 		}
+		dialAlternative := func() (net.Conn, error) {
+			connection, err := dial(ctx, network, alternative)
+			if err != nil {
+				return nil, err
+			}
+			return alternativeConnection{connection, alternative}, nil
+		}
 		firstContext, cancelFirst := context.WithCancel(ctx)
 		defer cancelFirst()
 		second := make(chan dialResult, 1)
 		hedge := time.AfterFunc(dialHedgeInterval, func() {
-			connection, err := dial(ctx, network, alternative)
+			connection, err := dialAlternative()
 			if second <- (dialResult{connection, err}); err == nil {
 				cancelFirst()
 			}
@@ -72,7 +80,7 @@ func (dial DialFunction) WithAlternative(findAlternative func(address string) st
 		connection, err := dial(firstContext, network, address)
 		switch isHedged := !hedge.Stop(); {
 		case err != nil && !isHedged:
-			return dial(ctx, network, alternative)
+			return dialAlternative()
 		case err != nil:
 			result := <-second
 			return result.connection, result.err
@@ -84,5 +92,34 @@ func (dial DialFunction) WithAlternative(findAlternative func(address string) st
 			}()
 		}
 		return connection, nil
+	}
+}
+
+type alternativeConnection struct {
+	net.Conn
+	address string
+}
+
+// withTLS verifies the certificate for the host that was dialed, where net/http would use that of the URL.
+func (dial DialFunction) withTLS(config *tls.Config) DialFunction {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		if alternative, isAlternative := connection.(alternativeConnection); isAlternative {
+			address = alternative.address
+		}
+		hostConfig := config.Clone()
+		hostConfig.NextProtos = []string{"h2"}
+		hostConfig.ServerName, _, _ = net.SplitHostPort(address) // It has been dialed.
+		secured := tls.Client(connection, hostConfig)
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		if err := secured.HandshakeContext(ctx); err != nil {
+			_ = connection.Close() // The handshake's error says more.
+			return nil, err
+		}
+		return secured, nil
 	}
 }

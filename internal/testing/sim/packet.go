@@ -67,6 +67,8 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.Exchange)
 	case wire.TypeMismatch:
 		message = new(wire.Mismatch)
+	case wire.TypeCreationQuery:
+		message = new(wire.CreationQuery)
 	case wire.TypeStateRequest:
 		message = new(wire.StateRequest)
 	case wire.TypeReport, wire.TypeReportAck:

@@ -30,6 +30,8 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, describeFlag(m.IsNotOwner, "not-owner"))
 	case *wire.Broadcast:
 		return fmt.Sprintf("broadcast %04x to member %d, %d cell bytes%s", uint16(m.Serial), m.Member, len(m.Cells), describeFlag(messageType == wire.TypeBroadcastAck, "ack"))
+	case *wire.CreationQuery:
+		return fmt.Sprintf("creation-query %04x, origin %04x", uint16(m.Round), uint16(m.Origin))
 	case *wire.StateRequest:
 		return fmt.Sprintf("state-request after revision %d", m.Revision)
 	case *wire.Report:
@@ -37,7 +39,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case nil:
 		return map[wire.MessageType]string{
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
-			wire.TypeCreationQuery: "creation-query", wire.TypeCreationAnswer: "creation-answer",
+			wire.TypeCreationAnswer: "creation-answer",
 		}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)

@@ -340,3 +340,35 @@ func TestNodeRejoinsAfterAllOtherNodesWereReplaced(t *testing.T) {
 		s.require(a.Local.Generation == 3, fmt.Sprintf("a to install generation 3, but it has generation %d", a.Local.Generation))
 	}
 }
+
+// A replica of the tile and of the cluster state fails before either log exists.
+func TestOneFailureDoesNotStopTheCreation(t *testing.T) {
+	for _, name := range []string{"a", "b"} {
+		s := newUnchecked(t, makeGroupFile(1, "abcd", "first@a"))
+		s.StartAll()
+		s.awaitState(s.GetNode("d"))
+		s.GetNode(name).Machine.Wipe()
+		s.RunFor(3 * settleTime)
+		s.requireOneCluster()
+	}
+}
+
+// c has never received the log, and b has lost it.
+func TestRestartedReplicaDoesNotProveThatALogIsNew(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"))
+	a, b, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("c")
+	hold[wire.Report](s.scenario, nil, nil)
+	appends, queries := hold[wire.Append](s.scenario, a, c), observe[wire.CreationQuery](s.scenario, nil, b)
+	s.StartAll()
+	s.awaitOwner(a, "first")
+	s.writeValue(firstTilePath, cell.NewText("kept"))
+	a.Crash()
+	b.Machine.Wipe()
+	b.Start()
+	s.deliver(queries)
+	s.RunFor(time.Minute)
+	s.require(b.Local.RoutesByTile["first"].IsNew && !s.hasOwner("first"), "b and c to create no second log")
+	s.remove(appends)
+	s.startAndSettle("a")
+	s.requireShownValue(firstTilePath, "kept")
+}

@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// founderDelay is how long two replicas wait for the third, which may still be fetching the first cluster state.
+const founderDelay = 5 * time.Second
+
+// planFirstMembers returns the members of a log's first epoch, or nil unless the answers prove that it has none.
+// That takes every placed node, or two founders: they have forgotten nothing, and one of them would hold any commit.
+func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored.Member) {
+	founderCount := 0
+	for _, node := range placement {
+		v := b.findVote(node)
+		if v == nil {
+			continue
+		}
+		// A node with an older topology may not know the tile.
+		if len(v.Placement) > 0 && !slices.Equal(v.Placement, placement) {
+			return nil
+		}
+		if members = append(members, stored.Member{Process: v.Process, DiskID: v.DiskID, IsVoter: true}); v.IsFounder {
+			founderCount++
+		}
+	}
+	if len(members) < len(placement) && founderCount < 2 {
+		return nil
+	}
+	return members
+}
+
+func (e *election) planCreation() []stored.Member {
+	l, h := e.log, e.log.host
+	members := e.planFirstMembers(l.listPlacement())
+	isEarly := len(members) < len(l.route.Replicas) && h.Clock.Now-h.startedAt < founderDelay
+	if members == nil || isEarly || l.route.Node != h.Topology.Self && e.findVote(l.route.Node.ID) != nil || !l.canOwn() {
+		e.obstacle = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
+		return nil
+	}
+	if e.seed, e.obstacle = h.Application.GetSeed(l.tile); e.obstacle != "" {
+		return nil
+	}
+	if !h.RecreateLostLogs && !l.route.IsNew && !e.seed.IsPermitted {
+		e.obstacle = "neither this node nor its backups have a record of its log; check --data-dir here and on its backups, and if all three copies are lost, start this node with --recreate-lost-logs"
+		return nil
+	}
+	return members
+}

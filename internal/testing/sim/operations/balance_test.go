@@ -57,8 +57,10 @@ func (r *ring) requireBalancedAndStill(timeout time.Duration) {
 		formerOwners[tile.Name] = append(formerOwners[tile.Name], n)
 		lateMoveCount++
 	}
-	// Three times as long as a moved tile must stay.
-	r.RunFor(3 * time.Minute)
+	r.RunFor(70 * time.Second)
+	r.require(lateMoveCount == 0, "no tile to move under a steady load, but there were %d moves", lateMoveCount)
+	// In all, three times as long as a moved tile must stay.
+	r.RunFor(110 * time.Second)
 	r.require(lateMoveCount <= len(formerOwners)/10, "at most a tenth of the tiles to move under a steady load, but there were %d moves", lateMoveCount)
 }
 

@@ -67,8 +67,8 @@ var clusterStateMutations = []mutation{
 		"TestLateAcknowledgementDoesNotHideASilentReplica",
 	},
 	{
-		"keep-abandoned-copy", "A replica that is no longer placed keeps its partial copy", replicationDirectory + "log.go",
-		"!l.isPlaced && l.holdsNothing()", "!l.isPlaced && l.isEmpty()",
+		"keep-abandoned-copy", "A replica that is no longer placed keeps its partial copy", replicationDirectory + "topology.go",
+		"l.isReleased() && !l.holdsNothing()", "l.isReleased() && !l.isEmpty()",
 		"TestAbandonedCopyIsDropped",
 	},
 	{

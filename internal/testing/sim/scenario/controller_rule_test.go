@@ -48,7 +48,7 @@ func TestLateAcknowledgementDoesNotHideASilentReplica(t *testing.T) {
 	s.awaitReplacement(s.c)
 }
 
-// c has failed unnoticed. Without b, the tile would have to wait for it.
+// c has failed unnoticed. Without b, the tile would have only two running voters.
 func TestVoterIsNotRemovedUnlessBothOthersAnswer(t *testing.T) {
 	s, d, _ := startMovableSet(t)
 	s.beginMove(d)
@@ -56,6 +56,7 @@ func TestVoterIsNotRemovedUnlessBothOthersAnswer(t *testing.T) {
 	s.c.Crash()
 	s.RunFor(settleTime)
 	s.commit(s.a, privateKey)
+	s.awaitVoters(s.a, s.b, d)
 }
 
 // The controller replaces c on the last report of a, and the new replica has not heard the declaration.
@@ -113,6 +114,8 @@ func TestReplicaDoesNotFollowAReleasedOwner(t *testing.T) {
 	s.c.Machine.RollBack(image)
 	d.Crash()
 	e.Crash()
+	// The floor would make c reject the append.
+	s.withholdState(s.c)
 	s.c.Start()
 	s.RunFor(time.Second)
 	s.deliver(delayed)

@@ -113,8 +113,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	options.BatchLatency.Max = pick(r.random, 20*time.Microsecond, time.Millisecond)
 
 	options.TaskLatency.Max = pick(r.random, 2*time.Millisecond, 50*time.Millisecond, 500*time.Millisecond)
-	// A handover for balance could coincide with a timed fault.
-	disablesBalancing := r.hasDefaultLimits || r.random.IntN(4) == 0
+	disablesBalancing := r.random.IntN(4) == 0
 	if !r.hasDefaultLimits {
 		options.TaskLatency.Max = pick(r.random, options.TaskLatency.Max, options.TaskLatency.Max, 3*time.Second)
 		options.DatagramCost = pick(r.random, 0, time.Millisecond, 5*time.Millisecond)

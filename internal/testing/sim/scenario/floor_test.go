@@ -15,14 +15,7 @@ func TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills(t *testing.T) {
 	for name, reachesController := range map[string]bool{"the controller is out of reach": false, "the controller has a higher floor": true} {
 		t.Run(name, func(t *testing.T) {
 			s, d, e := startMovableSet(t)
-			s.deposeUnnoticed()
-			s.awaitVoters(s.b, s.c)
-			s.awaitOperation(s.beginMove(s.b))
-			s.replaceBackup(s.a, d)
-			s.replaceBackup(s.c, e)
-			committed := s.commit(s.a, privateKey)
-			s.awaitRelease(s.c)
-
+			committed := s.replaceDeposedOwnerAndC(d, e)
 			s.b.Machine.Wipe()
 			s.c.Machine.Wipe()
 			s.isolate(s.a, s.b, s.c)

@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 // startMovableSet adds the spare nodes d and e, and keeps the cluster state on x, y and z.
@@ -89,9 +90,9 @@ func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
 	}
 }
 
-// c has never restarted, so the header of the paused a still verifies it after its release.
-func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
-	s, d, e := startMovableSet(t)
+// replaceDeposedOwnerAndC pauses a, moves the replicas to b, d and e, and returns a write there.
+func (s replicaSet) replaceDeposedOwnerAndC(d, e *sim.Node) *promise.Write {
+	s.t.Helper()
 	s.deposeUnnoticed()
 	s.awaitVoters(s.b, s.c)
 	s.awaitOperation(s.beginMove(s.b))
@@ -99,7 +100,13 @@ func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
 	s.replaceBackup(s.c, e)
 	committed := s.commit(s.a, privateKey)
 	s.awaitRelease(s.c)
+	return committed
+}
 
+// c has never restarted, so the header of the paused a still verifies it after its release.
+func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
+	s, d, e := startMovableSet(t)
+	committed := s.replaceDeposedOwnerAndC(d, e)
 	s.withholdState(s.a)
 	s.isolate(s.a, s.c)
 	s.a.Resume()

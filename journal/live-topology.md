@@ -57,3 +57,15 @@ and with 100, and the 20 of Barcelona's FGC. All 107 results were additions only
 - **A stale lease.** A replica that had been released and added again waited out a lease that it had given to an earlier owner, so one move in the simulator took 105 ms instead
   of 10. An append from a serving owner now ends that wait.
 - **A tile that joins a strip** refused its first writes while its neighbours compiled the topology. For 10 s, each such write now waits up to 700 ms.
+
+## Removing a node and adding it again
+
+**First placements.** Deleting one node's entry gave an error for every tile and backup that named it, although those entries no longer had an effect. Rewriting them
+only in `apply` would leave a file that `sheaf machine` refuses at its next start. So the compiler ignores them in every generation after the first, with one warning.
+A pinned tile and a new tile still need a declared node.
+
+**The old directory.** A removed node marks its directory, because its peers would never answer a later start. The mark now yields to a file that lists the node in a
+later generation than the directory holds. Emptying the directory was the alternative, but it deletes data on the word of a file, and an old disk is already safe.
+
+**The last generation.** A cluster at generation 2^64−1 could never change again, and any fixed limit only moves that problem. A generation may jump as far as 2^62, and
+from there it rises by 1.

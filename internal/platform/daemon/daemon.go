@@ -99,9 +99,6 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (d *daemon) run(ctx context.Context) (err error) {
-	if storage.IsMarkedRemoved(d.config.DataDirectory) {
-		return node.ErrRemoved
-	}
 	if d.config.File.absence != nil && !storage.HoldsStore(d.config.DataDirectory) {
 		d.config.Notifier.NotifyRetired()
 		return d.config.File.absence
@@ -123,6 +120,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
+	if err := d.checkRemovalMarker(); err != nil {
+		return err
+	}
 	local, err := d.startNode()
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
@@ -81,10 +82,24 @@ func (d *daemon) logIgnoredFile(local *topology.Local) {
 		"generation", local.Generation, "file_generation", d.config.File.Local.Generation, "revision", local.Revision)
 }
 
+// checkRemovalMarker returns node.ErrRemoved for a directory that retire has marked, unless the file adds the node
+// again in a later generation. The node never stored its removal, so it then catches up like any node with an old disk.
+func (d *daemon) checkRemovalMarker() error {
+	if !storage.IsMarkedRemoved(d.config.DataDirectory) {
+		return nil
+	}
+	file, state := &d.config.File, d.loop.node.ClusterState()
+	if file.absence != nil || state != nil && file.Local.Generation <= state.Document.Generation {
+		return node.ErrRemoved
+	}
+	d.logger.Info("the topology file adds the removed node again", "file_generation", file.Local.Generation)
+	return storage.UnmarkRemoved(d.config.DataDirectory)
+}
+
 // retire ends a node that the cluster has removed. The others would not answer a later start, so the directory is marked.
 func (d *daemon) retire() error {
 	d.config.Notifier.NotifyRetired()
-	d.logger.Info("the node has been removed from the topology; delete its data directory", "data_directory", d.config.DataDirectory)
+	d.logger.Info("the node has been removed from the topology; delete its data directory, or start it with the file that adds it again", "data_directory", d.config.DataDirectory)
 	if d.topology.Load().Revision == 0 {
 		return nil
 	}

@@ -16,7 +16,7 @@ func HoldsStore(path string) bool {
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isStoreFile(entry.Name()) })
 }
 
-// MarkRemoved records that the node whose directory is path must not run again. The marker is not synced: without
+// MarkRemoved records that the node whose directory is path has been removed. The marker is not synced: without
 // it the node only waits for peers that no longer answer.
 func MarkRemoved(path string) error {
 	if err := os.WriteFile(filepath.Join(path, removedMarkerName), nil, 0o600); err != nil {
@@ -30,3 +30,6 @@ func IsMarkedRemoved(path string) bool {
 	_, err := os.Stat(filepath.Join(path, removedMarkerName))
 	return err == nil
 }
+
+// UnmarkRemoved undoes MarkRemoved.
+func UnmarkRemoved(path string) error { return os.Remove(filepath.Join(path, removedMarkerName)) }

@@ -235,6 +235,35 @@ func TestMachineDoesNotRestartARemovedNode(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsAddedAgainUsesItsOldDirectory(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	next := *file
+	next.Generation, next.Nodes = 2, slices.Delete(slices.Clone(file.Nodes), 1, 2)
+	machines[1].reload(t, path, &next)
+	machines[1].waitUntilLogged(t, "reload complete")
+	machines[0].waitUntilLogged(t, "so it is not restarted")
+	store, err := client.Connect(t.Context(), client.Config{Seeds: []string{file.Nodes[0].ClientAddress}})
+	clustertest.RequireNoError(t, err)
+	defer store.Close()
+	file.Tiles = slices.Clone(file.Tiles)
+	tile := &file.Tiles[1]
+	_, err = store.Write(t.Context(), tile.Name, client.Put(tile.PrivateStrips[0], "note", "key", client.Text("written meanwhile")))
+	clustertest.RequireNoError(t, err)
+
+	file.Generation, tile.Pinned = 3, true
+	machines[0].reload(t, path, file)
+	checkPlacement(t, file)
+	// The directory is no longer marked as removed, so a stale file starts the node too.
+	machines[0].stop(t)
+	clustertest.RequireNoError(t, localcluster.WriteTopology(path, &next))
+	startMachine(t, path, "m0")
+	checkPlacement(t, file)
+	if response, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tile.Name}); err != nil || len(response.Cells) != 1 {
+		t.Errorf("the read gave %v and error %v, expected the cell that was written during the removal", response, err)
+	}
+}
+
 func TestSystemdDoesNotRestartARemovedMachine(t *testing.T) {
 	t.Parallel()
 	machines, file, path := startMachines(t, &localcluster.PortAllocator{})

@@ -23,8 +23,9 @@
 ## What failed
 
 - A node without a cluster state was first no witness of that state's floor. Two of 1,500 seeds then never elected after an early wipe.
-  It is safe to count it, because redundancy also needs a majority of the machines to be reachable.
-- "A majority of the machines" can never answer in a cluster of two with one wiped. Half suffices, since a majority has stored the floor.
+  It is safe to count it, because redundancy also needs a quorum of the machines to be reachable.
+- "A majority of the machines" can never answer in a cluster of two with one wiped. And with a majority for storing the floor, three survivors of six
+  machines never reported redundancy. The two quorums need only intersect, so one of them is half: the candidate's up to four machines, the other above.
 - Three machines, one excluded and one wiped, no longer recovered. With a verified survivor they do again: its pair of voters cannot have
   changed without it, unless it was declared lost and kept running. If the survivor has restarted too, the cluster waits for the third machine or a declaration.
 - The floor check first covered only adoption. The simulator's new sequences of repairs found, in 2 of 1,500 seeds, three wiped and replaced

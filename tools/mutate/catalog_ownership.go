@@ -229,9 +229,9 @@ var ownershipMutations = []mutation{
 		"TestRedundancyNeedsTheFloor",
 	},
 	{
-		"redundant-without-majority", "Half of the machines suffice to store the cluster state's floor", controllerDirectory + "steps.go",
-		"2*machineCount > len", "2*machineCount >= len",
-		"TestRedundancyNeedsTheClusterStatesFloorOnAMajorityOfTheMachines",
+		"redundant-without-majority", "Less than a quorum of the machines stores the cluster state's floor", controllerDirectory + "steps.go",
+		"machineCount >= writeCount", "machineCount >= writeCount-1",
+		"TestRedundancyNeedsTheClusterStatesFloorOnAQuorumOfTheMachines",
 	},
 	{
 		"remove-unreleased-node", "A node leaves the topology before its replicas are released", controllerDirectory + "command.go",

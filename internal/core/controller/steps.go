@@ -31,7 +31,7 @@ func (p *plan) advanceTiles() {
 		}
 		p.release(tile)
 	}
-	p.raiseMajorityFloor()
+	p.raiseQuorumFloor()
 }
 
 // release commits the floor that the owner has proposed. A replica that this plan removes needs a later one.
@@ -45,21 +45,21 @@ func (p *plan) release(tile tileModel) {
 	}
 }
 
-// raiseMajorityFloor records that all nodes of a majority of the machines have stored the floor of the cluster state's log.
-func (p *plan) raiseMajorityFloor() {
+// raiseQuorumFloor records that all nodes of a quorum of the machines have stored the floor of the cluster state's log.
+func (p *plan) raiseQuorumFloor() {
 	floor, machineCount := p.state.Find(topology.StateTile).Floor, 0
 	for _, machine := range p.machines {
 		if !slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return p.nodes[node.ID].StateFloor < floor }) {
 			machineCount++
 		}
 	}
-	switch {
-	case floor == p.state.MajorityFloor:
-	case 2*machineCount > len(p.machines):
-		p.editState().MajorityFloor = floor
+	switch writeCount, _ := clusterstate.CountFloorQuorums(len(p.machines)); {
+	case floor == p.state.QuorumFloor:
+	case machineCount >= writeCount:
+		p.editState().QuorumFloor = floor
 	default:
 		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf(
-			"%d of %d machines know that the cluster state has moved, and redundancy needs a majority; start or remove the others", machineCount, len(p.machines))})
+			"%d of %d machines know that the cluster state has moved, and redundancy needs %d; start or remove the others", machineCount, len(p.machines), writeCount)})
 	}
 }
 

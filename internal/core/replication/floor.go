@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -27,8 +28,8 @@ import (
 //	A -> controller   FloorQuery           sent after the nonces were collected, and so after B's wipe
 //	controller -> A   FloorAnswer(n)       from a confirmed read; A's epoch is lower, so it does not fence
 //
-// The cluster state's own log has no controller to ask. Its floor counts as stored once a majority of the machines has
-// it, and a candidate asks half of the machines, which intersects every majority.
+// The cluster state's own log has no controller to ask. A quorum of the machines stores its floor, and a candidate
+// asks another quorum; see clusterstate.CountFloorQuorums.
 
 const (
 	// floorRetryInterval covers the round trip to the controller and the controller's confirmation.
@@ -97,7 +98,7 @@ func (e *election) checkFloor() {
 	e.phase, e.round, e.attemptCount = phaseFloor, e.log.host.drawRound(), 0
 	e.obstacle = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
 	if e.log.tile == topology.StateTile {
-		e.obstacle = "a replica has lost its disk, so half of the machines must confirm that the cluster state has not moved; start them"
+		e.obstacle = "a replica has lost its disk, so most machines must confirm that the cluster state has not moved; start them"
 		e.selectMachines(&header)
 	}
 	e.sendFloorQueries()
@@ -114,11 +115,11 @@ func (e *election) selectMachines(header *stored.Header) {
 	// machines, which have no spare for its replica, accept that risk, since they would otherwise wait for the excluded one.
 	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 &&
 		slices.ContainsFunc(e.votes, func(v vote) bool { return header.GetMember(v.Node).Process == v.Process })
-	// A majority without a machine that is declared lost still intersects every half of the others.
+	// No wiped voter is in either quorum, so they still intersect without a machine that is declared lost.
 	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
 		delete(e.pendingMachines, lost.Machine)
 	}
-	switch e.missingMachineCount = (len(e.pendingMachines) + 1) / 2; {
+	switch _, e.missingMachineCount = clusterstate.CountFloorQuorums(len(e.pendingMachines)); {
 	case isPairIntact:
 		e.missingMachineCount = 1
 	case header.Epoch.Number == 0:

@@ -25,8 +25,8 @@ type State struct {
 	// Drained lists machines in order. Retiring lists the nodes that the next topology removes.
 	Drained  []string
 	Retiring []topology.NodeID
-	// MajorityFloor is the floor of topology.StateTile that a majority of the machines has stored.
-	MajorityFloor uint64
+	// QuorumFloor is the floor of topology.StateTile that a quorum of the machines has stored; see CountFloorQuorums.
+	QuorumFloor uint64
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.

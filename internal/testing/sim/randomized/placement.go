@@ -221,8 +221,8 @@ func (r *run) checkTimedRepair() {
 	lost.LosePower()
 	r.runClients(r.repairDelay)
 	r.awaitRedundancy()
-	// Redundancy needs the floor of the cluster state on a majority of the machines, so the operator must keep one.
-	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineMajority(func(n *sim.Node) bool { return n.Machine.IsDisabled })
+	// Redundancy needs the floor of the cluster state on a quorum of the machines, so the operator must keep one.
+	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineQuorum(func(n *sim.Node) bool { return n.Machine.IsDisabled })
 	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
 		if obstacle := r.findUnrepairedTile(lost, func(string) bool { return true }); obstacle != "" || r.isRedundant || mustRemove {
 			return obstacle
@@ -237,8 +237,8 @@ func (r *run) checkTimedRepair() {
 	}
 }
 
-// hasMachineMajority reports that most machines of the latest generation have no node for which isAbsent holds.
-func (r *run) hasMachineMajority(isAbsent func(*sim.Node) bool) bool {
+// hasMachineQuorum reports that a quorum of the latest generation's machines has no node for which isAbsent holds.
+func (r *run) hasMachineQuorum(isAbsent func(*sim.Node) bool) bool {
 	machines, absent := map[*sim.Machine]bool{}, map[*sim.Machine]bool{}
 	for _, peer := range r.cluster.Topology.Nodes {
 		n := r.cluster.GetNodeByID(peer.ID)
@@ -246,5 +246,6 @@ func (r *run) hasMachineMajority(isAbsent func(*sim.Node) bool) bool {
 			absent[n.Machine] = true
 		}
 	}
-	return 2*len(absent) < len(machines)
+	writeCount, _ := clusterstate.CountFloorQuorums(len(machines))
+	return len(machines)-len(absent) >= writeCount
 }

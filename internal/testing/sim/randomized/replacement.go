@@ -20,7 +20,7 @@ func (r *run) runRepairs() {
 	var replaced []*sim.Machine
 	for step := 0; step < 5 && r.cluster.Err() == nil; step++ {
 		lost := r.cluster.GetNodeByID(pick(r.random, r.cluster.State.Find(tile).Replicas...)).Machine
-		if !r.hasMachineMajority(func(n *sim.Node) bool { return n.Machine.IsDisabled || n.Machine == lost }) {
+		if !r.hasMachineQuorum(func(n *sim.Node) bool { return n.Machine.IsDisabled || n.Machine == lost }) {
 			replaced[0].IsDisabled, replaced = false, replaced[1:]
 			r.cluster.StartAll()
 			r.waitUntilRedundant()

@@ -82,7 +82,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		runFaults, machineCount, r.hasDefaultLimits = r.runTimedOperations, pick(r.random, 4, 5, 6), true
 		r.repairDelay = pick(r.random, time.Second, 3*time.Second)
 	case 7:
-		runFaults, machineCount, r.hasDefaultLimits = r.runRepairs, pick(r.random, 4, 5, 5, 7), true
+		runFaults, machineCount, r.hasDefaultLimits = r.runRepairs, pick(r.random, 4, 5, 6, 7), true
 		r.repairDelay = pick(r.random, 100*time.Millisecond, 3*time.Second)
 	}
 	first := drawLayout(r.random, machineCount, hasControllerMachines)

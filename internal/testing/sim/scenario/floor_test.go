@@ -131,18 +131,18 @@ func TestWipedVoterOfThreeMachinesWaitsForTheThirdOrADeclaration(t *testing.T) {
 	}
 }
 
-func TestRedundancyNeedsTheClusterStatesFloorOnAMajorityOfTheMachines(t *testing.T) {
+func TestRedundancyNeedsTheClusterStatesFloorOnAQuorumOfTheMachines(t *testing.T) {
 	s, d, e := startMovableSet(t)
 	var withheld []*rule
-	for _, n := range []*sim.Node{s.a, s.b, s.c, e} {
+	for _, n := range []*sim.Node{s.a, s.b, s.c, e, s.GetNode("x")} {
 		withheld = append(withheld, s.withholdState(n))
 	}
 	s.awaitOperation(s.Control(controller.Command{MoveTile: topology.StateTile, ToNode: d.ID}))
 	s.RunFor(stepTimeout)
-	s.require(s.State.Find(topology.StateTile).Floor != 0 && !s.isRedundant(d), "no redundancy while 4 of 8 machines store the floor")
+	s.require(s.State.Find(topology.StateTile).Floor != 0 && !s.isRedundant(d), "no redundancy while 3 of 8 machines store the floor")
 	s.remove(withheld[0])
 	s.RunFor(stepTimeout)
-	s.require(s.isRedundant(d), "redundancy once 5 of 8 machines store the floor")
+	s.require(s.isRedundant(d), "redundancy once 4 of 8 machines store the floor")
 }
 
 // c answers before the declaration reaches it, when its disk may still have been the one fault.

@@ -33,9 +33,10 @@ import (
 )
 
 const (
-	// batchCount nodes are asked each batchInterval. Their handshakes, under 0.5 ms each, then fit on one core.
-	batchCount    = 20
-	batchInterval = 10 * time.Millisecond
+	// batchCount nodes are asked each batchInterval. One that needs a handshake, of up to 0.5 ms, counts as handshakeWeight.
+	batchCount      = 200
+	handshakeWeight = 10
+	batchInterval   = 10 * time.Millisecond
 	// retryInterval is the time after which the nodes that have not answered are asked again.
 	retryInterval = 100 * time.Millisecond
 	// idleInterval is the time between two rounds while no node permits the creation.
@@ -161,7 +162,9 @@ func (c *Creator) sendQueries() {
 		if node := nodes[c.nextIndex]; !c.hasVoted(node) || c.attemptCount%maxInitAttemptCount == 2 && node != c.Topology.Self {
 			query.ReceiverNonce = c.previousVotes[node.ID].nonce
 			c.Link.Send(c.Link.GetPeer(node.ID), wire.ClassCommit, query.Append(nil))
-			count++
+			if count++; c.Link.GetPeer(node.ID).LastHeardAt == 0 {
+				count += handshakeWeight - 1
+			}
 		}
 	}
 	if c.nextIndex < len(nodes) {

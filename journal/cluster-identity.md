@@ -28,13 +28,17 @@ A directory that format 1 wrote, or format 2 before its node had a state, has no
 
 ## Creation
 
-The last node of the file asks all others. Three versions were wrong on paper, and each is now a planted bug:
+The last node of the file asks all others. Three versions were wrong:
 
 - *One round.* A state can move from a node that answers late to one that has answered. Two consecutive rounds of the same processes fix an instant.
 - *Store first, then spread.* That covers a crash of the creator, but not its wipe with a delta in flight. An answer now voids earlier requests,
   which covers both, so the creator does not wait for its disk.
 - *Only all three replicas create a log.* The random simulation lost a machine between the first revision and the first election, and the cluster never got a
-  controller. A process that took part in the creation has forgotten nothing, so two such founders prove that a log is new.
+  controller. A process that took part in the creation has forgotten nothing, so two such founders prove that a log is new. Their epoch still has
+  three voters: a review showed that with two, one founder and the other's wiped disk revive an epoch that never committed.
+
+In the simulator, which charges nothing for handshakes, 2,000 new nodes are ready after 520 ms. Serving from files took 20 ms, and pacing the
+second round like the first 2.24 s. A restart uses the stored state and asks nobody.
 
 `--bootstrap` used to recreate a tile whose three copies were all lost. Left in a settings file, it would do the same after three wrong mounts,
 so that became `--recreate-lost-logs`.

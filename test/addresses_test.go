@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"strings"
@@ -38,7 +40,12 @@ func (f *fixture) waitUntilAtOwnAddresses() {
 	f.runCommand("status", "--wait", "--timeout", "1m", "--topology", f.TopologyPath(), "--credentials", f.options.CredentialsDirectory).checkSuccess()
 	f.store = f.connect(client.Config{CredentialsDirectory: f.options.CredentialsDirectory})
 	for _, node := range f.topology.Nodes {
-		checkEqual(f.t, node.Name, must(f.store.GetNodeStatus(f.ctx, node.ClientAddress))(f.t).Node)
+		waitUntil(f.t, func() error {
+			if status, err := f.store.GetNodeStatus(f.ctx, node.ClientAddress); status.GetNode() != node.Name {
+				return errors.Join(fmt.Errorf("node %q answers at %s, expected %q", status.GetNode(), node.ClientAddress, node.Name), err)
+			}
+			return nil
+		})
 	}
 }
 
@@ -66,7 +73,7 @@ func TestPeerAddressThatLosesDatagramsIsRefused(t *testing.T) {
 	f.applyFile(writeTopologyFile(t, file)).checkFailure("no datagram for peer_address " + file.Nodes[0].PeerAddress)
 }
 
-// The two nodes start on their stored addresses, and each then needs the other's.
+// Started together, each node holds the address that the other needs. Started later, n3 finds its stored one taken.
 func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
 	f := startFixture(t, withoutBalancing)
 	f.applyGeneration(func(file *topology.File) {
@@ -78,7 +85,16 @@ func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
 	f.waitUntilRedundant()
 	checkNoError(t, f.selectNodes("n3", "n4").Stop())
 	f.applyGeneration(exchangeAddresses)
+	f.selectNodes("n0", "n1", "n2").Pause()
 	checkNoError(t, f.selectNodes("n3", "n4").Start(f.ctx))
+	f.selectNodes("n0", "n1", "n2").Resume()
+	f.waitUntilAtOwnAddresses()
+
+	checkNoError(t, f.selectNodes("n3", "n4").Stop())
+	f.applyGeneration(exchangeAddresses)
+	checkNoError(t, f.selectNodes("n4").Start(f.ctx))
+	waitUntil(t, func() error { return getError(f.store.GetNodeStatus(f.ctx, f.topology.Nodes[1].ClientAddress)) })
+	checkNoError(t, f.selectNodes("n3").Start(f.ctx))
 	f.waitUntilAtOwnAddresses()
 }
 

@@ -13,11 +13,14 @@ const founderDelay = 5 * time.Second
 
 // planFirstMembers returns the members of a log's first epoch, or nil unless the answers prove that it has none.
 // That takes every placed node, or two founders: they have forgotten nothing, and one of them would hold any commit.
+// The absent node is a voter too. Otherwise one founder and the other's wiped disk would be all voters of an epoch
+// that never committed, and would overlook a later one.
 func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored.Member) {
-	founderCount := 0
+	founderCount, isComplete := 0, true
 	for _, node := range placement {
 		v := b.findVote(node)
 		if v == nil {
+			members, isComplete = append(members, stored.Member{Process: stored.Process{Node: node}, IsVoter: true}), false
 			continue
 		}
 		// A node with an older topology may not know the tile.
@@ -28,7 +31,7 @@ func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored
 			founderCount++
 		}
 	}
-	if len(members) < len(placement) && founderCount < 2 {
+	if !isComplete && founderCount < 2 {
 		return nil
 	}
 	return members
@@ -37,7 +40,7 @@ func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored
 func (e *election) planCreation() []stored.Member {
 	l, h := e.log, e.log.host
 	members := e.planFirstMembers(l.listPlacement())
-	isEarly := len(members) < len(l.route.Replicas) && h.Clock.Now-h.startedAt < founderDelay
+	isEarly := h.Clock.Now-h.startedAt < founderDelay && slices.ContainsFunc(members, func(member stored.Member) bool { return member.Nonce == 0 })
 	if members == nil || isEarly || l.route.Node != h.Topology.Self && e.findVote(l.route.Node.ID) != nil || !l.canOwn() {
 		e.obstacle = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
 		return nil

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -14,9 +15,13 @@ import (
 const maxRawTransferBytes = 8 << 10
 
 // rawListener accepts rawConnections.
-type rawListener struct{ *net.TCPListener }
+type rawListener struct {
+	*net.TCPListener
+	// connections has each open *rawConnection as a key.
+	connections sync.Map
+}
 
-func (l rawListener) Accept() (net.Conn, error) {
+func (l *rawListener) Accept() (net.Conn, error) {
 	connection, err := l.AcceptTCP()
 	if err != nil {
 		return nil, err
@@ -25,7 +30,15 @@ func (l rawListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &rawConnection{Conn: connection, raw: raw}, nil
+	accepted := &rawConnection{Conn: connection, raw: raw, listener: l}
+	l.connections.Store(accepted, nil)
+	return accepted, nil
+}
+
+func (l *rawListener) closeConnections() {
+	for connection := range l.connections.Range {
+		_ = connection.(*rawConnection).Close() // It may be closed already.
+	}
 }
 
 // rawConnection reads and writes with raw system calls, which is safe because the socket never blocks.
@@ -33,7 +46,13 @@ func (l rawListener) Accept() (net.Conn, error) {
 // is idle again. On a lightly loaded node that costs more than the request (journal/wake-ups.md).
 type rawConnection struct {
 	net.Conn
-	raw syscall.RawConn
+	raw      syscall.RawConn
+	listener *rawListener
+}
+
+func (c *rawConnection) Close() error {
+	c.listener.connections.Delete(c)
+	return c.Conn.Close()
 }
 
 func (c *rawConnection) Read(buffer []byte) (int, error) {

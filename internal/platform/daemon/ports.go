@@ -39,7 +39,8 @@ type port struct {
 	expiresAt time.Time
 	// promote makes it the primary.
 	promote func(address string)
-	close   func()
+	// close also ends the port's connections if isReassigned is set, since their callers mean another node.
+	close func(isReassigned bool)
 }
 
 // open returns the port of address, and extends its lifetime. The caller holds the mutex.
@@ -90,9 +91,9 @@ func (s *portSet) update(local, file *topology.Local) error {
 		opened, _ := s.open(fileAddress) // The file may be wrong.
 		primary = cmp.Or(primary, opened)
 	}
-	if primary == nil && s.primary != nil {
+	if primary == nil && (s.primary != nil || fileAddress != address && s.isOfOtherNode(local, fileAddress)) {
 		// Two nodes that exchange their addresses would each wait for the other's. Peers answer to any source port.
-		host, _, _ := net.SplitHostPort(s.primary.address)
+		host, _, _ := net.SplitHostPort(address)
 		opened, _ := s.open(net.JoinHostPort(host, "0"))
 		primary = cmp.Or(opened, s.primary)
 	}
@@ -107,7 +108,7 @@ func (s *portSet) update(local, file *topology.Local) error {
 	s.ports = slices.DeleteFunc(s.ports, func(p *port) bool {
 		isObsolete := p != primary && (time.Now().After(p.expiresAt) || s.isOfOtherNode(local, p.address))
 		if isObsolete {
-			p.close()
+			p.close(s.isOfOtherNode(local, p.address))
 		}
 		return isObsolete
 	})
@@ -142,7 +143,7 @@ func (d *daemon) newPeerPorts(config transport.Config) *portSet {
 		}
 		return &port{
 			promote: func(string) { d.loop.call(func() { d.loop.transport.SendFrom(boundAddress) }) },
-			close:   func() { d.loop.call(func() { d.loop.transport.CloseSocket(boundAddress) }) },
+			close:   func(bool) { d.loop.call(func() { d.loop.transport.CloseSocket(boundAddress) }) },
 		}, err
 	}}
 }
@@ -157,8 +158,13 @@ func (d *daemon) newClientPorts() *portSet {
 		if err != nil {
 			return nil, err
 		}
-		d.startServing(rawListener{listener.(*net.TCPListener)})
-		return &port{promote: d.config.Notifier.NotifyListening, close: func() { _ = listener.Close() }}, nil
+		raw := &rawListener{TCPListener: listener.(*net.TCPListener)}
+		d.startServing(raw)
+		return &port{promote: d.config.Notifier.NotifyListening, close: func(isReassigned bool) {
+			if _ = raw.Close(); isReassigned {
+				raw.closeConnections()
+			}
+		}}, nil
 	}}
 }
 

@@ -372,3 +372,23 @@ func TestRestartedReplicaDoesNotProveThatALogIsNew(t *testing.T) {
 	s.startAndSettle("a")
 	s.requireShownValue(firstTilePath, "kept")
 }
+
+// Only a stores the epoch that it has founded with b. Then b and c found another, and b loses its disk.
+func TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"))
+	a, b, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("c")
+	withheld, appends := s.withholdState(c), hold[wire.Append](s.scenario, a, b)
+	s.StartAll()
+	s.waitUntil("a to store an epoch", appends.hasMatched)
+	s.isolate(a)
+	s.remove(withheld, appends)
+	s.waitUntil("b or c to own the tile", func() bool { return s.hasOwner("first") })
+	s.writeValue(firstTilePath, cell.NewText("kept"))
+	b.Machine.Wipe()
+	s.isolate(c)
+	b.Start()
+	s.require(!s.RunUntil(time.Minute, func() bool { return isOwner(a, "first") || isOwner(b, "first") }), "a and b to wait for c")
+	s.Network.Heal()
+	s.RunFor(settleTime)
+	s.requireShownValue(firstTilePath, "kept")
+}

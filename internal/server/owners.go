@@ -39,7 +39,7 @@ type topologySnapshot struct {
 	compiledRevision uint64
 }
 
-// tileOwner is the entry of one tile. It lasts through every revision.
+// tileOwner is the entry of one tile. It lasts until the tile is removed.
 type tileOwner struct {
 	name string
 	// route is that of the latest topology that has the tile.
@@ -86,9 +86,11 @@ func (o *Owners) SetTopology(local *topology.Local) {
 			next.compiledRevision = min(next.compiledRevision, max(route.DefinitionRevision, 1)-1)
 		}
 	}
-	previous := o.snapshot.Swap(next)
+	o.snapshot.Store(next)
 	for id, tile := range o.byTile {
-		o.updateEntry(tile, local, local.RoutesByID[id], previous != nil && previous.Revision > 0)
+		if o.updateEntry(tile, local, local.RoutesByID[id]); local.RoutesByID[id] == nil {
+			delete(o.byTile, id)
+		}
 	}
 	o.changeCount.Add(1)
 	o.signalUpdate()
@@ -96,14 +98,14 @@ func (o *Owners) SetTopology(local *topology.Local) {
 
 // updateEntry takes a tile's route in local, which is nil if the tile has been removed. Its requests then go
 // to this node, which refuses them as not_found.
-func (o *Owners) updateEntry(tile *tileOwner, local *topology.Local, route *topology.Route, hadClusterState bool) {
+func (o *Owners) updateEntry(tile *tileOwner, local *topology.Local, route *topology.Route) {
 	previous, known := tile.route.Load(), tile.view.Load().Ownership
 	owner := known
 	switch {
 	case route == nil:
 		detached := *previous // previous keeps every route of its revision in memory.
 		route, owner = &detached, node.Ownership{Node: local.Self}
-	case known.Epoch == 0 || hadClusterState && route.CreatedRevision != previous.CreatedRevision:
+	case known.Epoch == 0:
 		owner = node.Ownership{Node: route.Node}
 	case known.Node != nil:
 		owner.Node = local.NodesByID[known.Node.ID]
@@ -136,7 +138,7 @@ func (o *Owners) get(route *topology.Route) *tileOwner {
 	if tile == nil {
 		local := o.getTopology()
 		tile = o.addEntry(route)
-		o.updateEntry(tile, local, local.RoutesByID[route.ID], false)
+		o.updateEntry(tile, local, local.RoutesByID[route.ID])
 	}
 	return tile
 }

@@ -13,4 +13,4 @@ const (
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.
-var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations)
+var catalog = slices.Concat(ownershipMutations, answerMutations, contentMutations, clusterStateMutations, purgeMutations, lineageMutations)

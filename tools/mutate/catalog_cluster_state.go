@@ -57,11 +57,6 @@ var clusterStateMutations = []mutation{
 		"TestBackupTakesNoRecordOfAFieldThatItLacks",
 	},
 	{
-		"revive-removed-tile", "A tile that is added again adopts the log of the removed one", replicationDirectory + "topology.go",
-		"return revision < l.route.CreatedRevision", "return false",
-		"TestTileThatIsAddedAgainBeginsEmpty",
-	},
-	{
 		"remove-voter-without-partner", "A voter is removed although a remaining one has not answered", replicationDirectory + "quorum.go",
 		"member.IsVoter && b.findVote(member.Node) == nil", "member.Node == change.added && b.findVote(member.Node) == nil",
 		"TestVoterIsNotRemovedUnlessBothOthersAnswer",

@@ -34,7 +34,7 @@ var contentMutations = []mutation{
 	},
 	{
 		"snapshot-live-writes-only", "A snapshot omits superseded writes", nodeDirectory + "snapshot.go",
-		"n.record = section.AppendCell(n.record, c, c.Current().Register)", "for e := range c.Current().Register.Entries() {\nif e.IsLive() { delta, _ := c.Pending[:0].Write(e.Origin, e.Timestamp, e.Value); n.record = section.AppendCell(n.record, c, delta) }\n}",
+		"n.record = section.AppendStoredCell(n.record, c, c.Current().Register)", "for e := range c.Current().Register.Entries() {\nif e.IsLive() { delta, _ := c.Pending[:0].Write(e.Origin, e.Timestamp, e.Value); n.record = section.AppendStoredCell(n.record, c, delta) }\n}",
 		"TestSnapshotKeepsContextOfEarlierDeltas",
 	},
 	{
@@ -52,7 +52,8 @@ var contentMutations = []mutation{
 	},
 	{
 		"wrong-restriction-map", "Restriction maps are composed in the wrong order", "internal/model/topology/resolve.go",
-		"origin.ToRoot.Get(field).Then(fromRoot, field.Modulus)", "fromRoot.Then(origin.ToRoot.Get(field), field.Modulus)", "",
+		"m.ToRoot.Get(field).Then(target.ToRoot.Get(field).Invert(field.Modulus), field.Modulus)",
+		"target.ToRoot.Get(field).Invert(field.Modulus).Then(m.ToRoot.Get(field), field.Modulus)", "",
 	},
 	{
 		"ignore-gossip-budget", "Gossip has no byte budget", "internal/core/node/config.go",

@@ -24,18 +24,8 @@ var purgeMutations = []mutation{
 	},
 	{
 		"join-without-promise", "A tile that joins a strip writes before it inherits a promise", nodeDirectory + "purge.go",
-		"promise == 0 && t.getJoinRevision(strip) != 0", "promise == 0 && false",
+		"promise == 0 && !strip.GetMember().IsFounder", "promise == 0 && false",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
-	},
-	{
-		"found-removed-strip", "The tiles of a strip that is added again count as its founders", "internal/model/clusterstate/change.go",
-		"(remains[membership.Strip] || current.HasRemovals)", "remains[membership.Strip]",
-		"purge/TestWriteOfASlowClockSurvivesOnAStripThatWasAddedAgain",
-	},
-	{
-		"forget-earlier-promise", "A tile that joins a strip again hides its earlier promise", nodeDirectory + "purge.go",
-		"t.needsPromise(strip), p.minTimestamp", "t.needsPromise(strip), 0",
-		"purge/TestWriteOfASlowClockSurvivesOnAStripThatWasAddedAgain",
 	},
 	{
 		"snapshot-omits-promise", "A snapshot omits the promise and the watermark", nodeDirectory + "snapshot.go",

@@ -65,6 +65,7 @@ func NewEngine(options Options) *Engine {
 
 // SetTiles replaces the definitions of the tiles of which the node has a replica.
 func (g *Engine) SetTiles(tiles []*topology.LocalTile) {
+	g.forgetRemovedNeighbours()
 	g.hostedSides = make(map[wire.Side]*topology.LocalOverlap, len(g.hostedSides))
 	for _, tile := range tiles {
 		for _, overlap := range tile.Overlaps {

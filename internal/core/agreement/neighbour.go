@@ -39,13 +39,24 @@ type neighbour struct {
 func (g *Engine) getNeighbour(tile cell.TileID) *neighbour {
 	n := g.neighboursByTile[tile]
 	if n == nil {
-		n = &neighbour{engine: g, entry: g.Directory.Get(tile)}
+		n = &neighbour{engine: g, entry: g.Directory.GetOrDetach(tile)}
 		n.peer = g.Link.GetPeer(n.entry.Node.ID)
 		g.neighbours, g.neighboursByTile[tile] = append(g.neighbours, n), n
 		g.Clock.Init(&n.probeTimer, n.probeEdges)
 		g.Clock.Init(&n.locateTimer, n.locate)
 	}
 	return n
+}
+
+// forgetRemovedNeighbours frees the neighbours that the topology no longer has, once no edge leads to them.
+func (g *Engine) forgetRemovedNeighbours() {
+	g.neighbours = slices.DeleteFunc(g.neighbours, func(n *neighbour) bool {
+		isRemoved := len(n.edges) == 0 && g.Directory.Get(n.entry.Route.ID) == nil
+		if isRemoved {
+			delete(g.neighboursByTile, n.entry.Route.ID)
+		}
+		return isRemoved
+	})
 }
 
 func (n *neighbour) addEdge(e *Edge) {

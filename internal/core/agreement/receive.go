@@ -32,7 +32,7 @@ func (g *Engine) HandleExchange(received link.Message) error {
 
 // learnCells applies a message after it has joined its cells.
 func (e *Edge) learnCells(message wire.Exchange) error {
-	updates, err := section.DecodeCells(nil, e.tile.section, message.Cells, false)
+	updates, err := section.DecodeCells(nil, e.tile.section, message.Cells)
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	g := t.engine
 	e := &Edge{
 		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourID), side: getSide(overlap),
-		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure),
+		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure+overlap.TenureOffset),
 	}
 	e.ticket.Flow = e
 	g.Clock.Init(&e.retryTimer, e.handleTimeout)

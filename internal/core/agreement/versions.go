@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"math"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -36,6 +37,10 @@ type versions struct {
 func newVersions(isCoordinator bool, tenure uint64) versions {
 	if !isCoordinator {
 		return versions{}
+	}
+	if tenure > stored.MaxEpochNumber {
+		// No version would exceed the earlier ones.
+		return versions{isCoordinator: true, latest: numberedState{version: math.MaxUint64}}
 	}
 	// The first version is that of the empty overlap, whose digest is zero.
 	return versions{isCoordinator: true, latest: numberedState{version: tenure << countBits}}

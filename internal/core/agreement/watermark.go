@@ -24,8 +24,7 @@ import (
 // A watermark thus costs a few bytes on each edge, however many tiles the strip has. Nothing is acknowledged: a tile
 // that lacks a bound asks again.
 //
-// A tile that joins a strip inherits the promise of any neighbour that has one. If every tile has joined, as when a
-// removed strip is added again, each inherits the highest promise that any of them made before.
+// A tile that joins a strip inherits the promise of any neighbour that has one. departure.go describes how a tile leaves.
 
 // Wave is one strip's progress towards a watermark, in one tenure.
 type Wave struct {
@@ -33,13 +32,12 @@ type Wave struct {
 	Target uint64
 	// NeedsPromise is set while the tile has joined the strip and has no promise.
 	NeedsPromise bool
-	// EarlierPromise is at least each promise that the tile made before it joined.
-	EarlierPromise uint64
 
 	strip *section.Strip
 	// promise is the committed one, and inherited the highest that a neighbour has shown.
 	promise, inherited uint64
 	links              []*treeLink
+	departure          departure
 }
 
 // treeLink is one edge of a strip's tree.
@@ -49,9 +47,9 @@ type treeLink struct {
 	// stripIndex is the strip's position in the overlap.
 	stripIndex     uint64
 	received, sent uint64
-	// provisional is the neighbour's provisional promise; see wire.Bound.
-	provisional uint64
-	isDue       bool
+	// finalRevision is the highest wire.Bound.DepartureRevision of a snapshot that the tile holds.
+	finalRevision uint64
+	isDue         bool
 }
 
 // NewWave returns the wave of a strip, which must not have one.
@@ -78,29 +76,13 @@ func (w *Wave) getBound(excluded *treeLink) uint64 {
 // GetWatermark returns the watermark that the tile may log, after all cells that it now holds.
 func (w *Wave) GetWatermark() uint64 { return w.getBound(nil) }
 
-// getProvisional returns the highest earlier promise of the tiles that are not behind excluded, or 0 if one is unknown.
-func (w *Wave) getProvisional(excluded *treeLink) uint64 {
-	promise := max(w.EarlierPromise, 1)
-	for _, link := range w.links {
-		if link != excluded {
-			if promise = max(promise, link.provisional); link.provisional == 0 {
-				return 0
-			}
-		}
-	}
-	return promise
-}
-
 // GetInherited returns the first promise of a tile that has joined the strip, or 0 while that is unknown.
-func (w *Wave) GetInherited() uint64 {
-	if w.inherited != 0 {
-		return max(w.inherited, w.EarlierPromise)
-	}
-	return w.getProvisional(nil)
-}
+func (w *Wave) GetInherited() uint64 { return w.inherited }
 
-// IsPending reports whether the tile wants a bound or a promise from a neighbour.
-func (w *Wave) IsPending() bool { return w.NeedsPromise || w.GetWatermark() < w.Target }
+// IsPending reports whether the tile wants a bound, a promise or the final cells of a neighbour.
+func (w *Wave) IsPending() bool {
+	return w.NeedsPromise || w.GetWatermark() < w.Target || !w.HasFinalCells()
+}
 
 // SetPromise passes on a promise that has committed.
 func (w *Wave) SetPromise(promise uint64) {
@@ -137,7 +119,7 @@ func (w *Wave) sendBounds() {
 }
 
 func (l *treeLink) isLacking() bool {
-	return l.wave.NeedsPromise || max(l.received, l.wave.strip.Watermark) < l.wave.Target
+	return l.wave.NeedsPromise || l.lacksFinalCells() || max(l.received, l.wave.strip.Watermark) < l.wave.Target
 }
 
 func (l *treeLink) send() {
@@ -168,7 +150,10 @@ func (e *Edge) takeBounds() (bounds []wire.Bound) {
 		link.isDue, link.sent = false, w.getBound(link)
 		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: w.Target, Promise: max(w.promise, 1), IsRequest: link.isLacking()}
 		if w.NeedsPromise {
-			bound.Promise, bound.IsProvisional = w.getProvisional(link), true
+			bound.Promise = 0
+		}
+		if link.hasFinalCellsToSend() {
+			bound.DepartureRevision = w.departure.revision
 		}
 		bounds = append(bounds, bound)
 	}
@@ -189,11 +174,10 @@ func (e *Edge) applyBounds(bounds []wire.Bound, isVerified bool) {
 			continue
 		}
 		link := w.links[index]
-		if !bound.IsProvisional {
-			w.inherited = max(w.inherited, bound.Promise)
-		} else if w.NeedsPromise && bound.Promise > link.provisional {
-			link.provisional = bound.Promise
-			w.Poll()
+		w.inherited = max(w.inherited, bound.Promise)
+		if isVerified && bound.DepartureRevision > link.finalRevision {
+			link.finalRevision = bound.DepartureRevision
+			w.sendFinalCells()
 		}
 		if isVerified && bound.Timestamp > link.received {
 			link.received = bound.Timestamp

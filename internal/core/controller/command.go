@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -95,9 +96,10 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return nil, "", nil
 	case command.Change != nil && command.Change.Document.HasContentOf(c.state.Document):
 		// Applying the present generation again cancels a removal that was interrupted.
-		if len(c.state.Retiring) > 0 && command.Change.BaseRevision == c.state.Document.Revision {
+		if (len(c.state.Retiring) > 0 || c.state.DepartureRevision != 0) && command.Change.BaseRevision == c.state.Document.Revision {
 			next = c.state.BeginRevision()
 			next.Retiring = nil
+			next.SetDeparture(topology.Departure{})
 		}
 		return next, "", nil
 	case local.Revision != c.state.Revision:
@@ -178,7 +180,7 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 	return p.next, "", nil
 }
 
-// examineChange first empties the nodes that the change removes.
+// examineChange first empties the nodes that the change removes, and then completes its departure.
 func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterstate.State, detail string, err error) {
 	if change.BaseRevision != c.state.Document.Revision {
 		return nil, "", fmt.Errorf("%w: generation %d has been applied since this one was checked", ErrImpossible, c.state.Document.Generation)
@@ -202,7 +204,17 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		next.Retiring = retiring
 		return next, "", nil
 	}
+	if departure := change.Departure; len(departure.Sealing) > 0 && !reflect.DeepEqual(departure, c.state.Departure) {
+		next.SetDeparture(departure)
+		return next, "", nil
+	}
+	if detail := cmp.Or(c.describeDeparture(change), c.describeUnknownTenures(change)); detail != "" {
+		return nil, detail, nil
+	}
 	next.ApplyChange(change)
+	if err := c.retireVersions(next, change); err != nil {
+		return nil, "", err
+	}
 	next.Drained = slices.DeleteFunc(slices.Clone(next.Drained), func(machine string) bool { return !machines[machine] })
 	for index := range next.Placements {
 		if placement := &next.Placements[index]; placement.CreatedRevision == next.Revision {

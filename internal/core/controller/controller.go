@@ -19,6 +19,7 @@ package controller
 
 import (
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -71,10 +72,11 @@ type Controller struct {
 	snapshotStart, stateBytes uint64
 	isSnapshot                bool
 
-	startedAt time.Duration
-	nodes     map[topology.NodeID]*nodeRecord
-	tiles     map[cell.TileID]*tileRecord
-	balancer  balancer
+	startedAt, departureBeganAt time.Duration
+
+	nodes    map[topology.NodeID]*nodeRecord
+	tiles    map[cell.TileID]*tileRecord
+	balancer balancer
 	// activities is from the latest plan.
 	activities []Activity
 	moveCount  uint64
@@ -212,6 +214,12 @@ func (c *Controller) Finish(err error) {
 	if c.isSnapshot {
 		c.stateBytes = c.owner.CommitEnd() - c.snapshotStart
 		c.owner.CompleteSnapshot(c.snapshotStart)
+	}
+	if next.DepartureRevision != c.state.DepartureRevision {
+		c.departureBeganAt = c.Clock.Now
+	}
+	if next.Document != c.state.Document {
+		maps.DeleteFunc(c.tiles, func(tile cell.TileID, _ *tileRecord) bool { return next.Find(tile) == nil })
 	}
 	c.state = next
 	c.Host.OfferState(next)

@@ -167,7 +167,7 @@ func hasLoadChanged(previous, current uint64) bool {
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || previous.StateFloor != current.StateFloor || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.Floor == b.Floor &&
-			slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
+			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
 	})
 }
 

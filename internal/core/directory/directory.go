@@ -60,6 +60,7 @@ func (d *Directory) SetTopology(local *topology.Local) {
 	for tile, entry := range d.entries {
 		route := local.RoutesByID[tile]
 		if route == nil {
+			delete(d.entries, tile)
 			continue
 		}
 		if entry.Route, entry.Node = route, local.NodesByID[entry.Node.ID]; entry.Node == nil || entry.Epoch == 0 {
@@ -68,7 +69,7 @@ func (d *Directory) SetTopology(local *topology.Local) {
 	}
 }
 
-// Get returns the entry of a tile, or nil if no topology of this process has had the tile.
+// Get returns the entry of a tile, or nil if the topology lacks the tile.
 func (d *Directory) Get(tile cell.TileID) *Entry {
 	entry := d.entries[tile]
 	if entry != nil {
@@ -79,6 +80,14 @@ func (d *Directory) Get(tile cell.TileID) *Entry {
 		d.entries[tile] = entry
 	}
 	return entry
+}
+
+// GetOrDetach is Get for a tile that an outdated definition names. A removed one gets an entry that never has an owner.
+func (d *Directory) GetOrDetach(tile cell.TileID) *Entry {
+	if entry := d.Get(tile); entry != nil {
+		return entry
+	}
+	return &Entry{Route: &topology.Route{ID: tile}, Ownership: Ownership{Node: d.local.Self}}
 }
 
 // Observe records that node has served tile with the given tenure.
@@ -114,7 +123,7 @@ func (d *Directory) Announce(tile *topology.LocalTile, tenure uint64) {
 	d.Observe(tile.ID, d.local.Self.ID, tenure)
 	isTold := map[*topology.Peer]bool{d.local.Self: true}
 	for _, overlap := range tile.Overlaps {
-		for _, node := range d.Get(overlap.NeighbourID).Route.Replicas {
+		for _, node := range d.GetOrDetach(overlap.NeighbourID).Route.Replicas {
 			if !isTold[node] {
 				isTold[node] = true
 				d.send(d.link.GetPeer(node.ID), d.Get(tile.ID), wire.TypeOwner)

@@ -258,7 +258,7 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 		b.acknowledge(sender, id, false)
 		return nil
 	}
-	updates, err := section.DecodeCells(nil, strip.Section, message.Cells, false)
+	updates, err := section.DecodeCells(nil, strip.Section, message.Cells)
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
 	if err != nil {
 		return err

@@ -141,12 +141,6 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	}
 	maps.DeleteFunc(byID, func(tile cell.TileID, _ *topology.LocalTile) bool { return !local.IsPlaced(tile) })
 	local.SetTiles(slices.Collect(maps.Values(byID)))
-	// A tile that keeps its old definition for a while may still name a removed neighbour.
-	for index := 0; previous.Generation != local.Generation && index < len(previous.Routes); index++ {
-		if tile := previous.Routes[index].ID; local.RoutesByID[tile] == nil {
-			n.directory.Get(tile)
-		}
-	}
 	if n.local, n.store.Local = local, local; n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)
 	}
@@ -155,7 +149,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	n.host.SetTopology(local)
 	n.setTiles(previous)
 	for t := range n.listOwnedTiles() {
-		if t.isOutdated() {
+		if t.followDeparture(); t.isOutdated() {
 			t.Reload()
 		}
 	}

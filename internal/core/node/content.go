@@ -19,13 +19,32 @@ type tileContent struct {
 	producers *producerTable
 	// strips is parallel to the section's strips.
 	strips []stripLogging
-	// joinRevisions is that of the topology in which the content was loaded.
-	joinRevisions map[topology.Membership]uint64
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips)),
-		joinRevisions: n.local.JoinRevisions, producers: &producerTable{config: &n.config, byName: map[string]*producer{}}}
+		producers: &producerTable{config: &n.config, byName: map[string]*producer{}}}
+}
+
+// isOutdated reports that the tile needs a new tenure, because the node has compiled another definition.
+func (c *tileContent) isOutdated() bool {
+	return c.section.LocalTile != c.node.local.TilesByID[c.section.ID]
+}
+
+// followTopology takes the node's fields and departure, unless its topology prescribes another definition of the tile.
+func (c *tileContent) followTopology() {
+	if n := c.node; !c.isOutdated() && n.hasDefinition(c.section.ID) {
+		c.section.Local = n.local
+	}
+}
+
+// findField returns the field of key as the tile's definition has it, or nil.
+func (c *tileContent) findField(key Key) *topology.Field {
+	return c.section.Local.FieldsByID[key.Field.ID]
+}
+
+func (c *tileContent) newUndefinedFieldError(key Key) *Error {
+	return newRefusal(CodeUnavailable, "tile %q is changing to a topology that adds or removes field %q; retry", c.section.Name, key.Field.Name)
 }
 
 // Load implements replication.StateMachine.
@@ -44,7 +63,7 @@ func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err e
 			err = record.Decode(frame)
 		}
 		if err == nil {
-			updates, err = section.DecodeCells(updates[:0], c.section, record.Cells, c.node.local.HasRemovals)
+			updates, err = section.DecodeStoredCells(updates[:0], c.section, record.Cells)
 		}
 		if err != nil {
 			return nil, err
@@ -60,7 +79,7 @@ func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err e
 func (c *tileContent) loadRecord(record *stored.Record) {
 	c.producers.loadRecord(record, c.node.clock.Now)
 	// A strip without cells may have been removed from the topology.
-	switch strip := c.section.StripsByID[record.Strip]; {
+	switch strip := c.section.StripsByStoredID[record.Strip]; {
 	case strip == nil:
 	case record.Type == stored.RecordWatermark:
 		c.applyWatermark(strip, record)

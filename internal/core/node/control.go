@@ -106,6 +106,7 @@ func (n *reportSource) ListOwnedTiles() (reports []wire.TileReport) {
 	}
 	for t := range (*Node)(n).listOwnedTiles() {
 		report := t.Describe()
+		report.DepartureRevision = t.departure.getCompletedRevision()
 		// A request and its response, and an append or a probe and its answer.
 		report.Load = 4 * t.requestCount
 		for _, edge := range t.edges.Edges {

@@ -67,7 +67,7 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 	}
 	n.record = append(n.record[:0], byte(stored.RecordCells))
 	for _, update := range changed {
-		if n.record = section.AppendCell(n.record, update.Cell, update.Register); !isWide(update.Cell.Strip) {
+		if n.record = section.AppendStoredCell(n.record, update.Cell, update.Register); !isWide(update.Cell.Strip) {
 			t.openStrip(update.Cell.Strip)
 		}
 	}

@@ -53,6 +53,7 @@ const (
 // stripLogging says how the learned cells of a strip enter the log, and how its deleted ones leave it.
 type stripLogging struct {
 	stripPurging
+	stripDeparture
 	state       stripState
 	isStale     bool
 	markerCount uint32
@@ -115,7 +116,7 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	n, count := t.node, 0
 	for n.record = append(n.record[:0], byte(stored.RecordCells)); count < len(t.unlogged) && len(n.record) < maxBytes; count++ {
 		c := section.GetPrefetched(t.unlogged, count)
-		c.IsUnlogged, n.record = false, section.AppendCell(n.record, c, c.Current().Register)
+		c.IsUnlogged, n.record = false, section.AppendStoredCell(n.record, c, c.Current().Register)
 	}
 	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count]})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], n.clock.Now, t.isDraining && count < len(t.unlogged)
@@ -147,7 +148,7 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 	if logging.state == stripSealed || logging.isStale {
 		return false
 	}
-	return t.isClosing() || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
+	return t.isClosing() || logging.isSealing || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
 		slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
 			return t.edges.Edges[overlap.Index].HasFailedFor(sealFailureDuration)
 		})
@@ -155,7 +156,7 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 
 // sealStrips logs the learned cells, and seals the strips that should not stay open.
 func (t *ownedTile) sealStrips() {
-	if t.sealedAt = t.node.clock.Now; t.isClosing() {
+	if t.sealedAt = t.node.clock.Now; t.isClosing() || t.departure.isPending() {
 		t.logLearnedCells(maxSealBytes, true)
 	} else if !t.node.config.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
 		t.logLearnedCells(maxLogStepBytes, true)
@@ -172,7 +173,7 @@ func (t *ownedTile) sealStrips() {
 
 // openStrip lets the following cells of a two-tile strip be shown at once.
 func (t *ownedTile) openStrip(strip *section.Strip) {
-	if state := t.strips[strip.Index].state; (state == stripSealed || state == stripUncertain) && !t.isClosing() {
+	if logging := &t.strips[strip.Index]; (logging.state == stripSealed || logging.state == stripUncertain) && !t.isClosing() && !logging.isSealing {
 		t.appendMarker(strip, stored.RecordOpen, stripOpening)
 	}
 }
@@ -188,7 +189,7 @@ type stripMarker struct {
 func (t *ownedTile) appendMarker(strip *section.Strip, recordType stored.RecordType, state stripState) {
 	logging := &t.strips[strip.Index]
 	logging.state, logging.markerCount = state, logging.markerCount+1
-	t.Append((&stored.Record{Type: recordType, Strip: strip.ID}).Append(nil), &stripMarker{t, logging, logging.markerCount})
+	t.Append((&stored.Record{Type: recordType, Strip: strip.StoredID}).Append(nil), &stripMarker{t, logging, logging.markerCount})
 }
 
 // Finish implements replication.Pending.

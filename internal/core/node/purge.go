@@ -48,35 +48,22 @@ type purger struct {
 	isPurgePending bool
 }
 
-func (c *tileContent) getJoinRevision(strip *section.Strip) uint64 {
-	return c.joinRevisions[topology.Membership{Tile: c.section.ID, Strip: strip.ID}]
-}
-
-// isOutdated reports that the tile needs a new tenure. If it has left a strip and joined it again, and the node
-// never compiled the revisions in between, its definition is unchanged but its promise is void.
-func (c *tileContent) isOutdated() bool {
-	local := c.node.local
-	return c.section.LocalTile != local.TilesByID[c.section.ID] || slices.ContainsFunc(c.section.Strips, func(strip *section.Strip) bool {
-		return local.JoinRevisions[topology.Membership{Tile: c.section.ID, Strip: strip.ID}] > c.getJoinRevision(strip)
-	})
-}
-
-// applyWatermark takes only minTimestamp from a record of an earlier time in which the tile had the strip.
+// applyWatermark takes only minTimestamp from the record of an earlier membership, which stored format 2 wrote under the same ID.
 func (c *tileContent) applyWatermark(strip *section.Strip, record *stored.Record) {
 	p := &c.strips[strip.Index].stripPurging
-	if p.minTimestamp = max(p.minTimestamp, record.Promise+1); record.Revision >= c.getJoinRevision(strip) {
+	if p.minTimestamp = max(p.minTimestamp, record.Promise+1); record.Revision >= strip.GetMember().JoinRevision {
 		p.promise = max(p.promise, record.Promise)
 		strip.RaiseWatermark(record.Watermark)
 	}
 }
 
-func (c *tileContent) makeWatermarkRecord(strip *section.Strip, promise, watermark uint64) stored.Record {
-	return stored.Record{Type: stored.RecordWatermark, Strip: strip.ID, Revision: c.getJoinRevision(strip), Promise: promise, Watermark: watermark}
+func makeWatermarkRecord(strip *section.Strip, promise, watermark uint64) stored.Record {
+	return stored.Record{Type: stored.RecordWatermark, Strip: strip.StoredID, Revision: strip.GetMember().JoinRevision, Promise: promise, Watermark: watermark}
 }
 
 // needsPromise reports that the other tiles of the strip may have watermarks above this tile's clock.
 func (t *ownedTile) needsPromise(strip *section.Strip) bool {
-	return t.strips[strip.Index].promise == 0 && t.getJoinRevision(strip) != 0
+	return t.strips[strip.Index].promise == 0 && !strip.GetMember().IsFounder
 }
 
 func (t *ownedTile) startPurging() {
@@ -108,7 +95,7 @@ func (t *ownedTile) GetWave(strip *section.Strip) *agreement.Wave {
 	p := &t.strips[strip.Index].stripPurging
 	if p.wave == nil {
 		p.wave = t.edges.NewWave(strip, p.promise)
-		p.wave.NeedsPromise, p.wave.EarlierPromise = t.needsPromise(strip), p.minTimestamp
+		p.wave.NeedsPromise = t.needsPromise(strip)
 	}
 	return p.wave
 }
@@ -202,7 +189,7 @@ func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
 		watermark = max(watermark, p.nextWatermark)
 	}
 	if promise > p.promise || watermark > strip.Watermark {
-		pending := &watermarkRecord{t, strip, t.makeWatermarkRecord(strip, promise, watermark)}
+		pending := &watermarkRecord{t, strip, makeWatermarkRecord(strip, promise, watermark)}
 		p.minTimestamp, p.isRecordPending = max(p.minTimestamp, promise+1), true
 		t.Append(pending.record.Append(nil), pending)
 	}
@@ -267,7 +254,7 @@ func (t *ownedTile) sweepStrips() {
 			continue
 		}
 		remaining -= strip.Sweep(remaining, t.isInUse, func(update section.Update) {
-			pending.updates, n.record = append(pending.updates, update), section.AppendCell(n.record, update.Cell, update.Register)
+			pending.updates, n.record = append(pending.updates, update), section.AppendStoredCell(n.record, update.Cell, update.Register)
 		})
 	}
 	if len(pending.updates) > 0 {

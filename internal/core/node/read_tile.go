@@ -67,7 +67,16 @@ func (r *tileRead) selectStrips(content *tileContent) bool {
 		r.isListed[strip.Index] = true
 		r.selectOverlaps(strip)
 	}
-	for _, key := range request.Keys {
+	content.followTopology()
+	for index, key := range request.Keys {
+		field := content.findField(key)
+		if field == nil {
+			request.Done(TileResult{}, content.newUndefinedFieldError(key))
+			return false
+		}
+		if field != key.Field {
+			request.Keys[index].Field = field
+		}
 		r.selectOverlaps(key.Strip)
 	}
 	return true

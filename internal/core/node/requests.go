@@ -26,6 +26,7 @@ type Write struct {
 	Key
 	Value cell.Value
 	// HasPrecondition requires the cell's siblings, pending writes included, to be exactly Precondition.
+	// Each origin there is the topology.NewTileID of a name.
 	HasPrecondition bool
 	Precondition    []cell.Version
 }

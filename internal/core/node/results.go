@@ -29,6 +29,7 @@ func appendResult(buffer []byte, version cell.Version, previous cell.Register) [
 }
 
 // All yields each write's version and its direct predecessors. The slice is reused between writes.
+// The origin of the write's own version is the ID of its tile.
 func (r WriteResults) All() iter.Seq2[cell.Version, []cell.Version] {
 	return func(yield func(cell.Version, []cell.Version) bool) {
 		if r == "" {

@@ -78,7 +78,7 @@ func (s *snapshotter) start(t *ownedTile) {
 func (s *snapshotter) advance() {
 	t := s.tile
 	commitEnd := t.CommitEnd()
-	// What a topology has removed must leave the log, or a later topology that used its name would show it again.
+	// What a topology has removed leaves the log at once.
 	if !s.isRunning && (t.section.HasDroppedCells ||
 		commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes()))) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
@@ -160,14 +160,14 @@ func (s *snapshotter) appendCells(budget int) (cost int) {
 			}
 			c := section.GetPrefetched(cells, index)
 			if cursor.serial = c.Serial + 1; c.Current().Register != "" && !c.IsRemoved() {
-				n.record = section.AppendCell(n.record, c, c.Current().Register)
+				n.record = section.AppendStoredCell(n.record, c, c.Current().Register)
 			}
 		}
 		if t.strips[cursor.strip].state != stripSealed {
-			s.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.ID})
+			s.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
 		}
 		if promise := t.strips[cursor.strip].promise; promise != 0 {
-			s.logMarker(t.makeWatermarkRecord(strip, promise, strip.Watermark))
+			s.logMarker(makeWatermarkRecord(strip, promise, strip.Watermark))
 		}
 		cursor.strip, cursor.serial = cursor.strip+1, 0
 	}

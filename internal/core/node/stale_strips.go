@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,22 +37,33 @@ func (t *ownedTile) markStaleStrips() {
 			t.strips[index].isStale = true
 			t.staleCount++
 		}
+		if t.needsPromise(strip) {
+			t.joinDeadline = t.node.clock.Now + maxJoinDuration
+		}
 	}
 	t.node.clock.Init(&t.holdTimer, t.releaseWrites)
 	t.holdTimer.SetAfter(maxHoldDuration)
-	if len(t.node.local.JoinRevisions) > 0 {
-		t.joinDeadline = t.node.clock.Now + maxJoinDuration
+}
+
+// hasSynchronized reports that the tile has the cells of the neighbour towards which strip was open. The strip had
+// two members then, and is sealed before they part, so that is the neighbour which joined it first.
+func (t *ownedTile) hasSynchronized(strip *topology.LocalStrip) bool {
+	getJoinRevision := func(overlap *topology.LocalOverlap) uint64 {
+		return strip.Members[strip.MemberIndexes[overlap.NeighbourID]].JoinRevision
 	}
+	first := slices.MinFunc(strip.Overlaps, func(a, b *topology.LocalOverlap) int { return cmp.Compare(getJoinRevision(a), getJoinRevision(b)) })
+	return !slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
+		return getJoinRevision(overlap) == getJoinRevision(first) && !t.edges.Edges[overlap.Index].IsSynchronized()
+	})
 }
 
 // HandleSynchronized implements agreement.Owner.
 func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
-	isBehind := func(other *topology.LocalOverlap) bool { return !t.edges.Edges[other.Index].IsSynchronized() }
 	for _, strip := range overlap.Strips {
 		if wave := t.strips[strip.Index].wave; wave != nil {
 			wave.Poll()
 		}
-		if logging := &t.strips[strip.Index]; logging.isStale && !slices.ContainsFunc(strip.Overlaps, isBehind) {
+		if logging := &t.strips[strip.Index]; logging.isStale && t.hasSynchronized(strip) {
 			logging.isStale = false
 			t.staleCount--
 		}
@@ -60,7 +72,7 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 }
 
 func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
-	for index := 0; (t.staleCount > 0 || len(t.node.local.JoinRevisions) > 0) && index < len(request.Writes); index++ {
+	for index := 0; (t.staleCount > 0 || t.joinDeadline != 0) && index < len(request.Writes); index++ {
 		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.needsPromise(t.section.Strips[strip.Index]) {
 			return strip
 		}

@@ -20,6 +20,7 @@ type ownedTile struct {
 	learnedLog
 	staleStrips
 	purger
+	departure departure
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
 	snapshotter  snapshotter
@@ -39,6 +40,8 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.startLearnedLog()
 	t.markStaleStrips()
 	t.startPurging()
+	n.clock.Init(&t.departure.timer, t.advanceDeparture)
+	t.followDeparture()
 	if !n.claimTenure(tile.ID, owner.Tenure()) {
 		return
 	}
@@ -83,6 +86,7 @@ func (t *ownedTile) Deactivate() {
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
 	t.purgeTimer.Stop()
+	t.departure.timer.Stop()
 }
 
 // HandleExhaustion implements agreement.Owner.

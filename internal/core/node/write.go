@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // MaxPrefetchCount is the number of writes whose cells stay in a core's own cache until they are used.
@@ -86,6 +87,9 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
 		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %d bytes of writes wait, which would take more than %v to commit; retry later",
 			name, n.host.CountPendingBytes(), maxDrainTime)
 	}
+	if err := t.checkDefined(request); err != nil {
+		return err
+	}
 	if strip := t.findStaleStrip(request); strip != nil {
 		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since the strip may have writes that node %q must know first",
 			request.Tile.Name, strip.Name, name)
@@ -100,10 +104,23 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
 	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.HasPrecondition {
-			if register := getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(register, write.Precondition) {
+			if register := getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(write.Strip, register, write.Precondition) {
 				return newRefusal(CodeFailedPrecondition, "writes[%d]: key %q has the versions %v, which the precondition does not name exactly",
 					index, write.Name, describeSiblings(write.Key, register))
 			}
+		}
+	}
+	return nil
+}
+
+// checkDefined refuses the writes that a change of the topology has overtaken.
+func (t *ownedTile) checkDefined(request *WriteRequest) *Error {
+	for index := range request.Writes {
+		switch write := &request.Writes[index]; {
+		case t.strips[write.Strip.Index].isLeaving:
+			return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q, which it is leaving; applying the present topology again cancels that", request.Tile.Name, write.Strip.Name)
+		case t.findField(write.Key) == nil:
+			return t.newUndefinedFieldError(write.Key)
 		}
 	}
 	return nil
@@ -120,13 +137,19 @@ func getAcceptedRegister(c *section.Cell) cell.Register {
 	return cell.Join(c.Pending, c.Current().Register)
 }
 
-func hasSiblings(register cell.Register, versions []cell.Version) bool {
+// hasSiblings compares the names of the origins, as a client sees them.
+func hasSiblings(strip *topology.LocalStrip, register cell.Register, versions []cell.Version) bool {
+	siblings := make([]cell.Version, 0, 2)
 	for entry := range register.Entries() {
-		if entry.IsLive() && !slices.Contains(versions, entry.Version) {
-			return false
+		if entry.IsLive() {
+			siblings = append(siblings, cell.Version{Origin: topology.NewTileID(strip.FindOrigin(entry.Origin).Name), Timestamp: entry.Timestamp})
 		}
 	}
-	return register.Summarize().LiveCount == len(versions)
+	return isSubset(siblings, versions) && isSubset(versions, siblings)
+}
+
+func isSubset(subset, set []cell.Version) bool {
+	return !slices.ContainsFunc(subset, func(version cell.Version) bool { return !slices.Contains(set, version) })
 }
 
 func describeSiblings(key Key, register cell.Register) (descriptions []string) {
@@ -144,10 +167,10 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		write := &request.Writes[index]
 		c := t.findCell(write.Key)
 		if c == nil {
-			c = t.section.Strips[write.Strip.Index].CreateCell(write.Field, n.key)
+			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), n.key)
 		}
 		previous := getAcceptedRegister(c)
-		delta, version := previous.Write(request.Tile.ID, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
+		delta, version := previous.Write(c.Strip.Origin, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
 		delta = t.addFloor(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
@@ -164,7 +187,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	}
 	n.record = record.Append(n.record[:0])
 	for _, update := range w.updates {
-		n.record = section.AppendCell(n.record, update.Cell, update.Register)
+		n.record = section.AppendStoredCell(n.record, update.Cell, update.Register)
 	}
 	n.pendingWrites.push(&w.queueEntry, len(n.record), n.clock.Now)
 	t.Append(n.record, w)

@@ -72,13 +72,9 @@ func (l *Log) followTopology() {
 	}
 }
 
-// isRemoved reports that the tile as of revision no longer exists, although a later one may have its name.
+// isRemoved reports that the tile, which existed at revision, no longer does.
 func (l *Log) isRemoved(revision uint64) bool {
-	if l.route == nil {
-		return l.host.Topology.Revision > revision
-	}
-	// Without a removal, an earlier log is that of a new tile whose nodes were given Bootstrap.
-	return revision < l.route.CreatedRevision && l.host.Topology.HasRemovals
+	return l.route == nil && l.host.Topology.Revision > revision
 }
 
 // getMinRevision returns the revision that defines every cell which the replica may hold.

@@ -21,11 +21,16 @@ const minPrefetchBytes = 1 << 10
 // typicalCellBytes is the encoding of a cell with a short key and one integer.
 const typicalCellBytes = 64
 
-// AppendCell appends one cell, in the encoding that messages and records share.
+// AppendCell appends one cell of a message.
 //
 //	| strip ID: 8 | key (field ID: 4, name): bytes | register: bytes |
 func AppendCell(buffer []byte, c *Cell, register cell.Register) []byte {
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendFixed(buffer, c.Strip.ID), c.Key), register)
+}
+
+// AppendStoredCell appends one cell of a record. The encoding is that of AppendCell, with the strip's StoredID.
+func AppendStoredCell(buffer []byte, c *Cell, register cell.Register) []byte {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendFixed(buffer, c.Strip.StoredID), c.Key), register)
 }
 
 // EstimateCellSize returns the length of AppendCell's encoding of c, to within four bytes.
@@ -38,22 +43,33 @@ func (c *Cell) estimateSize(register cell.Register) int {
 	return 10 + len(c.Key) + len(register)
 }
 
-// DecodeCells appends the cells in input to updates, and creates those that the tile lacks as empty
-// cells. It checks each against the topology, and with dropsUndefined leaves out what that lacks. The updates do not alias input.
-func DecodeCells(updates []Update, tile *Tile, input []byte, dropsUndefined bool) ([]Update, error) {
+// DecodeCells appends the cells of a message to updates, and creates those that the tile lacks as empty cells. It
+// checks each against the topology. The updates do not alias input.
+func DecodeCells(updates []Update, tile *Tile, input []byte) ([]Update, error) {
+	return decodeCells(updates, tile, tile.StripsByID, input, false)
+}
+
+// DecodeStoredCells is DecodeCells for a record. It leaves out what the cluster state has removed. A file that lacks
+// a definition is an error.
+func DecodeStoredCells(updates []Update, tile *Tile, input []byte) ([]Update, error) {
+	return decodeCells(updates, tile, tile.StripsByStoredID, input, tile.Local.Revision != 0)
+}
+
+func decodeCells(updates []Update, tile *Tile, strips map[topology.StripID]*Strip, input []byte, dropsUndefined bool) ([]Update, error) {
 	var strip *Strip
+	var lastStripID topology.StripID
 	var prefetcher Prefetcher
 	updates = slices.Grow(updates, len(input)/typicalCellBytes)
 	for d, index := (codec.Decoder{Input: input}), 0; d.HasMore(); index++ {
 		if index%prefetchCount == 0 && len(d.Input) >= minPrefetchBytes {
-			prefetchCells(&prefetcher, tile, d)
+			prefetchCells(&prefetcher, strips, d)
 		}
 		stripID, key, register := topology.StripID(d.ReadFixed()), d.ReadBytes(), cell.Register(d.ReadBytes())
 		if d.Err != nil || len(key) < FieldIDSize || register.Validate() != nil {
 			return updates, codec.ErrMalformed
 		}
-		if strip == nil || strip.ID != stripID {
-			strip = tile.StripsByID[stripID]
+		if stripID != lastStripID {
+			strip, lastStripID = strips[stripID], stripID
 		}
 		update, err := tile.resolveUpdate(strip, key, register)
 		if err != nil && !dropsUndefined {
@@ -78,7 +94,7 @@ func (t *Tile) resolveUpdate(strip *Strip, key []byte, register cell.Register) (
 	}
 	c := strip.FindCell(key)
 	if c == nil {
-		field := t.store.Local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
+		field := t.Local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
 		if field == nil {
 			return Update{}, fmt.Errorf("tile %q strip %q: the field of key %q: %w", t.Name, strip.Name, name, ErrUndefined)
 		}
@@ -94,9 +110,9 @@ func (t *Tile) resolveUpdate(strip *Strip, key []byte, register cell.Register) (
 }
 
 // prefetchCells loads the next cells of d, which is a copy, into the processor's cache.
-func prefetchCells(prefetcher *Prefetcher, tile *Tile, d codec.Decoder) {
+func prefetchCells(prefetcher *Prefetcher, strips map[topology.StripID]*Strip, d codec.Decoder) {
 	for count := 0; count < prefetchCount && d.HasMore(); count++ {
-		strip, key, _ := tile.StripsByID[topology.StripID(d.ReadFixed())], d.ReadBytes(), d.ReadBytes()
+		strip, key, _ := strips[topology.StripID(d.ReadFixed())], d.ReadBytes(), d.ReadBytes()
 		if strip != nil {
 			prefetcher.AddKey(strip, key)
 		}
@@ -106,5 +122,5 @@ func prefetchCells(prefetcher *Prefetcher, tile *Tile, d codec.Decoder) {
 
 func (c *Cell) canHold(entry cell.Entry) bool {
 	return (entry.Value.Kind <= cell.KindDeleted || entry.Value.Kind == c.Field.Type) &&
-		(entry.Origin == c.Strip.Tile.ID || entry.IsFloor() || c.Strip.GetOriginName(entry.Origin) != "")
+		(entry.Origin == c.Strip.Origin || entry.IsFloor() || c.Strip.FindOrigin(entry.Origin) != nil)
 }

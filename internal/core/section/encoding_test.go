@@ -15,7 +15,7 @@ func TestCellsThatTheTopologyLacksAreRejected(t *testing.T) {
 	foreign, _ := cell.Register("").Write(99, 1, cell.NewInteger(1))
 	text, _ := cell.Register("").Write(side.Tile.ID, 1, cell.NewText("x"))
 	for name, register := range map[string]cell.Register{"origin outside the strip": foreign, "wrong type": text} {
-		if _, err := section.DecodeCells(nil, side.Tile, section.AppendCell(nil, side.GetCell("key"), register), false); !errors.Is(err, section.ErrUndefined) {
+		if _, err := section.DecodeCells(nil, side.Tile, section.AppendCell(nil, side.GetCell("key"), register)); !errors.Is(err, section.ErrUndefined) {
 			t.Errorf("%s: error is %v, expected ErrUndefined", name, err)
 		}
 	}
@@ -26,7 +26,7 @@ func FuzzDecodeCells(f *testing.F) {
 	f.Add(section.AppendCell(nil, update.Cell, update.Register))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		side := sectiontest.NewSide(t, "west")
-		updates, _ := section.DecodeCells(nil, side.Tile, input, false)
+		updates, _ := section.DecodeCells(nil, side.Tile, input)
 		for _, update := range updates {
 			side.Store.Join(update)
 			side.Strip.AppendSiblings(nil, update.Cell.Field, update.Cell.Current().Register)

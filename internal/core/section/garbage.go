@@ -55,8 +55,17 @@ func (u *Update) Resolve() {
 }
 
 // isDeletedHere reports that every live write, if there is any, is a delete, and that the latest write is this tile's.
+// The strip's first member stands in for the former ones.
 func (c *Cell) isDeletedHere(summary *cell.Summary) bool {
-	return summary.DeleteCount == summary.LiveCount && summary.LatestWrite.Origin == c.Strip.Tile.ID
+	return summary.DeleteCount == summary.LiveCount && c.Strip.isResponsibleFor(summary.LatestWrite.Origin)
+}
+
+func (s *Strip) isResponsibleFor(origin cell.TileID) bool {
+	if origin == s.Origin || s.MemberIndex != 0 {
+		return origin == s.Origin
+	}
+	member := s.FindOrigin(origin)
+	return member != nil && member.IsFormer()
 }
 
 // QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.

@@ -31,14 +31,18 @@ type Update struct {
 type Tile struct {
 	*topology.LocalTile
 	// Strips is parallel to LocalTile.Strips.
-	Strips     []*Strip
-	StripsByID map[topology.StripID]*Strip
-	CellCount  int
+	Strips []*Strip
+	// StripsByID serves the cells of messages, and StripsByStoredID those of the tile's log.
+	StripsByID, StripsByStoredID map[topology.StripID]*Strip
+	// Local is the latest topology that prescribes the tile's definition. A later one may give a field another merge
+	// rule, which the tile must not use while it agrees with its neighbours on this definition.
+	Local     *topology.Local
+	CellCount int
 	// LiveBytes is about the size of the encodings of all cells.
 	LiveBytes int
 	// OnGarbage, unless nil, runs when a strip may have cells to purge or remove.
 	OnGarbage func()
-	// HasDroppedCells reports that DecodeCells has left out something that the topology no longer defines.
+	// HasDroppedCells reports that DecodeStoredCells has left out something that the topology no longer defines.
 	HasDroppedCells bool
 
 	store *Store
@@ -66,11 +70,11 @@ func NewStore(local *topology.Local, clock *timer.Clock) *Store {
 
 // NewTile returns an empty section. The store refers to it only from the history.
 func (s *Store) NewTile(definition *topology.LocalTile) *Tile {
-	tile := &Tile{LocalTile: definition, StripsByID: make(map[topology.StripID]*Strip, len(definition.Strips)), store: s}
+	tile := &Tile{LocalTile: definition, Local: s.Local, StripsByID: map[topology.StripID]*Strip{}, StripsByStoredID: map[topology.StripID]*Strip{}, store: s}
 	for _, stripDefinition := range definition.Strips {
-		strip := &Strip{LocalStrip: stripDefinition, Section: tile}
+		strip := &Strip{LocalStrip: stripDefinition, Section: tile, Origin: stripDefinition.GetMember().Origin, StoredID: stripDefinition.GetMember().StoredID}
 		tile.Strips = append(tile.Strips, strip)
-		tile.StripsByID[strip.ID] = strip
+		tile.StripsByID[strip.ID], tile.StripsByStoredID[strip.StoredID] = strip, strip
 	}
 	return tile
 }

@@ -79,6 +79,9 @@ func (c *Cell) GetStateAt(sequence uint64) *State {
 type Strip struct {
 	*topology.LocalStrip
 	Section *Tile
+	// Origin and StoredID are those of the tile's topology.Member.
+	Origin   cell.TileID
+	StoredID topology.StripID
 	// Cells is in order of creation. It may hold cells whose register is empty, removed ones among them.
 	Cells []*Cell
 	// NextSerial is that of the next cell.

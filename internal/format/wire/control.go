@@ -45,7 +45,7 @@ type Report struct {
 // TileReport describes a tile as its owner sees it.
 //
 //	| Tile: 8 | Tenure: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v |
-//	| Floor: v | count: v | (Voter: 8, IsReady: 1) ... |
+//	| Floor: v | DepartureRevision: v | count: v | (Voter: 8, IsReady: 1) ... |
 type TileReport struct {
 	Tile cell.TileID
 	// Revision is that of the placement which the owner follows. Load is the tile's part of Report.Load.
@@ -57,6 +57,8 @@ type TileReport struct {
 	LogBytes uint64
 	// Floor, unless 0, is the number of a committed epoch that needs none of the replicas that the placement has lost.
 	Floor uint64
+	// DepartureRevision, unless 0, names the departure in which the tile has completed its part.
+	DepartureRevision uint64
 	// Voters includes the owner, and the previous voters during a change.
 	Voters []VoterReport
 }
@@ -72,7 +74,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, m.StateFloor, uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
 		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
-		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.Floor, uint64(len(tile.Voters)))
+		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.Floor, tile.DepartureRevision, uint64(len(tile.Voters)))
 		for _, voter := range tile.Voters {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
@@ -87,7 +89,7 @@ func (m *Report) Decode(body []byte) error {
 	for range d.ReadCount(21) {
 		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
 		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond
-		tile.LogBytes, tile.Floor = d.ReadVarint(), d.ReadVarint()
+		tile.LogBytes, tile.Floor, tile.DepartureRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 		for range d.ReadCount(9) {
 			voter := VoterReport{Node: readNode(&d)}
 			d.ReadFlags(&voter.IsReady)

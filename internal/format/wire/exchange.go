@@ -98,7 +98,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise), b.IsRequest, b.IsProvisional)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise, b.DepartureRevision), b.IsRequest)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -120,11 +120,11 @@ func (m *Exchange) Decode(body []byte) error {
 		m.Ranges = readRanges(&d)
 	}
 	if hasBounds {
-		m.Bounds = make([]Bound, d.ReadCount(5))
+		m.Bounds = make([]Bound, d.ReadCount(6))
 	}
 	for index := range m.Bounds {
-		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Promise: d.ReadVarint()}
-		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].IsProvisional)
+		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Promise: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
+		d.ReadFlags(&m.Bounds[index].IsRequest)
 	}
 	m.Cells = d.ReadRest()
 	return d.Err
@@ -132,7 +132,7 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Promise: v | IsRequest, IsProvisional: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Promise: v | DepartureRevision: v | IsRequest: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -140,13 +140,13 @@ type Bound struct {
 	Timestamp uint64
 	// Target is the watermark that some tile wants.
 	Target uint64
-	// Promise is at least the sender's, unless IsProvisional.
+	// Promise is at least the sender's, or 0 if it has joined the strip and has not inherited one yet.
 	Promise uint64
+	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The snapshot then holds its
+	// last write, and those of the leaving tiles that adjoin it on its side of the tree.
+	DepartureRevision uint64
 	// IsRequest asks for the receiver's Bound.
 	IsRequest bool
-	// IsProvisional means that the sender has joined the strip and has not inherited a promise yet. Promise is then
-	// the highest that any tile on its side of the tree made in an earlier membership, or 0 until all have reported.
-	IsProvisional bool
 }
 
 // Mismatch answers an Exchange whose Receiver the node does not serve.

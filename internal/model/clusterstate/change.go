@@ -8,6 +8,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
+// tenureMargin exceeds the number of tenures that a tile can have had since its last report to the controller.
+const tenureMargin = 1 << 12
+
+// Permissions lists the losses that the operator accepts.
+type Permissions struct {
+	// DeletesData permits the removal of tiles, strips and fields.
+	DeletesData bool
+	// AbandonsWrites lets a tile leave a strip although it cannot pass on its writes.
+	AbandonsWrites bool
+}
+
 // Change is a checked successor of one document.
 type Change struct {
 	// BaseRevision is the Document.Revision that it replaces.
@@ -16,11 +27,16 @@ type Change struct {
 	// Placements has each tile's definition and the placement that the file asks for, in order of Tile.
 	Placements []Placement
 	Nodes      map[topology.NodeID]bool
-	addsFields bool
+	// Departure must be complete before the change is applied, unless AbandonsWrites is set.
+	Departure      topology.Departure
+	AbandonsWrites bool
+	// RemovedOffsets holds, for each coordinator of overlaps that the change removes, the highest of their tenure offsets.
+	RemovedOffsets map[cell.TileID]uint64
+	addsFields     bool
 }
 
 func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
-	document, err := newDocument(next.File)
+	document, err := newDocument(next)
 	if err != nil {
 		return nil, err
 	}
@@ -46,13 +62,18 @@ func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
 
 // PrepareChange checks next against the state's topology. It returns no change if the difference has refusals.
 // The state's own generation with equal content gives an empty difference, so that a command can be repeated.
-func PrepareChange(state *State, next *topology.Topology, allowsDataLoss bool) (*Change, *topology.Difference, error) {
+func PrepareChange(state *State, next *topology.Topology, permissions Permissions) (*Change, *topology.Difference, error) {
 	current := state.Document
 	previous, err := current.Compile()
 	if err != nil {
 		return nil, nil, err
 	}
-	difference := topology.Diff(previous, next, allowsDataLoss)
+	succession := topology.Succession{Revision: current.Revision + 1, TenureOffset: current.TenureOffset, AbandonsWrites: permissions.AbandonsWrites}
+	next, departure, err := previous.DeriveSuccessor(next, succession)
+	if err != nil {
+		return nil, nil, err
+	}
+	difference := topology.Diff(previous, next, permissions.DeletesData)
 	if next.File.Generation == current.Generation && len(difference.Changes) == 0 && len(difference.Refusals) == 1 {
 		return &Change{BaseRevision: current.Revision, Document: current}, &topology.Difference{}, nil
 	}
@@ -67,26 +88,29 @@ func PrepareChange(state *State, next *topology.Topology, allowsDataLoss bool) (
 	if err != nil {
 		return nil, nil, err
 	}
-	change.BaseRevision, change.addsFields = current.Revision, difference.AddsFields
-	change.Document.FieldsRevision, change.Document.HasRemovals = current.FieldsRevision, current.HasRemovals || difference.DeletesData
-	change.Document.JoinRevisions = findJoins(previous.ListMemberships(), next.ListMemberships(), current)
+	change.BaseRevision, change.Document.FieldsRevision, change.Document.TenureOffset = current.Revision, current.FieldsRevision, current.TenureOffset
+	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
+	change.RemovedOffsets = findRemovedOffsets(previous, next)
 	return change, difference, nil
 }
 
-// findJoins returns the next Document.JoinRevisions, with 0 for the joins of this change. The tiles of a new strip are
-// its founders and do not join, unless a revision has deleted data: their logs may then hold an earlier strip of that name.
-func findJoins(previous, next map[topology.Membership]bool, current *Document) (joins map[topology.Membership]uint64) {
-	remains := map[topology.StripID]bool{}
-	for membership := range next {
-		remains[membership.Strip] = remains[membership.Strip] || previous[membership]
+func findRemovedOffsets(previous, next *topology.Topology) map[cell.TileID]uint64 {
+	remains, offsets := map[string]bool{}, map[cell.TileID]uint64{}
+	for _, overlap := range next.File.Overlaps {
+		remains[overlap.Name] = true
 	}
-	joins = map[topology.Membership]uint64{}
-	for membership := range next {
-		if revision := current.JoinRevisions[membership]; revision != 0 || !previous[membership] && (remains[membership.Strip] || current.HasRemovals) {
-			joins[membership] = revision
+	for _, overlap := range previous.File.Overlaps {
+		if coordinator := previous.RoutesByTile[overlap.Tiles[0]].ID; !remains[overlap.Name] {
+			offsets[coordinator] = max(offsets[coordinator], previous.Lineage.TenureOffsets[topology.NewOverlapID(overlap.Name)])
 		}
 	}
-	return joins
+	return offsets
+}
+
+// RetireVersions follows ApplyChange. It puts the versions of later overlaps above those of a removed one, whose
+// coordinator last reported tenure.
+func (s *State) RetireVersions(tenureOffset, tenure uint64) {
+	s.Document.TenureOffset = max(s.Document.TenureOffset, tenureOffset+tenure+tenureMargin)
 }
 
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which
@@ -95,10 +119,6 @@ func (s *State) ApplyChange(change *Change) {
 	document, placements := *change.Document, slices.Clone(change.Placements)
 	if document.Revision = s.Revision; change.addsFields {
 		document.FieldsRevision = s.Revision
-	}
-	document.JoinRevisions = map[topology.Membership]uint64{}
-	for membership, revision := range change.Document.JoinRevisions {
-		document.JoinRevisions[membership] = cmp.Or(revision, s.Revision)
 	}
 	for index := range placements {
 		p, old := &placements[index], s.Find(placements[index].Tile)
@@ -115,4 +135,15 @@ func (s *State) ApplyChange(change *Change) {
 		}
 	}
 	s.Document, s.Placements, s.Retiring = &document, placements, nil
+	s.Departure, s.DepartureRevision = topology.Departure{}, 0
+}
+
+// SetDeparture makes a revision from BeginRevision begin departure, or end the present one if departure is empty.
+func (s *State) SetDeparture(departure topology.Departure) {
+	s.Departure, s.DepartureRevision = departure, 0
+	for _, membership := range slices.Concat(departure.Leaving, departure.Sealing) {
+		// Once the tile has committed a record with this DefinitionRevision, no node that lacks it can become its owner.
+		p := s.Find(membership.Tile)
+		p.Revision, p.DefinitionRevision, s.DepartureRevision = s.Revision, s.Revision, s.Revision
+	}
 }

@@ -16,7 +16,7 @@ import (
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerTenure: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
-//	           | QuorumFloor*: v |
+//	           | QuorumFloor*: v | Departure* |
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
@@ -131,6 +131,7 @@ func appendHeader(buffer []byte, s *State) []byte {
 	}
 	buffer = appendNodes(buffer, s.Retiring)
 	buffer = codec.AppendVarints(buffer, s.QuorumFloor)
+	buffer = appendDeparture(buffer, s)
 	return buffer
 }
 
@@ -142,6 +143,7 @@ func readHeader(d *deltaDecoder, s *State) {
 	s.Retiring = readNodes(d)
 	if !d.isFormat2 {
 		s.QuorumFloor = d.ReadVarint()
+		readDeparture(d, s)
 	}
 }
 

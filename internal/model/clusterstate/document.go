@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -16,22 +17,23 @@ import (
 type Document struct {
 	// Revision is the one that applied it.
 	Revision, Generation, OverlapCount uint64
-	// FieldVersion is the argument of topology.Topology.DefineTiles. topology.Local documents the next three.
+	// FieldVersion is the argument of topology.Topology.DefineTiles. FieldsRevision is the revision that last added a field.
 	FieldVersion, FieldsRevision uint64
-	HasRemovals                  bool
-	JoinRevisions                map[topology.Membership]uint64
-	// Outline is the file without its overlaps, and Overlaps a file with nothing else. Both are gzip streams.
-	Outline, Overlaps []byte
+	// TenureOffset is the topology.LocalOverlap.TenureOffset of the overlaps that the next generation adds.
+	TenureOffset uint64
+	// Outline is the file without its overlaps, Overlaps a file with nothing else, and Lineage a topology.Lineage.
+	// Each is a gzip stream of JSON.
+	Outline, Overlaps, Lineage []byte
 }
 
-func compressFile(file *topology.File) ([]byte, error) {
+func compressOutput(write func(io.Writer) error) ([]byte, error) {
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
-	err := errors.Join(file.Write(writer), writer.Close())
+	err := errors.Join(write(writer), writer.Close())
 	return bytes.Clone(buffer.Bytes()), err
 }
 
-func decompressFile(data []byte) (*topology.File, error) {
+func decompressData(data []byte) ([]byte, error) {
 	reader, err := gzip.NewReader(bytes.NewReader(data))
 	if err == nil {
 		data, err = io.ReadAll(io.LimitReader(reader, topology.MaxFileBytes+1))
@@ -39,17 +41,48 @@ func decompressFile(data []byte) (*topology.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decompress the stored topology: %w", err)
 	}
+	return data, nil
+}
+
+func decompressFile(data []byte) (*topology.File, error) {
+	data, err := decompressData(data)
+	if err != nil {
+		return nil, err
+	}
 	return topology.Parse(data)
 }
 
-func newDocument(file *topology.File) (*Document, error) {
+func compressLineage(lineage topology.Lineage) ([]byte, error) {
+	return compressOutput(func(output io.Writer) error { return json.MarshalWrite(output, lineage, json.Deterministic(true)) })
+}
+
+func newDocument(compiled *topology.Topology) (*Document, error) {
+	file := compiled.File
 	outline := *file
 	outline.Overlaps = nil
-	document := &Document{Generation: file.Generation, OverlapCount: uint64(len(file.Overlaps)), JoinRevisions: map[topology.Membership]uint64{}}
-	var outlineErr, overlapsErr error
-	document.Outline, outlineErr = compressFile(&outline)
-	document.Overlaps, overlapsErr = compressFile(&topology.File{FormatVersion: file.FormatVersion, Overlaps: file.Overlaps})
-	return document, errors.Join(outlineErr, overlapsErr)
+	document := &Document{Generation: file.Generation, OverlapCount: uint64(len(file.Overlaps))}
+	var outlineErr, overlapsErr, lineageErr error
+	document.Outline, outlineErr = compressOutput(outline.Write)
+	document.Overlaps, overlapsErr = compressOutput((&topology.File{FormatVersion: file.FormatVersion, Overlaps: file.Overlaps}).Write)
+	document.Lineage, lineageErr = compressLineage(compiled.Lineage)
+	return document, errors.Join(outlineErr, overlapsErr, lineageErr)
+}
+
+// compileFile returns the topology of the document's file, or of its outline, with the document's lineage.
+func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) {
+	var lineage topology.Lineage
+	data, err := decompressData(d.Lineage)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(data, &lineage); err != nil {
+		return nil, fmt.Errorf("decode the stored topology's lineage: %w", err)
+	}
+	compiled, err := topology.Compile(file)
+	if err != nil {
+		return nil, err
+	}
+	return compiled.WithLineage(lineage)
 }
 
 // ReadFile returns the whole file.
@@ -72,7 +105,7 @@ func (d *Document) Compile() (*topology.Topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	return topology.Compile(file)
+	return d.compileFile(file)
 }
 
 // ErrRemoved reports that a document lacks the node.
@@ -84,7 +117,7 @@ func (d *Document) LocalizeOutline(node string) (*topology.Local, error) {
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := topology.Compile(file)
+	compiled, err := d.compileFile(file)
 	if err != nil {
 		return nil, err
 	}

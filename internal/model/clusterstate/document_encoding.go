@@ -2,9 +2,6 @@ package clusterstate
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -13,32 +10,70 @@ import (
 
 // appendDocument appends the document of a delta:
 //
-//	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v |
-//	| HasRemovals: 1 | Outline: bytes | Overlaps: bytes | count: v | (Tile: 8, Strip: 8, revision: v) ... |
+//	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v | TenureOffset: v |
+//	| Outline: bytes | Overlaps: bytes | Lineage: bytes |
+//
+// Stored format 2 has 1 in place of TenureOffset if a generation had deleted data, and otherwise 0. In place of Lineage
+// it lists the joins of tiles to strips:
+//
+//	| count: v | (Tile: 8, Strip: 8, revision: v) ... |
 func appendDocument(buffer []byte, document *Document) []byte {
-	buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision)
-	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendFlags(buffer, document.HasRemovals), document.Outline), document.Overlaps)
-	return appendJoins(buffer, document.JoinRevisions)
+	buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision, document.TenureOffset)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, document.Outline), document.Overlaps), document.Lineage)
 }
 
-func appendJoins(buffer []byte, joins map[topology.Membership]uint64) []byte {
-	buffer = codec.AppendVarints(buffer, uint64(len(joins)))
-	for _, join := range slices.SortedFunc(maps.Keys(joins), func(a, b topology.Membership) int {
-		return cmp.Or(cmp.Compare(a.Tile, b.Tile), cmp.Compare(a.Strip, b.Strip))
-	}) {
-		buffer = codec.AppendVarints(codec.AppendFixed(codec.AppendFixed(buffer, join.Tile), join.Strip), joins[join])
+func readDocument(d *deltaDecoder) *Document {
+	document := &Document{
+		Revision: d.ReadVarint(), Generation: d.ReadVarint(), OverlapCount: d.ReadVarint(), FieldVersion: d.ReadVarint(), FieldsRevision: d.ReadVarint(),
+		TenureOffset: d.ReadVarint(), Outline: bytes.Clone(d.ReadBytes()), Overlaps: bytes.Clone(d.ReadBytes()),
+	}
+	if d.isFormat2 {
+		document.TenureOffset, document.Lineage = tenureMargin, readFormat2Lineage(d, document.Revision)
+	} else {
+		document.Lineage = bytes.Clone(d.ReadBytes())
+	}
+	return document
+}
+
+func readFormat2Lineage(d *deltaDecoder, revision uint64) []byte {
+	lineage := topology.Lineage{Strips: map[topology.StripID]topology.StripLineage{}, Format2Revision: revision}
+	for range d.ReadCount(17) {
+		join := readMembership(d)
+		if lineage.Strips[join.Strip].Joins == nil {
+			lineage.Strips[join.Strip] = topology.StripLineage{Joins: map[cell.TileID]uint64{}}
+		}
+		lineage.Strips[join.Strip].Joins[join.Tile] = d.ReadVarint()
+	}
+	encoded, err := compressLineage(lineage)
+	if err != nil {
+		d.Fail()
+	}
+	return encoded
+}
+
+// appendDeparture appends the departure of a delta's header:
+//
+//	| DepartureRevision: v | count: v | Leaving: (Tile: 8, Strip: 8) ... | count: v | Sealing: (Tile: 8, Strip: 8) ... |
+func appendDeparture(buffer []byte, s *State) []byte {
+	buffer = codec.AppendVarints(buffer, s.DepartureRevision)
+	for _, memberships := range [][]topology.Membership{s.Departure.Leaving, s.Departure.Sealing} {
+		buffer = codec.AppendVarints(buffer, uint64(len(memberships)))
+		for _, membership := range memberships {
+			buffer = codec.AppendFixed(codec.AppendFixed(buffer, membership.Tile), membership.Strip)
+		}
 	}
 	return buffer
 }
 
-func readDocument(d *deltaDecoder) *Document {
-	document := &Document{Revision: d.ReadVarint(), Generation: d.ReadVarint(), OverlapCount: d.ReadVarint(), FieldVersion: d.ReadVarint(), FieldsRevision: d.ReadVarint()}
-	d.ReadFlags(&document.HasRemovals)
-	document.Outline, document.Overlaps = bytes.Clone(d.ReadBytes()), bytes.Clone(d.ReadBytes())
-	document.JoinRevisions = map[topology.Membership]uint64{}
-	for range d.ReadCount(17) {
-		join := topology.Membership{Tile: cell.TileID(d.ReadFixed()), Strip: topology.StripID(d.ReadFixed())}
-		document.JoinRevisions[join] = d.ReadVarint()
+func readDeparture(d *deltaDecoder, s *State) {
+	s.DepartureRevision = d.ReadVarint()
+	for _, memberships := range []*[]topology.Membership{&s.Departure.Leaving, &s.Departure.Sealing} {
+		for range d.ReadCount(16) {
+			*memberships = append(*memberships, readMembership(d))
+		}
 	}
-	return document
+}
+
+func readMembership(d *deltaDecoder) topology.Membership {
+	return topology.Membership{Tile: cell.TileID(d.ReadFixed()), Strip: topology.StripID(d.ReadFixed())}
 }

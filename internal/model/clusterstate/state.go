@@ -27,6 +27,9 @@ type State struct {
 	Retiring []topology.NodeID
 	// QuorumFloor is the floor of topology.StateTile that a quorum of the machines has stored; see CountFloorQuorums.
 	QuorumFloor uint64
+	// topology.Local documents the departure.
+	Departure         topology.Departure
+	DepartureRevision uint64
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.
@@ -72,8 +75,8 @@ func (s *State) BeginRevision() *State {
 func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 	local := *outline
 	local.Origin, local.Revision, local.DrainedMachines = s.Origin, s.Revision, s.Drained
-	local.OverlapCount, local.FieldsRevision, local.HasRemovals = int(s.Document.OverlapCount), s.Document.FieldsRevision, s.Document.HasRemovals
-	local.JoinRevisions = s.Document.JoinRevisions
+	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
+	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
 	if outline != previous {
 		reuseNodes(&local, previous)
 	}

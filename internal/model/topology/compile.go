@@ -14,6 +14,8 @@ import (
 type Topology struct {
 	// File is the source, which must not be modified.
 	File *File
+	// Lineage is the zero value unless the topology comes from a cluster state.
+	Lineage Lineage
 
 	Nodes        []*Peer
 	NodesByID    map[NodeID]*Peer
@@ -104,7 +106,8 @@ func (t *Topology) buildFields() {
 	t.FieldsByID = make(map[FieldID]*Field, len(t.File.Fields))
 	t.FieldsByName = make(map[string]*Field, len(t.File.Fields))
 	for _, spec := range t.File.Fields {
-		field := &Field{ID: NewFieldID(spec.Name), Name: spec.Name, Type: fieldTypes[spec.Type], Merge: mergeRules[spec.Merge], ResidualUnit: 1}
+		nameID := NewFieldID(spec.Name)
+		field := &Field{ID: deriveID(nameID, t.Lineage.Fields[nameID]), Name: spec.Name, Type: fieldTypes[spec.Type], Merge: mergeRules[spec.Merge], ResidualUnit: 1}
 		if spec.Modulus != nil {
 			field.Modulus = *spec.Modulus
 		}
@@ -141,8 +144,11 @@ func (t *Topology) buildNodes() {
 func (t *Topology) buildRoutes() {
 	t.Routes = make([]Route, len(t.File.Tiles))
 	for index, tile := range t.File.Tiles {
-		node := t.NodesByName[tile.Node]
-		t.Routes[index] = Route{ID: NewTileID(tile.Name), Tile: tile.Name, Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location, Labels: tile.Labels}
+		node, revision := t.NodesByName[tile.Node], t.Lineage.Tiles[NewTileID(tile.Name)]
+		t.Routes[index] = Route{
+			ID: deriveID(NewTileID(tile.Name), revision), Tile: tile.Name, IdentityRevision: revision,
+			Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location, Labels: tile.Labels,
+		}
 		if tile.Pinned {
 			t.Routes[index].PinnedNode = node.ID
 		}

@@ -2,6 +2,8 @@ package topology
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -36,6 +38,15 @@ func hashStrip(strip *Strip) uint64 {
 		encoded.addText(member.Name)
 		encoded.addMaps(member.ToRoot)
 		encoded.addNumber(uint64(member.Parent + 1))
+		// A strip without a lineage keeps the hash that stored format 2 holds for it.
+		if member.Tile != NewTileID(member.Name) || member.StoredID != NewStripID(strip.Name) {
+			encoded.addNumber(uint64(member.Tile))
+			encoded.addNumber(uint64(member.StoredID))
+		}
+	}
+	for _, origin := range slices.Sorted(maps.Keys(strip.otherOrigins)) {
+		encoded.addNumber(uint64(origin))
+		encoded.addMaps(strip.otherOrigins[origin].ToRoot)
 	}
 	return xxh3.Hash(encoded)
 }

@@ -149,7 +149,7 @@ func (d *differ) compareTiles() {
 			d.addChange("tile %q is added on node %q", name, next.Node.Name)
 			continue
 		case next == nil:
-			d.addDeletion("tile %q is removed, which drops its data", name)
+			d.addDeletion("tile %q is removed, which drops the strips that no other tile keeps", name)
 			continue
 		case previous.PinnedNode != next.PinnedNode && next.PinnedNode != 0:
 			d.addChange("tile %q is pinned to node %q", name, next.Node.Name)
@@ -163,9 +163,13 @@ func (d *differ) compareTiles() {
 			d.addChange("tile %q: labels change from %q to %q", name, previous.Labels, next.Labels)
 		}
 		for _, strip := range listNames(previousStrips[name], nextStrips[name]) {
-			if !previousStrips[name][strip] {
+			switch {
+			case !previousStrips[name][strip]:
 				d.addChange("tile %q gains strip %q", name, strip)
-			} else if !nextStrips[name][strip] {
+			case nextStrips[name][strip]:
+			case newStripStep(d.previous, d.next, strip).hasRemainingMember():
+				d.addDeletion("tile %q loses strip %q, whose other tiles keep its writes", name, strip)
+			default:
 				d.addDeletion("tile %q loses strip %q, which drops its data", name, strip)
 			}
 		}

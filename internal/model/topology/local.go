@@ -5,7 +5,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
 
-// IDs are hashes of names, so they survive edits of the topology file. They are never 0, and
+// IDs are hashes of names, and of the revision that created what they name; see Lineage. They are never 0, and
 // validation rejects a collision. They are part of the stored format.
 type (
 	// NodeID identifies a node.
@@ -25,11 +25,11 @@ type Local struct {
 	Generation uint64
 	// Origin and Revision are those of the cluster state, or 0 if Local comes from a file.
 	Origin, Revision uint64
-	// FieldsRevision is the revision that last added a field. HasRemovals reports that a revision has deleted data.
+	// FieldsRevision is the revision that last added a field.
 	FieldsRevision uint64
-	HasRemovals    bool
-	// JoinRevisions holds the revision that added a tile to a strip which may have had other tiles before.
-	JoinRevisions map[Membership]uint64
+	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.
+	Departure         Departure
+	DepartureRevision uint64
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer
@@ -73,6 +73,8 @@ type Peer struct {
 type Route struct {
 	ID   cell.TileID
 	Tile string
+	// IdentityRevision is the tile's entry in Lineage.Tiles. It is higher for a later tile with the same name.
+	IdentityRevision uint64
 	// Node is the preferred owner. Replicas lists it and then its backups.
 	Node     *Peer
 	Replicas []*Peer
@@ -136,6 +138,8 @@ func (maps FieldMaps) Add(field *Field, restriction sheaf.Map) FieldMaps {
 type LocalTile struct {
 	ID   cell.TileID
 	Name string
+	// IdentityRevision is that of the tile's Route.
+	IdentityRevision uint64
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64
 	Strips         []*LocalStrip
@@ -148,19 +152,28 @@ type LocalTile struct {
 type Strip struct {
 	ID   StripID
 	Name string
-	// Definition is a hash of the strip's name, and its members in order with their ToRoot maps.
+	// Definition is a hash of the strip's name, and of its members in order and its former ones, with their identities and ToRoot maps.
 	Definition uint64
 	// Members lists the tiles that share the strip, in an order that keeps neighbours close and does
 	// not depend on the order of the file. A private strip has one member.
 	Members []Member
 	// MemberIndexes gives each member's position in Members.
 	MemberIndexes map[cell.TileID]int
+	// otherOrigins holds the former members, and the present ones whose Origin is not their Tile.
+	otherOrigins map[cell.TileID]*Member
 }
 
 // Member is one of the tiles that share a strip.
 type Member struct {
 	Tile cell.TileID
 	Name string
+	// Origin marks the writes of this membership, and StoredID stands for the strip in the tile's log. A tile that
+	// joins the strip again therefore neither loads its old cells nor reuses a version.
+	Origin   cell.TileID
+	StoredID StripID
+	// JoinRevision added the tile to the existing strip, or is 0. Unless IsFounder, the tile inherits a promise before it writes.
+	JoinRevision uint64
+	IsFounder    bool
 	// ToRoot maps this tile's coordinates to those of Members[0]. The maps close around every loop,
 	// so it does not depend on the path.
 	ToRoot FieldMaps
@@ -186,6 +199,9 @@ type LocalStrip struct {
 	Overlaps []*LocalOverlap
 }
 
+// GetMember returns the tile's own membership.
+func (s *LocalStrip) GetMember() *Member { return &s.Members[s.MemberIndex] }
+
 // LocalOverlap is one side of an overlap. A node that holds both tiles has both sides.
 type LocalOverlap struct {
 	ID   OverlapID
@@ -197,6 +213,9 @@ type LocalOverlap struct {
 	IsCoordinator bool
 	Neighbour     string
 	NeighbourID   cell.TileID
+	// TenureOffset is added to the coordinator's tenure in a version. It puts the versions above those of every
+	// earlier overlap with the same name.
+	TenureOffset uint64
 	// Definition is a hash of the overlap's two tile names in order, and of each strip's Definition
 	// and restriction maps, and of the version of the fields. Both sides compute the same number from equivalent files.
 	Definition uint64

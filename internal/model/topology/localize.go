@@ -92,8 +92,11 @@ func (l *Local) IsDrained(node *Peer) bool { return slices.Contains(l.DrainedMac
 func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion uint64) []*LocalTile {
 	tiles := make([]*LocalTile, len(t.File.Tiles))
 	for index, spec := range t.File.Tiles {
-		if id := NewTileID(spec.Name); isSelected(id) {
-			tiles[index] = &LocalTile{ID: id, Name: spec.Name, StripsByName: map[string]*LocalStrip{}, OverlapsByName: map[string]*LocalOverlap{}}
+		if route := t.RoutesByTile[spec.Name]; isSelected(route.ID) {
+			tiles[index] = &LocalTile{
+				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision,
+				StripsByName: map[string]*LocalStrip{}, OverlapsByName: map[string]*LocalOverlap{},
+			}
 			for _, name := range spec.PrivateStrips {
 				tiles[index].addStrip(t.GetStrip(name))
 			}
@@ -124,9 +127,10 @@ func (t *LocalTile) addStrip(strip *Strip) *LocalStrip {
 
 func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) *LocalOverlap {
 	strips := t.listSharedStrips(spec)
-	neighbour := t.RoutesByTile[spec.Tiles[1-side]]
+	neighbour, tenureOffset := t.RoutesByTile[spec.Tiles[1-side]], t.Lineage.TenureOffsets[NewOverlapID(spec.Name)]
 	overlap := &LocalOverlap{
-		ID:            NewOverlapID(spec.Name),
+		ID:            deriveID(NewOverlapID(spec.Name), tenureOffset),
+		TenureOffset:  tenureOffset,
 		Name:          spec.Name,
 		Tile:          tile,
 		IsCoordinator: side == 0,

@@ -7,30 +7,39 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 )
 
-// GetOriginName returns the name of the member tile with the given ID, or "" if there is none.
-func (s *Strip) GetOriginName(origin cell.TileID) string {
-	if index, isMember := s.MemberIndexes[origin]; isMember {
-		return s.Members[index].Name
+// FindOrigin returns the present or former member whose writes have origin, or nil.
+func (s *Strip) FindOrigin(origin cell.TileID) *Member {
+	if index, isMember := s.MemberIndexes[origin]; isMember && s.Members[index].Origin == origin {
+		return &s.Members[index]
 	}
-	return ""
+	return s.otherOrigins[origin]
+}
+
+// CountOrigins returns an upper bound of the number of present and former members.
+func (s *Strip) CountOrigins() int { return len(s.Members) + len(s.otherOrigins) }
+
+// IsFormer reports that the membership has ended. Only its Name, Origin and ToRoot are then set.
+func (m *Member) IsFormer() bool { return m.Tile == 0 }
+
+// computeTransport returns the map from the coordinates of m to those of target.
+func (m *Member) computeTransport(target *Member, field *Field) sheaf.Map {
+	return m.ToRoot.Get(field).Then(target.ToRoot.Get(field).Invert(field.Modulus), field.Modulus)
 }
 
 // AppendSiblings appends the live writes of register in this tile's coordinates. The first is the
 // one that the field's merge rule shows, and the others are its conflicts.
 func (s *LocalStrip) AppendSiblings(siblings []cell.Sibling, field *Field, register cell.Register) []cell.Sibling {
-	start := len(siblings)
+	start, own := len(siblings), s.GetMember()
 	for entry := range register.Entries() {
 		if !entry.IsLive() {
 			continue
 		}
 		sibling := cell.Sibling{Timestamp: entry.Timestamp, Origin: s.Tile.Name, Value: entry.Value}
-		if entry.Origin != s.Tile.ID {
-			origin := &s.Members[s.MemberIndexes[entry.Origin]]
+		if entry.Origin != own.Origin {
+			origin := s.FindOrigin(entry.Origin)
 			sibling.Origin = origin.Name
 			if entry.Value.Kind == cell.KindInteger {
-				fromRoot := s.Members[s.MemberIndex].ToRoot.Get(field).Invert(field.Modulus)
-				transport := origin.ToRoot.Get(field).Then(fromRoot, field.Modulus)
-				sibling.Value = cell.NewInteger(transport.Apply(entry.Value.Integer(), field.Modulus))
+				sibling.Value = cell.NewInteger(origin.computeTransport(own, field).Apply(entry.Value.Integer(), field.Modulus))
 			}
 		}
 		siblings = append(siblings, sibling)
@@ -55,8 +64,7 @@ func (o *LocalOverlap) Restrict(strip *LocalStrip, field *Field, value cell.Valu
 // neighbour's follows from this side's, because the maps close around every loop.
 func (o *LocalOverlap) GetRestriction(stripIndex int, field *Field) sheaf.Restriction {
 	strip, own := o.Strips[stripIndex], o.ToOverlap[stripIndex].Get(field)
-	fromRoot := strip.Members[strip.MemberIndex].ToRoot.Get(field).Invert(field.Modulus)
-	neighbour := strip.Members[strip.MemberIndexes[o.NeighbourID]].ToRoot.Get(field).Then(fromRoot, field.Modulus).Then(own, field.Modulus)
+	neighbour := strip.Members[strip.MemberIndexes[o.NeighbourID]].computeTransport(strip.GetMember(), field).Then(own, field.Modulus)
 	if o.IsCoordinator {
 		return sheaf.Restriction{own, neighbour}
 	}

@@ -113,14 +113,13 @@ func (t *Topology) GetStrip(name string) *Strip {
 
 func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 	strip := &Strip{
-		ID:            NewStripID(graph.Name),
 		Name:          graph.Name,
 		Members:       make([]Member, len(graph.Tiles)),
 		MemberIndexes: make(map[cell.TileID]int, len(graph.Tiles)),
 	}
 	for index, tileIndex := range graph.Tiles {
 		tile := &t.File.Tiles[tileIndex]
-		strip.Members[index] = Member{Tile: NewTileID(tile.Name), Name: tile.Name}
+		strip.Members[index] = Member{Tile: t.RoutesByTile[tile.Name].ID, Name: tile.Name}
 		strip.MemberIndexes[strip.Members[index].Tile] = index
 	}
 	forest := graph.BuildForest(0)
@@ -142,24 +141,9 @@ func (t *Topology) buildStrip(graph *stripGraph) *Strip {
 			strip.Members[index].ToRoot = strip.Members[index].ToRoot.Add(field, toRoot)
 		}
 	}
+	t.applyLineage(strip)
 	strip.Definition = hashStrip(strip)
 	return strip
-}
-
-// ListMemberships returns every tile of every strip.
-func (t *Topology) ListMemberships() map[Membership]bool {
-	memberships := map[Membership]bool{}
-	for id, record := range t.strips {
-		if record.privateTile >= 0 {
-			memberships[Membership{NewTileID(t.File.Tiles[record.privateTile].Name), id}] = true
-		}
-		for _, listing := range record.listings {
-			for _, tile := range t.File.Overlaps[listing.Overlap].Tiles {
-				memberships[Membership{NewTileID(tile), id}] = true
-			}
-		}
-	}
-	return memberships
 }
 
 // ListTreeOverlaps returns one overlap to each neighbour of the tile in the strip's spanning tree. Both sides choose the same.

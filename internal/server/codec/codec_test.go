@@ -254,7 +254,7 @@ func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *te
 	content.Strip.Members, content.Strip.MemberIndexes = nil, map[cell.TileID]int{}
 	for index, write := range append(writes, testWrite{origin: "central"}) {
 		id := topology.NewTileID(write.origin)
-		content.Strip.Members, content.Strip.MemberIndexes[id] = append(content.Strip.Members, topology.Member{Tile: id, Name: write.origin}), index
+		content.Strip.Members, content.Strip.MemberIndexes[id] = append(content.Strip.Members, topology.Member{Tile: id, Origin: id, Name: write.origin}), index
 	}
 	result := node.OverlapResult{OverlapState: node.OverlapState{Overlap: content.Strip.Overlaps[0]}, Cells: []node.Cell{content}}
 	event, _ := AppendWatchEvent(nil, &node.WatchEvent{OverlapResult: result})

@@ -3,35 +3,54 @@ package codec
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// A session is the hexadecimal form of a position in a tile's log and of a tag for the tile and its cluster. The
-// position comes first and is big-endian, so that the sessions of one tile sort in the order of its log:
+// A session is the hexadecimal form of a position in a tile's log and of a tag for the tile's name and its cluster. The
+// session of a tile that a later generation has added begins with a prefix. All numbers are big-endian, so the sessions
+// of one name sort in the order of their writes:
 //
-//	| position: 8 bytes | low bits of the tile's ID XOR the cluster's origin: 4 bytes |
-const sessionBytes = 12
+//	| prefix: (0xff: 1 byte, the tile's IdentityRevision: 7 bytes) |
+//	| position: 8 bytes | low bits of the name's hash XOR the cluster's origin: 4 bytes |
+const (
+	sessionBytes, sessionPrefixBytes = 12, 8
+	sessionPrefixMarker              = 0xff << 56
+)
 
 // appendSession appends sheaf.v1.WriteResponse.session.
-func appendSession(buffer []byte, origin uint64, tile cell.TileID, position uint64) []byte {
-	var session [sessionBytes]byte
-	binary.BigEndian.PutUint64(session[:], position)
-	binary.BigEndian.PutUint32(session[8:], uint32(tile)^uint32(origin))
-	return hex.AppendEncode(append(buffer, byte(tagResponseSession), 2*sessionBytes), session[:])
+func appendSession(buffer []byte, origin uint64, tile *topology.LocalTile, position uint64) []byte {
+	session := make([]byte, 0, sessionPrefixBytes+sessionBytes)
+	if tile.IdentityRevision != 0 {
+		session = binary.BigEndian.AppendUint64(session, sessionPrefixMarker|tile.IdentityRevision)
+	}
+	session = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(session, position), uint32(topology.NewTileID(tile.Name))^uint32(origin))
+	return hex.AppendEncode(append(buffer, byte(tagResponseSession), byte(2*len(session))), session)
 }
 
-// decodeSession returns the position of a session of the tile, or 0 for the empty text.
+// decodeSession returns the position that a session requires of the tile's log, or 0 for the empty text.
 func decodeSession(origin uint64, route *topology.Route, text string) (uint64, error) {
 	if text == "" {
 		return 0, nil
 	}
+	var revision uint64
 	session, err := hex.DecodeString(text)
+	if len(session) == sessionPrefixBytes+sessionBytes && session[0] == sessionPrefixMarker>>56 {
+		revision, session = binary.BigEndian.Uint64(session)&^sessionPrefixMarker, session[sessionPrefixBytes:]
+	}
+	switch {
 	// A session that an earlier release has returned has origin 0.
-	if err != nil || len(session) != sessionBytes || !slices.Contains([]uint32{uint32(origin), 0}, binary.BigEndian.Uint32(session[8:])^uint32(route.ID)) {
+	case err != nil || len(session) != sessionBytes || !slices.Contains([]uint32{uint32(origin), 0}, binary.BigEndian.Uint32(session[8:])^uint32(topology.NewTileID(route.Tile))):
 		return 0, newInvalidArgument("session %.80q is not from a write to tile %q of this cluster", text, route.Tile)
+	case revision < route.IdentityRevision:
+		// The write went to a removed tile, so any log of its successor will do.
+		return 1, nil
+	case revision > route.IdentityRevision:
+		return 0, &node.Error{Code: node.CodeUnavailable, IsRefused: true,
+			Message: fmt.Sprintf("session %.80q is from a later tile %q than this node's topology has; retry", text, route.Tile)}
 	}
 	return binary.BigEndian.Uint64(session), nil
 }

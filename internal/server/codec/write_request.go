@@ -195,8 +195,8 @@ func decodePrecondition(strip *topology.LocalStrip, data []byte) ([]cell.Version
 		if err != nil {
 			return nil, err
 		}
-		// A cell has at most one sibling for each member, so a longer list fails however it continues.
-		if len(versions) <= len(strip.Members) && !slices.Contains(versions, version) {
+		// A cell has at most one sibling for each origin, so a longer list fails however it continues.
+		if len(versions) <= strip.CountOrigins() && !slices.Contains(versions, version) {
 			versions = append(versions, version)
 		}
 	}

@@ -23,15 +23,15 @@ func AppendWriteResults(buffer []byte, local *topology.Local, request *node.Writ
 		buffer = endMessage(buffer, start)
 	}
 	buffer = appendVarint(buffer, tagResponseOutcome, uint64(sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED))
-	return appendSession(buffer, local.Origin, request.Tile.ID, request.Position)
+	return appendSession(buffer, local.Origin, request.Tile, request.Position)
 }
 
 func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin cell.TileID) string {
 	if origin == strip.Tile.ID {
 		return strip.Tile.Name
 	}
-	if originName := strip.GetOriginName(origin); originName != "" {
-		return originName
+	if member := strip.FindOrigin(origin); member != nil {
+		return member.Name
 	}
 	if route := local.RoutesByID[origin]; route != nil {
 		return route.Tile

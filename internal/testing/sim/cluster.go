@@ -6,6 +6,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -97,8 +98,8 @@ type Cluster struct {
 	Options Options
 	Random  *rand.Rand
 	Network Network
-	// Topology is the latest generation.
-	Topology *topology.Topology
+	// Topology is the latest generation with its lineage, and TopologyFile the same as the operator wrote it.
+	Topology, TopologyFile *topology.Topology
 	// State is the highest revision that any node has installed, or nil.
 	State *clusterstate.State
 	// Nodes and Machines are in order of first appearance.
@@ -113,6 +114,8 @@ type Cluster struct {
 	digests map[*topology.Topology]uint64
 	// placements holds the latest replicas of each tile that a cluster state has had.
 	placements map[cell.TileID][]topology.NodeID
+	// tileIDs holds the latest ID of each name that a cluster state has had.
+	tileIDs map[string]cell.TileID
 	// controller is the node that took the cluster state with the highest tenure.
 	controller       *Node
 	controllerTenure uint64
@@ -129,6 +132,7 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 		pastOwners:     map[string][]*Node{},
 		digests:        map[*topology.Topology]uint64{},
 		placements:     map[cell.TileID][]topology.NodeID{},
+		tileIDs:        map[string]cell.TileID{},
 	}
 	c.Network = Network{cluster: c, Conditions: options.Network, blocked: map[[2]*Node]bool{}}
 	c.SetTopology(compiled)
@@ -137,7 +141,7 @@ func NewCluster(compiled *topology.Topology, options Options) *Cluster {
 
 // SetTopology makes compiled the latest generation and every machine's file, which only bootstraps a cluster. See Apply.
 func (c *Cluster) SetTopology(compiled *topology.Topology) {
-	c.Topology = compiled
+	c.Topology, c.TopologyFile = compiled, compiled
 	c.AddNodes(compiled)
 	for _, machine := range c.Machines {
 		machine.InstallTopology()
@@ -168,11 +172,23 @@ func (c *Cluster) GetNode(name string) *Node { return c.nodesByID[topology.NewNo
 // GetNodeByID returns the node with the given ID, or nil.
 func (c *Cluster) GetNodeByID(id topology.NodeID) *Node { return c.nodesByID[id] }
 
+// GetTileID returns the ID of the latest tile that has had a name.
+func (c *Cluster) GetTileID(tile string) cell.TileID {
+	return cmp.Or(c.tileIDs[tile], topology.NewTileID(tile))
+}
+
 // GetOwner returns the node that serves the named tile with the highest tenure, or else its preferred node.
 func (c *Cluster) GetOwner(tile string) *Node {
 	owner := c.ListReplicas(tile)[0]
+	// A node that is out of date may serve a removed tile with the same name.
+	getTenure := func(n *Node) uint64 {
+		if n.GetTenure(tile) == 0 || n.Local.RoutesByID[c.GetTileID(tile)] == nil {
+			return 0
+		}
+		return n.GetTenure(tile)
+	}
 	for _, n := range c.pastOwners[tile] {
-		if n.GetTenure(tile) > owner.GetTenure(tile) {
+		if getTenure(n) > getTenure(owner) {
 			owner = n
 		}
 	}
@@ -182,7 +198,7 @@ func (c *Cluster) GetOwner(tile string) *Node {
 // ListReplicas returns the nodes on which State, or else Topology, places the named tile, the preferred one first.
 // A removed tile keeps its last placement.
 func (c *Cluster) ListReplicas(tile string) (nodes []*Node) {
-	for _, id := range c.placements[topology.NewTileID(tile)] {
+	for _, id := range c.placements[c.GetTileID(tile)] {
 		nodes = append(nodes, c.nodesByID[id])
 	}
 	if nodes != nil {

@@ -85,10 +85,15 @@ func (c *Cluster) attemptCommand(o *Operation, command controller.Command) {
 
 // Apply starts to apply next, which becomes Topology as soon as a node has installed it. Call AddNodes for its new nodes.
 func (c *Cluster) Apply(next *topology.Topology, allowsDataLoss bool) (*Operation, error) {
+	return c.ApplyWith(next, clusterstate.Permissions{DeletesData: allowsDataLoss})
+}
+
+// ApplyWith is Apply with any permissions.
+func (c *Cluster) ApplyWith(next *topology.Topology, permissions clusterstate.Permissions) (*Operation, error) {
 	if c.State == nil {
 		return nil, errors.New("the cluster has no state yet")
 	}
-	change, difference, err := clusterstate.PrepareChange(c.State, next, allowsDataLoss)
+	change, difference, err := clusterstate.PrepareChange(c.State, next, permissions)
 	if change == nil {
 		return nil, fmt.Errorf("apply generation %d: %w", next.File.Generation, errors.Join(err, fmt.Errorf("%+v", difference)))
 	}
@@ -102,6 +107,22 @@ type offeredTopology struct {
 	document *clusterstate.Document
 }
 
+func (c *Cluster) recordDocument(document *clusterstate.Document) {
+	compiled, err := document.Compile()
+	if err != nil {
+		panic(err)
+	}
+	c.Topology = compiled
+	for _, route := range compiled.Routes {
+		c.tileIDs[route.Tile] = route.ID
+	}
+	for _, offered := range c.offered {
+		if offered.document.HasContentOf(document) {
+			c.TopologyFile = offered.topology
+		}
+	}
+}
+
 // recordState notes a state that a node has installed.
 func (c *Cluster) recordState(state *clusterstate.State) {
 	if c.State != nil && state.Origin != c.State.Origin && !c.IsCreated() {
@@ -112,11 +133,7 @@ func (c *Cluster) recordState(state *clusterstate.State) {
 		return
 	}
 	if c.State = state; previous != nil && previous.Document.Revision != state.Document.Revision {
-		for _, offered := range c.offered {
-			if offered.document.HasContentOf(state.Document) {
-				c.Topology = offered.topology
-			}
-		}
+		c.recordDocument(state.Document)
 	}
 	for _, placement := range state.Placements {
 		c.placements[placement.Tile] = placement.Replicas

@@ -39,7 +39,7 @@ type DiskImage struct {
 }
 
 // InstallTopology replaces the machine's topology file with the cluster's latest generation.
-func (m *Machine) InstallTopology() { m.Topology = m.cluster.Topology }
+func (m *Machine) InstallTopology() { m.Topology = m.cluster.TopologyFile }
 
 // SetWallClock makes the wall clock show the true time plus offset, and stay there if isFrozen.
 func (m *Machine) SetWallClock(offset time.Duration, isFrozen bool) {

@@ -194,7 +194,7 @@ func (r *ring) control(command controller.Command) {
 
 func (r *ring) move(tile string, target *sim.Node) {
 	r.t.Helper()
-	r.control(controller.Command{MoveTile: topology.NewTileID(tile), ToNode: target.ID})
+	r.control(controller.Command{MoveTile: r.GetTileID(tile), ToNode: target.ID})
 }
 
 // apply applies file, and then starts its new nodes.

@@ -19,7 +19,7 @@ type chain struct {
 	readStarts map[uint64]time.Duration
 	// spans holds, for each key, its registers in order of version. Tracking keys one by one lets a
 	// tile read, which shows only some keys of a version, take part.
-	spans map[*keyHistory][]span
+	spans map[spanKey][]span
 	// overlapValues holds the values in the overlap's coordinates that either side derived.
 	overlapValues map[overlapValueKey][]cell.Sibling
 }
@@ -27,6 +27,13 @@ type chain struct {
 type report struct {
 	version uint64
 	time    time.Duration
+	// tenureOffset tells apart the overlaps that have had the name.
+	tenureOffset uint64
+}
+
+type spanKey struct {
+	overlap topology.OverlapID
+	history *keyHistory
 }
 
 // span says that the versions first and last, and hence all between them, hold register.
@@ -43,7 +50,7 @@ type overlapValueKey struct {
 
 func (c *Checker) getChain(overlap string) *chain {
 	if c.chains[overlap] == nil {
-		c.chains[overlap] = &chain{readStarts: map[uint64]time.Duration{}, spans: map[*keyHistory][]span{}, overlapValues: map[overlapValueKey][]cell.Sibling{}}
+		c.chains[overlap] = &chain{readStarts: map[uint64]time.Duration{}, spans: map[spanKey][]span{}, overlapValues: map[overlapValueKey][]cell.Sibling{}}
 	}
 	return c.chains[overlap]
 }
@@ -66,17 +73,18 @@ func (c *Checker) checkAgreed(seen observation) {
 		if earlier.version <= seen.Version {
 			break
 		}
-		if earlier.time < seen.start {
+		// Two tiles that have not learned of its removal may still agree on an overlap whose name has a successor.
+		if earlier.time < seen.start && earlier.tenureOffset <= overlap.TenureOffset {
 			c.cluster.Failf("P3(c): %s reports version %d of %s for a read that began at %v, but %d was reported at %v",
 				overlap.Tile.Name, seen.Version, overlap.Name, seen.start, earlier.version, earlier.time)
 		}
 	}
 	if count := len(versions.reports); count == 0 || versions.reports[count-1].version < seen.Version {
-		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now()})
+		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now(), overlap.TenureOffset})
 	}
-	for _, tile := range []cell.TileID{overlap.Tile.ID, topology.NewTileID(overlap.Neighbour)} {
+	for _, tile := range []cell.TileID{overlap.Tile.ID, overlap.NeighbourID} {
 		for _, history := range seen.keys {
-			if write := history.findLastAcknowledged(tile, seen.start); write != nil && !write.isIncludedIn(seen.cells[history.Key]) {
+			if write := history.findLastAcknowledged(history.getOrigin(overlap.Tile, tile), seen.start); write != nil && !write.isIncludedIn(seen.cells[history.Key]) {
 				c.cluster.Failf("P3(b): %s reports version %d of %s with %s, which lacks %v, acknowledged as %s before %v", overlap.Tile.Name,
 					seen.Version, overlap.Name, c.formatRegister(seen.cells[history.Key]), write, c.formatVersion(write.Version), seen.start)
 			}
@@ -92,8 +100,8 @@ func (c *Checker) checkVersionContent(seen observation) {
 		c.cluster.Failf("P3: %s reports %s at version 0", seen.Overlap.Tile.Name, seen.Overlap.Name)
 	}
 	versions := c.getChain(seen.Overlap.Name)
-	for _, history := range listUndeleted(seen.keys) {
-		register, spans := seen.cells[history.Key], versions.spans[history]
+	for _, history := range listKeysWithField(seen.keys) {
+		register, spans := seen.cells[history.Key], versions.spans[spanKey{seen.Overlap.ID, history}]
 		fail := func(promise string, version uint64, other cell.Register) {
 			c.cluster.Failf("%s: %s reports %s = %s in version %d of %s, but version %d has %s", promise, seen.Overlap.Tile.Name,
 				history.Key, c.formatRegister(register), seen.Version, seen.Overlap.Name, version, c.formatRegister(other))
@@ -112,7 +120,7 @@ func (c *Checker) checkVersionContent(seen observation) {
 		case hasLower && spans[index-1].register == register:
 			spans[index-1].last = seen.Version
 		default:
-			versions.spans[history] = slices.Insert(spans, index, span{seen.Version, seen.Version, register})
+			versions.spans[spanKey{seen.Overlap.ID, history}] = slices.Insert(spans, index, span{seen.Version, seen.Version, register})
 		}
 	}
 }
@@ -122,7 +130,7 @@ func (c *Checker) checkVersionContent(seen observation) {
 func (c *Checker) checkMayBeForgotten(owner *sim.Node, query OverlapQuery) {
 	const historyDuration, ampleHistoryBytes = 5 * time.Second, 16 << 20
 	start, isReported := c.getChain(query.Overlap).readStarts[query.AtVersion]
-	latest := c.getTileHistory(topology.NewTileID(query.Tile)).findTenureBefore(start)
+	latest := c.getTileHistory(c.cluster.GetTileID(query.Tile)).findTenureBefore(start)
 	hasServed := latest.number == owner.GetTenure(query.Tile) && latest.number == c.GetLatestTenure(query.Tile) && owner.HasRunSince(start)
 	if isReported && c.cluster.Now()-start <= historyDuration && hasServed && owner.Config.HistoryBytes >= ampleHistoryBytes {
 		c.cluster.Failf("P3: %s does not find version %d of %s, which a read that began at %v reported", query.Tile, query.AtVersion, query.Overlap, start)
@@ -137,9 +145,9 @@ func (c *Checker) checkOverlapValues(overlap *topology.LocalOverlap, cells []nod
 		for index := range siblings {
 			siblings[index].Value = overlap.Restrict(listed.Strip, listed.Field, siblings[index].Value)
 		}
-		key := overlapValueKey{c.keys[makeKey(listed.Key)], listed.Register, overlap.Definition}
+		key := overlapValueKey{c.keys[c.makeKey(listed.Key)], listed.Register, overlap.Definition}
 		if other, ok := known[key]; ok && !slices.Equal(other, siblings) {
-			c.cluster.Failf("P3(a): %s derives %v for %s of %s, but %v was reported", overlap.Tile.Name, siblings, makeKey(listed.Key), overlap.Name, other)
+			c.cluster.Failf("P3(a): %s derives %v for %s of %s, but %v was reported", overlap.Tile.Name, siblings, c.makeKey(listed.Key), overlap.Name, other)
 		}
 		known[key] = siblings
 	}
@@ -163,11 +171,21 @@ func listStripNames(strips []*topology.LocalStrip) []string {
 	return names
 }
 
+// hasMembershipsOf reports that tile has overlap and its strips, and not successors with the same names.
+func hasMembershipsOf(tile *topology.LocalTile, overlap *topology.LocalOverlap) bool {
+	own := tile.OverlapsByName[overlap.Name]
+	return own != nil && own.ID == overlap.ID && !slices.ContainsFunc(overlap.Strips, func(strip *topology.LocalStrip) bool { return !hasMembership(tile, strip.Strip) })
+}
+
 func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideState) {
 	for index, tile := range []string{overlap.Tile.Name, overlap.Neighbour} {
-		if number := c.cluster.GetOwner(tile).GetTenure(tile); number == c.GetLatestTenure(tile) {
+		owner, definition := c.getTile(nil, tile)
+		if definition == nil || !hasMembershipsOf(definition, overlap) {
+			continue
+		}
+		if number := owner.GetTenure(tile); number == c.GetLatestTenure(tile) {
 			cells, _ := c.Inspect(tile, listStripNames(overlap.Strips)...)
-			sides[index] = sideState{tile, number, cells, c.listStaleStrips(tile)}
+			sides[index] = sideState{tile, number, cells, c.listStaleStrips(owner, tile)}
 		}
 	}
 	return sides
@@ -176,8 +194,9 @@ func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideSta
 // checkHeld checks P3(a) for each tile: it held no more than the version when the read began, and no less now.
 // Only a new owner may lack cells, and only those of other tiles on a strip that its log marks as open.
 func (c *Checker) checkHeld(seen observation, before [2]sideState) {
+	tiles := []cell.TileID{seen.Overlap.Tile.ID, seen.Overlap.NeighbourID}
 	for index, after := range c.inspectSides(seen.Overlap) {
-		for _, history := range listUndeleted(seen.keys) {
+		for _, history := range listKeysWithField(seen.keys) {
 			agreed := seen.cells[history.Key]
 			if held := before[index].cells[history.Key]; !history.includes(agreed, held) {
 				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but %s held %s before the read began",
@@ -185,7 +204,7 @@ func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 			}
 			held := after.cells[history.Key]
 			isHeld := history.includes(held, agreed)
-			if own := findEntry(agreed, topology.NewTileID(after.tile)); after.tenure != before[index].tenure && slices.Contains(after.staleStrips, history.Strip) {
+			if own := findEntry(agreed, history.getOrigin(seen.Overlap.Tile, tiles[index])); after.tenure != before[index].tenure && slices.Contains(after.staleStrips, history.Strip) {
 				isHeld = history.covers(held, own.Version)
 			}
 			if after.cells != nil && !isHeld {

@@ -11,6 +11,7 @@
 //	P6 budget.go            traffic stays within its budgets
 //	P9 ownership.go         a tenure has one owner, inherits the log, and ends the answers of earlier ones
 //	P11 purge.go            a deleted key is purged, and its writes stay dead
+//	P11 identity.go         a strip or a field that is added under a used name begins empty
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
 //
 // A violation ends the simulation through Cluster.Failf. The checks compare the entries of registers
@@ -29,24 +30,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// Key names a cell independently of any tile or generation.
-type Key struct{ Strip, Field, Name string }
-
-func (k Key) String() string { return k.Strip + "/" + k.Field + "/" + k.Name }
-
-func makeKey(key node.Key) Key { return Key{key.Strip.Name, key.Field.Name, key.Name} }
-
-// resolve returns a nil Strip or Field if the node's generation does not have it.
-func (k Key) resolve(local *topology.Local, tile *topology.LocalTile) node.Key {
-	return node.Key{Strip: tile.StripsByName[k.Strip], Field: local.FieldsByName[k.Field], Name: k.Name}
-}
-
 // Cells holds registers by key. An absent key is the empty register.
 type Cells map[Key]cell.Register
 
-func (cells Cells) add(list []node.Cell) Cells {
+func (c *Checker) addCells(cells Cells, list []node.Cell) Cells {
 	for _, listed := range list {
-		cells[makeKey(listed.Key)] = listed.Register
+		cells[c.makeKey(listed.Key)] = listed.Register
 	}
 	return cells
 }
@@ -58,12 +47,12 @@ type keyHistory struct {
 	writes, acknowledged []*Write
 	// verified holds the registers that checkProvenance has accepted.
 	verified map[cell.Register]bool
-	// returned holds, for each tile, the latest live version of each origin that a client has received from it.
-	returned map[string][]cell.Version
+	// returned holds, for the origin of each member, the latest live version of each origin that a client has received from it.
+	returned map[cell.TileID][]cell.Version
 	// purgedTimestamp is the highest floor of a purge that any replica has synced.
 	purgedTimestamp uint64
-	// isDeleted reports that a generation has dropped some of its values. It must then only converge.
-	isDeleted bool
+	// isFieldRemoved reports that a generation has removed its field, after which each tile may drop it at any time.
+	isFieldRemoved bool
 }
 
 // Statistics counts outcomes, which shows that a run exercised the checks.
@@ -125,7 +114,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}
-	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, fieldTypes: map[string]cell.Kind{}}
+	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}}
 	c.recordGeneration()
 	cluster.Hooks = sim.Hooks{
 		OnSend:               c.checkBudget,
@@ -149,7 +138,7 @@ func (c *Checker) getRecord(n *sim.Node) *nodeRecord {
 
 func (c *Checker) getKey(key Key) *keyHistory {
 	if c.keys[key] == nil {
-		c.keys[key] = &keyHistory{Key: key, verified: map[cell.Register]bool{}, returned: map[string][]cell.Version{}}
+		c.keys[key] = &keyHistory{Key: key, verified: map[cell.Register]bool{}, returned: map[cell.TileID][]cell.Version{}, isFieldRemoved: !c.hasField(key.Field)}
 		c.keysByStrip[key.Strip] = append(c.keysByStrip[key.Strip], c.keys[key])
 	}
 	return c.keys[key]
@@ -213,7 +202,14 @@ func (c *Checker) ListOpenCalls() (descriptions []string) {
 
 // Inspect returns the cells that a tile's owner holds in strips, or false if no node serves them.
 func (c *Checker) Inspect(tileName string, strips ...string) (Cells, bool) {
-	owner, tile := c.getTile(nil, tileName)
+	if owner, tile := c.getTile(nil, tileName); tile != nil && tile.ID == c.cluster.GetTileID(tileName) {
+		return c.inspectAt(owner, tileName, strips...)
+	}
+	return nil, false
+}
+
+func (c *Checker) inspectAt(n *sim.Node, tileName string, strips ...string) (Cells, bool) {
+	owner, tile := c.getTile(n, tileName)
 	if tile == nil || owner.GetTenure(tileName) == 0 || !owner.StateMachine().IsServing(tile) {
 		return nil, false
 	}
@@ -223,7 +219,7 @@ func (c *Checker) Inspect(tileName string, strips ...string) (Cells, bool) {
 		if strip == nil {
 			return nil, false
 		}
-		cells.add(owner.StateMachine().InspectStrip(strip))
+		c.addCells(cells, owner.StateMachine().InspectStrip(strip))
 	}
 	return cells, true
 }
@@ -256,11 +252,11 @@ func (k *keyHistory) includes(upper, lower cell.Register) bool {
 	return true
 }
 
-// findLastAcknowledged returns the tile's write with the highest timestamp among those acknowledged
+// findLastAcknowledged returns the origin's write with the highest timestamp among those acknowledged
 // before a time, or nil.
-func (k *keyHistory) findLastAcknowledged(tile cell.TileID, before time.Duration) (last *Write) {
+func (k *keyHistory) findLastAcknowledged(origin cell.TileID, before time.Duration) (last *Write) {
 	for _, write := range k.acknowledged {
-		if write.Version.Origin == tile && !k.isDeleted && write.request.acknowledgedAt < before &&
+		if write.Version.Origin == origin && !k.isFieldRemoved && write.request.acknowledgedAt < before &&
 			(last == nil || write.Version.Timestamp > last.Version.Timestamp) {
 			last = write
 		}
@@ -275,7 +271,7 @@ func (w *Write) isIncludedIn(register cell.Register) bool {
 
 func (c *Checker) formatVersion(version cell.Version) string {
 	for _, route := range c.cluster.Topology.Routes {
-		if topology.NewTileID(route.Tile) == version.Origin {
+		if route.ID == version.Origin {
 			return fmt.Sprintf("%s@%d", route.Tile, version.Timestamp)
 		}
 	}

@@ -18,10 +18,13 @@ type stateHistory struct {
 	// latestState, which may be nil, and latestTopology are the cluster's as of the previous check.
 	latestState    *clusterstate.State
 	latestTopology *topology.Topology
+	latestTiles    map[string]*topology.LocalTile
+	// The next three include what has been removed.
+	strips           identityTable[topology.StripID]
+	fields           identityTable[topology.FieldID]
+	stripsByStoredID map[topology.StripID]*topology.Strip
 	// lostOrigins lists the first revisions that crashes have erased before their use. They must not reappear.
 	lostOrigins []uint64
-	// fieldTypes includes the removed fields.
-	fieldTypes map[string]cell.Kind
 }
 
 // checkRevision requires that a revision has one content, and checks a new one against its predecessor.
@@ -127,33 +130,21 @@ func (c *Checker) checkUntouchedDefinitions(previous, state *clusterstate.State)
 }
 
 func (c *Checker) recordGeneration() {
-	c.latestTopology = c.cluster.Topology
-	for _, field := range c.latestTopology.Fields {
-		c.fieldTypes[field.Name] = field.Type
+	previous, tiles := c.latestTopology, c.cluster.Topology.DefineTiles(isAnyTile, 0)
+	c.latestTopology, c.latestTiles = c.cluster.Topology, map[string]*topology.LocalTile{}
+	c.recordIdentities(previous, tiles)
+	for _, tile := range tiles {
+		c.latestTiles[tile.Name] = tile
 	}
 	for _, history := range c.keys {
-		for _, write := range history.writes {
-			c.noteDeletion(history, write.request.Tile)
-		}
-		for tile := range history.returned {
-			c.noteDeletion(history, tile)
-		}
+		history.isFieldRemoved = !c.hasField(history.Field)
 	}
 }
 
-// noteDeletion marks a key that tile has written or returned if the latest generation lacks its field, or the tile lacks its strip.
-func (c *Checker) noteDeletion(history *keyHistory, tile string) {
-	isMember := false
-	if strip := c.cluster.Topology.GetStrip(history.Strip); strip != nil {
-		_, isMember = strip.MemberIndexes[topology.NewTileID(tile)]
-	}
-	history.isDeleted = history.isDeleted || !isMember || c.cluster.Topology.FieldsByName[history.Field] == nil
-}
-
-func listUndeleted(keys []*keyHistory) []*keyHistory {
-	isDeleted := func(history *keyHistory) bool { return history.isDeleted }
-	if !slices.ContainsFunc(keys, isDeleted) {
+func listKeysWithField(keys []*keyHistory) []*keyHistory {
+	isFieldRemoved := func(history *keyHistory) bool { return history.isFieldRemoved }
+	if !slices.ContainsFunc(keys, isFieldRemoved) {
 		return keys
 	}
-	return slices.DeleteFunc(slices.Clone(keys), isDeleted)
+	return slices.DeleteFunc(slices.Clone(keys), isFieldRemoved)
 }

@@ -6,10 +6,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
-
-func (w *Write) getOrigin() cell.TileID { return topology.NewTileID(w.request.Tile) }
 
 func isSameSet(a, b []cell.Version) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(version cell.Version) bool { return !slices.Contains(b, version) })
@@ -19,7 +16,7 @@ func isSameSet(a, b []cell.Version) bool {
 func (c *Checker) checkResult(write *Write, version cell.Version, supersedes []cell.Version) {
 	isKnown := write.Version != cell.Version{}
 	switch {
-	case version.Origin != write.getOrigin():
+	case version.Origin != write.origin:
 		c.cluster.Failf("P2: %v has version %s of another origin", write, c.formatVersion(version))
 	case isKnown && write.Version != version, write.request.IsAcknowledged() && !isSameSet(supersedes, write.Supersedes):
 		c.cluster.Failf("P2: %v was applied twice, as %s and %s", write, c.formatVersion(write.Version), c.formatVersion(version))
@@ -52,7 +49,7 @@ func (c *Checker) checkProvenance(tile string, history *keyHistory, register cel
 		}
 		write := c.findWriteByValue(entry.Value)
 		switch {
-		case write == nil || write.history != history || write.getOrigin() != entry.Origin:
+		case write == nil || write.history != history || write.origin != entry.Origin:
 			c.cluster.Failf("P2: %s shows %s = %s, which nobody wrote there", tile, history.Key, c.formatRegister(register))
 		case write.Version != cell.Version{} && write.Version != entry.Version:
 			c.cluster.Failf("P2: %v was applied twice, as %s and %s", write, c.formatVersion(write.Version), c.formatVersion(entry.Version))
@@ -67,11 +64,11 @@ func (w *Write) mayBeTombstone(version cell.Version) bool {
 	if w.request.IsAcknowledged() {
 		return w.IsDelete && w.Version == version
 	}
-	return w.IsDelete && w.getOrigin() == version.Origin && w.request.mayTakeEffect()
+	return w.IsDelete && w.origin == version.Origin && w.request.mayTakeEffect()
 }
 
 func (c *Checker) listWrittenStrips() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.keysByStrip)), func(name string) bool { return c.cluster.Topology.GetStrip(name) == nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.keysByStrip)), func(name string) bool { return c.findStrip(name) == nil })
 }
 
 // FindDivergence describes two tiles that hold different cells in a strip, or returns "". It reads
@@ -79,10 +76,10 @@ func (c *Checker) listWrittenStrips() []string {
 func (c *Checker) FindDivergence() string {
 	for _, name := range c.listWrittenStrips() {
 		var first Cells
-		members := c.cluster.Topology.GetStrip(name).Members
+		members := c.findStrip(name).Members
 		for _, member := range members {
-			cells, ok := c.Inspect(member.Name, name)
-			if !ok {
+			cells, ok := c.Inspect(member.Name, trimQualifier(name))
+			if _, tile := c.getTile(nil, member.Name); !ok || tile.StripsByName[trimQualifier(name)].Definition != c.findStrip(name).Definition {
 				return fmt.Sprintf("tile %s does not serve strip %s", member.Name, name)
 			}
 			if first == nil {
@@ -104,13 +101,13 @@ func (c *Checker) FindDivergence() string {
 func (c *Checker) CheckConvergedState() {
 	names, converged := c.listWrittenStrips(), Cells{}
 	for _, name := range names {
-		tile := c.cluster.Topology.GetStrip(name).Members[0].Name
-		cells, _ := c.Inspect(tile, name)
+		tile := c.findStrip(name).Members[0].Name
+		cells, _ := c.Inspect(tile, trimQualifier(name))
 		c.checkCells(tile, cells)
 		maps.Copy(converged, cells)
 	}
 	for _, name := range names {
-		for _, history := range listUndeleted(c.keysByStrip[name]) {
+		for _, history := range listKeysWithField(c.keysByStrip[name]) {
 			c.checkNothingLost(history, converged[history.Key])
 			c.checkNothingRevived(history, converged[history.Key])
 		}

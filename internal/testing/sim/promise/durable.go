@@ -43,7 +43,7 @@ func (c *Checker) recordValues(n *sim.Node, tile cell.TileID, block []byte) {
 			return
 		}
 		offset += distance
-		if write := c.findWriteBySerial(block[offset-serialSize:]); write != nil && write.getOrigin() == tile && !slices.Contains(write.keptOn, n) {
+		if write := c.findWriteBySerial(block[offset-serialSize:]); write != nil && write.request.tileID == tile && !slices.Contains(write.keptOn, n) {
 			write.syncedOn, write.keptOn = append(write.syncedOn, n), append(write.keptOn, n)
 		}
 	}
@@ -71,9 +71,9 @@ func (c *Checker) checkNothingLost(history *keyHistory, converged cell.Register)
 		if !write.request.IsAcknowledged() && !write.request.isObserved {
 			continue
 		}
-		entry := findEntry(converged, write.getOrigin())
+		entry := findEntry(converged, write.origin)
 		isLive := entry.Value == write.value && (entry.Version == write.Version || write.Version == cell.Version{})
-		isCovered := history.covers(converged, cell.Version{Origin: write.getOrigin(), Timestamp: max(write.Version.Timestamp, 1)})
+		isCovered := history.covers(converged, cell.Version{Origin: write.origin, Timestamp: max(write.Version.Timestamp, 1)})
 		if !isLive && (!isCovered || !write.IsDelete && !history.maySupersede(write)) {
 			c.cluster.Failf("P1: %v with version %s is lost: no write superseded it, and the tiles converged to %s",
 				write, c.formatVersion(write.Version), c.formatRegister(converged))

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -76,13 +75,13 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 // processes in each of its sets of voters. P8 then has no exception.
 func (c *Checker) HasVerifiedMajority(tile string) bool {
 	var latest stored.Header
-	for _, n := range c.getTileHistory(topology.NewTileID(tile)).holders {
-		if state := c.getRecord(n).replicas[topology.NewTileID(tile)]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
+	for _, n := range c.getTileHistory(c.cluster.GetTileID(tile)).holders {
+		if state := c.getRecord(n).replicas[c.cluster.GetTileID(tile)]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
 			latest = state.header
 		}
 	}
-	for _, n := range c.getTileHistory(topology.NewTileID(tile)).holders {
-		if state := c.getRecord(n).replicas[topology.NewTileID(tile)]; state != nil {
+	for _, n := range c.getTileHistory(c.cluster.GetTileID(tile)).holders {
+		if state := c.getRecord(n).replicas[c.cluster.GetTileID(tile)]; state != nil {
 			latest.MergeHolders(&state.header)
 		}
 	}

@@ -17,8 +17,8 @@ type tileHistory struct {
 	electees map[uint64]*sim.Node
 	// holders lists the nodes that have ever stored a header, or that one has listed.
 	holders []*sim.Node
-	// lastHeld is what the latest owner held when its process ended.
-	lastHeld Cells
+	// lastHeld is what the latest owner held when its process ended, by the topology.Member.StoredID of each strip.
+	lastHeld map[topology.StripID]Cells
 }
 
 type tenure struct {
@@ -56,7 +56,7 @@ func (h *tileHistory) hasElectedOther(owner *sim.Node, number uint64) bool {
 
 // GetLatestTenure returns the highest tenure that has ever served the named tile, or 0.
 func (c *Checker) GetLatestTenure(tile string) uint64 {
-	return c.getTileHistory(topology.NewTileID(tile)).findTenureBefore(c.cluster.Now() + 1).number
+	return c.getTileHistory(c.cluster.GetTileID(tile)).findTenureBefore(c.cluster.Now() + 1).number
 }
 
 func (c *Checker) countDeposedCall(n *sim.Node, tile string) {
@@ -79,21 +79,21 @@ func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number u
 	if history.tenures = append(history.tenures, tenure{number, n, c.cluster.Now()}); latest.owner != nil && latest.owner != n {
 		c.TakeoverCount++
 	}
-	cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
-	staleStrips, lastHeld := c.listStaleStrips(tile.Name), history.lastHeld
+	cells, _ := c.inspectAt(n, tile.Name, listStripNames(tile.Strips)...)
+	staleStrips, lastHeld := c.listStaleStrips(n, tile.Name), history.lastHeld
 	history.lastHeld = nil
 	for _, key := range c.listKeys(tile.Strips) {
-		if write := key.findLastAcknowledged(tile.ID, c.cluster.Now()); write != nil && !write.isIncludedIn(cells[key.Key]) {
+		if write := key.findLastAcknowledged(key.getOrigin(tile, tile.ID), c.cluster.Now()); write != nil && !write.isIncludedIn(cells[key.Key]) {
 			c.cluster.Failf("P1: %s takes over %s with %s = %s, which lacks its acknowledged %v", n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), write)
 		}
-		if slices.Contains(staleStrips, key.Strip) || key.isDeleted {
+		if slices.Contains(staleStrips, trimQualifier(key.Strip)) || key.isFieldRemoved {
 			continue
 		}
-		if held := lastHeld[key.Key]; !key.includes(cells[key.Key], held) {
+		if held := lastHeld[tile.StripsByName[trimQualifier(key.Strip)].GetMember().StoredID][key.Key]; !key.includes(cells[key.Key], held) {
 			c.cluster.Failf("P3(a): %s takes over %s with %s = %s, but an owner held %s when it stopped, and the strip is not open",
 				n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), c.formatRegister(held))
 		}
-		for _, version := range key.returned[tile.Name] {
+		for _, version := range key.returned[key.getOrigin(tile, tile.ID)] {
 			if !key.covers(cells[key.Key], version) {
 				c.cluster.Failf("P3(c): %s takes over %s with %s = %s, but the tile had returned %s, and the strip is not open",
 					n, tile.Name, key.Key, c.formatRegister(cells[key.Key]), c.formatVersion(version))
@@ -103,8 +103,8 @@ func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number u
 }
 
 // listStaleStrips returns the strips that the log marked as open when the tile's owner took over, and that it has not yet synchronized.
-func (c *Checker) listStaleStrips(tileName string) (names []string) {
-	owner, tile := c.getTile(nil, tileName)
+func (c *Checker) listStaleStrips(n *sim.Node, tileName string) (names []string) {
+	owner, tile := c.getTile(n, tileName)
 	for index := 0; tile != nil && index < len(tile.Strips); index++ {
 		if owner.StateMachine().InspectIsStale(tile.Strips[index]) {
 			names = append(names, tile.Strips[index].Name)
@@ -116,11 +116,14 @@ func (c *Checker) listStaleStrips(tileName string) (names []string) {
 // recordHeldCells notes what the ending process of n could show, whether or not a client has read it.
 func (c *Checker) recordHeldCells(n *sim.Node) {
 	for _, tile := range n.Local.Tiles {
-		if number := n.GetTenure(tile.Name); number == 0 || number != c.GetLatestTenure(tile.Name) {
+		if number := n.GetTenure(tile.Name); number == 0 || number != c.getTileHistory(tile.ID).findTenureBefore(c.cluster.Now()+1).number {
 			continue
 		}
-		cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
-		c.getTileHistory(tile.ID).lastHeld = cells
+		held := map[topology.StripID]Cells{}
+		for _, strip := range tile.Strips {
+			held[strip.GetMember().StoredID], _ = c.inspectAt(n, tile.Name, strip.Name)
+		}
+		c.getTileHistory(tile.ID).lastHeld = held
 	}
 }
 

@@ -32,13 +32,24 @@ func (c *Checker) recordPurges(id replicaID, data []byte) {
 		if offset += distance; distance < 0 || offset+len(encoded) > len(data) {
 			return
 		}
-		for key, history := range c.keys {
-			name := section.AppendKey(nil, &topology.Field{ID: topology.NewFieldID(key.Field)}, key.Name)
-			if bytes.HasSuffix(data[:offset], codec.AppendBytes(codec.AppendFixed(nil, topology.NewStripID(key.Strip)), name)) {
+		for _, history := range c.keys {
+			if c.endsWithKey(data[:offset], history.Key) {
 				history.purgedTimestamp = max(history.purgedTimestamp, binary.LittleEndian.Uint64(data[offset+timestampOffset:]))
 			}
 		}
 	}
+}
+
+// endsWithKey reports whether data ends with the strip and the key of a stored cell.
+func (c *Checker) endsWithKey(data []byte, key Key) bool {
+	const stripIDSize, lengthSize = 8, 1
+	start := len(data) - len(key.Name) - section.FieldIDSize - lengthSize - stripIDSize
+	if start < 0 || !bytes.HasSuffix(data, []byte(key.Name)) {
+		return false
+	}
+	strip := c.stripsByStoredID[topology.StripID(binary.LittleEndian.Uint64(data[start:]))]
+	field := topology.FieldID(binary.LittleEndian.Uint32(data[start+stripIDSize+lengthSize:]))
+	return strip != nil && c.qualifyStrip(strip) == key.Strip && c.fields.names[field] == key.Field
 }
 
 // mayBePurged reports that a delete at or after version may have taken effect, and been purged.

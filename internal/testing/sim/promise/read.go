@@ -35,7 +35,7 @@ func (r *Read) abandon() { r.finish(ErrNotRunning) }
 
 func (c *Checker) listKeys(strips []*topology.LocalStrip) (keys []*keyHistory) {
 	for _, strip := range strips {
-		keys = append(keys, c.keysByStrip[strip.Name]...)
+		keys = append(keys, c.keysByStrip[c.qualifyStrip(strip.Strip)]...)
 	}
 	return keys
 }
@@ -55,6 +55,11 @@ func (t Target) getConsistency() node.Consistency {
 		consistency.MinPosition = t.Session.position
 	}
 	return consistency
+}
+
+// accepts reports false for nil, and for another tile than that of the session, whose position the API server would not pass on.
+func (t Target) accepts(tile *topology.LocalTile) bool {
+	return tile != nil && (t.Session == nil || t.Session.tileID == tile.ID)
 }
 
 // checkAnsweringNode runs as a read succeeds. A node that is not the confirmed owner may give nothing definitive.
@@ -80,7 +85,7 @@ type OverlapQuery struct {
 func (c *Checker) ReadOverlap(query OverlapQuery, done func(*Read)) *Read {
 	read := &Read{done: done}
 	owner, tile := c.getTile(query.Node, query.Tile)
-	if tile == nil || tile.OverlapsByName[query.Overlap] == nil {
+	if !query.accepts(tile) || tile.OverlapsByName[query.Overlap] == nil {
 		c.cluster.Schedule(0, read.abandon)
 		return read
 	}
@@ -97,7 +102,7 @@ func (c *Checker) ReadOverlap(query OverlapQuery, done func(*Read)) *Read {
 		complete(func() {
 			c.cluster.Tracef("client", "read of %s at %s from %v: %s, error %v", query.Overlap, query.Tile, start, stateFormatter(result.OverlapState), err)
 			if err == nil {
-				read.OverlapState, read.Cells = result.OverlapState, Cells{}.add(result.Cells)
+				read.OverlapState, read.Cells = result.OverlapState, c.addCells(Cells{}, result.Cells)
 				c.checkOverlapRead(query, observation{result.OverlapState, start, c.listKeys(overlap.Strips), read.Cells}, before)
 				c.checkOverlapValues(overlap, result.Cells)
 			} else if failure, ok := errors.AsType[*node.Error](err); ok && failure.Code == node.CodeNotFound {
@@ -111,7 +116,7 @@ func (c *Checker) ReadOverlap(query OverlapQuery, done func(*Read)) *Read {
 }
 
 func (c *Checker) checkOverlapRead(query OverlapQuery, seen observation, before [2]sideState) {
-	c.checkReturnedCells(query.Tile, seen.cells)
+	c.checkReturnedCells(seen.Overlap.Tile, seen.cells)
 	switch {
 	case query.AtVersion != 0:
 		c.HistoricalCount++
@@ -162,7 +167,7 @@ func (c *Checker) ReadTile(query TileQuery, done func(*Read)) *Read {
 		complete(func() {
 			c.cluster.Tracef("client", "read of tile %s from %v: %d cells, error %v", query.Tile, start, len(result.Cells), err)
 			if err == nil {
-				read.Cells = Cells{}.add(result.Cells)
+				read.Cells = c.addCells(Cells{}, result.Cells)
 				c.checkTileRead(request, query.Target, start, result, read.Cells)
 			}
 			read.finish(err)
@@ -174,7 +179,7 @@ func (c *Checker) ReadTile(query TileQuery, done func(*Read)) *Read {
 
 func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRequest) {
 	owner, tile := c.getTile(query.Node, query.Tile)
-	if tile == nil {
+	if !query.accepts(tile) {
 		return nil, nil
 	}
 	request := &node.ReadTileRequest{Consistency: query.getConsistency(), Tile: tile, Timeout: query.Timeout, IsLocal: query.IsLocal}
@@ -191,14 +196,14 @@ func (c *Checker) resolveTileQuery(query TileQuery) (*sim.Node, *node.ReadTileRe
 }
 
 func (c *Checker) checkTileRead(request *node.ReadTileRequest, target Target, start time.Duration, result node.TileResult, cells Cells) {
-	c.checkReturnedCells(request.Tile.Name, cells)
+	c.checkReturnedCells(request.Tile, cells)
 	if result.NextPage == (node.Page{}) {
 		keys := c.listKeys(request.Strips)
 		if len(request.Strips)+len(request.Keys) == 0 {
 			keys = c.listKeys(request.Tile.Strips)
 		}
 		for _, key := range request.Keys {
-			keys = append(keys, c.getKey(makeKey(key)))
+			keys = append(keys, c.getKey(c.makeKey(key)))
 		}
 		c.checkReadYourWrites(request.Tile, target, start, keys, cells)
 	}
@@ -213,9 +218,9 @@ func (c *Checker) checkTileRead(request *node.ReadTileRequest, target Target, st
 				return state.Overlap == overlap && state.Status == node.StatusAgreed
 			}
 			if !slices.ContainsFunc(result.Overlaps, isAgreed) {
-				c.cluster.Failf("P3: %s marks %s settled, although %s is not agreed", request.Tile.Name, makeKey(listed.Key), overlap.Name)
+				c.cluster.Failf("P3: %s marks %s settled, although %s is not agreed", request.Tile.Name, c.makeKey(listed.Key), overlap.Name)
 			}
-			settledKeys[overlap] = append(settledKeys[overlap], c.getKey(makeKey(listed.Key)))
+			settledKeys[overlap] = append(settledKeys[overlap], c.getKey(c.makeKey(listed.Key)))
 		}
 	}
 	for _, state := range result.Overlaps {

@@ -12,9 +12,9 @@ import (
 // the tile acknowledged before the read began. A session limits that to the writes up to its own.
 func (c *Checker) checkReadYourWrites(tile *topology.LocalTile, target Target, start time.Duration, keys []*keyHistory, cells Cells) {
 	for _, history := range keys {
-		write := history.findLastAcknowledged(tile.ID, start)
+		write := history.findLastAcknowledged(history.getOrigin(tile, tile.ID), start)
 		for write != nil && target.Session != nil && write.request.position > target.Session.position {
-			write = history.findLastAcknowledged(tile.ID, write.request.acknowledgedAt)
+			write = history.findLastAcknowledged(history.getOrigin(tile, tile.ID), write.request.acknowledgedAt)
 		}
 		if write == nil || target.AllowsStale && target.Session == nil {
 			continue
@@ -39,13 +39,13 @@ func (c *Checker) checkSupersedesReturned(write *Write, register cell.Register) 
 }
 
 // checkReturnedCells checks and records the cells that a client has received from a tile.
-func (c *Checker) checkReturnedCells(tile string, cells Cells) {
-	c.checkCells(tile, cells)
+func (c *Checker) checkReturnedCells(tile *topology.LocalTile, cells Cells) {
+	c.checkCells(tile.Name, cells)
 	for key, register := range cells {
 		for entry := range register.Entries() {
 			if history := c.keys[key]; history != nil && entry.IsLive() {
-				history.returned[tile] = raiseVersion(history.returned[tile], entry.Version)
-				c.noteDeletion(history, tile)
+				origin := key.getOrigin(tile, tile.ID)
+				history.returned[origin] = raiseVersion(history.returned[origin], entry.Version)
 			}
 		}
 	}

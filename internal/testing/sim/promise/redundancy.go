@@ -59,10 +59,10 @@ func (c *Checker) checkReplicasHoldWrites(n *sim.Node, survey *node.Survey, star
 		if tile == nil || !state.IsOwned || state.Owner.Epoch < c.GetLatestTenure(state.Route.Tile) {
 			continue
 		}
-		cells, _ := c.Inspect(tile.Name, listStripNames(tile.Strips)...)
+		cells, _ := c.inspectAt(n, tile.Name, listStripNames(tile.Strips)...)
 		for _, history := range c.listKeys(tile.Strips) {
-			write := history.findLastAcknowledged(tile.ID, start)
-			if write == nil || write.IsDelete || findEntry(cells[history.Key], tile.ID).Value != write.value {
+			write := history.findLastAcknowledged(history.getOrigin(tile, tile.ID), start)
+			if write == nil || write.IsDelete || findEntry(cells[history.Key], write.origin).Value != write.value {
 				continue
 			}
 			for _, peer := range state.Route.Replicas {

@@ -140,8 +140,8 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 	if event.IsSnapshot {
 		view.cells = Cells{}
 	}
-	view.cells.add(event.Cells)
-	c.checkReturnedCells(overlap.Tile.Name, Cells{}.add(event.Cells))
+	c.addCells(view.cells, event.Cells)
+	c.checkReturnedCells(overlap.Tile, c.addCells(Cells{}, event.Cells))
 	start := max(view.lastEventTime, now-watchTimeout)
 	if !w.owner.HasRunSince(now - watchTimeout) {
 		start = max(view.lastEventTime, now-maxSlewedTimeout)

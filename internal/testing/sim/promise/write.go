@@ -29,6 +29,8 @@ type Write struct {
 	request *Request
 	history *keyHistory
 	serial  int
+	origin  cell.TileID
+	kind    cell.Kind
 	value   cell.Value
 	// returnedBefore is what the tile had returned for the key when the write was first submitted.
 	returnedBefore []cell.Version
@@ -54,7 +56,8 @@ type Request struct {
 	// Node receives the next attempt. If it is nil, the tile's latest owner does.
 	Node *sim.Node
 
-	tile *tileHistory
+	tileID cell.TileID
+	tile   *tileHistory
 	// position is the session of the first acknowledgement.
 	position uint64
 	attempts []*Attempt
@@ -125,7 +128,7 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 			done(attempt)
 		}
 	}
-	submitted := resolveRequest(request, owner.Local, tile)
+	submitted := c.resolveRequest(request, owner.Local, tile)
 	if submitted == nil {
 		c.cluster.Schedule(0, func() { finish(OutcomeRefused) })
 		return attempt
@@ -168,30 +171,38 @@ func (c *Checker) checkSequenceIsReused(request *Request) {
 }
 
 func (c *Checker) registerWrites(request *Request) {
-	request.tile = c.getTileHistory(topology.NewTileID(request.Tile))
+	c.bindRequest(request)
+	request.tile = c.getTileHistory(request.tileID)
 	for _, write := range request.Writes {
 		write.request, write.history, write.serial = request, c.getKey(write.Key), len(c.writes)
-		write.value, write.returnedBefore = cell.Deleted, slices.Clone(write.history.returned[request.Tile])
+		write.value, write.returnedBefore = cell.Deleted, slices.Clone(write.history.returned[write.origin])
 		if !write.IsDelete {
-			write.value = makeValue(c.fieldTypes[write.Field], write.serial, write.TextSize)
+			write.value = makeValue(write.kind, write.serial, write.TextSize)
 		}
 		c.writes, write.history.writes = append(c.writes, write), append(write.history.writes, write)
-		c.noteDeletion(write.history, request.Tile)
 	}
 }
 
-// resolveRequest returns nil if the API server would refuse the request without calling the node.
-func resolveRequest(request *Request, local *topology.Local, tile *topology.LocalTile) *node.WriteRequest {
-	if tile == nil {
+// resolveRequest returns nil if the API server would refuse the request without calling the node, or
+// if its names mean something else at that node.
+func (c *Checker) resolveRequest(request *Request, local *topology.Local, tile *topology.LocalTile) *node.WriteRequest {
+	if tile == nil || tile.ID != request.tileID {
 		return nil
 	}
 	resolved := &node.WriteRequest{Tile: tile, Producer: request.Producer, Sequence: request.Sequence}
 	for _, write := range request.Writes {
 		key := write.resolve(local, tile)
-		if key.Strip == nil || key.Field == nil {
+		if key.Strip == nil || key.Field == nil || c.makeKey(key) != write.Key || key.Strip.GetMember().Origin != write.origin {
 			return nil
 		}
-		resolved.Writes = append(resolved.Writes, node.Write{Key: key, Value: write.value, HasPrecondition: write.HasPrecondition, Precondition: write.Precondition})
+		// A client names the origins of its precondition.
+		precondition := slices.Clone(write.Precondition)
+		for index, version := range precondition {
+			if member := key.Strip.FindOrigin(version.Origin); member != nil {
+				precondition[index].Origin = topology.NewTileID(member.Name)
+			}
+		}
+		resolved.Writes = append(resolved.Writes, node.Write{Key: key, Value: write.value, HasPrecondition: write.HasPrecondition, Precondition: precondition})
 	}
 	return resolved
 }
@@ -221,6 +232,9 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 			break
 		}
 		write := request.Writes[count-1]
+		if version.Origin == request.tileID {
+			version.Origin = write.origin
+		}
 		c.checkResult(write, version, supersedes)
 		write.Version, write.Supersedes = version, slices.Clone(supersedes)
 		if !isDuplicate {

@@ -176,7 +176,7 @@ func (l line) resize(tileCount int) {
 		return owner.Local.Revision < l.State.Document.Revision || !owner.StateMachine().IsServing(owner.Local.TilesByName[tile.Name])
 	}
 	l.require(l.RunUntil(10*time.Second, func() bool {
-		return operation.IsDone && l.Topology == next && !slices.ContainsFunc(next.File.Tiles, isUnserved)
+		return operation.IsDone && l.TopologyFile == next && !slices.ContainsFunc(next.File.Tiles, isUnserved)
 	}), "%d tiles to be served", tileCount)
 }
 

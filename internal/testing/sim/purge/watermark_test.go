@@ -69,7 +69,7 @@ func TestDeleteWithAConcurrentValueIsNotPurged(t *testing.T) {
 	}
 }
 
-func TestKeyThatARemovedTileWroteLastIsPurged(t *testing.T) {
+func TestOnlyTheDeleteOfARemovedTileIsPurged(t *testing.T) {
 	l := startLine(t, 4, 4)
 	l.write(0, "line", written, "deleted", "overwritten")
 	l.RunFor(100 * time.Millisecond)
@@ -78,7 +78,10 @@ func TestKeyThatARemovedTileWroteLastIsPurged(t *testing.T) {
 	l.RunFor(100 * time.Millisecond)
 	l.resize(3)
 	l.RunFor(forgetDuration)
-	l.requireCellCount(0)
+	l.requireCellCount(3)
+	for tile := range 3 {
+		l.requireLive(tile, "line", "overwritten")
+	}
 }
 
 func TestCorridorOfNewTilesInheritsThePromiseWithoutPolling(t *testing.T) {

@@ -14,7 +14,8 @@ const fixedFieldCount = 3
 func (l *layout) editRandomly() {
 	pick(l.random, l.addRandomTile, l.addRandomTile, l.addRandomOverlap, l.addRandomNode, l.addMachines, l.addField, l.addStrip, l.extendStrip,
 		l.recalibrate, l.changePin, l.changeMergeRule,
-		l.removeNode, l.removeMachine, l.removeTile, l.removeOverlap, l.removeStrip, l.removeField)()
+		l.removeNode, l.removeMachine, l.removeTile, l.removeOverlap, l.removeStrip, l.removeField,
+		l.insertTile, l.leaveStrip, l.leaveStrip)()
 }
 
 func pickEntry[T any](l *layout, entries []T) *T { return &entries[l.random.IntN(len(entries))] }
@@ -96,6 +97,11 @@ func (l *layout) removeNodes(isRemoved func(topology.NodeSpec) bool) {
 	for index := range l.nodes {
 		l.nodes[index].Backups = nil
 	}
+	l.reassignTiles()
+}
+
+// reassignTiles gives another node to each tile whose node is gone.
+func (l *layout) reassignTiles() {
 	for index := range l.tiles {
 		if tile := &l.tiles[index]; !l.hasNode(tile.Node) {
 			tile.Node = pickEntry(l, l.nodes).Name
@@ -124,6 +130,53 @@ func (l *layout) removeStrip() {
 	} else if len(overlap.strips) > 1 {
 		overlap.strips = pick(l.random, overlap.strips[1:], overlap.strips[:len(overlap.strips)-1])
 	}
+}
+
+// insertTile replaces an overlap with two that carry its strips through a new tile.
+func (l *layout) insertTile() {
+	first := pickEntry(l, l.overlaps)
+	tile, second := tileLayout{topology.TileSpec{Name: l.makeName("t"), Node: pickEntry(l, l.nodes).Name}, l.drawFrame()}, *first
+	first.name, first.tiles[1], second.name, second.tiles[0] = l.makeName("o"), tile.Name, l.makeName("o"), tile.Name
+	l.tiles, l.overlaps = append(l.tiles, tile), append(l.overlaps, second)
+}
+
+// leaveStrip takes a tile off a strip. If one tile remains, the strip becomes private to it.
+func (l *layout) leaveStrip() {
+	chosen, side := *pickEntry(l, l.overlaps), l.random.IntN(2)
+	strip, isShared := pick(l.random, chosen.strips...), false
+	for index := range l.overlaps {
+		overlap := &l.overlaps[index]
+		if position := slices.Index(overlap.strips, strip); position >= 0 && slices.Contains(overlap.tiles[:], chosen.tiles[side]) {
+			overlap.strips = slices.Replace(slices.Clone(overlap.strips), position, position+1, l.makeName("border"))
+		}
+		isShared = isShared || slices.Contains(overlap.strips, strip)
+	}
+	if tile := l.findTile(chosen.tiles[1-side]); !isShared {
+		tile.PrivateStrips = append(slices.Clone(tile.PrivateStrips), strip)
+	}
+}
+
+func (l *layout) findTile(name string) *tileLayout {
+	if index := slices.IndexFunc(l.tiles, func(tile tileLayout) bool { return tile.Name == name }); index >= 0 {
+		return &l.tiles[index]
+	}
+	return nil
+}
+
+// revertTo takes the tiles, overlaps and fields of earlier, which uses again the names that have been removed since.
+// An overlap that returns may get the other coordinator.
+func (l *layout) revertTo(earlier *layout) {
+	present := l.overlaps
+	l.fields, l.tiles, l.overlaps = slices.Clone(earlier.fields), slices.Clone(earlier.tiles), slices.Clone(earlier.overlaps)
+	for index := range l.overlaps {
+		overlap := &l.overlaps[index]
+		if position := slices.IndexFunc(present, func(other overlapLayout) bool { return other.name == overlap.name }); position >= 0 {
+			overlap.tiles = present[position].tiles
+		} else if l.random.IntN(2) == 0 {
+			slices.Reverse(overlap.tiles[:])
+		}
+	}
+	l.reassignTiles()
 }
 
 func (l *layout) removeField() { l.fields = l.fields[:max(len(l.fields)-1, fixedFieldCount)] }

@@ -20,6 +20,8 @@ type generations struct {
 	// layout and tiles describe Cluster.Topology.
 	layout *layout
 	tiles  []*topology.LocalTile
+	// previousTiles describes the generation before, which clients and nodes that are out of date still use.
+	previousTiles []*topology.LocalTile
 	// files includes those that were refused or never applied. layouts is parallel to it.
 	files   []*topology.Topology
 	layouts []*layout
@@ -75,7 +77,7 @@ func (r *run) addFile(l *layout, compiled *topology.Topology) {
 }
 
 func (r *run) adoptGeneration() {
-	r.layout, r.tiles = r.layouts[slices.Index(r.files, r.cluster.Topology)], defineTiles(r.cluster.Topology)
+	r.layout, r.tiles = r.layouts[slices.Index(r.files, r.cluster.TopologyFile)], defineTiles(r.cluster.Topology)
 }
 
 // followRevision implements sim.Hooks.OnRevision.
@@ -88,9 +90,10 @@ func (r *run) followRevision(previous *clusterstate.State) {
 	if previous.Document.Revision == state.Document.Revision {
 		return
 	}
+	r.previousTiles = r.tiles
 	r.adoptGeneration()
-	r.followGeneration(state.Document.HasRemovals)
-	if r.GenerationCount++; state.Document.HasRemovals && !previous.Document.HasRemovals {
+	r.followGeneration()
+	if r.GenerationCount++; topology.Diff(r.files[slices.Index(r.layouts, old)], r.cluster.TopologyFile, true).DeletesData {
 		r.DeletionCount++
 	}
 	for _, spec := range old.nodes {
@@ -105,7 +108,12 @@ func (r *run) followRevision(previous *clusterstate.State) {
 func (r *run) drawNextFile() *topology.Topology {
 	for {
 		next := r.layout.cloneAsNext()
-		for count := pick(r.random, 1, 1, 2, 4); count > 0 && len(next.overlaps) > 0; count-- {
+		count := pick(r.random, 1, 1, 2, 4)
+		if next.generation > 2 && r.random.IntN(3) == 0 {
+			next.revertTo(pick(r.random, r.layouts...))
+			count--
+		}
+		for ; count > 0 && len(next.overlaps) > 0; count-- {
 			next.editRandomly()
 		}
 		// A node that was removed, or that another file would have added, joins with the disk that it has.
@@ -145,7 +153,7 @@ func (r *run) replaceFile() {
 	if !r.cluster.IsCreated() {
 		return
 	}
-	file := pick(r.random, r.cluster.Topology, pick(r.random, r.files...))
+	file := pick(r.random, r.cluster.TopologyFile, pick(r.random, r.files...))
 	if r.random.IntN(3) == 0 && len(r.cluster.Nodes) < maxNodeCount {
 		file = r.drawNextFile()
 		r.cluster.AddNodes(file)

@@ -55,7 +55,9 @@ func (r *run) apply(next *topology.Topology) *operation {
 		started = new(sim.Operation)
 	}
 	o := &operation{Operation: started, description: fmt.Sprint("apply file ", slices.Index(r.files, next))}
-	if o.subject = o.description; next == r.cluster.Topology || slices.ContainsFunc(r.layout.nodes, func(spec topology.NodeSpec) bool { return next.NodesByName[spec.Name] == nil }) {
+	_, departure, _ := r.cluster.Topology.DeriveSuccessor(next, topology.Succession{})
+	isRemoved := func(spec topology.NodeSpec) bool { return next.NodesByName[spec.Name] == nil }
+	if o.subject = o.description; next == r.cluster.TopologyFile || len(departure.Sealing) > 0 || slices.ContainsFunc(r.layout.nodes, isRemoved) {
 		o.subject = "removal"
 	}
 	return r.addOperation(o)
@@ -184,7 +186,7 @@ func (r *run) endOperations() {
 	}
 	r.awaitOperations(placementTimeout)
 	// This ends a removal that was interrupted.
-	r.apply(r.cluster.Topology)
+	r.apply(r.cluster.TopologyFile)
 	r.awaitOperations(placementTimeout)
 	r.stopOtherNodes()
 }

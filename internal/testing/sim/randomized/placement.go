@@ -184,7 +184,7 @@ func (r *run) applyInTime(next *topology.Topology) {
 	r.runClients(0)
 	r.awaitOperations(maxCommandTime)
 	r.waitFor(maxSpreadTime, "cluster state: expected the generation everywhere", func() string {
-		if o.Err == nil && r.cluster.Topology != next {
+		if o.Err == nil && r.cluster.TopologyFile != next {
 			return "no node has it"
 		}
 		for _, n := range slices.Concat(previousMembers, r.listMembers()) {

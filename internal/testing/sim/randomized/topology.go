@@ -33,7 +33,7 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 // An edit replaces the slices within an entry, since clones share them.
 type layout struct {
 	random *rand.Rand
-	// nameCounts is shared by all generations of a run, applied or not, so that no name is used twice.
+	// nameCounts is shared by all generations of a run, applied or not, so that only revertTo uses a name again.
 	nameCounts map[string]int
 	generation uint64
 	nodes      []topology.NodeSpec

@@ -56,7 +56,9 @@ func (r *run) submitBurst() {
 }
 
 func (r *run) submitOperation() {
-	if r.isActive {
+	if r.isActive && len(r.previousTiles) > 0 && r.random.IntN(5) == 0 {
+		r.submitOperationAt(pick(r.random, r.previousTiles...))
+	} else if r.isActive {
 		r.submitOperationAt(r.pickTile())
 	}
 }
@@ -132,7 +134,7 @@ func (r *run) drawRequest(tile *topology.LocalTile) *promise.Request {
 	if r.random.IntN(8) == 0 {
 		cells, _ := r.checker.Inspect(tile.Name, first.Strip)
 		first.HasPrecondition = true
-		for entry := range cells[first.Key].Entries() {
+		for entry := range cells[r.checker.QualifyKey(first.Key)].Entries() {
 			if entry.IsLive() {
 				first.Precondition = append(first.Precondition, entry.Version)
 			}
@@ -175,7 +177,7 @@ func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
 	r.submitAttempt(request, func(attempt *promise.Attempt) {
 		isInDoubt = isInDoubt || attempt.Outcome != promise.OutcomeRefused
 		isFinal := attempt.Err != nil && attempt.Err.Code != node.CodeUnavailable && attempt.Err.Code != node.CodeResourceExhausted
-		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt || !r.isDefined(request) {
+		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt || !r.checker.IsDefined(request) {
 			r.retryingCount--
 			return
 		}
@@ -184,23 +186,12 @@ func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
 	})
 }
 
-// isDefined reports that the latest generation has the tile, the strips and the fields of request.
-func (r *run) isDefined(request *promise.Request) bool {
-	tile := r.findTile(request.Tile)
-	return tile != nil && !slices.ContainsFunc(request.Writes, func(write *promise.Write) bool {
-		return tile.StripsByName[write.Strip] == nil || r.cluster.Topology.FieldsByName[write.Field] == nil
-	})
-}
-
-// followGeneration makes the clients use the latest field, and new keys after a deletion, since only those are fully checked.
-func (r *run) followGeneration(hasRemovals bool) {
+// followGeneration makes the clients use the latest field.
+func (r *run) followGeneration() {
 	for index, name := range r.fieldNames {
 		if r.cluster.Topology.FieldsByName[name] == nil || index == 0 && len(r.layout.fields) > len(fields) {
 			r.fieldNames[index] = r.layout.fields[len(r.layout.fields)-1].Name
 		}
-	}
-	if hasRemovals {
-		r.keyNames[0] = fmt.Sprint("g", r.layout.generation)
 	}
 }
 

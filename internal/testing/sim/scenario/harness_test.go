@@ -299,7 +299,7 @@ func (s *scenario) readCell(n *sim.Node, key promise.Key) cell.Register {
 	s.t.Helper()
 	read := s.awaitRead(s.checker.ReadTile(promise.TileQuery{Tile: n.Name, Keys: []promise.Key{key}, IsLocal: true}, nil))
 	s.require(read.Err == nil, fmt.Sprint("the read to succeed, but it returned ", read.Err))
-	return read.Cells[key]
+	return read.Cells[s.checker.QualifyKey(key)]
 }
 
 // requireLive requires that the tile of n lists exactly writes for key.

@@ -1,0 +1,58 @@
+package agreement
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A write outlives its writer: a tile leaves a strip only after a tile that stays has committed its cells. They travel
+// along the strip's spanning tree, in ordinary exchanges. A bound says when the last has arrived, and counts only if
+// the digests prove that the receiver holds the sender's snapshot. For the line A - B - C, which B and C leave:
+//
+//	controller        commits revision R              B and C are leaving, and A is sealing
+//	B, C              refuse writes, commit a record  no later owner accepts a write
+//	C -> B            Bound(DepartureRevision R)      B holds all of C's cells
+//	B -> A            Bound(DepartureRevision R)      A holds all of B's and C's cells
+//	A                 logs them and seals the strip
+//	A -> controller   Report(DepartureRevision R)
+//	controller        commits the generation          B and C are former members
+
+// departure is a wave's part of the cluster state's topology.Departure.
+type departure struct {
+	revision uint64
+	leaving  []topology.Membership
+	// hasStopped reports that this tile is leaving, and that none of its owners will write the strip again.
+	hasStopped bool
+}
+
+// SetDeparture follows the departure of local, which may have none.
+func (w *Wave) SetDeparture(local *topology.Local, hasStopped bool) {
+	w.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped}
+	w.Poll()
+	w.sendFinalCells()
+}
+
+// HasFinalCells reports that the tile holds all cells of its leaving neighbours in the tree.
+func (w *Wave) HasFinalCells() bool {
+	return !slices.ContainsFunc(w.links, (*treeLink).lacksFinalCells)
+}
+
+func (l *treeLink) lacksFinalCells() bool {
+	if l.finalRevision >= l.wave.departure.revision {
+		return false
+	}
+	return topology.Membership{Tile: l.edge.Overlap.NeighbourID, Strip: l.wave.strip.ID}.IsIn(l.wave.departure.leaving)
+}
+
+func (l *treeLink) hasFinalCellsToSend() bool {
+	return l.wave.departure.hasStopped && !slices.ContainsFunc(l.wave.links, func(other *treeLink) bool { return other != l && other.lacksFinalCells() })
+}
+
+func (w *Wave) sendFinalCells() {
+	for _, link := range w.links {
+		if link.hasFinalCellsToSend() {
+			link.send()
+		}
+	}
+}

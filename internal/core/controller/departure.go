@@ -1,0 +1,70 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// abandonDelay lets the tiles that are in reach complete their part of a departure that may be abandoned.
+	abandonDelay = 10 * time.Second
+	// firstReportDelay is the time within which every node that is in reach reports to a new controller.
+	firstReportDelay = maxReportRetryInterval
+	// maxListedTileCount bounds the names in the description of a wait.
+	maxListedTileCount = 5
+)
+
+// listIncompleteTiles returns the names of the tiles of memberships that have not completed the present departure. A new
+// tile may still be created again with an empty log, so its report does not count.
+func (c *Controller) listIncompleteTiles(memberships []topology.Membership) (names []string) {
+	for _, membership := range memberships {
+		if report := c.tiles[membership.Tile]; report == nil || report.DepartureRevision != c.state.DepartureRevision || c.state.Find(membership.Tile).IsNew {
+			names = append(names, c.Host.Topology().RoutesByID[membership.Tile].Tile)
+		}
+	}
+	names = slices.Compact(names)
+	return names[:min(len(names), maxListedTileCount)]
+}
+
+// describeDeparture returns "" once the change may be applied.
+func (c *Controller) describeDeparture(change *clusterstate.Change) string {
+	sealing := c.listIncompleteTiles(change.Departure.Sealing)
+	if len(sealing) == 0 || change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay {
+		return ""
+	}
+	const advice = "; if one is lost for good, --abandon-writes goes on without the writes that only it holds"
+	if leaving := c.listIncompleteTiles(change.Departure.Leaving); len(leaving) > 0 {
+		return fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips%s", leaving, advice)
+	}
+	return fmt.Sprintf("waiting for the tiles %q to commit the cells of the neighbours that they lose%s", sealing, advice)
+}
+
+// describeUnknownTenures returns "" once retireVersions has the reports that it can expect.
+func (c *Controller) describeUnknownTenures(change *clusterstate.Change) string {
+	for tile := range change.RemovedOffsets {
+		if c.tiles[tile] == nil && c.Clock.Now-c.startedAt < firstReportDelay {
+			return "waiting for the owners of the removed overlaps to report to the new controller"
+		}
+	}
+	return ""
+}
+
+// retireVersions makes the overlaps that are added after next begin above the versions of those that change removes.
+func (c *Controller) retireVersions(next *clusterstate.State, change *clusterstate.Change) error {
+	for tile, offset := range change.RemovedOffsets {
+		var tenure uint64
+		if report := c.tiles[tile]; report != nil {
+			tenure = report.Tenure
+		}
+		next.RetireVersions(offset, tenure)
+	}
+	if next.Document.TenureOffset > stored.MaxEpochNumber/2 {
+		return fmt.Errorf("%w: removed overlaps have used %d tenures, expected at most %d", ErrImpossible, next.Document.TenureOffset, stored.MaxEpochNumber/2)
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// makeLineOfTiles has the first tileCount of four tiles, each in a group of its own, and the first memberCount on a line.
+func makeLineOfTiles(generation uint64, tileCount, memberCount int) *topology.File {
+	file := makeGroupFile(generation, "abc def ghi jkl xyz", []string{"t1@a", "t2@d", "t3@g", "t4@j"}[:tileCount]...)
+	return addOverlaps(file, "line", []string{"t1-t2", "t2-t3", "t3-t4"}[:memberCount-1]...)
+}
+
+func (s uncheckedScenario) applyAbandoning(file *topology.File) {
+	s.t.Helper()
+	operation, err := s.ApplyWith(s.compile(file), clusterstate.Permissions{DeletesData: true, AbandonsWrites: true})
+	s.require(err == nil, fmt.Sprint("a valid change, but: ", err))
+	s.RunFor(15 * time.Second)
+	s.awaitOperation(operation)
+}
+
+func (s uncheckedScenario) requireRefusedWrite(path string) {
+	s.t.Helper()
+	_, err := s.tryWriteAt(s.getOwnerOfPath(path), path, cell.NewText("refused"))
+	s.require(err != nil, "a refusal of the write of "+path)
+}
+
+func TestRemovedTilesLeaveTheirWrites(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 4, 4), 1)
+	s.writeValue("t1/line/note/signal", cell.NewText("green"))
+	s.RunFor(settleTime)
+	exchanges, broadcasts := hold(s.scenario, s.GetNode("j"), nil, hasCells), hold[wire.Broadcast](s.scenario, nil, nil)
+	s.writeValue("t4/line/note/signal", cell.NewText("red"))
+	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
+	s.RunFor(time.Minute)
+	s.require(!removal.IsDone, "the removal to wait for the write of t4")
+	s.requireRefusedWrite("t4/line/note/late")
+	s.writeValue("t4/t4/note/private", cell.NewText("accepted"))
+	s.remove(exchanges)
+	s.awaitOperation(removal)
+	s.RunFor(settleTime)
+	s.remove(broadcasts)
+	s.requireShownValue("t1/line/note/signal", "red")
+	c := s.readKey("t1/line/note/signal").Cells[0]
+	s.require(c.Strip.AppendSiblings(nil, c.Field, c.Register)[0].Origin == "t4", "the version to name the removed tile")
+}
+
+// The backlog takes many messages, and the first of them already says that the tile has stopped.
+func TestRemovalWaitsForTheWholeBacklog(t *testing.T) {
+	const keyCount = 100
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	hold[wire.Broadcast](s.scenario, nil, nil)
+	isHeld := true
+	exchanges := hold(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool { return isHeld || !m.IsPartial })
+	for index := range keyCount {
+		s.writeValue(fmt.Sprint("t3/line/note/", index), cell.NewText(strings.Repeat("v", 500)))
+	}
+	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
+	s.RunFor(5 * settleTime)
+	isHeld = false
+	s.RunFor(5 * settleTime)
+	s.remove(exchanges)
+	s.awaitOperation(removal)
+	s.RunFor(settleTime)
+	for index := range keyCount {
+		s.requireShownValue(fmt.Sprint("t1/line/note/", index), strings.Repeat("v", 500))
+	}
+}
+
+// A cell of a two-tile strip is shown before it is logged, and cold backups log it only with the seal.
+func TestRemainingTileLogsTheCellsOfRemovedNeighbour(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 2, 2), 1)
+	owner := s.GetNode("a")
+	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.HasColdBackups = true })
+	owner.Leave(owner.Start)
+	s.RunFor(10 * settleTime)
+	s.require(s.GetOwner("t1") == owner, "t1 to return to its node")
+	s.writeValue("t2/line/note/opens_the_strip", cell.NewText("v"))
+	s.RunFor(settleTime)
+	s.writeValue("t2/line/note/k", cell.NewText("kept"))
+	next := makeLineOfTiles(2, 1, 1)
+	next.Tiles[0].PrivateStrips = []string{"t1", "line"}
+	s.beginApply(next)
+	s.waitUntil("generation 2 to commit", func() bool { return s.State.Document.Generation == 2 })
+	owner.Crash()
+	s.RunFor(settleTime)
+	s.requireShownValue("t1/line/note/k", "kept")
+}
+
+// The generation ends the departure, while the tile is still served with its old definition.
+func TestLeavingTileRefusesWritesUntilItHasTheNewDefinition(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.Options.TaskLatency = sim.Latency{Min: cityCompileTime, Max: cityCompileTime}
+	s.beginApply(makeLineOfTiles(2, 3, 2))
+	s.waitUntil("the owner of t3 to install generation 2", func() bool { return s.GetNode("g").Local.Generation == 2 })
+	s.requireRefusedWrite("t3/line/note/late")
+}
+
+func TestRemovalOfUnreachableTileWaitsUnlessItsWritesAreAbandoned(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.writeValue("t3/line/note/k", cell.NewText("spread"))
+	s.RunFor(settleTime)
+	s.isolate(s.listNodes("ghi")...)
+	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
+	s.RunFor(stallTimeout)
+	s.require(!removal.IsDone && strings.Contains(removal.Progress.Detail, `"t3"`), "the removal to wait for t3, but it reports: "+removal.Progress.Detail)
+	s.writeValue("t2/line/note/other", cell.NewText("v"))
+	removal.Cancel()
+	s.applyAbandoning(makeLineOfTiles(2, 2, 2))
+	s.requireShownValue("t1/line/note/k", "spread")
+}
+
+func TestPresentGenerationCancelsDeparture(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.isolate(s.listNodes("def")...)
+	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
+	s.RunFor(settleTime)
+	s.requireRefusedWrite("t3/line/note/k")
+	removal.Cancel()
+	s.applyFile(makeLineOfTiles(1, 3, 3))
+	s.writeValue("t3/line/note/k", cell.NewText("v"))
+}
+
+func TestValuesOfFormerMemberMoveWithItsNearestMember(t *testing.T) {
+	// A tile's value plus an overlap's offset is the value of the tile before it.
+	makeCalibratedFile := func(generation uint64, offsets ...int64) *topology.File {
+		file := makeLineOfTiles(generation, len(offsets)+1, len(offsets)+1)
+		for index, offset := range offsets {
+			file.Overlaps[index].Strips[0].Maps = map[string][]topology.MapSpec{"peak": {{}, {Offset: offset}}}
+		}
+		return file
+	}
+	s := startUnchecked(t, makeCalibratedFile(1, 1000, 100, 10), 1)
+	s.writeValue("t4/line/peak/k", cell.NewInteger(1))
+	for index, step := range []struct {
+		offsets       []int64
+		first, second string
+	}{{[]int64{1000, 100}, "1111", "111"}, {[]int64{1000, 200}, "1211", "211"}, {[]int64{1000}, "1211", "211"}, {[]int64{3000}, "3211", "211"}} {
+		s.applyFile(makeCalibratedFile(uint64(index+2), step.offsets...))
+		s.requireShownValue("t1/line/peak/k", step.first)
+		s.requireShownValue("t2/line/peak/k", step.second)
+	}
+}
+
+func TestDeleteOfFormerMemberIsPurged(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.writeValue("t3/line/note/k", cell.Deleted)
+	s.applyFile(makeLineOfTiles(2, 2, 2))
+	s.requireShownValue("t2/line/note/k", "deleted")
+	s.RunFor(time.Minute)
+	s.requireShownValue("t2/line/note/k", "absent")
+}
+
+// t3 writes before its earlier write, which has a higher timestamp, has come back to it.
+func TestWriteOfEarlierMembershipDoesNotEraseNewWrite(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.GetNode("g").Machine.SetWallClock(time.Hour, false)
+	s.writeValue("t3/line/peak/k", cell.NewInteger(1))
+	s.GetNode("g").Machine.SetWallClock(0, false)
+	s.applyFile(makeLineOfTiles(2, 3, 2))
+	delayed := hold(s.scenario, nil, nil, hasCells)
+	s.applyFile(makeLineOfTiles(3, 3, 3))
+	s.writeValue("t3/line/peak/k", cell.NewInteger(2))
+	s.remove(delayed)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t1/line/peak/k", "2")
+}
+
+// The replicas of t3 never have generation 2, so its log still holds the cell when it joins again.
+func TestTileThatJoinsAgainLoadsNoOldCell(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.RunFor(settleTime)
+	s.isolate(s.listNodes("ghi")...)
+	s.applyAbandoning(makeLineOfTiles(2, 3, 2))
+	s.writeValue("t1/line/note/k", cell.Deleted)
+	s.RunFor(time.Minute)
+	s.applyFile(makeLineOfTiles(3, 3, 3))
+	hold[wire.Exchange](s.scenario, nil, nil)
+	s.Network.Heal()
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+}

@@ -1,0 +1,87 @@
+package main
+
+const topologyDirectory = "internal/model/topology/"
+
+// lineageMutations break the rules for reused names, and for tiles that leave a strip.
+var lineageMutations = []mutation{
+	{
+		"revive-removed-tile", "A tile that is added again has the ID of the removed one", topologyDirectory + "succession.go",
+		"t.RoutesByTile[name] != nil, succession.Revision", "true, 0",
+		"TestTileThatIsAddedAgainBeginsEmpty",
+	},
+	{
+		"revive-removed-strip", "A strip that is added again has the ID of the removed one", topologyDirectory + "succession.go",
+		"StripLineage{Revision: succession.Revision}", "StripLineage{}",
+		"TestOldCellOfStripThatIsAddedAgainDoesNotReplaceNewWrite",
+	},
+	{
+		"revive-removed-field", "A field that is added again has the ID of the removed one", topologyDirectory + "succession.go",
+		"t.FieldsByName[name] != nil, succession.Revision", "true, 0",
+		"TestNameThatIsAddedAgainHasNoOldCells",
+	},
+	{
+		"inherit-void-promise", "An earlier membership of a tile passes its promise to a tile that joins", topologyDirectory + "strip.go",
+		"t.applyLineage(strip)\n\tstrip.Definition = hashStrip(strip)", "strip.Definition = hashStrip(strip)\nt.applyLineage(strip)",
+		"TestJoiningTileDoesNotInheritVoidPromise",
+	},
+	{
+		"reuse-origin", "A tile that joins a strip again writes with its earlier origin", topologyDirectory + "lineage.go",
+		"deriveID(member.Tile, member.JoinRevision)", "member.Tile",
+		"TestWriteOfEarlierMembershipDoesNotEraseNewWrite",
+	},
+	{
+		"load-earlier-membership", "A tile that joins a strip again loads its old cells", topologyDirectory + "lineage.go",
+		"deriveID(strip.ID, member.JoinRevision)", "strip.ID",
+		"TestTileThatJoinsAgainLoadsNoOldCell",
+	},
+	{
+		"restart-versions", "An overlap that is added again numbers its versions from its coordinator's tenure", agreementDirectory + "tile.go",
+		"t.tenure+overlap.TenureOffset", "t.tenure",
+		"TestVersionsOfOverlapThatIsAddedAgainDoNotFall",
+	},
+	{
+		"forget-former-map", "A former member's values are read in the coordinates of its anchor", topologyDirectory + "succession.go",
+		"former.ToAnchor[field.ID] = transport", "continue",
+		"TestValuesOfFormerMemberMoveWithItsNearestMember",
+	},
+	{
+		"keep-former-delete", "No tile purges the delete of a former member", sectionDirectory + "garbage.go",
+		"member != nil && member.IsFormer()", "member != nil && false",
+		"TestDeleteOfFormerMemberIsPurged",
+	},
+	{
+		"leave-before-final-cells", "A departure does not wait for the cells of the leaving tiles", nodeDirectory + "departure.go",
+		" || !logging.wave.HasFinalCells()", "",
+		"TestRemovedTilesLeaveTheirWrites",
+	},
+	{
+		"relay-final-cells-early", "A leaving tile does not wait for the leaving tiles behind it", agreementDirectory + "departure.go",
+		"other != l && other.lacksFinalCells()", "false",
+		"TestRemovedTilesLeaveTheirWrites",
+	},
+	{
+		"unverified-final-cells", "A leaving tile's last bound counts although the digests differ", agreementDirectory + "watermark.go",
+		"isVerified && bound.DepartureRevision", "bound.DepartureRevision",
+		"TestRemovalWaitsForTheWholeBacklog",
+	},
+	{
+		"part-without-seal", "A tile loses its neighbour while their strip is open", nodeDirectory + "departure.go",
+		"logging.state != stripSealed || ", "",
+		"TestWriteSupersedesShownValueAfterTileIsInserted",
+	},
+	{
+		"write-while-leaving", "A leaving tile accepts writes", nodeDirectory + "write.go",
+		"case t.strips[write.Strip.Index].isLeaving:", "case false:",
+		"TestLeavingTileRefusesWritesUntilItHasTheNewDefinition",
+	},
+	{
+		"new-fields-in-old-tenure", "A tile uses a new merge rule with its old definition", nodeDirectory + "content.go",
+		"!c.isOutdated() && n.hasDefinition(c.section.ID)", "true",
+		"TestAgreedVersionHasOneValueWhileMergeRuleChanges",
+	},
+	{
+		"wait-for-added-neighbour", "A new owner waits for a neighbour towards which its strip was never open", nodeDirectory + "stale_strips.go",
+		"getJoinRevision(overlap) == getJoinRevision(first)", "first != nil",
+		"TestAddedTileDoesNotBlockBorderAfterFailover",
+	},
+}

@@ -27,3 +27,6 @@ only the relay knows whether an attempt may have arrived, and can report a refus
 - A stream that forwards more than its link carries in 1.9 s now gets failures, where each batch used to get its own 1.9 s. Allowing for the bytes ahead in the queue
   was rejected: the queue is fullest when the owner is unreachable, which is when the limit matters. A request still gets 1 s for each MiB of its own.
 - A batch is forwarded until the earliest deadline in it, so a write may fail sooner than its own.
+
+A stream's write has as many allocations as before (9 or 10, and 3 in a request of 64). A unary call has about 5 more, of 273 with its client. Alternating runs of
+`BenchmarkWriteStream` and `BenchmarkUnary` on a busy machine showed no difference in CPU time beyond their spread.

@@ -58,7 +58,7 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 		return send(&sheafv1.ApplyTopologyResponse{Progress: progress})
 	}
 	if _, err := s.waitForCommand(ctx, controller.Command{Change: change}, sendProgress); err != nil {
-		return err
+		return s.explainConflict(difference.PreviousGeneration, err)
 	}
 	r := &rollout{server: s, generation: change.Document.Generation}
 	progress, err := pollProgress(ctx, func() (*sheafv1.CommandProgress, error) { return r.check(ctx) }, sendProgress)
@@ -89,6 +89,7 @@ func prepareChange(state *clusterstate.State, next *topology.Topology, request *
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInternal, err)
 	}
+	s.checkReversals(state.Document, file.Generation, difference)
 	return change, &sheafv1.TopologyDifference{
 		PreviousGeneration: state.Document.Generation, Generation: next.File.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
 		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData, Warnings: difference.Warnings,

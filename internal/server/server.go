@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -95,6 +96,8 @@ type Server struct {
 	topologyCache  topologyCache
 	// documentSemaphore admits one call at a time to Backend.RunTask, so that calls cannot starve the node's own tasks.
 	documentSemaphore *semaphore.Weighted
+	// conflictGeneration is the last generation for which this node, as the controller, has refused a competing file.
+	conflictGeneration atomic.Uint64
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
 	lifetime    context.Context

@@ -91,6 +91,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	change.BaseRevision, change.Document.FieldsRevision, change.Document.TenureOffset = current.Revision, current.FieldsRevision, current.TenureOffset
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets = findRemovedOffsets(previous, next)
+	change.Document.Reversals = hashReversals(previous, next)
 	return change, difference, nil
 }
 

@@ -24,6 +24,8 @@ type Document struct {
 	// Outline is the file without its overlaps, Overlaps a file with nothing else, and Lineage a topology.Lineage.
 	// Each is a gzip stream of JSON.
 	Outline, Overlaps, Lineage []byte
+	// Reversals holds sorted hashes of the changes that would restore the previous generation.
+	Reversals []uint64
 }
 
 func compressOutput(write func(io.Writer) error) ([]byte, error) {

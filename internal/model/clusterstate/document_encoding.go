@@ -11,15 +11,20 @@ import (
 // appendDocument appends the document of a delta:
 //
 //	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v | TenureOffset: v |
-//	| Outline: bytes | Overlaps: bytes | Lineage: bytes |
+//	| Outline: bytes | Overlaps: bytes | Lineage: bytes | count: v | Reversals: 8 ... |
 //
 // Stored format 2 has 1 in place of TenureOffset if a generation had deleted data, and otherwise 0. In place of Lineage
-// it lists the joins of tiles to strips:
+// and Reversals it lists the joins of tiles to strips:
 //
 //	| count: v | (Tile: 8, Strip: 8, revision: v) ... |
 func appendDocument(buffer []byte, document *Document) []byte {
 	buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision, document.TenureOffset)
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, document.Outline), document.Overlaps), document.Lineage)
+	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, document.Outline), document.Overlaps), document.Lineage)
+	buffer = codec.AppendVarints(buffer, uint64(len(document.Reversals)))
+	for _, hash := range document.Reversals {
+		buffer = codec.AppendFixed(buffer, hash)
+	}
+	return buffer
 }
 
 func readDocument(d *deltaDecoder) *Document {
@@ -29,8 +34,11 @@ func readDocument(d *deltaDecoder) *Document {
 	}
 	if d.isFormat2 {
 		document.TenureOffset, document.Lineage = tenureMargin, readFormat2Lineage(d, document.Revision)
-	} else {
-		document.Lineage = bytes.Clone(d.ReadBytes())
+		return document
+	}
+	document.Lineage = bytes.Clone(d.ReadBytes())
+	for range d.ReadCount(8) {
+		document.Reversals = append(document.Reversals, d.ReadFixed())
 	}
 	return document
 }

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// applyEditsOfFirstGeneration returns the warnings of the response.
+func (n *testNode) applyEditsOfFirstGeneration(t *testing.T, first []byte, generation uint64, edits ...func(*topology.File)) (warnings []string, _ error) {
+	file, err := topology.Parse(first)
+	if err != nil {
+		return nil, err
+	}
+	file.Generation = generation
+	for _, edit := range edits {
+		edit(file)
+	}
+	var text bytes.Buffer
+	if err := file.Write(&text); err != nil {
+		return nil, err
+	}
+	stream, err := n.client.ApplyTopology(t.Context(), &sheafv1.ApplyTopologyRequest{File: text.Bytes(), DeleteData: true})
+	if err != nil {
+		return nil, err
+	}
+	for stream.Receive() {
+		warnings = append(warnings, stream.Msg().Difference.GetWarnings()...)
+	}
+	return warnings, errors.Join(stream.Err(), stream.Close())
+}
+
+func startWithFirstGeneration(t *testing.T) (entry *testNode, first []byte) {
+	t.Parallel()
+	entry = startCluster(t).west
+	entry.waitForClusterState(t)
+	response, err := entry.client.GetTopologyFile(t.Context(), &sheafv1.GetTopologyFileRequest{})
+	requireNoError(t, err)
+	return entry, response.File
+}
+
+func labelTile(index int) func(*topology.File) {
+	return func(file *topology.File) { file.Tiles[index].Labels = map[string]string{"zone": "1"} }
+}
+
+func requireRebaseAdvice(t *testing.T, err error) {
+	t.Helper()
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), rebaseAdvice) {
+		t.Fatalf("error %v, expected a refusal that explains how to edit the live topology", err)
+	}
+}
+
+func requireReversalWarning(t *testing.T, warnings []string, expected string) {
+	t.Helper()
+	if !slices.ContainsFunc(warnings, func(warning string) bool {
+		return strings.Contains(warning, "reverts or replaces a change of "+expected)
+	}) {
+		t.Errorf("the warnings are %q, expected one about a change of %s", warnings, expected)
+	}
+}
+
+func TestRaisingTheNumberOfAConflictingFileDoesNotRevertTheOther(t *testing.T) {
+	for name, firstEdit := range map[string]func(*topology.File){"changed value": labelTile(0), "addition": addWestStrip("yard")} {
+		t.Run(name, func(t *testing.T) {
+			entry, first := startWithFirstGeneration(t)
+			_, err := entry.applyEditsOfFirstGeneration(t, first, 2, firstEdit)
+			requireNoError(t, err)
+			for _, generation := range []uint64{2, 3} {
+				warnings, err := entry.applyEditsOfFirstGeneration(t, first, generation, labelTile(1))
+				requireRebaseAdvice(t, err)
+				requireReversalWarning(t, warnings, "generation 2: tile")
+			}
+			warnings, err := entry.applyEditsOfFirstGeneration(t, first, 3, firstEdit, labelTile(1))
+			if err != nil || slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, "reverts") }) {
+				t.Fatalf("the file with both edits gave the warnings %q and error %v, expected neither", warnings, err)
+			}
+
+			// A file that only reverts is accepted, even after a conflict.
+			_, err = entry.applyEditsOfFirstGeneration(t, first, 2, firstEdit)
+			requireRebaseAdvice(t, err)
+			warnings, err = entry.applyEditsOfFirstGeneration(t, first, 4, firstEdit)
+			requireNoError(t, err)
+			requireReversalWarning(t, warnings, "generation 3: tile")
+		})
+	}
+}
+
+func TestReversalWithoutAConflictIsAppliedWithAWarning(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0))
+	requireNoError(t, err)
+	// This edit of the live generation only lacks the new number, which is no conflict.
+	if _, err = entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), labelTile(1)); err == nil || strings.Contains(err.Error(), rebaseAdvice) {
+		t.Fatalf("error %v, expected only a refusal of the number", err)
+	}
+	warnings, err := entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1))
+	requireNoError(t, err)
+	requireReversalWarning(t, warnings, "generation 2: tile")
+}
+
+func TestOneOfTwoSimultaneousFilesIsApplied(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	var errs [2]error
+	var operators sync.WaitGroup
+	for index := range errs {
+		operators.Go(func() { _, errs[index] = entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(index)) })
+	}
+	operators.Wait()
+	appliedIndex := slices.Index(errs[:], nil)
+	if appliedIndex < 0 {
+		t.Fatalf("the errors are %v, expected one file to be applied", errs)
+	}
+	requireRebaseAdvice(t, errs[1-appliedIndex])
+	t.Log(errs[1-appliedIndex])
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1-appliedIndex))
+	requireRebaseAdvice(t, err)
+}

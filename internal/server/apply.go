@@ -35,7 +35,7 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 		next, err := s.compileFile(request.File)
 		if err == nil {
 			nodes = next.Nodes
-			change, difference, err = prepareChange(state, next, request)
+			change, difference, err = s.prepareChange(state, next, request)
 		}
 		return err
 	})
@@ -84,12 +84,12 @@ func (s *Server) compileFile(content []byte) (*topology.Topology, error) {
 }
 
 // prepareChange returns no change if the difference has refusals.
-func prepareChange(state *clusterstate.State, next *topology.Topology, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
+func (s *Server) prepareChange(state *clusterstate.State, next *topology.Topology, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
 	change, difference, err := clusterstate.PrepareChange(state, next, clusterstate.Permissions{DeletesData: request.DeleteData})
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInternal, err)
 	}
-	s.checkReversals(state.Document, file.Generation, difference)
+	s.checkReversals(state.Document, next.File.Generation, difference)
 	return change, &sheafv1.TopologyDifference{
 		PreviousGeneration: state.Document.Generation, Generation: next.File.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
 		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData, Warnings: difference.Warnings,

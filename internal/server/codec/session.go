@@ -42,8 +42,10 @@ func decodeSession(origin uint64, route *topology.Route, text string) (uint64, e
 		revision, session = binary.BigEndian.Uint64(session)&^sessionPrefixMarker, session[sessionPrefixBytes:]
 	}
 	switch {
-	// A session that an earlier release has returned has origin 0.
-	case err != nil || len(session) != sessionBytes || !slices.Contains([]uint32{uint32(origin), 0}, binary.BigEndian.Uint32(session[8:])^uint32(topology.NewTileID(route.Tile))):
+	// A session that an earlier release has returned has origin 0. So has a node without a cluster state, which
+	// cannot check the tag, and serves no read itself.
+	case err != nil || len(session) != sessionBytes ||
+		origin != 0 && !slices.Contains([]uint32{uint32(origin), 0}, binary.BigEndian.Uint32(session[8:])^uint32(topology.NewTileID(route.Tile))):
 		return 0, newInvalidArgument("session %.80q is not from a write to tile %q of this cluster", text, route.Tile)
 	case revision < route.IdentityRevision:
 		// The write went to a removed tile, so any log of its successor will do.

@@ -29,6 +29,8 @@ type ApplyOptions struct {
 	DryRun bool
 	// DeleteData allows the removal of a tile, a field or a tile's strip.
 	DeleteData bool
+	// AbandonWrites lets a tile leave a strip although it is out of reach. The writes that only it holds are lost.
+	AbandonWrites bool
 }
 
 // ApplyTopology applies file, the next generation in JSON, and returns once every reachable node has it.
@@ -37,7 +39,7 @@ type ApplyOptions struct {
 // Like MoveTile, Drain and Undrain, it is idempotent, follows a change of controller, and fails with unavailable
 // after RetryTimeout without one. The command may then still take effect.
 func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
-	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData}, false
+	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData, AbandonWrites: options.AbandonWrites}, false
 	err := runCommand(ctx, c, sheafv1connect.SheafServiceClient.ApplyTopology, request, func(response *sheafv1.ApplyTopologyResponse) {
 		// A later controller compares the file again, possibly with itself.
 		if hasDifference && len(response.Difference.GetRefusals()) == 0 {

@@ -55,11 +55,12 @@ func newTopologyApplyCommand() *cobra.Command {
 	}, nil, func(run *controlRun) (string, error) { return applyTopology(run, options) })
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the changes, and apply nothing")
 	addDeleteDataFlag(command, &options.DeleteData)
+	command.Flags().BoolVar(&options.AbandonWrites, "abandon-writes", false, "wait only 10 s for a tile that leaves a strip, and lose the writes that it has not passed on")
 	return command
 }
 
 func addDeleteDataFlag(command *cobra.Command, allowsDataLoss *bool) {
-	command.Flags().BoolVar(allowsDataLoss, "delete-data", false, "allow the removal of a tile, a field or a tile's strip, which deletes its data")
+	command.Flags().BoolVar(allowsDataLoss, "delete-data", false, "allow the removal of a tile, a field or a tile's strip; a strip's cells are deleted with its last tile")
 }
 
 func applyTopology(run *controlRun, options client.ApplyOptions) (summary string, err error) {

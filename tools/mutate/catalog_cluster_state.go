@@ -53,7 +53,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"append-ignores-revision", "A backup takes records that its revision does not define", replicationDirectory + "backup.go",
-		"request.MinRevision > h.Topology.Revision || ", "",
+		"request.MinRevision > h.Topology.Revision", "false",
 		"TestBackupTakesNoRecordOfAFieldThatItLacks",
 	},
 	{

@@ -2652,7 +2652,9 @@ type ApplyTopologyRequest struct {
 	// Only lists the changes.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Allows the removal of a tile, a field or a tile's strip.
-	DeleteData    bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
+	DeleteData bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
+	// Lets a tile leave a strip after 10 s although it has not passed on its writes. Those that only it holds are lost.
+	AbandonWrites bool `protobuf:"varint,4,opt,name=abandon_writes,json=abandonWrites,proto3" json:"abandon_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2704,6 +2706,13 @@ func (x *ApplyTopologyRequest) GetDryRun() bool {
 func (x *ApplyTopologyRequest) GetDeleteData() bool {
 	if x != nil {
 		return x.DeleteData
+	}
+	return false
+}
+
+func (x *ApplyTopologyRequest) GetAbandonWrites() bool {
+	if x != nil {
+		return x.AbandonWrites
 	}
 	return false
 }
@@ -4830,12 +4839,13 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0fCommandProgress\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"d\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x8b\x01\n" +
 	"\x14ApplyTopologyRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\vdelete_data\x18\x03 \x01(\bR\n" +
-	"deleteData\"\x92\x02\n" +
+	"deleteData\x12%\n" +
+	"\x0eabandon_writes\x18\x04 \x01(\bR\rabandonWrites\"\x92\x02\n" +
 	"\x12TopologyDifference\x12/\n" +
 	"\x13previous_generation\x18\x01 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
 	"\n" +

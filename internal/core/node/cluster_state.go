@@ -147,6 +147,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	n.setBudgets()
 	n.directory.SetTopology(local)
 	n.host.SetTopology(local)
+	n.host.ForgetRemovedTiles()
 	n.setTiles(previous)
 	for t := range n.listOwnedTiles() {
 		if t.followDeparture(); t.isOutdated() {

@@ -16,15 +16,15 @@ type stagedLog struct {
 // handleAppend extends or replaces a replica, and acknowledges once that is durable.
 func (h *Host) handleAppend(from sender, body []byte) error {
 	var request wire.Append
-	if err := request.Decode(body); err != nil || h.Disk.IsFull() {
+	if err := request.Decode(body); err != nil || h.isUndefined(request.Tile) || h.Disk.IsFull() {
 		return err
 	}
 	l, epoch := h.GetLog(request.Tile), request.Header.Epoch
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
-	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
-		// The datagram has made one of the two nodes ask for the later cluster state.
+	case request.MinRevision > h.Topology.Revision:
+		// The datagram has made this node ask for the later cluster state.
 		return nil
 	case epoch.Number < max(l.fence.Number, l.getFloor()):
 		from.send(l.describe(&wire.Query{}).Append(nil))
@@ -136,7 +136,7 @@ func (l *Log) restage(request *wire.Append) {
 func (h *Host) handleQuery(from sender, body []byte) error {
 	var query wire.Query
 	// A node that could not store a fence stays out of the first round too, or a candidate would rely on it.
-	if err := query.Decode(body); err != nil || h.Disk.IsStalled() || query.Number != 0 && h.Disk.IsFull() {
+	if err := query.Decode(body); err != nil || h.isUndefined(query.Tile) || h.Disk.IsStalled() || query.Number != 0 && h.Disk.IsFull() {
 		return err
 	}
 	l := h.GetLog(query.Tile)
@@ -197,7 +197,7 @@ type fetchReply struct {
 // handleFetch returns a part of a replica to the candidate that has fenced it.
 func (h *Host) handleFetch(from sender, body []byte) error {
 	var fetch wire.Fetch
-	if err := fetch.Decode(body); err != nil {
+	if err := fetch.Decode(body); err != nil || h.isUndefined(fetch.Tile) {
 		return err
 	}
 	l := h.GetLog(fetch.Tile)

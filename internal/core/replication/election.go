@@ -176,13 +176,11 @@ func (e *election) handleQuery(from sender) {
 
 func (h *Host) handleAnswer(from sender, body []byte) error {
 	answer := new(wire.Answer)
-	if err := answer.Decode(body); err != nil {
+	if err := answer.Decode(body); err != nil || h.isUndefined(answer.Tile) {
 		return err
 	}
 	l := h.GetLog(answer.Tile)
-	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
-		return nil
-	}
+	l.noteSender(from)
 	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.Floor) > l.header.Epoch.Number {
 		l.stepDown()
 	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {

@@ -1,0 +1,53 @@
+# Identities of names, and tiles that leave a strip
+
+## Problem
+
+IDs were hashes of names. Whatever had been stored or sent for a removed strip, field or tile therefore applied to a successor with its name:
+cells, floors, tenures in directories and reports, sessions and promises. Each case had its own patch (a flag for "some generation has deleted
+data", provisional promises, comparisons of creation revisions), and eleven simulator scenarios still failed. One patch caused a fault itself:
+after any deletion, every tile of a new strip waited for all others.
+
+A cell names its writer, and a tile dropped the entries of writers that its strip no longer listed. Removing a tile so erased its writes everywhere.
+
+## Identities
+
+An ID is now the hash of the name and of a revision. The cluster state's document holds these revisions as the *lineage*.
+
+- The revision is that of the replaced document plus one, and not the one that commits. A change is compiled outside the controller's event loop,
+  before its own revision is known. The number still rises with each generation.
+- A membership has two IDs. Its *origin* marks its writes, so a tile that joins again with a slow clock does not lose a write to its own older one.
+  Its *stored ID* stands for the strip in the tile's log, so it loads no old cell. Keeping the tile's ID as the origin would have needed the
+  highest timestamp of the earlier membership, which a dead tile cannot report.
+- A version is (tenure, count) in 64 bits, and has no room for a revision. An overlap instead adds an offset to its coordinator's tenure. Each
+  removal raises the offset of later overlaps to the coordinator's last reported tenure plus 4,096. A coordinator that has used more tenures
+  than that without a report to the present controller defeats this. A fixed step of 2^16 needs no report, but allows only 16,384 removals.
+- A tenure keeps the fields of the last topology that prescribed its definition. The definition's hash already covered merge rules; the fault
+  was that a node used the new fields during the old tenure.
+
+## Departures
+
+A generation that takes a neighbour from a tile is applied in two revisions; internal/core/agreement/departure.go has the messages.
+
+| Option | Why not |
+|---|---|
+| Wait for a watermark above the leaving tile's last write | It needs every tile of the strip in reach, and a purge delay. |
+| One revision for each step along a chain of leaving tiles | The time grows by a report for each tile. |
+| Apply at once, and keep a new owner stale until it has the far tile's cells | It needs a second protocol for tiles that are no longer adjacent, and does nothing for removed ones. |
+
+Only the leaving tiles and their neighbours take part. A dead one blocks the change, because it may hold acknowledged writes;
+`--abandon-writes` is the operator's declaration that it will not return.
+
+An open marker does not name its neighbour, and need not. The strip had two members then, and is sealed before they part, so the neighbour is
+the one that joined first. A new owner therefore no longer waits for a tile that was added since.
+
+A former member's map is stored relative to the nearest member that stays. Relative to the strip's root, a calibration of an unrelated overlap
+would have moved its values away from the track on which they were measured.
+
+## Not done
+
+A former member stays in the lineage until its strip is removed, even if no cell names it. Dropping it sooner needs a proof that no log of the strip does.
+
+## The simulator
+
+The checker exempted every key that a removed tile had written or read. It now follows identities, and exempts only the keys of a removed field.
+The generator inserts tiles, takes tiles off strips, returns to earlier files (which reuses names), and keeps sending requests of the previous generation.

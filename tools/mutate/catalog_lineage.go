@@ -12,7 +12,7 @@ var lineageMutations = []mutation{
 	{
 		"revive-removed-strip", "A strip that is added again has the ID of the removed one", topologyDirectory + "succession.go",
 		"StripLineage{Revision: succession.Revision}", "StripLineage{}",
-		"TestOldCellOfStripThatIsAddedAgainDoesNotReplaceNewWrite",
+		"TestNameThatIsAddedAgainHasNoOldCells",
 	},
 	{
 		"revive-removed-field", "A field that is added again has the ID of the removed one", topologyDirectory + "succession.go",
@@ -38,6 +38,11 @@ var lineageMutations = []mutation{
 		"restart-versions", "An overlap that is added again numbers its versions from its coordinator's tenure", agreementDirectory + "tile.go",
 		"t.tenure+overlap.TenureOffset", "t.tenure",
 		"TestVersionsOfOverlapThatIsAddedAgainDoNotFall",
+	},
+	{
+		"keep-removed-overlap", "A tile keeps its definition of an overlap that has been added again", topologyDirectory + "definition.go",
+		"overlap.Definition + overlap.TenureOffset", "overlap.Definition",
+		"TestOverlapThatIsAddedAgainAgreesWithTileThatMissedItsRemoval",
 	},
 	{
 		"forget-former-map", "A former member's values are read in the coordinates of its anchor", topologyDirectory + "succession.go",

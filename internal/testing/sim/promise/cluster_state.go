@@ -19,7 +19,8 @@ type stateHistory struct {
 	latestState    *clusterstate.State
 	latestTopology *topology.Topology
 	latestTiles    map[string]*topology.LocalTile
-	// The next three include what has been removed.
+	// The next four include what has been removed.
+	tileNames        identityTable[cell.TileID]
 	strips           identityTable[topology.StripID]
 	fields           identityTable[topology.FieldID]
 	stripsByStoredID map[topology.StripID]*topology.Strip

@@ -22,7 +22,7 @@ func trimQualifier(name string) string {
 	return name
 }
 
-// identityTable holds the qualified names of the strips, or of the fields.
+// identityTable holds the qualified names of the tiles, of the strips, or of the fields.
 type identityTable[ID comparable] struct {
 	names  map[ID]string
 	counts map[string]int
@@ -49,7 +49,7 @@ func (t *identityTable[ID]) qualify(name string, id ID) string {
 	return name + "#unknown"
 }
 
-// recordIdentities requires that a strip keeps its ID while one of its tiles does, and a field while its name does.
+// recordIdentities requires that a strip keeps its ID while one of its tiles does, and a tile or a field while its name does.
 func (c *Checker) recordIdentities(previous *topology.Topology, tiles []*topology.LocalTile) {
 	for _, field := range c.latestTopology.Fields {
 		if !c.fields.record(field.Name, field.ID, previous == nil || previous.FieldsByName[field.Name] == nil) {
@@ -57,6 +57,9 @@ func (c *Checker) recordIdentities(previous *topology.Topology, tiles []*topolog
 		}
 	}
 	for _, tile := range tiles {
+		if !c.tileNames.record(tile.Name, tile.ID, previous == nil || previous.RoutesByTile[tile.Name] == nil) {
+			c.cluster.Failf("P11: tile %s has the ID of a removed tile, or has lost its own", tile.Name)
+		}
 		for _, strip := range tile.Strips {
 			if strip.MemberIndex == 0 && !c.strips.record(strip.Name, strip.ID, previous == nil || !hasCommonMember(previous.GetStrip(strip.Name), strip.Strip)) {
 				c.cluster.Failf("P11: strip %s has the ID of a removed strip, or has lost its own", strip.Name)

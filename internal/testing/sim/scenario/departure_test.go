@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,15 +60,15 @@ func TestRemovalWaitsForTheWholeBacklog(t *testing.T) {
 	const keyCount = 100
 	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
 	hold[wire.Broadcast](s.scenario, nil, nil)
-	isHeld := true
-	exchanges := hold(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool { return isHeld || !m.IsPartial })
+	exchanges := hold(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool {
+		return !m.IsPartial || !slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
+	})
 	for index := range keyCount {
 		s.writeValue(fmt.Sprint("t3/line/note/", index), cell.NewText(strings.Repeat("v", 500)))
 	}
 	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
 	s.RunFor(5 * settleTime)
-	isHeld = false
-	s.RunFor(5 * settleTime)
+	s.require(!removal.IsDone, "the removal to wait for the rest of the backlog")
 	s.remove(exchanges)
 	s.awaitOperation(removal)
 	s.RunFor(settleTime)

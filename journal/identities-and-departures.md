@@ -21,6 +21,8 @@ An ID is now the hash of the name and of a revision. The cluster state's documen
 - A version is (tenure, count) in 64 bits, and has no room for a revision. An overlap instead adds an offset to its coordinator's tenure. Each
   removal raises the offset of later overlaps to the coordinator's last reported tenure plus 4,096. A coordinator that has used more tenures
   than that without a report to the present controller defeats this. A fixed step of 2^16 needs no report, but allows only 16,384 removals.
+- The offset was first missing from the hash of a tile's definition, so a node that skipped the removal kept the old overlap for ever. A planted
+  bug that survived its scenario showed that.
 - A tenure keeps the fields of the last topology that prescribed its definition. The definition's hash already covered merge rules; the fault
   was that a node used the new fields during the old tenure.
 

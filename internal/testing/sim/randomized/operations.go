@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 // operation is a command of the operator.
@@ -60,7 +61,27 @@ func (r *run) apply(next *topology.Topology) *operation {
 	if o.subject = o.description; next == r.cluster.TopologyFile || len(departure.Sealing) > 0 || slices.ContainsFunc(r.layout.nodes, isRemoved) {
 		o.subject = "removal"
 	}
+	if r.isActive && len(departure.Leaving) > 0 {
+		r.disturbDeparture(pick(r.random, departure.Leaving...))
+	}
 	return r.addOperation(o)
+}
+
+// disturbDeparture keeps writing to a strip at a tile that is leaving it, and may hold back the tile's cells meanwhile.
+func (r *run) disturbDeparture(leaving topology.Membership) {
+	tile := r.findTile(r.cluster.DescribeTile(leaving.Tile))
+	strip := tile.Strips[slices.IndexFunc(tile.Strips, func(strip *topology.LocalStrip) bool { return strip.ID == leaving.Strip })]
+	if r.random.IntN(2) == 0 {
+		for _, messageType := range []wire.MessageType{wire.TypeExchange, wire.TypeBroadcast} {
+			r.applyFilter(&filter{from: r.cluster.GetOwner(tile.Name), messageType: messageType})
+		}
+	}
+	for index := range 30 {
+		write := &promise.Write{Key: promise.Key{Strip: strip.Name, Field: positionField, Name: fmt.Sprint("leaving", index)}}
+		r.scheduleWhileActive(sim.Latency{Max: 2*time.Second + 3*r.cluster.Options.TaskLatency.Max}.Draw(r.random), func() {
+			r.submitAttempt(&promise.Request{Tile: tile.Name, Writes: []*promise.Write{write}}, nil)
+		})
+	}
 }
 
 func (r *run) moveTile(tile cell.TileID, target *sim.Node) *operation {

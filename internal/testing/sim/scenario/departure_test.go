@@ -63,13 +63,17 @@ func TestRemovalWaitsForTheWholeBacklog(t *testing.T) {
 	exchanges := hold(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool {
 		return !m.IsPartial || !slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
 	})
+	fragments := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {
+		return packet.MessageType() == wire.TypeFragment && packet.From == s.GetNode("g") && packet.To == s.GetNode("d")
+	}}
+	s.rules = append(s.rules, fragments)
 	for index := range keyCount {
 		s.writeValue(fmt.Sprint("t3/line/note/", index), cell.NewText(strings.Repeat("v", 500)))
 	}
 	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
 	s.RunFor(5 * settleTime)
 	s.require(!removal.IsDone, "the removal to wait for the rest of the backlog")
-	s.remove(exchanges)
+	s.remove(exchanges, fragments)
 	s.awaitOperation(removal)
 	s.RunFor(settleTime)
 	for index := range keyCount {

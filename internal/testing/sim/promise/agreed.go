@@ -117,7 +117,8 @@ func (c *Checker) checkVersionContent(seen observation) {
 			fail("P3(c)", spans[index-1].last, spans[index-1].register)
 		case hasHigher && !history.includes(spans[index].register, register):
 			fail("P3(c)", spans[index].first, spans[index].register)
-		case hasLower && spans[index-1].register == register:
+		// Between two versions that lack a key, a delete may have arrived and have been purged.
+		case hasLower && spans[index-1].register == register && (register != "" || history.purgedTimestamp == 0):
 			spans[index-1].last = seen.Version
 		default:
 			versions.spans[spanKey{seen.Overlap.ID, history}] = slices.Insert(spans, index, span{seen.Version, seen.Version, register})

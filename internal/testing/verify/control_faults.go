@@ -32,15 +32,19 @@ func waitUntil(ctx context.Context, description string, condition func() bool) e
 	return nil
 }
 
+func connectClient(ctx context.Context, cluster *localcluster.Cluster) (*client.Client, error) {
+	var config client.Config
+	for _, node := range cluster.Nodes() {
+		config.Seeds = append(config.Seeds, node.ClientAddress())
+	}
+	return client.Connect(ctx, config)
+}
+
 // runCommand repeats an operator's command while it fails with unavailable, and then waits until isDone.
 func (i *injector) runCommand(ctx context.Context, description string, command func(context.Context, *client.Client) error, isDone func() bool) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
 	defer cancel()
-	var config client.Config
-	for _, node := range i.cluster.Nodes() {
-		config.Seeds = append(config.Seeds, node.ClientAddress())
-	}
-	operator, err := client.Connect(ctx, config)
+	operator, err := connectClient(ctx, i.cluster)
 	if err != nil {
 		return err
 	}
@@ -61,18 +65,10 @@ func (i *injector) changeTopology(ctx context.Context, current *injection) error
 	if err != nil {
 		return err
 	}
-	path, err := writeTopology(i.directory, next)
-	if err != nil {
-		return err
-	}
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := i.cluster.SetTopology(path); err != nil {
-		return err
-	}
 	i.topology, current.Topology = next, next
+	if err := i.installTopology(); err != nil {
+		return err
+	}
 	clients, err := i.workload.Extend(next)
 	if err != nil {
 		return err
@@ -81,16 +77,34 @@ func (i *injector) changeTopology(ctx context.Context, current *injection) error
 	if err := i.startNodes(ctx, excludeNodes(i.cluster.Nodes(), before), false); err != nil {
 		return err
 	}
-	removed := excludeNodes(before, i.cluster.Nodes())
-	err = i.runCommand(ctx, fmt.Sprintf("generation %d is applied and the removed nodes %v have exited", next.Generation, removed.Names()),
-		func(ctx context.Context, operator *client.Client) error {
-			return operator.ApplyTopology(ctx, encoded, client.ApplyOptions{}, nil)
-		}, func() bool { return !slices.ContainsFunc(removed, (*localcluster.Node).IsRunning) })
+	err = i.applyTopology(ctx, excludeNodes(before, i.cluster.Nodes()))
 	if err == nil {
 		i.workload = clients
 		i.load.start(clients)
 	}
 	return err
+}
+
+// installTopology makes the latest generation the file of later starts.
+func (i *injector) installTopology() error {
+	path, err := writeTopology(i.directory, i.mergeTopology())
+	if err != nil {
+		return err
+	}
+	return i.cluster.SetTopology(path)
+}
+
+// applyTopology applies the installed file, and waits until the removed nodes have exited.
+func (i *injector) applyTopology(ctx context.Context, removed localcluster.Group) error {
+	path := i.cluster.TopologyPath()
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return i.runCommand(ctx, fmt.Sprintf("%s is applied and the removed nodes %v have exited", path, removed.Names()),
+		func(ctx context.Context, operator *client.Client) error {
+			return operator.ApplyTopology(ctx, encoded, client.ApplyOptions{DeleteData: true}, nil)
+		}, func() bool { return !slices.ContainsFunc(removed, (*localcluster.Node).IsRunning) })
 }
 
 func excludeNodes(nodes, excluded localcluster.Group) localcluster.Group {
@@ -108,11 +122,7 @@ func (i *injector) moveTile(ctx context.Context, current *injection) error {
 	moved := make(chan struct{})
 	go func() {
 		defer close(moved)
-		moveErr = i.runCommand(ctx, fmt.Sprintf("node %s owns tile %s", node, tile),
-			func(ctx context.Context, operator *client.Client) error {
-				return operator.MoveTile(ctx, tile, node, nil)
-			},
-			func() bool { return i.ownsAny(i.findNodes(node), tile) })
+		moveErr = i.runMove(ctx, tile, node)
 	}()
 	if current.random.IntN(2) == 0 {
 		workload.Sleep(ctx, chooseDuration(current.random, 0, maxRestartDelay))
@@ -123,6 +133,14 @@ func (i *injector) moveTile(ctx context.Context, current *injection) error {
 	}
 	<-moved
 	return errors.Join(crashErr, moveErr)
+}
+
+func (i *injector) runMove(ctx context.Context, tile, node string) error {
+	return i.runCommand(ctx, fmt.Sprintf("node %s owns tile %s", node, tile),
+		func(ctx context.Context, operator *client.Client) error {
+			return operator.MoveTile(ctx, tile, node, nil)
+		},
+		func() bool { return i.ownsAny(i.findNodes(node), tile) })
 }
 
 // ownsAny reports whether the latest responses name one of nodes as the owner of one of tiles.

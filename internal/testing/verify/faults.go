@@ -37,6 +37,10 @@ var (
 		{"rolling-restart", (*injector).restartInTurn},
 		{"topology-change", (*injector).changeTopology},
 		{"move-tile", (*injector).moveTile},
+		{faultFailedMove, (*injector).failDuringMoves},
+		{faultFailedChange, (*injector).failDuringChange},
+		{"stray-bootstrap", (*injector).startStrayMachines},
+		{faultForeignDirectory, (*injector).startOnForeignDirectories},
 		{faultDrain, (*injector).drainMachine},
 		{faultDestroy, (*injector).destroyMachines},
 		{faultLateReturn, (*injector).returnAfterRepair},
@@ -79,13 +83,18 @@ const (
 // faultOutage takes a quarter of a default run, so it comes last in each pass over the faults.
 const faultOutage = "outage"
 
+// faultForeignDirectory needs a trial cluster, which runs before the real one.
+const faultForeignDirectory = "foreign-directory"
+
 // The faults that not every host or cluster permits.
 const (
-	faultDrain       = "drain"
-	faultDestroy     = "destroy"
-	faultLateReturn  = "late-return"
-	faultFrozenClock = "frozen-clock"
-	faultSlewedClock = "slewed-clock"
+	faultDrain        = "drain"
+	faultFailedMove   = "failed-move"
+	faultFailedChange = "failed-change"
+	faultDestroy      = "destroy"
+	faultLateReturn   = "late-return"
+	faultFrozenClock  = "frozen-clock"
+	faultSlewedClock  = "slewed-clock"
 )
 
 // The pause between two faults of one schedule. That of the network is long enough for a node to recover.
@@ -120,16 +129,19 @@ type injector struct {
 	history *history.Writer
 	load    *load
 	builder *topologyBuilder
+	// trial is a stopped cluster that was created from the first file.
+	trial *localcluster.Cluster
 	// directory receives the topology file of each generation.
 	directory string
 	// baseConditions apply while no network fault does.
 	baseConditions localcluster.Conditions
 
 	// processMutex is held for writing during a process fault, and for reading during a degraded pause. It
-	// guards the five fields after it.
+	// guards the six fields after it.
 	processMutex sync.RWMutex
 	workload     *workload.Workload
 	topology     *model.File
+	branch       branchState
 	// redundancyUnknown is set from a disk fault until redundancy is reported as restored.
 	redundancyUnknown bool
 	savedMachines     []string
@@ -159,7 +171,7 @@ func (i *injector) checkPossible(name string) error {
 	switch name {
 	case faultFrozenClock, faultSlewedClock:
 		return clock.CheckSupport()
-	case faultDeadMachine, "declare-lost", faultDrain:
+	case faultDeadMachine, "declare-lost", faultDrain, faultFailedMove, faultFailedChange:
 		minMachineCount = replicaCount
 	case faultDestroy, faultLateReturn:
 		minMachineCount = replicaCount + 1

@@ -12,6 +12,7 @@ type load struct {
 	// spawn runs task in a goroutine, and returns its context and the function that cancels it.
 	spawn   func(group *sync.WaitGroup, task func(context.Context)) (context.Context, context.CancelFunc)
 	clients *workload.Workload
+	branch  *workload.Branch
 
 	probes, readers, writers     sync.WaitGroup
 	cancelProbes                 []context.CancelFunc
@@ -20,7 +21,7 @@ type load struct {
 
 func newLoad(ctx context.Context) *load {
 	return &load{
-		cancelReaders: func() {}, cancelWriters: func() {},
+		cancelReaders: func() {}, cancelWriters: func() {}, branch: &workload.Branch{},
 		spawn: func(group *sync.WaitGroup, task func(context.Context)) (context.Context, context.CancelFunc) {
 			taskContext, cancel := context.WithCancel(ctx)
 			group.Go(func() { task(taskContext) })
@@ -41,7 +42,11 @@ func (l *load) start(clients *workload.Workload) {
 	l.cancelWriters()
 	readContext, cancelReaders := l.spawn(&l.readers, clients.RunReaders)
 	l.clients, l.cancelReaders = clients, cancelReaders
-	_, l.cancelWriters = l.spawn(&l.writers, func(ctx context.Context) { clients.RunWriters(ctx, readContext) })
+	l.branch.Workload.Store(clients)
+	_, l.cancelWriters = l.spawn(&l.writers, func(ctx context.Context) {
+		l.writers.Go(func() { l.branch.Run(ctx) })
+		clients.RunWriters(ctx, readContext)
+	})
 }
 
 func (l *load) stopReaders() {

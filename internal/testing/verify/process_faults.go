@@ -39,6 +39,11 @@ func (i *injector) chooseNodes(random *rand.Rand) localcluster.Group {
 	return i.cluster.Machine(workload.Choose(random, i.cluster.MachineNames()))
 }
 
+// chooseFirstMachine returns a machine of the first generation, which no later one removes.
+func (i *injector) chooseFirstMachine(current *injection) localcluster.Group {
+	return i.cluster.Machine(fmt.Sprint("m", current.random.IntN(i.options.MachineCount)))
+}
+
 func (i *injector) killNodes(ctx context.Context, current *injection) error {
 	return i.crashNodes(ctx, current, i.chooseNodes(current.random), 0, maxDownDuration, nil)
 }

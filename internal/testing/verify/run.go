@@ -156,6 +156,15 @@ type run struct {
 	injector *injector
 }
 
+func (o *Options) newClusterOptions(topologyPath, dataDirectory string) localcluster.Options {
+	return localcluster.Options{
+		BinaryPath: o.BinaryPath, TopologyPath: topologyPath, DataDirectory: dataDirectory, Bootstrap: true,
+		NodeFlags: []string{"--repair-delay", o.RepairDelay.String(), "--purge-delay", o.PurgeDelay.String()},
+		// The nodes listen on loopback and must not pick up the credentials of another cluster.
+		Environment: []string{"SHEAF_CREDENTIALS="},
+	}
+}
+
 func recordLocalCluster(ctx context.Context, r *run) error {
 	var ports localcluster.PortAllocator
 	defer ports.Release()
@@ -170,21 +179,23 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 	}
 	startContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 	defer cancel()
-	cluster, err := localcluster.Start(startContext, localcluster.Options{
-		BinaryPath: r.options.BinaryPath, TopologyPath: path, DataDirectory: r.directory, Bootstrap: true, RelayNetwork: true,
-		NodeFlags: []string{"--repair-delay", r.options.RepairDelay.String(), "--purge-delay", r.options.PurgeDelay.String()},
-		// The nodes listen on loopback and must not pick up the credentials of another cluster.
-		Environment: []string{"SHEAF_CREDENTIALS="},
-	})
+	r.header = history.Header{Topology: file, KeyPrefix: "k"}
+	r.injector = &injector{options: r.options, directory: r.directory, topology: file, builder: builder}
+	options := r.options.newClusterOptions(path, r.directory)
+	if r.injector.isEnabled(faultForeignDirectory) {
+		if r.injector.trial, err = runTrial(startContext, options, file, r.header.KeyPrefix); err != nil {
+			return fmt.Errorf("run the trial cluster: %w", err)
+		}
+	}
+	options.RelayNetwork = true
+	r.injector.cluster, err = localcluster.Start(startContext, options)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
-	defer cluster.Close()
-	r.header = history.Header{Topology: file, KeyPrefix: "k"}
+	defer r.injector.cluster.Close()
 	if r.options.Load.BusiestWritesPerSecond > 0 {
 		r.header.BusiestOverlap = selectBusiestOverlap(file)
 	}
-	r.injector = &injector{options: r.options, cluster: cluster, directory: r.directory, topology: file, builder: builder}
 	return r.recordHistory(ctx)
 }
 
@@ -292,10 +303,12 @@ func (r *run) readFinalState(ctx context.Context, output *history.Writer, areAll
 			output.AppendEvent(history.Event{Stuck: fmt.Sprintf("after the faults ended: %v", err)})
 		}
 	}
-	runPhase := func(phase history.Phase, reads func(context.Context)) {
+	runPhase := func(phase history.Phase, steps ...func(context.Context)) {
 		runStep(func(ctx context.Context) error {
 			output.AppendEvent(history.Event{Phase: phase})
-			reads(ctx)
+			for _, step := range steps {
+				step(ctx)
+			}
 			return nil
 		})
 	}
@@ -304,11 +317,11 @@ func (r *run) readFinalState(ctx context.Context, output *history.Writer, areAll
 		runStep(r.injector.cluster.Nodes().WaitUntilReady)
 	}
 	runPhase(history.PhaseResolving, clients.ResolveWrites)
-	runPhase(history.PhaseConverging, clients.WaitUntilConverged)
-	runPhase(history.PhaseFinal, clients.ReadUntilAgreed)
+	runPhase(history.PhaseConverging, clients.WaitUntilConverged, r.load.branch.ReadUntilAgreed)
+	runPhase(history.PhaseFinal, clients.ReadUntilAgreed, r.load.branch.ReadUntilAgreed)
 	if areAllRunning {
 		// Other clients may keep an attached cluster from ever being settled.
 		runStep(func(ctx context.Context) error { return clients.WaitUntilRedundant(ctx, r.injector != nil) })
 	}
-	runPhase(history.PhaseComplete, func(context.Context) {})
+	runPhase(history.PhaseComplete)
 }

@@ -67,8 +67,12 @@ func TestTilesKeepPromisesAtOtherOwners(t *testing.T) {
 }
 
 func TestControllerKeepsPromises(t *testing.T) {
-	for _, fault := range []string{"topology-change", "move-tile", faultDrain, faultDestroy, faultLateReturn, "dead-controller"} {
+	for _, fault := range []string{
+		"topology-change", "move-tile", faultDrain, faultDestroy, faultLateReturn, "dead-controller",
+		faultFailedMove, faultFailedChange, "stray-bootstrap", faultForeignDirectory,
+	} {
 		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
 			options := newTestOptions(t)
 			options.BinaryPath, options.Faults = clustertest.BuildBinary(t), []string{fault}
 			options.MachineCount, options.RepairDelay = 4, time.Second

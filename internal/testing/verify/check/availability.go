@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
 
 // P8 has exceptions, all of them in the short windows in which a tile's voters change or are unverified. A client
@@ -15,6 +17,7 @@ import (
 //  4. The third was declared lost.
 //
 // While the controller changes the replicas, case 1 needs all old and new ones, and case 2 holds for two that stay.
+// The only failure in a redundant cluster has no exception, whatever the controller was doing.
 const (
 	// verificationTime is the time that a replica that has returned may take to become a verified voter.
 	verificationTime = time.Second
@@ -120,5 +123,11 @@ func (e *environment) hadToServe(tile *tileFacts, calledNode string, from, to ti
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(e.onlyFailures, func(fault *history.Fault) bool {
+		if from < max(fault.From, tile.addedBy.to) || to > fault.Until {
+			return false
+		}
+		others := slices.DeleteFunc(tile.listReplicas(from, to), func(name string) bool { return slices.Contains(fault.Down, name) })
+		return e.wereResponsive(others, from, to) && (calledNode == "" || e.wasResponsive(calledNode, from, to))
+	})
 }

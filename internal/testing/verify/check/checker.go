@@ -39,6 +39,7 @@ type checker struct {
 	chains      map[*model.Overlap]*chain
 	watches     map[uint64]*watch
 	final       finalState
+	branch      branchState
 	phase       history.Phase
 	purgeTiming purgeTiming
 
@@ -76,6 +77,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		keys: map[keyName]*key{}, keysByStrip: map[*model.Strip][]*key{},
 		chains: map[*model.Overlap]*chain{}, watches: map[uint64]*watch{}, final: newFinalState(),
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
+		branch:  branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
 		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},
 		// A tile promises no timestamp within half of the delay of its clock.
 		purgeTiming: purgeTiming{minDelay: header.PurgeDelay / 2, wrongClocksFrom: forever},
@@ -85,7 +87,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 	}
 	indexedKinds := []history.Kind{
 		history.KindWrite, history.KindReadOverlap, history.KindReadTile, history.KindNodeStatus, history.KindEvent, history.KindProbe,
-		history.KindTopology, history.KindClusterStatus,
+		history.KindTopology, history.KindClusterStatus, history.KindBranchWrite,
 	}
 	if err := scan(c.indexRecord, indexedKinds...); err != nil {
 		return nil, err
@@ -107,6 +109,8 @@ func (c *checker) indexRecord(record *history.Record) {
 	switch record.Kind {
 	case history.KindWrite:
 		c.indexWrite(record)
+	case history.KindBranchWrite:
+		c.indexBranchWrite(record)
 	case history.KindProbe:
 		c.environment.addProbe(record)
 	case history.KindNodeStatus:
@@ -117,6 +121,9 @@ func (c *checker) indexRecord(record *history.Record) {
 			c.environment.addFault(record)
 			if len(event.Fault.SlewedClocks)+len(event.Fault.FrozenClocks) > 0 {
 				c.purgeTiming.wrongClocksFrom = min(c.purgeTiming.wrongClocksFrom, record.Start)
+			}
+			if event.Fault.Branch != nil {
+				c.indexBranchGeneration(record)
 			}
 			if event.Fault.Name != "" {
 				c.report.Faults[event.Fault.Name]++
@@ -130,7 +137,9 @@ func (c *checker) indexRecord(record *history.Record) {
 }
 
 func (c *checker) checkRecord(record *history.Record) {
-	c.checkErrorCode(record)
+	if c.checkErrorCode(record); c.isProperForeignAnswer(record) {
+		return
+	}
 	switch record.Kind {
 	case history.KindWrite:
 		c.checkWrite(record)
@@ -138,6 +147,8 @@ func (c *checker) checkRecord(record *history.Record) {
 		c.checkReadOverlap(record)
 	case history.KindReadTile:
 		c.checkReadTile(record)
+	case history.KindBranchRead:
+		c.checkBranchRead(record)
 	case history.KindWatchOpen:
 		c.openWatch(record)
 	case history.KindWatchEvents:
@@ -155,6 +166,7 @@ func (c *checker) checkRecord(record *history.Record) {
 		}
 		if record.Event.Phase == history.PhaseComplete {
 			c.checkFinalState()
+			c.checkFinalBranch()
 			c.final = newFinalState()
 		}
 	}

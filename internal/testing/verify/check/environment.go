@@ -35,7 +35,9 @@ type nodeFacts struct {
 	slewedClock, frozenClock intervals
 	// declaredLost: every other node had been told that the node would not return.
 	declaredLost intervals
-	lastProbe    *probe
+	// foreign: the node may have run on the directory of another cluster.
+	foreign   intervals
+	lastProbe *probe
 }
 
 type probe struct {
@@ -55,6 +57,8 @@ type environment struct {
 	cuts  []cut
 	// possibleCuts: some link may have been cut. possibleLoss: every link may have lost or delayed messages.
 	possibleCuts, possibleLoss intervals
+	// onlyFailures lists the faults with IsOnlyFailure.
+	onlyFailures []*history.Fault
 	// end is when the last probe ended.
 	end            time.Duration
 	externalFaults bool
@@ -135,6 +139,13 @@ func (e *environment) addFault(record *history.Record) {
 	for _, name := range fault.DeclaredLost {
 		node := e.findNode(name)
 		node.declaredLost = append(node.declaredLost, certain)
+	}
+	for _, name := range fault.Foreign {
+		node := e.findNode(name)
+		node.foreign = append(node.foreign, possible)
+	}
+	if fault.IsOnlyFailure {
+		e.onlyFailures = append(e.onlyFailures, fault)
 	}
 	for _, faultCut := range fault.Cuts {
 		e.cuts, e.possibleCuts = append(e.cuts, cut{faultCut, certain, possible}), append(e.possibleCuts, possible)

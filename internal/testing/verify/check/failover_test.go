@@ -88,6 +88,24 @@ func TestOneOwner(t *testing.T) {
 	})
 }
 
+func TestForeignDirectory(t *testing.T) {
+	readForeignWrite := func(session string, allowStale bool) func(*scenario) {
+		return func(s *scenario) {
+			foreign := s.write(west, firstKey, 1)
+			s.records = s.records[:len(s.records)-1]
+			s.injectFault(history.Fault{Foreign: []string{west}}, func() {
+				request := s.readLocal(west, newCell(foreign)).Request.(*sheafv1.ReadTileRequest)
+				request.Session, request.AllowStale = session, allowStale
+			})
+		}
+	}
+	runCases(t, []ruleCase{
+		{"it answers a read with allowStale", nil, readForeignWrite("", true)},
+		{"it answers a read with a session", []Rule{RuleKnownWrite}, readForeignWrite("1", true)},
+		{"it answers a plain read", []Rule{RuleKnownWrite}, readForeignWrite("", false)},
+	})
+}
+
 func TestResumedWatch(t *testing.T) {
 	resumeWatch := func(digest uint64, addWrite bool) func(*scenario) {
 		return func(s *scenario) {
@@ -187,6 +205,11 @@ func TestAvailable(t *testing.T) {
 			s.proveRunning(west, central, east)
 			stopNodes(s, func() {}, central)
 			stopNodes(s, func() { failReads(s, 3*time.Second, false) }, west)
+		}},
+		{"the only failure in a redundant cluster stops a tile", violated, func(s *scenario) {
+			s.proveRunning(west, central, east)
+			stopNodes(s, func() {}, central)
+			s.injectFault(history.Fault{Down: []string{west}, IsOnlyFailure: true}, func() { failReads(s, 3*time.Second, false) })
 		}},
 		{"writes to a private strip are refused during a cut", violated, failWrites("depot/count/k1")},
 		{"writes to a shared strip are refused during a cut", nil, failWrites(firstKey)},

@@ -19,6 +19,7 @@ type Rule string
 const (
 	RuleSecondMachine      Rule = "P1 second machine"
 	RuleNeverLost          Rule = "P1 never lost"
+	RuleOutlivesWriter     Rule = "P1 outlives its writer"
 	RuleSupersedes         Rule = "P1 supersedes"
 	RuleConvergent         Rule = "P2 convergent"
 	RuleKnownWrite         Rule = "P2 known write"
@@ -36,6 +37,7 @@ const (
 	RuleOneOwner           Rule = "P9 one owner"
 	RuleStaysDeleted       Rule = "P11 stays deleted"
 	RulePurged             Rule = "P11 purged"
+	RuleStartsEmpty        Rule = "P11 starts empty"
 	RuleSession            Rule = "session"
 	RuleCells              Rule = "cells"
 	RuleSettledFlag        Rule = "settled flag"
@@ -125,6 +127,7 @@ func newReport(seed uint64) *Report {
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
+		RuleOutlivesWriter, RuleStartsEmpty,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}

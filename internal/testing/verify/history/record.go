@@ -4,6 +4,7 @@ package history
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,12 +35,16 @@ const (
 	KindProbe
 	// KindTopology is the first answer of a node to GetTopology at each revision.
 	KindTopology
+	// KindBranchWrite and KindBranchRead are calls to the tiles of Fault.Branch. A read holds all pages of a tile.
+	KindBranchWrite
+	KindBranchRead
 )
 
 var kindNames = map[Kind]string{
 	KindWrite: "Write", KindReadOverlap: "ReadOverlap", KindReadTile: "ReadTile", KindWatchOpen: "WatchOpen",
 	KindWatchEvents: "WatchEvents", KindWatchClose: "WatchClose", KindNodeStatus: "GetNodeStatus",
 	KindClusterStatus: "GetClusterStatus", KindEvent: "Event", KindProbe: "Probe", KindTopology: "GetTopology",
+	KindBranchWrite: "BranchWrite", KindBranchRead: "BranchRead",
 }
 
 // Header describes a run.
@@ -139,8 +144,14 @@ type Fault struct {
 	FrozenClocks []string `json:"frozen_clocks,omitempty"`
 	// DeclaredLost lists the nodes that all others had been told were lost by From.
 	DeclaredLost []string `json:"declared_lost,omitempty"`
-	// Topology is the generation that the fault applied.
+	// Foreign lists the nodes that ran on the directory of another cluster.
+	Foreign []string `json:"foreign,omitempty"`
+	// IsOnlyFailure means that the cluster was healthy and redundant before, and had no other fault until the end.
+	IsOnlyFailure bool `json:"is_only_failure,omitempty"`
+	// Topology is the generation that the fault applied, without the branch. Each one only adds to the previous one.
 	Topology *model.File `json:"topology,omitempty"`
+	// Branch is a new generation of the tiles, overlaps and fields that faults also remove.
+	Branch *model.File `json:"branch,omitempty"`
 }
 
 // Cut drops every peer message from Senders to Receivers.
@@ -155,14 +166,21 @@ type SkippedFault struct {
 	Reason string `json:"reason"`
 }
 
+// IsAgreed reports whether every overlap of response is agreed.
+func IsAgreed(response *sheafv1.ReadTileResponse) bool {
+	return !slices.ContainsFunc(response.GetOverlaps(), func(state *sheafv1.OverlapState) bool {
+		return state.GetStatus() != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
+	})
+}
+
 // newMessages returns an empty request and response of the types that kind carries.
 func newMessages(kind Kind) (request, response proto.Message) {
 	switch kind {
-	case KindWrite:
+	case KindWrite, KindBranchWrite:
 		return &sheafv1.WriteRequest{}, &sheafv1.WriteResponse{}
 	case KindReadOverlap:
 		return &sheafv1.ReadOverlapRequest{}, &sheafv1.ReadOverlapResponse{}
-	case KindReadTile:
+	case KindReadTile, KindBranchRead:
 		return &sheafv1.ReadTileRequest{}, &sheafv1.ReadTileResponse{}
 	case KindWatchOpen, KindWatchEvents, KindWatchClose:
 		return &sheafv1.WatchRequest{}, &sheafv1.WatchResponse{}

@@ -112,7 +112,9 @@ func (w *Workload) createSuccessor(topology *model.Model, stripNames []string) (
 		retiredProducers: slices.Concat(w.retiredProducers, w.producers),
 	}
 	for index := range topology.File.Nodes {
-		next.addNode(&topology.File.Nodes[index])
+		if client := next.findClient(&topology.File.Nodes[index]); !w.header.ExternalFaults {
+			next.nodes = append(next.nodes, client)
+		}
 	}
 	for index, strip := range strips {
 		next.keys[strip.Name] = w.extendKeys(topology, strip, index)
@@ -130,14 +132,13 @@ func (w *Workload) createSuccessor(topology *model.Model, stripNames []string) (
 	return next, next.addBusiestSides()
 }
 
-func (w *Workload) addNode(node *model.Node) {
+// findClient returns the client of node, which it creates at the first call.
+func (w *Workload) findClient(node *model.Node) *nodeClient {
 	client := newNodeClient(node, w.secrets, w.history)
 	client.clientsByAddress = &w.clientsByAddress
 	stored, _ := w.clientsByName.LoadOrStore(node.Name, client)
 	w.clientsByAddress.Store(node.ClientAddress, stored)
-	if !w.header.ExternalFaults {
-		w.nodes = append(w.nodes, stored.(*nodeClient))
-	}
+	return stored.(*nodeClient)
 }
 
 func (w *Workload) addStrip(strip *model.Strip) {

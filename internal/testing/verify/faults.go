@@ -39,6 +39,8 @@ var (
 		{"move-tile", (*injector).moveTile},
 		{faultFailedMove, (*injector).failDuringMoves},
 		{faultFailedChange, (*injector).failDuringChange},
+		{"remove-writer", (*injector).removeWriter},
+		{"reuse-names", (*injector).reuseNames},
 		{"stray-bootstrap", (*injector).startStrayMachines},
 		{faultForeignDirectory, (*injector).startOnForeignDirectories},
 		{faultDrain, (*injector).drainMachine},

@@ -69,7 +69,7 @@ func TestTilesKeepPromisesAtOtherOwners(t *testing.T) {
 func TestControllerKeepsPromises(t *testing.T) {
 	for _, fault := range []string{
 		"topology-change", "move-tile", faultDrain, faultDestroy, faultLateReturn, "dead-controller",
-		faultFailedMove, faultFailedChange, "stray-bootstrap", faultForeignDirectory,
+		faultFailedMove, faultFailedChange, "remove-writer", "reuse-names", "stray-bootstrap", faultForeignDirectory,
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()

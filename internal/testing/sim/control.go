@@ -132,7 +132,9 @@ func (c *Cluster) recordState(state *clusterstate.State) {
 	if state.GetRevision() <= previous.GetRevision() {
 		return
 	}
-	if c.State = state; previous != nil && previous.Document.Revision != state.Document.Revision {
+	// The first state is of a later generation if the nodes have started on stored directories.
+	isLoaded := previous == nil && state.Document.Generation > c.Topology.File.Generation
+	if c.State = state; isLoaded || previous != nil && previous.Document.Revision != state.Document.Revision {
 		c.recordDocument(state.Document)
 	}
 	for _, placement := range state.Placements {

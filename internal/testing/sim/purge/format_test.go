@@ -15,7 +15,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-const format2Directory = "../../../../test/testdata/format-2"
+const testdataDirectory = "../../../../test/testdata"
+
+// fixtureContent is the expected.json of a fixture. Promised is below every promise of the strip "line".
+type fixtureContent struct {
+	Cells                      map[string]string
+	ReceiptTimestamp, Promised uint64
+}
 
 // describeCells lists the live writes of every cell of every tile.
 func (l line) describeCells(tileCount int) map[string]string {
@@ -48,24 +54,30 @@ func (l line) writeAsProducer() (timestamp uint64) {
 }
 
 func TestFormat2DataDirectoriesOpen(t *testing.T) {
-	var expected struct {
-		Cells                      map[string]string
-		ReceiptTimestamp, Promised uint64
-	}
-	data, err := os.ReadFile(filepath.Join(format2Directory, "expected.json"))
+	checkFixture(t, filepath.Join(testdataDirectory, "format-2"), 2)
+}
+
+func TestFormat3DataDirectoriesOpen(t *testing.T) {
+	checkFixture(t, filepath.Join(testdataDirectory, "format-3"), 4)
+}
+
+func checkFixture(t *testing.T, directory string, generation uint64) {
+	t.Helper()
+	var expected fixtureContent
+	data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
 	if err = errors.Join(err, json.Unmarshal(data, &expected)); err != nil {
 		t.Fatal(err)
 	}
 	// The files are of generation 1, which lacks the fourth tile. The clocks are behind the stored promises.
 	l := line{sim.NewCluster(compileLine(t, 1, 3, 4), sim.NewOptions(1)), t}
 	for _, n := range l.Nodes {
-		n.Disk, err = memdisk.Load(os.DirFS(filepath.Join(format2Directory, "nodes", n.Name)))
+		n.Disk, err = memdisk.Load(os.DirFS(filepath.Join(directory, "nodes", n.Name)))
 		l.require(err == nil, "the files of %s to load, but that returned %v", n, err)
 	}
 	l.StartAll()
 	l.require(l.WaitUntilReady(10*time.Second), "the nodes to be ready, but the run has error %v", l.Err())
 	l.RunFor(3 * time.Second)
-	l.require(l.State.Document.Generation == 2 && l.GetOwner("t0") == l.Nodes[2], "generation 2, and t0 at the node that it was moved to")
+	l.require(l.State.Document.Generation == generation && l.GetOwner("t0") == l.Nodes[2], "generation %d, and t0 at the node that it was moved to", generation)
 	actual := l.describeCells(4)
 	l.require(maps.Equal(actual, expected.Cells), "the cells %v, but they are %v", expected.Cells, actual)
 	l.require(l.writeAsProducer() == expected.ReceiptTimestamp, "a retry to return its first result")

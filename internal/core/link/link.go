@@ -41,6 +41,8 @@ type Link struct {
 	Window  Window
 	// Revision is that of the cluster state which the node has installed. Every datagram shows it.
 	Revision uint64
+	// Pressure is the busy share of the machine's cores, from 0 to 1.
+	Pressure float64
 
 	self    topology.NodeID
 	nonce   uint64
@@ -81,6 +83,7 @@ func (l *Link) GetPeer(id topology.NodeID) *Peer {
 	if peer == nil {
 		peer = &Peer{ID: id, link: l, RoundTrip: l.NewRoundTrip()}
 		l.clock.Init(&peer.pingTimer, peer.ping)
+		l.clock.Init(&peer.deferTimer, peer.handleDeferTimeout)
 		l.peers[id] = peer
 	}
 	return peer
@@ -137,6 +140,7 @@ func (l *Link) closeDatagrams() {
 
 // TakeDatagrams returns the queued datagrams in order of priority. They are valid until the next Send.
 func (l *Link) TakeDatagrams() []wire.Datagram {
+	l.attachDeferred()
 	l.closeDatagrams()
 	clear(l.taken)
 	l.taken = l.taken[:0]

@@ -35,6 +35,10 @@ type Peer struct {
 	// open holds, for each class, the position plus one of the datagram that still takes messages.
 	open     [wire.ClassCount]int
 	incoming map[uint32]*reassembly
+	// deferred holds the frames of Link.Defer, and deferredClass the highest priority among them.
+	deferred      []byte
+	deferredClass wire.Class
+	deferTimer    timer.Timer
 }
 
 // IsSelf reports whether messages to the peer stay inside the node.

@@ -97,6 +97,9 @@ func (n *Node) handleReport(message link.Message) error {
 // SetUsage passes a sample of the process's CPU use, from which the controller balances the load.
 func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
 
+// SetPressure passes the busy share of the machine's cores, from 0 to 1, whichever processes use them.
+func (n *Node) SetPressure(busyShare float64) { n.link.Pressure = busyShare }
+
 // reportSource implements controller.Source.
 type reportSource Node
 

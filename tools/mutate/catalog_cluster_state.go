@@ -28,9 +28,14 @@ var clusterStateMutations = []mutation{
 		"TestRestartedReplicaDoesNotProveThatALogIsNew",
 	},
 	{
-		"found-with-two-voters", "The first epoch of two founders lacks the third voter", replicationDirectory + "creation.go",
-		"append(members, stored.Member{Process: stored.Process{Node: node}, IsVoter: true}), false", "members[:], false",
-		"TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog",
+		"serve-unconfirmed-tile", "A new tile serves while the controller may still create it elsewhere", replicationDirectory + "membership.go",
+		" && !l.awaitsController()", "",
+		"TestAbandonedAttemptNeverServes",
+	},
+	{
+		"keep-abandoned-attempt", "A replica keeps the log of an attempt that the controller has given up", replicationDirectory + "topology.go",
+		"revision < l.route.AttemptRevision", "false",
+		"TestReplicaOfBothAttemptsDropsItsFirstLog",
 	},
 	{
 		"admit-other-cluster", "A node exchanges datagrams with a node of another cluster", "internal/model/topology/admission.go",

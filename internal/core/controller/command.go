@@ -216,9 +216,9 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		return nil, "", err
 	}
 	next.Drained = slices.DeleteFunc(slices.Clone(next.Drained), func(machine string) bool { return !machines[machine] })
-	for index := range next.Placements {
-		if placement := &next.Placements[index]; placement.CreatedRevision == next.Revision {
-			p.avoidSilentNodes(placement, change)
+	for id := range change.Nodes {
+		if p.nodesByID[id] == nil {
+			c.getNodeRecord(id).addedAt = c.Clock.Now
 		}
 	}
 	return next, "", nil
@@ -259,19 +259,4 @@ func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring
 		}
 	}
 	return count
-}
-
-// avoidSilentNodes changes the first placement of a new tile, whose log can be created only with all its replicas.
-func (p *plan) avoidSilentNodes(placement *clusterstate.Placement, change *clusterstate.Change) {
-	for index, id := range placement.Replicas {
-		if node := p.nodesByID[id]; node == nil || node.isAlive || p.getNodeRecord(id).accusedAt == 0 {
-			continue
-		}
-		known := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return p.nodesByID[id] == nil })
-		target := p.chooseReplica(known, placement.Replicas[0])
-		if target != nil && change.Nodes[target.ID] && len(known) == len(placement.Replicas) {
-			placement.Replicas = slices.Clone(placement.Replicas)
-			placement.Replicas[index] = target.ID
-		}
-	}
 }

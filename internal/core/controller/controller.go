@@ -81,6 +81,9 @@ type Controller struct {
 	activities []Activity
 	moveCount  uint64
 	planTimer  timer.Timer
+	// attemptsBeganAt holds the time of the first plan that saw each present Placement.AttemptRevision.
+	attemptsBeganAt map[uint64]time.Duration
+	searchIndex     int
 }
 
 // nodeRecord is the latest report of a node.
@@ -88,6 +91,8 @@ type nodeRecord struct {
 	wire.Report
 	nonce      uint64
 	receivedAt time.Duration
+	// addedAt is when this controller added the node to the topology.
+	addedAt time.Duration
 	// accusedAt is when an owner last found the node silent.
 	accusedAt time.Duration
 	// changedAt is when it last gained or lost a tile, for any reason.
@@ -259,6 +264,8 @@ func (c *Controller) plan() {
 func (c *Controller) planRevision() *clusterstate.State {
 	p := c.newPlan()
 	p.advanceTiles()
+	p.retryCreations()
+	p.searchSilentNode()
 	if !c.DisableBalancing {
 		c.balancer.balance(p)
 	}

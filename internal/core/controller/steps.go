@@ -15,7 +15,9 @@ import (
 // advanceTiles takes each tile's next step. Repairs come first, so that they get the slots for copies.
 func (p *plan) advanceTiles() {
 	for _, tile := range p.reported {
-		p.repair(tile)
+		if !tile.IsNew {
+			p.repair(tile)
+		}
 	}
 	for _, tile := range p.reported {
 		switch {

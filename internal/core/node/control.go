@@ -103,7 +103,8 @@ func (n *Node) SetPressure(busyShare float64) { n.link.Pressure = busyShare }
 // reportSource implements controller.Source.
 type reportSource Node
 
-func (n *reportSource) ListOwnedTiles() (reports []wire.TileReport) {
+func (n *reportSource) ListOwnedTiles() []wire.TileReport {
+	reports := n.host.DescribeCreatedLogs()
 	if n.controller != nil {
 		reports = append(reports, n.controller.owner.Describe())
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -53,4 +54,19 @@ func (e *election) planCreation() []stored.Member {
 		return nil
 	}
 	return members
+}
+
+// awaitsController reports that the controller may still give up this log and create another.
+func (l *Log) awaitsController() bool {
+	return l.route != nil && l.route.IsNew && l.route.AttemptRevision != 0
+}
+
+// DescribeCreatedLogs returns the reports of the logs that have an epoch at this owner, and await the controller.
+func (h *Host) DescribeCreatedLogs() (reports []wire.TileReport) {
+	for _, l := range h.logs {
+		if l.owner != nil && l.owner.epoch == epochCommitted && l.awaitsController() {
+			reports = append(reports, l.owner.Describe())
+		}
+	}
+	return reports
 }

@@ -31,7 +31,7 @@ func (o *Owner) review() {
 		return
 	case o.phase == ownerStarting && o.epoch == epochCommitted && now < l.leaseEnd:
 		o.reviewTimer.Set(l.leaseEnd)
-	case o.phase == ownerStarting && o.epoch == epochCommitted:
+	case o.phase == ownerStarting && o.epoch == epochCommitted && !l.awaitsController():
 		o.beginServing()
 	}
 	if o.phase == ownerServing && o.epoch == epochCommitted {

@@ -150,6 +150,8 @@ func (l *Log) DescribeWait() string {
 			}
 		}
 		return fmt.Sprintf("waiting for %s to answer and catch up; start a replica named here or restore the network to it", h.describeNodes(nodes))
+	case e == nil && l.awaitsController():
+		return "waiting for the controller to confirm that the new tile has a log"
 	case e == nil || o != nil:
 		return "waiting for a new epoch to commit"
 	case e.phase == phaseFetch:

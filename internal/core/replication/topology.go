@@ -72,9 +72,12 @@ func (l *Log) followTopology() {
 	}
 }
 
-// isRemoved reports that the tile, which existed at revision, no longer does.
+// isRemoved reports that the log which existed at revision no longer does, because its tile or its attempt has ended.
 func (l *Log) isRemoved(revision uint64) bool {
-	return l.route == nil && l.host.Topology.Revision > revision
+	if l.route == nil {
+		return l.host.Topology.Revision > revision
+	}
+	return revision < l.route.AttemptRevision
 }
 
 // getMinRevision returns the revision that defines every cell which the replica may hold.

@@ -125,7 +125,7 @@ func (s *State) ApplyChange(change *Change) {
 		p, old := &placements[index], s.Find(placements[index].Tile)
 		definition := p.Definition
 		if old == nil {
-			p.Revision, p.DefinitionRevision, p.CreatedRevision, p.IsNew = s.Revision, s.Revision, s.Revision, true
+			p.Revision, p.DefinitionRevision, p.CreatedRevision, p.AttemptRevision, p.IsNew = s.Revision, s.Revision, s.Revision, s.Revision, true
 			continue
 		}
 		if *p = *old; definition != old.Definition {

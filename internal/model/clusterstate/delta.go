@@ -20,7 +20,7 @@ import (
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
-//	           | Floor*: v | RemovalRevision*: v | SkipsReturnDelay*: 1 |
+//	           | Floor*: v | RemovalRevision*: v | AttemptRevision*: v | SkipsReturnDelay*: 1 |
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
@@ -151,7 +151,7 @@ func appendPlacement(buffer []byte, p *Placement) []byte {
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, p.Tile), p.Revision, p.DefinitionRevision, p.CreatedRevision)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendFixed(buffer, p.Definition), p.Goal), p.Added)
 	buffer = appendNodes(codec.AppendFlags(buffer, p.IsNew), p.Replicas)
-	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.Floor, p.RemovalRevision), p.SkipsReturnDelay)
+	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.Floor, p.RemovalRevision, p.AttemptRevision), p.SkipsReturnDelay)
 	return buffer
 }
 
@@ -168,7 +168,7 @@ func readPlacement(d *deltaDecoder) Placement {
 		// Any change may have removed a replica, so the tile needs a first floor.
 		p.RemovalRevision = p.Revision
 	} else {
-		p.Floor, p.RemovalRevision = d.ReadVarint(), d.ReadVarint()
+		p.Floor, p.RemovalRevision, p.AttemptRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 		d.ReadFlags(&p.SkipsReturnDelay)
 	}
 	return p

@@ -37,7 +37,7 @@ type Placement struct {
 	Tile                                          cell.TileID
 	Revision, DefinitionRevision, CreatedRevision uint64
 	Definition                                    uint64
-	Floor, RemovalRevision                        uint64
+	Floor, RemovalRevision, AttemptRevision       uint64
 	SkipsReturnDelay                              bool
 	// Replicas has the preferred owner first.
 	Replicas []topology.NodeID
@@ -88,7 +88,7 @@ func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 			replicas = append(replicas, local.NodesByID[node])
 		}
 		route.Node, route.Replicas = replicas[start], slices.Clip(replicas[start:])
-		route.Floor, route.RemovalRevision, route.SkipsReturnDelay = p.Floor, p.RemovalRevision, p.SkipsReturnDelay
+		route.Floor, route.RemovalRevision, route.AttemptRevision, route.SkipsReturnDelay = p.Floor, p.RemovalRevision, p.AttemptRevision, p.SkipsReturnDelay
 		route.Revision, route.DefinitionRevision, route.CreatedRevision, route.Definition, route.IsNew = p.Revision, p.DefinitionRevision, p.CreatedRevision, p.Definition, p.IsNew
 	}
 	for index := range routes {

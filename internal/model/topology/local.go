@@ -87,6 +87,8 @@ type Route struct {
 	Definition uint64
 	// IsNew reports that the tile's log may not exist yet, and permits its creation.
 	IsNew bool
+	// AttemptRevision, unless 0, began the latest attempt to create the log. Such a tile does not serve while IsNew is set.
+	AttemptRevision uint64
 	// Floor is the number of a committed epoch that needs no released replica. RemovalRevision is the last revision
 	// that took a node out of Replicas, or 0 once all such nodes are released.
 	Floor, RemovalRevision uint64

@@ -70,6 +70,12 @@ func (c *Checker) checkPlacement(placement *clusterstate.Placement, previous *cl
 	if previous != nil && previous.Revision+1 == c.latestState.Revision {
 		old = previous.Find(placement.Tile)
 	}
+	if old != nil && old.AttemptRevision != placement.AttemptRevision {
+		if !old.IsNew || old.AttemptRevision == 0 {
+			c.cluster.Failf("cluster state: revision %d creates %s again, which may have served", c.latestState.Revision, name)
+		}
+		old = nil
+	}
 	for _, id := range placement.Replicas {
 		if machines[c.cluster.GetNodeByID(id).Machine] = true; old == nil || slices.Contains(old.Replicas, id) {
 			keptCount++

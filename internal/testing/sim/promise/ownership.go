@@ -69,6 +69,9 @@ func (c *Checker) countDeposedCall(n *sim.Node, tile string) {
 func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number uint64) {
 	history := c.getTileHistory(tile.ID)
 	latest := history.findTenureBefore(c.cluster.Now() + 1)
+	if route := n.Local.RoutesByID[tile.ID]; route.IsNew && route.AttemptRevision != 0 {
+		c.cluster.Failf("P1: %s serves %s, which the controller may still create again", n, tile.Name)
+	}
 	if history.electees[number] != n || number == latest.number {
 		c.cluster.Failf("P9: %s serves %s with tenure %d, which %s has already used", n, tile.Name, number, history.electees[number])
 	}

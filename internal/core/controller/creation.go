@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// The log of an added tile is created only with all its replicas. The tile serves nothing until the controller has
+// committed that the log exists, so an attempt can be given up whatever its replicas have stored:
+//
+//	controller        commits placement [A B X], new, attempt r    X does not answer
+//	controller        commits placement [A B D], new, attempt s    a log with a revision below s is dropped
+//	A                 commits the first epoch
+//	A -> controller   Report(revision s)
+//	controller        commits that the tile is not new             A serves it
+
+// retryCreations places the added tiles anew that wait for an absent node.
+func (p *plan) retryCreations() {
+	beganAt, isPinged := map[uint64]time.Duration{}, map[topology.NodeID]bool{}
+	for index := range p.state.Placements {
+		placement := &p.state.Placements[index]
+		if !placement.IsNew || placement.AttemptRevision == 0 || p.isEdited(placement.Tile) {
+			continue
+		}
+		since, isKnown := p.attemptsBeganAt[placement.AttemptRevision]
+		if !isKnown {
+			since = p.Clock.Now
+		}
+		beganAt[placement.AttemptRevision] = since
+		for _, id := range placement.Replicas {
+			if !isPinged[id] {
+				isPinged[id] = true
+				p.sendPing(id)
+			}
+		}
+		p.replaceAbsent(placement, since)
+	}
+	p.attemptsBeganAt = beganAt
+}
+
+// isAbsent gives a node that has just been added the repair delay, since it may be started only afterwards.
+func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
+	now, record := p.Clock.Now, p.getNodeRecord(node.ID)
+	if record.addedAt > record.receivedAt && !node.isRetiring {
+		return now-record.addedAt >= max(p.RepairDelay, newReplicaTimeout)
+	}
+	return node.isRetiring || !node.isAlive && now-p.startedAt >= newReplicaTimeout || now-max(p.Link.GetPeer(node.ID).LastHeardAt, pingedSince) >= newReplicaTimeout
+}
+
+// replaceAbsent does with two replicas if no third machine answers.
+func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time.Duration) {
+	replicas := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return p.isAbsent(p.nodesByID[id], pingedSince) })
+	if len(replicas) == len(placement.Replicas) {
+		return
+	}
+	for len(replicas) < len(placement.Replicas) {
+		target := p.chooseReplica(replicas, placement.Replicas[0])
+		if target == nil {
+			break
+		}
+		replicas, target.replicaCount, target.machine.replicaCount = append(replicas, target.ID), target.replicaCount+1, target.machine.replicaCount+1
+	}
+	if len(replicas) >= 2 {
+		next := p.edit(placement.Tile)
+		next.Replicas, next.AttemptRevision, next.DefinitionRevision = replicas, next.Revision, next.Revision
+		p.Logger.Info("creating a tile on other nodes", "tile", p.local.RoutesByID[placement.Tile].Tile, "revision", next.Revision)
+	}
+}
+
+// searchSilentNode shows the revision to the next node that does not report. One without tiles hears from nobody
+// else, and may itself know only nodes that have been removed.
+func (p *plan) searchSilentNode() {
+	for range p.nodeList {
+		if p.searchIndex = (p.searchIndex + 1) % len(p.nodeList); !p.nodeList[p.searchIndex].isAlive {
+			p.sendPing(p.nodeList[p.searchIndex].ID)
+			return
+		}
+	}
+}
+
+func (c *Controller) sendPing(node topology.NodeID) {
+	c.Link.Send(c.Link.GetPeer(node), wire.ClassCommit, []byte{byte(wire.TypePing)})
+}

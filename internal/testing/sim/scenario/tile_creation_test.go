@@ -1,0 +1,85 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// f has no replica, so no owner reports it as silent.
+func TestNewTileWhoseReplicaDiedIsCreated(t *testing.T) {
+	for _, downtime := range []time.Duration{0, stallTimeout} {
+		s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc defg xyz", "first@a", "second@b"), "line", "first-second"), 1)
+		s.GetNode("f").Machine.LosePower()
+		s.RunFor(downtime)
+		tiles, overlaps := []string{"first@a", "second@b", "added@d"}, []string{"first-second", "second-added"}
+		s.applyFile(addOverlaps(makeGroupFile(2, "abc defg xyz", tiles...), "line", overlaps...))
+		s.RunFor(settleTime)
+		s.writeValue(addedTilePath, cell.NewText("kept"))
+		s.writeValue("first/line/note/k", cell.Deleted)
+		s.applyFile(addOverlaps(makeGroupFile(3, "abc deg xyz", tiles...), "line", overlaps...))
+		s.RunFor(stallTimeout)
+		s.require(s.readKey("first/line/note/k").Cells[0].Register == "", "the strip to purge")
+		s.requireShownValue(addedTilePath, "kept")
+	}
+}
+
+func TestNewTileIsCreatedOnTwoOfThreeMachines(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	s.GetNode("b").Crash()
+	s.applyFile(makeGroupFile(2, "abc", "first@a", "added@b"))
+	s.writeValue(addedTilePath, cell.NewText("kept"))
+	s.startAndSettle("b")
+	s.require(len(s.ListReplicas("added")) == 3, "a third replica once b runs")
+}
+
+// All replicas of the first attempt are cut off together, after they have created the log.
+func TestAbandonedAttemptNeverServes(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
+	abandoned, reports := s.listNodes("def"), hold[wire.Report](s.scenario, s.GetNode("d"), nil)
+	s.applyFile(makeGroupFile(2, "abc def xyz", "first@a", "added@d"))
+	s.require(s.countLogHolders("added") == 3, "the first attempt to have a log")
+	s.isolate(abandoned...)
+	s.remove(reports)
+	// Each restart raises the epoch of the abandoned log.
+	for _, n := range abandoned {
+		n.Crash()
+		s.startAndSettle(n.Name)
+		s.require(!slices.Contains(abandoned, s.GetOwner("added")) || !s.hasOwner("added"), "the first attempt not to serve")
+	}
+	s.writeValue(addedTilePath, cell.NewText("kept"))
+	s.Network.Heal()
+	s.awaitOperation(s.beginTileMove("added", "d"))
+	s.RunFor(3 * settleTime)
+	s.requireShownValue(addedTilePath, "kept")
+	s.require(s.countLogHolders("added") == 3, fmt.Sprint("3 holders of the log, but there are ", s.countLogHolders("added")))
+}
+
+// d keeps the log of the first attempt, whose other voters are lost.
+func TestReplicaOfBothAttemptsDropsItsFirstLog(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
+	reports := hold[wire.Report](s.scenario, s.GetNode("e"), nil)
+	s.applyFile(makeGroupFile(2, "abc def xyz", "first@a", "added@e"))
+	s.require(s.countLogHolders("added") == 3, "the first attempt to have a log")
+	s.GetNode("e").Crash()
+	s.GetNode("f").Crash()
+	s.remove(reports)
+	s.RunFor(2 * settleTime)
+	s.writeValue(addedTilePath, cell.NewText("v"))
+}
+
+// a has no replica, and knows only nodes that have been removed.
+func TestControllerFindsASpareNodeThatKnowsNoPeer(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@b"), 1)
+	a := s.GetNode("a")
+	s.applyFile(makeGroupFile(2, "abcdef", "first@b"))
+	a.Machine.Wipe()
+	s.RunFor(2 * time.Minute)
+	s.applyFile(makeGroupFile(3, "adef", "first@d"))
+	s.startAndSettle("a")
+	s.require(a.Local.Generation == 3, "a to install generation 3")
+}

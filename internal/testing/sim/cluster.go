@@ -102,6 +102,8 @@ type Cluster struct {
 	Topology, TopologyFile *topology.Topology
 	// State is the highest revision that any node has installed, or nil.
 	State *clusterstate.State
+	// ForeignOrigin, unless 0, is that of another cluster, whose states are neither recorded nor checked.
+	ForeignOrigin uint64
 	// Nodes and Machines are in order of first appearance.
 	Nodes    []*Node
 	Machines []*Machine

@@ -65,6 +65,11 @@ func (n *Node) String() string { return n.Name }
 // IsRunning reports whether the node has a process, paused or not.
 func (n *Node) IsRunning() bool { return n.process != nil }
 
+// IsForeign reports whether the latest process has the state of Cluster.ForeignOrigin.
+func (n *Node) IsForeign() bool {
+	return n.Local.Origin != 0 && n.Local.Origin == n.cluster.ForeignOrigin
+}
+
 // IsPaused reports whether the node has a paused process.
 func (n *Node) IsPaused() bool { return n.process != nil && n.process.isPaused }
 

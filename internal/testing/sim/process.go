@@ -154,6 +154,10 @@ func (p *process) flush() {
 // recordTopology implements node.Config.OnTopologyChange.
 func (p *process) recordTopology(local *topology.Local) {
 	previous := p.node.Local
+	if local.Origin == p.cluster.ForeignOrigin {
+		p.node.Local = local
+		return
+	}
 	p.cluster.recordState(p.machine.ClusterState())
 	if p.node.Local = local; local.Revision != previous.Revision {
 		p.cluster.Tracef(p.node.Name, "installs revision %d, generation %d", local.Revision, local.Generation)

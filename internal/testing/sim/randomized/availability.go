@@ -177,10 +177,13 @@ func (r *run) checkLossOfMachine() {
 		r.checkServiceOf(r.checker.HasVerifiedMajority)
 	}
 	r.declareAfterEachStart(lost, 0)
-	// Only all of its replicas together create a log.
-	exists := func(tile string) bool { return r.checker.GetLatestTenure(tile) != 0 }
+	// A tile of the first file needs all of its replicas to begin, once one of the others has restarted.
+	hasRepairs := r.repairDelay < progressTimeout && r.cluster.GetController() != nil
+	exists := func(tile string) bool {
+		return r.checker.GetLatestTenure(tile) != 0 || hasRepairs && r.files[0].RoutesByTile[tile] == nil
+	}
 	r.checkServiceOf(exists)
-	if r.repairDelay < progressTimeout && r.cluster.GetController() != nil {
+	if hasRepairs {
 		r.waitUntilNone("P10: expected a repair", func() string { return r.findUnrepairedTile(lost, exists) })
 	}
 	lost.IsDisabled = false

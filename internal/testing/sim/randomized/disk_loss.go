@@ -22,6 +22,8 @@ func (r *run) loseDisk() {
 		machine.RollBack(pick(r.random, images...))
 	case r.random.IntN(4) == 0:
 		r.damageFile(pick(r.random, machine.Nodes...))
+	case r.random.IntN(4) == 0 && r.isStateEverywhere():
+		r.mountForeignDisk(machine)
 	default:
 		machine.Wipe()
 	}

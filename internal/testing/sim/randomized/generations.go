@@ -8,7 +8,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -64,7 +63,7 @@ func (r *run) stopOtherNodes() {
 }
 
 func (r *run) hasLatestGeneration(n *sim.Node) bool {
-	return n.IsRunning() && n.Local.Generation == r.layout.generation && (n.Local.Revision != 0 || r.layout.generation == 1)
+	return n.IsRunning() && n.Local.Generation == r.layout.generation && n.Local.Revision != 0 && !n.IsForeign()
 }
 
 func (r *run) addFile(l *layout, compiled *topology.Topology) {
@@ -146,13 +145,9 @@ func (r *run) changeTopology() {
 	})
 }
 
-// replaceFile gives a machine an earlier file, the present one, or one that is never applied. Until a cluster
-// state exists, all must have the same.
+// replaceFile gives a machine an earlier file, the present one, or one that is never applied.
 func (r *run) replaceFile() {
 	machine := r.pickVictim().Machine
-	if !r.cluster.IsCreated() {
-		return
-	}
 	file := pick(r.random, r.cluster.TopologyFile, pick(r.random, r.files...))
 	if r.random.IntN(3) == 0 && len(r.cluster.Nodes) < maxNodeCount {
 		file = r.drawNextFile()
@@ -160,21 +155,6 @@ func (r *run) replaceFile() {
 	}
 	r.cluster.Tracef(machine.Name, "gets file %d, of generation %d", slices.Index(r.files, file), file.File.Generation)
 	machine.Topology = file
-}
-
-// replaceForeignFiles is the operator's response to a node that knows none of the cluster's other nodes.
-func (r *run) replaceForeignFiles() {
-	for _, n := range r.listMembers() {
-		if n.IsRunning() && !slices.ContainsFunc(n.Local.Nodes, func(peer *topology.Peer) bool {
-			return peer.ID != n.ID && r.cluster.Topology.NodesByID[peer.ID] != nil
-		}) {
-			if n.Stop(); n.Local.Revision != 0 {
-				n.ReplaceDisk(memdisk.New())
-			}
-			n.Machine.InstallTopology()
-			n.Start()
-		}
-	}
 }
 
 // replaceUnusableFile is the operator's response to a node that refuses to run. Only a wrong file justifies that.

@@ -25,7 +25,7 @@ func (r *run) waitUntilNone(expectation string, findObstacle func() string) {
 func (r *run) waitFor(timeout time.Duration, expectation string, findObstacle func() string) {
 	var obstacle string
 	if !r.cluster.PollUntil(timeout, pollInterval, func() bool {
-		r.replaceForeignFiles()
+		r.correctMistakes()
 		obstacle = findObstacle()
 		return obstacle == ""
 	}) {

@@ -22,7 +22,7 @@ type Result struct {
 	DiskLossCount, GenerationCount, StartCount, DeclarationCount, TimedFaultCount int
 	// ControllerOutageCount counts the machines of the cluster state that were down during a timed fault.
 	OperationCount, RepairCount, RemovedNodeCount, DeletionCount, BalancedCount, ControllerOutageCount int
-	PurgeCheckCount, RevivalCount, MoveFaultCount                                                      int
+	ForeignDiskCount, PurgeCheckCount, RevivalCount, MoveFaultCount                                    int
 	PacketCount                                                                                        uint64
 	SimulatedTime                                                                                      time.Duration
 }
@@ -56,6 +56,8 @@ type run struct {
 	unconfirmed []*sim.Node
 	// repairedLossCounts holds the Node.DiskLossCount of each node that has reported redundancy, as of then.
 	repairedLossCounts map[*sim.Node]int
+	// trial is nil until a node gets the directory of another cluster.
+	trial *sim.Cluster
 	// operations lists the operator's commands that have not ended.
 	operations []*operation
 }
@@ -144,8 +146,8 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups
 		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
-		// The operator declares a new cluster only with its first file.
-		config.Bootstrap = config.Bootstrap || alwaysBootstraps && config.Topology.Generation == 1
+		// The checker needs the cluster to begin with the first file.
+		config.Bootstrap = (config.Bootstrap || alwaysBootstraps) && (config.Topology.Generation == 1 || r.cluster.IsCreated())
 		config.TrustLocalDisk = r.isTrustingDisk
 		if hasSmallBudgets {
 			config.GossipBytesPerSecond, config.GossipPacketsPerSecond, config.AgreementBytesPerSecond = 50_000, 100, 50_000
@@ -165,6 +167,12 @@ func (r *run) scheduleWhileActive(delay time.Duration, action func()) {
 func (r *run) startActivePhase() {
 	r.drawWorkload()
 	r.faults, r.isActive = r.drawFaults(), true
+	if !r.hasDefaultLimits && r.random.IntN(16) == 0 {
+		machine, file := pick(r.random, r.pickMachine(), r.cluster.GetNodeByID(r.files[0].PlaceState().Node.ID).Machine), r.drawNextFile()
+		r.cluster.AddNodes(file)
+		machine.Topology = file
+		r.scheduleRepair(r.correctMistakes)
+	}
 	r.cluster.StartAll()
 	r.archive, r.replaysAtStart = map[*sim.Node][][]*sim.Packet{}, r.random.IntN(4) == 0
 	r.cluster.Network.Intercept, r.recordings = r.intercept, map[*sim.Node]*startRecording{}

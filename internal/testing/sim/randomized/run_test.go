@@ -83,7 +83,7 @@ func addResult(totals map[string]int, result Result) {
 		"resumed_watches": result.ResumedWatchCount, "declarations": result.DeclarationCount, "timed_faults": result.TimedFaultCount,
 		"revisions": result.RevisionCount, "operations": result.OperationCount, "repairs": result.RepairCount, "removed_nodes": result.RemovedNodeCount,
 		"revivals": result.RevivalCount, "move_faults": result.MoveFaultCount,
-		"purge_checks": result.PurgeCheckCount, "deletions": result.DeletionCount, "balanced": result.BalancedCount, "controller_outages": result.ControllerOutageCount,
+		"foreign_disks": result.ForeignDiskCount, "purge_checks": result.PurgeCheckCount, "deletions": result.DeletionCount, "balanced": result.BalancedCount, "controller_outages": result.ControllerOutageCount,
 	} {
 		totals[name] += count
 	}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -17,6 +16,14 @@ import (
 //	A                 commits the first epoch
 //	A -> controller   Report(revision s)
 //	controller        commits that the tile is not new             A serves it
+
+// confirmCreation lets an added tile serve. No backup takes a write before it knows that, so a failover needs no controller.
+func (p *plan) confirmCreation(tile tileModel) {
+	placement := p.edit(tile.Tile)
+	if placement.IsNew = false; placement.AttemptRevision != 0 {
+		placement.DefinitionRevision = placement.Revision
+	}
+}
 
 // retryCreations places the added tiles anew that wait for an absent node.
 func (p *plan) retryCreations() {
@@ -53,7 +60,14 @@ func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
 
 // replaceAbsent does with two replicas if no third machine answers.
 func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time.Duration) {
-	replicas := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return p.isAbsent(p.nodesByID[id], pingedSince) })
+	var replicas []topology.NodeID
+	for _, id := range placement.Replicas {
+		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) {
+			replicas = append(replicas, id)
+		} else if !node.isRetiring {
+			node.isEligible, p.getNodeRecord(id).accusedAt = false, p.Clock.Now
+		}
+	}
 	if len(replicas) == len(placement.Replicas) {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -57,7 +58,8 @@ func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization
 		file.Tiles = append(file.Tiles, topology.TileSpec{Name: fmt.Sprint("t", index), Node: file.Nodes[index*nodeCount/tileCount].Name})
 	}
 	f := &fleet{tb: tb, random: rand.New(rand.NewPCG(1, 0)), loads: map[cell.TileID]float64{}, noise: 0.05, silentSince: map[string]time.Duration{}}
-	f.Controller = New(Options{Host: f, Clock: new(timer.Clock), Logger: slog.New(slog.DiscardHandler), RepairDelay: fleetRepairDelay})
+	clock := new(timer.Clock)
+	f.Controller = New(Options{Host: f, Clock: clock, Link: link.New(1, clock, nil, 1), Logger: slog.New(slog.DiscardHandler), RepairDelay: fleetRepairDelay})
 	compiled, err := topology.Compile(file)
 	f.check(err)
 	state, err := clusterstate.Create(compiled, clusterstate.CreationOptions{Origin: 1})

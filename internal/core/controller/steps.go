@@ -23,7 +23,7 @@ func (p *plan) advanceTiles() {
 		switch {
 		case p.isEdited(tile.Tile):
 		case tile.IsNew:
-			p.edit(tile.Tile).IsNew = false
+			p.confirmCreation(tile)
 		case tile.Added != 0 && !tile.isReady(tile.Added):
 			p.note(tile.Tile, kindCopy, "building replicas", 0)
 		case tile.Added != 0:

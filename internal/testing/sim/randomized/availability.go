@@ -174,7 +174,10 @@ func (r *run) checkLossOfMachine() {
 	r.cluster.RunFor(time.Second)
 	// The clients cannot know of a generation that only the lost machine had installed.
 	if slices.ContainsFunc(r.listMembers(), r.hasLatestGeneration) {
-		r.checkServiceOf(r.checker.HasVerifiedMajority)
+		// An added tile that has never served needs the controller, which may need the declaration.
+		r.checkServiceOf(func(tile string) bool {
+			return r.checker.HasVerifiedMajority(tile) && (r.checker.GetLatestTenure(tile) != 0 || r.files[0].RoutesByTile[tile] != nil)
+		})
 	}
 	r.declareAfterEachStart(lost, 0)
 	// A tile of the first file needs all of its replicas to begin, once one of the others has restarted.

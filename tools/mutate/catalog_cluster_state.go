@@ -38,6 +38,11 @@ var clusterStateMutations = []mutation{
 		"TestReplicaOfBothAttemptsDropsItsFirstLog",
 	},
 	{
+		"found-with-two-voters", "The first epoch of two founders lacks the third voter", replicationDirectory + "creation.go",
+		"append(members, stored.Member{Process: stored.Process{Node: node}, IsVoter: true}), false", "members[:], false",
+		"TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog",
+	},
+	{
 		"admit-other-cluster", "A node exchanges datagrams with a node of another cluster", "internal/model/topology/admission.go",
 		"!l.IsForeign(version.Origin) && ", "",
 		"TestDirectoryOfAnotherClusterIsRefused",

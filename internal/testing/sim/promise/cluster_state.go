@@ -70,8 +70,9 @@ func (c *Checker) checkPlacement(placement *clusterstate.Placement, previous *cl
 	if previous != nil && previous.Revision+1 == c.latestState.Revision {
 		old = previous.Find(placement.Tile)
 	}
-	if old != nil && old.AttemptRevision != placement.AttemptRevision {
-		if !old.IsNew || old.AttemptRevision == 0 {
+	if placement.AttemptRevision > previous.GetRevision() {
+		clear(c.getTileHistory(placement.Tile).electees)
+		if old != nil && (!old.IsNew || old.AttemptRevision == 0) {
 			c.cluster.Failf("cluster state: revision %d creates %s again, which may have served", c.latestState.Revision, name)
 		}
 		old = nil

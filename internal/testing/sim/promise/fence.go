@@ -61,6 +61,9 @@ func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replica
 
 func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 	history := c.getTileHistory(entry.Tile)
+	if placement := c.cluster.State.Find(entry.Tile); placement != nil && entry.Header.Revision < placement.AttemptRevision {
+		return
+	}
 	if history.electees[entry.Header.Tenure] == nil {
 		history.electees[entry.Header.Tenure] = n
 	}

@@ -33,8 +33,8 @@ func TestNewTileIsCreatedOnTwoOfThreeMachines(t *testing.T) {
 	s.GetNode("b").Crash()
 	s.applyFile(makeGroupFile(2, "abc", "first@a", "added@b"))
 	s.writeValue(addedTilePath, cell.NewText("kept"))
-	s.startAndSettle("b")
-	s.require(len(s.ListReplicas("added")) == 3, "a third replica once b runs")
+	s.GetNode("b").Start()
+	s.waitUntil("a third replica", func() bool { return len(s.ListReplicas("added")) == 3 })
 }
 
 // All replicas of the first attempt are cut off together, after they have created the log.

@@ -28,3 +28,11 @@ Hedging stays the default. Sending to both costs 22% more CPU and 30% more fsync
   neighbour has one path and waits for its own timeout.
 - **Wrong guess:** a paused backup would show in hedging's p99. It does not. The first hedge makes the other backup the primary, so a
   pause of 500 ms delays only a few writes. Each run had about three pauses, so this says nothing about the p99.9.
+
+## A primary that wanders
+
+Under a steady load, a lazy batch often beats an equally fast primary by jitter alone, and its backup becomes the primary. Where a node's tiles are evenly split,
+the change stays. In one simulated run a machine's load drifted from 88% to 68% of the mean, and the balancer moved tiles.
+
+Counting an overtake only after a hedge, or for a round trip that is a quarter shorter, was tried and dropped. A cluster that doubles then had late moves for 2 of 16 seeds
+instead of 6, but three busy tiles stayed unspread for 4 of 16 instead of 1: in the run that was traced, the balancer's first round used loads that were still rising.

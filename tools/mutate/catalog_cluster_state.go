@@ -43,6 +43,11 @@ var clusterStateMutations = []mutation{
 		"TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog",
 	},
 	{
+		"create-from-stale-revision", "Replicas with an old revision create a new tile without reading its floor", replicationDirectory + "floor.go",
+		"e.countFounders() < 2", "!e.log.route.IsNew",
+		"TestImageOfTheFirstRevisionCreatesNoSecondLog",
+	},
+	{
 		"admit-other-cluster", "A node exchanges datagrams with a node of another cluster", "internal/model/topology/admission.go",
 		"!l.IsForeign(version.Origin) && ", "",
 		"TestDirectoryOfAnotherClusterIsRefused",

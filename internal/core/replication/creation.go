@@ -17,7 +17,7 @@ const founderDelay = 5 * time.Second
 // The absent node is a voter too. Otherwise one founder and the other's wiped disk would be all voters of an epoch
 // that never committed, and would overlook a later one.
 func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored.Member) {
-	founderCount, isComplete := 0, true
+	isComplete := true
 	for _, node := range placement {
 		v := b.findVote(node)
 		if v == nil {
@@ -28,14 +28,21 @@ func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored
 		if len(v.Placement) > 0 && !slices.Equal(v.Placement, placement) {
 			return nil
 		}
-		if members = append(members, stored.Member{Process: v.Process, DiskID: v.DiskID, IsVoter: true}); v.IsFounder {
-			founderCount++
-		}
+		members = append(members, stored.Member{Process: v.Process, DiskID: v.DiskID, IsVoter: true})
 	}
-	if !isComplete && founderCount < 2 {
+	if !isComplete && b.countFounders() < 2 {
 		return nil
 	}
 	return members
+}
+
+func (b *ballot) countFounders() (count int) {
+	for _, v := range b.votes {
+		if v.IsFounder && slices.Contains(v.Placement, v.Node) {
+			count++
+		}
+	}
+	return count
 }
 
 func (e *election) planCreation() []stored.Member {

@@ -90,7 +90,7 @@ func (o *Owner) proposeFloor() uint64 {
 func (e *election) checkFloor() {
 	_, header := e.findGreatest()
 	// Replicas that are all empty may be the replaced ones of an old placement.
-	isRecreation := header.Epoch.Number == 0 && !e.log.route.IsNew && !e.seed.IsPermitted
+	isRecreation := header.Epoch.Number == 0 && e.countFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
 	if len(e.listWiped(&header)) == 0 && !isRecreation {
 		e.persistFence()
 		return

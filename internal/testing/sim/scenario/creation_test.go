@@ -392,3 +392,24 @@ func TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog(t *testing.T) {
 	s.RunFor(settleTime)
 	s.requireShownValue(firstTilePath, "kept")
 }
+
+// The image of a has the first revision and no log. The wiped b and c fetch that revision from it.
+func TestImageOfTheFirstRevisionCreatesNoSecondLog(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"))
+	a, former, queries := s.GetNode("a"), s.listNodes("abc"), hold[wire.Query](s.scenario, nil, nil)
+	s.startAndSettle("abcdefxyz")
+	image := a.Machine.TakeImage()
+	s.remove(queries)
+	s.RunFor(settleTime)
+	s.writeValue(firstTilePath, cell.NewText("kept"))
+	for _, n := range former {
+		n.Machine.Wipe()
+		s.RunFor(2 * time.Minute)
+	}
+	s.isolate(former...)
+	a.Machine.RollBack(image)
+	s.startAndSettle("abc")
+	s.RunFor(time.Minute)
+	s.require(former[2].Local.Revision == 1 && !isOwner(a, "first"), "a not to create the tile again")
+	s.requireShownValue(firstTilePath, "kept")
+}

@@ -49,6 +49,8 @@ type Syncer struct {
 	searchOffset        int
 	retryTimer          timer.Timer
 	transfers           []transfer
+	// shownRevision is the highest that a peer has shown since the last offer.
+	shownRevision uint64
 	// round identifies the requests of a node without a state whose replies still count.
 	round uint64
 	// reply is the latest delta sent, which answered repliedTo.
@@ -123,7 +125,7 @@ func (s *Syncer) ConfirmEmpty() bool {
 
 // HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
 func (s *Syncer) HandleRevision(peer *link.Peer) {
-	if peer != s.source {
+	if s.shownRevision = max(s.shownRevision, peer.Revision); peer != s.source {
 		s.alternative = peer
 	}
 	if !s.retryTimer.IsArmed() && peer.Revision > s.offered.GetRevision() {
@@ -198,7 +200,11 @@ func (s *Syncer) Offer(state *clusterstate.State) {
 		for _, peer := range []*link.Peer{s.source, s.alternative} {
 			if peer != nil && peer.Revision > state.Revision {
 				s.HandleRevision(peer)
+			} else if peer != nil && s.shownRevision > state.Revision {
+				// That datagram has overtaken the delta, whose header has lowered peer.Revision again.
+				s.link.Send(peer, wire.ClassCommit, []byte{byte(wire.TypePing)})
 			}
 		}
+		s.shownRevision = 0
 	}
 }

@@ -393,7 +393,7 @@ func TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog(t *testing.T) {
 	s.requireShownValue(firstTilePath, "kept")
 }
 
-// The image of a has the first revision and no log. The wiped b and c fetch that revision from it.
+// The image of a has no log, and a revision in which the tile is new. The wiped b and c fetch that revision from it.
 func TestImageOfTheFirstRevisionCreatesNoSecondLog(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"))
 	a, former, queries := s.GetNode("a"), s.listNodes("abc"), hold[wire.Query](s.scenario, nil, nil)
@@ -410,6 +410,6 @@ func TestImageOfTheFirstRevisionCreatesNoSecondLog(t *testing.T) {
 	a.Machine.RollBack(image)
 	s.startAndSettle("abc")
 	s.RunFor(time.Minute)
-	s.require(former[2].Local.Revision == 1 && !isOwner(a, "first"), "a not to create the tile again")
+	s.require(former[2].Local.RoutesByTile["first"].IsNew && !isOwner(a, "first"), "a not to create the tile again")
 	s.requireShownValue(firstTilePath, "kept")
 }

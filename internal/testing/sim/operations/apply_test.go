@@ -18,6 +18,7 @@ func TestTilesOverlapsAndFieldsAreAddedWithoutARestart(t *testing.T) {
 	addOverlap(file, "added", "t0")
 	addOverlap(file, "t2", "t5")
 	r.apply(file, false)
+	r.waitUntil("a node to install the generation", func() bool { return r.Topology.File.Generation == 2 })
 	r.awaitSettled()
 	r.RunFor(r.Options.TaskLatency.Max)
 	r.startClient("added")

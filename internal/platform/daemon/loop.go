@@ -196,6 +196,7 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	}
 	if usage, isDue := l.usage.sample(l.now); isDue {
 		l.node.SetUsage(usage)
+		l.node.SetPressure(l.usage.samplePressure())
 	}
 	output := l.node.Flush()
 	if output.Err != nil {

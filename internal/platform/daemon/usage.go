@@ -31,6 +31,7 @@ type usageMeter struct {
 	usedCores float64
 
 	speedSamples []time.Duration
+	pressure     pressureMeter
 }
 
 // newUsageMeter must precede any change of GOMAXPROCS, whose default reflects a cgroup's CPU limit.
@@ -56,6 +57,11 @@ func (m *usageMeter) sample(now time.Time) (usage controller.Usage, isDue bool) 
 	m.sampledAt, m.cpuTime = now, cpuTime
 	m.usage.Speed = m.addSpeedSample(timeFixedComputation())
 	return m.usage, true
+}
+
+// samplePressure returns the machine's busy share. It follows each sample that was due.
+func (m *usageMeter) samplePressure() float64 {
+	return m.pressure.sample(m.usedCores, m.usage.CoreCount)
 }
 
 // addSpeedSample returns the speed in computations per second, or 0 if the thread's clock is too coarse.

@@ -22,7 +22,7 @@ const (
 
 // Deployment says where the tiles of a topology run. Zero values select the defaults.
 type Deployment struct {
-	// NodeCount defaults to one node for each tile.
+	// NodeCount defaults to one node for each machine if Hosts lists the machines, and otherwise to one for each tile.
 	NodeCount int
 	// MachineCount defaults to the number of Hosts, or else to one for every four nodes and at least three.
 	MachineCount int
@@ -71,6 +71,8 @@ func (d Deployment) applyDefaults(tileCount int) (Deployment, error) {
 	isOneHost := len(d.Hosts) == 1 && topology.IsLoopbackAddress(net.JoinHostPort(d.Hosts[0], "0"))
 	if !isOneHost {
 		d.MachineCount = cmp.Or(d.MachineCount, len(d.Hosts))
+		// The tiles of one process share their packets and fsyncs.
+		d.NodeCount = cmp.Or(d.NodeCount, max(d.MachineCount, 2))
 	}
 	d.NodeCount = cmp.Or(d.NodeCount, max(tileCount, d.MachineCount, 2))
 	d.MachineCount = cmp.Or(d.MachineCount, min(d.NodeCount, max(d.NodeCount/defaultNodesPerMachine, topology.BackupCount+1)))

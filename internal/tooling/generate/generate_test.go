@@ -200,8 +200,15 @@ func TestCorridorMembersAreInPathOrder(t *testing.T) {
 	}
 }
 
+func TestEachHostGetsOneNodeByDefault(t *testing.T) {
+	compiled := mustGenerate(t, Options{TileCount: 12, Deployment: Deployment{Hosts: []string{"a.example", "b.example", "c.example"}}})
+	if len(compiled.Nodes) != 3 {
+		t.Errorf("node count is %d, expected 3", len(compiled.Nodes))
+	}
+}
+
 func TestPortsRestartOnEachHost(t *testing.T) {
-	compiled := mustGenerate(t, Options{TileCount: 4, Deployment: Deployment{Hosts: []string{"a.example", "2001:db8::1"}, BasePort: 9000}})
+	compiled := mustGenerate(t, Options{TileCount: 4, Deployment: Deployment{NodeCount: 4, Hosts: []string{"a.example", "2001:db8::1"}, BasePort: 9000}})
 	var actual []string
 	for _, node := range compiled.Nodes {
 		actual = append(actual, node.Machine+" "+node.PeerAddress+" "+node.ClientAddress)

@@ -67,6 +67,11 @@ var clusterStateMutations = []mutation{
 		"TestRedundancyNeedsTheClusterState",
 	},
 	{
+		"drain-on-earlier-reports", "A drain completes on reports that precede it", controllerDirectory + "command.go",
+		"c.nodes[report.owner].revision < c.drainRevisions[machine]", "false",
+		"TestDrainDoesNotCompleteOnEarlierReports",
+	},
+	{
 		"append-ignores-revision", "A backup takes records that its revision does not define", replicationDirectory + "backup.go",
 		"request.MinRevision > h.Topology.Revision", "false",
 		"TestBackupTakesNoRecordOfAFieldThatItLacks",

@@ -127,6 +127,14 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	return next, "", nil
 }
 
+func (c *Controller) recordDrains() {
+	previous := c.drainRevisions
+	c.drainRevisions = map[string]uint64{}
+	for _, machine := range c.state.Drained {
+		c.drainRevisions[machine] = cmp.Or(previous[machine], c.state.Revision)
+	}
+}
+
 // describeDrain returns no detail once every tile with a replica on machine has its owner elsewhere, and two ready
 // voters on machines that are not drained.
 func (c *Controller) describeDrain(machine string) (tileCount int, detail string) {
@@ -134,6 +142,10 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
 	for _, placement := range c.state.Placements {
 		report, readyCount := c.getCurrentReport(placement.Tile), 0
+		// An owner that did not know of the drain may have handed the tile to the machine after its report.
+		if report != nil && c.nodes[report.owner].revision < c.drainRevisions[machine] && !isThere(report.owner) {
+			report = nil
+		}
 		for index := 0; report != nil && index < len(report.Voters); index++ {
 			if voter := report.Voters[index]; voter.IsReady && nodes[voter.Node] != nil && !c.Host.Topology().IsDrained(nodes[voter.Node]) {
 				readyCount++

@@ -84,13 +84,16 @@ type Controller struct {
 	// attemptsBeganAt holds the time of the first plan that saw each present Placement.AttemptRevision.
 	attemptsBeganAt map[uint64]time.Duration
 	searchIndex     int
+	// drainRevisions holds, for each drained machine, the first revision of this tenure that lists it.
+	drainRevisions map[string]uint64
 }
 
 // nodeRecord is the latest report of a node.
 type nodeRecord struct {
 	wire.Report
-	nonce      uint64
-	receivedAt time.Duration
+	// revision is the one that the node had installed.
+	nonce, revision uint64
+	receivedAt      time.Duration
 	// addedAt is when this controller added the node to the topology.
 	addedAt time.Duration
 	// accusedAt is when an owner last found the node silent.
@@ -128,6 +131,7 @@ func (c *Controller) Load(records []byte) error {
 // Activate begins to plan. Its first revision names the controller, which makes every node report.
 func (c *Controller) Activate(owner *replication.Owner) {
 	c.owner, c.startedAt = owner, c.Clock.Now
+	c.recordDrains()
 	c.Host.OfferState(c.state)
 	c.planTimer.SetAfter(0)
 }
@@ -145,6 +149,7 @@ func (c *Controller) HandleReport(message link.Message) error {
 	if !c.recordReport(peer.ID, message.Nonce, report) {
 		return nil
 	}
+	c.nodes[peer.ID].revision = message.Revision
 	c.owner.Confirm(func(isConfirmed bool) {
 		if isConfirmed && c.Link.Revision == c.state.Revision {
 			c.Link.Send(peer, wire.ClassCommit, (&wire.Report{Stamp: report.Stamp}).Append(nil, wire.TypeReportAck))
@@ -227,6 +232,7 @@ func (c *Controller) Finish(err error) {
 		maps.DeleteFunc(c.tiles, func(tile cell.TileID, _ *tileRecord) bool { return next.Find(tile) == nil })
 	}
 	c.state = next
+	c.recordDrains()
 	c.Host.OfferState(next)
 }
 

@@ -72,12 +72,12 @@ type Reporter struct {
 	tileUsage   map[cell.TileID]*activity
 
 	// sent is the latest report, to the controller with sentTenure. firstStamp is that of the process's first.
-	sent                   wire.Report
-	sentTenure, firstStamp uint64
-	isAcknowledged         bool
-	missCount              int
-	sentAt, busyUntil      time.Duration
-	timer                  timer.Timer
+	sent                        wire.Report
+	sentTenure, firstStamp      uint64
+	isAcknowledged, isRequested bool
+	missCount                   int
+	sentAt, busyUntil           time.Duration
+	timer                       timer.Timer
 }
 
 // average is an exponential moving average that begins at its first sample.
@@ -122,6 +122,9 @@ func (r *Reporter) CheckSoon() {
 func (r *Reporter) HandleState(state *clusterstate.State) {
 	r.source.AfterDurable(func() { r.stateFloor = state.Find(topology.StateTile).Floor })
 }
+
+// RequestReport makes the next check send a report even if nothing has changed.
+func (r *Reporter) RequestReport() { r.isRequested = true }
 
 // SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages.
 func (r *Reporter) SetUsage(usage Usage) {
@@ -180,8 +183,8 @@ func (r *Reporter) check() {
 		interval = busyCheckInterval
 	}
 	r.timer.SetAfter(interval)
-	if controller.Epoch != r.sentTenure {
-		r.missCount, r.isAcknowledged = 0, false
+	if controller.Epoch != r.sentTenure || r.isRequested {
+		r.missCount, r.isAcknowledged, r.isRequested = 0, false, false
 	}
 	switch age := now - r.sentAt; {
 	case r.isAcknowledged && age < reportInterval && !hasChanged(&r.sent, &report):

@@ -144,6 +144,9 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	if n.local, n.store.Local = local, local; n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)
 	}
+	if !slices.Equal(previous.DrainedMachines, local.DrainedMachines) {
+		n.reporter.RequestReport()
+	}
 	n.setBudgets()
 	n.directory.SetTopology(local)
 	n.host.SetTopology(local)

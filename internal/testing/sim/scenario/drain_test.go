@@ -1,0 +1,21 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+)
+
+// The drain begins after the tile has returned to a, and before the controller has a report of that.
+func TestDrainDoesNotCompleteOnEarlierReports(t *testing.T) {
+	for seed := range uint64(5) {
+		s := startUnchecked(t, makeGroupFile(1, "abc xyz", "depot@a"), seed)
+		preferred := s.GetNode("a")
+		preferred.Leave(preferred.Start)
+		s.waitUntil("a handover", func() bool { return s.GetOwner("depot") != preferred })
+		s.waitUntil("the tile to return", func() bool { return isOwner(preferred, "depot") })
+		s.awaitOperation(s.Control(controller.Command{Drain: "a"}))
+		s.require(!isOwner(preferred, "depot"), fmt.Sprint("the drained machine to own no tile with seed ", seed))
+	}
+}

@@ -16,7 +16,9 @@ decision; [the manual](../README.md#manual) describes the present.
 | [client-decoding](client-decoding.md) | Decoding responses in the Go client |
 | [client-failover](client-failover.md) | How the Go client follows a tile's owner |
 | [client-writes](client-writes.md) | The Go client's write path |
+| [cluster-identity](cluster-identity.md) | The cluster's identity, its creation, and addresses |
 | [cluster-status](cluster-status.md) | Cluster status: a tree that lists only the silent nodes |
+| [concurrent-applies](concurrent-applies.md) | Two operators who apply the same generation |
 | [congestion](congestion.md) | Congestion control for repair |
 | [contended-keys](contended-keys.md) | A key that all tiles write at once |
 | [control-api](control-api.md) | The server and the client under a changing topology |
@@ -35,8 +37,11 @@ decision; [the manual](../README.md#manual) describes the present.
 | [freeing-space](freeing-space.md) | Memory and disk that follow the live state |
 | [gossip-scheduler](gossip-scheduler.md) | Sharing a scarce gossip budget |
 | [gossip-storms](gossip-storms.md) | The traffic after a partition heals |
+| [gtfs-identity](gtfs-identity.md) | Matching a GTFS feed to the deployed topology |
 | [gtfs-names](gtfs-names.md) | Stable names and silent misreads in the GTFS import |
 | [hedging](hedging.md) | Hedging against sending to both backups |
+| [identities-and-departures](identities-and-departures.md) | Identities of names, and tiles that leave a strip |
+| [incomplete-stop](incomplete-stop.md) | A SIGSTOP that never completes |
 | [json-responses](json-responses.md) | JSON responses |
 | [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
 | [live-topology](live-topology.md) | A process whose topology changes while it runs |
@@ -61,6 +66,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [recovery-time](recovery-time.md) | The time to restart a node |
 | [reference-layout](reference-layout.md) | The city on 1,000 machines |
 | [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
+| [restored-checks](restored-checks.md) | Restoring loosened checks |
 | [review](review.md) | Review: what the simulator could not see |
 | [roofline](roofline.md) | The roofline of one large machine |
 | [sheaf-research](sheaf-research.md) | What the design takes from the literature |
@@ -70,6 +76,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [simulator](simulator.md) | The simulator, and what it found |
 | [storage](storage.md) | Storage: a preallocated segment log |
 | [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
+| [suspend-clock](suspend-clock.md) | A clock that counts suspends |
 | [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
 | [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
 | [topology-loading](topology-loading.md) | Loading the topology in every node |
@@ -77,6 +84,25 @@ decision; [the manual](../README.md#manual) describes the present.
 | [typescript-client](typescript-client.md) | The TypeScript client |
 | [verifying-controller-and-purge](verifying-controller-and-purge.md) | Verifying the controller and the purge from outside |
 | [verifying-failover](verifying-failover.md) | Verifying failover from outside |
+| [verifying-identity](verifying-identity.md) | Verifying removals and identities from outside |
+| [voters-and-disks](voters-and-disks.md) | Joint changes of voters, disk IDs and floors |
 | [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
 | [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
+| [write-deadline](write-deadline.md) | One path and one deadline for a write |
 | [write-path](write-path.md) | A faster write path |
+
+## Records of runs
+
+| File | Subject |
+|---|---|
+| [false-calm](measurements/false-calm.md) | False calm |
+| [gossip-storms](measurements/gossip-storms.md) | Gossip storms |
+| [mixing](measurements/mixing.md) | Mixing |
+| [performance-cluster](measurements/performance-cluster.md) | Performance on many machines |
+| [performance-control](measurements/performance-control.md) | Performance of the controller |
+| [performance-failover](measurements/performance-failover.md) | Performance of failover |
+| [performance-growth](measurements/performance-growth.md) | Growth |
+| [performance-operations](measurements/performance-operations.md) | Performance of single operations |
+| [performance-packed](measurements/performance-packed.md) | Performance on one machine |
+| [performance-peers](measurements/performance-peers.md) | Against etcd, NATS and Valkey |
+| [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |

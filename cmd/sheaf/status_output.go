@@ -79,7 +79,7 @@ func listControllerRows(status *sheafv1.GetClusterStatusResponse) [][]string {
 	var description string
 	switch {
 	case controller.Node == "":
-		description = fmt.Sprintf("none: it needs two of %s; tiles are still served and fail over, but nothing is repaired, moved or applied", strings.Join(controller.Replicas, ", "))
+		description = fmt.Sprintf("none: it needs two of %s; until then nothing is repaired, moved or applied", strings.Join(controller.Replicas, ", "))
 	case len(controller.Activities) == 0:
 		description = fmt.Sprintf("%s, idle (%d moves so far)", controller.Node, controller.MoveCount)
 	default:

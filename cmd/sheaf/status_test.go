@@ -54,3 +54,14 @@ func TestStatusWarnsAboutTwoMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusWithoutAControllerDoesNotCallTilesServed(t *testing.T) {
+	var output strings.Builder
+	err := printClusterStatus(&output, &sheafv1.GetClusterStatusResponse{
+		TileCount: 1, OwnerlessTiles: []string{"west"}, Revision: 1,
+		Controller: &sheafv1.ControllerStatus{Revision: 1, Replicas: []string{"n0", "n1", "n2"}},
+	})
+	if actual := output.String(); err != nil || !strings.Contains(actual, "it needs two of n0, n1, n2") || strings.Contains(actual, "served") {
+		t.Errorf("status gave error %v and %s, expected the controller's nodes and no claim that tiles are served", err, actual)
+	}
+}

@@ -37,7 +37,8 @@ A generation that takes a neighbour from a tile is applied in two revisions; int
 | Apply at once, and keep a new owner stale until it has the far tile's cells | It needs a second protocol for tiles that are no longer adjacent, and does nothing for removed ones. |
 
 Only the leaving tiles and their neighbours take part. A dead one blocks the change, because it may hold acknowledged writes;
-`--abandon-writes` is the operator's declaration that it will not return.
+`--abandon-writes` is the operator's declaration that it will not return. A departure first lasted until another command, so an interrupted `apply` left a
+tile refusing writes; it now ends 5 s after its command was last repeated.
 
 An open marker does not name its neighbour, and need not. The strip had two members then, and is sealed before they part, so the neighbour is
 the one that joined first. A new owner therefore no longer waits for a tile that was added since.

@@ -72,7 +72,8 @@ type Controller struct {
 	snapshotStart, stateBytes uint64
 	isSnapshot                bool
 
-	startedAt, departureBeganAt time.Duration
+	// departureRequestedAt is when a command last waited for the present departure.
+	startedAt, departureBeganAt, departureRequestedAt time.Duration
 
 	nodes    map[topology.NodeID]*nodeRecord
 	tiles    map[cell.TileID]*tileRecord
@@ -257,7 +258,7 @@ func (c *Controller) plan() {
 		c.planSoon()
 		return
 	}
-	next := c.planRevision()
+	next := c.endUnattendedDeparture(c.planRevision())
 	if next == nil && c.state.ControllerTenure != c.owner.Tenure() {
 		next = c.state.BeginRevision()
 	}

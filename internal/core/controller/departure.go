@@ -13,6 +13,8 @@ import (
 const (
 	// abandonDelay lets the tiles that are in reach complete their part of a departure that may be abandoned.
 	abandonDelay = 10 * time.Second
+	// departureTimeout ends a departure whose command is no longer repeated. Its leaving tiles refuse writes until then.
+	departureTimeout = 5 * time.Second
 	// firstReportDelay is the time within which every node that is in reach reports to a new controller.
 	firstReportDelay = maxReportRetryInterval
 	// maxListedTileCount bounds the names in the description of a wait.
@@ -37,11 +39,24 @@ func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 	if len(sealing) == 0 || change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay {
 		return ""
 	}
+	c.departureRequestedAt = c.Clock.Now
 	const advice = "; if one is lost for good, --abandon-writes goes on without the writes that only it holds"
 	if leaving := c.listIncompleteTiles(change.Departure.Leaving); len(leaving) > 0 {
 		return fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips%s", leaving, advice)
 	}
 	return fmt.Sprintf("waiting for the tiles %q to commit the cells of the neighbours that they lose%s", sealing, advice)
+}
+
+// endUnattendedDeparture returns next, which may be nil, without the departure of a command that was interrupted.
+func (c *Controller) endUnattendedDeparture(next *clusterstate.State) *clusterstate.State {
+	if c.state.DepartureRevision == 0 || c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.departureRequestedAt) < departureTimeout {
+		return next
+	}
+	if next == nil {
+		next = c.state.BeginRevision()
+	}
+	next.SetDeparture(topology.Departure{})
+	return next
 }
 
 // describeUnknownTenures returns "" once retireVersions has the reports that it can expect.

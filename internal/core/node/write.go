@@ -118,7 +118,7 @@ func (t *ownedTile) checkDefined(request *WriteRequest) *Error {
 	for index := range request.Writes {
 		switch write := &request.Writes[index]; {
 		case t.strips[write.Strip.Index].isLeaving:
-			return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q, which it is leaving; applying the present topology again cancels that", request.Tile.Name, write.Strip.Name)
+			return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q, which a running 'sheaf topology apply' takes from it", request.Tile.Name, write.Strip.Name)
 		case t.findField(write.Key) == nil:
 			return t.newUndefinedFieldError(write.Key)
 		}

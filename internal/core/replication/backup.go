@@ -23,8 +23,8 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
-	case request.MinRevision > h.Topology.Revision:
-		// The datagram has made this node ask for the later cluster state.
+	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
+		// The datagram has made one of the two nodes ask for the later cluster state.
 		return nil
 	case epoch.Number < max(l.fence.Number, l.getFloor()):
 		from.send(l.describe(&wire.Query{}).Append(nil))

@@ -180,7 +180,9 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 		return err
 	}
 	l := h.GetLog(answer.Tile)
-	l.noteSender(from)
+	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
+		return nil
+	}
 	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.Floor) > l.header.Epoch.Number {
 		l.stepDown()
 	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -126,10 +127,18 @@ func (e *election) selectMachines(header *stored.Header) {
 		// No header names the wiped voters, so one more machine makes up for the latest disk fault.
 		e.missingMachineCount = min(e.missingMachineCount+1, len(e.pendingMachines))
 	}
+	intactMachines := maps.Clone(e.pendingMachines)
 	for _, id := range e.listWiped(header) {
 		if node := local.NodesByID[id]; node != nil {
-			delete(e.pendingMachines, node.Machine)
+			delete(intactMachines, node.Machine)
 		}
+	}
+	// A voter that was absent from the first epoch has no disk ID there, and so looks wiped. If one wipe then leaves
+	// too few machines for a quorum, all must answer.
+	if len(intactMachines) < e.missingMachineCount && slices.ContainsFunc(header.Members, func(member stored.Member) bool { return member.Nonce == 0 }) {
+		e.missingMachineCount = len(e.pendingMachines)
+	} else {
+		e.pendingMachines = intactMachines
 	}
 }
 

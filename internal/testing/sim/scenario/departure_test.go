@@ -135,6 +135,19 @@ func TestPresentGenerationCancelsDeparture(t *testing.T) {
 	s.writeValue("t3/line/note/k", cell.NewText("v"))
 }
 
+func TestInterruptedCommandEndsDeparture(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	s.isolate(s.listNodes("def")...)
+	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
+	s.RunFor(settleTime)
+	revision := s.State.DepartureRevision
+	s.RunFor(time.Minute)
+	s.require(revision != 0 && s.State.DepartureRevision == revision, "one departure while the command is repeated")
+	removal.Cancel()
+	s.RunFor(7 * time.Second)
+	s.writeValue("t3/line/note/k", cell.NewText("v"))
+}
+
 func TestValuesOfFormerMemberMoveWithItsNearestMember(t *testing.T) {
 	// A tile's value plus an overlap's offset is the value of the tile before it.
 	makeCalibratedFile := func(generation uint64, offsets ...int64) *topology.File {

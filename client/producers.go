@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -17,6 +18,9 @@ const (
 	// producerFillLimit is the part of a window that is open to keys with no request in flight. The
 	// rest is left to the keys that are pinned to the producer and cannot go elsewhere.
 	producerFillLimit = 80
+	// A pool of n producers fills each to n times producerFillStep before it adds one. Busy keys are always in flight,
+	// so they never leave their producer. If they shared one, its window would limit the tile to 128 writes for each round trip.
+	producerFillStep = 4
 	// maxProducerCount bounds what a client adds to a tile's producer table, and allows over
 	// 5,000 requests in flight.
 	maxProducerCount = 64
@@ -64,7 +68,7 @@ type keyPin struct {
 // ordered as long as they share a producer. Each request also names its predecessors, the unfinished
 // requests for its keys, so that it cannot commit in place of one that must be retried.
 //
-// The pool pins a key only while it is in flight, and fills the first producer before it creates a second.
+// The pool pins a key only while it is in flight, and gives a new pin to the producer with the fewest requests.
 // A quiet tile therefore has one producer, and a request with many keys needs no particular one; hashing
 // keys to a fixed set would give neither.
 type producerPool struct {
@@ -130,9 +134,10 @@ func (p *producerPool) chooseProducer(request *writeRequest) *producer {
 		}
 		return required
 	}
-	for _, producer := range p.producers {
-		if producer.getWindowLength() < producerFillLimit {
-			return producer
+	if len(p.producers) > 0 {
+		emptiest := slices.MinFunc(p.producers, func(a, b *producer) int { return cmp.Compare(a.getWindowLength(), b.getWindowLength()) })
+		if emptiest.getWindowLength() < uint64(min(producerFillStep*len(p.producers), producerFillLimit)) {
+			return emptiest
 		}
 	}
 	if len(p.producers) == maxProducerCount {

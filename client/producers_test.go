@@ -37,3 +37,13 @@ func TestKeyStaysOnProducerOfAbandonedAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyKeysDoNotShareOneWindow(t *testing.T) {
+	const keyCount, requestCount = 25, 8 * producerWindow
+	pool := producerPool{pins: map[uint64]keyPin{}}
+	for index := range uint64(requestCount) {
+		if !pool.assignSequence(&writeRequest{keyHashes: []uint64{index % keyCount}}) {
+			t.Fatalf("request %d got no sequence, expected %d in flight on %d keys", index, requestCount, keyCount)
+		}
+	}
+}

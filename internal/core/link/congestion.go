@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,8 @@ import (
 // datagrams, which lets the nodes of a machine share a slow link without a standing queue.
 //
 // A delay that persists at the smallest window has another cause: a busy CPU, other traffic or a longer
-// route. The window then tolerates more of it, so that it cannot stay closed.
+// route. The window then tolerates more of it, so that it cannot stay closed. The tolerance falls again when that
+// delay has gone, or the window would fill it with a queue of its own.
 //
 // The rejected alternatives are a window of at least one datagram, which keeps the queue that commits
 // wait in, and a fixed share of the node's traffic, which slows a fast network (journal/congestion.md).
@@ -73,6 +75,8 @@ type Window struct {
 	sizeBytes         int
 	timelyFlightCount int
 	delayTolerance    time.Duration
+	// minSample is the shortest time to a pong since the window started.
+	minSample time.Duration
 	// readyAt is the time from which the next flight may leave.
 	readyAt time.Duration
 	timer   timer.Timer
@@ -81,7 +85,8 @@ type Window struct {
 	reservedBytes, consumedBytes int
 	duePeers, awaitedPeers       []*Peer
 	sentAt                       time.Duration
-	isDelayed                    bool
+	// maxDelay is the most by which a pong has exceeded its usual round trip.
+	maxDelay time.Duration
 }
 
 func (w *Window) init(l *Link) {
@@ -92,7 +97,7 @@ func (w *Window) init(l *Link) {
 
 func (w *Window) reset() {
 	w.sizeBytes, w.timelyFlightCount, w.delayTolerance = minWindowBytes, slowStartFlightCount, minDelayTolerance
-	w.readyAt = w.link.clock.Now
+	w.readyAt, w.minSample = w.link.clock.Now, timer.Never
 }
 
 // Request reports whether flow, which has byteCount bytes to send, may call Consume. Otherwise it
@@ -151,7 +156,7 @@ func (w *Window) sendProbes() {
 	}
 	w.duePeers = w.duePeers[:0]
 	if isFirst && len(w.awaitedPeers) > 0 {
-		w.sentAt, w.isDelayed = l.clock.Now, false
+		w.sentAt, w.maxDelay = l.clock.Now, 0
 		w.timer.SetAfter(min(timeout, maxFlightInterval))
 	}
 }
@@ -163,10 +168,12 @@ func (w *Window) handlePong(peer *Peer) {
 		return
 	}
 	p.isAwaited = false
-	if sample, usual := w.link.clock.Now-p.sentAt, p.roundTrip.mean; usual == 0 {
+	sample := w.link.clock.Now - p.sentAt
+	w.minSample = min(w.minSample, sample)
+	// A peer's first sample may include the flight's own queue, so it is compared with the fastest pong of any peer.
+	w.maxDelay = max(w.maxDelay, sample-cmp.Or(p.roundTrip.mean, w.minSample))
+	if p.roundTrip.mean == 0 {
 		p.roundTrip.AddSample(sample)
-	} else if sample > usual+w.delayTolerance {
-		w.isDelayed = true
 	}
 	index := slices.Index(w.awaitedPeers, peer)
 	if w.awaitedPeers = slices.Delete(w.awaitedPeers, index, index+1); len(w.awaitedPeers) == 0 {
@@ -176,7 +183,7 @@ func (w *Window) handlePong(peer *Peer) {
 
 func (w *Window) endFlight() {
 	switch {
-	case w.isDelayed:
+	case w.maxDelay > w.delayTolerance:
 		w.sizeBytes, w.timelyFlightCount = max(w.sizeBytes/2, minWindowBytes), 0
 		if w.sizeBytes == minWindowBytes {
 			w.delayTolerance = min(2*w.delayTolerance, maxFlightInterval)
@@ -185,6 +192,9 @@ func (w *Window) endFlight() {
 		// A flight that used less, for lack of backlog or credit, is no evidence for a larger window.
 		w.timelyFlightCount = min(w.timelyFlightCount+1, slowStartFlightCount)
 		w.sizeBytes = min(w.sizeBytes+w.sizeBytes*w.timelyFlightCount/slowStartFlightCount, maxWindowBytes)
+	}
+	if w.maxDelay < w.delayTolerance/4 {
+		w.delayTolerance = max(w.delayTolerance/2, minDelayTolerance)
 	}
 	elapsed := w.link.clock.Now - w.sentAt
 	interval := min(elapsed*MinGrantBytes/time.Duration(w.sizeBytes), maxFlightInterval)
@@ -199,7 +209,7 @@ func (w *Window) handleTimer() {
 			peer.probe.isAwaited = false
 			peer.RecordTimeout(peer.probe.sentAt)
 		}
-		w.awaitedPeers, w.isDelayed = w.awaitedPeers[:0], true
+		w.awaitedPeers, w.maxDelay = w.awaitedPeers[:0], timer.Never
 		w.endFlight()
 		return
 	}

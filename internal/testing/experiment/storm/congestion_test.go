@@ -1,7 +1,6 @@
 package storm
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -39,14 +38,12 @@ func (s *star) repeatAction(interval time.Duration, action func()) {
 }
 
 // startTimedWrites writes one key on the hub 50 times a second, and records the acknowledgements.
-func (s *star) startTimedWrites() *bench.Histogram {
-	var latencies bench.Histogram
+func (s *star) startTimedWrites(latencies *bench.Histogram) {
 	s.repeatAction(20*time.Millisecond, func() {
 		sentAt := s.Now()
 		write := bench.Write{Strip: s.leaves[0].Tile.Name, Field: s.hub.Node.Local.FieldsByName[generate.FieldPosition], Key: "timed", Value: s.drawPosition()}
 		s.hub.SendWrites([]bench.Write{write}, func(node.WriteResults, error) { latencies.Record(s.Now() - sentAt) })
 	})
-	return &latencies
 }
 
 // measureRepair heals the partition, and returns the time until the hub's backlog is at most cellCount.
@@ -64,25 +61,24 @@ func (s *star) measureRepair(cellCount uint64) time.Duration {
 
 func TestRepairLeavesASlowLinkToCommits(t *testing.T) {
 	t.Parallel()
-	measureP99 := func(policy gossip.Policy, trial int) float64 {
-		s := startPartition(t, 40, 200, func(config *node.Config) { config.GossipPolicy = policy })
-		s.RunFor(time.Duration(trial) * time.Millisecond)
-		s.capLinks()
-		latencies := s.startTimedWrites()
-		if elapsed := s.measureRepair(1); policy == gossip.PolicyResidual && elapsed > 5*time.Second {
-			t.Errorf("the repair took %v, expected at most 5s", elapsed)
+	measureP99 := func(policy gossip.Policy) float64 {
+		// One repair has about 65 writes, too few for a p99. Each trial heals at another phase of the nodes' timers.
+		var latencies bench.Histogram
+		for trial := range 8 {
+			s := startPartition(t, 40, 200, func(config *node.Config) { config.GossipPolicy = policy })
+			s.RunFor(time.Duration(trial) * 37 * time.Millisecond)
+			s.capLinks()
+			s.startTimedWrites(&latencies)
+			if elapsed := s.measureRepair(1); policy == gossip.PolicyResidual && elapsed > 5*time.Second {
+				t.Errorf("the repair took %v, expected at most 5s", elapsed)
+			}
 		}
 		milliseconds, _ := latencies.SummarizeFinite(99)
 		t.Logf("policy %s: the p99 acknowledgement is %v ms", policy, milliseconds)
 		return float64(milliseconds)
 	}
-	// One trial's p99 rests on a few writes, and ranges from 16 to 63 ms.
-	var withWindow []float64
-	for trial := range 5 {
-		withWindow = append(withWindow, measureP99(gossip.PolicyResidual, trial))
-	}
-	if slices.Sort(withWindow); withWindow[2] > 50 || measureP99(gossip.PolicyUnbudgeted, 0) < 150 {
-		t.Error("expected a median of at most 50 ms with the congestion window, and at least 150 ms without")
+	if !(measureP99(gossip.PolicyResidual) <= 50) || measureP99(gossip.PolicyUnbudgeted) < 150 {
+		t.Error("expected a p99 of at most 50 ms with the congestion window, and at least 150 ms without")
 	}
 }
 
@@ -92,7 +88,8 @@ func TestWipedBackupLeavesASlowLinkToCommits(t *testing.T) {
 	s.capLinks()
 	backup.Machine.Wipe()
 	backup.Start()
-	latencies := s.startTimedWrites()
+	var latencies bench.Histogram
+	s.startTimedWrites(&latencies)
 	s.requireRedundancyBetween(0, 10*time.Second)
 	if milliseconds, _ := latencies.SummarizeFinite(99); !(milliseconds <= 50) {
 		t.Errorf("the p99 acknowledgement is %v ms, expected at most 50", milliseconds)

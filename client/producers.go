@@ -18,9 +18,11 @@ const (
 	// producerFillLimit is the part of a window that is open to keys with no request in flight. The
 	// rest is left to the keys that are pinned to the producer and cannot go elsewhere.
 	producerFillLimit = 80
-	// A pool of n producers fills each to n times producerFillStep before it adds one. Busy keys are always in flight,
-	// so they never leave their producer. If they shared one, its window would limit the tile to 128 writes for each round trip.
-	producerFillStep = 4
+	// Busy keys are always in flight, so they never leave their producer, whose window then limits the tile to 128
+	// writes for each round trip. A full window therefore drains, at most once in spreadInterval, and for that long
+	// each new pin gets a producer of its own, up to spreadProducerCount.
+	spreadInterval      = time.Second
+	spreadProducerCount = 16
 	// maxProducerCount bounds what a client adds to a tile's producer table, and allows over
 	// 5,000 requests in flight.
 	maxProducerCount = 64
@@ -38,6 +40,8 @@ type producer struct {
 	// id is replaced only while the window is empty. isExpired reports that the tile refuses it for good.
 	id        string
 	isExpired bool
+	// isDraining holds back its keys until the window is empty.
+	isDraining bool
 	// idleSince is when the window last became empty.
 	idleSince time.Time
 	// The window is the sequences from oldestSequence, which is unfinished, up to nextSequence.
@@ -79,6 +83,12 @@ type producerPool struct {
 	pins      map[uint64]keyPin
 	// peakPinCount is the largest size that pins has had.
 	peakPinCount int
+	// spreadAt is when a window last began to drain.
+	spreadAt time.Time
+}
+
+func (p *producerPool) isSpreading() bool {
+	return !p.spreadAt.IsZero() && time.Since(p.spreadAt) < spreadInterval
 }
 
 // assignSequence reports false if the request must wait for earlier ones to finish.
@@ -93,6 +103,7 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 	}
 	request.producer, request.sequence = producer, producer.nextSequence
 	producer.nextSequence++
+	producer.isDraining = false
 	request.predecessors = request.inlinePredecessor[:0]
 	for _, hash := range request.keyHashes {
 		pin := p.pins[hash]
@@ -129,14 +140,19 @@ func (p *producerPool) chooseProducer(request *writeRequest) *producer {
 		required = preferred
 	}
 	if required != nil {
-		if required.getWindowLength() == producerWindow {
+		length := required.getWindowLength()
+		if length == producerWindow && len(request.keyHashes) == 1 && !p.isSpreading() && p.pins[request.keyHashes[0]].requestCount < producerFillLimit {
+			required.isDraining, p.spreadAt = true, time.Now()
+		}
+		if required.isDraining = required.isDraining && length > 0 && p.isSpreading(); required.isDraining || length == producerWindow {
 			return nil
 		}
 		return required
 	}
 	if len(p.producers) > 0 {
 		emptiest := slices.MinFunc(p.producers, func(a, b *producer) int { return cmp.Compare(a.getWindowLength(), b.getWindowLength()) })
-		if emptiest.getWindowLength() < uint64(min(producerFillStep*len(p.producers), producerFillLimit)) {
+		length := emptiest.getWindowLength()
+		if length == 0 || length < producerFillLimit && (len(p.producers) >= spreadProducerCount || !p.isSpreading()) {
 			return emptiest
 		}
 	}

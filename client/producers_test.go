@@ -38,12 +38,22 @@ func TestKeyStaysOnProducerOfAbandonedAttempt(t *testing.T) {
 	}
 }
 
-func TestBusyKeysDoNotShareOneWindow(t *testing.T) {
-	const keyCount, requestCount = 25, 8 * producerWindow
+func TestBusyKeysLeaveAFullWindow(t *testing.T) {
+	const keyCount = 25
 	pool := producerPool{pins: map[uint64]keyPin{}}
-	for index := range uint64(requestCount) {
-		if !pool.assignSequence(&writeRequest{keyHashes: []uint64{index % keyCount}}) {
-			t.Fatalf("request %d got no sequence, expected %d in flight on %d keys", index, requestCount, keyCount)
+	fillWindows := func() (requests []*writeRequest) {
+		for {
+			request := &writeRequest{keyHashes: []uint64{uint64(len(requests) % keyCount)}}
+			if !pool.assignSequence(request) {
+				return requests
+			}
+			requests = append(requests, request)
 		}
+	}
+	for _, request := range fillWindows() {
+		pool.releaseSequence(request, true)
+	}
+	if actual, expected := len(fillWindows()), 8*producerWindow; actual < expected {
+		t.Errorf("%d keys have %d requests in flight, expected at least %d", keyCount, actual, expected)
 	}
 }

@@ -72,6 +72,16 @@ var clusterStateMutations = []mutation{
 		"TestDrainDoesNotCompleteOnEarlierReports",
 	},
 	{
+		"append-of-abandoned-attempt", "A replica stores the log of an abandoned attempt again", replicationDirectory + "backup.go",
+		" || l.isRemoved(request.MinRevision)", "",
+		"TestReplicaTakesNoAppendOfAnAbandonedAttempt",
+	},
+	{
+		"absent-founder-blocks-floor", "A voter that missed the first epoch keeps the floor from being read", replicationDirectory + "floor.go",
+		"len(intactMachines) < e.missingMachineCount", "false",
+		"TestWipeAfterCreationByTwoFoundersLeavesAController",
+	},
+	{
 		"append-ignores-revision", "A backup takes records that its revision does not define", replicationDirectory + "backup.go",
 		"request.MinRevision > h.Topology.Revision", "false",
 		"TestBackupTakesNoRecordOfAFieldThatItLacks",

@@ -14,6 +14,7 @@ const founderDelay = 5 * time.Second
 
 // planFirstMembers returns the members of a log's first epoch, or nil unless the answers prove that it has none.
 // That takes every placed node, or two founders: they have forgotten nothing, and one of them would hold any commit.
+// So have the two other replicas of a node that is declared lost, since that is the one disk fault.
 // The absent node is a voter too. Otherwise one founder and the other's wiped disk would be all voters of an epoch
 // that never committed, and would overlook a later one.
 func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored.Member) {
@@ -30,10 +31,20 @@ func (b *ballot) planFirstMembers(placement []topology.NodeID) (members []stored
 		}
 		members = append(members, stored.Member{Process: v.Process, DiskID: v.DiskID, IsVoter: true})
 	}
-	if !isComplete && b.countFounders() < 2 {
+	if !isComplete && b.countFounders() < 2 && b.countDeclarations(placement) < 2 {
 		return nil
 	}
 	return members
+}
+
+// countDeclarations returns the number of placed nodes that know an absent placed node to be lost.
+func (b *ballot) countDeclarations(placement []topology.NodeID) (count int) {
+	for _, v := range b.votes {
+		if slices.Contains(placement, v.Node) && slices.Contains(placement, v.Lost) && b.findVote(v.Lost) == nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (b *ballot) countFounders() (count int) {

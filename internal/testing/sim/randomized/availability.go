@@ -187,7 +187,11 @@ func (r *run) checkLossOfMachine() {
 	}
 	r.checkServiceOf(exists)
 	if hasRepairs {
-		r.waitUntilNone("P10: expected a repair", func() string { return r.findUnrepairedTile(lost, exists) })
+		r.waitUntilNone("P10: expected a repair", func() string {
+			// A node that was added again stops if its file is old and a peer shows it the generation that removed it.
+			r.startMembers()
+			return r.findUnrepairedTile(lost, exists)
+		})
 	}
 	lost.IsDisabled = false
 	r.awaitRedundancy()

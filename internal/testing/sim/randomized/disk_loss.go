@@ -22,7 +22,7 @@ func (r *run) loseDisk() {
 		machine.RollBack(pick(r.random, images...))
 	case r.random.IntN(4) == 0:
 		r.damageFile(pick(r.random, machine.Nodes...))
-	case r.random.IntN(4) == 0 && r.isStateEverywhere():
+	case r.random.IntN(4) == 0 && r.cluster.GetController() != nil:
 		r.mountForeignDisk(machine)
 	default:
 		machine.Wipe()

@@ -1,7 +1,6 @@
 package randomized
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
@@ -19,11 +18,6 @@ func (r *run) runTrial() *sim.Cluster {
 		}
 	}
 	return trial
-}
-
-// isStateEverywhere reports that no member is empty. An empty node belongs to the first cluster that it hears from.
-func (r *run) isStateEverywhere() bool {
-	return !slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool { return n.Local == nil || n.Local.Revision < 2 || n.DiskBlockedUntil != 0 })
 }
 
 // mountForeignDisk replaces the disk of machine with that of a trial, until the operator notices.

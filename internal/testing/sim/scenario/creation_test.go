@@ -413,3 +413,67 @@ func TestImageOfTheFirstRevisionCreatesNoSecondLog(t *testing.T) {
 	s.require(former[2].Local.RoutesByTile["first"].IsNew && !isOwner(a, "first"), "a not to create the tile again")
 	s.requireShownValue(firstTilePath, "kept")
 }
+
+// The empty nodes a and b hear only c, and join its cluster. Together they are all replicas of the tile and of that cluster's state.
+func TestEmptyNodesDoNotReviveTheClusterOfAForeignDirectory(t *testing.T) {
+	file := makeGroupFile(1, "ABCD abc", "first@a")
+	trial := startUnchecked(t, file, 2)
+	trial.cutAllPower()
+
+	s := startUnchecked(t, file, 1)
+	s.ForeignOrigin = trial.State.Origin
+	s.isolate(s.listNodes("abc")...)
+	for _, n := range s.listNodes("abc") {
+		n.Machine.Wipe()
+	}
+	s.GetNode("c").ReplaceDisk(trial.GetNode("c").Disk)
+	s.startAndSettle("abc")
+	s.RunFor(stallTimeout)
+	for _, n := range s.listNodes("abc") {
+		s.require(n.Local.Origin == trial.State.Origin, n.Name+" to have joined the trial")
+		_, writeErr := s.tryWriteAt(n, firstTilePath, cell.NewText("v"))
+		_, readErr := s.tryReadAt(n, firstTilePath, node.Consistency{})
+		s.require(writeErr != nil && readErr != nil, n.Name+" to refuse a write and a read")
+	}
+}
+
+// Every process restarts before a log exists, so none is a founder.
+func TestDeclarationLetsTwoReplicasCreateTheLogs(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+	queries := s.holdAllQueries(nil)
+	s.startAndSettle("abc")
+	s.cutAllPower()
+	s.remove(queries)
+	s.startAndSettle("ac")
+	s.RunFor(3 * settleTime)
+	s.require(!s.hasOwner("first"), "the creation to wait for b")
+	for _, n := range s.listNodes("ac") {
+		n.Submit(func(machine *node.Node) { machine.DeclareLost("b") })
+	}
+	s.RunFor(3 * settleTime)
+	s.requireOneCluster()
+}
+
+// holdAllQueries includes those for the cluster state's log. to may be nil.
+func (s uncheckedScenario) holdAllQueries(to *sim.Node) *rule {
+	r := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {
+		return packet.MessageType() == wire.TypeQuery && (to == nil || packet.To == to)
+	}}
+	s.rules = append(s.rules, r)
+	return r
+}
+
+// The first epoch lists no disk of b, which therefore looks as wiped as c.
+func TestWipeAfterCreationByTwoFoundersLeavesAController(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+	queries := s.holdAllQueries(s.GetNode("b"))
+	s.StartAll()
+	s.RunFor(3 * settleTime)
+	s.requireOneCluster()
+	s.cutAllPower()
+	s.remove(queries)
+	s.GetNode("c").Machine.Wipe()
+	s.StartAll()
+	s.RunFor(3 * settleTime)
+	s.requireOneCluster()
+}

@@ -83,3 +83,21 @@ func TestControllerFindsASpareNodeThatKnowsNoPeer(t *testing.T) {
 	s.startAndSettle("a")
 	s.require(a.Local.Generation == 3, "a to install generation 3")
 }
+
+// e learns of the second attempt while d still owns the log of the first, and sends it that log again.
+func TestReplicaTakesNoAppendOfAnAbandonedAttempt(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
+	d, e := s.GetNode("d"), s.GetNode("e")
+	hold[wire.Report](s.scenario, d, nil)
+	s.applyFile(makeGroupFile(2, "abc def xyz", "first@a", "added@d"))
+	s.require(s.countLogHolders("added") == 3, "the first attempt to have a log")
+	s.isolate(s.listNodes("def")...)
+	s.withholdState(d)
+	s.RunFor(time.Minute)
+	s.require(!slices.Contains(s.ListReplicas("added"), e), "a second attempt without e")
+	s.Network.Heal()
+	s.RunFor(5 * settleTime)
+	e.Crash()
+	s.startAndSettle("e")
+	s.require(!slices.Contains(e.StateMachine().InspectReplicas(), s.GetTileID("added")), "e to hold no log of the tile")
+}

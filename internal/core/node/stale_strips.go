@@ -25,10 +25,12 @@ const maxJoinDuration = 10 * time.Second
 type staleStrips struct {
 	joinDeadline time.Duration
 	staleCount   int
-	// heldWrites keeps the order of all requests since the first that met a stale strip. holdTimer is armed
-	// while requests may be held. The server bounds their memory.
-	heldWrites []*WriteRequest
-	holdTimer  timer.Timer
+	// heldWrites lists, in order, the requests that met a stale strip, and the later ones that share a producer or a
+	// strip with a held one. holdTimer is armed while requests may be held. The server bounds their memory.
+	heldWrites    []*WriteRequest
+	heldProducers map[string]bool
+	heldStrips    map[*topology.LocalStrip]bool
+	holdTimer     timer.Timer
 }
 
 func (t *ownedTile) markStaleStrips() {
@@ -80,15 +82,35 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 	return nil
 }
 
-func (t *ownedTile) mustHold(request *WriteRequest) bool {
+func (t *ownedTile) admitWrite(request *WriteRequest) {
 	if !t.holdTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
 		if strip := t.findStaleStrip(request); strip != nil && t.needsPromise(t.section.Strips[strip.Index]) {
 			t.holdTimer.SetAfter(maxHoldDuration)
 		}
 	}
 	// A tile that is no longer writable refuses its held requests first, so that request does not wait behind them (P5).
-	t.releaseWrites()
-	return len(t.heldWrites) > 0 || t.waitsForStrip(request)
+	if len(t.heldWrites) > 0 && !t.waitsForStrip(t.heldWrites[0]) {
+		t.releaseWrites()
+	}
+	t.holdOrWrite(request)
+}
+
+func (t *ownedTile) holdOrWrite(request *WriteRequest) {
+	if !t.waitsForStrip(request) && !t.followsHeldWrite(request) {
+		t.write(request)
+		return
+	}
+	if t.heldWrites = append(t.heldWrites, request); len(t.heldWrites) == 1 {
+		t.heldProducers, t.heldStrips = map[string]bool{}, map[*topology.LocalStrip]bool{}
+	}
+	t.heldProducers[request.Producer] = request.Producer != ""
+	for index := range request.Writes {
+		t.heldStrips[request.Writes[index].Strip] = true
+	}
+}
+
+func (t *ownedTile) followsHeldWrite(request *WriteRequest) bool {
+	return len(t.heldWrites) > 0 && (t.heldProducers[request.Producer] || slices.ContainsFunc(request.Writes, func(write Write) bool { return t.heldStrips[write.Strip] }))
 }
 
 func (t *ownedTile) waitsForStrip(request *WriteRequest) bool {
@@ -96,9 +118,9 @@ func (t *ownedTile) waitsForStrip(request *WriteRequest) bool {
 }
 
 func (t *ownedTile) releaseWrites() {
-	for len(t.heldWrites) > 0 && !t.waitsForStrip(t.heldWrites[0]) {
-		request := t.heldWrites[0]
-		t.heldWrites[0], t.heldWrites = nil, t.heldWrites[1:]
-		t.write(request)
+	requests := t.heldWrites
+	t.heldWrites, t.heldProducers, t.heldStrips = nil, nil, nil
+	for _, request := range requests {
+		t.holdOrWrite(request)
 	}
 }

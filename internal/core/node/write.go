@@ -46,13 +46,10 @@ func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 
 // Write submits a write request.
 func (n *Node) Write(request *WriteRequest) {
-	switch t := n.getTile(request.Tile); {
-	case t == nil:
+	if t := n.getTile(request.Tile); t != nil {
+		t.admitWrite(request)
+	} else {
 		request.Done("", n.newNotOwnerError(request.Tile))
-	case t.mustHold(request):
-		t.heldWrites = append(t.heldWrites, request)
-	default:
-		t.write(request)
 	}
 }
 

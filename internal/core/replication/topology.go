@@ -77,7 +77,7 @@ func (l *Log) isRemoved(revision uint64) bool {
 	if l.route == nil {
 		return l.host.Topology.Revision > revision
 	}
-	return revision < l.route.AttemptRevision
+	return revision < l.route.AttemptRevision || l.route.MayReuseID && revision < l.route.CreatedRevision
 }
 
 // getMinRevision returns the revision that defines every cell which the replica may hold.

@@ -33,7 +33,7 @@ func readDocument(d *deltaDecoder) *Document {
 		TenureOffset: d.ReadVarint(), Outline: bytes.Clone(d.ReadBytes()), Overlaps: bytes.Clone(d.ReadBytes()),
 	}
 	if d.isFormat2 {
-		document.TenureOffset, document.Lineage = tenureMargin, readFormat2Lineage(d, document.Revision)
+		document.TenureOffset, document.Lineage = tenureMargin, readFormat2Lineage(d, document.Revision, document.TenureOffset != 0)
 		return document
 	}
 	document.Lineage = bytes.Clone(d.ReadBytes())
@@ -43,8 +43,8 @@ func readDocument(d *deltaDecoder) *Document {
 	return document
 }
 
-func readFormat2Lineage(d *deltaDecoder, revision uint64) []byte {
-	lineage := topology.Lineage{Strips: map[topology.StripID]topology.StripLineage{}, Format2Revision: revision}
+func readFormat2Lineage(d *deltaDecoder, revision uint64, hasRemovals bool) []byte {
+	lineage := topology.Lineage{Strips: map[topology.StripID]topology.StripLineage{}, Format2Revision: revision, HasFormat2Removals: hasRemovals}
 	for range d.ReadCount(17) {
 		join := readMembership(d)
 		if lineage.Strips[join.Strip].Joins == nil {

@@ -146,7 +146,7 @@ func (t *Topology) buildRoutes() {
 	for index, tile := range t.File.Tiles {
 		node, revision := t.NodesByName[tile.Node], t.Lineage.Tiles[NewTileID(tile.Name)]
 		t.Routes[index] = Route{
-			ID: deriveID(NewTileID(tile.Name), revision), Tile: tile.Name, IdentityRevision: revision,
+			ID: deriveID(NewTileID(tile.Name), revision), Tile: tile.Name, IdentityRevision: revision, MayReuseID: revision == 0 && t.Lineage.HasFormat2Removals,
 			Node: node, Replicas: append([]*Peer{node}, node.Backups...), Location: tile.Location, Labels: tile.Labels,
 		}
 		if tile.Pinned {

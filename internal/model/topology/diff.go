@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,6 +46,7 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	d.compareNodes()
 	d.compareFields()
 	d.compareTiles()
+	d.compareStrips()
 	d.compareOverlaps()
 	return &d.Difference
 }
@@ -172,6 +174,24 @@ func (d *differ) compareTiles() {
 			default:
 				d.addDeletion("tile %q loses strip %q, which drops its data", name, strip)
 			}
+		}
+	}
+}
+
+// compareStrips finds the strips that keep their names and none of their tiles, and so would begin empty.
+func (d *differ) compareStrips() {
+	var steps []stripStep
+	for _, record := range d.next.strips {
+		if step := newStripStep(d.previous, d.next, record.name); len(step.before) > 0 && !step.hasRemainingMember() {
+			steps = append(steps, step)
+		}
+	}
+	slices.SortFunc(steps, func(a, b stripStep) int { return cmp.Compare(a.name, b.name) })
+	for _, step := range steps {
+		if len(step.before) == 1 {
+			d.addDeletion("private strip %q moves to other tiles, where it begins empty", step.name)
+		} else {
+			d.addRefusal("strip %q keeps none of its tiles, which would drop its data; add the new tiles to it in a generation of their own, or give it a new name", step.name)
 		}
 	}
 }

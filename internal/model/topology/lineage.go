@@ -27,6 +27,8 @@ type Lineage struct {
 	// Format2Revision is the last revision whose topology stored format 2 applied. A membership that began at or
 	// before it keeps the IDs of its tile and its strip.
 	Format2Revision uint64 `json:"format_2_revision,omitzero"`
+	// HasFormat2Removals reports that stored format 2 has deleted data, so that a removed tile may have had the ID of a present one.
+	HasFormat2Removals bool `json:"has_format_2_removals,omitzero"`
 }
 
 // StripLineage is the lineage of one strip.

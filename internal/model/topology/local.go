@@ -75,6 +75,8 @@ type Route struct {
 	Tile string
 	// IdentityRevision is the tile's entry in Lineage.Tiles. It is higher for a later tile with the same name.
 	IdentityRevision uint64
+	// MayReuseID reports that a tile which stored format 2 has removed may have had the same ID.
+	MayReuseID bool
 	// Node is the preferred owner. Replicas lists it and then its backups.
 	Node     *Peer
 	Replicas []*Peer

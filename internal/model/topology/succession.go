@@ -52,7 +52,7 @@ func inheritEntry[Key comparable](next, previous map[Key]uint64, key Key, wasInU
 func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topology, Departure, error) {
 	lineage := Lineage{
 		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, TenureOffsets: map[OverlapID]uint64{},
-		Format2Revision: t.Lineage.Format2Revision,
+		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals,
 	}
 	for name := range next.RoutesByTile {
 		inheritEntry(lineage.Tiles, t.Lineage.Tiles, NewTileID(name), t.RoutesByTile[name] != nil, succession.Revision)

@@ -119,7 +119,7 @@ func (r *run) drawNextFile() *topology.Topology {
 		if spec := pick(r.random, pick(r.random, r.layouts...).nodes...); !next.hasNode(spec.Name) {
 			next.addNode(spec.Name, spec.Machine)
 		}
-		if compiled := next.compile(); compiled != nil && len(next.nodes) <= maxNodeCount {
+		if compiled := next.compile(); compiled != nil && len(next.nodes) <= maxNodeCount && len(topology.Diff(r.cluster.TopologyFile, compiled, true).Refusals) == 0 {
 			r.addFile(next, compiled)
 			return compiled
 		}

@@ -1,0 +1,35 @@
+package clusterstate
+
+import (
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Stored format 2 gave a tile that was added again the ID of the removed one, whose log a node may still hold.
+func TestRemovalsOfFormat2OutliveLaterGenerations(t *testing.T) {
+	for _, hasRemovals := range []bool{false, true} {
+		state := makeHistory(t)[0]
+		old := state.Document
+		encoded := codec.AppendFlags(codec.AppendVarints(nil, old.Revision, old.Generation, old.OverlapCount, 0, 0), hasRemovals)
+		encoded = codec.AppendVarints(codec.AppendBytes(codec.AppendBytes(encoded, old.Outline), old.Overlaps), 0)
+		state.Document = readDocument(&deltaDecoder{Decoder: codec.Decoder{Input: encoded}, isFormat2: true})
+		change, _, err := PrepareChange(state, compileCity(t, 2, func(file *topology.File) {
+			file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: file.Nodes[0].Name})
+		}), Permissions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		next, err := change.Document.Compile()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, route := range next.Routes {
+			isOld := route.Tile != "added"
+			if route.MayReuseID != (hasRemovals && isOld) || (route.ID == topology.NewTileID(route.Tile)) != isOld {
+				t.Errorf("with removals %t, tile %q has ID %x and MayReuseID %t", hasRemovals, route.Tile, route.ID, route.MayReuseID)
+			}
+		}
+	}
+}

@@ -37,12 +37,10 @@ type Edge struct {
 	engine    *Engine
 	tile      *Tile
 	neighbour *neighbour
-	// opposite is the other side of the overlap if this node owns it too, or nil.
-	opposite *Edge
-	side     wire.Side
-	backlog  reconcile.Backlog
-	versions versions
-	history  history
+	side      wire.Side
+	backlog   reconcile.Backlog
+	versions  versions
+	history   history
 
 	// nextID is never reset, so that a read can require a snapshot taken after it began.
 	nextID    uint64
@@ -83,6 +81,8 @@ type Edge struct {
 	subscriptions []*Subscription
 	// waitingCount is the number of subscriptions that wait for a round.
 	waitingCount int
+	// isRenewing is set while a renewal has the edge.
+	isRenewing bool
 	// lastAgreed is the latest agreement that the neighbour has made valid for watches, and lastAgreedID the
 	// message that began its round. isOffering is set while it waits for this tile's lease.
 	lastAgreed   Outcome

@@ -50,7 +50,16 @@ type Engine struct {
 	// backloggedCount is the number of edges whose neighbour's last message was partial.
 	backloggedCount int
 
-	cells, message []byte
+	// renewalBatch is nil unless the next Flush has renewals to send. renewals holds the unfinished ones by ID. The
+	// first ID is random, so that a reply to an earlier process matches none.
+	renewalBatch  *renewalBatch
+	renewals      map[uint64]*renewal
+	lastRenewalID uint64
+
+	// The rest are scratch buffers.
+	cells, message  []byte
+	receivedRenewal wire.Renewal
+	renewedOutcome  Outcome
 }
 
 // NewEngine returns an engine without tiles.
@@ -59,6 +68,7 @@ func NewEngine(options Options) *Engine {
 		Options: options, bySide: map[wire.Side]*Edge{},
 		neighboursByTile: map[cell.TileID]*neighbour{}, probeOffset: options.Random.Uint64(),
 	}
+	g.renewals, g.lastRenewalID = map[uint64]*renewal{}, g.probeOffset
 	g.Clock.Init(&g.roundTimer, func() {})
 	return g
 }
@@ -122,6 +132,7 @@ func (g *Engine) HasWork() bool { return len(g.touched) > 0 }
 
 // Flush sends what the edges have to say, rounds first, as far as the budgets allow.
 func (g *Engine) Flush() {
+	g.sendRenewals()
 	// Examining an edge may touch it again.
 	for index := 0; index < len(g.touched); index++ {
 		g.touched[index].plan()

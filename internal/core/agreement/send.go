@@ -20,7 +20,7 @@ func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy(
 func (e *Edge) shouldSend() bool { return e.hasMessage() && e.isReachable() && e.pair() }
 
 func (e *Edge) isReachable() bool {
-	return e.neighbour.isReachable() && (e.opposite != nil || !e.neighbour.peer.IsSelf())
+	return e.neighbour.isReachable() && (!e.neighbour.peer.IsSelf() || e.engine.bySide[e.side.Opposite()] != nil)
 }
 
 func (e *Edge) hasMessage() bool {
@@ -50,8 +50,6 @@ func (e *Edge) plan() {
 		if e.transfer.IsActive() && !e.retryTimer.IsArmed() {
 			e.setRetryTimer()
 		}
-	case e.canConfirmLocally():
-		e.confirmLocally()
 	case e.neighbour.peer.IsSelf():
 		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: maxRoundBytes})
 	case !e.requestGrant():

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxCheckInterval is the longest time between two rounds of a watched overlap.
+	// MaxCheckInterval is the longest time between two rounds or renewals of a watched overlap.
 	MaxCheckInterval = 250 * time.Millisecond
 	// silenceTimeout ends a watch's read early if the neighbour has sent nothing for this long, so
 	// that a long timeout still reports a silent neighbour within 500 ms.
@@ -37,14 +37,17 @@ type Subscription struct {
 	subscriber Subscriber
 	timeout    time.Duration
 
-	// minID is the first message sent after the last report.
-	minID uint64
+	// reportedAt is the time of the last report, or of the start, and minID the first message sent after it.
+	reportedAt time.Duration
+	minID      uint64
 	// last is the view of the last report, and lastVersion is 0 unless that was agreed.
 	last        section.View
 	lastVersion uint64
 	hasReported bool
 	// isReportDue asks for a report even if nothing has changed.
 	isReportDue bool
+	// isRenewing is set while the subscription waits for the edge's renewal.
+	isRenewing bool
 	// deadline is armed while the subscription waits for a round, which it has done since waitingSince.
 	deadline     timer.Timer
 	waitingSince time.Duration
@@ -52,7 +55,7 @@ type Subscription struct {
 
 // Subscribe starts a subscription whose reads have the given timeout.
 func (e *Edge) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscription {
-	s := &Subscription{edge: e, subscriber: subscriber, timeout: timeout, minID: e.nextID, index: len(e.subscriptions)}
+	s := &Subscription{edge: e, subscriber: subscriber, timeout: timeout, reportedAt: e.engine.Clock.Now, minID: e.nextID, index: len(e.subscriptions)}
 	e.engine.Clock.Init(&s.deadline, s.handleDeadline)
 	e.subscriptions = append(e.subscriptions, s)
 	s.Check(true)
@@ -74,10 +77,15 @@ func (s *Subscription) RequestReport() { s.isReportDue = true }
 // Check asks for a round. Its outcome is reported if it differs from the last, or if isReportDue is set.
 func (s *Subscription) Check(isReportDue bool) {
 	s.isReportDue = s.isReportDue || isReportDue
+	s.awaitRound(s.edge.engine.Clock.Now)
+}
+
+// awaitRound asks for a round, whose timeout counts from waitingSince.
+func (s *Subscription) awaitRound(waitingSince time.Duration) {
 	if s.deadline.IsArmed() || s.subscriber.IsFull() {
 		return
 	}
-	s.waitingSince = s.edge.engine.Clock.Now
+	s.waitingSince = waitingSince
 	s.deadline.Set(s.getDeadline())
 	s.edge.waitingCount++
 	s.edge.touch()
@@ -148,4 +156,5 @@ func (s *Subscription) report(outcome *Outcome) {
 // RecordReport notes that the subscriber has outcome as of now. A subscriber that delivers an outcome late calls it again then.
 func (s *Subscription) RecordReport(outcome *Outcome) {
 	s.minID, s.last, s.lastVersion, s.hasReported = s.edge.nextID, outcome.View, outcome.Version, true
+	s.reportedAt, s.isRenewing = s.edge.engine.Clock.Now, false
 }

@@ -64,9 +64,6 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	g.Clock.Init(&e.lazyTimer, e.probe)
 	g.Clock.Init(&e.stepTimer, e.continueStep)
 	g.bySide[e.side] = e
-	if e.opposite = g.bySide[e.side.Opposite()]; e.opposite != nil {
-		e.opposite.opposite = e
-	}
 	e.neighbour.addEdge(e)
 	e.reset()
 	return e
@@ -80,9 +77,7 @@ func (t *Tile) Remove() {
 		e.reset()
 		e.lazyTimer.Stop()
 		e.neighbour.removeEdge(e)
-		if delete(t.engine.bySide, e.side); e.opposite != nil {
-			e.opposite.opposite = nil
-		}
+		delete(t.engine.bySide, e.side)
 	}
 }
 

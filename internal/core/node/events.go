@@ -31,6 +31,10 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return nil
 	case wire.TypeExchange:
 		return (*Node)(n).skipUndefined(message, n.engine.HandleExchange(message))
+	case wire.TypeRenewal:
+		return n.engine.HandleRenewal(message)
+	case wire.TypeRenewalReply:
+		return n.engine.HandleRenewalReply(message)
 	case wire.TypeMismatch:
 		return n.engine.HandleMismatch(message)
 	case wire.TypeBroadcast:

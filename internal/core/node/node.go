@@ -74,6 +74,8 @@ type Node struct {
 	isLeaving       bool
 	compactionTimer timer.Timer
 	tasks           []Task
+	// checkOffset is the phase of the watches' checks. It is random, so that nodes do not check together.
+	checkOffset time.Duration
 	// unconnected lists the nodes that connectPeers has yet to greet.
 	unconnected  []topology.NodeID
 	connectTimer timer.Timer
@@ -93,6 +95,7 @@ func New(config Config) *Node {
 	n.store = section.NewStore(local, &n.clock)
 	n.store.HistoryLimit, n.store.ScanCellCount = config.HistoryBytes, config.ScanCellCount
 	nonce := n.random.Uint64() | 1
+	n.checkOffset = time.Duration(nonce % uint64(agreement.MaxCheckInterval))
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
 	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
@@ -11,13 +10,11 @@ import (
 )
 
 // heartbeatHoldDivisor sets how long after a check its heartbeats may wait for each other, as a fraction of
-// the timeout or the check interval. A round that was half a timeout old then leaves a quarter for sending.
+// the timeout or the check interval.
 const heartbeatHoldDivisor = 4
 
-// Watch is a running watch. Its overlaps check together, so their rounds share datagrams. Their
-// neighbours answer one by one, so heartbeats are held until the last has answered, and share one
-// response instead of a TCP segment each (journal/multiplexed-calls.md). Any other event is delivered at
-// once, and those that are held go with it.
+// Watch is a running watch. All watches of a node that have the same interval check together, so they share their
+// renewals, and their heartbeats share one response to each client (journal/watch-cost.md).
 type Watch struct {
 	node *Node
 	tile *ownedTile
@@ -30,23 +27,15 @@ type Watch struct {
 	checksPerHeartbeat, checkCount int
 	checkTimer                     timer.Timer
 
-	// overlaps is indexed like the tile's overlaps, and awaitedCount counts those with isAwaited.
-	overlaps     []watchedOverlap
-	awaitedCount int
+	// overlaps is indexed like the tile's overlaps.
+	overlaps []watchedOverlap
 	// listingCount counts the snapshots whose cells are being listed. No other event is made meanwhile.
 	listingCount int
-	// holdTimer is armed while heartbeats are added to heldEvents.
-	holdTimer  timer.Timer
-	heldEvents []WatchEvent
 }
 
 // watchedOverlap is a watch's state of one overlap.
 type watchedOverlap struct {
 	subscription *agreement.Subscription
-	// version is that of the last event, or 0 unless the watcher received it as agreed.
-	version uint64
-	// isAwaited is set from a heartbeat's check until the next event. isHeld is set while heldEvents has one.
-	isAwaited, isHeld bool
 	// resumeDigest is from WatchRequest.ResumeDigests.
 	resumeDigest uint64
 }
@@ -69,62 +58,23 @@ func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
 		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
 	}
 	n.clock.Init(&w.checkTimer, w.check)
-	n.clock.Init(&w.holdTimer, w.deliverHeldEvents)
-	// A random phase keeps watches that start together from checking together for ever.
-	w.checkTimer.SetAfter(time.Duration(n.random.Int64N(int64(w.checkInterval))) + 1)
+	w.setCheckTimer()
+	w.checkCount = int((n.clock.Now + n.checkOffset) / w.checkInterval)
 	n.counters.WatchCount++
 	return w, nil
 }
 
+func (w *Watch) setCheckTimer() {
+	w.checkTimer.SetAfter(w.checkInterval - (w.node.clock.Now+w.node.checkOffset)%w.checkInterval)
+}
+
 func (w *Watch) check() {
 	w.checkCount++
-	isHeartbeat := w.checkCount%w.checksPerHeartbeat == 0
-	if isHeartbeat && len(w.subscriptions) > 1 {
-		for _, overlap := range w.request.Overlaps {
-			w.overlaps[overlap.Index].isAwaited = true
-		}
-		w.awaitedCount = len(w.subscriptions)
-		w.holdTimer.SetNoLaterThan(w.node.clock.Now + min(w.request.Timeout, w.checkInterval)/heartbeatHoldDivisor)
-	}
+	isHeartbeat, maxHold := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatHoldDivisor
 	for _, subscription := range w.subscriptions {
-		subscription.Check(isHeartbeat)
+		subscription.Renew(isHeartbeat, maxHold)
 	}
-	w.checkTimer.SetAfter(w.checkInterval - w.checkTimer.Lateness()%w.checkInterval)
-}
-
-func (w *Watch) deliverEvent(event *WatchEvent) {
-	watched := &w.overlaps[event.Overlap.Index]
-	isHeartbeat := event.Version != 0 && event.Version == watched.version && len(event.Cells) == 0
-	if watched.isAwaited {
-		if w.awaitedCount--; w.awaitedCount == 0 {
-			w.holdTimer.Stop()
-		}
-	}
-	if watched.isHeld {
-		w.heldEvents = slices.DeleteFunc(w.heldEvents, func(held WatchEvent) bool { return held.Overlap == event.Overlap })
-	}
-	watched.version, watched.isAwaited, watched.isHeld = event.Version, false, isHeartbeat && w.holdTimer.IsArmed()
-	if watched.isHeld {
-		w.heldEvents = append(w.heldEvents, *event)
-		return
-	}
-	w.request.Sink.Deliver(*event)
-	w.deliverHeldEvents()
-}
-
-// deliverHeldEvents replaces a heartbeat with a new check if it has expired, or if its overlap has had
-// a message since. That message may have begun the next event's read, which must follow this event.
-func (w *Watch) deliverHeldEvents() {
-	for _, event := range w.heldEvents {
-		watched := &w.overlaps[event.Overlap.Index]
-		if watched.isHeld = false; w.node.clock.Now <= event.Expiry && event.MessageCount == w.tile.edges.Edges[event.Overlap.Index].MessageCount {
-			w.request.Sink.Deliver(event)
-		} else {
-			watched.subscription.Check(true)
-		}
-	}
-	clear(w.heldEvents)
-	w.heldEvents = w.heldEvents[:0]
+	w.setCheckTimer()
 }
 
 // ResumeWatch reports that the watch's sink is no longer full.
@@ -142,7 +92,6 @@ func (n *Node) RepeatWatchStatus(watch *Watch, overlap *topology.LocalOverlap, i
 	}
 	watched := &watch.overlaps[overlap.Index]
 	watched.subscription.RequestReport()
-	watched.version = 0
 	if isUrgent {
 		watched.subscription.Check(false)
 	}
@@ -161,7 +110,6 @@ func (n *Node) StopWatch(watch *Watch) {
 	watches[watch.index], last.index = last, watch.index
 	watches[len(watches)-1], watch.tile.watches, watch.subscriptions = nil, watches[:len(watches)-1], nil
 	watch.checkTimer.Stop()
-	watch.holdTimer.Stop()
 	n.counters.WatchCount--
 }
 
@@ -181,7 +129,7 @@ func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcom
 		(*Watch)(w).deliverSnapshot(event, *outcome)
 		return
 	}
-	(*Watch)(w).deliverEvent(&event)
+	w.request.Sink.Deliver(event)
 }
 
 func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
@@ -195,7 +143,7 @@ func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
 			event.withdrawAgreement()
 			event.Digest, outcome = replacement.Digest.Low^event.Overlap.Definition, agreement.Outcome{View: *replacement}
 		}
-		if w.deliverEvent(&event); isLate {
+		if w.request.Sink.Deliver(event); isLate {
 			w.overlaps[event.Overlap.Index].subscription.RecordReport(&outcome)
 			w.node.ResumeWatch(w)
 		}

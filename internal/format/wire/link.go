@@ -42,6 +42,8 @@ const (
 	TypeMigration
 	TypeCreationQuery
 	TypeCreationAnswer
+	TypeRenewal
+	TypeRenewalReply
 )
 
 // Header begins every datagram. One frame for each message follows it.

@@ -63,6 +63,10 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.Append)
 	case wire.TypeAppendAck:
 		message = new(wire.AppendAck)
+	case wire.TypeRenewal:
+		message = new(wire.Renewal)
+	case wire.TypeRenewalReply:
+		message = new(wire.RenewalReply)
 	case wire.TypeExchange:
 		message = new(wire.Exchange)
 	case wire.TypeMismatch:

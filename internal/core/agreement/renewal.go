@@ -1,0 +1,245 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// A round on an unchanged overlap could only report its last version again. One renewal therefore replaces the rounds of
+// all such overlaps between two nodes, or within one. For the overlaps x, y and z that node A watches:
+//
+//	A -> B   Renewal(x at version 8, y at 4)     A -> C   Renewal(z at 6)
+//	B -> A   RenewalReply(x)                     y has changed at B, and takes a round
+//	C -> A   RenewalReply(z)                     the heartbeats of x and z leave together
+//
+// Like a round, a renewal begins after the watch's previous event and needs both leases. An overlap that it does not
+// confirm in time, for whatever reason, takes a round, so a renewal is never repeated (journal/watch-cost.md).
+
+// renewalBatch holds the renewals that began at one instant. It collects their results, so that the heartbeats share
+// one response to each client.
+type renewalBatch struct {
+	engine  *Engine
+	beganAt time.Duration
+	// unsent holds the renewals until Flush, and finished those whose heartbeats wait.
+	unsent, finished []*renewal
+	pendingCount     int
+	// holdTimer is armed while finished renewals wait for the others.
+	holdTimer timer.Timer
+	// maxAge is the lowest Subscription.getMaxRenewalAge.
+	maxAge time.Duration
+}
+
+// renewal is one wire.Renewal. edges is parallel to its entries.
+type renewal struct {
+	wire.Renewal
+	batch *renewalBatch
+	peer  *link.Peer
+	edges []*Edge
+	// unchangedMask is from the reply. The renewal also waits for the leases of this node's tiles.
+	unchangedMask       uint64
+	hasReply, hasLeases bool
+	// deadline is armed until the renewal has finished.
+	deadline timer.Timer
+}
+
+// Renew is Check, but uses a renewal if nothing has changed. The outcome waits at most maxHold for those of other nodes.
+func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
+	e, g := s.edge, s.edge.engine
+	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || e.isFailing || !e.isReachable() {
+		s.Check(false)
+		return
+	}
+	if s.isRenewing = true; e.isRenewing {
+		return
+	}
+	if g.renewalBatch == nil {
+		g.renewalBatch = &renewalBatch{engine: g, beganAt: g.Clock.Now, maxAge: timer.Never}
+		g.Clock.Init(&g.renewalBatch.holdTimer, g.renewalBatch.report)
+	}
+	b := g.renewalBatch
+	b.maxAge = min(b.maxAge, s.getMaxRenewalAge())
+	b.holdTimer.SetNoLaterThan(b.beganAt + maxHold)
+	r := b.getRenewal(e.neighbour.peer)
+	e.isRenewing, r.edges = true, append(r.edges, e)
+	r.Entries = append(r.Entries, wire.RenewalEntry{Envelope: e.getEnvelope(), Version: s.lastVersion})
+}
+
+// getMaxRenewalAge leaves a quarter of the timeout for sending the event, or for starting a round instead.
+func (s *Subscription) getMaxRenewalAge() time.Duration {
+	return min(s.timeout, minSilenceWait) * 3 / 4
+}
+
+// isAtLatestVersion reports that the subscription waits for no round, and has reported the last version that the edge knows.
+func (s *Subscription) isAtLatestVersion() bool {
+	return !s.deadline.IsArmed() && s.lastVersion != 0 && s.lastVersion == s.edge.versions.latest.version
+}
+
+// getRenewal returns a renewal for peer that can take another entry.
+func (b *renewalBatch) getRenewal(peer *link.Peer) *renewal {
+	for _, r := range slices.Backward(b.unsent) {
+		if r.peer == peer && len(r.edges) < wire.MaxRenewalEntries {
+			return r
+		}
+	}
+	b.engine.lastRenewalID++
+	r := &renewal{Renewal: wire.Renewal{ID: b.engine.lastRenewalID}, batch: b, peer: peer}
+	b.engine.Clock.Init(&r.deadline, r.finish)
+	b.unsent = append(b.unsent, r)
+	b.pendingCount++
+	return r
+}
+
+func (g *Engine) sendRenewals() {
+	b := g.renewalBatch
+	if b == nil {
+		return
+	}
+	g.renewalBatch = nil
+	for _, r := range b.unsent {
+		if !g.canSendRenewal(r.peer) {
+			r.finish()
+			continue
+		}
+		g.renewals[r.ID] = r
+		// The reply may wait for a confirmation.
+		r.deadline.SetAfter(min(2*r.peer.RoundTrip.GetTimeout(0), b.maxAge))
+		g.message = r.Append(g.message[:0])
+		g.Link.Send(r.peer, wire.ClassAgreement, g.message)
+		renewLeases(r.edges, func() {
+			r.hasLeases = true
+			r.finishIfComplete()
+		})
+	}
+}
+
+func (g *Engine) canSendRenewal(peer *link.Peer) bool {
+	return peer.IsSelf() || g.Link.Budgets[wire.ClassAgreement].IsAvailable()
+}
+
+// renewLeases confirms each tile of edges that lacks its lease. It calls done when those have succeeded or failed.
+func renewLeases(edges []*Edge, done func()) {
+	var tiles []*Tile
+	for _, e := range edges {
+		if e != nil && !slices.Contains(tiles, e.tile) && !e.tile.isRemoved && !e.tile.isLeased() {
+			tiles = append(tiles, e.tile)
+		}
+	}
+	pendingCount := len(tiles)
+	for _, t := range tiles {
+		t.owner.Confirm(func(bool) {
+			if pendingCount--; pendingCount == 0 {
+				done()
+			}
+		})
+	}
+	if len(tiles) == 0 {
+		done()
+	}
+}
+
+// HandleRenewal tells the sender which of its overlaps are unchanged.
+func (g *Engine) HandleRenewal(received link.Message) error {
+	request := &g.receivedRenewal
+	if err := request.Decode(received.Body); err != nil {
+		return err
+	}
+	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Edge, len(request.Entries))
+	for index, entry := range request.Entries {
+		e := g.bySide[entry.Receiver]
+		if e != nil && e.isPaired && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope() && e.retainVersion(entry.Version) {
+			unchanged[index] = e
+		}
+	}
+	renewLeases(unchanged, func() {
+		reply := wire.RenewalReply{ID: id, IsDelayed: g.Clock.Now > receivedAt}
+		for index, e := range unchanged {
+			if e != nil && !e.tile.isRemoved && e.tile.owner.IsLeasedAt(receivedAt) {
+				reply.UnchangedMask |= 1 << index
+			}
+		}
+		if g.canSendRenewal(peer) {
+			g.message = reply.Append(g.message[:0])
+			g.Link.Send(peer, wire.ClassAgreement, g.message)
+		}
+	})
+	return nil
+}
+
+// retainVersion reports whether version is the edge's latest and the tile's current state. If so, it stays readable as
+// if it were agreed now.
+func (e *Edge) retainVersion(version uint64) bool {
+	view := e.TakeView()
+	if version != e.versions.latest.version || view.Digest != e.versions.latest.digest {
+		return false
+	}
+	e.receivedAt = e.engine.Clock.Now
+	e.history.record(version, view, e.receivedAt)
+	return true
+}
+
+// HandleRenewalReply completes a renewal, unless that has timed out.
+func (g *Engine) HandleRenewalReply(received link.Message) error {
+	var reply wire.RenewalReply
+	if err := reply.Decode(received.Body); err != nil {
+		return err
+	}
+	if r := g.renewals[reply.ID]; r != nil && r.peer == received.Peer && !r.hasReply {
+		if !reply.IsDelayed && !r.peer.IsSelf() {
+			r.peer.RecordReply(r.batch.beganAt)
+		}
+		r.hasReply, r.unchangedMask = true, reply.UnchangedMask
+		r.finishIfComplete()
+	}
+	return nil
+}
+
+func (r *renewal) finishIfComplete() {
+	if r.hasReply && r.hasLeases && r.deadline.IsArmed() {
+		r.finish()
+	}
+}
+
+func (r *renewal) finish() {
+	b := r.batch
+	r.deadline.Stop()
+	delete(b.engine.renewals, r.ID)
+	b.finished = append(b.finished, r)
+	if b.pendingCount--; b.pendingCount == 0 || !b.holdTimer.IsArmed() {
+		// The timer keeps the events out of the callbacks of an owner that is stopping.
+		b.holdTimer.SetAfter(0)
+	}
+}
+
+func (b *renewalBatch) report() {
+	for _, r := range b.finished {
+		for index, e := range r.edges {
+			e.reportRenewal(r.Entries[index].Version, b.beganAt, r.unchangedMask&(1<<index) != 0)
+		}
+	}
+	b.finished = nil
+}
+
+// reportRenewal serves the subscriptions that wait for a renewal of version, or starts a round for them.
+func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, isUnchanged bool) {
+	if e.isRenewing = false; len(e.subscriptions) == 0 {
+		return
+	}
+	isAgreed := isUnchanged && e.tile.owner.IsLeasedAt(beganAt) && e.retainVersion(version)
+	outcome := &e.engine.renewedOutcome
+	*outcome = Outcome{Version: version, View: e.TakeView(), BeganAt: beganAt, Estimate: Estimate{IsKnown: true}}
+	for _, s := range e.subscriptions {
+		switch {
+		case !s.isRenewing:
+		case isAgreed && s.isAtLatestVersion() && beganAt > s.reportedAt && e.engine.Clock.Now-beganAt <= s.getMaxRenewalAge():
+			s.report(outcome)
+		default:
+			s.awaitRound(max(beganAt, s.reportedAt, e.engine.Clock.Now-s.getMaxRenewalAge()))
+		}
+		s.isRenewing = false
+	}
+	*outcome = Outcome{}
+}

@@ -47,14 +47,14 @@ func (e *Edge) confirmFor(message *wire.Exchange, hasCells bool) {
 		case e.requestedID == id:
 			e.requestedID = e.confirmedID
 		}
-		e.isReplyDelayed = e.isReplyDelayed || e.isReplyOwed
+		e.isReplyDelayed = e.isReplyDelayed || e.isReplyOwed()
 		e.touch()
 	})
 }
 
 // isReplyDue reports that the neighbour waits for a message that would be of use to it now.
 func (e *Edge) isReplyDue() bool {
-	return e.isReplyOwed && (!e.mayHoldReply || e.confirmedID >= e.requestedID)
+	return e.isReplyOwed() && (!e.mayHoldReply || e.confirmedID >= e.requestedID)
 }
 
 // getConfirmID returns the message after which the neighbour must confirm its ownership for the open reads.

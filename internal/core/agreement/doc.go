@@ -27,7 +27,8 @@
 // two round trips whenever the follower is written (journal/agreement.md).
 //
 // One exchange at a time. A side has at most one unanswered message. If two cross, the follower
-// answers and the coordinator waits for that answer, which merges the two exchanges.
+// answers and the coordinator waits for that answer, which merges the two exchanges. A push on a quiet overlap
+// is the exception: it blocks nothing, and its acknowledgement waits for another datagram (state.go).
 //
 // Changes of owner. A message counts only between the two tenures that it names, and a later tenure of the
 // neighbour discards every snapshot. A side sends nothing until it has been confirmed after learning of the

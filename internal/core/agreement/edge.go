@@ -45,11 +45,15 @@ type Edge struct {
 	// nextID is never reset, so that a read can require a snapshot taken after it began.
 	nextID    uint64
 	snapshots [snapshotCount]snapshot
-	// awaitedID is the unanswered message, or 0.
-	awaitedID  uint64
-	missCount  int
-	retryTimer timer.Timer
-	transfer   *link.Transfer
+	// hasUnsentCells and hasUnsentDemand report an eager cell and a read that the last message did not include.
+	hasUnsentCells, hasUnsentDemand bool
+	cellsSentAt                     time.Duration
+	// incoming is the neighbour's unanswered request. outgoing is that of this side, and awaitedID its message or 0.
+	incoming, outgoing requestState
+	awaitedID          uint64
+	missCount          int
+	retryTimer         timer.Timer
+	transfer           *link.Transfer
 	// search is the next step of the search for differing cells, until the neighbour has echoed it.
 	search   *wire.Ranges
 	searchID uint64
@@ -69,7 +73,7 @@ type Edge struct {
 	// isFailing is set from an unanswered message, sent at failingSince, until the neighbour's next one.
 	isFailing, isMismatched, isNeighbourRecovering bool
 	failingSince                                   time.Duration
-	isReplyOwed, isProbeDue                        bool
+	isProbeDue                                     bool
 	lazyTimer                                      timer.Timer
 	// isVerified reports that the last conclusive comparison of digests found no unknown difference.
 	isVerified, wasEverVerified bool
@@ -95,7 +99,7 @@ func (e *Edge) reset() {
 	e.transfer.Cancel()
 	e.setReceived(wire.Exchange{})
 	e.snapshots, e.missCount, e.search, e.confirmation = [snapshotCount]snapshot{}, 0, nil, confirmation{isPairing: e.isPairing}
-	e.isReplyOwed, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = false, true, false, false, false
+	e.incoming, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = requestNone, true, false, false, false
 	e.resetCount++
 	e.step = nil
 	e.versions.forgetNeighbour()
@@ -126,7 +130,7 @@ func (e *Edge) probe() {
 }
 
 func (e *Edge) stopWaiting() {
-	e.awaitedID = 0
+	e.outgoing, e.awaitedID = requestNone, 0
 	e.retryTimer.Stop()
 }
 

@@ -42,6 +42,7 @@ type Engine struct {
 	// neighbours is in order of creation, which keeps the node deterministic.
 	neighbours       []*neighbour
 	neighboursByTile map[cell.TileID]*neighbour
+	peerClocks       map[*link.Peer]peerClock
 	// probeOffset is random. With a node's ID it gives the phase of the probes to that node.
 	probeOffset uint64
 	// touched lists the edges that the next Flush examines, and rounds those that wait for the agreement budget.
@@ -65,7 +66,7 @@ type Engine struct {
 // NewEngine returns an engine without tiles.
 func NewEngine(options Options) *Engine {
 	g := &Engine{
-		Options: options, bySide: map[wire.Side]*Edge{},
+		Options: options, bySide: map[wire.Side]*Edge{}, peerClocks: map[*link.Peer]peerClock{},
 		neighboursByTile: map[cell.TileID]*neighbour{}, probeOffset: options.Random.Uint64(),
 	}
 	g.renewals, g.lastRenewalID = map[uint64]*renewal{}, g.probeOffset

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -15,7 +16,7 @@ type Outcome struct {
 	Version uint64
 	Reason  Reason
 	View    section.View
-	// BeganAt is the time of the snapshot that began the agreeing round.
+	// BeganAt is the start of the read: both sides held the version at some later time.
 	BeganAt  time.Duration
 	Estimate Estimate
 }
@@ -42,7 +43,7 @@ func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 		done(e.describeUnsettled(beganAt))
 	})
 	r.timer.SetAfter(timeout)
-	e.reads = append(e.reads, r)
+	e.reads, e.hasUnsentDemand = append(e.reads, r), true
 	e.touch()
 }
 
@@ -69,9 +70,10 @@ func (e *Edge) finishReads(count int, outcome *Outcome) {
 
 func (e *Edge) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.engine.Clock.Now)) }
 
-// reportAgreed gives an agreed version to the reads and watches that began before message sentID. The neighbour
-// has confirmed its ownership after message confirmedID, and with isLeased it held its lease.
-func (e *Edge) reportAgreed(outcome Outcome, sentID, confirmedID uint64, isLeased bool) {
+// reportAgreed gives the agreed version of message to the reads and watches that began before message sentID, and to
+// the watches whose last event preceded its snapshot.
+func (e *Edge) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchange) {
+	confirmedID, isLeased := message.ConfirmedID, message.IsLeased
 	if !e.HasReaders() {
 		return
 	}
@@ -83,6 +85,9 @@ func (e *Edge) reportAgreed(outcome Outcome, sentID, confirmedID uint64, isLease
 	}
 	if count > 0 {
 		e.finishReads(count, new(outcome))
+	}
+	if isLeased && message.TakenAfter <= e.engine.Clock.Now && message.Digest == e.TakeView().Digest {
+		outcome.BeganAt = max(outcome.BeganAt, message.TakenAfter)
 	}
 	if isLeased || confirmedID >= sentID {
 		e.lastAgreed, e.lastAgreedID = outcome, sentID

@@ -15,6 +15,7 @@ func (g *Engine) HandleExchange(received link.Message) error {
 	if err := message.Decode(received.Body); err != nil {
 		return err
 	}
+	g.observeStamp(received, message.Stamp)
 	e := g.findEdge(received.Peer, message.Envelope)
 	if e == nil || !e.neighbour.checkProcess(received.Nonce) || message.ID <= e.received.ID {
 		return nil
@@ -69,7 +70,7 @@ func (e *Edge) setReceived(message wire.Exchange) {
 // apply handles a message whose cells the section has just joined.
 func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	e.setReceived(*message)
-	e.isReplyOwed = e.isReplyOwed || message.RequestsReply
+	e.incoming = max(e.incoming, getRequestState(message))
 	e.isFailing, e.isNeighbourRecovering = false, false
 	e.confirmFor(message, len(updates) > 0)
 	e.versions.observe(message.Version, message.Digest)
@@ -97,7 +98,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 			e.lazyTimer.Stop()
 		}
 		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) {
-			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message.ConfirmedID, message.IsLeased)
+			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message)
 		}
 		if !e.wasEverVerified {
 			e.wasEverVerified = true

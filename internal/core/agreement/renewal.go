@@ -86,7 +86,7 @@ func (b *renewalBatch) getRenewal(peer *link.Peer) *renewal {
 		}
 	}
 	b.engine.lastRenewalID++
-	r := &renewal{Renewal: wire.Renewal{ID: b.engine.lastRenewalID}, batch: b, peer: peer}
+	r := &renewal{Renewal: wire.Renewal{Stamp: b.beganAt, ID: b.engine.lastRenewalID}, batch: b, peer: peer}
 	b.engine.Clock.Init(&r.deadline, r.finish)
 	b.unsent = append(b.unsent, r)
 	b.pendingCount++
@@ -147,6 +147,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	if err := request.Decode(received.Body); err != nil {
 		return err
 	}
+	g.observeStamp(received, request.Stamp)
 	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Edge, len(request.Entries))
 	for index, entry := range request.Entries {
 		e := g.bySide[entry.Receiver]

@@ -3,6 +3,7 @@ package agreement
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -76,6 +77,9 @@ func (e *Edge) getReplyTimeout() time.Duration {
 	timeout := roundTrip.GetTimeout(e.missCount)
 	if e.snapshots[e.awaitedID%snapshotCount].mayWait {
 		timeout += roundTrip.GetTimeout(0)
+	}
+	if e.outgoing == requestDeferrable {
+		timeout += gossip.MaxAckDelay
 	}
 	if e.repair.isActive && (e.received.IsPartial || e.receivedAt < e.repair.beganAt) {
 		return max(timeout, minDeferredReplyTimeout<<min(e.missCount, 1))

@@ -3,6 +3,7 @@ package agreement
 import (
 	"math"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -10,8 +11,6 @@ import (
 
 // maxRetainedCells is the largest cell list that a snapshot keeps for reuse.
 const maxRetainedCells = 256
-
-func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering }
 
 // GetExpectedEnergy returns the energy that sending the backlog is expected to remove.
 func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
@@ -23,18 +22,8 @@ func (e *Edge) isReachable() bool {
 	return e.neighbour.isReachable() && (!e.neighbour.peer.IsSelf() || e.engine.bySide[e.side.Opposite()] != nil)
 }
 
-func (e *Edge) hasMessage() bool {
-	switch {
-	case e.tile.isRemoved || e.isMismatched || e.transfer.IsActive():
-		return false
-	case e.awaitedID != 0:
-		return e.isReplyDue() && !e.Overlap.IsCoordinator
-	}
-	return e.isReplyDue() || e.isProbeDue || e.search != nil || e.hasDemand() || e.backlog.HasEagerCells()
-}
-
 func (e *Edge) isRound() bool {
-	return (e.hasDemand() || e.isReplyOwed && e.received.IsRound) && !e.isBacklogged()
+	return (e.hasDemand() || e.isReplyOwed() && e.received.IsRound) && !e.isBacklogged()
 }
 
 // plan queues the edge's next message under the budget that pays for it.
@@ -113,11 +102,16 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 		Credit: e.computeCredit(), Ranges: e.search, Bounds: e.takeBounds(), Cells: g.cells,
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
+	if message.AllowsLateReply = e.allowsLateReply(&message); len(cells) > 0 {
+		e.cellsSentAt = g.Clock.Now
+	}
 	if message.Version == 0 && e.Overlap.IsCoordinator {
 		e.tile.owner.HandleExhaustion()
 	}
 	if message.IsPartial {
 		message.Energy = e.backlog.GetEnergyWithout(cells)
+	} else if message.Stamp = g.Clock.Now; e.received.HasReaders {
+		message.TakenAfter = e.getNeighbourTime()
 	}
 	if e.received.HasReaders && message.Version != 0 {
 		// The neighbour may report this version without another message.
@@ -131,11 +125,22 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	if e.search != nil && e.searchID == 0 {
 		e.searchID = message.ID
 	}
-	g.message = message.Append(g.message[:0])
-	e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
+	e.transmit(class, &message)
+}
+
+// transmit hands message to the link, and waits for its answer if it needs one.
+func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
+	g, isLate := e.engine, e.incoming == requestDeferrable && !message.RequestsReply && message.Bounds == nil
+	message.IsDelayed = message.IsDelayed || isLate
+	if g.message, e.transfer = message.Append(g.message[:0]), nil; isLate {
+		g.Link.Defer(e.neighbour.peer, class, g.message, gossip.MaxAckDelay)
+	} else {
+		e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
+	}
 	e.nextID++
 	e.MessageCount++
-	e.isReplyOwed, e.isReplyDelayed = false, false
+	e.incoming, e.outgoing = requestNone, getRequestState(message)
+	e.isReplyDelayed, e.hasUnsentCells, e.hasUnsentDemand = false, false, false
 	if message.RequestsReply {
 		e.awaitedID = message.ID
 		e.setRetryTimer()
@@ -160,7 +165,7 @@ func (e *Edge) handleTimeout() {
 		sentAt := e.snapshots[e.awaitedID%snapshotCount].sentAt
 		e.neighbour.peer.RecordTimeout(sentAt)
 		e.noteFailure(sentAt)
-		e.awaitedID = 0
+		e.stopWaiting()
 		e.missCount++
 		e.repeatJoinRequests()
 	}

@@ -29,7 +29,8 @@ type Subscriber interface {
 //
 // Its next read begins as soon as the previous one is reported, and every message of the edge serves
 // it. On a busy overlap the acknowledgement of one push has therefore already begun the round that
-// the next push completes, and the watch adds no message and no round trip.
+// the next push completes, and the watch adds no message and no round trip. On a quiet overlap a push
+// serves it too; see peer_clock.go.
 type Subscription struct {
 	// index is the position in edge.subscriptions.
 	index      int
@@ -88,6 +89,7 @@ func (s *Subscription) awaitRound(waitingSince time.Duration) {
 	s.waitingSince = waitingSince
 	s.deadline.Set(s.getDeadline())
 	s.edge.waitingCount++
+	s.edge.hasUnsentDemand = true
 	s.edge.touch()
 }
 
@@ -131,7 +133,7 @@ func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 	if s.deadline.IsArmed() && outcome.BeganAt >= s.waitingSince {
 		maxAge = s.timeout
 	}
-	if sentID >= s.minID && s.edge.engine.Clock.Now-outcome.BeganAt <= maxAge {
+	if (sentID >= s.minID || outcome.BeganAt > s.reportedAt) && s.edge.engine.Clock.Now-outcome.BeganAt <= maxAge {
 		s.stopWaiting()
 		s.report(outcome)
 	} else if s.lastVersion == 0 {

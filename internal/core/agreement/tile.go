@@ -97,8 +97,10 @@ func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 			e.backlog.Remove(c)
 		case e == source:
 			e.backlog.Add(c, update.Register, false, now)
+			e.hasUnsentCells = true
 		case isChanged:
 			e.backlog.Add(c, previous, isLazy, now)
+			e.hasUnsentCells = e.hasUnsentCells || !isLazy
 			e.touch()
 			if isLazy && overlap.IsCoordinator {
 				e.lazyTimer.SetNoLaterThan(now + lazyTimeout)

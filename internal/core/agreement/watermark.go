@@ -184,7 +184,7 @@ func (e *Edge) applyBounds(bounds []wire.Bound, isVerified bool) {
 			w.sendBounds()
 		}
 		// The reply to a request does not itself ask for a reply, so two tiles that both wait do not loop.
-		if w.RaiseTarget(bound.Target); bound.IsRequest && e.isReplyOwed {
+		if w.RaiseTarget(bound.Target); bound.IsRequest && e.isReplyOwed() {
 			link.attach()
 		}
 		e.tile.owner.HandleWave(strip)

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
@@ -12,6 +13,8 @@ import (
 const (
 	// MinCellBytes is the room for cells in one datagram, beside the other fields of an exchange.
 	MinCellBytes = link.MinGrantBytes
+	// MaxAckDelay is how long an acknowledgement may wait for another datagram. The repair of a loss takes as much longer.
+	MaxAckDelay = 10 * time.Millisecond
 	// maxCellBytes bounds one gossip message, and with it the time that it holds the event loop.
 	maxCellBytes = 256 << 10
 	// floorPeriod gives one message in this many to the oldest cells of the overlap that has waited

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 
@@ -46,15 +47,26 @@ func readEnvelope(d *codec.Decoder) (envelope Envelope) {
 	return envelope
 }
 
+func appendTime(buffer []byte, nodeTime time.Duration) []byte {
+	return codec.AppendVarints(buffer, uint64(nodeTime.Microseconds()))
+}
+
+func readTime(d *codec.Decoder) time.Duration {
+	return time.Duration(d.ReadVarint()%(1<<53)) * time.Microsecond
+}
+
 // Exchange is the one message of gossip and agreement. It describes a durable snapshot of the
 // sender's side of an overlap.
 //
-//	| type: 1 | Envelope | flags: 1 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
-//	| ConfirmedID: v | Credit: v | Energy: v | Ranges, if flagged | (count: v | Bounds), if flagged | Cells ...
+//	| type: 1 | Envelope | flags: 2 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
+//	| ConfirmedID: v | Credit: v | Energy: v | Stamp: v | TakenAfter: v | Ranges, if flagged |
+//	| (count: v | Bounds), if flagged | Cells ...
 type Exchange struct {
 	Envelope
 	// RequestsReply asks for a message that echoes this one.
 	RequestsReply bool
+	// AllowsLateReply lets that reply wait for another datagram.
+	AllowsLateReply bool
 	// IsRound means that a read waits for that reply.
 	IsRound bool
 	// HasReaders means that a read or a watch may report the version of a reply.
@@ -80,8 +92,11 @@ type Exchange struct {
 	Credit uint64
 	// Energy is the squared residual of the cells that a partial message omits.
 	Energy float64
-	Ranges *Ranges
-	Bounds []Bound
+	// Stamp, unless 0, is the sender's node time. TakenAfter, unless 0, is a node time of the receiver that preceded the
+	// snapshot. Both are rounded down to microseconds.
+	Stamp, TakenAfter time.Duration
+	Ranges            *Ranges
+	Bounds            []Bound
 	// Cells is a sequence of AppendCell encodings.
 	Cells []byte
 }
@@ -90,8 +105,10 @@ type Exchange struct {
 func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = m.append(append(buffer, byte(TypeExchange)))
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
+	buffer = codec.AppendFlags(buffer, m.AllowsLateReply)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
+	buffer = appendTime(appendTime(buffer, m.Stamp), m.TakenAfter)
 	if m.Ranges != nil {
 		buffer = m.Ranges.append(buffer)
 	}
@@ -109,6 +126,7 @@ func (m *Exchange) Decode(body []byte) error {
 	d, hasRanges, hasBounds := codec.Decoder{Input: body}, false, false
 	*m = Exchange{Envelope: readEnvelope(&d)}
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
+	d.ReadFlags(&m.AllowsLateReply)
 	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
 	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()
@@ -116,6 +134,7 @@ func (m *Exchange) Decode(body []byte) error {
 	if m.Energy < 0 || math.IsNaN(m.Energy) {
 		d.Fail()
 	}
+	m.Stamp, m.TakenAfter = readTime(&d), readTime(&d)
 	if hasRanges {
 		m.Ranges = readRanges(&d)
 	}

@@ -1,14 +1,20 @@
 package wire
 
-import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+)
 
 // MaxRenewalEntries keeps a Renewal with typical entries in one datagram, and its reply in one mask.
 const MaxRenewalEntries = 60
 
 // Renewal asks a node which of some overlaps it still holds at their agreed versions.
 //
-//	| type: 1 | ID: v | count: v | (Envelope | Version: v) ... |
+//	| type: 1 | Stamp: v | ID: v | count: v | (Envelope | Version: v) ... |
 type Renewal struct {
+	// Stamp is as in Exchange.
+	Stamp   time.Duration
 	ID      uint64
 	Entries []RenewalEntry
 }
@@ -21,7 +27,7 @@ type RenewalEntry struct {
 
 // Append appends the encoding of m.
 func (m *Renewal) Append(buffer []byte) []byte {
-	buffer = codec.AppendVarints(append(buffer, byte(TypeRenewal)), m.ID, uint64(len(m.Entries)))
+	buffer = codec.AppendVarints(appendTime(append(buffer, byte(TypeRenewal)), m.Stamp), m.ID, uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
 		buffer = codec.AppendVarints(entry.append(buffer), entry.Version)
 	}
@@ -31,7 +37,7 @@ func (m *Renewal) Append(buffer []byte) []byte {
 // Decode reads a message without its type byte. It reuses the capacity of m.Entries.
 func (m *Renewal) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.ID, m.Entries = d.ReadVarint(), m.Entries[:0]
+	m.Stamp, m.ID, m.Entries = readTime(&d), d.ReadVarint(), m.Entries[:0]
 	for range d.ReadCount(12) {
 		m.Entries = append(m.Entries, RenewalEntry{readEnvelope(&d), d.ReadVarint()})
 	}

@@ -26,6 +26,10 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 			uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, m.ID, m.Echo, m.ConfirmID, m.ConfirmedID, m.Version, uint16(m.Digest.Low), len(m.Cells),
 			describeFlag(m.Receiver.IsCoordinator, "to-coordinator"), describeFlag(m.RequestsReply, "requests-reply"), describeFlag(m.IsLeased, "leased"),
 			describeFlag(m.IsRound, "round"), describeFlag(m.IsPartial, "partial"), describeFlag(m.Ranges != nil, "search"))
+	case *wire.Renewal:
+		return fmt.Sprintf("renewal %04x of %d overlaps", uint16(m.ID), len(m.Entries))
+	case *wire.RenewalReply:
+		return fmt.Sprintf("renewal-reply %04x, unchanged %b", uint16(m.ID), m.UnchangedMask)
 	case *wire.Mismatch:
 		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, describeFlag(m.IsNotOwner, "not-owner"))
 	case *wire.Broadcast:

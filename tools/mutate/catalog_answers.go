@@ -53,24 +53,24 @@ var answerMutations = []mutation{
 		"TestWatchNeedsTheLeaseOfEachSide",
 	},
 	{
-		"ignore-local-neighbours-lease", "A node that owns both tiles ignores the other tile's lease", agreementDirectory + "local.go",
-		" && e.opposite.tile.isLeased()", "",
+		"renew-without-lease", "A renewal does not wait for a tile's lease", agreementDirectory + "renewal.go",
+		"e.tile.owner.IsLeasedAt(moment)", "true",
 		"TestWatchWithinOneNodeNeedsBothLeases",
 	},
 	{
-		"lease-never-ends", "A lease does not expire", replicationDirectory + "confirmation.go",
-		"return moment < o.leaseEnd", "return o.leaseEnd > 0",
-		"TestTwoDeposedOwnersDoNotAgreeWithEachOther",
+		"push-ignores-own-writes", "A push completes a watch's round although the tile has changed", agreementDirectory + "read.go",
+		" && message.Digest == e.TakeView().Digest", "",
+		"TestPushDoesNotHideTheWatchersOwnWrite",
 	},
 	{
-		"skip-lease-wait", "A successor serves during its predecessor's lease", replicationDirectory + "membership.go",
-		"now < l.leaseEnd:", "false:",
-		"TestSuccessorWaitsUntilLeaseHasEnded",
+		"push-precedes-event", "A push completes a watch's round although it preceded the last event", agreementDirectory + "subscription.go",
+		"outcome.BeganAt > s.reportedAt", "true",
+		"TestPushFromBeforeAWatchDoesNotServeIt",
 	},
 	{
-		"ignore-voters-lease", "A successor waits only for the lease that it granted itself", replicationDirectory + "adoption.go",
-		"if v.LeaseWait > 0 {", "if false {",
-		"TestSuccessorWaitsUntilLeaseHasEnded",
+		"push-trusts-clock-rate", "A push counts all the time that has elapsed at its sender", agreementDirectory + "peer_clock.go",
+		"elapsedPercent = 80", "elapsedPercent = 100",
+		"TestPushFromBeforeAWatchDoesNotServeIt",
 	},
 	{
 		"unpaired-owners", "A deposed owner answers the neighbour's successor", agreementDirectory + "confirmation.go",
@@ -116,9 +116,9 @@ var answerMutations = []mutation{
 		"TestReadDoesNotShareEarlierRound",
 	},
 	{
-		"confirm-one-side", "A node that owns both tiles confirms an overlap without the other side's digest", agreementDirectory + "local.go",
-		" && latest.digest == e.opposite.TakeView().Digest", "",
-		"TestWatchWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite",
+		"renew-changed-overlap", "A renewal confirms a version that is no longer the tile's state", agreementDirectory + "renewal.go",
+		" || view.Digest != e.versions.latest.digest", "",
+		"TestRenewalDoesNotHideALostPush",
 	},
 	{
 		"accept-stale-proposal", "The coordinator accepts a version below its latest", agreementDirectory + "versions.go",

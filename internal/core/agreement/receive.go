@@ -134,7 +134,9 @@ func (e *Edge) continueStep() {
 
 // acknowledge records that the neighbour holds the cells of a message.
 func (e *Edge) acknowledge(sent *snapshot) {
-	sent.isEchoed, e.missCount = true, 0
+	if sent.isEchoed, e.missCount = true, 0; len(sent.cells) > 0 {
+		e.busyAt = e.engine.Clock.Now
+	}
 	for index := range sent.cells {
 		e.backlog.Acknowledge(section.GetPrefetched(sent.cells, index), &sent.view)
 	}

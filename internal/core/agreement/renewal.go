@@ -120,11 +120,15 @@ func (g *Engine) canSendRenewal(peer *link.Peer) bool {
 	return peer.IsSelf() || g.Link.Budgets[wire.ClassAgreement].IsAvailable()
 }
 
+func (e *Edge) isLeasedAt(moment time.Duration) bool {
+	return !e.tile.isRemoved && e.tile.owner.IsLeasedAt(moment)
+}
+
 // renewLeases confirms each tile of edges that lacks its lease. It calls done when those have succeeded or failed.
 func renewLeases(edges []*Edge, done func()) {
 	var tiles []*Tile
 	for _, e := range edges {
-		if e != nil && !slices.Contains(tiles, e.tile) && !e.tile.isRemoved && !e.tile.isLeased() {
+		if e != nil && !slices.Contains(tiles, e.tile) && !e.tile.isRemoved && !e.isLeasedAt(e.engine.Clock.Now) {
 			tiles = append(tiles, e.tile)
 		}
 	}
@@ -158,7 +162,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	renewLeases(unchanged, func() {
 		reply := wire.RenewalReply{ID: id, IsDelayed: g.Clock.Now > receivedAt}
 		for index, e := range unchanged {
-			if e != nil && !e.tile.isRemoved && e.tile.owner.IsLeasedAt(receivedAt) {
+			if e != nil && e.isLeasedAt(receivedAt) {
 				reply.UnchangedMask |= 1 << index
 			}
 		}
@@ -229,7 +233,7 @@ func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, isUnchanged 
 	if e.isRenewing = false; len(e.subscriptions) == 0 {
 		return
 	}
-	isAgreed := isUnchanged && e.tile.owner.IsLeasedAt(beganAt) && e.retainVersion(version)
+	isAgreed := isUnchanged && e.isLeasedAt(beganAt) && e.retainVersion(version)
 	outcome := &e.engine.renewedOutcome
 	*outcome = Outcome{Version: version, View: e.TakeView(), BeganAt: beganAt, Estimate: Estimate{IsKnown: true}}
 	for _, s := range e.subscriptions {

@@ -103,7 +103,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	}
 	message.RequestsReply = message.IsRound || len(cells) > 0 || e.isProbeDue || e.search != nil
 	if message.AllowsLateReply = e.allowsLateReply(&message); len(cells) > 0 {
-		e.cellsSentAt = g.Clock.Now
+		e.busyAt = g.Clock.Now
 	}
 	if message.Version == 0 && e.Overlap.IsCoordinator {
 		e.tile.owner.HandleExhaustion()

@@ -8,7 +8,7 @@ import (
 const (
 	// minQuietInterval is the time without cells after which a push may be acknowledged late. On a busier overlap the
 	// acknowledgement begins the round that the next push completes.
-	minQuietInterval = 3 * gossip.MaxAckDelay
+	minQuietInterval = 2 * gossip.MaxAckDelay
 	// maxPushBytes bounds the cells of such a push, because a message before its acknowledgement repeats them.
 	maxPushBytes = gossip.MinCellBytes / 2
 )
@@ -62,5 +62,5 @@ func (e *Edge) hasMessage() bool {
 func (e *Edge) allowsLateReply(message *wire.Exchange) bool {
 	isPush := len(message.Cells) > 0 && len(message.Cells) <= maxPushBytes && !message.IsRound && !message.IsPartial && message.Bounds == nil
 	isHealthy := e.isVerified && !e.isProbeDue && e.search == nil && e.missCount == 0 && !e.repair.isActive
-	return isPush && isHealthy && e.engine.Clock.Now-e.cellsSentAt >= minQuietInterval
+	return isPush && isHealthy && e.engine.Clock.Now-e.busyAt >= minQuietInterval
 }

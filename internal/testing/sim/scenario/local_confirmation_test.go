@@ -40,7 +40,7 @@ func TestReadWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
 	s.requireConvergence()
 }
 
-// Only a watch is confirmed without an exchange. Its first event must not be the version before the write.
+// A watch's first event must not be the version before the write.
 func TestWatchWithinOneNodeIncludesTheOtherTilesAcknowledgedWrite(t *testing.T) {
 	for writer, reader := range map[string]string{"c": "f", "f": "c"} {
 		s := startLineOnOneNode(t)

@@ -73,9 +73,17 @@ func (w *clientWatch) serveLocally(ctx context.Context) error {
 	}
 	return s.runLocalWatch(ctx, request, &watchSink{startTime: w.startTime}, func(response *watchResponse) error {
 		w.sendResponse(ctx, s.owners.getOwnOwnership(w.tile), response, response.size, len(response.events))
+		isUnconfirmed := false
 		for index := range response.events {
 			event := &response.events[index]
 			w.recordEvent(event.Overlap.Name, event.Digest, len(response.remaining) > 0)
+			isUnconfirmed = isUnconfirmed || sheafv1.UnsettledReason(event.Reason) == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
+		}
+		if isUnconfirmed && w.sendError == nil && getCall(ctx).mayForward() {
+			if owner := w.tile.view.Load().Node; owner != nil && !s.owners.isSelfNode(owner) {
+				return &node.Error{Code: node.CodeUnavailable, IsNotOwner: true, Message: errSuperseded.Error()}
+			}
+			s.findSuccessor(ctx, w.tile)
 		}
 		return w.sendError
 	})

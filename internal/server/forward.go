@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -52,6 +51,7 @@ const (
 type forwardClients struct {
 	writes                *connect.Client[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse]
 	watch                 *connect.Client[sheafv1.ForwardWatchRequest, sheafv1.ForwardWatchResponse]
+	locateTile            *connect.Client[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse]
 	readOverlap, readTile *connect.Client[encodedMessage, encodedMessage]
 }
 
@@ -59,6 +59,7 @@ func newForwardClients(client *peer.Client) forwardClients {
 	return forwardClients{
 		writes:      newForwardClient[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse](client, sheafv1connect.ForwardServiceForwardWritesProcedure),
 		watch:       newForwardClient[sheafv1.ForwardWatchRequest, sheafv1.ForwardWatchResponse](client, sheafv1connect.ForwardServiceForwardWatchProcedure),
+		locateTile:  newForwardClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](client, sheafv1connect.SheafServiceLocateTileProcedure),
 		readOverlap: newForwardClient[encodedMessage, encodedMessage](client, sheafv1connect.SheafServiceReadOverlapProcedure),
 		readTile:    newForwardClient[encodedMessage, encodedMessage](client, sheafv1connect.SheafServiceReadTileProcedure),
 	}
@@ -84,6 +85,7 @@ func (s *Server) callOwner(ctx context.Context, tile *tileOwner, timeout time.Du
 			}
 			return err
 		}
+		s.findSuccessor(ctx, tile)
 		now := s.backend.Now()
 		if firstFailure == 0 {
 			firstFailure = now
@@ -251,13 +253,7 @@ func (a *remoteAttempt) convertError(ctx context.Context, err error) error {
 
 // convertFailure returns the error that the other node answered with, and learns the owner that it names.
 func (a *remoteAttempt) convertFailure(failure *sheafv1.WriteError, isRefused bool) error {
-	// The address only selects among the cluster's nodes, so that a token goes to no other host.
-	if failure.OwnerAddress != "" {
-		nodes := a.server.owners.getTopology().Nodes
-		if index := slices.IndexFunc(nodes, func(member *topology.Peer) bool { return member.ClientAddress == failure.OwnerAddress }); index >= 0 {
-			a.server.owners.learn(a.tile, node.Ownership{Node: nodes[index], Epoch: failure.OwnerEpoch})
-		}
-	}
+	a.server.owners.learnAddress(a.tile, failure.OwnerAddress, failure.OwnerEpoch)
 	code := connect.CodeUnknown
 	_ = code.UnmarshalText([]byte(failure.Code)) // An unknown name leaves CodeUnknown.
 	return &node.Error{Code: node.Code(code), IsRefused: isRefused || failure.NotOwner, IsNotOwner: failure.NotOwner, Message: failure.Message}

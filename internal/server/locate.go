@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,13 +21,42 @@ const (
 	suspicionDivisor     = 6
 	maxSuspicionDelay    = 25 * time.Millisecond
 	defaultLocateTimeout = 100 * time.Millisecond
+	// successorSearchInterval is about the duration of a failover.
+	successorSearchInterval = 250 * time.Millisecond
 )
+
+// claimInterval sets lastTime to the node time, and reports so, unless it was set within minInterval.
+func (s *Server) claimInterval(lastTime *atomic.Int64, minInterval time.Duration) bool {
+	now, previous := s.backend.Now(), lastTime.Load()
+	return (previous == 0 || now-time.Duration(previous) >= minInterval) && lastTime.CompareAndSwap(previous, int64(now))
+}
+
+// findSuccessor follows a failure of the call of ctx. If this node takes itself for the tile's owner, it asks the other
+// replicas in the background, at their client ports: a node whose peer datagrams are lost learns of no election otherwise.
+func (s *Server) findSuccessor(ctx context.Context, tile *tileOwner) {
+	if !s.owners.isSelfNode(s.owners.selectTarget(tile, tile.view.Load())) || !s.claimInterval(&tile.searchedAt, successorSearchInterval) {
+		return
+	}
+	for _, replica := range tile.route.Load().Replicas {
+		if s.owners.isSelfNode(replica) || s.limits.forwardedCalls.reserve(1) != nil {
+			continue
+		}
+		attempt := s.newRemoteAttempt(ctx, tile, replica)
+		go func() {
+			defer s.limits.forwardedCalls.release(1)
+			ctx, cancel := context.WithTimeout(s.lifetime, minOwnerTimeout)
+			defer cancel()
+			response, err := s.forwardClients.locateTile.CallUnary(attempt.Attach(ctx), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: tile.name}))
+			if err == nil {
+				s.owners.learnAddress(tile, response.Msg.Owner.GetClientAddress(), response.Msg.Owner.GetEpoch())
+			}
+		}()
+	}
+}
 
 // suspectOwner asks the tile's replicas to check its owner, unless that was done within minInterval.
 func (s *Server) suspectOwner(tile *tileOwner, minInterval time.Duration) {
-	now, previous := s.backend.Now(), tile.suspectedAt.Load()
-	isDue := previous == 0 || now-time.Duration(previous) >= minInterval
-	if isDue && tile.suspectedAt.CompareAndSwap(previous, int64(now)) && s.limits.nodeCalls.reserve(1) == nil {
+	if s.claimInterval(&tile.suspectedAt, minInterval) && s.limits.nodeCalls.reserve(1) == nil {
 		s.backend.Submit(func(n *node.Node) {
 			s.limits.nodeCalls.release(1)
 			n.SuspectOwner(tile.route.Load())

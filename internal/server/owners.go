@@ -49,8 +49,8 @@ type tileOwner struct {
 	view       atomic.Pointer[ownerView]
 	// ownEpoch is the last epoch in which this node owned the tile.
 	ownEpoch atomic.Uint64
-	// suspectedAt is the node time of the last call of SuspectOwner.
-	suspectedAt atomic.Int64
+	// suspectedAt and searchedAt are the node times of the last calls of SuspectOwner and findSuccessor.
+	suspectedAt, searchedAt atomic.Int64
 }
 
 // ownerView is what the node knows of a tile's owner, until isReplaced is closed.
@@ -185,6 +185,17 @@ func (o *Owners) learn(tile *tileOwner, owner node.Ownership) {
 	defer o.mutex.Unlock()
 	if owner.Epoch > tile.view.Load().Epoch {
 		o.replaceView(tile, owner)
+	}
+}
+
+// learnAddress is learn for a client address. That only selects among the cluster's nodes, so that a token goes to no other host.
+func (o *Owners) learnAddress(tile *tileOwner, address string, epoch uint64) {
+	if address == "" {
+		return
+	}
+	nodes := o.getTopology().Nodes
+	if index := slices.IndexFunc(nodes, func(member *topology.Peer) bool { return member.ClientAddress == address }); index >= 0 {
+		o.learn(tile, node.Ownership{Node: nodes[index], Epoch: epoch})
 	}
 }
 

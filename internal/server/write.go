@@ -127,6 +127,9 @@ func (w *pendingWrite) handleLocalResult(results node.WriteResults, err error) {
 		relay.enqueue(w, true)
 		return
 	}
+	if relay != nil && classifyRetry(err) == retryElsewhere {
+		s.findSuccessor(relay.ctx, w.tile)
+	}
 	w.results, w.owner = results, s.owners.getOwnOwnership(w.tile)
 	w.finish(err)
 }

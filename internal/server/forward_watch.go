@@ -37,10 +37,18 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 	s.metrics.forwardedRequests.WithLabelValues("watch").Inc()
 	attempt := s.newRemoteAttempt(ctx, w.tile, target)
 	callContext, cancel := context.WithCancelCause(ctx)
+	memory := &relayMemory{memory: s.limits.watchEventBytes, writer: getCall(ctx).writer}
+	attempt.OnProgress = func(byteCount int) error {
+		if byteCount == 0 {
+			return nil // A handshake reports from another goroutine.
+		}
+		return memory.addReceived(callContext, byteCount)
+	}
 	stream := s.forwardClients.watch.CallBidiStream(attempt.Attach(callContext))
 	// The first Send creates the request, which only one goroutine may do.
 	_ = stream.Send(nil) // Receive reports why a call failed.
 	responses, downgrades := make(chan *sheafv1.ForwardWatchResponse), make(chan []*sheafv1.DowngradedEvent)
+	isRelayed := newSignal()
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel(nil)
@@ -52,14 +60,18 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 		defer stream.CloseResponse() //nolint:errcheck // The call has failed already.
 		for callContext.Err() == nil {
 			response, err := stream.Receive()
+			holder := memory.takeHolder()
 			if err != nil {
+				holder.close()
 				cancel(attempt.convertError(callContext, err))
 				return
 			}
 			select {
 			case responses <- response:
+				<-isRelayed
 			case <-callContext.Done():
 			}
+			holder.close()
 		}
 	})
 
@@ -85,7 +97,8 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 				owner = attempt.confirmOwner(parseEpochHeader(stream.ResponseHeader()))
 				view.recordSuccess()
 			}
-			if downgraded := w.relayResponse(ctx, owner, received); downgraded != nil {
+			downgraded := w.relayResponse(ctx, owner, received)
+			if isRelayed.notify(); downgraded != nil {
 				select {
 				case downgrades <- downgraded:
 				case <-callContext.Done():
@@ -121,15 +134,7 @@ func (w *clientWatch) sendClockReadings(ctx context.Context, send func(*sheafv1.
 // relayResponse sends the owner's events to the client, and returns those that expired on the way.
 func (w *clientWatch) relayResponse(ctx context.Context, owner node.Ownership, received *sheafv1.ForwardWatchResponse) []*sheafv1.DowngradedEvent {
 	response := &relayedResponse{events: received.Events, expiries: received.ExpiriesNs, startTime: w.startTime}
-	size, memory := proto.Size(received), w.server.limits.watchEventBytes
-	if size >= minEvictedBytes {
-		writer := getCall(ctx).writer
-		holder := memory.newHolder(writer.progress.Load, writer.interrupt)
-		defer holder.close()
-		holder.add(size)
-		memory.checkExhausted()
-	}
-	w.sendResponse(ctx, owner, response, size, len(received.Events))
+	w.sendResponse(ctx, owner, response, proto.Size(received), len(received.Events))
 	for _, event := range received.Events {
 		w.recordEvent(event.Overlap, event.Digest, event.Partial)
 	}

@@ -79,14 +79,28 @@ func (h *memoryHolder) add(size int) {
 	}
 }
 
+// addUnlessExhausted is add, and reports so, unless checkExhausted holds.
+func (h *memoryHolder) addUnlessExhausted(size int) bool {
+	h.memory.mutex.Lock()
+	defer h.memory.mutex.Unlock()
+	if h.memory.checkExhausted() {
+		return false
+	}
+	h.add(size)
+	return true
+}
+
 func (h *memoryHolder) getHeldBytes() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.heldBytes
 }
 
-// close returns all that the holder has.
+// close returns all that the holder has. h may be nil.
 func (h *memoryHolder) close() {
+	if h == nil {
+		return
+	}
 	h.mutex.Lock()
 	h.memory.release(h.heldBytes)
 	h.heldBytes, h.isClosed = 0, true

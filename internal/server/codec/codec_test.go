@@ -264,7 +264,7 @@ func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *te
 	if err := errors.Join(err, proto.Unmarshal(event, &watched), proto.Unmarshal(read, &whole)); err != nil {
 		t.Fatal(err)
 	}
-	if len(event) > 4<<20-maxEventBytes || len(whole.Cells[0].Conflicts) != len(writes)-1 {
+	if len(event) > 4<<20-MaxEventBytes || len(whole.Cells[0].Conflicts) != len(writes)-1 {
 		t.Errorf("the event has %d bytes and the read %d conflicts, expected at most 1 MiB and %d", len(event), len(whole.Cells[0].Conflicts), len(writes)-1)
 	}
 	for index, expected := range whole.Cells[0].Conflicts {

@@ -90,9 +90,9 @@ func ExpireWatchEvent(event *node.WatchEvent, now time.Duration) bool {
 	return true
 }
 
-// maxEventBytes is the size at which an event's cells are continued in another event. It leaves room
+// MaxEventBytes is the size at which an event's cells are continued in another event. It leaves room
 // for one more cell below the 4 MiB that gRPC libraries accept by default.
-const maxEventBytes = 3 << 20
+const MaxEventBytes = 3 << 20
 
 // AppendWatchElapsed appends sheaf.v1.WatchResponse.elapsed_ms.
 func AppendWatchElapsed(buffer []byte, elapsed time.Duration) []byte {
@@ -110,7 +110,7 @@ func AppendWatchEvent(buffer []byte, event *node.WatchEvent) (_ []byte, remainin
 	state := &event.OverlapState
 	buffer, start := beginMessage(buffer, tagWatchEvents)
 	buffer = appendString(buffer, tagEventOverlap, state.Overlap.Name)
-	for remaining = event.Cells; len(remaining) > 0 && len(buffer)-start < maxEventBytes; remaining = remaining[1:] {
+	for remaining = event.Cells; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
 		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes)
 	}
 	if len(remaining) > 0 && state.Status == node.StatusAgreed {

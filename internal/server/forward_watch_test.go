@@ -211,3 +211,41 @@ func TestDeclareLostChecksTheMachine(t *testing.T) {
 		t.Errorf("response %v and error %v, expected 3 tiles", response, err)
 	}
 }
+
+func TestOwnerWithoutDatagramsForwardsToItsSuccessor(t *testing.T) {
+	for name, startCall := range map[string]func(*testing.T, *testNode) (succeeds func() bool){
+		"write": func(t *testing.T, west *testNode) func() bool {
+			return func() bool {
+				_, err := west.client.Write(t.Context(), newWestRequest(newPositionWrite("train", 2)))
+				return err == nil
+			}
+		},
+		"read": func(t *testing.T, west *testNode) func() bool {
+			return func() bool {
+				response, _ := west.client.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central"})
+				return len(response.GetCells()) > 0
+			}
+		},
+		"watch": func(t *testing.T, west *testNode) func() bool {
+			stream := west.watchWest(t, &sheafv1.WatchRequest{})
+			return func() bool {
+				if !stream.Receive() {
+					t.Fatalf("the watch ended with %v", stream.Err())
+				}
+				return len(stream.Msg().Events[0].Cells) > 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startFailoverCluster(t)
+			succeeds := startCall(t, cluster.west)
+			cluster.west.isIsolated.Store(true)
+			waitUntil(t, "a successor commits", func() bool {
+				_, err := cluster.spare.client.Write(t.Context(), newWestRequest(newPositionWrite("train", 1)))
+				return err == nil
+			})
+			waitUntil(t, "the former owner forwards the call", succeeds)
+		})
+	}
+}

@@ -137,3 +137,21 @@ func TestCompressedRequestsCountAtTheirExpandedSize(t *testing.T) {
 	}
 	west.callJSON(t, "Write", formatRequest(validWrite), "Content-Encoding", "gzip").checkRefusal(t, connect.CodeInvalidArgument, "decompress")
 }
+
+func TestForwardedSnapshotWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
+	cluster.west.commitWrites(t, newNoteWrite("large", strings.Repeat("t", 64<<10)))
+	memory, isEvicted := cluster.spare.server.limits.watchEventBytes, make(chan struct{})
+	stalled := memory.newHolder(func() uint64 { return 0 }, func() { close(isEvicted) })
+	stalled.add(maxResponseBytes + 1)
+	go func() {
+		<-isEvicted
+		stalled.close()
+	}()
+	cluster.spare.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
+	if memory.refusalCount.Load() != 1 {
+		t.Errorf("the snapshot arrived after %d evictions, expected 1", memory.refusalCount.Load())
+	}
+	waitUntil(t, "the memory is released", func() bool { return memory.usage.Load() == 0 })
+}

@@ -58,3 +58,19 @@ reused it was never submitted. Each test passed alone; two hung whenever the who
 
 Each attempt had 2 s, and the wait for another owner came on top. On 24 machines, writes forwarded across a partition failed after 2.35 s, against P5's 2 s. All attempts now share
 1.9 s; against a frozen owner on loopback, one run took 1.906 s. The run on 24 machines has not been repeated.
+
+## An owner whose peer port alone is cut
+
+Elections are announced in datagrams, so such a node took itself for the owner for as long as the cut lasted. It forwarded the calls for every other tile, and
+refused those for its own: 0 of 669 writes succeeded between 5 and 20 s after the cut. After a call fails as unavailable, or a watch loses its neighbour, it now calls
+`LocateTile` at the other replicas' client ports with the caller's token, at most every 250 ms for a tile, and all 561 succeeded. The answer only directs requests.
+The first version looked for `OWNER_UNCONFIRMED` events alone, and its watches never moved: a cut-off owner reports `NEIGHBOUR_UNREACHABLE` first.
+
+## The memory of forwarded watches
+
+A relay counted a response only after it had received and decoded it, at its encoded size, and never waited. 200 JSON watchers of 40,000 cells that did not read
+took the forwarding node to 3,347 MB. A response beyond 16 KiB now waits for the share of the largest one, at 12 times its encoded size, and the next is not received
+until it has left. The peak is 440 MB.
+
+Not fixed: 64 unary JSON requests of 10,000 writes each take a one-core owner to 405 MB. Of its 250 MB of live heap, 74 MB are request bodies and 76 MB are
+JSON responses, which no limit counts.

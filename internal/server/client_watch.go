@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -73,13 +74,13 @@ func (w *clientWatch) serveLocally(ctx context.Context) error {
 	}
 	return s.runLocalWatch(ctx, request, &watchSink{startTime: w.startTime}, func(response *watchResponse) error {
 		w.sendResponse(ctx, s.owners.getOwnOwnership(w.tile), response, response.size, len(response.events))
-		isUnconfirmed := false
+		mayBeCutOff := false
 		for index := range response.events {
 			event := &response.events[index]
 			w.recordEvent(event.Overlap.Name, event.Digest, len(response.remaining) > 0)
-			isUnconfirmed = isUnconfirmed || sheafv1.UnsettledReason(event.Reason) == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
+			mayBeCutOff = mayBeCutOff || event.Reason == agreement.ReasonOwnerUnconfirmed || event.Reason == agreement.ReasonNeighbourUnreachable
 		}
-		if isUnconfirmed && w.sendError == nil && getCall(ctx).mayForward() {
+		if mayBeCutOff && w.sendError == nil && getCall(ctx).mayForward() {
 			if owner := w.tile.view.Load().Node; owner != nil && !s.owners.isSelfNode(owner) {
 				return &node.Error{Code: node.CodeUnavailable, IsNotOwner: true, Message: errSuperseded.Error()}
 			}

@@ -50,6 +50,11 @@ var lineageMutations = []mutation{
 		"TestValuesOfFormerMemberMoveWithItsNearestMember",
 	},
 	{
+		"revive-former-write", "A write's record omits what an unlogged predecessor has superseded", nodeDirectory + "write.go",
+		"c.IsUnlogged && c.Strip.CountOrigins() > 2", "false",
+		"TestWriteOfFormerMemberStaysSupersededAfterFailover",
+	},
+	{
 		"keep-former-delete", "No tile purges the delete of a former member", sectionDirectory + "garbage.go",
 		"member != nil && member.IsFormer()", "member != nil && false",
 		"TestDeleteOfFormerMemberIsPurged",

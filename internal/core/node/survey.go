@@ -58,7 +58,7 @@ func (n *Node) advanceSurveys() {
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		result.IsRedundant = result.IsRedundant && (n.state == nil || n.state.QuorumFloor == n.local.StateRoute.Floor)
 		for _, status := range n.host.ListStatuses(s.check) {
-			result.IsRedundant = result.IsRedundant && status.IsRedundant
+			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.local.LacksReplica(status.Tile)
 			if route := n.local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.local.IsPlaced(status.Tile) {
 				result.addTile(route, n.GetOwner(route), &status)
 			}

@@ -168,6 +168,10 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		}
 		previous := getAcceptedRegister(c)
 		delta, version := previous.Write(c.Strip.Origin, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
+		if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
+			// The log may list a third origin's write as live, which only the unlogged write has superseded.
+			delta = cell.Join(c.Current().Register, delta)
+		}
 		delta = t.addFloor(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++

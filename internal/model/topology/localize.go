@@ -87,6 +87,14 @@ func (l *Local) IsPlaced(tile cell.TileID) bool {
 // IsDrained reports whether node should own no tile.
 func (l *Local) IsDrained(node *Peer) bool { return slices.Contains(l.DrainedMachines, node.Machine) }
 
+// LacksReplica reports that tile has fewer than three replicas, although another machine could hold one.
+func (l *Local) LacksReplica(tile cell.TileID) bool {
+	replicas := l.RoutesByID[tile].Replicas
+	return len(replicas) <= BackupCount && slices.ContainsFunc(l.Nodes, func(node *Peer) bool {
+		return !l.IsDrained(node) && !slices.ContainsFunc(replicas, func(replica *Peer) bool { return replica.Machine == node.Machine })
+	})
+}
+
 // DefineTiles returns the definitions of the selected tiles. fieldVersion must change whenever an existing
 // field does, so that two tiles that would show different values do not agree.
 func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion uint64) []*LocalTile {

@@ -31,7 +31,9 @@ type report struct {
 	tenureOffset uint64
 }
 
+// spanKey names a key as two memberships share it. A tile that joins a strip again begins with none of its cells.
 type spanKey struct {
+	origins [2]cell.TileID
 	overlap topology.OverlapID
 	history *keyHistory
 }
@@ -101,7 +103,10 @@ func (c *Checker) checkVersionContent(seen observation) {
 	}
 	versions := c.getChain(seen.Overlap.Name)
 	for _, history := range listKeysWithField(seen.keys) {
-		register, spans := seen.cells[history.Key], versions.spans[spanKey{seen.Overlap.ID, history}]
+		tile := seen.Overlap.Tile
+		key := spanKey{[2]cell.TileID{history.getOrigin(tile, tile.ID), history.getOrigin(tile, seen.Overlap.NeighbourID)}, seen.Overlap.ID, history}
+		slices.Sort(key.origins[:])
+		register, spans := seen.cells[history.Key], versions.spans[key]
 		fail := func(promise string, version uint64, other cell.Register) {
 			c.cluster.Failf("%s: %s reports %s = %s in version %d of %s, but version %d has %s", promise, seen.Overlap.Tile.Name,
 				history.Key, c.formatRegister(register), seen.Version, seen.Overlap.Name, version, c.formatRegister(other))
@@ -121,7 +126,7 @@ func (c *Checker) checkVersionContent(seen observation) {
 		case hasLower && spans[index-1].register == register && (register != "" || history.purgedTimestamp == 0):
 			spans[index-1].last = seen.Version
 		default:
-			versions.spans[spanKey{seen.Overlap.ID, history}] = slices.Insert(spans, index, span{seen.Version, seen.Version, register})
+			versions.spans[key] = slices.Insert(spans, index, span{seen.Version, seen.Version, register})
 		}
 	}
 }

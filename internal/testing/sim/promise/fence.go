@@ -50,7 +50,9 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replicaState) {
 	header := &entry.Header
 	// The replicas of a removed tile answer without their logs, but store no further epoch, so none commits.
-	if c.cluster.State.Find(entry.Tile) == nil || !state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
+	// Those of an abandoned attempt to create a tile may elect, but never serve, which checkNewTenure would show.
+	if placement := c.cluster.State.Find(entry.Tile); placement == nil || header.Revision < placement.AttemptRevision ||
+		!state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
 		return
 	}
 	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedTenure {

@@ -84,11 +84,7 @@ func TestRemovalWaitsForTheWholeBacklog(t *testing.T) {
 // A cell of a two-tile strip is shown before it is logged, and cold backups log it only with the seal.
 func TestRemainingTileLogsTheCellsOfRemovedNeighbour(t *testing.T) {
 	s := startUnchecked(t, makeLineOfTiles(1, 2, 2), 1)
-	owner := s.GetNode("a")
-	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.HasColdBackups = true })
-	owner.Leave(owner.Start)
-	s.RunFor(10 * settleTime)
-	s.require(s.GetOwner("t1") == owner, "t1 to return to its node")
+	owner := s.restartWithColdBackups("a", "t1")
 	s.writeValue("t2/line/note/opens_the_strip", cell.NewText("v"))
 	s.RunFor(settleTime)
 	s.writeValue("t2/line/note/k", cell.NewText("kept"))
@@ -207,4 +203,32 @@ func TestTileThatJoinsAgainLoadsNoOldCell(t *testing.T) {
 	s.Network.Heal()
 	s.RunFor(5 * settleTime)
 	s.requireShownValue("t3/line/note/k", "absent")
+}
+
+// The log of t1 has the write of t3 and its own, but not the write of t2 between them.
+func TestWriteOfFormerMemberStaysSupersededAfterFailover(t *testing.T) {
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	owner := s.restartWithColdBackups("a", "t1")
+	s.writeValue("t3/line/peak/k", cell.NewInteger(3))
+	s.applyFile(makeLineOfTiles(2, 2, 2))
+	s.writeValue("t2/line/peak/opens_the_strip", cell.NewInteger(0))
+	s.RunFor(settleTime)
+	s.writeValue("t2/line/peak/k", cell.NewInteger(2))
+	s.requireShownValue("t1/line/peak/k", "2")
+	s.writeValue("t1/line/peak/k", cell.NewInteger(1))
+	s.isolate(s.listNodes("def")...)
+	owner.Crash()
+	s.RunFor(settleTime)
+	s.requireShownValue("t1/line/peak/k", "1")
+}
+
+// restartWithColdBackups returns the named node once it owns tile again.
+func (s uncheckedScenario) restartWithColdBackups(name, tile string) *sim.Node {
+	s.t.Helper()
+	owner := s.GetNode(name)
+	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.HasColdBackups = true })
+	owner.Leave(owner.Start)
+	s.RunFor(10 * settleTime)
+	s.require(s.GetOwner(tile) == owner, tile+" to return to its node")
+	return owner
 }

@@ -101,3 +101,18 @@ func TestReplicaTakesNoAppendOfAnAbandonedAttempt(t *testing.T) {
 	s.startAndSettle("e")
 	s.require(!slices.Contains(e.StateMachine().InspectReplicas(), s.GetTileID("added")), "e to hold no log of the tile")
 }
+
+func TestTileWithTwoReplicasIsNotRedundantOnThreeMachines(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	b := s.GetNode("b")
+	b.Crash()
+	s.applyFile(makeGroupFile(2, "abc", "first@a", "added@a"))
+	s.RunFor(2 * settleTime)
+	reports := hold[wire.Report](s.scenario, b, nil)
+	s.startAndSettle("b")
+	s.RunFor(5 * settleTime)
+	s.require(len(s.ListReplicas("added")) == 2 && !s.takeSurvey(s.GetNode("a")).IsRedundant, "no report of redundancy with two replicas")
+	s.remove(reports)
+	s.RunFor(5 * settleTime)
+	s.require(len(s.ListReplicas("added")) == 3 && s.takeSurvey(s.GetNode("a")).IsRedundant, "redundancy with three replicas")
+}

@@ -56,3 +56,19 @@ Known limits:
 
 The first run sent `undrain` to the restarting node before it listened. Fourteen machines stayed drained, the controller moved replicas off
 them, and the p99 rose to 440 ms. That run says nothing about restarts, but it lost no write.
+
+## The first backup belongs to the placement
+
+A simulated cluster that doubled still moved one or two tiles a minute after it had balanced, on 3 of 16 seeds. Owners kept the primary backup that most of their tiles
+used, and any hedge could change that. A primary costs about 0.4 of its tile's load, so machines drifted between 0.8 and 1.3 of the mean with no move.
+
+| Change, each on top of the last unless undone | Seeds of 16 that fail: cluster doubles | Three tiles become busy |
+|---|---|---|
+| None | 3 | 10 |
+| The primary is the node with most of the owner's replicas (undone: each move changes other tiles' primaries) | at least 5 | 13 |
+| The primary is the placement's first backup. The balancer models it, may exchange the two backups, and refines to 8% for 25 s after a large deviation | 0 | 9 |
+| A move needs a gain of 5%, not 10% (undone) | 0 | 7 |
+| A large deviation must last 6 s, not 3, and a small deficit is filled at once | 0 | 6 |
+
+After 3 s the averages showed only 60% of a new load, so the first round moved one busy tile too few. The second test requires three owners within 15 s, balance within
+30 s and then no move for 70 s. Five of its six failing seeds move one or two tiles late.

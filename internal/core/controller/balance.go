@@ -25,10 +25,16 @@ const (
 	// A machine below fillRatio times the mean gets tiles even if no other is above startRatio.
 	fillRatio = 0.85
 	// A deviation from the mean of largeDeviation or more must last largeDeviationDuration, so that the average of a
-	// changing load settles. A smaller one must last longer, since the owners' choice of primary backups causes such.
+	// changing load settles. A smaller one must last longer, since it may be noise.
 	largeDeviation         = 0.35
-	largeDeviationDuration = 3 * time.Second
+	largeDeviationDuration = 6 * time.Second
 	smallDeviationDuration = 20 * time.Second
+	// The moves for a large deviation rest on estimates. For refinementDuration after them, deviations from
+	// refinedDeviation on are corrected at once, so that no machine is left so near a threshold that noise crosses it.
+	refinementDuration = 25 * time.Second
+	refinedDeviation   = 0.08
+	// maxBackupCost bounds balancer.backupCost, which includes the load that no tile causes.
+	maxBackupCost = 0.6
 	// A tile with less than minTileShare of its machine's load for each tile is not worth a move.
 	minTileShare = 0.1
 	// A machine sheds nothing below minDonorLoad cores, and one within minDeviation cores of the mean starts no move,
@@ -59,6 +65,10 @@ type balancer struct {
 	// moveCounts counts this plan's moves for each machine.
 	moveCounts map[*machineModel]int
 	moveCount  int
+	// backupCost is the load of a first backup over that of its tile's owner.
+	backupCost float64
+	// refinesUntil ends the refinement that follows a large deviation.
+	refinesUntil time.Duration
 	// movable holds this plan's results of listMovable, until a move changes one.
 	movable map[*machineModel][]tileModel
 }
@@ -84,9 +94,12 @@ func (b *balancer) balance(p *plan) {
 		work, capacity, ownedCount = work+machine.load*machine.speed, capacity+machine.coreCount*machine.speed, ownedCount+machine.ownedCount
 		ownedWork, isLoaded = ownedWork+machine.sumOwnedLoad()*machine.speed, isLoaded || machine.load >= minDonorLoad
 	}
-	mean := work / capacity
+	mean, lowRatio, highRatio := work/capacity, fillRatio, startRatio
+	if b.backupCost = min((work-ownedWork)/max(ownedWork, 1e-6), maxBackupCost); now < b.refinesUntil {
+		lowRatio, highRatio = 1-refinedDeviation, 1+refinedDeviation
+	}
 	for _, machine := range usable {
-		if share := mean * machine.coreCount; min(fillRatio*share, share-minDeviation) <= machine.load && machine.load <= max(startRatio*share, share+minDeviation) {
+		if share := mean * machine.coreCount; min(lowRatio*share, share-minDeviation) <= machine.load && machine.load <= max(highRatio*share, share+minDeviation) {
 			b.normalAt[machine.name] = now
 		}
 	}
@@ -106,8 +119,8 @@ func (b *balancer) balance(p *plan) {
 	}
 	slices.SortStableFunc(rested, func(a, b *machineModel) int { return compareUtilization(b, a) })
 	for _, machine := range rested {
-		minDuration := smallDeviationDuration
-		if math.Abs(machine.getUtilization()-mean) >= largeDeviation*mean {
+		minDuration, isLarge, moveCount := smallDeviationDuration, math.Abs(machine.getUtilization()-mean) >= largeDeviation*mean, b.moveCount
+		if isLarge || now < b.refinesUntil {
 			minDuration = largeDeviationDuration
 		}
 		switch {
@@ -120,9 +133,11 @@ func (b *balancer) balance(p *plan) {
 			if machine.sumOwnedLoad()/machine.load < ownedWork/work {
 				b.shedBackups(p, machine, rested, mean)
 			}
-			if b.shedLoad(p, machine, rested, mean); b.moveCounts[machine] == 0 {
-				b.shedBackups(p, machine, rested, mean)
-			}
+			b.shedLoad(p, machine, rested, mean)
+			b.shedBackups(p, machine, rested, mean)
+		}
+		if isLarge && b.moveCount > moveCount {
+			b.refinesUntil = now + refinementDuration
 		}
 	}
 	if !isLoaded {
@@ -170,62 +185,76 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 		if donor.getUtilization() <= stopRatio*mean || allowance <= 0 || !b.canMove(donor) || load < minLoad {
 			return
 		}
-		predict := func(target *machineModel) float64 { return target.predictUtilization(load, donor) }
-		var best *machineModel
-		var bestCost float64
-		for _, target := range targets {
-			// A machine that has a replica needs no copy, and is near the tile's neighbours.
-			cost := predict(target)
-			if cost <= mean && p.findReplica(tile, target) != 0 {
-				cost -= mean / 4
-			}
-			if target != donor && b.canMove(target) && (best == nil || cost < bestCost) {
-				best, bestCost = target, cost
-			}
-		}
+		best := b.chooseTarget(p, tile, load, donor, targets, mean)
 		if best == nil {
 			return
 		}
-		before, after := donor.getUtilization(), (donor.load-load)/donor.coreCount
-		if predict(best) <= after || predict(best) <= (1-minGain)*before {
+		if movedLoad := b.getMovedLoad(p, tile, best); lowersPeak(movedLoad, donor, best) {
 			b.move(p, tile, donor, best)
-			allowance -= load
+			allowance -= movedLoad
 		}
 	}
 }
 
-// shedBackups replaces backups of donor, which needs no handover. It assumes that they cost in proportion to their tiles.
+// chooseTarget returns the machine that would be the least busy with a load of donor, or nil.
+func (b *balancer) chooseTarget(p *plan, tile tileModel, load float64, donor *machineModel, targets []*machineModel, mean float64) (best *machineModel) {
+	var bestCost float64
+	for _, target := range targets {
+		// A machine that has the second backup needs no copy, and is near the tile's neighbours.
+		cost := target.predictUtilization(load, donor)
+		if replica := p.findReplica(tile, target); cost <= mean && replica != 0 && replica != tile.Replicas[1] {
+			cost -= mean / 4
+		}
+		if target != donor && b.canMove(target) && (best == nil || cost < bestCost) {
+			best, bestCost = target, cost
+		}
+	}
+	return best
+}
+
+// lowersPeak reports that moving load is worth while.
+func lowersPeak(load float64, donor, target *machineModel) bool {
+	return target.predictUtilization(load, donor) <= max((donor.load-load)/donor.coreCount, (1-minGain)*donor.getUtilization())
+}
+
+// getMovedLoad returns what the owner's machine loses with tile. If its first backup takes it, the two exchange their roles.
+func (b *balancer) getMovedLoad(p *plan, tile tileModel, target *machineModel) float64 {
+	load := float64(tile.report.Load) / 1e6
+	if p.findReplica(tile, target) == tile.Replicas[1] {
+		return load * (1 - b.backupCost)
+	}
+	return load
+}
+
+// shedBackups gives tiles whose first backup is on donor another, which needs no handover. The second backup gets its
+// records in rare batches, and costs little. The first is assumed to cost in proportion to its tile.
 func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineModel, mean float64) {
 	var tiles []tileModel
-	var total float64
 	for _, node := range donor.nodes {
 		for _, placement := range node.placements {
-			if report := p.getCurrentReport(placement.Tile); report != nil && report.Revision == placement.Revision && report.owner == placement.Replicas[0] && report.owner != node.ID {
-				tiles, total = append(tiles, tileModel{placement, report}), total+float64(report.Load)
+			if report := p.getCurrentReport(placement.Tile); report != nil && report.Revision == placement.Revision && report.owner == placement.Replicas[0] && placement.Replicas[1] == node.ID {
+				tiles = append(tiles, tileModel{placement, report})
 			}
 		}
 	}
 	slices.SortStableFunc(tiles, func(a, b tileModel) int { return cmp.Compare(b.report.Load, a.report.Load) })
-	backupLoad := donor.load - donor.sumOwnedLoad()
 	for _, tile := range tiles {
-		load := backupLoad * float64(tile.report.Load) / max(total, 1)
+		load := b.backupCost * float64(tile.report.Load) / 1e6
 		if donor.getUtilization() <= stopRatio*mean || !b.canMove(donor) || load < minTileShare*donor.load/float64(donor.replicaCount) {
 			return
 		}
-		var best *machineModel
-		for _, target := range targets {
-			if (best == nil || target.getUtilization() < best.getUtilization()) && b.canMove(target) && p.findReplica(tile, target) == 0 {
-				best = target
-			}
-		}
-		if best == nil || tile.report.LogBytes > maxMovedLogBytes || !b.isMovable(p, tile) || best.predictUtilization(load, donor) > min(mean, (donor.load-load)/donor.coreCount) {
+		best := b.chooseTarget(p, tile, load, donor, slices.DeleteFunc(slices.Clone(targets), func(m *machineModel) bool { return m == p.nodesByID[tile.Replicas[0]].machine }), mean)
+		if best == nil || tile.report.LogBytes > maxMovedLogBytes || !b.isMovable(p, tile) || !lowersPeak(load, donor, best) {
 			continue
 		}
-		if added := chooseNode(best, nil); p.replace(tile, p.findReplica(tile, donor), added) {
-			donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.coreCount
-			b.countMove(p, donor, best)
-			p.Logger.Info("moving a backup to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", added.Name, "load_cores", load)
+		first := chooseNode(best, tile.Replicas)
+		if !slices.Contains(tile.Replicas, first.ID) && (p.findReplica(tile, best) != 0 || !p.replace(tile, tile.Replicas[1], first)) {
+			continue
 		}
+		slices.Reverse(p.edit(tile.Tile).Replicas[1:])
+		donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.coreCount
+		b.countMove(p, donor, best)
+		p.Logger.Info("moving a backup to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", first.Name, "load_cores", load)
 	}
 }
 
@@ -239,10 +268,13 @@ func (p *plan) findReplica(tile tileModel, machine *machineModel) topology.NodeI
 	return 0
 }
 
-// fillLoad takes tiles from the machines above the mean, in turn. It makes up half of the target's deficit, in
+// fillLoad takes tiles from the machines above the mean, in turn. It makes up half of a large deficit, in
 // case the tiles cause more load than their reports say.
 func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineModel, mean float64) {
 	goal := (target.getUtilization() + mean) / 2
+	if target.getUtilization() > (1-largeDeviation)*mean {
+		goal = mean / stopRatio
+	}
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for _, donor := range donors {
@@ -350,8 +382,7 @@ func (b *balancer) countMove(p *plan, donor, target *machineModel) {
 
 // move gives the tile a goal on target.
 func (b *balancer) move(p *plan, tile tileModel, donor, target *machineModel) {
-	goal := chooseNode(target, tile.Replicas)
-	load := float64(tile.report.Load) / 1e6
+	goal, load := chooseNode(target, tile.Replicas), b.getMovedLoad(p, tile, target)
 	addedLoad := load * donor.speed / target.speed
 	donor.load, donor.ownedCount = donor.load-load, donor.ownedCount-1
 	target.load, target.ownedCount, goal.load, goal.replicaCount = target.load+addedLoad, target.ownedCount+1, goal.load+addedLoad, goal.replicaCount+1

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -214,7 +213,7 @@ func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) b
 }
 
 // chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the
-// backup with the most replicas. It returns 0 if the tile has room for another.
+// second backup. It returns 0 if the tile has room for another.
 func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
 	if replica := p.findReplica(tile, goal.machine); replica != 0 {
 		return replica
@@ -222,18 +221,9 @@ func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
 	if len(tile.Replicas) <= topology.BackupCount {
 		return 0
 	}
-	return slices.MaxFunc(tile.Replicas, func(a, b topology.NodeID) int {
-		getCost := func(id topology.NodeID) int {
-			switch {
-			case id == tile.report.owner:
-				return -1
-			case !tile.isReady(id):
-				return math.MaxInt
-			}
-			return p.nodesByID[id].machine.replicaCount
-		}
-		return cmp.Compare(getCost(a), getCost(b))
-	})
+	replicas := slices.Clone(tile.Replicas)
+	slices.Reverse(replicas)
+	return slices.MinFunc(replicas, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
 }
 
 // The kinds of Activity.

@@ -215,11 +215,17 @@ func (o *Owner) setPrimary(f *follower) {
 	f.primaryCount++
 }
 
-// isBetterPrimary reports that f has overtaken the primary, or has caught up with it on the node that more tiles
-// use. The tiles of a node thereby return to one primary, and share its datagrams and fsyncs.
+// isBetterPrimary reports that f has overtaken the primary, or has caught up with it and is preferred.
 func (f *follower) isBetterPrimary() bool {
 	o := f.owner
-	return f.isReliable() && (f.received > max(o.primary.received, o.commitEnd) || f.received >= o.primary.next && f.primaryCount >= o.primary.primaryCount)
+	return f.isReliable() && (f.received > max(o.primary.received, o.commitEnd) || f.received >= o.primary.next && f.isPreferredTo(o.primary))
+}
+
+// isPreferredTo follows the order of the placement unless f is much slower, so that the load of each backup stays
+// where the balancer has put it.
+func (f *follower) isPreferredTo(other *follower) bool {
+	replicas := f.owner.log.route.Replicas
+	return f.isPlaced && slices.Index(replicas, f.node) < slices.Index(replicas, other.node) && f.roundTrip.GetExpected() <= 2*other.roundTrip.GetExpected()
 }
 
 // choosePrimary replaces a primary that is late or cannot commit.

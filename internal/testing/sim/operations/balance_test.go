@@ -98,9 +98,10 @@ func TestBusyTilesAreSpreadAndOneThatOutweighsAllOthersStays(t *testing.T) {
 	r := startSlowRing(t, makeRingFile(1, 6, 24))
 	r.RunFor(10 * time.Second)
 	r.intervals["t0"], r.intervals["t6"], r.intervals["t12"] = writeInterval, writeInterval, writeInterval
-	r.waitUntil("the three busy tiles of n0 to be on three nodes", func() bool {
-		return len(map[*sim.Node]bool{r.GetOwner("t0"): true, r.GetOwner("t6"): true, r.GetOwner("t12"): true}) == 3
-	})
+	r.RunFor(15 * time.Second)
+	owners := map[*sim.Node]bool{r.GetOwner("t0"): true, r.GetOwner("t6"): true, r.GetOwner("t12"): true}
+	r.require(len(owners) == 3, "the three busy tiles of n0 to be on three nodes")
+	r.requireBalancedAndStill(15 * time.Second)
 
 	r.intervals["t3"] = writeInterval / 5
 	r.RunFor(20 * time.Second)

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ const (
 	// writeInterval is the time between two writes of one tile.
 	writeInterval = 20 * time.Millisecond
 )
+
+var seed = flag.Uint64("seed", 1, "the seed of every simulated cluster")
 
 // ring is a cluster whose tiles form a ring of overlaps, each with a client that writes continually.
 type ring struct {
@@ -75,7 +78,7 @@ func compile(t testing.TB, file *topology.File) *topology.Topology {
 func startRing(t *testing.T, file *topology.File, configure func(*sim.Options)) *ring {
 	t.Helper()
 	var trace strings.Builder
-	options := sim.NewOptions(1)
+	options := sim.NewOptions(*seed)
 	options.Configure = func(config *node.Config) { config.RepairDelay = repairDelay }
 	if testing.Verbose() {
 		options.Trace = &trace

@@ -48,6 +48,14 @@ groups:
           summary: "{{ $labels.instance }} is {{ $labels.state }} and refuses writes"
           description: Its /readyz and `sheaf status` say what it waits for.
 
+      - alert: SheafNodeUnhealthy
+        expr: sheaf_node_unhealthy == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gives its tiles away: {{ $labels.reason }}"
+          description: Its /readyz and its log have the measurements. Its replicas are rebuilt elsewhere after the repair delay.
+
       - alert: SheafDiskFull
         expr: sheaf_disk_full == 1
         labels: {severity: critical}

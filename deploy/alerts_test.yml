@@ -13,6 +13,7 @@ tests:
       - {series: sheaf_failovers_total, values: 0+1x1500}
       - {series: sheaf_moved_tiles, values: 1x1500}
       - {series: 'sheaf_node_state{state="recovering"}', values: 1x1500}
+      - {series: 'sheaf_node_unhealthy{reason="slow_disk"}', values: 1x1500}
       - {series: sheaf_disk_full, values: 1x1500}
       - {series: 'sheaf_backup_reachable{backup="n1"}', values: 0x1500}
       - {series: sheaf_aborts_total, values: 0+1x1500}
@@ -41,6 +42,7 @@ tests:
           - {labels: '{alertname="SheafFailoversRecur"}', value: 1}
           - {labels: '{alertname="SheafTilesNotReturned"}', value: 1}
           - {labels: '{alertname="SheafNodeNotReady"}', value: 1}
+          - {labels: '{alertname="SheafNodeUnhealthy"}', value: 1}
           - {labels: '{alertname="SheafDiskFull"}', value: 1}
           - {labels: '{alertname="SheafBackupLost"}', value: 1}
           - {labels: '{alertname="SheafCommitTimeouts"}', value: 1}

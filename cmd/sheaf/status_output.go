@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -28,6 +30,10 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	}
 	if len(status.VacantNodes) > 0 {
 		rows = append(rows, []string{"of those, without replicas", strings.Join(status.VacantNodes, ", ")})
+	}
+	if reasons := status.Controller.GetUnhealthyNodes(); len(reasons) > 0 {
+		nodes := mapToStrings(slices.Sorted(maps.Keys(reasons)), func(node string) string { return fmt.Sprintf("%s (%s)", node, reasons[node]) })
+		rows = append(rows, []string{"unhealthy nodes", formatShortList(nodes)})
 	}
 	rows = append(rows, []string{"tiles with an owner", fmt.Sprintf("%d of %d", int(status.TileCount)-len(status.OwnerlessTiles), status.TileCount)})
 	if len(status.OwnerlessTiles) > 0 {

@@ -160,6 +160,10 @@ func (o metricOutput) sendSummary(summary *node.Summary) {
 	for state, name := range stateNames {
 		o.sendFlag("sheaf_node_state", "1 for the node's current state.", summary.State == state, "state", name)
 	}
+	for verdict := wire.Healthy + 1; verdict < wire.HealthCount; verdict++ {
+		o.sendFlag("sheaf_node_unhealthy", "1 for the reason for which the node gets no tiles.", summary.Health.Verdict == verdict, "reason", verdict.String())
+	}
+	o.sendCounter("sheaf_unhealthy_verdicts_total", "Times that the node has become unhealthy.", summary.Health.VerdictCount)
 	o.sendGauge("sheaf_node_incarnation", "The node's incarnation, which grows with each recovery.", float64(summary.Incarnation))
 	o.sendGauge("sheaf_cells", "Cells that the node's tiles hold.", float64(summary.CellCount))
 	o.sendGauge("sheaf_log_bytes", "Size of the replicated logs in memory.", float64(summary.LogBytes))

@@ -29,7 +29,7 @@ func queryNode[Result any](ctx context.Context, s *Server, query func(*node.Node
 	return callNode(ctx, s, func(n *node.Node, done func(Result, error)) { done(query(n), nil) })
 }
 
-// checkReadiness returns nil if the node has recovered and can commit, and the reason otherwise.
+// checkReadiness returns nil if the node has recovered, can commit and is healthy, and the reason otherwise.
 func (s *Server) checkReadiness(ctx context.Context) error {
 	if s.lifetime.Err() != nil {
 		return errShuttingDown
@@ -37,6 +37,9 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 	reason, err := queryNode(ctx, s, func(n *node.Node) error {
 		if state, detail := n.State(); state != node.StateReady {
 			return errors.New(stateNames[state] + ": " + detail)
+		}
+		if health := n.Health(); health.Verdict != wire.Healthy {
+			return fmt.Errorf("unhealthy (%v): %s", health.Verdict, health.Detail)
 		}
 		return nil
 	})

@@ -26,7 +26,7 @@ export class ControllerPanel {
   }
 
   private renderStatus(controller: ControllerStatus, { lowestRevision, lowestGeneration, drainStates }: Probe, tiles: TileReport[]): Child[] {
-    const { node, generation, revision, pendingDrains, moveCount, replicas } = controller;
+    const { node, generation, revision, pendingDrains, moveCount, replicas, unhealthyNodes } = controller;
     const listMachines = (drainState: string) => [...drainStates.keys()].filter((machine) => drainStates.get(machine) === drainState);
     const renderMachines = (label: string, machines: string[]) => (machines.length === 0 ? "" : createElement("p", "", `${label}: ${machines.join(", ")}`));
     const drains = listMachines("draining").map((machine) => ({ kind: "drain", detail: `machine ${machine} cannot stop yet`, tileCount: pendingDrains[machine] }));
@@ -42,6 +42,7 @@ export class ControllerPanel {
       createElement("p", "note", `Generation ${generation}, revision ${revision}${lag}`),
       renderMachines("Drained", listMachines("drained")),
       renderMachines("Drain unconfirmed", listMachines("drain unconfirmed")),
+      ...Object.keys(unhealthyNodes).sort().map((name) => createElement("p", "", renderBadge("unhealthy", "failure"), ` ${name}: ${unhealthyNodes[name].replaceAll("_", " ")}`)),
       ...activities.map((activity) => this.renderActivity(activity)),
     ];
   }

@@ -105,6 +105,12 @@ test("a drain shows its progress, also beside a selection, and is drained only o
   await waitForText("#selection-state", /drained$/);
 });
 
+test("the panel names each unhealthy node with its reason", async (context) => {
+  const cluster = Object.assign(new MockCluster(), { status: { controller: { node: "n0", unhealthyNodes: { n1: "slow_disk" } } } });
+  const { waitForText } = await openDashboard(context, cluster);
+  await waitForText("#controller", "unhealthy n1: slow disk");
+});
+
 test("without a controller, the panel counts the tiles that can be written", async (context) => {
   const nodes = [{ node: "n0", tiles: [{ tile: "t0", owned: true, writable: false }] }];
   const cluster = Object.assign(new MockCluster(), { unreachableNodes: ["n1"], ownerlessTiles: ["t1"], status: { controller: {}, nodes } });

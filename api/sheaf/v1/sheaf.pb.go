@@ -3221,6 +3221,8 @@ type ControllerStatus struct {
 	DrainedMachines []string `protobuf:"bytes,5,rep,name=drained_machines,json=drainedMachines,proto3" json:"drained_machines,omitempty"`
 	// By machine, the number of tiles for which its drain still waits, which may be 0.
 	PendingDrains map[string]uint32 `protobuf:"bytes,15,rep,name=pending_drains,json=pendingDrains,proto3" json:"pending_drains,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By node, why it gets no tiles: "slow_disk", "full_disk", "packet_loss" or "unreachable_client_port".
+	UnhealthyNodes map[string]string `protobuf:"bytes,16,rep,name=unhealthy_nodes,json=unhealthyNodes,proto3" json:"unhealthy_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The moves and replacements that this controller has begun.
 	MoveCount uint64 `protobuf:"varint,6,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	// The nodes that hold the log of the cluster state. The controller needs two of them.
@@ -3297,6 +3299,13 @@ func (x *ControllerStatus) GetDrainedMachines() []string {
 func (x *ControllerStatus) GetPendingDrains() map[string]uint32 {
 	if x != nil {
 		return x.PendingDrains
+	}
+	return nil
+}
+
+func (x *ControllerStatus) GetUnhealthyNodes() map[string]string {
+	if x != nil {
+		return x.UnhealthyNodes
 	}
 	return nil
 }
@@ -4879,7 +4888,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"tile_count\x18\x03 \x01(\rR\ttileCount\"\x9e\x03\n" +
+	"tile_count\x18\x03 \x01(\rR\ttileCount\"\xba\x04\n" +
 	"\x10ControllerStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1e\n" +
@@ -4890,13 +4899,17 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"activities\x18\x04 \x03(\v2\x1c.sheaf.v1.ControllerActivityR\n" +
 	"activities\x12)\n" +
 	"\x10drained_machines\x18\x05 \x03(\tR\x0fdrainedMachines\x12T\n" +
-	"\x0epending_drains\x18\x0f \x03(\v2-.sheaf.v1.ControllerStatus.PendingDrainsEntryR\rpendingDrains\x12\x1d\n" +
+	"\x0epending_drains\x18\x0f \x03(\v2-.sheaf.v1.ControllerStatus.PendingDrainsEntryR\rpendingDrains\x12W\n" +
+	"\x0funhealthy_nodes\x18\x10 \x03(\v2..sheaf.v1.ControllerStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x12\x1d\n" +
 	"\n" +
 	"move_count\x18\x06 \x01(\x04R\tmoveCount\x12\x1a\n" +
 	"\breplicas\x18\a \x03(\tR\breplicas\x1a@\n" +
 	"\x12PendingDrainsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
+	"\x13UnhealthyNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x0fFieldDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -5088,7 +5101,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -5155,6 +5168,7 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	nil,                              // 62: sheaf.v1.WatchRequest.ResumeDigestsEntry
 	nil,                              // 63: sheaf.v1.TileRoute.LabelsEntry
 	nil,                              // 64: sheaf.v1.ControllerStatus.PendingDrainsEntry
+	nil,                              // 65: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5198,64 +5212,65 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	37, // 38: sheaf.v1.UndrainResponse.progress:type_name -> sheaf.v1.CommandProgress
 	47, // 39: sheaf.v1.ControllerStatus.activities:type_name -> sheaf.v1.ControllerActivity
 	64, // 40: sheaf.v1.ControllerStatus.pending_drains:type_name -> sheaf.v1.ControllerStatus.PendingDrainsEntry
-	51, // 41: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
-	52, // 42: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
-	24, // 43: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
-	25, // 44: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
-	49, // 45: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
-	50, // 46: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
-	55, // 47: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
-	3,  // 48: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
-	55, // 49: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
-	57, // 50: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	56, // 51: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	18, // 52: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	59, // 53: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 54: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	57, // 55: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	58, // 56: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	58, // 57: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 58: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	48, // 59: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	8,  // 60: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 61: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 62: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 63: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 64: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 65: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	54, // 66: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	60, // 67: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 68: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 69: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 70: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 71: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	35, // 72: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	38, // 73: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	41, // 74: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	43, // 75: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	45, // 76: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	11, // 77: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 78: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 79: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 80: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 81: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	53, // 82: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	59, // 83: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	61, // 84: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 85: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 86: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 87: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 88: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	36, // 89: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	40, // 90: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	42, // 91: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	44, // 92: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	46, // 93: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	77, // [77:94] is the sub-list for method output_type
-	60, // [60:77] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	65, // 41: sheaf.v1.ControllerStatus.unhealthy_nodes:type_name -> sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	51, // 42: sheaf.v1.OverlapRoute.restrictions:type_name -> sheaf.v1.FieldRestriction
+	52, // 43: sheaf.v1.FieldRestriction.maps:type_name -> sheaf.v1.RestrictionMap
+	24, // 44: sheaf.v1.GetTopologyResponse.nodes:type_name -> sheaf.v1.NodeRoute
+	25, // 45: sheaf.v1.GetTopologyResponse.tiles:type_name -> sheaf.v1.TileRoute
+	49, // 46: sheaf.v1.GetTopologyResponse.fields:type_name -> sheaf.v1.FieldDefinition
+	50, // 47: sheaf.v1.GetTopologyResponse.overlaps:type_name -> sheaf.v1.OverlapRoute
+	55, // 48: sheaf.v1.TileStatus.replicas:type_name -> sheaf.v1.BackupStatus
+	3,  // 49: sheaf.v1.GetNodeStatusResponse.state:type_name -> sheaf.v1.NodeState
+	55, // 50: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
+	57, // 51: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	56, // 52: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
+	18, // 53: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	59, // 54: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 55: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	57, // 56: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	58, // 57: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	58, // 58: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 59: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	48, // 60: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	8,  // 61: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 62: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 63: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 64: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 65: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 66: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	54, // 67: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	60, // 68: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 69: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 70: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	33, // 71: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 72: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	35, // 73: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	38, // 74: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	41, // 75: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	43, // 76: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	45, // 77: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	11, // 78: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 79: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 80: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 81: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 82: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	53, // 83: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	59, // 84: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	61, // 85: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 86: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 87: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 88: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 89: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	36, // 90: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	40, // 91: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	42, // 92: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	44, // 93: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	46, // 94: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	78, // [78:95] is the sub-list for method output_type
+	61, // [61:78] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5278,7 +5293,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -32,6 +33,8 @@ type Progress struct {
 	DrainedMachines []string
 	// PendingDrains holds, for each drained machine that cannot stop yet, the number of tiles that still need it.
 	PendingDrains map[string]int
+	// UnhealthyNodes holds the verdicts by the names of the nodes.
+	UnhealthyNodes map[string]string
 	// MoveCount is the number of moves and replacements that this controller has begun.
 	MoveCount uint64
 }
@@ -74,7 +77,12 @@ func (c *Controller) Execute(command Command, done func(Progress, error)) {
 func (c *Controller) describe(command Command) (Progress, error) {
 	state := c.state
 	progress := Progress{Revision: state.Revision, Generation: state.Document.Generation, Activities: c.activities, DrainedMachines: state.Drained, MoveCount: c.moveCount}
-	progress.PendingDrains = map[string]int{}
+	progress.PendingDrains, progress.UnhealthyNodes = map[string]int{}, map[string]string{}
+	for _, node := range c.Host.Topology().Nodes {
+		if record := c.nodes[node.ID]; record != nil && record.Health != wire.Healthy && c.Clock.Now-record.receivedAt <= maxReportAge {
+			progress.UnhealthyNodes[node.Name] = record.Health.String()
+		}
+	}
 	for _, machine := range state.Drained {
 		if tileCount, detail := c.describeDrain(machine); detail != "" || c.Host.Topology().Revision != state.Revision {
 			progress.PendingDrains[machine] = tileCount
@@ -177,12 +185,14 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 		return nil, "", nil
 	case route.PinnedNode != 0 && route.PinnedNode != node.ID:
 		return nil, "", fmt.Errorf("%w: tile %q is pinned to node %q; change that with 'sheaf topology apply'", ErrImpossible, route.Tile, p.nodesByID[route.PinnedNode].Name)
-	case target.isAlive && !target.isEligible:
+	case target.isAlive && (target.isRetiring || p.local.IsDrained(node)):
 		return nil, "", fmt.Errorf("%w: node %q is drained or is being removed", ErrImpossible, node.Name)
 	case !p.canEverMove(placement, target):
 		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, thirdMachineAdvice)
 	case !target.isAlive:
 		return nil, fmt.Sprintf("waiting for node %q to report to the controller", node.Name), nil
+	case !target.isEligible:
+		return nil, fmt.Sprintf("waiting for node %q, which is unhealthy (%v)", node.Name, c.nodes[node.ID].Health), nil
 	case placement.Goal == node.ID && placement.SkipsReturnDelay:
 		return nil, fmt.Sprintf("waiting for node %q to copy the log of tile %q and take it over", node.Name, route.Tile), nil
 	}

@@ -101,6 +101,8 @@ type nodeRecord struct {
 	accusedAt time.Duration
 	// changedAt is when it last gained or lost a tile, for any reason.
 	changedAt time.Duration
+	// unhealthySince is when it began to report a verdict other than wire.Healthy.
+	unhealthySince time.Duration
 }
 
 // tileRecord is the latest report of a tile's latest owner.
@@ -173,6 +175,9 @@ func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wir
 	now, record := c.Clock.Now, c.getNodeRecord(node)
 	if record.nonce == nonce && report.Stamp <= record.Stamp {
 		return false
+	}
+	if record.Health == wire.Healthy {
+		record.unhealthySince = now
 	}
 	record.Report, record.nonce, record.receivedAt = report, nonce, now
 	for _, tile := range report.Tiles {

@@ -34,7 +34,7 @@ type machineModel struct {
 	// speed is 1 if it is unknown.
 	load, coreCount, speed   float64
 	ownedCount, replicaCount int
-	// isSilent reports that one of its nodes is. isChanging reports that a tile is moving to or from it.
+	// isSilent reports that one of its nodes is silent or unhealthy. isChanging reports that a tile is moving to or from it.
 	isSilent, isChanging bool
 }
 
@@ -133,10 +133,10 @@ func (p *plan) addNodes() {
 		}
 		node := &nodeModel{Peer: peer, machine: machine, load: float64(record.Load) / 1e6, isRetiring: slices.Contains(p.state.Retiring, peer.ID)}
 		node.isAlive = record.receivedAt > record.accusedAt && p.Clock.Now-record.receivedAt <= maxReportAge
-		node.isEligible = node.isAlive && !node.isRetiring && !p.local.IsDrained(peer)
+		node.isEligible = node.isAlive && record.Health == wire.Healthy && !node.isRetiring && !p.local.IsDrained(peer)
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
-		machine.isSilent = machine.isSilent || !node.isAlive
+		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
 	}
 }
 

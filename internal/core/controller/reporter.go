@@ -58,6 +58,7 @@ type Reporter struct {
 	HasCurrentState bool
 	// stateFloor is the value of wire.Report.StateFloor.
 	stateFloor uint64
+	health     wire.Health
 
 	link      *link.Link
 	clock     *timer.Clock
@@ -126,6 +127,12 @@ func (r *Reporter) HandleState(state *clusterstate.State) {
 // RequestReport makes the next check send a report even if nothing has changed.
 func (r *Reporter) RequestReport() { r.isRequested = true }
 
+// SetHealth reports the node's verdict on itself.
+func (r *Reporter) SetHealth(health wire.Health) {
+	r.health = health
+	r.CheckSoon()
+}
+
 // SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages.
 func (r *Reporter) SetUsage(usage Usage) {
 	elapsed, previous := r.clock.Now-r.sampledAt, r.usage
@@ -150,7 +157,7 @@ func (r *Reporter) SetUsage(usage Usage) {
 }
 
 func (r *Reporter) makeReport() wire.Report {
-	report := wire.Report{Load: uint64(r.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed), StateFloor: r.stateFloor, Tiles: r.source.ListOwnedTiles()}
+	report := wire.Report{Load: uint64(r.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed), StateFloor: r.stateFloor, Health: r.health, Tiles: r.source.ListOwnedTiles()}
 	rates, total := make([]float64, len(report.Tiles)), r.backupUsage.value+1
 	for index, tile := range report.Tiles {
 		if usage := r.tileUsage[tile.Tile]; usage != nil {
@@ -168,7 +175,7 @@ func hasLoadChanged(previous, current uint64) bool {
 }
 
 func hasChanged(previous, current *wire.Report) bool {
-	return hasLoadChanged(previous.Load, current.Load) || previous.StateFloor != current.StateFloor || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
+	return hasLoadChanged(previous.Load, current.Load) || previous.StateFloor != current.StateFloor || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.Floor == b.Floor &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
 	})

@@ -3,9 +3,11 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -64,10 +66,10 @@ func (p *plan) raiseQuorumFloor() {
 	}
 }
 
-// repair replaces a replica that has been silent for too long, or adds the third that a new machine permits.
+// repair replaces a replica that has been silent or unhealthy for too long, or adds the third that a new machine permits.
 func (p *plan) repair(tile tileModel) {
-	silent := p.nodesByID[tile.report.Silent]
-	if silent == nil || !slices.Contains(tile.Replicas, silent.ID) {
+	failed, since, condition := p.findFailedReplica(tile)
+	if failed == nil {
 		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
 			if target := p.chooseReplica(tile.Replicas, tile.report.owner); target != nil {
 				p.replace(tile, 0, target)
@@ -76,25 +78,39 @@ func (p *plan) repair(tile tileModel) {
 		return
 	}
 	delay := p.RepairDelay
-	if silent.ID == tile.Added || silent.isRetiring {
+	if failed.ID == tile.Added || failed.isRetiring {
 		delay = min(delay, newReplicaTimeout)
 	}
-	if remaining := tile.report.silentSince + delay - p.Clock.Now; remaining > 0 {
-		p.note(tile.Tile, kindWait, fmt.Sprintf("machine %q is silent; its replicas are rebuilt elsewhere after the repair delay", silent.Machine), remaining)
+	if remaining := since + delay - p.Clock.Now; remaining > 0 {
+		p.note(tile.Tile, kindWait, fmt.Sprintf("machine %q is %s; its replicas are rebuilt elsewhere after the repair delay", failed.Machine, condition), remaining)
 		return
 	}
 	if p.hasCopySlot(tile) {
 		switch target := p.chooseReplica(tile.Replicas, tile.report.owner); {
-		case target == nil && silent.isRetiring:
+		case target == nil && failed.isRetiring:
 			return
 		case target == nil:
-			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is silent, and no other machine is free to take its replicas; add one", silent.Machine), 0)
+			p.note(tile.Tile, kindBlocked, fmt.Sprintf("machine %q is %s, and no other machine is free to take its replicas; add one", failed.Machine, condition), 0)
 			return
-		case p.replace(tile, silent.ID, target):
-			p.Logger.Info("replacing a silent replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "silent", silent.Name, "replacement", target.Name)
+		case p.replace(tile, failed.ID, target):
+			p.Logger.Info("replacing a failed replica", "tile", p.local.RoutesByID[tile.Tile].Tile, "node", failed.Name, "condition", condition, "replacement", target.Name)
 		}
 	}
-	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", silent.Machine), 0)
+	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", failed.Machine), 0)
+}
+
+// findFailedReplica returns a silent replica, or else an unhealthy one that has given the tile up, or nil.
+func (p *plan) findFailedReplica(tile tileModel) (failed *nodeModel, since time.Duration, condition string) {
+	if slices.Contains(tile.Replicas, tile.report.Silent) {
+		failed, since, condition = p.nodesByID[tile.report.Silent], tile.report.silentSince, "silent"
+	}
+	for _, id := range tile.Replicas {
+		// An unhealthy replica that is silent now and then must not restart its delay.
+		if record := p.nodes[id]; record.Health != wire.Healthy && id != tile.report.owner && (failed == nil || failed.ID == id && record.unhealthySince < since) {
+			return p.nodesByID[id], record.unhealthySince, fmt.Sprintf("unhealthy (%v)", record.Health)
+		}
+	}
+	return failed, since, condition
 }
 
 // retire moves one replica off a node that the next topology removes, and reports whether the tile has one.
@@ -213,7 +229,8 @@ func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) b
 }
 
 // chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the
-// second backup. It returns 0 if the tile has room for another.
+// backup with the most replicas. The balancer counts on the first backup to stay. It returns 0
+// if the tile has room for another.
 func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
 	if replica := p.findReplica(tile, goal.machine); replica != 0 {
 		return replica
@@ -221,9 +238,21 @@ func (p *plan) chooseReplaced(tile tileModel, goal *nodeModel) topology.NodeID {
 	if len(tile.Replicas) <= topology.BackupCount {
 		return 0
 	}
-	replicas := slices.Clone(tile.Replicas)
-	slices.Reverse(replicas)
-	return slices.MinFunc(replicas, func(a, b topology.NodeID) int { return tile.rankForRemoval(a) - tile.rankForRemoval(b) })
+	isBalancing := tile.Goal == goal.ID && !tile.SkipsReturnDelay
+	return slices.MaxFunc(tile.Replicas, func(a, b topology.NodeID) int {
+		getCost := func(id topology.NodeID) int {
+			switch {
+			case id == tile.report.owner:
+				return -1
+			case !tile.isReady(id):
+				return math.MaxInt
+			case isBalancing && id == tile.Replicas[1]:
+				return 0
+			}
+			return p.nodesByID[id].machine.replicaCount
+		}
+		return cmp.Compare(getCost(a), getCost(b))
+	})
 }
 
 // The kinds of Activity.

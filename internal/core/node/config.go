@@ -33,8 +33,11 @@ type Config struct {
 	OnOwnerChange func(*topology.Route, Ownership)
 	// OnTopologyChange, unless nil, runs before the node uses another topology, with the same restrictions.
 	OnTopologyChange func(*topology.Local)
+	// DialClientPort, unless nil, tests whether a node's client port accepts a connection. It must not block. The
+	// driver calls done within a few hundred milliseconds, as an input.
+	DialClientPort func(peer *topology.Peer, done func(isReached bool))
 
-	// RepairDelay is how long a replica is silent before the controller rebuilds it elsewhere. A shorter delay
+	// RepairDelay is how long a replica is silent or unhealthy before the controller rebuilds it elsewhere. A shorter delay
 	// restores redundancy sooner, and copies logs for a machine that was only restarting.
 	RepairDelay time.Duration
 	// DisableBalancing keeps the controller from moving tiles for their load. It saves the handovers, and leaves

@@ -51,6 +51,7 @@ type Summary struct {
 	State State
 	// Detail says, unless State is StateReady, what the node waits for and what the operator can do.
 	Detail string
+	Health Health
 	// Incarnation is the highest epoch of any tile that the node holds a replica of.
 	Incarnation uint64
 	// Revision and Generation are those of its cluster state.

@@ -47,6 +47,8 @@ func (n *Node) newNotOwnerError(tile *topology.LocalTile) *Error {
 		err.Message += ": " + n.creator.DescribeWait()
 	} else if detail := n.host.GetLog(tile.ID).DescribeWait(); detail != "" {
 		err.Message += ": " + detail
+	} else if n.health.IsUnhealthy() {
+		err.Message += ", and is unhealthy: " + n.health.Detail
 	}
 	return err
 }

@@ -51,6 +51,10 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return n.reporter.HandleAck(message)
 	case wire.TypeOwner, wire.TypeLocate:
 		return n.directory.HandleMessage(message)
+	case wire.TypeHealthQuery:
+		return n.health.HandleQuery(message)
+	case wire.TypeHealthAnswer:
+		return n.health.HandleAnswer(message)
 	case wire.TypeMigration:
 		return n.migrator.HandleMessage(message)
 	default:
@@ -89,6 +93,9 @@ func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 }
 
 func (n *eventHandler) HandleComplaint(tile cell.TileID) {
+	if n.tiles[tile] != nil {
+		n.health.NoteComplaint()
+	}
 	if !n.config.IgnoresComplaints {
 		n.host.SuspectOwner(tile)
 	}

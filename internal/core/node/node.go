@@ -21,6 +21,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
@@ -50,6 +51,7 @@ type Node struct {
 	store       *section.Store
 	link        *link.Link
 	disk        *groupcommit.Writer
+	health      *health.Monitor
 	host        *replication.Host
 	migrator    *migration.Migrator
 	directory   *directory.Directory
@@ -100,9 +102,10 @@ func New(config Config) *Node {
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
 	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)
+	n.health = n.newHealthMonitor()
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
-		FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
+		Health: n.health, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
 	})
 	n.migrator = migration.New(migration.Options{Host: (*eventHandler)(n), Topology: local, Link: n.link, Clock: &n.clock, Disk: n.disk, Logger: config.Logger})
@@ -177,6 +180,7 @@ func (n *Node) startReplicas(isFounder bool) {
 // CompleteDiskWrite reports that the last Output.DiskWrite is durable.
 func (n *Node) CompleteDiskWrite() {
 	if n.err == nil {
+		n.health.EndDiskWrite()
 		n.disk.CompleteBlock()
 	}
 }
@@ -196,6 +200,7 @@ func (n *Node) Flush() Output {
 	output := Output{Datagrams: n.link.TakeDatagrams(), DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks, Deadline: n.clock.NextDeadline()}
 	n.tasks = nil
 	if output.DiskWrite != nil {
+		n.health.BeginDiskWrite()
 		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))
 	}
 	if n.link.HasLoopback() || len(n.pages.reads)+len(n.listings) > 0 || n.engine.HasWork() || n.host.IsLoading() {

@@ -113,6 +113,7 @@ func (n *Node) State() (State, string) {
 func (n *Node) Summarize() Summary {
 	summary := n.counters
 	summary.State, summary.Detail = n.State()
+	summary.Health = n.Health()
 	summary.Incarnation, summary.HistoryBytes = n.host.GetHighestEpoch(), uint64(n.store.HistoryBytes)
 	summary.Revision, summary.Generation = n.local.Revision, n.local.Generation
 	summary.LogBytes, summary.PendingWriteBytes = n.host.CountBytes(), n.host.CountPendingBytes()

@@ -152,6 +152,8 @@ func (c *contact) isSilent() bool { return c.state == contactSilent }
 
 func (c *contact) isLeaving() bool { return c.leavingNonce != 0 && c.leavingNonce == c.grantNonce }
 
+func (c *contact) isUnhealthy() bool { return c.grant.IsUnhealthy }
+
 func (c *contact) getAnsweredAt() time.Duration { return time.Duration(c.grant.Stamp) }
 
 func (c *contact) getProbeInterval() time.Duration {
@@ -189,7 +191,9 @@ func (c *contact) sendProbe() {
 
 func (c *contact) handleProbeTimeout() {
 	now := c.host.Clock.Now
-	c.missCount++
+	if c.missCount++; c.missCount == 1 {
+		c.host.Health.NoteTimeout()
+	}
 	switch {
 	case c.state == contactSuspected && c.missCount < silenceProbeCount:
 		c.sendProbe()
@@ -322,7 +326,7 @@ func (c *contact) checkIdle() {
 // makeGrant answers the request with stamp.
 func (c *contact) makeGrant(stamp uint64) wire.Grant {
 	h := c.host
-	grant := wire.Grant{IsLeaving: h.isLeaving, Stamp: stamp, ChangeCount: c.ownChangeCount}
+	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), Stamp: stamp, ChangeCount: c.ownChangeCount}
 	if c.missCount < doubtProbeCount {
 		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
 		grant.Lease, c.grantedAt = h.FailureTimeout*4/5, h.Clock.Now
@@ -378,6 +382,7 @@ func (s sender) observeGrant(grant wire.Grant) {
 	mustAskAgain := wasSilent || c.isLost || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
 	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
 	c.grant, c.grantNonce = grant, s.nonce
+	c.host.Health.NoteAnswer()
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {
 		return
 	}

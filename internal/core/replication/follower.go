@@ -221,9 +221,12 @@ func (f *follower) isBetterPrimary() bool {
 	return f.isReliable() && (f.received > max(o.primary.received, o.commitEnd) || f.received >= o.primary.next && f.isPreferredTo(o.primary))
 }
 
-// isPreferredTo follows the order of the placement unless f is much slower, so that the load of each backup stays
-// where the balancer has put it.
+// isPreferredTo follows the order of the placement unless one is unhealthy or f is much slower, so that the load
+// of each backup stays where the balancer has put it.
 func (f *follower) isPreferredTo(other *follower) bool {
+	if f.isUnhealthy() != other.isUnhealthy() {
+		return other.isUnhealthy()
+	}
 	replicas := f.owner.log.route.Replicas
 	return f.isPlaced && slices.Index(replicas, f.node) < slices.Index(replicas, other.node) && f.roundTrip.GetExpected() <= 2*other.roundTrip.GetExpected()
 }
@@ -350,6 +353,8 @@ func (f *follower) handleTimeout() {
 	}
 	if f.timeoutCount++; f.timeoutCount > 1 {
 		f.suspect()
+	} else {
+		f.host.Health.NoteTimeout()
 	}
 	if f.timeoutCount >= silenceMissCount && now-f.unansweredSince >= silenceTimeout {
 		f.becomeSilent()

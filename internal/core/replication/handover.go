@@ -34,14 +34,13 @@ func (f *follower) canSucceed() bool {
 	return f.isVerified() && f.isCurrent() && f.canOwn && f.isPlaced && !f.isLeaving() && !f.host.Topology.IsDrained(f.node)
 }
 
-// chooseSuccessor prefers the preferred node, and otherwise spreads the node's tiles over its followers.
+// chooseSuccessor prefers a healthy node, then the preferred one, and otherwise spreads the node's tiles over its followers.
 func (o *Owner) chooseSuccessor() (successor *follower) {
-	l := o.log
+	getScore := func(f *follower) uint64 {
+		return scoreCandidate(f.node.ID, o.log.tile, f.node == o.log.route.Node, !f.isUnhealthy())
+	}
 	for _, f := range o.followers {
-		if f.canSucceed() && f.node == l.route.Node {
-			return f
-		}
-		if f.canSucceed() && (successor == nil || getSpreadScore(f.node.ID, l.tile) > getSpreadScore(successor.node.ID, l.tile)) {
+		if f.canSucceed() && (successor == nil || getScore(f) > getScore(successor)) {
 			successor = f
 		}
 	}
@@ -63,7 +62,14 @@ func (o *Owner) beginHandoverIfDue() bool {
 		o.resign(successor.node)
 		return true
 	}
-	isReturn := successor.node == o.log.route.Node && now >= o.getReturnTime(successor)
+	if h.Health.HasFault && !successor.isUnhealthy() {
+		// The tile is served badly meanwhile, so it waits for no handover slot.
+		o.log.handoverBeganAt = now
+		successor.markDue()
+		o.beginHandover(successor)
+		return true
+	}
+	isReturn := successor.node == o.log.route.Node && !successor.isUnhealthy() && now >= o.getReturnTime(successor)
 	if isReturn && now-successor.peer.LastHeardAt > successor.getProbeInterval() {
 		// A return is optional, so the tile does not stop for a node that may have just failed.
 		isReturn = false

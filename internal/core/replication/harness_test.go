@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -84,6 +85,7 @@ func (n *testNode) start(createsLogs bool) {
 		Topology: n.local, Logger: slog.New(slog.DiscardHandler), Application: n, Clock: clock, Link: link.New(n.local.Self.ID, clock, n, nonce),
 		Disk: groupcommit.NewWriter(clock), Random: c.random, Nonce: nonce, FailureTimeout: failureTimeout, HeartbeatInterval: 400 * time.Millisecond, RecreateLostLogs: createsLogs,
 	})
+	n.host.Health = health.New(health.Options{Clock: clock, Link: n.host.Link, ListPartners: func(int) []topology.NodeID { return nil }})
 	for _, block := range n.blocks {
 		c.check(codec.VisitFrames(block, func(frame []byte) error {
 			var entry stored.Entry

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/health"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -72,6 +73,7 @@ type Options struct {
 	Clock       *timer.Clock
 	Link        *link.Link
 	Disk        *groupcommit.Writer
+	Health      *health.Monitor
 	Random      *rand.Rand
 	Nonce       uint64
 

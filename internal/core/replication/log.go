@@ -201,7 +201,11 @@ func (l *Log) loseLeader() {
 
 // stepDown ends an ownership for which another epoch may have overtaken it.
 func (l *Log) stepDown() {
-	l.becomeBackup(ErrNotOwner)
+	cause := ErrNotOwner
+	if health := l.host.Health; health.IsUnhealthy() {
+		cause = fmt.Errorf("%w, and is unhealthy: %s", cause, health.Detail)
+	}
+	l.becomeBackup(cause)
 	l.campaign()
 }
 

@@ -61,7 +61,8 @@ func (o *Owner) review() {
 
 // isAsPreferred reports that the preferred node owns the tile, and that the placed nodes are its verified voters.
 func (o *Owner) isAsPreferred() bool {
-	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() && o.epoch == epochCommitted && !o.needsEpoch() &&
+	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() &&
+		!o.host.Health.HasFault && o.epoch == epochCommitted && !o.needsEpoch() &&
 		!slices.ContainsFunc(o.followers, func(f *follower) bool { return !f.isPlaced || !f.isVerified() || !f.isCurrent() || f.isLeaving() })
 }
 

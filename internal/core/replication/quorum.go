@@ -199,9 +199,15 @@ func beginChange(members []stored.Member, change voterChange) []stored.Member {
 	return members
 }
 
-// getSpreadScore orders nodes differently for each tile. It is below 2^61.
-func getSpreadScore(node topology.NodeID, tile cell.TileID) uint64 {
-	return (uint64(node) ^ uint64(tile)) % (1 << 61)
+// scoreCandidate orders nodes by up to three criteria, of which the last weighs most, and then differently for each tile.
+func scoreCandidate(node topology.NodeID, tile cell.TileID, criteria ...bool) uint64 {
+	score := (uint64(node) ^ uint64(tile)) % (1 << 61)
+	for bit, isMet := range criteria {
+		if isMet {
+			score |= 1 << (61 + bit)
+		}
+	}
+	return score
 }
 
 // maxCandidateLag is the part of the greatest log that a candidate may lack and still be as good as any. It
@@ -214,14 +220,8 @@ const maxCandidateLag = 128 << 10
 func (b *ballot) rankCandidate(tile cell.TileID, successor, preferred topology.NodeID) (rank int) {
 	greatest, header := b.findGreatest()
 	getScore := func(v *vote) uint64 {
-		score := getSpreadScore(v.Node, tile)
 		isNear := getCommonLength(&header, v.Log.Header.Epoch, v.Log.End)+maxCandidateLag >= greatest.Log.End
-		for bit, isSet := range []bool{v.Node == preferred, v.Node == successor, isNear} {
-			if isSet {
-				score |= 1 << (61 + bit)
-			}
-		}
-		return score
+		return scoreCandidate(v.Node, tile, v.Node == preferred, v.Node == successor, isNear)
 	}
 	isEligible := func(v *vote) bool { return v.CanOwn && header.GetMember(v.Node).IsVoter }
 	for index := range b.votes {

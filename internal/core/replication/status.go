@@ -179,10 +179,13 @@ func (o *Owner) Describe() wire.TileReport {
 		report.Voters = append(report.Voters, wire.VoterReport{Node: member.Node, IsReady: isStable && isReady})
 	}
 	for _, f := range o.followers {
-		// A node that answers probes is silent too if its disk is.
+		// A node that answers probes is silent too if its disk is, unless the disk of this one is no better.
 		silentFor := now - f.unansweredSince
 		if f.isSilent() {
 			silentFor = now - f.changedAt
+		}
+		if !f.isSilent() && o.host.Health.HasSlowDisk() {
+			continue
 		}
 		if f.isPlaced && (f.progress == followerSilent || f.isSilent()) && silentFor >= report.SilentFor {
 			report.Silent, report.SilentFor = f.node.ID, silentFor

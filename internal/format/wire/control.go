@@ -31,7 +31,7 @@ func (m *StateRequest) Decode(body []byte) error {
 
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Stamp.
 //
-//	| type: 1 | Stamp: v | Load: v | CoreCount: v | Speed: v | StateFloor: v | count: v | Tiles |
+//	| type: 1 | Stamp: v | Load: v | CoreCount: v | Speed: v | StateFloor: v | Health: v | count: v | Tiles |
 type Report struct {
 	// Stamp is as in Probe.
 	Stamp uint64
@@ -39,6 +39,7 @@ type Report struct {
 	Load, CoreCount, Speed uint64
 	// StateFloor is the floor of the cluster state's log that the node has durably stored.
 	StateFloor uint64
+	Health     Health
 	Tiles      []TileReport
 }
 
@@ -71,7 +72,7 @@ type VoterReport struct {
 
 // Append appends the encoding of m as a TypeReport or a TypeReportAck.
 func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
-	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, m.StateFloor, uint64(len(m.Tiles)))
+	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, m.StateFloor, uint64(m.Health), uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
 		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
 		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.Floor, tile.DepartureRevision, uint64(len(tile.Voters)))
@@ -86,6 +87,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 func (m *Report) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Report{Stamp: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), StateFloor: d.ReadVarint()}
+	m.Health = Health(d.ReadVarint() % uint64(HealthCount))
 	for range d.ReadCount(21) {
 		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
 		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond

@@ -32,6 +32,8 @@ const (
 	TypeProbeReply
 	TypeFloorQuery
 	TypeFloorAnswer
+	TypeHealthQuery
+	TypeHealthAnswer
 	TypeLocate
 	TypeOwner
 	TypeStateRequest

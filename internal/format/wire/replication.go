@@ -48,9 +48,9 @@ func (m *Probe) Decode(body []byte) error {
 
 // Grant is the part of a reply that concerns the pair of nodes.
 //
-//	| IsLeaving: 1 | Stamp: v | ChangeCount: v | Lease in microseconds: v |
+//	| flags: 1 | Stamp: v | ChangeCount: v | Lease in microseconds: v |
 type Grant struct {
-	IsLeaving bool
+	IsLeaving, IsUnhealthy bool
 	// Stamp echoes the request.
 	Stamp uint64
 	// ChangeCount counts how often a replica of the sender has stopped following the receiver. While it
@@ -61,11 +61,11 @@ type Grant struct {
 }
 
 func (g *Grant) append(buffer []byte) []byte {
-	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving), g.Stamp, g.ChangeCount), g.Lease)
+	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy), g.Stamp, g.ChangeCount), g.Lease)
 }
 
 func (g *Grant) read(d *codec.Decoder) {
-	d.ReadFlags(&g.IsLeaving)
+	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy)
 	g.Stamp, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
 }
 

@@ -117,6 +117,7 @@ func (w *diskWriter) appendBlock(block []byte) error {
 		}
 		if !isRetry {
 			metrics.isDiskFull.Set(1)
+			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteFullDisk))
 			w.logger.Error("the disk is full; the node refuses writes until space is freed", "error", err)
 		}
 		select {

@@ -46,8 +46,8 @@ type Client struct {
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
 	client := &Client{scheme: "https", getTopology: getTopology, transport: &http.Transport{
-		DialContext:        dial.dialHedged,
-		DialTLSContext:     DialFunction(dial.dialHedged).withTLS(tlsConfig),
+		DialContext:        dial.DialHedged,
+		DialTLSContext:     DialFunction(dial.DialHedged).withTLS(tlsConfig),
 		IdleConnTimeout:    idleConnectionTimeout,
 		MaxConnsPerHost:    maxConnectionCount,
 		DisableCompression: true,

@@ -23,9 +23,9 @@ type dialResult struct {
 	err        error
 }
 
-// dialHedged starts another attempt after each dialHedgeInterval, and returns the result of the first that
+// DialHedged starts another attempt after each dialHedgeInterval, and returns the result of the first that
 // ends. Only that connection gets a TLS handshake.
-func (dial DialFunction) dialHedged(ctx context.Context, network, address string) (net.Conn, error) {
+func (dial DialFunction) DialHedged(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, hasReturned := make(chan dialResult), make(chan struct{})

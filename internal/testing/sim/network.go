@@ -88,7 +88,7 @@ func (n *Network) send(from *Node, datagram wire.Datagram) {
 		return
 	}
 	queueDelay, isQueued := n.enqueue(packet)
-	if !isQueued || n.drawEvent(n.LossProbability) {
+	if !isQueued || n.drawEvent(n.LossProbability) || n.drawEvent(from.LossProbability) || n.drawEvent(packet.To.LossProbability) {
 		n.DroppedCount++
 		return
 	}

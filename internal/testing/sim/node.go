@@ -24,6 +24,16 @@ const (
 	leaveTimeout = 2 * time.Second
 )
 
+// Degradation holds the faults under which a node still answers its peers.
+type Degradation struct {
+	// ExtraDiskLatency is added to each disk write.
+	ExtraDiskLatency Latency
+	// LossProbability applies to each datagram to or from the node.
+	LossProbability float64
+	// IsClientPortBlocked fails the connections of other nodes. Requests that a test submits still arrive.
+	IsClientPortBlocked bool
+}
+
 // Node is a data directory and the process, if any, that runs on it.
 type Node struct {
 	ID      topology.NodeID
@@ -31,6 +41,8 @@ type Node struct {
 	Machine *Machine
 	// Disk accepts injected faults at any time.
 	Disk *memdisk.Disk
+	// Degradation may change at any time.
+	Degradation
 	// Local is the topology of the latest process.
 	Local *topology.Local
 	// IsRemoved reports that a process has stopped because the cluster's topology no longer has the node.
@@ -138,6 +150,7 @@ func (n *Node) Start() {
 	c.Tracef(n.Name, "starts with a file of generation %d", n.Local.Generation)
 	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, tenures: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
 	config.OnOwnerChange, config.OnTopologyChange = p.recordOwner, p.recordTopology
+	config.DialClientPort = p.dialClientPort
 	p.machine = node.New(config)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}

@@ -55,6 +55,10 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.ProbeReply)
 	case wire.TypeFloorQuery, wire.TypeFloorAnswer:
 		message = new(wire.Floor)
+	case wire.TypeHealthQuery:
+		message = new(wire.HealthQuery)
+	case wire.TypeHealthAnswer:
+		message = new(wire.HealthAnswer)
 	case wire.TypeLocate, wire.TypeOwner:
 		message = new(wire.Owner)
 	case wire.TypeFetch, wire.TypeFetchReply:

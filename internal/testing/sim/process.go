@@ -18,6 +18,8 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// diskRetryInterval is the time between two attempts of a write to a full or stalled disk.
 	diskRetryInterval = 20 * time.Millisecond
+	// dialTimeout is the time in which a connection to a client port fails.
+	dialTimeout = 300 * time.Millisecond
 	// maxQueuedInputs is the socket buffer of a paused process. Further datagrams are lost.
 	maxQueuedInputs = 2048
 	// removedNodeRetention is how long the transport accepts a node that the topology no longer has.
@@ -142,7 +144,7 @@ func (p *process) flush() {
 		}
 		p.pendingBlock = output.DiskWrite
 		p.shrinksSegments = output.ShrinksSegments
-		p.scheduleAppend(p.cluster.Options.DiskLatency.Draw(p.cluster.Random), output.Checkpoint)
+		p.scheduleAppend(p.drawDiskLatency(), output.Checkpoint)
 	}
 	p.deadline = output.Deadline
 	p.scheduleTimer()
@@ -172,6 +174,21 @@ func (p *process) recordTopology(local *topology.Local) {
 			p.cluster.Schedule(removedNodeRetention, func() { delete(p.removedNodes, id) })
 		}
 	}
+}
+
+// dialClientPort implements node.Config.DialClientPort.
+func (p *process) dialClientPort(peer *topology.Peer, done func(isReached bool)) {
+	c, delay := p.cluster, dialTimeout
+	target := c.nodesByID[peer.ID]
+	isReached := target.IsRunning() && !target.IsClientPortBlocked && !c.Network.IsBlocked(p.node, target) && !c.Network.IsBlocked(target, p.node)
+	if isReached {
+		delay = 2 * c.Network.Latency.Max
+	}
+	c.Schedule(delay, func() {
+		if !p.hasEnded() {
+			p.submit(func(*node.Node) { done(isReached) })
+		}
+	})
 }
 
 // sampleUsage charges Options.DatagramCost for each datagram, once a second.
@@ -235,6 +252,16 @@ func (p *process) scheduleTimer() {
 	})
 }
 
+func (p *process) drawDiskLatency() time.Duration {
+	c, n := p.cluster, p.node
+	latency := c.Options.DiskLatency.Draw(c.Random)
+	if n.ExtraDiskLatency.Max > 0 {
+		latency += n.ExtraDiskLatency.Draw(c.Random)
+		n.DiskBlockedUntil = max(n.DiskBlockedUntil, c.now+latency)
+	}
+	return latency
+}
+
 func (p *process) scheduleAppend(delay time.Duration, checkpoint iter.Seq[[]byte]) {
 	p.cluster.Schedule(delay, func() {
 		if !p.hasEnded() {
@@ -252,6 +279,9 @@ func (p *process) appendBlock(checkpoint iter.Seq[[]byte]) {
 	if p.store != nil {
 		if err := p.store.Append(block); errors.Is(err, storage.ErrDiskFull) {
 			p.node.DiskBlockedUntil = c.now + diskRetryInterval
+			if !p.isPaused {
+				p.machine.NoteFullDisk()
+			}
 			p.scheduleAppend(diskRetryInterval, checkpoint)
 			return
 		} else if err != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -16,7 +17,7 @@ func (r *run) drawFaults() []func() {
 		r.holdMessages, r.holdMessages, r.holdMessages, r.replayMessages, r.armTrigger, r.armTrigger,
 		r.failDisk, r.fillDisk, r.stallDisk, r.loseDisk, r.loseDisk, r.loseDisk, r.changeTopology, r.changeTopology, r.trustLocalDisk,
 		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.provokeDuel, r.partitionMachines,
-		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine,
+		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine, r.degradeMachine, r.degradeMachine,
 		r.changeTopology, r.moveRandomTile, r.moveRandomTile, r.changeDrain, r.failController, r.abandonMachine, r.replaceFile,
 	}
 	r.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
@@ -150,6 +151,22 @@ func (r *run) degradeNetwork() {
 	conditions.DelayProbability = pick(r.random, 0, 0.05, 0.5)
 	conditions.Delay.Max = pick(r.random, 10*time.Millisecond, 300*time.Millisecond, 4*time.Second)
 	r.cluster.Tracef("network", "degrades to %+v", *conditions)
+}
+
+// degradeMachine lasts long enough for a verdict on its nodes' health in about half of the cases.
+func (r *run) degradeMachine() {
+	degradation := pick(r.random,
+		sim.Degradation{ExtraDiskLatency: sim.Latency{Min: 60 * time.Millisecond, Max: 800 * time.Millisecond}},
+		sim.Degradation{LossProbability: 0.3}, sim.Degradation{IsClientPortBlocked: true})
+	duration := r.drawFaultDuration() + sim.Latency{Max: 3 * time.Second}.Draw(r.random)
+	for _, n := range r.pickVictim().Machine.Nodes {
+		r.cluster.Tracef(n.Name, "degrades to %+v for %v", degradation, duration)
+		n.Degradation = degradation
+		r.scheduleWhileActive(duration, func() { n.Degradation = sim.Degradation{} })
+		if index := slices.IndexFunc(r.tiles, func(tile *topology.LocalTile) bool { return n.GetTenure(tile.Name) != 0 }); index >= 0 {
+			r.useTiles(r.tiles[index])
+		}
+	}
 }
 
 func (r *run) jumpClock() {

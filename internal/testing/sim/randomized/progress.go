@@ -142,6 +142,7 @@ func (r *run) repairAll() {
 	for _, n := range r.cluster.Nodes {
 		n.Disk.CancelFaults()
 		n.StallDisk(0)
+		n.Degradation = sim.Degradation{}
 		n.Resume()
 		n.AfterLeave(n.Start)
 	}

@@ -158,6 +158,8 @@ func TestNoWriteIsPendingOneSecondIntoOutboundPartition(t *testing.T) {
 func TestSlowLocalDiskIsNotReportedAsMissingBackup(t *testing.T) {
 	const writeDuration, submitInterval = 800 * time.Millisecond, 50 * time.Millisecond
 	s := startReplicaSet(t)
+	// A node that can compare its disk with others gives the tile up before a write times out.
+	hold[wire.HealthQuery](s.scenario, s.a, nil)
 	recordDurable := s.OnDurable
 	s.OnDurable = func(n *sim.Node, block []byte) {
 		if recordDurable(n, block); n == s.a {

@@ -1,0 +1,62 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// asker is what this node does for one check of another. It runs each test once.
+type asker struct {
+	hasTestedDisk, hasTestedClientPort bool
+	answer                             wire.HealthAnswer
+}
+
+// HandleQuery handles a wire.TypeHealthQuery.
+func (m *Monitor) HandleQuery(message link.Message) error {
+	var query wire.HealthQuery
+	if err := query.Decode(message.Body); err != nil {
+		return err
+	}
+	a := m.askers[message.Peer.ID]
+	if a == nil || a.answer.Check != query.Check {
+		a = &asker{answer: wire.HealthAnswer{Check: query.Check, LossPercent: 100}}
+		m.askers[message.Peer.ID] = a
+	}
+	if query.TestsDisk && !a.hasTestedDisk {
+		a.hasTestedDisk = true
+		m.testDisk()
+	}
+	if query.TestsClientPort && !a.hasTestedClientPort {
+		a.hasTestedClientPort = true
+		m.testClientPort(message.Peer.ID, &a.answer)
+	}
+	if query.TestsLinks {
+		m.testLinks(&a.answer)
+	}
+	a.answer.Round, a.answer.DiskLatency = query.Round, m.getDiskLatency()
+	m.Link.Send(message.Peer, wire.ClassCommit, a.answer.Append(nil))
+	return nil
+}
+
+// testLinks keeps a check of this node running, and reports its loss from half of the rounds on.
+func (m *Monitor) testLinks(answer *wire.HealthAnswer) {
+	if m.measuresUntil = m.Clock.Now + minLossRound*roundInterval; !m.isChecking {
+		m.beginCheck()
+	} else if m.query.Round >= maxRoundCount/2 {
+		answer.LossPercent, _ = m.measureLoss()
+	}
+}
+
+// testClientPort blames the port of node only if this node reaches another, which is its own for lack of a third machine.
+func (m *Monitor) testClientPort(node topology.NodeID, answer *wire.HealthAnswer) {
+	m.DialClientPort(node, func(isReached bool) {
+		if answer.HasDialed = isReached; isReached {
+			return
+		}
+		others := slices.DeleteFunc(append(m.ListPartners(2), m.Self), func(other topology.NodeID) bool { return other == node })
+		m.DialClientPort(others[0], func(isOtherReached bool) { answer.HasDialed, answer.IsPortUnreachable = true, isOtherReached })
+	})
+}

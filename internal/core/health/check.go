@@ -1,0 +1,176 @@
+package health
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+const (
+	// A check queries up to maxPartnerCount nodes each roundInterval, until no suspicion is left or for maxRoundCount
+	// rounds, one for each bit of partner.answeredRounds.
+	maxPartnerCount = 3
+	roundInterval   = 25 * time.Millisecond
+	maxRoundCount   = 64
+
+	// A partner's disk is better if it is diskFactor times as fast as this one, or as maxComparedLatency. Its latency
+	// counts from minDiskRound on, by when its own test write has lasted longer than that.
+	diskFactor         = 8
+	maxComparedLatency = 800 * time.Millisecond
+	minDiskRound       = 8
+
+	// Links are lossy if each loses minLossPercent of its round trips, and lossFactor times as many as a partner's best.
+	minLossPercent = 15
+	lossFactor     = 4
+	// A link's loss is known from minAnswerCount answers on, and can end the suspicion from minLossRound on.
+	minAnswerCount = 8
+	minLossRound   = 16
+)
+
+// check is the comparison in progress, or the latest.
+type check struct {
+	isChecking bool
+	// query is the next one. Its flags are the suspicions that remain.
+	query      wire.HealthQuery
+	partners   []partner
+	roundTimer timer.Timer
+	// nextCheckAt delays the next check. Until measuresUntil a partner needs to know this node's loss.
+	nextCheckAt, measuresUntil time.Duration
+}
+
+type partner struct {
+	peer *link.Peer
+	// answeredRounds has one bit for each round. latest is the answer to the highest.
+	answeredRounds uint64
+	latest         wire.HealthAnswer
+}
+
+func (m *Monitor) requestCheck() {
+	if !m.isChecking && m.Clock.Now >= m.nextCheckAt {
+		m.beginCheck()
+	}
+}
+
+func (m *Monitor) beginCheck() {
+	m.isChecking, m.partners = true, nil
+	for _, node := range m.ListPartners(maxPartnerCount) {
+		m.partners = append(m.partners, partner{peer: m.Link.GetPeer(node)})
+	}
+	m.query = wire.HealthQuery{
+		Check: uint64(m.Clock.Now), TestsLinks: m.Verdict == wire.HealthPacketLoss, TestsClientPort: m.Verdict == wire.HealthUnreachableClientPort,
+	}
+	if m.slowTickCount >= suspectTickCount {
+		m.testDisk()
+	}
+	m.roundTimer.SetAfter(0)
+}
+
+func (m *Monitor) runRound() {
+	if !m.isChecking {
+		m.beginCheck()
+		return
+	}
+	m.updateSuspicions()
+	switch verdict, detail := m.findFault(); {
+	case verdict != wire.Healthy:
+		m.endCheck()
+		m.roundTimer.Set(m.nextCheckAt)
+		m.recordFault(verdict, detail)
+	case m.query.Round == maxRoundCount || !m.query.TestsDisk && !m.query.TestsLinks && !m.query.TestsClientPort && m.Clock.Now >= m.measuresUntil:
+		m.endCheck()
+		m.recordNoFault()
+	default:
+		m.sendQueries()
+	}
+}
+
+func (m *Monitor) endCheck() {
+	m.isChecking, m.nextCheckAt, m.lossScore = false, m.Clock.Now+checkInterval, 0
+}
+
+func (m *Monitor) sendQueries() {
+	query := m.query
+	// Most suspicions of loss end before the partners need to measure theirs.
+	query.TestsLinks = query.TestsLinks && query.Round >= minLossRound
+	for _, p := range m.partners {
+		m.Link.Send(p.peer, wire.ClassCommit, query.Append(nil))
+	}
+	m.query.Round++
+	m.roundTimer.SetAfter(roundInterval)
+}
+
+// HandleAnswer handles a wire.TypeHealthAnswer.
+func (m *Monitor) HandleAnswer(message link.Message) error {
+	var answer wire.HealthAnswer
+	if err := answer.Decode(message.Body); err != nil || answer.Check != m.query.Check || answer.Round >= m.query.Round {
+		return err
+	}
+	for index := range m.partners {
+		if p := &m.partners[index]; p.peer == message.Peer {
+			if p.answeredRounds |= 1 << answer.Round; answer.Round >= p.latest.Round {
+				p.latest = answer
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Monitor) updateSuspicions() {
+	q := &m.query
+	lossPercent, _ := m.measureLoss()
+	q.TestsDisk = m.slowTickCount >= suspectTickCount
+	q.TestsLinks = (q.TestsLinks || m.lossScore > maxLossScore-timeoutWeight) && (q.Round < minLossRound || lossPercent > 0)
+	q.TestsClientPort = (q.TestsClientPort || m.hasComplaints()) &&
+		!m.isMajority(func(a *wire.HealthAnswer) bool { return a.HasDialed && !a.IsPortUnreachable })
+}
+
+func (m *Monitor) findFault() (verdict wire.Health, detail string) {
+	latency := m.getDiskLatency()
+	switch lossPercent, linkCount := m.measureLoss(); {
+	case m.isDiskFull:
+		return wire.HealthFullDisk, "its local disk is full"
+	case m.HasSlowDisk() &&
+		m.isMajority(func(a *wire.HealthAnswer) bool {
+			return a.Round >= minDiskRound && a.DiskLatency < min(latency, maxComparedLatency)/diskFactor
+		}):
+		return wire.HealthSlowDisk, fmt.Sprintf("a write to its local disk takes %v, over %d times as long as on other machines", latency.Round(time.Millisecond), diskFactor)
+	case m.query.Round == maxRoundCount && linkCount >= 2 && lossPercent >= minLossPercent &&
+		m.isMajority(func(a *wire.HealthAnswer) bool { return a.LossPercent <= lossPercent/lossFactor }):
+		return wire.HealthPacketLoss, fmt.Sprintf("it loses %d%% of its round trips, over %d times as many as other machines", lossPercent, lossFactor)
+	case m.isMajority(func(a *wire.HealthAnswer) bool { return a.IsPortUnreachable }):
+		return wire.HealthUnreachableClientPort, "other machines cannot connect to its client port"
+	}
+	return wire.Healthy, ""
+}
+
+// isMajority reports whether more than half of the partners that have answered meet a condition.
+func (m *Monitor) isMajority(isMet func(*wire.HealthAnswer) bool) bool {
+	margin := 0
+	for index := range m.partners {
+		switch p := &m.partners[index]; {
+		case p.answeredRounds == 0:
+		case isMet(&p.latest):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// measureLoss returns the loss of the best link, or 100, and the number of links that it has compared. It counts the
+// answers whose predecessor is missing, so a pause or a partition counts as one loss however long it lasts.
+func (m *Monitor) measureLoss() (percent uint64, linkCount int) {
+	percent = 100
+	for _, p := range m.partners {
+		if answerCount := bits.OnesCount64(p.answeredRounds); answerCount >= minAnswerCount {
+			gapCount := bits.OnesCount64(p.answeredRounds >> 1 &^ p.answeredRounds)
+			percent, linkCount = min(percent, uint64(100*gapCount/answerCount)), linkCount+1
+		}
+	}
+	return percent, linkCount
+}

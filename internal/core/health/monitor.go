@@ -1,0 +1,116 @@
+// Package health decides whether this node, although it answers its peers, serves its users much worse than they would.
+//
+// A healthy node sends nothing for this. A symptom starts a check, in which the node compares itself with partners on
+// other machines, and finds a fault only if most of them lack it. A cluster that is slow or lossy everywhere therefore has
+// no unhealthy node (journal/health.md).
+//
+//	A            three ticks of slow disk writes
+//	A -> B, C    HealthQuery(TestsDisk)     repeated each roundInterval; B and C each time one write
+//	B, C -> A    HealthAnswer(1 ms)
+//	A            ten ticks: slow_disk       hands its tiles over; its grants and reports now carry the verdict
+//	A            checks again and again     healthy once a check finds nothing and the hold has ended
+package health
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+const (
+	// checkInterval is the time from the end of one check to the next, unless the disk has just become slow.
+	checkInterval = time.Second
+	// A verdict outlasts its fault by minHold. A fault that recurs within recurrenceWindow multiplies that by
+	// holdFactor, up to maxHold, so that a node which stalls again and again gets no tiles in between.
+	minHold          = 2 * time.Second
+	maxHold          = time.Minute
+	holdFactor       = 4
+	recurrenceWindow = 3 * time.Minute
+)
+
+// Options holds what a Monitor works with.
+type Options struct {
+	Self   topology.NodeID
+	Clock  *timer.Clock
+	Link   *link.Link
+	Disk   *groupcommit.Writer
+	Logger *slog.Logger
+	// ListPartners returns at most count nodes, each on another machine, those that are likeliest to answer first.
+	ListPartners func(count int) []topology.NodeID
+	// DialClientPort calls done later, as an input of the node.
+	DialClientPort func(node topology.NodeID, done func(isReached bool))
+	// OnChange runs after Verdict or HasFault has changed.
+	OnChange func()
+}
+
+// Monitor holds a node's verdict on itself.
+type Monitor struct {
+	Options
+	Verdict wire.Health
+	// Detail describes the latest fault with its measurements. It is empty while the node is healthy.
+	Detail string
+	// HasFault reports that the latest check has found the fault. Otherwise a verdict is only being held.
+	HasFault bool
+	// VerdictCount counts how often the node has become unhealthy.
+	VerdictCount uint64
+
+	// foundAt is when a check last found a fault.
+	foundAt, hold time.Duration
+	holdTimer     timer.Timer
+
+	symptoms
+	check
+	// askers holds the latest check of each node that has sent a query.
+	askers map[topology.NodeID]*asker
+}
+
+// New returns the monitor of a healthy node.
+func New(options Options) *Monitor {
+	m := &Monitor{Options: options, askers: map[topology.NodeID]*asker{}}
+	m.Clock.Init(&m.holdTimer, m.endHold)
+	m.Clock.Init(&m.diskTimer, m.countSlowTick)
+	m.Clock.Init(&m.roundTimer, m.runRound)
+	return m
+}
+
+// IsUnhealthy reports that the node must get no tiles and no replicas.
+func (m *Monitor) IsUnhealthy() bool { return m.Verdict != wire.Healthy }
+
+func (m *Monitor) recordFault(verdict wire.Health, detail string) {
+	now, isNew := m.Clock.Now, !m.HasFault || verdict != m.Verdict
+	switch {
+	case m.HasFault:
+	case m.hold != 0 && now-m.foundAt < recurrenceWindow:
+		m.hold = min(holdFactor*m.hold, maxHold)
+	default:
+		m.hold = minHold
+	}
+	if !m.IsUnhealthy() {
+		m.VerdictCount++
+	}
+	m.Verdict, m.Detail, m.HasFault, m.foundAt = verdict, detail, true, now
+	m.holdTimer.Stop()
+	if isNew {
+		m.Logger.Warn("node is unhealthy", "reason", verdict.String(), "detail", detail, "hold", m.hold)
+		m.OnChange()
+	}
+}
+
+func (m *Monitor) recordNoFault() {
+	if m.HasFault {
+		m.HasFault = false
+		m.holdTimer.Set(m.foundAt + m.hold)
+		m.OnChange()
+	}
+}
+
+func (m *Monitor) endHold() {
+	m.Logger.Info("node is healthy again", "reason", m.Verdict.String())
+	m.Verdict, m.Detail = wire.Healthy, ""
+	m.OnChange()
+}

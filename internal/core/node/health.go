@@ -1,0 +1,42 @@
+package node
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/health"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Health is the node's verdict on itself.
+type Health struct {
+	Verdict wire.Health
+	// Detail describes the fault of an unhealthy node.
+	Detail string
+	// VerdictCount counts how often the node has become unhealthy.
+	VerdictCount uint64
+}
+
+// Health returns the present verdict.
+func (n *Node) Health() Health {
+	return Health{n.health.Verdict, n.health.Detail, n.health.VerdictCount}
+}
+
+// NoteFullDisk reports that the last Output.DiskWrite waits for free space.
+func (n *Node) NoteFullDisk() { n.health.NoteFullDisk() }
+
+func (n *Node) newHealthMonitor() *health.Monitor {
+	return health.New(health.Options{
+		Self: n.local.Self.ID, Clock: &n.clock, Link: n.link, Disk: n.disk, Logger: n.config.Logger,
+		ListPartners: func(count int) []topology.NodeID { return n.host.ListPartners(count) },
+		DialClientPort: func(id topology.NodeID, done func(isReached bool)) {
+			if peer := n.local.NodesByID[id]; peer != nil && peer.ClientAddress != "" && n.config.DialClientPort != nil {
+				n.config.DialClientPort(peer, done)
+			} else {
+				done(true)
+			}
+		},
+		OnChange: func() {
+			n.host.HandleHealthChange()
+			n.reporter.SetHealth(n.health.Verdict)
+		},
+	})
+}

@@ -1,0 +1,151 @@
+package operations
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+// complaintInterval is how long a forwarding node waits for an owner before each complaint.
+const complaintInterval = 25 * time.Millisecond
+
+func slowDisk(minMilliseconds, maxMilliseconds time.Duration) sim.Degradation {
+	return sim.Degradation{ExtraDiskLatency: sim.Latency{Min: minMilliseconds * time.Millisecond, Max: maxMilliseconds * time.Millisecond}}
+}
+
+// startComplaints makes n complain about tile, as a forwarding node does, whenever isWaiting.
+func (r *ring) startComplaints(n *sim.Node, tile string, isWaiting func() bool) {
+	if isWaiting() {
+		n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.RoutesByTile[tile]) })
+	}
+	r.Schedule(complaintInterval, func() { r.startComplaints(n, tile, isWaiting) })
+}
+
+// requireNoVerdict exempts degraded, which may be nil.
+func (r *ring) requireNoVerdict(degraded *sim.Node) {
+	r.t.Helper()
+	for _, n := range r.Nodes {
+		health := n.StateMachine().Health()
+		r.require(n == degraded || health.VerdictCount == 0, "%s to have stayed healthy, but it has %+v", n, health)
+	}
+}
+
+func (r *ring) countOwnerChanges() (count uint64) {
+	for _, n := range r.Nodes {
+		summary := n.StateMachine().Summarize()
+		count += summary.FailoverCount + summary.HandoverCount
+	}
+	return count
+}
+
+func TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers(t *testing.T) {
+	for name, test := range map[string]struct {
+		sim.Degradation
+		expected wire.Health
+		timeout  time.Duration
+	}{
+		"fsync of 200 ms":     {slowDisk(200, 200), wire.HealthSlowDisk, time.Second},
+		"fsync of 800 ms":     {slowDisk(800, 800), wire.HealthSlowDisk, time.Second},
+		"full disk":           {sim.Degradation{}, wire.HealthFullDisk, time.Second},
+		"30% loss":            {sim.Degradation{LossProbability: 0.3}, wire.HealthPacketLoss, 3 * time.Second},
+		"blocked client port": {sim.Degradation{IsClientPortBlocked: true}, wire.HealthUnreachableClientPort, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRing(t, makeRingFile(1, 5, 10), nil)
+			degraded := r.Nodes[1]
+			degraded.Degradation = test.Degradation
+			degraded.Disk.SetFull(test.expected == wire.HealthFullDisk)
+			r.startComplaints(r.Nodes[0], "t1", func() bool { return r.GetOwner("t1").IsClientPortBlocked })
+			startedAt := r.Now()
+			r.waitUntil("the tiles to have other owners", func() bool { return r.GetOwner("t1") != degraded && r.GetOwner("t6") != degraded })
+			t.Logf("the tiles left after %v", r.Now()-startedAt)
+			r.require(r.Now()-startedAt <= test.timeout, "the tiles to leave within %v, but they took %v", test.timeout, r.Now()-startedAt)
+			r.RunFor(repairDelay / 2)
+			r.require(r.countReplicas(degraded) >= 6, "the replicas to stay for the repair delay")
+			clear(r.longestGap)
+
+			r.waitUntil("the replicas to be replaced", func() bool { return r.countReplicas(degraded) == 0 })
+			r.require(!r.PollUntil(30*time.Second, 50*time.Millisecond, func() bool { return r.countReplicas(degraded) > 0 }), "no replica to return")
+			r.requireAvailable(test.timeout / 4)
+			status := r.Control(controller.Command{})
+			r.require(r.await(status) == nil && status.Progress.UnhealthyNodes[degraded.Name] == test.expected.String(), "the verdict %v, but got %+v", test.expected, status.Progress)
+			r.requireNoVerdict(degraded)
+
+			degraded.Degradation = sim.Degradation{}
+			degraded.Disk.SetFull(false)
+			r.waitUntil("the node to get a tile again", func() bool { return r.countOwned(degraded) > 0 })
+			r.requireConvergence()
+		})
+	}
+}
+
+func TestBackupWithASlowDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 3), nil)
+	backup := r.Nodes[3]
+	r.require(r.countOwned(backup) == 0 && r.countReplicas(backup) > 0, "%s to hold only backups", backup)
+	backup.Degradation = slowDisk(200, 400)
+	r.waitUntil("the replicas to be replaced", func() bool { return r.countReplicas(backup) == 0 })
+	r.RunFor(2 * time.Second)
+	r.requireAvailable(handoverGap)
+}
+
+func TestDiskThatStallsRepeatedlyCostsUnderThreeSecondsInAll(t *testing.T) {
+	for _, period := range []time.Duration{5 * time.Second, 15 * time.Second} {
+		t.Run(period.String(), func(t *testing.T) {
+			t.Parallel()
+			// Three machines leave the controller no way to replace the disk.
+			r := startRing(t, makeRingFile(1, 3, 3), nil)
+			var outage time.Duration
+			for range 150 * time.Second / period {
+				r.Nodes[1].StallDisk(1500 * time.Millisecond)
+				if r.RunFor(period); r.longestGap["t1"] > handoverGap {
+					outage += r.longestGap["t1"]
+				}
+				clear(r.longestGap)
+			}
+			t.Logf("%v of outage and %d changes of owner", outage, r.countOwnerChanges())
+			r.require(outage < 3*time.Second, "an outage under 3 s, but it was %v", outage)
+		})
+	}
+}
+
+func TestEquallyDegradedMachinesKeepTheirTiles(t *testing.T) {
+	for name, degradation := range map[string]sim.Degradation{
+		"fsync of 20 to 120 ms": slowDisk(20, 120), "fsync of 200 to 400 ms": slowDisk(200, 400), "fsync of 200 to 800 ms": slowDisk(200, 800),
+		"2% loss": {LossProbability: 0.01}, "10% loss": {LossProbability: 0.05}, "blocked client ports": {IsClientPortBlocked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRing(t, makeRingFile(1, 5, 10), nil)
+			revision, changeCount := r.State.Revision, r.countOwnerChanges()
+			for _, n := range r.Nodes {
+				n.Degradation = degradation
+			}
+			r.startComplaints(r.Nodes[0], "t1", func() bool { return true })
+			r.RunFor(time.Minute)
+			r.requireNoVerdict(nil)
+			r.require(r.State.Revision == revision && r.countOwnerChanges() == changeCount,
+				"nothing to move, but there were %d revisions and %d changes of owner", r.State.Revision-revision, r.countOwnerChanges()-changeCount)
+		})
+	}
+}
+
+func TestPausesAndSlightLossCauseNoVerdict(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 10), nil)
+	r.Network.LossProbability = 0.02
+	for range 100 {
+		n := r.Nodes[r.Random.IntN(2)]
+		n.Pause()
+		r.RunFor(sim.Latency{Min: 50 * time.Millisecond, Max: 700 * time.Millisecond}.Draw(r.Random))
+		n.Resume()
+		r.RunFor(sim.Latency{Min: 5 * time.Millisecond, Max: 500 * time.Millisecond}.Draw(r.Random))
+	}
+	r.requireNoVerdict(nil)
+}

@@ -18,6 +18,9 @@ import (
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
 const maxHoldDuration = 700 * time.Millisecond
 
+// maxBlockDuration replaces it once a request that needs no stale strip waits behind one that does.
+const maxBlockDuration = 50 * time.Millisecond
+
 // maxJoinDuration is how long after a change of owner each write to a joined strip may wait so. The neighbours may
 // still be compiling the topology that added the tile.
 const maxJoinDuration = 10 * time.Second
@@ -96,7 +99,11 @@ func (t *ownedTile) admitWrite(request *WriteRequest) {
 }
 
 func (t *ownedTile) holdOrWrite(request *WriteRequest) {
-	if !t.waitsForStrip(request) && !t.followsHeldWrite(request) {
+	switch {
+	case t.waitsForStrip(request):
+	case t.followsHeldWrite(request):
+		t.holdTimer.SetNoLaterThan(t.node.clock.Now + maxBlockDuration)
+	default:
 		t.write(request)
 		return
 	}

@@ -39,3 +39,23 @@ func TestHeldWriteDoesNotDelayTheRefusalOfAnIsolatedOwner(t *testing.T) {
 		fmt.Sprintf("two refused writes, but they are %v and %v", first.Outcome, second.Outcome))
 	s.requireConvergence()
 }
+
+// The new owner of c cannot reach f, so a write to the border waits. Only its producer's later requests wait with it, briefly.
+func TestHeldWriteDoesNotDelayOtherStrips(t *testing.T) {
+	for producer, maxLatency := range map[string]time.Duration{"": 10 * time.Millisecond, "gateway": 60 * time.Millisecond} {
+		s := startLine(t, "m-f", noSnapshots)
+		_, cut := s.showUnloggedWrite()
+		s.c.Crash()
+		s.electFor("c", s.b1)
+		toBorder, toPrivate := makeRequest(s.c, borderKey), makeRequest(s.c, promise.Key{Strip: "c", Field: "note", Name: "k"})
+		if producer != "" {
+			toBorder.Producer, toBorder.Sequence, toPrivate.Producer, toPrivate.Sequence = producer, 1, producer, 2
+		}
+		held, other := s.checker.SubmitWrite(toBorder, nil), s.checker.SubmitWrite(toPrivate, nil)
+		s.RunFor(maxLatency)
+		s.require(other.Outcome == promise.OutcomeAcknowledged, fmt.Sprintf("the write to the private strip to commit within %v", maxLatency))
+		s.requireOutcome(held, promise.OutcomeRefused)
+		s.remove(cut)
+		s.requireConvergence()
+	}
+}

@@ -58,6 +58,8 @@ type eventLoop struct {
 	running, spareCompletions []func(*node.Node)
 	runCount                  int
 	now                       time.Time
+	// receivedAt is the node time of the last datagram.
+	receivedAt time.Duration
 	// tuner is nil until the loop runs.
 	tuner    *runtimeTuner
 	usage    *usageMeter
@@ -127,14 +129,20 @@ func (l *eventLoop) close() {
 	<-l.exited
 }
 
+// minPauseDuration is the time for one batch of datagrams from which more may have queued during a pause.
+const minPauseDuration = 20 * time.Millisecond
+
 func (l *eventLoop) run() {
 	defer close(l.exited)
 	var busySince time.Time
 	for {
 		l.now = time.Now()
-		l.node.SetTime(l.Now(), l.now)
+		beganAt := l.Now()
+		l.node.SetTime(beganAt, l.now)
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
-		l.transport.Receive(l.now, l.deliverDatagram)
+		if l.transport.Receive(l.now, l.deliverDatagram); l.receivedAt-beganAt > minPauseDuration {
+			l.transport.Receive(l.now, l.deliverDatagram)
+		}
 		l.runSubmitted()
 		if l.isClosed {
 			return
@@ -159,8 +167,11 @@ func (l *eventLoop) run() {
 	}
 }
 
+// deliverDatagram reads the clock again. After a pause, the iteration's time could precede the sending of payload.
 func (l *eventLoop) deliverDatagram(peer topology.NodeID, payload []byte) {
 	if l.disk != nil {
+		l.receivedAt = l.Now()
+		l.node.SetTime(l.receivedAt, l.now)
 		l.node.Receive(peer, payload)
 	}
 }

@@ -50,6 +50,9 @@ would have moved its values away from the track on which they were measured.
 
 A former member stays in the lineage until its strip is removed, even if no cell names it. Dropping it sooner needs a proof that no log of the strip does.
 
+Two adjacent tiles that have both just joined a strip agree on it before its cells have reached them, like any two tiles that lag on a wide strip.
+That includes the writes of their own earlier memberships.
+
 ## The simulator
 
 The checker exempted every key that a removed tile had written or read. It now follows identities, and exempts only the keys of a removed field.

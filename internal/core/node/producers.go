@@ -83,6 +83,10 @@ func (t *ownedTile) answerRetry(p *producer, request *WriteRequest) bool {
 	}
 	// Whether the sequence is used up depends on the next pending request at or above it.
 	next := p.pending[slices.IndexFunc(p.pending, func(w *pendingWrite) bool { return w.request.Sequence >= request.Sequence })]
+	// Only a duplicate shares its outcome. A tile that is not writable refuses any other request at once (P5).
+	if t.CheckWritable() != nil && (next.request.Sequence != request.Sequence || next.digest != computeRequestDigest(request)) {
+		return false
+	}
 	next.retries = append(next.retries, request)
 	return true
 }

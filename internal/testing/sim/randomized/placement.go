@@ -187,6 +187,8 @@ func (r *run) applyInTime(next *topology.Topology) {
 		if o.Err == nil && r.cluster.TopologyFile != next {
 			return "no node has it"
 		}
+		// A node that is added again may only now have learned of its removal, and have stopped.
+		r.startMembers()
 		for _, n := range slices.Concat(previousMembers, r.listMembers()) {
 			if r.isMember(n) && !r.hasLatestGeneration(n) || !r.isMember(n) && !n.IsRemoved {
 				return n.Name + " lacks it"

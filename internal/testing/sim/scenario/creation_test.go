@@ -432,7 +432,7 @@ func TestEmptyNodesDoNotReviveTheClusterOfAForeignDirectory(t *testing.T) {
 	for _, n := range s.listNodes("abc") {
 		s.require(n.Local.Origin == trial.State.Origin, n.Name+" to have joined the trial")
 		_, writeErr := s.tryWriteAt(n, firstTilePath, cell.NewText("v"))
-		_, readErr := s.tryReadAt(n, firstTilePath, node.Consistency{})
+		_, readErr := s.tryReadAt(n, firstTilePath)
 		s.require(writeErr != nil && readErr != nil, n.Name+" to refuse a write and a read")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -45,7 +44,7 @@ func TestDiskFaultAfterRestoredRedundancyLosesNoWrite(t *testing.T) {
 			s.isolate(a, b)
 			a.Start()
 			s.RunFor(settleTime)
-			if result, err := s.tryReadAt(a, depotPath, node.Consistency{}); err == nil && restartCount == 0 {
+			if result, err := s.tryReadAt(a, depotPath); err == nil && restartCount == 0 {
 				_, writeError := s.tryWriteAt(a, "depot/depot/note/other", cell.NewText("v"))
 				s.require(formatShownValue(result.Cells[0]) == "kept", fmt.Sprintf("a refusal or \"kept\", but a shows %q (settled %t), and a write there returns the error %v",
 					formatShownValue(result.Cells[0]), result.Cells[0].IsSettled, writeError))
@@ -81,7 +80,7 @@ func TestDeclaredNodeDoesNotVoteAgain(t *testing.T) {
 	s.isolate(a, b)
 	s.StartAll()
 	s.RunFor(settleTime)
-	if result, err := s.tryReadAt(a, depotPath, node.Consistency{}); err == nil {
+	if result, err := s.tryReadAt(a, depotPath); err == nil {
 		s.require(formatShownValue(result.Cells[0]) == "kept", fmt.Sprintf("a refusal or \"kept\", but a shows %q (settled %t)", formatShownValue(result.Cells[0]), result.Cells[0].IsSettled))
 	}
 }

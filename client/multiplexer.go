@@ -133,7 +133,7 @@ func (r activityReader) Read(buffer []byte) (int, error) {
 func (m *multiplexer) receiveFrames(connection io.Reader) error {
 	frames := multiplex.NewReader(activityReader{m, connection}, maxResponseBytes)
 	for {
-		frame, err := frames.ReadFrame()
+		frame, err := frames.ReadResponse()
 		if err != nil {
 			return err
 		}

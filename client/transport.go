@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
@@ -156,6 +157,7 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint, path, pro
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
+	request.Header.Set(multiplex.CompressionHeader, multiplex.Compression)
 	t.addHeaders(request, destination)
 	response, err := t.upgrader.RoundTrip(request)
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.

@@ -179,7 +179,7 @@ func (m *multiplexer) sendWatchBatch(responses []multiplexedResponse) error {
 			output.data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
 		}
 	}
-	if _, err := m.connection.Write(output.data); err != nil {
+	if err := m.writeFrames(output.data); err != nil {
 		return err
 	}
 	for index := range responses {

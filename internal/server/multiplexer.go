@@ -22,6 +22,10 @@ import (
 // the limit the connection is not read, and TCP slows the client.
 const maxQueuedReplyCount = 1024
 
+// maxCompressedBytes bounds the memory of a compressed copy, which no limit counts, and the time between the
+// check of an event's expiry and its write.
+const maxCompressedBytes = 256 << 10
+
 // finalWriteTimeout bounds how long a client that does not receive can delay the close of its connection.
 const finalWriteTimeout = time.Second
 
@@ -35,7 +39,8 @@ type multiplexer struct {
 	// responseMemory is what the replies hold of limits.responseBytes.
 	responseMemory *memoryHolder
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
-	ownerWatches map[uint64]context.CancelFunc
+	ownerWatches       map[uint64]context.CancelFunc
+	acceptsCompression bool
 
 	mutex   sync.Mutex
 	replies []reply
@@ -58,7 +63,8 @@ type reply struct {
 func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *bufio.Reader) {
 	m := &multiplexer{
 		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
-		ownerWatches: map[uint64]context.CancelFunc{},
+		ownerWatches:       map[uint64]context.CancelFunc{},
+		acceptsCompression: connection.request.Header.Get(multiplex.CompressionHeader) == multiplex.Compression,
 	}
 	m.responseMemory = s.limits.responseBytes.newHolder(connection.progress.Load, m.disconnect)
 	defer m.responseMemory.close()
@@ -272,11 +278,23 @@ func (m *multiplexer) sendReplies(replies []reply) (err error) {
 			output.data, err = appendReply(output.data, &replies[index])
 		}
 		if err == nil && (len(output.data) >= largeMessageBytes || index == len(replies)-1) {
-			_, err = m.connection.Write(output.data)
+			err = m.writeFrames(output.data)
 			output.data = output.data[:0]
 		}
 		m.releaseReply(&replies[index])
 	}
+	return err
+}
+
+// writeFrames sends whole frames, compressed if that may save a segment.
+func (m *multiplexer) writeFrames(frames []byte) error {
+	if m.acceptsCompression && len(frames) >= multiplex.MinCompressedBytes && len(frames) <= maxCompressedBytes {
+		output := acquireResponse(nil)
+		defer releaseResponse(output)
+		output.data = multiplex.AppendCompressed(output.data[:0], frames)
+		frames = output.data
+	}
+	_, err := m.connection.Write(frames)
 	return err
 }
 

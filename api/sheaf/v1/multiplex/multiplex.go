@@ -55,6 +55,8 @@ const (
 	// KindWatchOwners and KindLocateTile start a call, and hold its request. KindCancelWatch ends the former.
 	KindWatchOwners
 	KindLocateTile
+	// KindCompressed comes from the node, and holds other frames as one S2 block.
+	KindCompressed
 )
 
 // Frame is one decoded frame.
@@ -82,9 +84,11 @@ func AppendFrame(buffer []byte, frame Frame) []byte {
 	return EndFrame(append(buffer, frame.Payload...), payloadOffset)
 }
 
+func getPayloadLength(header []byte) int64 { return int64(binary.BigEndian.Uint32(header)) }
+
 // CutFrame splits off the first frame of data, which must begin with a whole one.
 func CutFrame(data []byte) (frame Frame, rest []byte) {
-	end := headerBytes + int(binary.BigEndian.Uint32(data))
+	end := headerBytes + int(getPayloadLength(data))
 	return Frame{Kind(data[4]), binary.BigEndian.Uint64(data[5:]), data[headerBytes:end]}, data[end:]
 }
 
@@ -96,6 +100,8 @@ type Reader struct {
 	source          *bufio.Reader
 	maxPayloadBytes int
 	buffer          []byte
+	// decompressed is the content of the last frame of KindCompressed, and pending is its unread end.
+	decompressed, pending []byte
 }
 
 // NewReader returns a Reader that rejects a payload of more than maxPayloadBytes.
@@ -112,7 +118,7 @@ func (r *Reader) ReadFrame() (Frame, error) {
 	if err != nil {
 		return Frame{}, err
 	}
-	length := int64(binary.BigEndian.Uint32(header))
+	length := getPayloadLength(header)
 	if length > int64(r.maxPayloadBytes) {
 		return Frame{}, fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", length, r.maxPayloadBytes)
 	}

@@ -30,8 +30,8 @@ const maxWaitDuration = time.Hour
 // eventLoop is the goroutine that owns the node. It implements server.Backend.
 //
 // Each iteration gives the node the inputs that have accumulated and then flushes it once, so batches
-// of packets and disk records grow with the load and no timer delays a lone write. The loop sleeps on
-// the peer socket itself; other goroutines queue a function and interrupt that sleep.
+// of packets and disk records grow with the load and, unless loopPacer applies, no timer delays a lone write.
+// The loop sleeps on the peer socket itself; other goroutines queue a function and interrupt that sleep.
 type eventLoop struct {
 	// clock gives the node time. It was 0 at startTime.
 	clock      *bootclock.Clock
@@ -63,6 +63,7 @@ type eventLoop struct {
 	// tuner is nil until the loop runs.
 	tuner    *runtimeTuner
 	usage    *usageMeter
+	pacer    loopPacer
 	isClosed bool
 }
 
@@ -152,6 +153,9 @@ func (l *eventLoop) run() {
 		l.tuner.tune(l.now)
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
 		l.prefaulter.Advance(l.now)
+		if l.runCount == len(l.running) && l.pacer.waitForNextIteration(l.now) {
+			busySince = time.Time{}
+		}
 		switch hasParked := l.transport.Wait(deadline); {
 		case hasParked:
 			busySince = time.Time{}
@@ -190,7 +194,7 @@ func (l *eventLoop) runSubmitted() {
 	}
 	clear(completions)
 
-	for deadline := l.Now() + maxRequestDuration; l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
+	for deadline := l.Now() + max(maxRequestDuration, l.pacer.interval); l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
 		l.running[l.runCount](l.node)
 		l.running[l.runCount] = nil
 	}
@@ -207,7 +211,9 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	}
 	if usage, isDue := l.usage.sample(l.now); isDue {
 		l.node.SetUsage(usage)
-		l.node.SetPressure(l.usage.samplePressure())
+		busyShare := l.usage.samplePressure()
+		l.pacer.adjustInterval(busyShare, l.usage.usedCores, usage.CoreCount)
+		l.node.SetPressure(busyShare)
 	}
 	output := l.node.Flush()
 	if output.Err != nil {

@@ -32,6 +32,8 @@ const (
 	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/freeing-space.md).
 	minCollectionInterval = time.Second
 	markedBytesPerSecond  = 64 << 20
+	// preferredCollectionInterval applies within half the limit of the headroom (journal/dense-edge.md).
+	preferredCollectionInterval = 10 * time.Second
 	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
 	allocationSmoothing = 0.1
 	// baseHeadroomBytes and tileHeadroomBytes limit that headroom, for the node and for each tile.
@@ -174,6 +176,7 @@ func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveByte
 	t.allocatedBytesPerSecond += allocationSmoothing * (allocatedBytesPerSecond - t.allocatedBytesPerSecond)
 	heapBytes := float64(max(liveBytes, minHeapBytes))
 	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), heapBytes/markedBytesPerSecond), float64(t.maxHeadroomBytes))
+	headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), float64(t.maxHeadroomBytes)/2))
 	target := max(100*max(headroomBytes, minHeapBytes)/heapBytes, minGCPercent)
 	if ratio := target / float64(t.gcPercent); ratio > gcPercentTolerance || ratio < 1/gcPercentTolerance {
 		return int(target)

@@ -31,8 +31,8 @@ func TestHeapHeadroomFollowsAllocationWithinItsLimit(t *testing.T) {
 		liveBytes               uint64
 		expected                float64
 	}{
-		{1 << 20, 2 << 20, 100}, {16 << 20, 2 << 20, 400}, {1 << 30, 2 << 20, 6400}, {1 << 30, 128 << 20, 200},
-		{1 << 30, 1 << 30, 40}, {48 << 20, 128 << 20, 75}, {0, 128 << 20, 40}, {0, 4 << 20, 100},
+		{1 << 18, 2 << 20, 100}, {1 << 20, 2 << 20, 250}, {16 << 20, 2 << 20, 3200}, {1 << 30, 2 << 20, 6400}, {1 << 30, 128 << 20, 200},
+		{1 << 30, 1 << 30, 40}, {96 << 20, 128 << 20, 150}, {0, 128 << 20, 40}, {0, 4 << 20, 100},
 	} {
 		for range 100 {
 			tuner.gcPercent = tuner.chooseGCPercent(step.allocatedBytesPerSecond, step.liveBytes)

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// maxHoldDelay bounds the time that a request waits for the answer to an earlier one. It exceeds the
-	// round trip of an overloaded node, so that overload enlarges the batches instead of the queue.
-	maxHoldDelay = 100 * time.Millisecond
+	// While requests are unanswered, batchesPerRoundTrip batches leave in each round trip, and one at least every
+	// maxHoldDelay. Overload thus enlarges the batches instead of the queue.
+	batchesPerRoundTrip = 3
+	maxHoldDelay        = 100 * time.Millisecond
 	// maxHeldBytes is a batch that is worth its packets, so a bulk load stays pipelined.
 	maxHeldBytes = 16 << 10
 	// minHeldRoundTrip is the round trip from which requests are held. A node that answers sooner has CPU to
@@ -39,8 +40,8 @@ const (
 // so whatever accumulates during one socket write leaves with the next.
 //
 // A request on an idle stream leaves at once. While a slow node has not answered earlier ones, requests gather
-// and leave together, as in Nagle's algorithm. A node then handles one batch per round trip, with one
-// fsync and one set of peer messages, and a busier node gets larger batches (journal/batching.md).
+// and leave together, as in Nagle's algorithm. Each batch costs the node one fsync and one set of
+// peer messages, and a busier node gets larger batches (journal/batching.md, journal/dense-edge.md).
 type writeStream struct {
 	endpoint
 	responseTimeout        time.Duration
@@ -59,6 +60,7 @@ type writeStream struct {
 	// releasedBytes is the part of unsent that may leave, and releasedCount counts the requests released so far.
 	releasedBytes int
 	releasedCount uint64
+	releasedAt    time.Time
 	holdTimer     *time.Timer
 	// roundTrip is a moving average. A sample runs from sampledAt until answerCount reaches sampledCount.
 	roundTrip    time.Duration
@@ -106,10 +108,19 @@ func (s *writeStream) enqueue(request *writeRequest) {
 	if s.answerCount == s.releasedCount || s.releasedBytes > 0 || s.unsent.Len() >= maxHeldBytes || s.roundTrip < minHeldRoundTrip {
 		s.release()
 	} else if !wasHolding {
-		s.holdTimer.Reset(maxHoldDelay)
+		s.startHold()
 	}
 	if !s.isMonitored {
 		s.monitorProgress()
+	}
+}
+
+// startHold releases the unsent requests when the next batch is due. The caller holds the mutex.
+func (s *writeStream) startHold() {
+	if delay := min(s.roundTrip/batchesPerRoundTrip, maxHoldDelay) - time.Since(s.releasedAt); delay > 0 {
+		s.holdTimer.Reset(delay)
+	} else {
+		s.release()
 	}
 }
 
@@ -130,8 +141,8 @@ func (s *writeStream) abandonAttempts(isSelected func(*writeRequest) bool) (aban
 func (s *writeStream) release() {
 	if s.unsent.Len() > s.releasedBytes {
 		s.releasedBytes, s.releasedCount = s.unsent.Len(), s.answerCount+uint64(s.unanswered.len())
-		if s.sampledCount <= s.answerCount {
-			s.sampledAt, s.sampledCount = time.Now(), s.releasedCount
+		if s.releasedAt = time.Now(); s.sampledCount <= s.answerCount {
+			s.sampledAt, s.sampledCount = s.releasedAt, s.releasedCount
 		}
 		s.holdTimer.Stop()
 		s.hasUnsent.Signal()
@@ -217,8 +228,8 @@ func (s *writeStream) receiveResponses(body io.Reader) (responseCount int, _ err
 		}
 		request := s.unanswered.pop()
 		if s.answerCount++; s.answerCount == s.sampledCount {
-			// A sample is limited, so that one stall does not start the hold.
-			s.roundTrip += (min(time.Since(s.sampledAt), 2*minHeldRoundTrip) - s.roundTrip) / 8
+			// A sample is limited, so that one stall does not start or prolong the hold.
+			s.roundTrip += (min(time.Since(s.sampledAt), 2*max(s.roundTrip, minHeldRoundTrip)) - s.roundTrip) / 8
 		}
 		if s.answerCount == s.releasedCount {
 			s.release()

@@ -179,8 +179,9 @@ func TestSupersededNodeStepsDown(t *testing.T) {
 	moved.Nodes().Kill()
 
 	localcluster.Group{original}.Resume()
-	waitUntil(t, func() error { return writeNote(original, "third") })
-	clustertest.RequireNoError(t, errors.Join(readNote(original, "first"), readNote(original, "second"), checkLog(original, "no longer owns")))
+	// The write may be forwarded over the client ports before the node hears its peers again.
+	waitUntil(t, func() error { return errors.Join(writeNote(original, "third"), checkLog(original, "no longer owns")) })
+	clustertest.RequireNoError(t, errors.Join(readNote(original, "first"), readNote(original, "second"), readNote(original, "third")))
 }
 
 func TestInvalidStartIsRefused(t *testing.T) {

@@ -16,8 +16,11 @@ import (
 //	B -> A   RenewalReply(x)                     y has changed at B, and takes a round
 //	C -> A   RenewalReply(z)                     the heartbeats of x and z leave together
 //
-// Like a round, a renewal begins after the watch's previous event and needs both leases. An overlap that it does not
-// confirm in time, for whatever reason, takes a round, so a renewal is never repeated (journal/watch-cost.md).
+// Like a round, a renewal begins after the watch's previous event and needs both leases. If its reply is late, a round
+// for each overlap would only lengthen the queue, so it is repeated instead (journal/watch-cost.md).
+
+// renewalTimeout is how long a renewal may take. A watch with a shorter timeout uses rounds.
+const renewalTimeout = minSilenceWait
 
 // renewalBatch holds the renewals that began at one instant. It collects their results, so that the heartbeats share
 // one response to each client.
@@ -29,8 +32,6 @@ type renewalBatch struct {
 	pendingCount     int
 	// holdTimer is armed while finished renewals wait for the others.
 	holdTimer timer.Timer
-	// maxAge is the lowest Subscription.getMaxRenewalAge.
-	maxAge time.Duration
 }
 
 // renewal is one wire.Renewal. edges is parallel to its entries.
@@ -42,6 +43,7 @@ type renewal struct {
 	// unchangedMask is from the reply. The renewal also waits for the leases of this node's tiles.
 	unchangedMask       uint64
 	hasReply, hasLeases bool
+	sendCount           int
 	// deadline is armed until the renewal has finished.
 	deadline timer.Timer
 }
@@ -49,7 +51,7 @@ type renewal struct {
 // Renew is Check, but uses a renewal if nothing has changed. The outcome waits at most maxHold for those of other nodes.
 func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
 	e, g := s.edge, s.edge.engine
-	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || e.isFailing || !e.isReachable() {
+	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || s.timeout < renewalTimeout || e.isMismatched || !e.isReachable() {
 		s.Check(false)
 		return
 	}
@@ -57,25 +59,20 @@ func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
 		return
 	}
 	if g.renewalBatch == nil {
-		g.renewalBatch = &renewalBatch{engine: g, beganAt: g.Clock.Now, maxAge: timer.Never}
+		g.renewalBatch = &renewalBatch{engine: g, beganAt: g.Clock.Now}
 		g.Clock.Init(&g.renewalBatch.holdTimer, g.renewalBatch.report)
 	}
 	b := g.renewalBatch
-	b.maxAge = min(b.maxAge, s.getMaxRenewalAge())
 	b.holdTimer.SetNoLaterThan(b.beganAt + maxHold)
 	r := b.getRenewal(e.neighbour.peer)
 	e.isRenewing, r.edges = true, append(r.edges, e)
 	r.Entries = append(r.Entries, wire.RenewalEntry{Envelope: e.getEnvelope(), Version: s.lastVersion})
 }
 
-// getMaxRenewalAge leaves a quarter of the timeout for sending the event, or for starting a round instead.
-func (s *Subscription) getMaxRenewalAge() time.Duration {
-	return min(s.timeout, minSilenceWait) * 3 / 4
-}
-
-// isAtLatestVersion reports that the subscription waits for no round, and has reported the last version that the edge knows.
+// isAtLatestVersion reports that the subscription waits for no round, and has reported the cells of the edge's last version.
 func (s *Subscription) isAtLatestVersion() bool {
-	return !s.deadline.IsArmed() && s.lastVersion != 0 && s.lastVersion == s.edge.versions.latest.version
+	latest := &s.edge.versions.latest
+	return !s.deadline.IsArmed() && s.hasReported && latest.version != 0 && latest.digest == s.last.Digest
 }
 
 // getRenewal returns a renewal for peer that can take another entry.
@@ -87,7 +84,7 @@ func (b *renewalBatch) getRenewal(peer *link.Peer) *renewal {
 	}
 	b.engine.lastRenewalID++
 	r := &renewal{Renewal: wire.Renewal{Stamp: b.beganAt, ID: b.engine.lastRenewalID}, batch: b, peer: peer}
-	b.engine.Clock.Init(&r.deadline, r.finish)
+	b.engine.Clock.Init(&r.deadline, r.handleTimeout)
 	b.unsent = append(b.unsent, r)
 	b.pendingCount++
 	return r
@@ -105,14 +102,35 @@ func (g *Engine) sendRenewals() {
 			continue
 		}
 		g.renewals[r.ID] = r
-		// The reply may wait for a confirmation.
-		r.deadline.SetAfter(min(2*r.peer.RoundTrip.GetTimeout(0), b.maxAge))
-		g.message = r.Append(g.message[:0])
-		g.Link.Send(r.peer, wire.ClassAgreement, g.message)
+		r.send()
 		renewLeases(r.edges, func() {
 			r.hasLeases = true
 			r.finishIfComplete()
 		})
+	}
+}
+
+func (r *renewal) send() {
+	g := r.batch.engine
+	// The reply may wait for a confirmation, so even the first timeout is doubled.
+	r.sendCount++
+	r.deadline.Set(min(g.Clock.Now+r.peer.RoundTrip.GetTimeout(r.sendCount), r.batch.beganAt+renewalTimeout))
+	if !r.hasReply && g.canSendRenewal(r.peer) {
+		g.message = r.Append(g.message[:0])
+		g.Link.Send(r.peer, wire.ClassAgreement, g.message)
+	}
+}
+
+func (r *renewal) handleTimeout() {
+	b := r.batch
+	if r.peer.LastHeardAt < b.beganAt {
+		// One exchange times the link, and finds out whether the node is silent.
+		r.edges[0].probe()
+	}
+	if b.engine.Clock.Now-b.beganAt >= renewalTimeout || r.peer.IsSilent() {
+		r.finish()
+	} else {
+		r.send()
 	}
 }
 
@@ -193,7 +211,7 @@ func (g *Engine) HandleRenewalReply(received link.Message) error {
 		return err
 	}
 	if r := g.renewals[reply.ID]; r != nil && r.peer == received.Peer && !r.hasReply {
-		if !reply.IsDelayed && !r.peer.IsSelf() {
+		if !reply.IsDelayed && r.sendCount == 1 && !r.peer.IsSelf() {
 			r.peer.RecordReply(r.batch.beganAt)
 		}
 		r.hasReply, r.unchangedMask = true, reply.UnchangedMask
@@ -222,27 +240,30 @@ func (r *renewal) finish() {
 func (b *renewalBatch) report() {
 	for _, r := range b.finished {
 		for index, e := range r.edges {
-			e.reportRenewal(r.Entries[index].Version, b.beganAt, r.unchangedMask&(1<<index) != 0)
+			e.reportRenewal(r.Entries[index].Version, b.beganAt, r.hasReply, r.unchangedMask&(1<<index) != 0)
 		}
 	}
 	b.finished = nil
 }
 
 // reportRenewal serves the subscriptions that wait for a renewal of version, or starts a round for them.
-func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, isUnchanged bool) {
+func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, hasReply, isUnchanged bool) {
 	if e.isRenewing = false; len(e.subscriptions) == 0 {
 		return
 	}
 	isAgreed := isUnchanged && e.isLeasedAt(beganAt) && e.retainVersion(version)
-	outcome := &e.engine.renewedOutcome
+	e.isFailing = e.isFailing && !isAgreed
+	outcome, age := &e.engine.renewedOutcome, e.engine.Clock.Now-beganAt
 	*outcome = Outcome{Version: version, View: e.TakeView(), BeganAt: beganAt, Estimate: Estimate{IsKnown: true}}
 	for _, s := range e.subscriptions {
 		switch {
 		case !s.isRenewing:
-		case isAgreed && s.isAtLatestVersion() && beganAt > s.reportedAt && e.engine.Clock.Now-beganAt <= s.getMaxRenewalAge():
+		case isAgreed && s.isAtLatestVersion() && beganAt > s.reportedAt && age < s.timeout:
 			s.report(outcome)
+		case !hasReply && !s.deadline.IsArmed() && age >= s.timeout:
+			s.report(e.describeUnsettled(beganAt))
 		default:
-			s.awaitRound(max(beganAt, s.reportedAt, e.engine.Clock.Now-s.getMaxRenewalAge()))
+			s.awaitRound(max(beganAt, s.reportedAt, e.engine.Clock.Now-renewalTimeout/2))
 		}
 		s.isRenewing = false
 	}

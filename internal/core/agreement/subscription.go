@@ -129,14 +129,15 @@ func (s *Subscription) handleDeadline() {
 // offer considers an agreed version whose round began with message sentID.
 func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 	// A round that the subscription did not wait for must leave time to send its event.
-	maxAge := s.timeout / 2
+	age, maxAge := s.edge.engine.Clock.Now-outcome.BeganAt, s.timeout/2
 	if s.deadline.IsArmed() && outcome.BeganAt >= s.waitingSince {
 		maxAge = s.timeout
 	}
-	if (sentID >= s.minID || outcome.BeganAt > s.reportedAt) && s.edge.engine.Clock.Now-outcome.BeganAt <= maxAge {
+	if (sentID >= s.minID || outcome.BeganAt > s.reportedAt) && age <= maxAge {
 		s.stopWaiting()
 		s.report(outcome)
-	} else if s.lastVersion == 0 {
+	} else if s.lastVersion == 0 && age <= s.timeout {
+		// After a slower round, the next would only keep the queue full that delayed it.
 		s.Check(false)
 	}
 }

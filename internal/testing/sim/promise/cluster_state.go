@@ -71,8 +71,9 @@ func (c *Checker) checkPlacement(placement *clusterstate.Placement, previous *cl
 		old = previous.Find(placement.Tile)
 	}
 	if placement.AttemptRevision > previous.GetRevision() {
-		clear(c.getTileHistory(placement.Tile).electees)
-		if old != nil && (!old.IsNew || old.AttemptRevision == 0) {
+		history := c.getTileHistory(placement.Tile)
+		clear(history.electees)
+		if len(history.tenures) > 0 || old != nil && (!old.IsNew || old.AttemptRevision == 0) {
 			c.cluster.Failf("cluster state: revision %d creates %s again, which may have served", c.latestState.Revision, name)
 		}
 		old = nil

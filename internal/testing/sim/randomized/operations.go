@@ -18,7 +18,9 @@ import (
 // operation is a command of the operator.
 type operation struct {
 	*sim.Operation
-	description string
+	// leavesTwoMachines reports that fewer than three of the present machines remain, so that each log loses a replica.
+	leavesTwoMachines bool
+	description       string
 	// subject is equal for two commands that would undo each other's steps.
 	subject string
 	isDrain bool
@@ -61,6 +63,8 @@ func (r *run) apply(next *topology.Topology) *operation {
 	if o.subject = o.description; next == r.cluster.TopologyFile || len(departure.Sealing) > 0 || slices.ContainsFunc(r.layout.nodes, isRemoved) {
 		o.subject = "removal"
 	}
+	remaining := slices.DeleteFunc(slices.Clone(next.Nodes), func(peer *topology.Peer) bool { return r.cluster.Topology.NodesByID[peer.ID] == nil })
+	o.leavesTwoMachines = topology.CountMachines(remaining) < 3
 	if r.isActive && len(departure.Leaving) > 0 {
 		r.disturbDeparture(pick(r.random, departure.Leaving...))
 	}
@@ -91,11 +95,11 @@ func (r *run) moveTile(tile cell.TileID, target *sim.Node) *operation {
 }
 
 func (r *run) drain(machine string) *operation {
-	return r.addOperation(&operation{r.cluster.Control(controller.Command{Drain: machine}), "drain " + machine, machine, true})
+	return r.addOperation(&operation{Operation: r.cluster.Control(controller.Command{Drain: machine}), description: "drain " + machine, subject: machine, isDrain: true})
 }
 
 func (r *run) undrain(machine string) {
-	r.addOperation(&operation{r.cluster.Control(controller.Command{Undrain: machine}), "undrain " + machine, machine, false})
+	r.addOperation(&operation{Operation: r.cluster.Control(controller.Command{Undrain: machine}), description: "undrain " + machine, subject: machine})
 }
 
 func (r *run) moveRandomTile() {

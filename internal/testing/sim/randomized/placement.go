@@ -45,7 +45,8 @@ func (r *run) hasThreeReplicas() bool {
 	if state == nil {
 		return len(r.cluster.Machines) >= 3
 	}
-	return len(state.Retiring) == 0 && !slices.ContainsFunc(r.operations, func(o *operation) bool { return o.subject == "removal" }) &&
+	remaining := slices.DeleteFunc(slices.Clone(r.cluster.Topology.Nodes), func(peer *topology.Peer) bool { return slices.Contains(state.Retiring, peer.ID) })
+	return topology.CountMachines(remaining) >= 3 && !slices.ContainsFunc(r.operations, func(o *operation) bool { return o.leavesTwoMachines }) &&
 		!slices.ContainsFunc(state.Placements, func(placement clusterstate.Placement) bool { return len(placement.Replicas) < 3 })
 }
 

@@ -183,7 +183,7 @@ func (r *run) requireRedundancy() {
 func (r *run) findUnreadyNode() string {
 	for _, n := range r.listMembers() {
 		// A node that was added again, but still has an older file, exits if a lagging peer sends it the generation without it.
-		if n.IsRemoved && n.Machine.Topology != r.cluster.Topology {
+		if n.IsRemoved && n.Machine.Topology != r.cluster.TopologyFile {
 			n.Machine.InstallTopology()
 			n.Start()
 		}

@@ -75,6 +75,9 @@ func listNames[Value any](previous, next map[string]Value) []string {
 }
 
 func (d *differ) compareNodes() {
+	if !slices.ContainsFunc(d.previous.Nodes, func(node *Peer) bool { return d.next.NodesByID[node.ID] != nil }) {
+		d.addRefusal("none of the present nodes remains, so the file describes another cluster; add the new nodes in a generation of their own")
+	}
 	for _, name := range listNames(d.previous.NodesByName, d.next.NodesByName) {
 		previous, next := d.previous.NodesByName[name], d.next.NodesByName[name]
 		switch {

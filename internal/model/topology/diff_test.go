@@ -110,3 +110,14 @@ func TestHighestGenerationJumpHasASuccessor(t *testing.T) {
 	_, err := ParseTopology(editExample(t, `"generation": 1`, `"generation": 18446744073709551615`))
 	assertErrorContains(t, err, "expected at most 2^63")
 }
+
+func TestDiffRefusesAFileThatKeepsNoNode(t *testing.T) {
+	text := string(editExample(t, `"generation": 1`, `"generation": 2`))
+	next, err := ParseTopology([]byte(strings.NewReplacer(`"n0"`, `"n3"`, `"n1"`, `"n4"`, `"n2"`, `"n5"`).Replace(text)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if refusals := Diff(mustCompile(t, parseExample(t)), next, true).Refusals; len(refusals) != 1 || !strings.Contains(refusals[0], "another cluster") {
+		t.Errorf("the refusals are %q, expected one that says that the file describes another cluster", refusals)
+	}
+}

@@ -20,9 +20,10 @@ const (
 // Subscriber receives the outcomes of a Subscription.
 type Subscriber interface {
 	// IsFull makes the subscription wait, which coalesces the changes meanwhile.
-	IsFull() bool
-	// Notify delivers an outcome. previous is the view of the one before, or nil.
-	Notify(e *Edge, outcome *Outcome, previous *section.View)
+	IsFull(e *Edge) bool
+	// Notify delivers an outcome. previous is the view of the one before, or nil. A subscriber that declines
+	// the outcome must then be full.
+	Notify(e *Edge, outcome *Outcome, previous *section.View) (isAccepted bool)
 }
 
 // Subscription reads one overlap over and over, and reports each change of its cells or status.
@@ -83,7 +84,7 @@ func (s *Subscription) Check(isReportDue bool) {
 
 // awaitRound asks for a round, whose timeout counts from waitingSince.
 func (s *Subscription) awaitRound(waitingSince time.Duration) {
-	if s.deadline.IsArmed() || s.subscriber.IsFull() {
+	if s.deadline.IsArmed() || s.subscriber.IsFull(s.edge) {
 		return
 	}
 	s.waitingSince = waitingSince
@@ -144,16 +145,17 @@ func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 
 func (s *Subscription) report(outcome *Outcome) {
 	isChanged := outcome.Version != s.lastVersion || outcome.View.Digest != s.last.Digest
-	if !isChanged && !s.isReportDue || s.subscriber.IsFull() {
+	if !isChanged && !s.isReportDue || s.subscriber.IsFull(s.edge) {
 		return
 	}
 	previous := &s.last
 	if !s.hasReported || !outcome.View.HasChangesSince(previous) {
 		previous = nil
 	}
-	s.subscriber.Notify(s.edge, outcome, previous)
-	s.isReportDue = false
-	s.RecordReport(outcome)
+	if s.subscriber.Notify(s.edge, outcome, previous) {
+		s.isReportDue = false
+		s.RecordReport(outcome)
+	}
 }
 
 // RecordReport notes that the subscriber has outcome as of now. A subscriber that delivers an outcome late calls it again then.

@@ -45,7 +45,7 @@ const (
 	minGain = 0.1
 	// A machine with less than minReplicaShare of its share of the replicas gets backups.
 	minReplicaShare = 0.8
-	// maxMovedLogBytes takes a new owner about a quarter of a second to load, during which the tile is not served.
+	// maxMovedLogBytes costs a new owner about a quarter of a second of CPU time to load.
 	maxMovedLogBytes = 16 << 20
 	// machineRestDuration outlasts the smoothing of the reported loads.
 	machineRestDuration = 6 * time.Second

@@ -9,7 +9,9 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/statesync"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -206,11 +208,34 @@ func (n *Node) makeDefinitionTask() Task {
 			tiles = compiled.DefineTiles(func(tile cell.TileID) bool { return missing[tile] }, document.FieldVersion)
 		}
 		return func(n *Node) {
-			if n.isDefining, n.hasWrongFields = false, false; err != nil {
+			if err != nil {
 				n.Stop(fmt.Errorf("compile generation %d of the stored topology: %w", document.Generation, err))
-			} else if n.err == nil {
-				n.setTopology(new(*n.local), tiles)
 			}
+			n.installDefinitions(tiles)
 		}
+	}
+}
+
+// installDefinitions holds back the definition of a tile that the node serves until it has loaded the log with that.
+func (n *Node) installDefinitions(tiles []*topology.LocalTile) {
+	if n.err != nil {
+		return
+	}
+	var ready, held []*topology.LocalTile
+	for _, tile := range tiles {
+		if n.tiles[tile.ID] == nil || n.local.RoutesByID[tile.ID].Definition != tile.Definition ||
+			n.host.GetLog(tile.ID).Preload(tile, func() replication.StateMachine { return n.newOwnedTile(tile) }) {
+			ready = append(ready, tile)
+		} else {
+			held = append(held, tile)
+		}
+	}
+	if n.isDefining, n.hasWrongFields = held != nil, false; n.isDefining {
+		pollTimer := new(timer.Timer)
+		n.clock.Init(pollTimer, func() { n.installDefinitions(held) })
+		pollTimer.SetAfter(replication.PreloadPollInterval)
+	}
+	if ready != nil || held == nil {
+		n.setTopology(new(*n.local), ready)
 	}
 }

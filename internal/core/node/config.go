@@ -95,6 +95,12 @@ type Config struct {
 	// ScanCellCount is the number of cells that a read, a watch's snapshot or a search visits before the node does other
 	// work. A larger value ends them a little sooner, and delays the commits and probes behind them.
 	ScanCellCount int
+	// LargeCellCount is the size from which a new owner records a tile's changes for resumed watches, and from which the
+	// snapshots of an overlap are paced. A smaller value saves snapshots, and slows the loading of small tiles.
+	LargeCellCount int
+	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous tenure still
+	// serves. A smaller value shortens the outage, and makes the change take longer.
+	MinPreloadBytes uint64
 	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
 	// saves snapshot traffic and costs memory on the owner and both backups.
 	MinSnapshotBytes int
@@ -122,6 +128,8 @@ func NewConfig(local *topology.Local) Config {
 		PurgeDelay:              20 * time.Second,
 		HistoryBytes:            68 << 20,
 		ScanCellCount:           20_000,
+		LargeCellCount:          2000,
+		MinPreloadBytes:         64 << 10,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}

@@ -109,7 +109,7 @@ func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachin
 	if tile == topology.StateTile {
 		return (*Node)(n).newController()
 	}
-	return &ownedTile{tileContent: (*Node)(n).newContent(n.local.TilesByID[tile])}
+	return (*Node)(n).newOwnedTile(n.local.TilesByID[tile])
 }
 
 func (n *eventHandler) Complain(tile cell.TileID) {

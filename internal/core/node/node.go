@@ -72,6 +72,7 @@ type Node struct {
 	surveys       []*survey
 	pages         pageQueue
 	listings      []*listing
+	snapshotPacer snapshotPacer
 	// sharedCells holds the long results of listCells since the previous Flush.
 	sharedCells     map[overlapContent][]Cell
 	isLeaving       bool
@@ -105,7 +106,7 @@ func New(config Config) *Node {
 	n.health = n.newHealthMonitor()
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
-		Health: n.health, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
+		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
 		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
 	})
 	n.migrator = migration.New(migration.Options{Host: (*eventHandler)(n), Topology: local, Link: n.link, Clock: &n.clock, Disk: n.disk, Logger: config.Logger})
@@ -119,6 +120,7 @@ func New(config Config) *Node {
 	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
 	n.setTiles(nil)
+	n.clock.Init(&n.snapshotPacer.timer, n.admitNextSnapshot)
 	n.checkpointer.node, n.auditor.node = n, n
 	return n
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // ownedTile is one tenure of a tile at this node. It implements replication.StateMachine and agreement.Owner.
@@ -26,8 +27,16 @@ type ownedTile struct {
 	snapshotter  snapshotter
 	watches      []*Watch
 	resignTimer  timer.Timer
+	// resumptionTimer ends the time in which watches resume with their changes.
+	resumptionTimer timer.Timer
 	// requestCount counts the requests of clients.
 	requestCount uint64
+}
+
+func (n *Node) newOwnedTile(definition *topology.LocalTile) *ownedTile {
+	t := &ownedTile{tileContent: n.newContent(definition)}
+	t.section.RecordChanges(n.config.LargeCellCount)
+	return t
 }
 
 // Activate implements replication.StateMachine.
@@ -35,6 +44,8 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	n, tile := t.node, t.section.LocalTile
 	t.Owner, t.isActive, n.tiles[tile.ID] = owner, true, t
 	n.clock.Init(&t.resignTimer, t.Resign)
+	n.clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
+	t.resumptionTimer.SetAfter(resumptionDuration)
 	t.edges = n.engine.AddTile(t.section, t)
 	t.snapshotter.start(t)
 	t.startLearnedLog()
@@ -82,6 +93,7 @@ func (t *ownedTile) Deactivate() {
 	t.heldWrites = nil
 	t.edges.Remove()
 	t.resignTimer.Stop()
+	t.resumptionTimer.Stop()
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()

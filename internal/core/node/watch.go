@@ -38,6 +38,7 @@ type watchedOverlap struct {
 	subscription *agreement.Subscription
 	// resumeDigest is from WatchRequest.ResumeDigests.
 	resumeDigest uint64
+	admission    snapshotAdmission
 }
 
 // StartWatch starts a watch, or returns an *Error.
@@ -116,20 +117,30 @@ func (n *Node) StopWatch(watch *Watch) {
 // watchSubscriber turns the outcomes of a watch's subscriptions into events.
 type watchSubscriber Watch
 
-func (w *watchSubscriber) IsFull() bool { return w.listingCount > 0 || w.request.Sink.IsFull() }
+func (w *watchSubscriber) IsFull(edge *agreement.Edge) bool {
+	return w.listingCount > 0 || w.overlaps[edge.Overlap.Index].admission == admissionAwaited || w.request.Sink.IsFull()
+}
 
-func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcome, previous *section.View) {
+func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcome, previous *section.View) bool {
 	// The same cells have other values under other restriction maps.
 	event := WatchEvent{Digest: outcome.View.Digest.Low ^ edge.Overlap.Definition, Expiry: outcome.BeganAt + w.request.Timeout}
 	event.OverlapState = describeOutcome(edge, outcome)
-	resumeDigest := w.overlaps[edge.Overlap.Index].resumeDigest
-	if w.overlaps[edge.Overlap.Index].resumeDigest = 0; previous != nil {
+	watched, hasChanges := &w.overlaps[edge.Overlap.Index], previous != nil
+	if hasChanges {
 		event.Cells = appendChanges(nil, &outcome.View, previous)
-	} else if event.Digest != resumeDigest {
-		(*Watch)(w).deliverSnapshot(event, *outcome)
-		return
+	} else {
+		event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View)
 	}
-	w.request.Sink.Deliver(event)
+	switch {
+	case hasChanges:
+		w.request.Sink.Deliver(event)
+	case w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
+		(*Watch)(w).deliverSnapshot(event, *outcome)
+	default:
+		return false
+	}
+	watched.resumeDigest, watched.admission = 0, admissionNone
+	return true
 }
 
 func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {

@@ -71,7 +71,7 @@ func (f *follower) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	end, previous := f.owner.log.log.end, f.progress
 	hasLostLog := ack.Next < f.received || nonce != f.nonce
 	f.nonce, f.ack, f.canOwn, f.isInstalled, f.lastAckStamp, f.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.Stamp, 0
-	f.isChanging = ack.IsChanging
+	f.isChanging, f.preload.isComplete = ack.IsChanging, ack.IsPreloaded
 	if f.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
 		f.isDue, f.inFlight = true, f.inFlight[:0]
 		if previous != followerSilent {

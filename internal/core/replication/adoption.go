@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -14,11 +12,8 @@ type adoption struct {
 	source vote
 	parent stored.Header
 	// plan collects what the own replica lacks.
-	plan    splice
-	machine StateMachine
-	// machine has applied the adopted records up to loadedEnd. partial holds the bytes after that which have been read.
-	loadedEnd uint64
-	partial   []byte
+	plan splice
+	loader
 }
 
 func (e *election) beginAdoption(members []stored.Member) {
@@ -82,7 +77,7 @@ func (e *election) beginLoad() {
 		e.restart()
 		return
 	}
-	e.phase, e.loadedEnd, e.machine = phaseLoad, e.plan.Start, h.Application.NewStateMachine(l.tile)
+	e.phase, e.loader = phaseLoad, l.takeLoader(&e.plan)
 	e.retryTimer.Stop()
 	h.loading = append(h.loading, e)
 }
@@ -93,23 +88,14 @@ func (e *election) continueLoad(maxBytes int) int {
 		return 0
 	}
 	l, h, plan := e.log, e.log.host, &e.plan
-	from := e.loadedEnd + uint64(len(e.partial))
-	to := min(from+uint64(maxBytes), plan.getEnd())
-	if from < plan.offset {
-		e.partial = l.log.read(e.partial, from, min(to, plan.offset))
-	}
-	if to > plan.offset {
-		e.partial = append(e.partial, plan.data[max(from, plan.offset)-plan.offset:to-plan.offset]...)
-	}
-	records := trimPartialRecord(e.partial)
-	if err := e.machine.Load(records); err != nil {
+	byteCount, err := e.loadStep(&l.log, plan, maxBytes)
+	if err != nil {
 		h.Logger.Error("cannot own a tile, because the topology would drop stored data", "tile", l.getName(), "error", err)
 		l.loadError = err
 		e.beginRound()
 		return 0
 	}
-	byteCount := int(to - from)
-	if e.loadedEnd, e.partial = e.loadedEnd+uint64(len(records)), slices.Delete(e.partial, 0, len(records)); to < plan.getEnd() {
+	if e.getReadEnd() < plan.getEnd() {
 		return byteCount
 	}
 	// The epoch ends the log before a record that is incomplete.

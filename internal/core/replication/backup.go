@@ -66,6 +66,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		h.Application.ObserveOwner(l.tile, from.node.ID, header.Tenure)
 	}
 	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()
+	if request.Preloads && ack.CanOwn && ack.IsInstalled {
+		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], func() StateMachine { return h.Application.NewStateMachine(l.tile) })
+	}
 	h.Disk.AfterDurable(func() {
 		h.message = ack.Append(h.message[:0])
 		from.send(h.message)

@@ -63,6 +63,7 @@ type follower struct {
 	received, next                     uint64
 	catchUpEnd                         uint64
 	pacing                             pacing
+	preload                            preloadRequest
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -293,7 +294,7 @@ func (f *follower) sendAppend(size uint64, isCatchUp bool) {
 	h.data = l.log.read(h.data[:0], f.next, f.next+size)
 	request := wire.Append{
 		Tile: l.tile, HasHeader: !f.hasHeader || f.lacksCompletion(), Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: f.mayLeave,
-		Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: f.next, Data: h.data,
+		Preloads: h.Clock.Now < f.preload.expiresAt, Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: f.next, Data: h.data,
 	}
 	if request.MinRevision = l.getMinRevision(); request.HasHeader {
 		request.MinRevision = max(request.MinRevision, l.header.Revision)

@@ -77,6 +77,7 @@ type Options struct {
 	Random      *rand.Rand
 	Nonce       uint64
 
+	MinPreloadBytes                                     uint64
 	FailureTimeout, HeartbeatInterval                   time.Duration
 	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool
 }
@@ -108,6 +109,7 @@ type Host struct {
 	dirtyLogs     []*Log
 	dirtyContacts []*contact
 	loading       []*election
+	preloadTimer  timer.Timer
 	// handovers lists the tiles that are between this owner and the next.
 	handovers  []*Log
 	flushCount uint64
@@ -122,10 +124,12 @@ type Host struct {
 
 // NewHost returns a host without replicas, which waits for Replay and Start.
 func NewHost(options Options) *Host {
-	return &Host{
+	h := &Host{
 		Options: options, self: stored.Process{Node: options.Topology.Self.ID, Nonce: options.Nonce},
 		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{},
 	}
+	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
+	return h
 }
 
 // GetLog returns the node's replica of a tile, and creates an empty one on first use.

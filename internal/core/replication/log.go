@@ -47,6 +47,8 @@ type Log struct {
 
 	// staged is a log that will replace the replica once it is complete (invariant 1).
 	staged *stagedLog
+	// preload is nil unless the node is about to get a tenure by a planned change.
+	preload *preload
 	// fetchReply is the latest reply to a candidate's fetch.
 	fetchReply fetchReply
 	// committedEpoch is the latest epoch that its owner has reported as committed.
@@ -96,6 +98,9 @@ func (l *Log) write(entry stored.Entry) {
 	entry.Tile = l.tile
 	if err := l.apply(&entry); err != nil {
 		panic(err)
+	}
+	if l.preload != nil && !l.preload.isValidAfter(&entry) {
+		l.preload = nil
 	}
 	l.host.Disk.Append(&entry)
 }

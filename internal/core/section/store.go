@@ -46,6 +46,8 @@ type Tile struct {
 	HasDroppedCells bool
 
 	store *Store
+	// recent is nil unless the tile records its changes.
+	recent *recentChanges
 }
 
 // Store holds the history that the tiles of a node share.
@@ -109,6 +111,9 @@ func (s *Store) replaceState(c *Cell, joined cell.Register) (state, old *State) 
 	c.Strip.moveToNewest(c)
 	c.Strip.Section.LiveBytes += c.estimateSize(joined) - c.estimateSize(old.Register)
 	c.QueueIfGarbage()
+	if c.Strip.Section.recent != nil {
+		c.Strip.Section.recordChange(c, old)
+	}
 	return c.state, old
 }
 

@@ -105,6 +105,8 @@ type Append struct {
 	IsCommitted bool
 	// MayLeave tells a receiver that is shutting down that waiting longer would not help the tile.
 	MayLeave bool
+	// Preloads asks the receiver to load the log, because it is about to get the tile.
+	Preloads bool
 	Header   stored.Header
 	// Stamp is as in Probe.
 	Stamp uint64
@@ -116,7 +118,7 @@ type Append struct {
 
 // Append appends the encoding of m.
 func (m *Append) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAppend, m.Tile), m.HasHeader, m.IsCommitted, m.MayLeave)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAppend, m.Tile), m.HasHeader, m.IsCommitted, m.MayLeave, m.Preloads)
 	if m.HasHeader {
 		buffer = stored.AppendHeader(buffer, &m.Header)
 	} else {
@@ -130,7 +132,7 @@ func (m *Append) Append(buffer []byte) []byte {
 func (m *Append) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Tile = readTile(&d)
-	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave)
+	d.ReadFlags(&m.HasHeader, &m.IsCommitted, &m.MayLeave, &m.Preloads)
 	if m.HasHeader {
 		m.Header = stored.ReadHeader(&d)
 	} else {
@@ -157,14 +159,16 @@ type AppendAck struct {
 	IsEmpty, CanOwn bool
 	// IsChanging means that the installed copy of the header describes an incomplete change of voters.
 	IsChanging bool
-	Epoch      stored.Epoch
-	Next       uint64
+	// IsPreloaded means that the replica has done what Append.Preloads asks for.
+	IsPreloaded bool
+	Epoch       stored.Epoch
+	Next        uint64
 	Grant
 }
 
 // Append appends the encoding of m.
 func (m *AppendAck) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn, m.IsChanging)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAppendAck, m.Tile), m.NeedsHeader, m.IsInstalled, m.HasGap, m.IsEmpty, m.CanOwn, m.IsChanging, m.IsPreloaded)
 	return m.append(codec.AppendVarints(stored.AppendEpoch(buffer, m.Epoch), m.Next))
 }
 
@@ -172,7 +176,7 @@ func (m *AppendAck) Append(buffer []byte) []byte {
 func (m *AppendAck) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.Tile = readTile(&d)
-	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn, &m.IsChanging)
+	d.ReadFlags(&m.NeedsHeader, &m.IsInstalled, &m.HasGap, &m.IsEmpty, &m.CanOwn, &m.IsChanging, &m.IsPreloaded)
 	m.Epoch, m.Next = stored.ReadEpoch(&d), d.ReadVarint()
 	m.read(&d)
 	return d.Err

@@ -142,6 +142,10 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.ProducerRetention, config.ReceiptBytes, config.MaxProducerCount = 3*time.Second, receiptBytes, maxProducerCount
 		config.PurgeDelay, config.ScanCellCount = r.purgeDelay, scanCellCount
 		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
+		// The tiles of a run are small, so two thirds of the seeds treat every tile as large.
+		if options.Seed%3 != 0 {
+			config.LargeCellCount, config.MinPreloadBytes = 0, 0
+		}
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups

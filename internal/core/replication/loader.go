@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Loading takes about a second for a million cells, so the next owner of a planned change does it beforehand:
+//
+//	A -> B  Append(Preloads)        repeated each PreloadPollInterval, while A serves the tile
+//	B                               applies the committed records to a state machine that serves nothing
+//	B -> A  AppendAck(IsPreloaded)
+//	A                               hands over; B's election applies only the rest of the adopted log
+//
+// Invariant: a preload has read only bytes that the replica has not truncated or replaced since.
+
+const (
+	// PreloadPollInterval is how often the owner asks whether a preload is complete.
+	PreloadPollInterval = 10 * time.Millisecond
+	// A node preloads preloadStepBytes each preloadStepInterval, which takes about half of a core.
+	preloadStepBytes    = 64 << 10
+	preloadStepInterval = 2 * time.Millisecond
+	// preloadRetention is how long a preload that nobody asks for keeps its memory.
+	preloadRetention = 2 * time.Second
+	// An owner waits at most preloadTimeout for its successor, or leavingPreloadTimeout if its node is shutting down.
+	preloadTimeout        = time.Minute
+	leavingPreloadTimeout = 700 * time.Millisecond
+)
+
+// loader applies a log to a state machine in steps.
+type loader struct {
+	machine StateMachine
+	// machine has applied the records up to loadedEnd. partial holds the bytes after that which have been read.
+	loadedEnd uint64
+	partial   []byte
+}
+
+func (d *loader) getReadEnd() uint64 { return d.loadedEnd + uint64(len(d.partial)) }
+
+// loadStep reads up to maxBytes of log as plan would change it, and applies the whole records.
+func (d *loader) loadStep(log *pagedLog, plan *splice, maxBytes int) (byteCount int, err error) {
+	from := d.getReadEnd()
+	to := min(from+uint64(maxBytes), plan.getEnd())
+	if from < plan.offset {
+		d.partial = log.read(d.partial, from, min(to, plan.offset))
+	}
+	if to > plan.offset {
+		d.partial = append(d.partial, plan.data[max(from, plan.offset)-plan.offset:to-plan.offset]...)
+	}
+	records := trimPartialRecord(d.partial)
+	err = d.machine.Load(records)
+	d.loadedEnd, d.partial = d.loadedEnd+uint64(len(records)), slices.Delete(d.partial, 0, len(records))
+	return int(to - from), err
+}
+
+// preload is a loader that runs before its election.
+type preload struct {
+	loader
+	// definition and generation are those with which the machine was created.
+	definition *topology.LocalTile
+	generation uint64
+	expiresAt  time.Duration
+	// isComplete reports that it has once reached the end of the committed records, or has failed.
+	isComplete, hasFailed bool
+}
+
+// Preload begins or prolongs the loading of a state machine for definition. It reports whether a tenure could begin
+// without a long load.
+func (l *Log) Preload(definition *topology.LocalTile, newMachine func() StateMachine) bool {
+	h := l.host
+	if !l.needsPreload() {
+		return true
+	}
+	if p := l.preload; p == nil || p.definition != definition || p.generation != h.Topology.Generation {
+		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, definition: definition, generation: h.Topology.Generation}
+	}
+	l.preload.expiresAt = h.Clock.Now + preloadRetention
+	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
+	return l.preload.isComplete
+}
+
+func (l *Log) needsPreload() bool {
+	return l.tile != topology.StateTile && l.log.end-l.log.start > l.host.MinPreloadBytes
+}
+
+func (h *Host) advancePreloads() {
+	budget := preloadStepBytes
+	for _, l := range h.logs {
+		p := l.preload
+		if p == nil || h.Clock.Now >= p.expiresAt {
+			l.preload = nil
+			continue
+		}
+		end, _ := l.GetCommitEnd()
+		if budget > 0 && !p.hasFailed && p.getReadEnd() < end {
+			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget)
+			budget, p.hasFailed = budget-byteCount, err != nil
+		}
+		p.isComplete = p.isComplete || p.hasFailed || p.getReadEnd() >= end
+		h.preloadTimer.SetNoLaterThan(p.expiresAt)
+	}
+	if budget == 0 {
+		h.preloadTimer.SetAfter(preloadStepInterval)
+	}
+}
+
+// isValidAfter reports that the replica still continues what the preload has read once it has performed entry.
+func (p *preload) isValidAfter(entry *stored.Entry) bool {
+	switch entry.Type {
+	case stored.EntryInstall:
+		return p.isPrefixOf(&splice{Retention: entry.Retention, offset: entry.Offset})
+	case stored.EntryTrim:
+		return entry.Start <= p.loadedEnd
+	}
+	return true
+}
+
+func (p *preload) isPrefixOf(plan *splice) bool {
+	return plan.Start < plan.offset && p.getReadEnd() <= plan.offset
+}
+
+// takeLoader returns a loader for the log that plan describes, which continues the preload if that is possible.
+func (l *Log) takeLoader(plan *splice) loader {
+	h, p := l.host, l.preload
+	if l.preload = nil; p != nil && !p.hasFailed && p.isPrefixOf(plan) && p.definition == h.Topology.TilesByID[l.tile] && p.generation == h.Topology.Generation {
+		return p.loader
+	}
+	return loader{machine: h.Application.NewStateMachine(l.tile), loadedEnd: plan.Start}
+}
+
+// preloadRequest is the owner's state of its successor's preload.
+type preloadRequest struct {
+	beganAt, expiresAt time.Duration
+	isComplete         bool
+}
+
+// prepareSuccessor makes f preload the log, and reports whether the handover may begin.
+func (o *Owner) prepareSuccessor(f *follower) bool {
+	now, request, timeout := o.host.Clock.Now, &f.preload, preloadTimeout
+	if !o.log.needsPreload() {
+		return true
+	}
+	if now >= request.expiresAt {
+		*request = preloadRequest{beganAt: now}
+	}
+	if request.expiresAt = now + preloadRetention/2; o.host.isLeaving {
+		timeout = leavingPreloadTimeout
+	}
+	if now-f.sentAt >= PreloadPollInterval {
+		f.markDue()
+	}
+	o.reviewTimer.SetNoLaterThan(now + PreloadPollInterval)
+	return request.isComplete || now-request.beganAt >= timeout
+}

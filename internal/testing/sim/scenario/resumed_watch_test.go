@@ -1,0 +1,95 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+const largeOverlapCellCount = 4000
+
+// receivedEvents is a watch's sink that keeps every event.
+type receivedEvents struct{ events []node.WatchEvent }
+
+func (l *receivedEvents) IsFull() bool                  { return false }
+func (l *receivedEvents) End(error)                     {}
+func (l *receivedEvents) Deliver(event node.WatchEvent) { l.events = append(l.events, event) }
+
+// startLargeOverlap returns the tiles a and b, whose strip a-b has largeOverlapCellCount cells.
+func startLargeOverlap(t *testing.T) *scenario {
+	t.Helper()
+	nodes := []topology.NodeSpec{makeNode("a", "a", "c", "d"), makeNode("b", "b", "c", "d"), makeNode("c", "c", "b", "d"), makeNode("d", "d", "b", "c")}
+	s := newScenario(t, makeFile(nodes, topology.OverlapSpec{Name: "a-b", Tiles: []string{"a", "b"}, Strips: []topology.StripSpec{{Name: "a-b"}}}), 1, nil)
+	s.startAll()
+	for index := range largeOverlapCellCount / 500 {
+		s.writeBorder("a", fmt.Sprint("initial", index), 500)
+	}
+	s.RunFor(2 * time.Second)
+	return s
+}
+
+func (s *scenario) writeBorder(tile, prefix string, keyCount int) {
+	s.t.Helper()
+	request := &promise.Request{Tile: tile}
+	for index := range keyCount {
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "a-b", Field: "note", Name: fmt.Sprint(prefix, "-", index)}})
+	}
+	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+}
+
+func (s *scenario) watchBorder(resumeDigest uint64) *receivedEvents {
+	n, log := s.GetOwner("a"), new(receivedEvents)
+	tile := n.Local.TilesByName["a"]
+	n.Submit(func(machine *node.Node) {
+		_, err := machine.StartWatch(&node.WatchRequest{
+			Tile: tile, Overlaps: tile.Overlaps, ResumeDigests: []uint64{resumeDigest}, Timeout: watchTimeout, HeartbeatInterval: time.Second, Sink: log,
+		})
+		s.require(err == nil, "the watch to start")
+	})
+	return log
+}
+
+func TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides(t *testing.T) {
+	s := startLargeOverlap(t)
+	first := s.watchBorder(0)
+	s.writeBorder("b", "seen-b", 2)
+	s.writeBorder("a", "seen-a", 2)
+	s.RunFor(50 * time.Millisecond)
+	digest := first.events[len(first.events)-1].Digest
+	s.writeBorder("a", "initial0", 3)
+	s.writeBorder("b", "missed", 4)
+	s.GetNode("a").Crash()
+	s.waitUntil("a failover", func() bool { return s.GetOwner("a").GetTenure("a") != 0 })
+	s.writeBorder("a", "later", 1)
+
+	resumed := s.watchBorder(digest)
+	s.waitUntil("an event", func() bool { return len(resumed.events) > 0 })
+	if event := resumed.events[0]; event.IsSnapshot || len(event.Cells) != 8 {
+		t.Errorf("the first event has %d cells and IsSnapshot %t, expected the 8 changed cells", len(event.Cells), event.IsSnapshot)
+	}
+}
+
+func TestSnapshotsOfALargeOverlapArePaced(t *testing.T) {
+	const watchCount = 100
+	s := startLargeOverlap(t)
+	var logs []*receivedEvents
+	for range watchCount {
+		logs = append(logs, s.watchBorder(1))
+	}
+	countSnapshots := func() (count int) {
+		for _, log := range logs {
+			if len(log.events) > 0 && log.events[0].IsSnapshot && len(log.events[0].Cells) == largeOverlapCellCount {
+				count++
+			}
+		}
+		return count
+	}
+	s.RunFor(100 * time.Millisecond)
+	s.require(30 <= countSnapshots() && countSnapshots() <= 40, fmt.Sprintf("about 150,000 cells in 100 ms, but %d snapshots left", countSnapshots()))
+	s.RunFor(300 * time.Millisecond)
+	s.require(countSnapshots() == watchCount, "every watch to have its snapshot")
+}

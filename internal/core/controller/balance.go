@@ -118,7 +118,12 @@ func (b *balancer) balance(p *plan) {
 		return
 	}
 	slices.SortStableFunc(rested, func(a, b *machineModel) int { return compareUtilization(b, a) })
-	for _, machine := range rested {
+	// Tiles are the largest loads, so their machines choose targets before backups have filled those.
+	byOwnedLoad := slices.Clone(rested)
+	slices.SortStableFunc(byOwnedLoad, func(a, b *machineModel) int {
+		return cmp.Compare(b.sumOwnedLoad()/b.coreCount, a.sumOwnedLoad()/a.coreCount)
+	})
+	for _, machine := range byOwnedLoad {
 		minDuration, isLarge, moveCount := smallDeviationDuration, math.Abs(machine.getUtilization()-mean) >= largeDeviation*mean, b.moveCount
 		if isLarge || now < b.refinesUntil {
 			minDuration = largeDeviationDuration

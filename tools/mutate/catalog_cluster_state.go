@@ -3,6 +3,11 @@ package main
 // clusterStateMutations break the rules of the cluster state's creation, its revisions and the controller.
 var clusterStateMutations = []mutation{
 	{
+		"refill-unhealthy-node", "The controller places replicas on an unhealthy node", "internal/core/controller/plan.go",
+		"record.Health == wire.Healthy && ", "",
+		"TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers",
+	},
+	{
 		"create-without-all-nodes", "Three nodes of a file create a cluster", "internal/core/creation/creation.go",
 		"len(c.votes) == len(c.Topology.Nodes)", "len(c.votes) == min(3, len(c.Topology.Nodes))",
 		"TestNewNodesCreateNoSecondClusterState",

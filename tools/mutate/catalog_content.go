@@ -3,6 +3,11 @@ package main
 // contentMutations break the rules of cells, snapshots, storage and transport.
 var contentMutations = []mutation{
 	{
+		"resume-without-learned-cells", "A resumed watch misses the cells that a neighbour wrote meanwhile", "internal/core/section/resumption.go",
+		"second[:index]), true", "second[:0]), true",
+		"TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides",
+	},
+	{
 		"show-uncommitted-wide-cell", "A third tile's cell is shown before its commit", nodeDirectory + "intake.go",
 		"state != stripOpen || isWide(strip)", "state != stripOpen && !isWide(strip)",
 		"TestCellOfWideStripIsNotShownBeforeItsCommit",

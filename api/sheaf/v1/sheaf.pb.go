@@ -1567,7 +1567,8 @@ type WatchRequest struct {
 	// Default 250.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,4,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// By overlap, the digest of the last event that an earlier watch received. If the overlap's first event
-	// has the same digest, it is not a snapshot and has no cells.
+	// has the same digest, it is not a snapshot and has no cells. With another digest, it is a snapshot or
+	// lists the cells that have changed since.
 	ResumeDigests map[string]uint64 `protobuf:"bytes,5,rep,name=resume_digests,json=resumeDigests,proto3" json:"resume_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

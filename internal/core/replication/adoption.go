@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
@@ -79,7 +82,9 @@ func (e *election) beginLoad() {
 	}
 	e.phase, e.loader = phaseLoad, l.takeLoader(&e.plan)
 	e.retryTimer.Stop()
+	// The shortest load goes first, so that a large tile does not delay those that fail over with it.
 	h.loading = append(h.loading, e)
+	slices.SortStableFunc(h.loading, func(a, b *election) int { return cmp.Compare(a.plan.getEnd()-a.loadedEnd, b.plan.getEnd()-b.loadedEnd) })
 }
 
 // continueLoad applies about maxBytes, starts the epoch after the last record, and returns the bytes applied.

@@ -84,6 +84,7 @@ func (n *testNode) start(createsLogs bool) {
 	n.owner, n.host = nil, NewHost(Options{
 		Topology: n.local, Logger: slog.New(slog.DiscardHandler), Application: n, Clock: clock, Link: link.New(n.local.Self.ID, clock, n, nonce),
 		Disk: groupcommit.NewWriter(clock), Random: c.random, Nonce: nonce, FailureTimeout: failureTimeout, HeartbeatInterval: 400 * time.Millisecond, RecreateLostLogs: createsLogs,
+		MinPreloadBytes: 64 << 10,
 	})
 	n.host.Health = health.New(health.Options{Clock: clock, Link: n.host.Link, ListPartners: func(int) []topology.NodeID { return nil }})
 	for _, block := range n.blocks {

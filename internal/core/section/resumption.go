@@ -78,7 +78,8 @@ func (t *Tile) FindChangesSince(digest uint64, view *View) (cells []*Cell, isFou
 		cells = append(cells, change.cell)
 	}
 	slices.SortFunc(cells, func(a, b *Cell) int { return cmp.Or(a.Strip.Index-b.Strip.Index, cmp.Compare(a.Serial, b.Serial)) })
-	return slices.Compact(cells), isFound && !slices.ContainsFunc(cells, (*Cell).IsRemoved)
+	cells = slices.Compact(cells)
+	return cells, isFound && !slices.ContainsFunc(cells, (*Cell).IsRemoved)
 }
 
 // findPrefixesWithSum returns a prefix of first and one of second whose differences add up to sum.

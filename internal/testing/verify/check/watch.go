@@ -116,14 +116,14 @@ func (c *checker) checkWatchEvents(record *history.Record) {
 	w.writtenAfter = record.WrittenAfter
 }
 
-// findInitialView requires an overlap's first event to be a snapshot, unless the request resumes from a digest.
-// It returns the cells to which the event applies.
+// findInitialView requires an overlap's first event to be a snapshot, or to have the digest that the request
+// resumes from or the changes since. It returns the cells to which the event applies.
 func (c *checker) findInitialView(record *history.Record, w *watch, overlap *model.Overlap, event *sheafv1.WatchEvent) view {
 	initial := view{}
 	if event.GetSnapshot() {
 		return initial
 	}
-	if digest := w.request.GetResumeDigests()[overlap.Name]; digest != 0 {
+	if digest := w.request.GetResumeDigests()[overlap.Name]; digest != 0 && (digest == event.GetDigest() || len(event.GetCells()) > 0) {
 		maps.Copy(initial, c.resumableViews[resumePoint{overlapSide{overlap, w.tile}, digest}])
 	} else {
 		c.addViolation(RuleWatch, record, "the first event of overlap %q is not a snapshot and does not resume an earlier watch", overlap.Name)

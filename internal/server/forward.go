@@ -206,10 +206,13 @@ func (a *remoteAttempt) run(ctx context.Context, call func(context.Context) erro
 	if a.timeout > 0 {
 		defer time.AfterFunc(a.timeout, func() { cancel(errSilent) }).Stop()
 	}
-	defer time.AfterFunc(a.server.suspicionDelay, func() {
-		a.waitUntilSuperseded(ctx)
-		cancel(errSuperseded)
-	}).Stop()
+	// A replica may answer whichever node owns the tile.
+	if a.ForwardMode != sheafv1.ForwardReplica {
+		defer time.AfterFunc(a.server.suspicionDelay, func() {
+			a.waitUntilSuperseded(ctx)
+			cancel(errSuperseded)
+		}).Stop()
+	}
 	return a.convertError(ctx, call(a.Attach(ctx)))
 }
 

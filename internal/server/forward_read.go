@@ -74,9 +74,7 @@ func (s *Server) attemptRead(ctx context.Context, read *readCall, target *topolo
 	}
 	s.metrics.forwardedRequests.WithLabelValues("read").Inc()
 	attempt, receivedBytes, reservedBytes := s.newRemoteAttempt(ctx, read.tile, target), 0, 0
-	if attempt.ForwardMode, attempt.timeout = forwardMode, timeout; isReplicaRead {
-		attempt.supersededTimeout = timeout
-	}
+	attempt.ForwardMode, attempt.timeout = forwardMode, timeout
 	attempt.OnProgress = func(byteCount int) error {
 		if byteCount == 0 {
 			return nil

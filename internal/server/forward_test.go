@@ -345,6 +345,19 @@ func TestReplicaAnswersOnlyReadsThatAcceptIt(t *testing.T) {
 	}
 }
 
+// A replica is not the owner, which must not end a call whose connection takes longer than suspicionDelay to open.
+func TestReplicaReadWaitsForASlowConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithOptions(t, clusterOptions{})
+	server := cluster.west.server
+	attempt := &remoteAttempt{server: server, tile: cluster.west.getTileOwner("west"), target: cluster.central.local.Self}
+	attempt.ForwardMode = sheafv1.ForwardReplica
+	requireNoError(t, attempt.run(t.Context(), func(ctx context.Context) error {
+		time.Sleep(10 * server.suspicionDelay)
+		return ctx.Err()
+	}))
+}
+
 func TestForwardedWriteEndsWhileItsSilentOwnerKeepsTheTile(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})

@@ -163,7 +163,7 @@ func TestDefaultBudgetsFollowTheTiles(t *testing.T) {
 }
 
 func TestRecalibrationReachesANodeThatWasDown(t *testing.T) {
-	f := startFixture(t, withoutBalancing)
+	f := startFixture(t, localcluster.Options{})
 	f.write("west", newPositionWrite("west-tunnel", "train-7", 2000))
 	f.readAgreed("central", "west-central")
 	stopAndCheck := f.startLoad()
@@ -205,7 +205,7 @@ func TestAddingFieldAndRemovingOverlapUnderLoad(t *testing.T) {
 }
 
 func TestReplacingMachineAtOtherAddressesUnderLoad(t *testing.T) {
-	f := startFixture(t, withoutBalancing)
+	f := startFixture(t, localcluster.Options{})
 	stopAndCheck := f.startLoad()
 	checkNoError(t, f.selectNodes("n0").Wipe())
 	f.applyGeneration(func(file *topology.File) { f.assignAddresses(&file.Nodes[0], "the replacement of n0") })

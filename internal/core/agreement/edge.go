@@ -86,8 +86,9 @@ type Edge struct {
 	subscriptions []*Subscription
 	// waitingCount is the number of subscriptions that wait for a round.
 	waitingCount int
-	// isRenewing is set while a renewal has the edge.
-	isRenewing bool
+	// isRenewing is set while a renewal has the edge, which it has had since renewalBeganAt.
+	isRenewing     bool
+	renewalBeganAt time.Duration
 	// lastAgreed is the latest agreement that the neighbour has made valid for watches, and lastAgreedID the
 	// message that began its round. isOffering is set while it waits for this tile's lease.
 	lastAgreed   Outcome

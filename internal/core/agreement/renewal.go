@@ -65,7 +65,7 @@ func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
 	b := g.renewalBatch
 	b.holdTimer.SetNoLaterThan(b.beganAt + maxHold)
 	r := b.getRenewal(e.neighbour.peer)
-	e.isRenewing, r.edges = true, append(r.edges, e)
+	e.isRenewing, e.renewalBeganAt, r.edges = true, b.beganAt, append(r.edges, e)
 	r.Entries = append(r.Entries, wire.RenewalEntry{Envelope: e.getEnvelope(), Version: s.lastVersion})
 }
 
@@ -263,7 +263,7 @@ func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, hasReply, is
 		case !hasReply && !s.deadline.IsArmed() && age >= s.timeout:
 			s.report(e.describeUnsettled(beganAt))
 		default:
-			s.awaitRound(max(beganAt, s.reportedAt, e.engine.Clock.Now-renewalTimeout/2))
+			s.Check(false)
 		}
 		s.isRenewing = false
 	}

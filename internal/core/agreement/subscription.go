@@ -79,15 +79,13 @@ func (s *Subscription) RequestReport() { s.isReportDue = true }
 // Check asks for a round. Its outcome is reported if it differs from the last, or if isReportDue is set.
 func (s *Subscription) Check(isReportDue bool) {
 	s.isReportDue = s.isReportDue || isReportDue
-	s.awaitRound(s.edge.engine.Clock.Now)
-}
-
-// awaitRound asks for a round, whose timeout counts from waitingSince.
-func (s *Subscription) awaitRound(waitingSince time.Duration) {
 	if s.deadline.IsArmed() || s.subscriber.IsFull(s.edge) {
 		return
 	}
-	s.waitingSince = waitingSince
+	if s.waitingSince = s.edge.engine.Clock.Now; s.isRenewing {
+		// The round replaces the renewal, and inherits its timeout.
+		s.waitingSince = max(s.edge.renewalBeganAt, s.reportedAt)
+	}
 	s.deadline.Set(s.getDeadline())
 	s.edge.waitingCount++
 	s.edge.hasUnsentDemand = true

@@ -1,0 +1,39 @@
+# What a watch costs
+
+## Problem
+
+With the whole city on 50 one-core machines, adding the watches raised the p99 of an acknowledgement from 65 to 93 ms, and
+packets cost more than code. Each watched overlap had a round every 250 ms, and a write to a quiet one needed three messages: the push, the watcher's round and its reply.
+
+## Changes
+
+The figures are for each write, from `BenchmarkWriteCost` in `internal/testing/experiment/citysim`: one seed, 1 ms each way, with reads.
+*Sparse* is 96 tiles on 24 nodes and *dense* 1,000 on 25. Each row includes those above it. A burst is an instant at which a node delivers events.
+
+| | Sparse packets | bytes | Dense packets | bytes | bursts | Sparse p50, p99 to agreed, ms |
+|---|---|---|---|---|---|---|
+| Before | 5.93 | 1,258 | 2.53 | 817 | 0.72 | 5.6, 9.9 |
+| One renewal for a pair of nodes, and one phase for a node's watches | 5.56 | 1,101 | 2.34 | 747 | 0.60 | 5.6, 9.8 |
+| A push completes the round | 5.18 | 1,073 | 2.21 | 739 | 0.60 | 4.1, 9.4 |
+| Its acknowledgement waits up to 10 ms; rounds do not loop | 4.99 | 1,054 | 2.12 | 729 | 0.60 | 4.1, 9.1 |
+| Removed: a broadcast's acknowledgement waits too | 4.97 | 1,054 | 2.12 | 728 | 0.60 | 4.1, 8.8 |
+
+A broadcast's acknowledgement already shared a round's datagram. Of the 2.12 packets that remain, 1.14 are appends and their
+acknowledgements, 0.35 probes and their replies, 0.21 pushes, 0.17 replies, and 0.04 renewals.
+
+## Choices
+
+- **A renewal is a request and a reply.** The prototype pushed it one way, which saves 0.02 packets when dense and at most 0.18 when sparse. But then it needs the
+  clocks, and each neighbour's heartbeats reach the client at a different time. A request also replaced the held heartbeats and the special case for two tiles on one node.
+- **Two tiles on one node still encode their exchanges.** Their cells must be translated between two sections anyway, and no packet is involved. Not measured.
+- **A watch with a timeout below 100 ms uses rounds,** so that all renewals have one timeout.
+
+## What failed
+
+- An overlap first counted as quiet 30 ms after it had *sent* cells. At a round trip of 40 to 90 ms every overlap was then quiet, the follower's second push had no version, and
+  watches became unsettled. The interval now also runs from the acknowledgement.
+- A late renewal first became a round for each overlap, and a round that was too slow began the next at once. On a saturated link both kept the queue full: in `capped` at 48 tiles,
+  seed 1, over 100 overlaps were still unsettled 4 s after the heal. With both changed, all agreed within 2.4 s. That run stays fragile. Before the cut, the balancer moves a busy tile to a machine that
+  then offers 115% of its cap, as it did before this work, and seed 4 still does not agree in time. The caps are twice the steady traffic, so each saving tightens them.
+- A round that replaced an unanswered renewal got a timeout of its own, which left a watch without an event for 514 ms. It now inherits the renewal's.
+- The event loop read the clock before it read datagrams. After a pause between the two, a stamp or a lease would have counted from before its arrival. The simulator cannot show this; it was found by reading.

@@ -186,6 +186,10 @@ func (r *run) checkLossOfMachine() {
 		return r.checker.GetLatestTenure(tile) != 0 || hasRepairs && r.files[0].RoutesByTile[tile] == nil
 	}
 	r.checkServiceOf(exists)
+	if hasRepairs && len(r.cluster.State.Retiring) > 0 {
+		// A node whose removal was interrupted gets no replica until the operator cancels that.
+		r.apply(r.cluster.TopologyFile)
+	}
 	if hasRepairs {
 		r.waitUntilNone("P10: expected a repair", func() string {
 			// A node that was added again stops if its file is old and a peer shows it the generation that removed it.

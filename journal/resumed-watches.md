@@ -21,4 +21,5 @@ records first, with half of a core, and the election applies the rest. No write 
 
 Loading on a mere suspicion was rejected: busy machines suspect each other often, and each would add load to them. A failover instead loads the shortest log first.
 
-A reload can still delay writes. Timing the event loop showed that the new tenure was not the cause. The growing heap starts collections, and the tuner's change of GOMAXPROCS waits for one to end.
+A reload can still delay writes. Timing the event loop showed that the new tenure was not the cause. The growing heap starts collections, and the tuner's change of GOMAXPROCS waited for one to end. That call now runs
+outside the loop. The loop still assists the collector when it allocates.

@@ -100,15 +100,27 @@ func (f *taskFilter) isUndisturbed(runner *taskRunner) bool {
 // processorLimit sets GOMAXPROCS to the sum of the tuner's count and that for a task.
 type processorLimit struct {
 	mutex                 sync.Mutex
-	baseCount, extraCount int
+	baseCount, extraCount atomic.Int64
 }
 
-func (l *processorLimit) setBaseCount(count int)  { l.update(&l.baseCount, count) }
-func (l *processorLimit) setExtraCount(count int) { l.update(&l.extraCount, count) }
+func (l *processorLimit) setBaseCount(count int) {
+	l.baseCount.Store(int64(count))
+	l.applyCounts()
+}
 
-func (l *processorLimit) update(field *int, count int) {
+func (l *processorLimit) setExtraCount(count int) {
+	l.extraCount.Store(int64(count))
+	l.applyCounts()
+}
+
+// requestBaseCount is setBaseCount for the event loop. runtime.GOMAXPROCS waits until a running collection has ended.
+func (l *processorLimit) requestBaseCount(count int) {
+	l.baseCount.Store(int64(count))
+	go l.applyCounts()
+}
+
+func (l *processorLimit) applyCounts() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	*field = count
-	runtime.GOMAXPROCS(l.baseCount + l.extraCount)
+	runtime.GOMAXPROCS(int(l.baseCount.Load() + l.extraCount.Load()))
 }

@@ -141,7 +141,7 @@ func (t *runtimeTuner) tune(now time.Time) {
 		cpuTime := readCPUTime()
 		if count := max(t.chooseProcessorCount(now, float64(cpuTime-t.cpuTime)/float64(elapsed)), t.minProcessorCount); count != t.processorCount {
 			t.processorCount = count
-			t.tasks.processors.setBaseCount(count)
+			t.tasks.processors.requestBaseCount(count)
 		}
 		t.cpuTime = cpuTime
 	}

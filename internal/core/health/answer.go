@@ -2,14 +2,22 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
+// maxCheckDuration allows for rounds that begin late.
+const maxCheckDuration = maxRoundCount * roundInterval * 5 / 4
+
 // asker is what this node does for one check of another. It runs each test once.
 type asker struct {
+	// nonce is that of its process. After expiresAt, its queries can only be delayed ones.
+	nonce     uint64
+	expiresAt time.Duration
+
 	hasTestedDisk, hasTestedClientPort bool
 	answer                             wire.HealthAnswer
 }
@@ -21,9 +29,12 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 		return err
 	}
 	a := m.askers[message.Peer.ID]
-	if a == nil || a.answer.Check != query.Check {
-		a = &asker{answer: wire.HealthAnswer{Check: query.Check, LossPercent: 100}}
+	if a == nil || a.nonce != message.Nonce || a.answer.Check < query.Check {
+		a = &asker{nonce: message.Nonce, expiresAt: m.Clock.Now + maxCheckDuration, answer: wire.HealthAnswer{Check: query.Check, LossPercent: 100}}
 		m.askers[message.Peer.ID] = a
+	}
+	if query.Check < a.answer.Check || m.Clock.Now > a.expiresAt {
+		return nil
 	}
 	if query.TestsDisk && !a.hasTestedDisk {
 		a.hasTestedDisk = true

@@ -13,8 +13,8 @@ import (
 // complaintInterval is how long a forwarding node waits for an owner before each complaint.
 const complaintInterval = 25 * time.Millisecond
 
-func slowDisk(minMilliseconds, maxMilliseconds time.Duration) sim.Degradation {
-	return sim.Degradation{ExtraDiskLatency: sim.Latency{Min: minMilliseconds * time.Millisecond, Max: maxMilliseconds * time.Millisecond}}
+func makeSlowDisk(minMilliseconds, maxMilliseconds int) sim.Degradation {
+	return sim.Degradation{ExtraDiskLatency: sim.Latency{Min: time.Duration(minMilliseconds) * time.Millisecond, Max: time.Duration(maxMilliseconds) * time.Millisecond}}
 }
 
 // startComplaints makes n complain about tile, as a forwarding node does, whenever isWaiting.
@@ -48,8 +48,8 @@ func TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers(t *testing.
 		expected wire.Health
 		timeout  time.Duration
 	}{
-		"fsync of 200 ms":     {slowDisk(200, 200), wire.HealthSlowDisk, time.Second},
-		"fsync of 800 ms":     {slowDisk(800, 800), wire.HealthSlowDisk, time.Second},
+		"fsync of 200 ms":     {makeSlowDisk(200, 200), wire.HealthSlowDisk, time.Second},
+		"fsync of 800 ms":     {makeSlowDisk(800, 800), wire.HealthSlowDisk, time.Second},
 		"full disk":           {sim.Degradation{}, wire.HealthFullDisk, time.Second},
 		"30% loss":            {sim.Degradation{LossProbability: 0.3}, wire.HealthPacketLoss, 3 * time.Second},
 		"blocked client port": {sim.Degradation{IsClientPortBlocked: true}, wire.HealthUnreachableClientPort, time.Second},
@@ -89,7 +89,7 @@ func TestBackupWithASlowDiskIsReplaced(t *testing.T) {
 	r := startRing(t, makeRingFile(1, 5, 3), nil)
 	backup := r.Nodes[3]
 	r.require(r.countOwned(backup) == 0 && r.countReplicas(backup) > 0, "%s to hold only backups", backup)
-	backup.Degradation = slowDisk(200, 400)
+	backup.Degradation = makeSlowDisk(200, 400)
 	r.waitUntil("the replicas to be replaced", func() bool { return r.countReplicas(backup) == 0 })
 	r.RunFor(2 * time.Second)
 	r.requireAvailable(handoverGap)
@@ -117,7 +117,7 @@ func TestDiskThatStallsRepeatedlyCostsUnderThreeSecondsInAll(t *testing.T) {
 
 func TestEquallyDegradedMachinesKeepTheirTiles(t *testing.T) {
 	for name, degradation := range map[string]sim.Degradation{
-		"fsync of 20 to 120 ms": slowDisk(20, 120), "fsync of 200 to 400 ms": slowDisk(200, 400), "fsync of 200 to 800 ms": slowDisk(200, 800),
+		"fsync of 20 to 120 ms": makeSlowDisk(20, 120), "fsync of 200 to 400 ms": makeSlowDisk(200, 400), "fsync of 200 to 800 ms": makeSlowDisk(200, 800),
 		"2% loss": {LossProbability: 0.01}, "10% loss": {LossProbability: 0.05}, "blocked client ports": {IsClientPortBlocked: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,7 @@ var clusterStateMutations = []mutation{
 	{
 		"refill-unhealthy-node", "The controller places replicas on an unhealthy node", "internal/core/controller/plan.go",
 		"record.Health == wire.Healthy && ", "",
-		"TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers",
+		"operations/TestRepairAvoidsAFullDisk",
 	},
 	{
 		"create-without-all-nodes", "Three nodes of a file create a cluster", "internal/core/creation/creation.go",

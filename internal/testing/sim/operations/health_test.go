@@ -84,6 +84,20 @@ func TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers(t *testing.
 	}
 }
 
+func TestRepairAvoidsAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 10), nil)
+	full, dead := r.Nodes[1], r.Nodes[2]
+	full.Disk.SetFull(true)
+	r.waitUntil("the replicas on the full disk to be replaced", func() bool { return r.countReplicas(full) == 0 })
+	r.RunFor(2 * time.Second)
+	dead.Crash()
+	r.waitUntil("the replicas of the dead machine to be replaced", func() bool {
+		r.require(r.countReplicas(full) == 0, "no replica on the full disk")
+		return r.countReplicas(dead) == 0
+	})
+}
+
 func TestBackupWithASlowDiskIsReplaced(t *testing.T) {
 	t.Parallel()
 	r := startRing(t, makeRingFile(1, 5, 3), nil)

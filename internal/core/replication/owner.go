@@ -231,9 +231,13 @@ func (o *Owner) flush() {
 	o.queueTail()
 	if o.epoch != epochWriting && !o.isFenced() {
 		o.trimLog()
+		sentEnd := o.queuedEnd
 		for _, f := range o.followers {
-			f.sendRecords()
+			if f.sendRecords(); f.progress == followerReplicating {
+				sentEnd = min(sentEnd, f.next)
+			}
 		}
+		o.log.log.compress(sentEnd)
 	}
 }
 

@@ -10,14 +10,16 @@ import (
 const (
 	// pageSize trades the memory of a nearly empty log against the number of allocations of a busy one.
 	pageSize = 8 << 10
-	// maxCompressedAppend is the most that one append compresses, which takes about a millisecond.
-	maxCompressedAppend = 512 << 10
+	// maxCompressedBytes is the most that one call compresses, which takes about a millisecond.
+	maxCompressedBytes = 512 << 10
 )
 
 // pagedLog holds the bytes [start, end) of a log. Bytes once written are never overwritten, so a
 // clone stays valid on another goroutine while the original grows, shrinks or is trimmed.
 type pagedLog struct {
 	start, end uint64
+	// compressedEnd is where the last call of compress ended.
+	compressedEnd uint64
 	// pages[0] covers the aligned page that contains start. A page shorter than pageSize is full and compressed.
 	pages [][]byte
 }
@@ -27,16 +29,24 @@ func newPagedLog(start uint64) pagedLog { return pagedLog{start: start, end: sta
 func (l *pagedLog) getPageIndex(offset uint64) int { return int(offset/pageSize - l.start/pageSize) }
 
 func (l *pagedLog) append(data []byte) {
-	for compresses := len(data) <= maxCompressedAppend; len(data) > 0; {
+	for len(data) > 0 {
 		index := l.getPageIndex(l.end)
 		if index == len(l.pages) {
 			l.pages = append(l.pages, make([]byte, pageSize))
 		}
 		size := copy(l.pages[index][l.end%pageSize:], data)
-		if data, l.end = data[size:], l.end+uint64(size); compresses && l.end%pageSize == 0 {
+		data, l.end = data[size:], l.end+uint64(size)
+	}
+}
+
+// compress compresses the full pages before end, which the caller does not expect to read soon.
+func (l *pagedLog) compress(end uint64) {
+	for offset := max(l.compressedEnd, l.start, end-min(end, maxCompressedBytes)); offset/pageSize < end/pageSize; offset += pageSize {
+		if index := l.getPageIndex(offset); len(l.pages[index]) == pageSize {
 			l.compressPage(index)
 		}
 	}
+	l.compressedEnd = end
 }
 
 // encodeBuffers holds arrays that fit any encoding of a page.
@@ -88,4 +98,4 @@ func (l *pagedLog) trim(start uint64) {
 	l.pages, l.start = slices.Delete(l.pages, 0, l.getPageIndex(start)), start
 }
 
-func (l *pagedLog) clone() pagedLog { return pagedLog{l.start, l.end, slices.Clone(l.pages)} }
+func (l *pagedLog) clone() pagedLog { return pagedLog{l.start, l.end, l.compressedEnd, slices.Clone(l.pages)} }

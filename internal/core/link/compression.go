@@ -31,16 +31,21 @@ func (l *Link) compress(peer *Peer, message []byte) []byte {
 	if len(message) <= wire.MaxMessageSize && !isRepair || len(message) > maxTransferSize {
 		return message
 	}
+	if compressed := l.encodeBlock(wire.TypeCompressed, message); len(compressed) < len(message) {
+		return compressed
+	}
+	return message
+}
+
+// encodeBlock returns a message of messageType with a Snappy block of data. It is valid until the next call.
+func (l *Link) encodeBlock(messageType wire.MessageType, data []byte) []byte {
 	buffer := l.compressed
-	if size := 1 + s2.MaxEncodedLen(len(message)); len(buffer) < size {
+	if size := 1 + s2.MaxEncodedLen(len(data)); len(buffer) < size {
 		buffer = make([]byte, size)
 		l.compressed = retainBuffer(buffer)
 	}
-	buffer[0] = byte(wire.TypeCompressed)
-	if size := 1 + len(s2.EncodeSnappy(buffer[1:], message)); size < len(message) {
-		return buffer[:size]
-	}
-	return message
+	buffer[0] = byte(messageType)
+	return buffer[:1+len(s2.EncodeSnappy(buffer[1:], data))]
 }
 
 func (l *Link) receiveCompressed(message Message) error {

@@ -41,8 +41,8 @@ type Link struct {
 	Window  Window
 	// Revision is that of the cluster state which the node has installed. Every datagram shows it.
 	Revision uint64
-	// Pressure is the busy share of the machine's cores, from 0 to 1.
-	Pressure float64
+	// MixesClasses lets a message leave in a datagram of a class with a higher priority.
+	MixesClasses bool
 
 	self    topology.NodeID
 	nonce   uint64
@@ -63,6 +63,7 @@ type Link struct {
 	queueDelay     queueDelay
 
 	scratch, compressed, decompressed []byte
+	unbundled                         [maxBundleBytes]byte
 }
 
 // New returns a link with unlimited budgets. nonce must be random.
@@ -133,7 +134,7 @@ func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
 
 func (l *Link) closeDatagrams() {
 	for _, peer := range l.openPeers {
-		peer.open = [wire.ClassCount]int{}
+		peer.open, peer.bundle.position = [wire.ClassCount]int{}, 0
 	}
 	l.openPeers = l.openPeers[:0]
 }
@@ -141,7 +142,6 @@ func (l *Link) closeDatagrams() {
 // TakeDatagrams returns the queued datagrams in order of priority. They are valid until the next Send.
 func (l *Link) TakeDatagrams() []wire.Datagram {
 	l.attachDeferred()
-	l.closeDatagrams()
 	clear(l.taken)
 	l.taken = l.taken[:0]
 	for class, outbox := range l.outbox {
@@ -151,6 +151,10 @@ func (l *Link) TakeDatagrams() []wire.Datagram {
 		}
 		l.outbox[class] = outbox[:0]
 	}
+	if len(l.taken) > 1 {
+		l.taken = l.bundleDatagrams(l.taken)
+	}
+	l.closeDatagrams()
 	return l.taken
 }
 
@@ -162,7 +166,7 @@ func (l *Link) Receive(from topology.NodeID, payload []byte) error {
 	}
 	peer := l.GetPeer(from)
 	peer.observeHeader(header)
-	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, header) })
+	return VisitMessages(frames, l.unbundled[:], func(frame []byte) error { return l.dispatch(peer, frame, header) })
 }
 
 // HasLoopback reports whether messages wait for DeliverLoopback.

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -192,4 +193,44 @@ func FuzzReceive(f *testing.F) {
 		p.runFor(10 * time.Millisecond)
 		p.expectOnly(body)
 	})
+}
+
+func TestBatchOfSimilarMessagesSharesADatagram(t *testing.T) {
+	p := newPair(t)
+	sender, message := p.links[0], append([]byte{byte(wire.TypeAppend)}, bytes.Repeat([]byte("record"), 30)...)
+	budget := &sender.Budgets[wire.ClassCommit]
+	before := *budget
+	var expected [][]byte
+	for index := range byte(30) {
+		message[1] = index
+		sender.Send(sender.GetPeer(1), wire.ClassCommit, message)
+		expected = append(expected, bytes.Clone(message[1:]))
+	}
+	p.runFor(time.Millisecond)
+	if !slices.EqualFunc(p.recorders[1].bodies, expected, bytes.Equal) {
+		t.Errorf("received %d messages, expected the %d that were sent, in order", len(p.recorders[1].bodies), len(expected))
+	}
+	if packetCount, byteCount := budget.SentPackets-before.SentPackets, budget.SentBytes-before.SentBytes; packetCount != 1 || byteCount != uint64(p.sentBytes) {
+		t.Errorf("counted %d packets and %d bytes, expected 1 and %d", packetCount, byteCount, p.sentBytes)
+	}
+}
+
+func TestDeferredMessageLeavesWithAnotherOrAtItsDeadline(t *testing.T) {
+	p := newPair(t)
+	requireReceivedAfter := func(duration time.Duration, expected int) {
+		t.Helper()
+		if p.runFor(duration); len(p.recorders[1].bodies) != expected {
+			t.Fatalf("received %d messages, expected %d", len(p.recorders[1].bodies), expected)
+		}
+	}
+	sender, message := p.links[0], []byte{byte(wire.TypeExchange)}
+	sender.Defer(sender.GetPeer(1), wire.ClassGossip, message, 10*time.Millisecond)
+	requireReceivedAfter(9*time.Millisecond, 0)
+	requireReceivedAfter(2*time.Millisecond, 1)
+	sender.Defer(sender.GetPeer(1), wire.ClassGossip, message, 10*time.Millisecond)
+	p.send(wire.ClassCommit, 100)
+	requireReceivedAfter(time.Millisecond, 3)
+	if actual := sender.Budgets[wire.ClassGossip].SentPackets; actual != 1 {
+		t.Errorf("sent %d gossip packets, expected 1", actual)
+	}
 }

@@ -39,6 +39,7 @@ type Peer struct {
 	deferred      []byte
 	deferredClass wire.Class
 	deferTimer    timer.Timer
+	bundle        bundle
 }
 
 // IsSelf reports whether messages to the peer stay inside the node.

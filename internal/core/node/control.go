@@ -98,7 +98,8 @@ func (n *Node) handleReport(message link.Message) error {
 func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
 
 // SetPressure passes the busy share of the machine's cores, from 0 to 1, whichever processes use them.
-func (n *Node) SetPressure(busyShare float64) { n.link.Pressure = busyShare }
+// Above a half, a packet costs more than the priority of its class gains.
+func (n *Node) SetPressure(busyShare float64) { n.link.MixesClasses = busyShare > 0.5 }
 
 // reportSource implements controller.Source.
 type reportSource Node

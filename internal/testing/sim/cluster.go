@@ -44,6 +44,8 @@ type Options struct {
 	TaskLatency Latency
 	// DatagramCost, unless 0, is the CPU time for each datagram sent or received that a node reports to the controller.
 	DatagramCost time.Duration
+	// BusyShare is the argument of node.Node.SetPressure for each node.
+	BusyShare float64
 	// DiscardsDiskWrites keeps the latency of the disks and stores nothing, so that every start finds
 	// an empty disk. It saves the memory of a large experiment in which no node restarts.
 	DiscardsDiskWrites bool

@@ -152,6 +152,7 @@ func (n *Node) Start() {
 	config.OnOwnerChange, config.OnTopologyChange = p.recordOwner, p.recordTopology
 	config.DialClientPort = p.dialClientPort
 	p.machine = node.New(config)
+	p.machine.SetPressure(c.Options.BusyShare)
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
 		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, ConvertFormat1: migration.Convert}

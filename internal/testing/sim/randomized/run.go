@@ -119,6 +119,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	if !r.hasDefaultLimits {
 		options.TaskLatency.Max = pick(r.random, options.TaskLatency.Max, options.TaskLatency.Max, 3*time.Second)
 		options.DatagramCost = pick(r.random, 0, time.Millisecond, 5*time.Millisecond)
+		options.BusyShare = pick(r.random, 0, 0.9)
 	}
 
 	snapshotBytes, checkpointBytes := pick(r.random, 1, 300, 3000, 1<<20), pick(r.random, 1, 1000, 10_000, 1<<20)

@@ -69,6 +69,7 @@ used, and any hedge could change that. A primary costs about 0.4 of its tile's l
 | The primary is the placement's first backup. The balancer models it, may exchange the two backups, and refines to 8% for 25 s after a large deviation | 0 | 9 |
 | A move needs a gain of 5%, not 10% (undone) | 0 | 7 |
 | A large deviation must last 6 s, not 3, and a small deficit is filled at once | 0 | 6 |
+| The machines with the busiest tiles choose their targets before backups fill them | 0 | 4 |
 
 After 3 s the averages showed only 60% of a new load, so the first round moved one busy tile too few. The second test requires three owners within 15 s, balance within
-30 s and then no move for 70 s. Five of its six failing seeds move one or two tiles late.
+30 s and then no move for 70 s. Three of its four failing seeds move one or two tiles late.

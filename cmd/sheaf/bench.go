@@ -115,7 +115,7 @@ func (f *benchFlags) registerWorkloadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&w.Pauses, "pauses", false, "pause each node for 500 ms in every 20 s; with --topology, 'sheaf bench pause' must do it")
 	flags.DurationVar(&w.CutAt, "cut-at", 0, "time in the measured interval at which a partition begins")
 	flags.DurationVar(&w.HealAt, "heal-at", 0, "time in the measured interval at which it heals; with --topology, you make the partition")
-	flags.Func("fault", "time the outage of `KIND:MACHINE@START-END`, where KIND is kill, stop, freeze or cut; repeatable; with --topology, you inject it", func(text string) error {
+	flags.Func("fault", "time the outage of `KIND:MACHINE@START-END`, where KIND is kill, stop, freeze, cut or loss; repeatable; with --topology, you inject it", func(text string) error {
 		fault, err := bench.ParseFault(text)
 		w.Faults = append(w.Faults, fault)
 		return err

@@ -22,10 +22,14 @@ const (
 	FaultFreeze FaultKind = "freeze"
 	// FaultCut drops the machine's peer datagrams while its nodes run.
 	FaultCut FaultKind = "cut"
+	// FaultLoss drops faultLossProbability of them.
+	FaultLoss FaultKind = "loss"
 )
 
+const faultLossProbability = 0.3
+
 var (
-	faultKinds   = []FaultKind{FaultKill, FaultStop, FaultFreeze, FaultCut}
+	faultKinds   = []FaultKind{FaultKill, FaultStop, FaultFreeze, FaultCut, FaultLoss}
 	faultPattern = regexp.MustCompile(`^([^:]+):(.+)@([^-]+)-(.+)$`)
 )
 
@@ -53,6 +57,8 @@ func ParseFault(text string) (Fault, error) {
 // String returns the form that ParseFault accepts.
 func (f Fault) String() string { return fmt.Sprintf("%s:%s@%v-%v", f.Kind, f.Machine, f.Start, f.End) }
 
+func (f Fault) dropsDatagrams() bool { return f.Kind == FaultCut || f.Kind == FaultLoss }
+
 func (w Workload) validateFaults() error {
 	const earliestStart = outageLead + outageWindow
 	for index, f := range w.Faults {
@@ -65,8 +71,8 @@ func (w Workload) validateFaults() error {
 			return fmt.Errorf("--fault %v follows %v, expected the order of their starts", f, w.Faults[index-1])
 		case slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool { return earlier.Machine == f.Machine && earlier.End >= f.Start }):
 			return fmt.Errorf("--fault %v starts before an earlier fault of machine %q has ended", f, f.Machine)
-		case f.Kind == FaultCut && slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool {
-			return earlier.Kind == FaultCut && earlier.End >= f.Start && earlier.End != f.End
+		case f.dropsDatagrams() && slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool {
+			return earlier.dropsDatagrams() && earlier.End >= f.Start && earlier.End != f.End
 		}):
 			return fmt.Errorf("--fault %v overlaps an earlier cut, expected both to have the same end", f)
 		}

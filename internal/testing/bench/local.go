@@ -30,7 +30,7 @@ type LocalOptions struct {
 	// UsesTLS gives the cluster credentials. Peer datagrams are encrypted in any case.
 	UsesTLS   bool
 	NodeFlags []string
-	// A LossPercent, a Cut or a FaultCut among Faults routes all peer datagrams through a relay in this process.
+	// A LossPercent, a Cut, or a FaultCut or FaultLoss among Faults routes all peer datagrams through a relay in this process.
 	LossPercent float64
 	Cut         Cut
 	Faults      []Fault
@@ -101,7 +101,7 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 	c.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
 		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags,
-		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil || slices.ContainsFunc(options.Faults, func(f Fault) bool { return f.Kind == FaultCut }),
+		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil || slices.ContainsFunc(options.Faults, Fault.dropsDatagrams),
 	})
 	if err != nil {
 		return err
@@ -156,7 +156,7 @@ func (c *LocalCluster) Cut() {
 // Heal implements Partitioner.
 func (c *LocalCluster) Heal() { c.cluster.Network().Heal() }
 
-// BeginFault implements FaultInjector. A FaultCut must be among LocalOptions.Faults.
+// BeginFault implements FaultInjector. A FaultCut or FaultLoss must be among LocalOptions.Faults.
 func (c *LocalCluster) BeginFault(f Fault) error {
 	switch nodes := c.cluster.Machine(f.Machine); f.Kind {
 	case FaultKill:
@@ -167,18 +167,20 @@ func (c *LocalCluster) BeginFault(f Fault) error {
 		nodes.Pause()
 	case FaultCut:
 		c.cluster.Network().Isolate(nodes.Names())
+	case FaultLoss:
+		c.cluster.Network().DegradeLinks(nodes.Names(), faultLossProbability)
 	}
 	return nil
 }
 
-// EndFault implements FaultInjector. The end of a FaultCut heals every cut.
+// EndFault implements FaultInjector. The end of a FaultCut or FaultLoss heals every cut.
 func (c *LocalCluster) EndFault(ctx context.Context, f Fault) error {
 	switch nodes := c.cluster.Machine(f.Machine); f.Kind {
 	case FaultKill, FaultStop:
 		return nodes.Start(ctx)
 	case FaultFreeze:
 		nodes.Resume()
-	case FaultCut:
+	case FaultCut, FaultLoss:
 		c.Heal()
 	}
 	return nil

@@ -75,6 +75,14 @@ func (n *Network) Isolate(names []string) {
 	n.addCut(func(source, destination string) bool { return isInside[source] != isInside[destination] })
 }
 
+// DegradeLinks drops each datagram between the named nodes and the other nodes with lossProbability, until Heal.
+func (n *Network) DegradeLinks(names []string, lossProbability float64) {
+	isInside := newNameSet(names)
+	n.addCut(func(source, destination string) bool {
+		return isInside[source] != isInside[destination] && rand.Float64() < lossProbability
+	})
+}
+
 // Partition drops all datagrams between nodes on different sides. A node on no side reaches all.
 func (n *Network) Partition(sides ...[]string) {
 	for index, side := range sides {

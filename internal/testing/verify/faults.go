@@ -63,6 +63,7 @@ var (
 		{"one-way", (*injector).cutOneWay},
 		{"isolate", (*injector).isolateNode},
 		{"loss", (*injector).degradeNetwork},
+		{"lossy-node", (*injector).degradeNode},
 	}
 	// impossibleFaults need control of a machine. Inject them from outside, into an attached cluster.
 	impossibleFaults = []history.SkippedFault{

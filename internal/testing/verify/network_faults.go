@@ -85,6 +85,16 @@ func (i *injector) degradeNetwork(ctx context.Context, current *injection) error
 	return nil
 }
 
+// degradeNode lasts long enough for the node to find itself unhealthy and hand its tiles over.
+func (i *injector) degradeNode(ctx context.Context, current *injection) error {
+	const lossProbability = 0.3
+	current.Lossy = true
+	i.cluster.Network().DegradeLinks(i.splitNodes(current, 1).Senders, lossProbability)
+	defer i.cluster.Network().Heal()
+	i.holdFault(ctx, current, maxCutDuration, longCutDuration)
+	return nil
+}
+
 // endWritesInPartition calls stopWriters inside a last partition, so that gossip alone has to repair that.
 func (i *injector) endWritesInPartition(ctx context.Context, stopWriters func()) {
 	if !i.isSelected("partition") {

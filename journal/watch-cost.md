@@ -37,3 +37,9 @@ acknowledgements, 0.35 probes and their replies, 0.21 pushes, 0.17 replies, and 
   then offers 115% of its cap, as it did before this work, and seed 4 still does not agree in time. The caps are twice the steady traffic, so each saving tightens them.
 - A round that replaced an unanswered renewal got a timeout of its own, which left a watch without an event for 514 ms. It now inherits the renewal's.
 - The event loop read the clock before it read datagrams. After a pause between the two, a stamp or a lease would have counted from before its arrival. The simulator cannot show this; it was found by reading.
+
+## The lease on a slow network
+
+At a round trip of 40 to 90 ms, most of a lease of 120 ms has elapsed when it arrives, and one of six busy watches had an unsettled event in 10 s. Renewing the lease
+one round trip early did not help (two of six), because only one probe is in flight. A probe now carries its sender's round trip, and the backup adds that, up to a third of the failure
+timeout, to the lease and to a successor's wait. None of the six then has an unsettled event.

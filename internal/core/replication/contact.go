@@ -114,7 +114,8 @@ type contact struct {
 	// followsOtherProcess reports that one of them may follow another process than the one with grantNonce.
 	followsOtherProcess bool
 	ownChangeCount      uint64
-	grantedAt           time.Duration
+	// grantedAt includes leaseExtension, which allows for the part of a lease that has elapsed when it arrives.
+	grantedAt, leaseExtension time.Duration
 }
 
 // sender is the process from which a message came.
@@ -139,7 +140,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	h.Clock.Init(&c.flushTimer, c.markDirty)
 	h.Clock.Init(&c.lazyTimer, c.sendLazyRecords)
 	// An earlier process of this node may have granted a lease until just before this one started.
-	c.grantedAt = h.startedAt
+	c.grantedAt = h.startedAt + h.getMaxLeaseExtension()
 	h.contacts, h.contactsByNode[id] = append(h.contacts, c), c
 	return c
 }
@@ -183,7 +184,7 @@ func (c *contact) beginProbing() {
 
 func (c *contact) sendProbe() {
 	h := c.host
-	probe := wire.Probe{IsRepeated: c.missCount >= doubtProbeCount, IsLeaving: h.isLeaving, Stamp: h.Clock.TakeStamp()}
+	probe := wire.Probe{IsRepeated: c.missCount >= doubtProbeCount, IsLeaving: h.isLeaving, Stamp: h.Clock.TakeStamp(), RoundTrip: c.roundTrip.GetExpected()}
 	h.message = probe.Append(h.message[:0])
 	c.send(h.message)
 	c.requestStamp, c.probeStamp = probe.Stamp, probe.Stamp
@@ -323,13 +324,16 @@ func (c *contact) checkIdle() {
 	c.idleTimer.Set(dueAt)
 }
 
+func (h *Host) getMaxLeaseExtension() time.Duration { return h.FailureTimeout / 3 }
+
 // makeGrant answers the request with stamp.
 func (c *contact) makeGrant(stamp uint64) wire.Grant {
 	h := c.host
 	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), Stamp: stamp, ChangeCount: c.ownChangeCount}
 	if c.missCount < doubtProbeCount {
 		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
-		grant.Lease, c.grantedAt = h.FailureTimeout*4/5, h.Clock.Now
+		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)
+		grant.Lease = (c.grantedAt + h.FailureTimeout - h.Clock.Now) * 4 / 5
 	}
 	return grant
 }
@@ -344,6 +348,7 @@ func (s sender) handleProbe(body []byte) error {
 		s.suspect()
 	}
 	s.noteLeaving(probe.IsLeaving)
+	s.leaseExtension = min(probe.RoundTrip, s.host.getMaxLeaseExtension())
 	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
 	s.send(s.host.message)
 	return nil

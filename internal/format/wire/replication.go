@@ -25,24 +25,26 @@ func readDuration(d *codec.Decoder) time.Duration {
 // Probe asks a node for a Grant. It is the heartbeat of a pair of nodes, the test of a suspected node, and
 // the confirmation of every tile that the sender owns and the receiver follows.
 //
-//	| type: 1 | flags: 1 | Stamp: v |
+//	| type: 1 | flags: 1 | Stamp: v | RoundTrip in microseconds: v |
 type Probe struct {
 	// IsRepeated means that the sender's earlier probes got no reply. IsLeaving means that it is shutting down.
 	IsRepeated, IsLeaving bool
 	// Stamp is the sender's node time, made unique. It orders replies and times them.
 	Stamp uint64
+	// RoundTrip is the sender's estimate, by which it asks the receiver to lengthen its leases.
+	RoundTrip time.Duration
 }
 
 // Append appends the encoding of m.
 func (m *Probe) Append(buffer []byte) []byte {
-	return codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.Stamp)
+	return appendTime(codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.Stamp), m.RoundTrip)
 }
 
 // Decode reads a message without its type byte.
 func (m *Probe) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	d.ReadFlags(&m.IsRepeated, &m.IsLeaving)
-	m.Stamp = d.ReadVarint()
+	m.Stamp, m.RoundTrip = d.ReadVarint(), readTime(&d)
 	return d.Err
 }
 

@@ -51,7 +51,7 @@ func listEncodings() []encoding {
 	return []encoding{
 		newEncoding(Fragment{1, 5000, 4, true, data}, encodeBody),
 		newEncoding(FragmentAck{1, FragmentWindow{3, [4]uint64{48, 0, 1, 0}}}, encodeBody),
-		newEncoding(Probe{true, false, 99}, encodeBody),
+		newEncoding(Probe{true, false, 99, time.Millisecond}, encodeBody),
 		newEncoding(ProbeReply{6, grant, 9}, encodeBody),
 		newEncoding(Query{7, true, 1 << 62, 4, 5, Resignation{3, 6}}, encodeBody),
 		newEncoding(Answer{7, true, false, true, false, true, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 7, 8, []topology.NodeID{5, 6}}, encodeBody),

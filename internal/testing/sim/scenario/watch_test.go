@@ -62,10 +62,7 @@ func (s line) requireSteadyAgreement(watcher string, key promise.Key, latency si
 // not discard each round in flight by reporting a timeout just before its reply arrives.
 func TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout(t *testing.T) {
 	for seed, watcher := range slices.Repeat([]string{"c", "f"}, 3) {
-		// At this round trip the default lease lapses now and then, which rightly gives an unsettled event.
-		s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) {
-			config.DisableShortcuts, config.FailureTimeout = true, 3*watchTimeout
-		}))
+		s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) { config.DisableShortcuts = true }))
 		s.startAll()
 		s.requireSteadyAgreement(watcher, borderKey, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond})
 	}

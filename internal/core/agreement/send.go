@@ -22,8 +22,11 @@ func (e *Edge) isReachable() bool {
 	return e.neighbour.isReachable() && (!e.neighbour.peer.IsSelf() || e.engine.bySide[e.side.Opposite()] != nil)
 }
 
+// isRound reports that a reader waits for the next message. In the gossip class, a push to a watcher could starve on a
+// full link, and the reply to the watcher's own round would wait for its acknowledgement.
 func (e *Edge) isRound() bool {
-	return (e.hasDemand() || e.isReplyOwed() && e.received.IsRound) && !e.isBacklogged()
+	servesNeighbour := e.isReplyOwed() && e.received.IsRound || e.received.HasReaders && e.backlog.HasEagerCells() && !e.repair.isActive
+	return (e.hasDemand() || servesNeighbour) && !e.isBacklogged()
 }
 
 // plan queues the edge's next message under the budget that pays for it.

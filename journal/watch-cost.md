@@ -33,8 +33,10 @@ acknowledgements, 0.35 probes and their replies, 0.21 pushes, 0.17 replies, and 
 - An overlap first counted as quiet 30 ms after it had *sent* cells. At a round trip of 40 to 90 ms every overlap was then quiet, the follower's second push had no version, and
   watches became unsettled. The interval now also runs from the acknowledgement.
 - A late renewal first became a round for each overlap, and a round that was too slow began the next at once. On a saturated link both kept the queue full: in `capped` at 48 tiles,
-  seed 1, over 100 overlaps were still unsettled 4 s after the heal. With both changed, all agreed within 2.4 s. That run stays fragile. Before the cut, the balancer moves a busy tile to a machine that
-  then offers 115% of its cap, as it did before this work, and seed 4 still does not agree in time. The caps are twice the steady traffic, so each saving tightens them.
+  seed 1, over 100 overlaps were still unsettled 4 s after the heal. In that run the balancer moves a busy tile, before the cut, to a machine that
+  then offers 115% of its cap, as it did before this work. The caps are twice the steady traffic, so each saving tightens them.
+- A push to a watcher left in the gossip class, which starved on that link, and its sender then ignored the watcher's rounds. It now leaves as a round. Seeds 1, 3, 5 and 7 then have no unsettled
+  overlap at the heal, and seeds 2, 6 and 8 agree in 0.9 to 2.1 s. Seed 4 takes 4.0 s and misses the target.
 - A round that replaced an unanswered renewal got a timeout of its own, which left a watch without an event for 514 ms. It now inherits the renewal's.
 - The event loop read the clock before it read datagrams. After a pause between the two, a stamp or a lease would have counted from before its arrival. The simulator cannot show this; it was found by reading.
 

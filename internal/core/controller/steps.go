@@ -48,6 +48,18 @@ func (p *plan) release(tile tileModel) {
 	}
 }
 
+// pingNodesBelow shows the revision to some nodes that lack floor. One without tiles, which a failed node separates
+// from the tree that spreads revisions, would otherwise learn it only with its next report.
+func (p *plan) pingNodesBelow(floor uint64) {
+	count := 0
+	for _, node := range p.nodeList {
+		if node.isAlive && p.nodes[node.ID].StateFloor < floor && count < maxNotifiedOwnerCount {
+			p.sendPing(node.ID)
+			count++
+		}
+	}
+}
+
 // raiseQuorumFloor records that all nodes of a quorum of the machines have stored the floor of the cluster state's log.
 func (p *plan) raiseQuorumFloor() {
 	floor, machineCount := p.state.Find(topology.StateTile).Floor, 0
@@ -61,6 +73,7 @@ func (p *plan) raiseQuorumFloor() {
 	case machineCount >= writeCount:
 		p.editState().QuorumFloor = floor
 	default:
+		p.pingNodesBelow(floor)
 		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf(
 			"%d of %d machines know that the cluster state has moved, and redundancy needs %d; start or remove the others", machineCount, len(p.machines), writeCount)})
 	}
@@ -86,7 +99,7 @@ func (p *plan) repair(tile tileModel) {
 		return
 	}
 	if p.hasCopySlot(tile) {
-		switch target := p.chooseReplica(tile.Replicas, tile.report.owner); {
+		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), p.chooseReplica(tile.Replicas, tile.report.owner)); {
 		case target == nil && failed.isRetiring:
 			return
 		case target == nil:
@@ -97,6 +110,23 @@ func (p *plan) repair(tile tileModel) {
 		}
 	}
 	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", failed.Machine), 0)
+}
+
+// findOutgoingVoter returns a ready voter that an incomplete move has taken from the placement, and that can stand
+// in for failed, or nil. After a second failure no other node can, because the placement must keep two ready voters.
+func (p *plan) findOutgoingVoter(tile tileModel, failed topology.NodeID) *nodeModel {
+	others := slices.DeleteFunc(slices.Clone(tile.Replicas), func(id topology.NodeID) bool { return id == failed })
+	if !slices.ContainsFunc(others, func(id topology.NodeID) bool { return !tile.isReady(id) }) {
+		return nil
+	}
+	for _, voter := range tile.report.Voters {
+		node := p.nodesByID[voter.Node]
+		if voter.IsReady && voter.Node != failed && node != nil && node.isEligible &&
+			!slices.ContainsFunc(others, func(id topology.NodeID) bool { return p.nodesByID[id].machine == node.machine }) {
+			return node
+		}
+	}
+	return nil
 }
 
 // findFailedReplica returns a silent replica, or else an unhealthy one that has given the tile up, or nil.

@@ -124,6 +124,11 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 		return false
 	case f == nil || f.isLeaving() || f.isSilent() && o.host.Clock.Now-f.changedAt >= exclusionTimeout:
 		return true
+	case !f.isPlaced && slices.ContainsFunc(o.log.route.Replicas, func(placed *topology.Peer) bool {
+		return placed.Machine == f.node.Machine && o.log.header.GetMember(placed.ID).IsVoter
+	}):
+		// Its replacement has joined two voters. Their machine must not hold two of the three.
+		return true
 	}
 	// A healthy voter leaves without a replacement only if the placement has none.
 	return !f.isPlaced && !slices.ContainsFunc(o.followers, func(other *follower) bool { return other.isPlaced && (!other.member.IsVoter || !other.isCurrent()) })

@@ -18,8 +18,7 @@ import (
 // datagrams, which lets the nodes of a machine share a slow link without a standing queue.
 //
 // A delay that persists at the smallest window has another cause: a busy CPU, other traffic or a longer
-// route. The window then tolerates more of it, so that it cannot stay closed. The tolerance falls again when that
-// delay has gone, or the window would fill it with a queue of its own.
+// route. The window then tolerates more of it, so that it cannot stay closed.
 //
 // The rejected alternatives are a window of at least one datagram, which keeps the queue that commits
 // wait in, and a fixed share of the node's traffic, which slows a fast network (journal/congestion.md).
@@ -192,9 +191,6 @@ func (w *Window) endFlight() {
 		// A flight that used less, for lack of backlog or credit, is no evidence for a larger window.
 		w.timelyFlightCount = min(w.timelyFlightCount+1, slowStartFlightCount)
 		w.sizeBytes = min(w.sizeBytes+w.sizeBytes*w.timelyFlightCount/slowStartFlightCount, maxWindowBytes)
-	}
-	if w.maxDelay < w.delayTolerance/4 {
-		w.delayTolerance = max(w.delayTolerance/2, minDelayTolerance)
 	}
 	elapsed := w.link.clock.Now - w.sentAt
 	interval := min(elapsed*MinGrantBytes/time.Duration(w.sizeBytes), maxFlightInterval)

@@ -25,6 +25,7 @@ acknowledgements, 0.35 probes and their replies, 0.21 pushes, 0.17 replies, and 
 
 - **A renewal is a request and a reply.** The prototype pushed it one way, which saves 0.02 packets when dense and at most 0.18 when sparse. But then it needs the
   clocks, and each neighbour's heartbeats reach the client at a different time. A request also replaced the held heartbeats and the special case for two tiles on one node.
+- **At most 512 overlaps share a phase,** so that a packed node does not deliver 3,000 heartbeats in one iteration. The table predates that limit.
 - **Two tiles on one node still encode their exchanges.** Their cells must be translated between two sections anyway, and no packet is involved. Not measured.
 - **A watch with a timeout below 100 ms uses rounds,** so that all renewals have one timeout.
 

@@ -78,8 +78,10 @@ type Node struct {
 	isLeaving       bool
 	compactionTimer timer.Timer
 	tasks           []Task
-	// checkOffset is the phase of the watches' checks. It is random, so that nodes do not check together.
+	// checkOffset shifts the watches' checks. It is random, so that nodes do not check together.
 	checkOffset time.Duration
+	// phaseOverlapCounts holds the number of watched overlaps in each phase.
+	phaseOverlapCounts []int
 	// unconnected lists the nodes that connectPeers has yet to greet.
 	unconnected  []topology.NodeID
 	connectTimer timer.Timer

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
@@ -13,7 +15,10 @@ import (
 // the timeout or the check interval.
 const heartbeatHoldDivisor = 4
 
-// Watch is a running watch. All watches of a node that have the same interval check together, so they share their
+// maxPhaseOverlaps bounds the overlaps of the watches that share a phase, and so the time for which their check holds the event loop.
+const maxPhaseOverlaps = 512
+
+// Watch is a running watch. The watches of a node that have the same phase and interval check together, so they share their
 // renewals, and their heartbeats share one response to each client (journal/watch-cost.md).
 type Watch struct {
 	node *Node
@@ -25,7 +30,9 @@ type Watch struct {
 	// One check in checksPerHeartbeat reports even without a change.
 	checkInterval                  time.Duration
 	checksPerHeartbeat, checkCount int
-	checkTimer                     timer.Timer
+	// phase is an index in Node.phaseOverlapCounts.
+	phase      int
+	checkTimer timer.Timer
 
 	// overlaps is indexed like the tile's overlaps.
 	overlaps []watchedOverlap
@@ -59,14 +66,30 @@ func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
 		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
 	}
 	n.clock.Init(&w.checkTimer, w.check)
+	w.phase = n.joinPhase(len(request.Overlaps))
 	w.setCheckTimer()
-	w.checkCount = int((n.clock.Now + n.checkOffset) / w.checkInterval)
+	w.checkCount = int(w.getPhaseTime() / w.checkInterval)
 	n.counters.WatchCount++
 	return w, nil
 }
 
+// joinPhase returns the first phase that has room for overlapCount more overlaps.
+func (n *Node) joinPhase(overlapCount int) int {
+	phase := slices.IndexFunc(n.phaseOverlapCounts, func(count int) bool { return count == 0 || count+overlapCount <= maxPhaseOverlaps })
+	if phase < 0 {
+		phase, n.phaseOverlapCounts = len(n.phaseOverlapCounts), append(n.phaseOverlapCounts, 0)
+	}
+	n.phaseOverlapCounts[phase] += overlapCount
+	return phase
+}
+
+// getPhaseTime shifts the node time by multiples of the golden ratio, which spreads any number of phases evenly.
+func (w *Watch) getPhaseTime() time.Duration {
+	return w.node.clock.Now + w.node.checkOffset + time.Duration(float64(w.phase)*math.Phi*float64(w.checkInterval))
+}
+
 func (w *Watch) setCheckTimer() {
-	w.checkTimer.SetAfter(w.checkInterval - (w.node.clock.Now+w.node.checkOffset)%w.checkInterval)
+	w.checkTimer.SetAfter(w.checkInterval - w.getPhaseTime()%w.checkInterval)
 }
 
 func (w *Watch) check() {
@@ -111,6 +134,7 @@ func (n *Node) StopWatch(watch *Watch) {
 	watches[watch.index], last.index = last, watch.index
 	watches[len(watches)-1], watch.tile.watches, watch.subscriptions = nil, watches[:len(watches)-1], nil
 	watch.checkTimer.Stop()
+	n.phaseOverlapCounts[watch.phase] -= len(watch.request.Overlaps)
 	n.counters.WatchCount--
 }
 

@@ -160,7 +160,8 @@ func (c *call) bufferBody() error {
 	} else if int64(len(data)) > limit {
 		return errTooLarge
 	}
-	c.request.Body = io.NopCloser(bytes.NewReader(data))
+	// A MultiReader drops data once it has been read, so that the call does not hold it while it waits.
+	c.request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(data)))
 	return nil
 }
 

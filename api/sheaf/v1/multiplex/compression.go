@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A client whose upgrade request has "CompressionHeader: Compression" accepts frames of KindCompressed.
+	// CompressionHeader in the upgrade request says that the client accepts frames of KindCompressed.
 	CompressionHeader = "Sheaf-Multiplex-Compression"
 	// Compression is the value of CompressionHeader.
 	Compression = "s2"
@@ -20,7 +20,7 @@ const (
 func AppendCompressed(buffer, frames []byte) []byte {
 	buffer, payloadOffset := BeginFrame(buffer, KindCompressed, 0)
 	buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(frames)))
-	block := s2.Encode(buffer[payloadOffset:cap(buffer)], frames)
+	block := s2.Encode(buffer[payloadOffset:cap(buffer)], frames) //nolint:staticcheck // The format is stable, and its successor would be another dependency.
 	return EndFrame(buffer[:payloadOffset+len(block)], payloadOffset)
 }
 

@@ -32,7 +32,8 @@ const (
 	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/freeing-space.md).
 	minCollectionInterval = time.Second
 	markedBytesPerSecond  = 64 << 20
-	// preferredCollectionInterval applies within half the limit of the headroom (journal/dense-edge.md).
+	// preferredCollectionInterval applies on one core, where a collection stops the event loop, within half the
+	// limit of the headroom (journal/dense-edge.md).
 	preferredCollectionInterval = 10 * time.Second
 	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
 	allocationSmoothing = 0.1
@@ -86,6 +87,7 @@ type runtimeTuner struct {
 	maxHeadroomBytes        uint64
 	gcPercent               int
 	allocatedBytesPerSecond float64
+	hasOneCore              bool
 
 	sampledAt      time.Time
 	cpuTime        time.Duration
@@ -96,7 +98,7 @@ type runtimeTuner struct {
 func newRuntimeTuner(tileCount int, tasks *taskRunner) *runtimeTuner {
 	t := &runtimeTuner{
 		tasks: tasks, maxProcessorCount: 1, processorCount: 1, heap: newHeapReader(),
-		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(),
+		gcPercent: defaultGCPercent, sampledAt: time.Now(), cpuTime: readCPUTime(), hasOneCore: runtime.NumCPU() == 1,
 	}
 	_ = affinity.AvoidDiskInterruptCore() // After a failure the node runs on every core.
 	var liveBytes uint64
@@ -176,7 +178,9 @@ func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveByte
 	t.allocatedBytesPerSecond += allocationSmoothing * (allocatedBytesPerSecond - t.allocatedBytesPerSecond)
 	heapBytes := float64(max(liveBytes, minHeapBytes))
 	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), heapBytes/markedBytesPerSecond), float64(t.maxHeadroomBytes))
-	headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), float64(t.maxHeadroomBytes)/2))
+	if t.hasOneCore {
+		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), float64(t.maxHeadroomBytes)/2))
+	}
 	target := max(100*max(headroomBytes, minHeapBytes)/heapBytes, minGCPercent)
 	if ratio := target / float64(t.gcPercent); ratio > gcPercentTolerance || ratio < 1/gcPercentTolerance {
 		return int(target)

@@ -31,14 +31,23 @@ func TestHeapHeadroomFollowsAllocationWithinItsLimit(t *testing.T) {
 		liveBytes               uint64
 		expected                float64
 	}{
-		{1 << 18, 2 << 20, 100}, {1 << 20, 2 << 20, 250}, {16 << 20, 2 << 20, 3200}, {1 << 30, 2 << 20, 6400}, {1 << 30, 128 << 20, 200},
-		{1 << 30, 1 << 30, 40}, {96 << 20, 128 << 20, 150}, {0, 128 << 20, 40}, {0, 4 << 20, 100},
+		{1 << 20, 2 << 20, 100}, {16 << 20, 2 << 20, 400}, {1 << 30, 2 << 20, 6400}, {1 << 30, 128 << 20, 200},
+		{1 << 30, 1 << 30, 40}, {48 << 20, 128 << 20, 75}, {0, 128 << 20, 40}, {0, 4 << 20, 100},
 	} {
 		for range 100 {
 			tuner.gcPercent = tuner.chooseGCPercent(step.allocatedBytesPerSecond, step.liveBytes)
 		}
 		if ratio := float64(tuner.gcPercent) / step.expected; max(ratio, 1/ratio) > gcPercentTolerance {
 			t.Fatalf("after %+v the GC percentage is %d", step, tuner.gcPercent)
+		}
+	}
+}
+
+func TestOneCoreCollectsRarelyWithinHalfTheHeadroom(t *testing.T) {
+	for allocatedBytesPerSecond, expected := range map[float64]int{4 << 20: 250, 32 << 20: 800} {
+		tuner := &runtimeTuner{maxHeadroomBytes: 256 << 20, gcPercent: defaultGCPercent, hasOneCore: true, allocatedBytesPerSecond: allocatedBytesPerSecond}
+		if percent := tuner.chooseGCPercent(allocatedBytesPerSecond, 16<<20); percent != expected {
+			t.Errorf("at %v bytes/s the GC percentage is %d, expected %d", allocatedBytesPerSecond, percent, expected)
 		}
 	}
 }

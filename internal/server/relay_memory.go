@@ -9,7 +9,7 @@ import (
 
 // relayExpansionFactor is the memory that relaying a watch response takes for each encoded byte: the decoded
 // messages, their new encoding, and its conversion to JSON.
-const relayExpansionFactor = 12
+const relayExpansionFactor = 24
 
 // relayMemory is what one response of a forwarded watch holds of limits.watchEventBytes, from its arrival until the client
 // has it. A large response waits for its share before it is received, and flow control keeps the rest at the owner.

@@ -137,3 +137,13 @@ recovering owner's own log, and catch-up that commits wait for, leave at the gos
 The scheduler's gain over `uniform` at 200 tiles is 0.32 to 0.35 at a budget of 8,000 bytes/s. At 20,000 it is 0.49 to 0.57, and at
 50,000 0.72 to 0.87, where single runs before this work gave 0.41 and 0.65. The window admits overlaps in order of arrival,
 which probably costs that. I did not try admitting them by energy.
+
+## A first sample that includes the queue
+
+A repair on a slow link delayed commits by up to 60 ms, depending on the moment of the heal. A peer without a measured round trip took its first pong as the
+usual one, so that pong was never late. With 40 such peers the window doubled from 1 kB to 32 kB while each flight took twice as long as the last.
+
+| Change | p99 acknowledgement over eight repairs |
+|---|---|
+| The wrong guess: halve the delay tolerance after a timely flight | 57.9 ms. It also slowed a repair on a busy CPU from about 1 s to 11.5 s, and was removed. |
+| Compare a first sample with the fastest pong of any peer | 18.4 ms |

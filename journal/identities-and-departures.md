@@ -53,6 +53,9 @@ A former member stays in the lineage until its strip is removed, even if no cell
 Two adjacent tiles that have both just joined a strip agree on it before its cells have reached them, like any two tiles that lag on a wide strip.
 That includes the writes of their own earlier memberships.
 
+A replica that is an epoch behind when `declare-lost` reaches it drops the declaration on learning that epoch, so the command must be repeated.
+Keeping the declaration would be unsafe if that epoch had readmitted the machine.
+
 ## The simulator
 
 The checker exempted every key that a removed tile had written or read. It now follows identities, and exempts only the keys of a removed field.

@@ -40,6 +40,8 @@ type clusterState struct {
 	reporter *controller.Reporter
 	// creator is nil once the node has a state.
 	creator *creation.Creator
+	// lostMachines lists the declarations that wait for the first state.
+	lostMachines []string
 }
 
 // Topology returns the node's present topology.

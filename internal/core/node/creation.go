@@ -29,6 +29,9 @@ func (n *Node) stopCreator() {
 	n.creator, n.startRevision = nil, n.state.Revision
 	n.startReplicas(creator.IsFounder(n.state))
 	creator.Stop(n.state)
+	for _, machine := range n.lostMachines {
+		n.host.DeclareLost(machine)
+	}
 }
 
 // handleMessageWhileEmpty drops everything that concerns a tile.

@@ -86,6 +86,9 @@ func (n *Node) DeclareLost(machine string) (tileCount int) {
 	if n.err != nil {
 		return 0
 	}
+	if n.creator != nil && !slices.Contains(n.lostMachines, machine) {
+		n.lostMachines = append(n.lostMachines, machine)
+	}
 	return n.host.DeclareLost(machine)
 }
 

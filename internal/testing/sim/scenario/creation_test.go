@@ -477,3 +477,37 @@ func TestWipeAfterCreationByTwoFoundersLeavesAController(t *testing.T) {
 	s.RunFor(3 * settleTime)
 	s.requireOneCluster()
 }
+
+func TestDeclarationReachesANodeThatHasNoStateYet(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc", "first@c"))
+	withheld := s.withholdState(s.GetNode("b"))
+	s.StartAll()
+	s.RunFor(2 * settleTime)
+	s.GetNode("c").Machine.Wipe()
+	s.RunFor(settleTime)
+	for _, n := range s.listNodes("ab") {
+		n.Submit(func(machine *node.Node) { machine.DeclareLost("c") })
+	}
+	s.RunFor(settleTime)
+	s.remove(withheld)
+	s.RunFor(3 * settleTime)
+	s.requireOneCluster()
+}
+
+// b takes the first epoch that it learns for the one that completes the first declaration.
+func TestRepeatedDeclarationReachesAReplicaThatWasBehind(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+	withheld := s.withholdState(s.GetNode("b"))
+	s.StartAll()
+	s.RunFor(2 * settleTime)
+	s.GetNode("c").Machine.Wipe()
+	s.RunFor(settleTime)
+	for range 2 {
+		for _, n := range s.listNodes("ab") {
+			n.Submit(func(machine *node.Node) { machine.DeclareLost("c") })
+		}
+		s.remove(withheld)
+		s.RunFor(2 * settleTime)
+	}
+	s.requireOneCluster()
+}

@@ -25,6 +25,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [controller](controller.md) | The controller |
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
+| [dense-edge](dense-edge.md) | The dense layout outside the core: loop pacing, compression and collections |
 | [end-to-end-tests](end-to-end-tests.md) | End-to-end tests and the recovery targets |
 | [failover-measurement](failover-measurement.md) | Measuring failover |
 | [failure-detection](failure-detection.md) | Detect failures on demand |

@@ -69,8 +69,9 @@ The first version looked for `OWNER_UNCONFIRMED` events alone, and its watches n
 ## The memory of forwarded watches
 
 A relay counted a response only after it had received and decoded it, at its encoded size, and never waited. 200 JSON watchers of 40,000 cells that did not read
-took the forwarding node to 3,347 MB. A response beyond 16 KiB now waits for the share of the largest one, at 12 times its encoded size, and the next is not received
-until it has left. The peak is 440 MB.
+took the forwarding node to 3,347 MB. A response beyond 16 KiB now waits for the share of the largest one, at 24 times its encoded size, and the next is not received
+until it has left. The peak is 526 to 541 MB in three runs; a factor of 12 gave 440 to 818.
 
-Not fixed: 64 unary JSON requests of 10,000 writes each take a one-core owner to 405 MB. Of its 250 MB of live heap, 74 MB are request bodies and 76 MB are
-JSON responses, which no limit counts.
+Only partly fixed: 64 unary JSON requests of 10,000 writes each took a one-core owner to 405 MB, against 300 by the sizing rule. Dropping a request's body once it
+has been read gives 330 to 340 MB. About 70 MB of JSON responses remain in Connect's buffer pool, which no limit counts. A `MarshalAppend` that reuses them gave 282 and 338 MB
+for one more copy of every response, and was not kept.

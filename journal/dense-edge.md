@@ -30,7 +30,10 @@ Compare rows only within a series, because the core changed between them.
 | | without huge pages | 30/100 | 68%, 3% |
 | | profile-guided optimisation | 28/98 | 67%, 3% |
 | | one batch of writes in each round trip instead of three | 31/102 | 65%, 3% |
-@@
+| 5 | **0 to 14 ms from 55% (chosen),** twice | 28/97, 29/96 | 67%, 4% |
+| | 0 to 8 ms from 50% | 27/114 | 69%, 5% |
+| | one batch of writes in each round trip; 40 tiles failed over | 35/163 | 67%, 4% |
+| | without S2, a fifth more TCP segments sent | 32/123 | 69%, 5% |
 
 ## Decisions
 
@@ -39,7 +42,8 @@ Compare rows only within a series, because the core changed between them.
 - **Compress responses of more than one segment** for the Go client, which asks for it in its upgrade request. Released clients do not, and work as before.
 - **Collect every 10 s on one core,** within half the limit of the headroom. The median node grows from 100 to 150 MB, and the largest reached 241. On every machine, it took a packed
   node from 273 to 494 MB for no gain.
-- **Three batches of writes in each round trip.** The client needs no signal from the node for this, since the round trip already grows with the node's load.
+- **Three batches of writes in each round trip.** The client needs no signal from the node for this, since the round trip already grows with the node's load. The evidence is the weakest: one comparison
+  gained 4 ms at the p50, one nothing, and the third was disturbed.
 - Not kept, for lack of a clear gain: delayed ACKs (5% fewer segments received), any change to the segments, profile-guided optimisation (255 µs of CPU for each write with and without), `SCHED_BATCH`, a higher
   priority, and flushing all client connections on one tick of 5 ms. The last three left the machines 84 to 88% busy.
 - Not built: writes and reads on one connection. The write stream's backpressure would then stop reads, and the tick above suggests little gain.

@@ -5,8 +5,8 @@ import "time"
 const (
 	// The least time between two iterations grows in proportion to the busy share above minPacedBusyShare, and is
 	// maxIterationInterval on a full core.
-	minPacedBusyShare    = 0.5
-	maxIterationInterval = 8 * time.Millisecond
+	minPacedBusyShare    = 0.55
+	maxIterationInterval = 14 * time.Millisecond
 	// A node is paced only if it uses minPacedCores and as much is used outside its process. A smaller node has
 	// nothing to batch. One that fills the core by itself batches anyway, and sleeping would lower its throughput.
 	minPacedCores = 0.15

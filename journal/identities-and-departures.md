@@ -38,7 +38,7 @@ A generation that takes a neighbour from a tile is applied in two revisions; int
 
 Only the leaving tiles and their neighbours take part. A dead one blocks the change, because it may hold acknowledged writes;
 `--abandon-writes` is the operator's declaration that it will not return. A departure first lasted until another command, so an interrupted `apply` left a
-tile refusing writes; it now ends 5 s after its command was last repeated.
+tile refusing writes; it now ends 5 s after its command was last repeated. Without a controller it lasts, because the change may have been committed.
 
 An open marker does not name its neighbour, and need not. The strip had two members then, and is sealed before they part, so the neighbour is
 the one that joined first. A new owner therefore no longer waits for a tile that was added since.

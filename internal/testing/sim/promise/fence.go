@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -78,15 +79,15 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 
 // HasVerifiedMajority reports that the latest header at the running replicas of a tile lists two of their
 // processes in each of its sets of voters. P8 then has no exception.
-func (c *Checker) HasVerifiedMajority(tile string) bool {
+func (c *Checker) HasVerifiedMajority(tile cell.TileID) bool {
 	var latest stored.Header
-	for _, n := range c.getTileHistory(c.cluster.GetTileID(tile)).holders {
-		if state := c.getRecord(n).replicas[c.cluster.GetTileID(tile)]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
+	for _, n := range c.getTileHistory(tile).holders {
+		if state := c.getRecord(n).replicas[tile]; state != nil && state.header.Epoch.Compare(latest.Epoch) > 0 {
 			latest = state.header
 		}
 	}
-	for _, n := range c.getTileHistory(c.cluster.GetTileID(tile)).holders {
-		if state := c.getRecord(n).replicas[c.cluster.GetTileID(tile)]; state != nil {
+	for _, n := range c.getTileHistory(tile).holders {
+		if state := c.getRecord(n).replicas[tile]; state != nil {
 			latest.MergeHolders(&state.header)
 		}
 	}

@@ -174,9 +174,16 @@ func (r *run) checkLossOfMachine() {
 	r.cluster.RunFor(time.Second)
 	// The clients cannot know of a generation that only the lost machine had installed.
 	if slices.ContainsFunc(r.listMembers(), r.hasLatestGeneration) {
-		// An added tile that has never served needs the controller, which may need the declaration.
+		// An added tile that has never served needs the controller, which may need the declaration. So does the end of a departure.
 		r.checkServiceOf(func(tile string) bool {
-			return r.checker.HasVerifiedMajority(tile) && (r.checker.GetLatestTenure(tile) != 0 || r.files[0].RoutesByTile[tile] != nil)
+			id := r.cluster.GetTileID(tile)
+			isLeaving := slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
+				return n.IsRunning() && slices.ContainsFunc(n.Local.Departure.Leaving, func(m topology.Membership) bool { return m.Tile == id })
+			})
+			if isLeaving && !r.checker.HasVerifiedMajority(topology.StateTile) {
+				return false
+			}
+			return r.checker.HasVerifiedMajority(id) && (r.checker.GetLatestTenure(tile) != 0 || r.files[0].RoutesByTile[tile] != nil)
 		})
 	}
 	r.declareAfterEachStart(lost, 0)

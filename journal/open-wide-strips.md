@@ -21,3 +21,5 @@ A successor may lack a cell that its predecessor has shown, and agrees with its 
 Withholding that agreement would instead make one overlap depend on a third tile, against P8.
 
 Opening would not restore one round for each hop without shortcuts either, since a forwarded cell still waits for a commit at every tile.
+
+The rejected implementation is [open-wide-strips.diff](prototypes/open-wide-strips.diff), which applies to commit d43d35f.

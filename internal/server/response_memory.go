@@ -137,6 +137,8 @@ func (m *responseMemory) evictStalledHolders() {
 				holder.lastProgress, holder.stalledScanCount = progress, 0
 			} else if holder.stalledScanCount++; holder.stalledScanCount == maxStalledScanCount {
 				m.refusalCount.Add(1)
+				// Unless contention is reported again, the holder that takes the freed memory must not be evicted too.
+				m.remainingScanCount.Store(1)
 				holder.evict()
 			}
 		}

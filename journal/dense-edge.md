@@ -34,6 +34,8 @@ Compare rows only within a series, because the core changed between them.
 | | 0 to 8 ms from 50% | 27/114 | 69%, 5% |
 | | one batch of writes in each round trip; 40 tiles failed over | 35/163 | 67%, 4% |
 | | without S2, a fifth more TCP segments sent | 32/123 | 69%, 5% |
+| 6 | the chosen settings with the new seeds 72 and 73 | 32/148, 31/125 | 69%, 4% |
+| | a second processor on the one core, for the collector | 40/210, 41/178 | 72%, 5% |
 
 ## Decisions
 
@@ -54,6 +56,8 @@ Compare rows only within a series, because the core changed between them.
 - *The loop's 500 µs for requests starves the busiest tile.* Its latency of seconds came from the window of one producer in the client.
 
 ## What remains
+
+The target is missed by a factor of two to three. The settings were chosen with seed 71, and new seeds are slower.
 
 Sampling every node each 100 ms shows that its slowest write follows its machine's idle time: 39% idle where that write takes under 20 ms, and 8% where it takes over 100.
 A fifth to two fifths of the latter intervals lie around a collection, against 5% of the former. The loop then stops for 40 to 80 ms several times in a row.

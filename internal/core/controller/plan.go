@@ -196,7 +196,9 @@ func (p *plan) prefer(tile cell.TileID, node topology.NodeID) {
 func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel) bool {
 	keptCount := 0
 	for _, voter := range tile.report.Voters {
-		if voter.IsReady && voter.Node != removed && (slices.Contains(tile.Replicas, voter.Node) || added != nil && voter.Node == added.ID) {
+		// An outgoing voter that returns counts only if two placed replicas remain as well.
+		isReturning := added != nil && voter.Node == added.ID && len(tile.Replicas) > topology.BackupCount
+		if voter.IsReady && voter.Node != removed && (slices.Contains(tile.Replicas, voter.Node) || isReturning) {
 			keptCount++
 		}
 	}

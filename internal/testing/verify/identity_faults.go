@@ -96,6 +96,8 @@ func (i *injector) replaceDirectories(ctx context.Context, current *injection, m
 func (i *injector) startOnForeignDirectories(ctx context.Context, current *injection) error {
 	return i.replaceDirectories(ctx, current, func(machine localcluster.Group) error {
 		current.Foreign = machine.Names()
+		i.workload.SetForeign(current.Foreign, true)
+		defer i.workload.SetForeign(current.Foreign, false)
 		for _, node := range machine {
 			if err := os.CopyFS(node.DataDirectory(), os.DirFS(i.trial.Node(node.Name()).DataDirectory())); err != nil {
 				return err

@@ -44,6 +44,8 @@ type nodeClient struct {
 	// clientsByAddress finds the node that a response names.
 	clientsByAddress *sync.Map
 	isProbed         atomic.Bool
+	// isForeign is set while the node may run on the directory of another cluster.
+	isForeign atomic.Bool
 	// probedAt is when the node last answered a probe, on the history's clock.
 	probedAt atomic.Int64
 }

@@ -24,9 +24,10 @@ func (w *Workload) pollPlacements(ctx context.Context, client *nodeClient) {
 	for delay := rand.N(interval); Sleep(ctx, delay); delay = interval {
 		record := &history.Record{Kind: history.KindTopology, Node: client.name, Start: w.history.Now()}
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		wasForeign := client.isForeign.Load()
 		response, err := client.grpc.GetTopology(callContext, &sheafv1.GetTopologyRequest{})
 		cancel()
-		if err != nil || response.GetRevision() == revision {
+		if err != nil || wasForeign || client.isForeign.Load() || response.GetRevision() == revision {
 			continue
 		}
 		revision, response.Overlaps = response.GetRevision(), nil
@@ -37,6 +38,14 @@ func (w *Workload) pollPlacements(ctx context.Context, client *nodeClient) {
 				state.(*tileState).noteReplicas(w.findClients(reported.GetReplicas()), reported.GetRevision())
 			}
 		}
+	}
+}
+
+// SetForeign states whether the named nodes may run on the directories of another cluster. Their placements are
+// ignored meanwhile, because that cluster's revisions may exceed those of this one.
+func (w *Workload) SetForeign(names []string, isForeign bool) {
+	for _, client := range w.findClients(names) {
+		client.isForeign.Store(isForeign)
 	}
 }
 

@@ -58,6 +58,16 @@ var answerMutations = []mutation{
 		"TestWatchWithinOneNodeNeedsBothLeases",
 	},
 	{
+		"renewal-precedes-event", "A renewal serves a watch although it preceded the last event", agreementDirectory + "renewal.go",
+		" && beganAt > s.reportedAt", "",
+		"TestRenewalFromBeforeAnEventDoesNotServeTheWatch",
+	},
+	{
+		"ignore-lease-extension", "A successor does not wait for the extension of a lease", replicationDirectory + "contact.go",
+		"h.Clock.Now) * 4 / 5", "h.Clock.Now) * 4 / 5; c.grantedAt = h.Clock.Now",
+		"TestSuccessorWaitsUntilExtendedLeaseHasEnded",
+	},
+	{
 		"push-ignores-own-writes", "A push completes a watch's round although the tile has changed", agreementDirectory + "read.go",
 		" && message.Digest == e.TakeView().Digest", "",
 		"TestPushDoesNotHideTheWatchersOwnWrite",

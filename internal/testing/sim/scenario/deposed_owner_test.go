@@ -153,6 +153,17 @@ func TestWatchNeedsTheLeaseOfEachSide(t *testing.T) {
 	}
 }
 
+// Without writes, only renewals serve the watch.
+func TestRenewalNeedsTheLeaseOfEachSide(t *testing.T) {
+	for _, watcher := range []string{"c", "f"} {
+		s := startLineWithReaderAtF(t)
+		log := s.watchAt(s.GetNode(watcher), watcher)
+		s.deposeF()
+		s.requireWatchStops(log, nil)
+		s.requireConvergence()
+	}
+}
+
 // The node stays the owner of c, and only its tile f is deposed. It sees both states, and needs no message.
 func TestWatchWithinOneNodeNeedsBothLeases(t *testing.T) {
 	s := startLineOnOneNode(t)
@@ -185,9 +196,22 @@ func TestTwoDeposedOwnersDoNotAgreeWithEachOther(t *testing.T) {
 	s.requireConvergence()
 }
 
-// c grants a a lease between its answer to b's first round and b's fence.
 func TestSuccessorWaitsUntilLeaseHasEnded(t *testing.T) {
+	startReplicaSet(t).requireSuccessorAwaitsLease(100 * time.Millisecond)
+}
+
+func TestSuccessorWaitsUntilExtendedLeaseHasEnded(t *testing.T) {
 	s := startReplicaSet(t)
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 45 * time.Millisecond, Max: 45 * time.Millisecond}
+	for range 100 {
+		s.commit(s.a, privateKey)
+	}
+	s.Network.Intercept = s.applyRules
+	s.requireSuccessorAwaitsLease(140 * time.Millisecond)
+}
+
+// requireSuccessorAwaitsLease lets c grant a a lease of over minLease between its answer to b's first round and b's fence.
+func (s replicaSet) requireSuccessorAwaitsLease(minLease time.Duration) {
 	s.reserveElection(soleTile, s.b)
 	s.isolate(s.a)
 	fence := hold(s.scenario, s.b, s.c, isFence)
@@ -208,7 +232,7 @@ func TestSuccessorWaitsUntilLeaseHasEnded(t *testing.T) {
 	committed := s.commit(s.a, privateKey)
 
 	s.isolate(s.a)
-	s.require(leaseEnd > s.Now()+100*time.Millisecond, "a to have a fresh lease")
+	s.require(leaseEnd > s.Now()+minLease, "a to have a fresh lease")
 	s.deliver(fence)
 	s.b.Resume()
 	s.awaitOwner(s.b, soleTile)

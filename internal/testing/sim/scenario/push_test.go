@@ -81,6 +81,21 @@ func TestRenewalDoesNotHideALostPush(t *testing.T) {
 	s.requireConvergence()
 }
 
+// The second watch joins the renewal that the first has in flight, which began before the second watch's last event.
+func TestRenewalFromBeforeAnEventDoesNotServeTheWatch(t *testing.T) {
+	s := startLineWithReaderAtF(t)
+	s.watchAt(s.c, "c")
+	replies := hold[wire.RenewalReply](s.scenario, s.f, s.c)
+	s.waitUntil("a reply to a renewal", replies.hasMatched)
+	second := s.watchAt(s.c, "c")
+	firstReadAt := second.lastAgreedAt
+	s.RunFor(15 * time.Millisecond)
+	s.deliver(replies)
+	s.require(!s.RunUntil(50*time.Millisecond, func() bool { return second.lastAgreedAt < firstReadAt }), "no agreed event from an earlier read")
+	s.remove(replies)
+	s.requireConvergence()
+}
+
 func TestReadsOnBothSidesWaitForTheirConfirmationsWithoutMessages(t *testing.T) {
 	s := startLineWithReaderAtF(t)
 	replies, exchanges := hold[wire.ProbeReply](s.scenario, nil, nil), observe[wire.Exchange](s.scenario, nil, nil)

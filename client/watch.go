@@ -108,7 +108,8 @@ func (w *watch) readClock() time.Time { return time.Unix(0, 0).Add(w.client.cloc
 
 func (w *watch) updateResumeDigests() {
 	if w.request.ResumeDigests == nil {
-		w.request.ResumeDigests = map[string]uint64{}
+		// Every later digest is from an event that the caller has had, so the changes since are an ordinary event.
+		w.request.ResumeDigests, w.request.ResumeWithChanges = map[string]uint64{}, true
 	}
 	for name, overlap := range w.overlaps {
 		if w.request.ResumeDigests[name] = overlap.digest; overlap.digest == 0 {

@@ -106,7 +106,8 @@ func (w *clientWatch) sendResponse(ctx context.Context, owner node.Ownership, re
 
 func (w *clientWatch) recordEvent(overlap string, digest uint64, isPartial bool) {
 	if w.message.ResumeDigests == nil {
-		w.message.ResumeDigests = map[string]uint64{}
+		// Every digest is from an event of this call, so the changes since are an ordinary event.
+		w.message.ResumeDigests, w.message.ResumeWithChanges = map[string]uint64{}, true
 	}
 	if isPartial {
 		digest = 0

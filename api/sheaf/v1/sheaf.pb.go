@@ -1567,11 +1567,12 @@ type WatchRequest struct {
 	// Default 250.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,4,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// By overlap, the digest of the last event that an earlier watch received. If the overlap's first event
-	// has the same digest, it is not a snapshot and has no cells. With another digest, it is a snapshot or
-	// lists the cells that have changed since.
+	// has the same digest, it is not a snapshot and has no cells.
 	ResumeDigests map[string]uint64 `protobuf:"bytes,5,rep,name=resume_digests,json=resumeDigests,proto3" json:"resume_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Lets a first event with another digest list only the cells that have changed since, instead of a snapshot.
+	ResumeWithChanges bool `protobuf:"varint,6,opt,name=resume_with_changes,json=resumeWithChanges,proto3" json:"resume_with_changes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -1637,6 +1638,13 @@ func (x *WatchRequest) GetResumeDigests() map[string]uint64 {
 		return x.ResumeDigests
 	}
 	return nil
+}
+
+func (x *WatchRequest) GetResumeWithChanges() bool {
+	if x != nil {
+		return x.ResumeWithChanges
+	}
+	return false
 }
 
 type WatchEvent struct {
@@ -4761,14 +4769,15 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x10ReadTileResponse\x12$\n" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.sheaf.v1.CellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
-	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\"\xa5\x02\n" +
+	"\boverlaps\x18\x03 \x03(\v2\x16.sheaf.v1.OverlapStateR\boverlaps\"\xd5\x02\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04tile\x18\x01 \x01(\tR\x04tile\x12\x1a\n" +
 	"\boverlaps\x18\x02 \x03(\tR\boverlaps\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12P\n" +
-	"\x0eresume_digests\x18\x05 \x03(\v2).sheaf.v1.WatchRequest.ResumeDigestsEntryR\rresumeDigests\x1a@\n" +
+	"\x0eresume_digests\x18\x05 \x03(\v2).sheaf.v1.WatchRequest.ResumeDigestsEntryR\rresumeDigests\x12.\n" +
+	"\x13resume_with_changes\x18\x06 \x01(\bR\x11resumeWithChanges\x1a@\n" +
 	"\x12ResumeDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xee\x02\n" +

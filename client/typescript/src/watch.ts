@@ -78,6 +78,7 @@ export class Watch {
   async *#receiveEvents(url: string): AsyncGenerator<WatchEvent, void> {
     const { router, request, signal } = this;
     const resumeDigests = Object.fromEntries([...this.#overlaps].flatMap(([overlap, { digest }]) => (digest ? [[overlap, digest]] : [])));
+    const resumeWithChanges = request.resumeWithChanges || Object.keys(request.resumeDigests).length === 0;
     const controller = new AbortController();
     const closeStream = () => controller.abort();
     // The caller may abort signal without ever resuming this generator.
@@ -87,7 +88,7 @@ export class Watch {
     let lateSince = Infinity;
     try {
       const service = router.createAttempt(request.tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
-      const responses = service.watch({ ...request, resumeDigests }, { signal: controller.signal })[Symbol.asyncIterator]();
+      const responses = service.watch({ ...request, resumeDigests, resumeWithChanges }, { signal: controller.signal })[Symbol.asyncIterator]();
       while (readClockMs() - lateSince < maxLateDurationMs) {
         const pending = responses.next();
         let result = await waitWithTimeout(pending, this.#heartbeatIntervalMs + this.#maxAgeMs, signal);

@@ -163,6 +163,8 @@ type WatchRequest struct {
 	HeartbeatInterval time.Duration
 	// ResumeDigests is empty or parallel to Overlaps. A first event with that WatchEvent.Digest has no cells.
 	ResumeDigests []uint64
+	// ResumesWithChanges lets a first event with another digest list the changes since, instead of a snapshot.
+	ResumesWithChanges bool
 	Sink          WatchSink
 }
 

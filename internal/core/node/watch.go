@@ -152,7 +152,7 @@ func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcom
 	watched, hasChanges := &w.overlaps[edge.Overlap.Index], previous != nil
 	if hasChanges {
 		event.Cells = appendChanges(nil, &outcome.View, previous)
-	} else {
+	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {
 		event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View)
 	}
 	switch {

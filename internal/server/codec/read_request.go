@@ -121,6 +121,7 @@ func ResolveWatch(local *topology.Local, message *sheafv1.WatchRequest) (*node.W
 		return nil, err
 	}
 	if len(message.ResumeDigests) > 0 {
+		request.ResumesWithChanges = message.ResumeWithChanges
 		for _, overlap := range request.Overlaps {
 			request.ResumeDigests = append(request.ResumeDigests, message.ResumeDigests[overlap.Name])
 		}

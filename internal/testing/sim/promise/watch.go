@@ -62,7 +62,7 @@ func (c *Checker) StartWatchAt(n *sim.Node, tileName string, previous *Watch) *W
 		return nil
 	}
 	w := &Watch{Tile: tileName, checker: c, owner: owner, startCount: owner.StartCount, views: map[string]*watchedOverlap{}}
-	request := &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps, Timeout: watchTimeout, HeartbeatInterval: heartbeatInterval, Sink: w}
+	request := &node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps, Timeout: watchTimeout, HeartbeatInterval: heartbeatInterval, ResumesWithChanges: true, Sink: w}
 	for _, overlap := range tile.Overlaps {
 		view := &watchedOverlap{lastEventTime: c.cluster.Now()}
 		if previous != nil && previous.views[overlap.Name] != nil {

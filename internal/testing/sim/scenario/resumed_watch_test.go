@@ -41,12 +41,12 @@ func (s *scenario) writeBorder(tile, prefix string, keyCount int) {
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 }
 
-func (s *scenario) watchBorder(resumeDigest uint64) *receivedEvents {
+func (s *scenario) watchBorder(resumeDigest uint64, resumesWithChanges bool) *receivedEvents {
 	n, log := s.GetOwner("a"), new(receivedEvents)
 	tile := n.Local.TilesByName["a"]
 	n.Submit(func(machine *node.Node) {
 		_, err := machine.StartWatch(&node.WatchRequest{
-			Tile: tile, Overlaps: tile.Overlaps, ResumeDigests: []uint64{resumeDigest}, Timeout: watchTimeout, HeartbeatInterval: time.Second, Sink: log,
+			Tile: tile, Overlaps: tile.Overlaps, ResumeDigests: []uint64{resumeDigest}, ResumesWithChanges: resumesWithChanges, Timeout: watchTimeout, HeartbeatInterval: time.Second, Sink: log,
 		})
 		s.require(err == nil, "the watch to start")
 	})
@@ -55,7 +55,7 @@ func (s *scenario) watchBorder(resumeDigest uint64) *receivedEvents {
 
 func TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides(t *testing.T) {
 	s := startLargeOverlap(t)
-	first := s.watchBorder(0)
+	first := s.watchBorder(0, true)
 	s.writeBorder("b", "seen-b", 2)
 	s.writeBorder("a", "seen-a", 2)
 	s.RunFor(50 * time.Millisecond)
@@ -66,8 +66,9 @@ func TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides(t *testing.T) {
 	s.waitUntil("a failover", func() bool { return s.GetOwner("a").GetTenure("a") != 0 })
 	s.writeBorder("a", "later", 1)
 
-	resumed := s.watchBorder(digest)
-	s.waitUntil("an event", func() bool { return len(resumed.events) > 0 })
+	resumed, plain := s.watchBorder(digest, true), s.watchBorder(digest, false)
+	s.waitUntil("an event of each watch", func() bool { return len(resumed.events) > 0 && len(plain.events) > 0 })
+	s.require(plain.events[0].IsSnapshot, "a snapshot for the watch that did not ask for changes")
 	if event := resumed.events[0]; event.IsSnapshot || len(event.Cells) != 8 {
 		t.Errorf("the first event has %d cells and IsSnapshot %t, expected the 8 changed cells", len(event.Cells), event.IsSnapshot)
 	}
@@ -78,7 +79,7 @@ func TestSnapshotsOfALargeOverlapArePaced(t *testing.T) {
 	s := startLargeOverlap(t)
 	var logs []*receivedEvents
 	for range watchCount {
-		logs = append(logs, s.watchBorder(1))
+		logs = append(logs, s.watchBorder(1, true))
 	}
 	countSnapshots := func() (count int) {
 		for _, log := range logs {

@@ -123,7 +123,7 @@ func (c *checker) findInitialView(record *history.Record, w *watch, overlap *mod
 	if event.GetSnapshot() {
 		return initial
 	}
-	if digest := w.request.GetResumeDigests()[overlap.Name]; digest != 0 && (digest == event.GetDigest() || len(event.GetCells()) > 0) {
+	if digest := w.request.GetResumeDigests()[overlap.Name]; digest != 0 && (digest == event.GetDigest() || w.request.GetResumeWithChanges() && len(event.GetCells()) > 0) {
 		maps.Copy(initial, c.resumableViews[resumePoint{overlapSide{overlap, w.tile}, digest}])
 	} else {
 		c.addViolation(RuleWatch, record, "the first event of overlap %q is not a snapshot and does not resume an earlier watch", overlap.Name)

@@ -32,6 +32,7 @@ func (w *Workload) runWatcher(ctx context.Context, random *rand.Rand, target *ta
 		if random.IntN(4) == 0 {
 			clear(request.GetResumeDigests())
 		}
+		request.ResumeWithChanges = !request.GetResumeWithChanges()
 		w.recordWatch(streamContext, w.chooseLiveRoute(random, target), request, slow)
 		timer.Stop()
 		cancel()

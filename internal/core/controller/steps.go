@@ -254,8 +254,14 @@ func (p *plan) endMove(tile tileModel) {
 
 const thirdMachineAdvice = "a replica moves only while the tile has two others, so add a third machine first"
 
+// canEverMove counts a machine that is being removed only while the tile has a replica on a retiring node, since it
+// gets no new one. An interrupted removal leaves its nodes retiring until the next topology is applied.
 func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) bool {
-	return len(p.machines) > topology.BackupCount || slices.Contains(placement.Replicas, goal.ID)
+	machineCount := len(p.machines)
+	if !slices.ContainsFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].isRetiring }) {
+		machineCount = p.countRemainingMachines()
+	}
+	return machineCount > topology.BackupCount || slices.Contains(placement.Replicas, goal.ID)
 }
 
 // chooseReplaced returns the replica that makes way for goal: one on its machine, one that is not ready, or the

@@ -171,6 +171,20 @@ func TestRemovalReplacesReplicasBeforeItDropsOne(t *testing.T) {
 	s.requireLive(s.GetNode("a"), privateKey, committed)
 }
 
+// c stays retiring, so the tile cannot get the third replica that a move needs.
+func TestMoveIsRefusedIfAnInterruptedRemovalLeavesTwoMachines(t *testing.T) {
+	s := newScenario(t, makeSharedMachineFile(1, "a", "a2", "b", "c"), 1, nil)
+	s.startAll()
+	removal := s.beginApply(makeSharedMachineFile(2, "a", "a2", "b"))
+	s.waitUntil("c to be retiring", func() bool { return len(s.State.Retiring) > 0 })
+	removal.Cancel()
+	s.waitUntil("the tile to have two replicas", func() bool { return len(s.ListReplicas(soleTile)) == 2 })
+	move := controller.Command{MoveTile: topology.NewTileID(soleTile), ToNode: s.GetNode("a2").ID}
+	s.requireRefusal(s.Control(move), "add a third machine")
+	s.awaitOperation(s.beginApply(makeSharedMachineFile(1, "a", "a2", "b", "c")))
+	s.awaitOperation(s.Control(move))
+}
+
 func TestTwoMachinesRefuseToMoveAReplica(t *testing.T) {
 	s := newScenario(t, makeSharedMachineFile(1, "a", "a2", "b"), 1, nil)
 	s.startAll()

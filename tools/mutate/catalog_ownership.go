@@ -199,6 +199,11 @@ var ownershipMutations = []mutation{
 		"TestFloorIsAnEpochWithTheRevisionOfTheRemoval",
 	},
 	{
+		"election-outlasts-attempt", "An election of an abandoned attempt creates the log of the next", replicationDirectory + "topology.go",
+		"l.route.AttemptRevision > l.election.revision", "false",
+		"",
+	},
+	{
 		"empty-log-identifies-wipe", "Only a voter with an empty log counts as wiped", replicationDirectory + "quorum.go",
 		"v.DiskID != member.DiskID || v.DiskID == 0 && ", "",
 		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",

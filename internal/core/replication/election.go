@@ -46,7 +46,9 @@ type election struct {
 	ballot
 	// round identifies the queries of this phase. number is 0 in phaseQuery.
 	round, number uint64
-	targets       []*contact
+	// revision is that of the node's cluster state when phaseQuery last began.
+	revision uint64
+	targets  []*contact
 	// queried holds the answers of phaseQuery. A fenced answer counts only from one of those processes.
 	queried ballot
 	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
@@ -87,6 +89,7 @@ func (h *Host) drawRound() uint64 { return h.Random.Uint64() | 2 }
 func (e *election) beginRound() {
 	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.drawRound(), 0, 0
 	e.ballot, e.targets, e.floorCheck, e.adoption = ballot{}, e.log.listReplicas(), floorCheck{}, adoption{}
+	e.revision = e.log.host.Topology.Revision
 	e.addOwnVote()
 	e.sendQueries()
 }

@@ -136,3 +136,22 @@ func TestWholeClusterLeavesWithoutWaiting(t *testing.T) {
 		t.Errorf("leaving took %v, expected at most %v", duration, 2*handoverSlotDuration)
 	}
 }
+
+func TestElectionOfAnAbandonedAttemptCreatesNoLog(t *testing.T) {
+	c := newTestCluster(t)
+	for _, n := range c.listRunning() {
+		n.blocks = nil
+		n.start(true)
+	}
+	l := c.a.getLog()
+	c.waitUntil("a has won the first election", func() bool { return l.election != nil && l.election.phase == phaseLoad })
+	for _, n := range []*testNode{c.a, c.b} {
+		route := n.local.RoutesByID[l.tile]
+		n.local.Revision, route.Revision, route.AttemptRevision, route.IsNew, route.Replicas = 2, 2, 2, true, route.Replicas[:2]
+		n.host.SetTopology(n.local)
+	}
+	c.waitUntil("a creates the log", func() bool { return l.owner != nil })
+	if members := l.header.Members; len(members) != 2 || l.header.GetMember(c.c.local.Self.ID).IsVoter {
+		t.Errorf("the first epoch has the members %+v, expected a and b, which the second attempt places", members)
+	}
+}

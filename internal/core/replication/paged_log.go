@@ -98,4 +98,6 @@ func (l *pagedLog) trim(start uint64) {
 	l.pages, l.start = slices.Delete(l.pages, 0, l.getPageIndex(start)), start
 }
 
-func (l *pagedLog) clone() pagedLog { return pagedLog{l.start, l.end, l.compressedEnd, slices.Clone(l.pages)} }
+func (l *pagedLog) clone() pagedLog {
+	return pagedLog{l.start, l.end, l.compressedEnd, slices.Clone(l.pages)}
+}

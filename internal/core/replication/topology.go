@@ -65,6 +65,10 @@ func (l *Log) followTopology() {
 		l.setLeader(sender{})
 	case l.election != nil && (l.election.phase <= phaseFloor || !l.isPlaced):
 		l.election.beginRound()
+	case l.election != nil && l.route.AttemptRevision > l.election.revision:
+		// Its epoch would have the members of the abandoned attempt, and the revision of the present one.
+		l.endElection()
+		l.beginElection()
 	case l.leader.contact == nil:
 		l.campaign()
 	case l.mustCheckLeader():

@@ -183,14 +183,14 @@ func (r *run) checkLossOfMachine() {
 			if isLeaving && !r.checker.HasVerifiedMajority(topology.StateTile) {
 				return false
 			}
-			return r.checker.HasVerifiedMajority(id) && (r.checker.GetLatestTenure(tile) != 0 || r.files[0].RoutesByTile[tile] != nil)
+			return r.checker.HasVerifiedMajority(id) && (r.checker.GetLatestTenure(tile) != 0 || r.files[0].RoutesByID[id] != nil)
 		})
 	}
 	r.declareAfterEachStart(lost, 0)
 	// A tile of the first file needs all of its replicas to begin, once one of the others has restarted.
 	hasRepairs := r.repairDelay < progressTimeout && r.cluster.GetController() != nil
 	exists := func(tile string) bool {
-		return r.checker.GetLatestTenure(tile) != 0 || hasRepairs && r.files[0].RoutesByTile[tile] == nil
+		return r.checker.GetLatestTenure(tile) != 0 || hasRepairs && r.files[0].RoutesByID[r.cluster.GetTileID(tile)] == nil
 	}
 	r.checkServiceOf(exists)
 	if hasRepairs && len(r.cluster.State.Retiring) > 0 {

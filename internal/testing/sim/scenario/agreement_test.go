@@ -144,7 +144,8 @@ func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
 // An echo of the old tenure's message would acknowledge whichever new message has the same ID.
 func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
-	s.c.StallDisk(500 * time.Millisecond)
+	// A longer stall would make c unhealthy, and end its tenure before the commit.
+	s.c.StallDisk(300 * time.Millisecond)
 	push := observe(s.scenario, s.f, s.c, hasCells)
 	s.commit(s.f, lineKey)
 	s.waitUntil("f to push its write", push.hasMatched)

@@ -166,6 +166,12 @@ func TestSpareNodeWithAStaleFileFindsTheClusterState(t *testing.T) {
 	e := s.GetNode("e")
 	e.Machine.Wipe()
 	s.RunFor(settleTime)
+	// Only c is in reach, which e has no other reason to contact, and c speaks only after e has.
+	c, hasAsked := s.GetNode("c"), false
+	s.Network.Intercept = func(packet *sim.Packet) bool {
+		hasAsked = hasAsked || packet.From == e && packet.To == c
+		return packet.To == e && (packet.From != c || !hasAsked)
+	}
 	e.Start()
 	s.waitUntil("e to have the second generation", func() bool { return e.Local.Generation == 2 })
 }

@@ -40,6 +40,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [gossip-storms](gossip-storms.md) | The traffic after a partition heals |
 | [gtfs-identity](gtfs-identity.md) | Matching a GTFS feed to the deployed topology |
 | [gtfs-names](gtfs-names.md) | Stable names and silent misreads in the GTFS import |
+| [health](health.md) | A node that answers, and serves badly |
 | [hedging](hedging.md) | Hedging against sending to both backups |
 | [identities-and-departures](identities-and-departures.md) | Identities of names, and tiles that leave a strip |
 | [incomplete-stop](incomplete-stop.md) | A SIGSTOP that never completes |
@@ -53,6 +54,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [mixing](mixing.md) | Mixing on long strips |
 | [moving-trains](moving-trains.md) | A workload of moving trains |
 | [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
+| [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
 | [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
 | [ownership](ownership.md) | One log for each tile, and owners that confirm |
 | [packed-node](packed-node.md) | Making a packed node faster |
@@ -62,12 +64,15 @@ decision; [the manual](../README.md#manual) describes the present.
 | [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
 | [planted-bugs](planted-bugs.md) | Planted bugs |
 | [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
+| [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
 | [purging](purging.md) | Purge with one watermark for each strip |
 | [reconciliation](reconciliation.md) | Finding differing cells after a restart |
 | [recovery-time](recovery-time.md) | The time to restart a node |
 | [reference-layout](reference-layout.md) | The city on 1,000 machines |
+| [replication-cost](replication-cost.md) | The packets and bytes of replication |
 | [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
 | [restored-checks](restored-checks.md) | Restoring loosened checks |
+| [resumed-watches](resumed-watches.md) | Watches and logs at a new owner |
 | [review](review.md) | Review: what the simulator could not see |
 | [roofline](roofline.md) | The roofline of one large machine |
 | [sheaf-research](sheaf-research.md) | What the design takes from the literature |
@@ -75,6 +80,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [simulator-failover](simulator-failover.md) | The simulator against replication by tile |
 | [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
 | [simulator](simulator.md) | The simulator, and what it found |
+| [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
 | [storage](storage.md) | Storage: a preallocated segment log |
 | [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
 | [suspend-clock](suspend-clock.md) | A clock that counts suspends |
@@ -89,6 +95,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [voters-and-disks](voters-and-disks.md) | Joint changes of voters, disk IDs and floors |
 | [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
 | [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
+| [watch-cost](watch-cost.md) | What a watch costs |
 | [write-deadline](write-deadline.md) | One path and one deadline for a write |
 | [write-path](write-path.md) | A faster write path |
 

@@ -36,6 +36,8 @@ type Machine struct {
 type DiskImage struct {
 	topology *topology.Topology
 	disks    map[*Node]*memdisk.Disk
+	// origin is that of the cluster state when the image was taken, or 0.
+	origin uint64
 }
 
 // InstallTopology replaces the machine's topology file with the cluster's latest generation.
@@ -109,7 +111,10 @@ func (m *Machine) LosePower() {
 // TakeImage copies the disk.
 func (m *Machine) TakeImage() DiskImage {
 	m.cluster.Tracef(m.Name, "disk image is taken")
-	image := DiskImage{m.Topology, map[*Node]*memdisk.Disk{}}
+	image := DiskImage{m.Topology, map[*Node]*memdisk.Disk{}, 0}
+	if m.cluster.State != nil {
+		image.origin = m.cluster.State.Origin
+	}
 	for _, n := range m.Nodes {
 		image.disks[n] = n.Disk.Clone()
 	}
@@ -126,6 +131,11 @@ func (m *Machine) Wipe() {
 
 // RollBack crashes the nodes and restores image. A node that was added since gets an empty disk.
 func (m *Machine) RollBack(image DiskImage) {
+	if image.origin != 0 && image.origin != m.cluster.State.Origin {
+		// That state was lost before its first use. Its image is a foreign directory, which the operator must empty.
+		m.Wipe()
+		return
+	}
 	m.cluster.Tracef(m.Name, "is ROLLED BACK to generation %d", image.topology.File.Generation)
 	m.Topology = image.topology
 	for _, n := range m.Nodes {

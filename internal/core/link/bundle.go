@@ -45,11 +45,11 @@ func (l *Link) mergeDatagram(b *bundle, target *wire.Datagram, source wire.Datag
 		b.frames = append(b.frames, targetFrames...)
 	}
 	b.frames = append(b.frames, sourceFrames...)
-	previousSize, payload := len(target.Payload), target.Payload[:len(target.Payload)-len(targetFrames)]
-	if len(payload)+len(b.frames) <= wire.MaxPayloadSize {
-		target.Payload = append(payload, b.frames...)
+	previousSize, headerSize := len(target.Payload), len(target.Payload)-len(targetFrames)
+	if headerSize+len(b.frames) <= wire.MaxPayloadSize {
+		target.Payload = append(target.Payload[:headerSize], b.frames...)
 	} else if message := l.encodeBlock(wire.TypeBundle, b.frames); len(message) <= wire.MaxMessageSize {
-		target.Payload = codec.AppendBytes(payload, message)
+		target.Payload = codec.AppendBytes(target.Payload[:headerSize], message)
 	} else {
 		return false
 	}

@@ -165,7 +165,7 @@ type WatchRequest struct {
 	ResumeDigests []uint64
 	// ResumesWithChanges lets a first event with another digest list the changes since, instead of a snapshot.
 	ResumesWithChanges bool
-	Sink          WatchSink
+	Sink               WatchSink
 }
 
 // SurveyRequest checks the node's backups afresh and, if ReadsOverlaps is set, reads every overlap

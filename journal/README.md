@@ -103,6 +103,7 @@ decision; [the manual](../README.md#manual) describes the present.
 
 | File | Subject |
 |---|---|
+| [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
 | [false-calm](measurements/false-calm.md) | False calm |
 | [gossip-storms](measurements/gossip-storms.md) | Gossip storms |
 | [mixing](measurements/mixing.md) | Mixing |

@@ -109,3 +109,14 @@ Each replacement was compared with the old check on planted bugs, by a model tha
 | measure as before, and again only after a failure in which a backup's log was growing | 186 | 187 | kept |
 
 The second measurement cannot see redundant traffic that only a restart starts. It ran in none of those 1,500 seeds.
+
+## Open seeds
+
+Of 100,000 new seeds at commit 424f9cf, nine failed; [stalled-moves-and-creations.md](stalled-moves-and-creations.md) has some of the causes. Of another 100,000 at 9569c61, one failed.
+None of the following lost a write or reported a false agreement.
+
+| Seed | Commit | Failure |
+|---|---|---|
+| 5200762670 | 9569c61 | One node lacks a generation after 5 s. Not diagnosed. |
+| 7000184439 | 424f9cf | A watch has no event for 500 ms, apparently while the snapshot of another of its overlaps is listed. |
+| 7000057587, 7000079414, 7000113379, 7000132789 | 138edc0, 02c9ff6, 351cd35, dbea34e | P6 or P8. No fix is confirmed. |

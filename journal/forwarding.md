@@ -57,7 +57,7 @@ reused it was never submitted. Each test passed alone; two hung whenever the who
 ## One timeout for a forwarded write
 
 Each attempt had 2 s, and the wait for another owner came on top. On 24 machines, writes forwarded across a partition failed after 2.35 s, against P5's 2 s. All attempts now share
-1.9 s; against a frozen owner on loopback, one run took 1.906 s. The run on 24 machines has not been repeated.
+1.9 s; against a frozen owner on loopback, one run took 1.906 s. A later [run on 20 machines](measurements/verification.md) kept the limit.
 
 ## An owner whose peer port alone is cut
 

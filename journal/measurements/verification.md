@@ -2,6 +2,42 @@
 
 ## Results
 
+### Commit 9569c61
+
+A city of 120 tiles and 700 overlaps ran as 40 nodes on 20 one-core virtual machines, with credentials, `--repair-delay 15s` and `--purge-delay 2s`.
+Two checkers on a four-core machine loaded it together for 180 s. This is one run.
+
+| Seconds | Fault |
+|---|---|
+| 5 to 150 | one clock an hour ahead |
+| 8 | power loss on one machine, which drops its unsynced writes |
+| 17 to 25, 39 to 46 | a partition of 6 machines from 14, and a one-way partition of 10 from 10 |
+| 31, 140 | one machine paused, for 4 s and for 0.5 s |
+| 50 to 175 | 2% loss, 2% reordering and 1% duplication |
+| 70 | one machine loses power, and returns with an empty disk and `--bootstrap` |
+| 88 to 94 | two machines cut off from the others and from the checkers |
+| 102, 162 | power loss on all 20 machines at once |
+| 120 to 152 | one disk fills up, and another is limited to 20 operations a second for 15 s |
+
+| Run | Seeds | Changes of owner | Acknowledged writes | Reads | Watch events | Violations |
+|---|---|---|---|---|---|---|
+| 20 machines, `--tiles 96 --write-rate 300 --read-rate 250` | 94001 | 296 | 63,599 | 53,406 | 1,199,681 | 0 |
+| 20 machines, `--tiles 12 --write-rate 700 --read-rate 300` | 94002 | 36 | 84,030 | 54,131 | 89,614 | 0 |
+| One host, `--duration 180s`; together they injected all 36 local faults | 93001 to 93004 | 556 | 496,651 | 466,208 | 903,939 | 0 |
+| One host, 150 s of `degraded` and eight other faults, at 40 writes a second so that overlaps are quiet | 93005 | 112 | 7,205 | 9,746 | 64,374 | 0 |
+
+**Not checked.** No client can see P6 or P7. Only the runs on one host judged P8, P10, the second machine of P1, the refusal within 100 ms, watch silence, removals and reused names.
+No run here had the city load or a blocked client port, and none had tiles large enough for a watch to resume with changes.
+
+**Found by the rehearsals,** at commits a701422 to 9569c61:
+
+- Seed 91002 reported 146 false violations. Under `foreign-directory` the checker took the other cluster's placements, whose revision was higher, for those of its own. It now ignores them.
+- After a power loss on all machines, the checker's clients send dozens of watches through the first node that answers. Forwarding them fills its core, its events are late and unsettled
+  for up to 26 s, and its peers find it silent. Six tiles once had no owner for 13 s, because their elections needed that node. Turning off the pacing of the event loop changed nothing.
+  One run of c8d0076 recovered within 4 s; whether that was chance is unknown. **This is not fixed.**
+- No scenario of watches or leases detected a renewal without one side's lease, a renewal from before the last event, or a successor that ignores a lease's extension.
+  Of these four bugs, 300 seeds detected one. Each now has a scenario, which the unchanged code passed.
+
 ### 24 machines
 
 A city of 120 tiles and 700 overlaps ran as 60 nodes on 24 one-core virtual machines, at commit 92f1f21, with credentials, an MTU of 1,500,
@@ -28,7 +64,7 @@ The run had 70,272 acknowledged writes, 66,108 reads, 1,838,033 watch events, 23
 no deleted value returned, and no agreement was false.
 
 **The run failed one rule.** Of 4,381 failed writes that it judged, 66 broke P5's limit of 2 s. The eight that the report lists were one stream's, forwarded across the first partition, and
-failed after 2.35 s; the others were not examined. Forwarding now has one timeout for all of its attempts, and this run has not been repeated since. A local run cannot show this, because it cuts only the peer datagrams.
+failed after 2.35 s; the others were not examined. Forwarding now has one timeout for all of its attempts, and the run on 20 machines kept the limit. A local run cannot show this, because it cuts only the peer datagrams.
 
 ### One host
 

@@ -117,6 +117,6 @@ None of the following lost a write or reported a false agreement.
 
 | Seed | Commit | Failure |
 |---|---|---|
-| 5200762670 | 9569c61 | One node lacks a generation after 5 s. Not diagnosed. |
+| 5200762670 | 9569c61 | One node lacks a generation after 5 s, because no peer has notified it. |
 | 7000184439 | 424f9cf | A watch has no event for 500 ms, apparently while the snapshot of another of its overlaps is listed. |
 | 7000057587, 7000079414, 7000113379, 7000132789 | 138edc0, 02c9ff6, 351cd35, dbea34e | P6 or P8. No fix is confirmed. |

@@ -84,8 +84,7 @@ type Window struct {
 	reservedBytes, consumedBytes int
 	duePeers, awaitedPeers       []*Peer
 	sentAt                       time.Duration
-	// maxDelay is the most by which a pong has exceeded its usual round trip.
-	maxDelay time.Duration
+	isDelayed                    bool
 }
 
 func (w *Window) init(l *Link) {
@@ -155,7 +154,7 @@ func (w *Window) sendProbes() {
 	}
 	w.duePeers = w.duePeers[:0]
 	if isFirst && len(w.awaitedPeers) > 0 {
-		w.sentAt, w.maxDelay = l.clock.Now, 0
+		w.sentAt, w.isDelayed = l.clock.Now, false
 		w.timer.SetAfter(min(timeout, maxFlightInterval))
 	}
 }
@@ -170,7 +169,9 @@ func (w *Window) handlePong(peer *Peer) {
 	sample := w.link.clock.Now - p.sentAt
 	w.minSample = min(w.minSample, sample)
 	// A peer's first sample may include the flight's own queue, so it is compared with the fastest pong of any peer.
-	w.maxDelay = max(w.maxDelay, sample-cmp.Or(p.roundTrip.mean, w.minSample))
+	if sample > cmp.Or(p.roundTrip.mean, w.minSample)+w.delayTolerance {
+		w.isDelayed = true
+	}
 	if p.roundTrip.mean == 0 {
 		p.roundTrip.AddSample(sample)
 	}
@@ -182,7 +183,7 @@ func (w *Window) handlePong(peer *Peer) {
 
 func (w *Window) endFlight() {
 	switch {
-	case w.maxDelay > w.delayTolerance:
+	case w.isDelayed:
 		w.sizeBytes, w.timelyFlightCount = max(w.sizeBytes/2, minWindowBytes), 0
 		if w.sizeBytes == minWindowBytes {
 			w.delayTolerance = min(2*w.delayTolerance, maxFlightInterval)
@@ -205,7 +206,7 @@ func (w *Window) handleTimer() {
 			peer.probe.isAwaited = false
 			peer.RecordTimeout(peer.probe.sentAt)
 		}
-		w.awaitedPeers, w.maxDelay = w.awaitedPeers[:0], timer.Never
+		w.awaitedPeers, w.isDelayed = w.awaitedPeers[:0], true
 		w.endFlight()
 		return
 	}

@@ -25,6 +25,16 @@ var lineageMutations = []mutation{
 		"TestJoiningTileDoesNotInheritVoidPromise",
 	},
 	{
+		"agree-before-join", "A tile that has joined a strip agrees before it has the strip's cells", "internal/core/agreement/join.go",
+		"e.joinCount+delta", "0*delta",
+		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
+	},
+	{
+		"end-join-with-promise", "A new owner takes an inherited promise for the end of a join", "internal/core/node/purge.go",
+		"record.Type = stored.RecordJoin", "record.Type = stored.RecordWatermark",
+		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
+	},
+	{
 		"reuse-origin", "A tile that joins a strip again writes with its earlier origin", topologyDirectory + "lineage.go",
 		"deriveID(member.Tile, member.JoinRevision)", "member.Tile",
 		"TestWriteOfEarlierMembershipDoesNotEraseNewWrite",

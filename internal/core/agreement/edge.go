@@ -63,6 +63,10 @@ type Edge struct {
 	stepTimer timer.Timer
 	// links lists the waves whose trees have this edge, and dueLinks those whose bounds the next message carries.
 	links, dueLinks []*treeLink
+	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingWaves lists those whose
+	// cells the neighbour's present owner has.
+	joinCount     int
+	arrivingWaves []*Wave
 
 	// received is the last message applied from the neighbour's present owner, without its cells.
 	received   wire.Exchange
@@ -103,7 +107,7 @@ func (e *Edge) reset() {
 	e.snapshots, e.missCount, e.search, e.confirmation = [snapshotCount]snapshot{}, 0, nil, confirmation{isPairing: e.isPairing}
 	e.incoming, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = requestNone, true, false, false, false
 	e.resetCount++
-	e.step = nil
+	e.step, e.arrivingWaves = nil, nil
 	e.versions.forgetNeighbour()
 	e.repeatJoinRequests()
 	e.resume()
@@ -190,7 +194,7 @@ func (e *Edge) findReason(beganAt time.Duration) Reason {
 		return ReasonNeighbourRecovering
 	case !e.neighbour.isReachable():
 		return ReasonNeighbourUnreachable
-	case e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
+	case e.joinCount > 0 || e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
 		return ReasonBacklog
 	case e.isOffering || e.isPairing:
 		return ReasonOwnerUnconfirmed

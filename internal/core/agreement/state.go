@@ -37,7 +37,9 @@ func getRequestState(message *wire.Exchange) requestState {
 
 func (e *Edge) isReplyOwed() bool { return e.incoming != requestNone }
 
-func (e *Edge) hasDemand() bool { return len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering }
+func (e *Edge) hasDemand() bool {
+	return e.joinCount == 0 && (len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering)
+}
 
 // needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a held
 // reply, since two sides that both wait for a confirmation would otherwise answer each other's rounds in a loop.

@@ -24,7 +24,7 @@ import (
 // A watermark thus costs a few bytes on each edge, however many tiles the strip has. Nothing is acknowledged: a tile
 // that lacks a bound asks again.
 //
-// A tile that joins a strip inherits the promise of any neighbour that has one. departure.go describes how a tile leaves.
+// join.go and departure.go describe how a tile joins and leaves a strip.
 
 // Wave is one strip's progress towards a watermark, in one tenure.
 type Wave struct {
@@ -38,6 +38,7 @@ type Wave struct {
 	promise, inherited uint64
 	links              []*treeLink
 	departure          departure
+	lacksCells         bool
 }
 
 // treeLink is one edge of a strip's tree.
@@ -52,9 +53,12 @@ type treeLink struct {
 	isDue         bool
 }
 
-// NewWave returns the wave of a strip, which must not have one.
-func (t *Tile) NewWave(strip *section.Strip, promise uint64) *Wave {
-	w := &Wave{strip: strip, promise: promise}
+// NewWave returns the wave of a strip, which must not have one. lacksCells reports that the tile is joining it.
+func (t *Tile) NewWave(strip *section.Strip, promise uint64, lacksCells bool) *Wave {
+	w := &Wave{strip: strip, promise: promise, lacksCells: lacksCells}
+	if lacksCells {
+		t.addJoinCount(strip, 1)
+	}
 	for _, overlap := range strip.ListTreeOverlaps() {
 		link := &treeLink{wave: w, edge: t.Edges[overlap.Index], stripIndex: uint64(slices.Index(overlap.Strips, strip.LocalStrip))}
 		w.links, link.edge.links = append(w.links, link), append(link.edge.links, link)
@@ -81,7 +85,7 @@ func (w *Wave) GetInherited() uint64 { return w.inherited }
 
 // IsPending reports whether the tile wants a bound, a promise or the final cells of a neighbour.
 func (w *Wave) IsPending() bool {
-	return w.NeedsPromise || w.GetWatermark() < w.Target || !w.HasFinalCells()
+	return w.isJoining() || w.GetWatermark() < w.Target || !w.HasFinalCells()
 }
 
 // SetPromise passes on a promise that has committed.
@@ -119,7 +123,7 @@ func (w *Wave) sendBounds() {
 }
 
 func (l *treeLink) isLacking() bool {
-	return l.wave.NeedsPromise || l.lacksFinalCells() || max(l.received, l.wave.strip.Watermark) < l.wave.Target
+	return l.wave.isJoining() || l.lacksFinalCells() || max(l.received, l.wave.strip.Watermark) < l.wave.Target
 }
 
 func (l *treeLink) send() {
@@ -134,21 +138,12 @@ func (l *treeLink) attach() {
 	}
 }
 
-// repeatJoinRequests runs when a message may have been lost. Writes wait for the promise, and so cannot wait for a Poll.
-func (e *Edge) repeatJoinRequests() {
-	for _, link := range e.links {
-		if link.wave.NeedsPromise {
-			link.attach()
-		}
-	}
-}
-
 // takeBounds returns the bounds for a message whose snapshot is taken now.
 func (e *Edge) takeBounds() (bounds []wire.Bound) {
 	for _, link := range e.dueLinks {
 		w := link.wave
 		link.isDue, link.sent = false, w.getBound(link)
-		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: w.Target, Promise: max(w.promise, 1), IsRequest: link.isLacking()}
+		bound := wire.Bound{Strip: link.stripIndex, Timestamp: link.sent, Target: w.Target, Promise: max(w.promise, 1), IsRequest: link.isLacking(), HasCells: !w.lacksCells}
 		if w.NeedsPromise {
 			bound.Promise = 0
 		}
@@ -175,6 +170,9 @@ func (e *Edge) applyBounds(bounds []wire.Bound, isVerified bool) {
 		}
 		link := w.links[index]
 		w.inherited = max(w.inherited, bound.Promise)
+		if bound.HasCells && w.lacksCells && !slices.Contains(e.arrivingWaves, w) {
+			e.arrivingWaves = append(e.arrivingWaves, w)
+		}
 		if isVerified && bound.DepartureRevision > link.finalRevision {
 			link.finalRevision = bound.DepartureRevision
 			w.sendFinalCells()
@@ -188,6 +186,9 @@ func (e *Edge) applyBounds(bounds []wire.Bound, isVerified bool) {
 			link.attach()
 		}
 		e.tile.owner.HandleWave(strip)
+	}
+	if len(e.arrivingWaves) > 0 {
+		e.advanceJoins(isVerified)
 	}
 }
 

@@ -81,7 +81,7 @@ func (c *tileContent) loadRecord(record *stored.Record) {
 	// A strip without cells may have been removed from the topology.
 	switch strip := c.section.StripsByStoredID[record.Strip]; {
 	case strip == nil:
-	case record.Type == stored.RecordWatermark:
+	case record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin:
 		c.applyWatermark(strip, record)
 	case record.Type == stored.RecordOpen:
 		c.strips[strip.Index].state = stripOpen

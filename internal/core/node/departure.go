@@ -91,10 +91,10 @@ func (t *ownedTile) advanceDeparture() {
 	}
 }
 
-// isAwaitingSeal also waits for a promise, so that the strip keeps a member from which later ones can inherit.
+// isAwaitingSeal also waits for the end of a join, so that the strip keeps a member that can give later ones a promise and the cells.
 func (t *ownedTile) isAwaitingSeal(strip *section.Strip) bool {
 	logging := &t.strips[strip.Index]
-	return logging.isSealing && (logging.state != stripSealed || !logging.wave.HasFinalCells() || t.needsPromise(strip))
+	return logging.isSealing && (logging.state != stripSealed || !logging.wave.HasFinalCells() || t.isJoining(strip))
 }
 
 // departureRecord is the pending record that ends a phase.

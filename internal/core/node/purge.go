@@ -36,8 +36,10 @@ type stripPurging struct {
 	promise, minTimestamp uint64
 	// wave is nil until a tile of the strip wants a watermark.
 	wave *agreement.Wave
-	// nextWatermark may be logged once learnedLog.loggedCount has reached barrier.
+	// nextWatermark may be logged once learnedLog.loggedCount has reached barrier. So may the end of a join, if endsJoin is set.
 	nextWatermark, barrier uint64
+	// hasJoined reports that a stored.RecordWatermark of the present membership has committed.
+	endsJoin, hasJoined bool
 	// hasLongRegister reports that a write found old entries which the watermark did not cover.
 	hasLongRegister, isRecordPending bool
 }
@@ -52,13 +54,22 @@ type purger struct {
 func (c *tileContent) applyWatermark(strip *section.Strip, record *stored.Record) {
 	p := &c.strips[strip.Index].stripPurging
 	if p.minTimestamp = max(p.minTimestamp, record.Promise+1); record.Revision >= strip.GetMember().JoinRevision {
-		p.promise = max(p.promise, record.Promise)
+		p.promise, p.hasJoined = max(p.promise, record.Promise), p.hasJoined || record.Type == stored.RecordWatermark
 		strip.RaiseWatermark(record.Watermark)
 	}
 }
 
-func makeWatermarkRecord(strip *section.Strip, promise, watermark uint64) stored.Record {
-	return stored.Record{Type: stored.RecordWatermark, Strip: strip.StoredID, Revision: strip.GetMember().JoinRevision, Promise: promise, Watermark: watermark}
+func makeWatermarkRecord(strip *section.Strip, promise, watermark uint64, isJoining bool) stored.Record {
+	record := stored.Record{Type: stored.RecordWatermark, Strip: strip.StoredID, Revision: strip.GetMember().JoinRevision, Promise: promise, Watermark: watermark}
+	if isJoining {
+		record.Type = stored.RecordJoin
+	}
+	return record
+}
+
+// isJoining reports that the tile was added to an existing strip, and that its log lacks a promise or the strip's cells.
+func (t *ownedTile) isJoining(strip *section.Strip) bool {
+	return !t.strips[strip.Index].hasJoined && !strip.GetMember().IsFounder
 }
 
 // needsPromise reports that the other tiles of the strip may have watermarks above this tile's clock.
@@ -70,7 +81,7 @@ func (t *ownedTile) startPurging() {
 	t.node.clock.Init(&t.purgeTimer, t.advancePurge)
 	t.section.OnGarbage = t.schedulePurge
 	for _, strip := range t.section.Strips {
-		if t.needsPromise(strip) {
+		if t.isJoining(strip) {
 			t.GetWave(strip).Poll()
 			t.HandleWave(strip)
 		}
@@ -94,7 +105,7 @@ func (t *ownedTile) schedulePurge() {
 func (t *ownedTile) GetWave(strip *section.Strip) *agreement.Wave {
 	p := &t.strips[strip.Index].stripPurging
 	if p.wave == nil {
-		p.wave = t.edges.NewWave(strip, p.promise)
+		p.wave = t.edges.NewWave(strip, p.promise, t.isJoining(strip))
 		p.wave.NeedsPromise = t.needsPromise(strip)
 	}
 	return p.wave
@@ -102,7 +113,7 @@ func (t *ownedTile) GetWave(strip *section.Strip) *agreement.Wave {
 
 // HandleWave implements agreement.Owner. Two-tile strips wait for the tick, so that their records share a commit.
 func (t *ownedTile) HandleWave(strip *section.Strip) {
-	if t.schedulePurge(); isWide(strip) || t.needsPromise(strip) {
+	if t.schedulePurge(); isWide(strip) || t.isJoining(strip) {
 		t.purgeTimer.SetNoLaterThan(t.node.clock.Now + sweepPause)
 	}
 }
@@ -135,7 +146,7 @@ func (t *ownedTile) advancePurge() {
 			}
 			isBusy = isBusy || p.wave.IsPending() || p.wave.GetWatermark() > strip.Watermark
 		}
-		isBusy = isBusy || strip.HasGarbage() || p.hasLongRegister
+		isBusy = isBusy || strip.HasGarbage() || p.hasLongRegister || t.isJoining(strip)
 		if strip.NextSerial > maxCellSerial {
 			t.Reload()
 		}
@@ -177,19 +188,21 @@ func (t *ownedTile) advanceWave(strip *section.Strip, p *stripPurging) {
 		// earlier target, because the present one rises as fast as the clock does.
 		promise = max(promise, min(p.wave.Target, t.computeTarget(strip, t.node.config.PurgeDelay/2)))
 	}
-	if p.nextWatermark <= watermark {
+	isJoining := t.isJoining(strip)
+	if p.endsJoin = p.endsJoin && isJoining; p.nextWatermark <= watermark && !p.endsJoin {
 		p.nextWatermark, p.barrier = p.wave.GetWatermark(), t.loggedCount+uint64(len(t.unlogged))
+		p.endsJoin = isJoining && promise != 0 && !p.wave.LacksCells()
 	}
 	// Only a two-tile strip has cells that are joined before they are in the log.
-	hasLearnedCells := len(strip.Members) == 2 && p.nextWatermark > watermark
+	hasLearnedCells := len(strip.Members) == 2 && (p.nextWatermark > watermark || p.endsJoin)
 	if hasLearnedCells && t.loggedCount < p.barrier {
 		t.logLearnedCells(maxLogStepBytes, true)
 	}
 	if !hasLearnedCells || t.loggedCount >= p.barrier {
-		watermark = max(watermark, p.nextWatermark)
+		watermark, isJoining = max(watermark, p.nextWatermark), isJoining && !p.endsJoin
 	}
-	if promise > p.promise || watermark > strip.Watermark {
-		pending := &watermarkRecord{t, strip, makeWatermarkRecord(strip, promise, watermark)}
+	if promise > p.promise || watermark > strip.Watermark || isJoining != t.isJoining(strip) {
+		pending := &watermarkRecord{t, strip, makeWatermarkRecord(strip, promise, watermark, isJoining)}
 		p.minTimestamp, p.isRecordPending = max(p.minTimestamp, promise+1), true
 		t.Append(pending.record.Append(nil), pending)
 	}

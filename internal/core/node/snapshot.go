@@ -167,7 +167,7 @@ func (s *snapshotter) appendCells(budget int) (cost int) {
 			s.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
 		}
 		if promise := t.strips[cursor.strip].promise; promise != 0 {
-			s.logMarker(makeWatermarkRecord(strip, promise, strip.Watermark))
+			s.logMarker(makeWatermarkRecord(strip, promise, strip.Watermark, t.isJoining(strip)))
 		}
 		cursor.strip, cursor.serial = cursor.strip+1, 0
 	}

@@ -25,6 +25,8 @@ const (
 	RecordWatermark
 	// RecordForget removes the producers in Forgotten. Its Watermark is at least the stamp of every producer that the tile has forgotten.
 	RecordForget
+	// RecordJoin takes the place of RecordWatermark while the tile has joined Strip, and the log lacks the strip's earlier cells.
+	RecordJoin
 )
 
 // Receipt is the outcome of one committed request of a producer.
@@ -47,6 +49,7 @@ type Receipt struct {
 //	| RecordSeal: 1     | Strip: 8 |
 //	| RecordWatermark: 1 | Strip: 8 | Revision: v | Promise: v | Watermark: v |
 //	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
+//	| RecordJoin: 1     | Strip: 8 | Revision: v | Promise: v | Watermark: v |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
@@ -79,7 +82,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		}
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
-	case RecordWatermark:
+	case RecordWatermark, RecordJoin:
 		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Revision, r.Promise, r.Watermark)
 	}
 	return append(buffer, r.Cells...)
@@ -102,7 +105,7 @@ func (r *Record) Decode(frame []byte) error {
 		}
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())
-	case RecordWatermark:
+	case RecordWatermark, RecordJoin:
 		r.Strip, r.Revision, r.Promise, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	case RecordCells:
 	default:

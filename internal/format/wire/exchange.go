@@ -115,7 +115,7 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise, b.DepartureRevision), b.IsRequest)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise, b.DepartureRevision), b.IsRequest, b.HasCells)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -143,7 +143,7 @@ func (m *Exchange) Decode(body []byte) error {
 	}
 	for index := range m.Bounds {
 		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Promise: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
-		d.ReadFlags(&m.Bounds[index].IsRequest)
+		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells)
 	}
 	m.Cells = d.ReadRest()
 	return d.Err
@@ -151,7 +151,7 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Promise: v | DepartureRevision: v | IsRequest: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Promise: v | DepartureRevision: v | IsRequest, HasCells: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -166,6 +166,8 @@ type Bound struct {
 	DepartureRevision uint64
 	// IsRequest asks for the receiver's Bound.
 	IsRequest bool
+	// HasCells is false while the sender has joined the strip and has not received its cells.
+	HasCells bool
 }
 
 // Mismatch answers an Exchange whose Receiver the node does not serve.

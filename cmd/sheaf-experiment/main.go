@@ -15,11 +15,11 @@ func newNodeCommand() *cobra.Command {
 	command := cli.NewNodeCommand(func(config *node.Config) {
 		config.GossipPolicy, config.HasColdBackups = policy, hasColdBackups
 		if usesHeartbeats {
-			config.IgnoresComplaints, config.HeartbeatInterval = true, config.FailureTimeout/3
+			config.IgnoresSuspicions, config.HeartbeatInterval = true, config.FailureTimeout/3
 		}
 	})
 	command.Flags().BoolVar(&hasColdBackups, "cold-backups", false, "keep learned cells out of a tile's log until their strip is sealed")
-	command.Flags().BoolVar(&usesHeartbeats, "heartbeats-only", false, "detect failures by three heartbeats for each --failure-timeout, and ignore complaints")
+	command.Flags().BoolVar(&usesHeartbeats, "heartbeats-only", false, "detect failures by three heartbeats for each --failure-timeout, and ignore suspicions")
 	command.Flags().Var(&policy, "gossip-policy", "how overlaps share the gossip budget: residual, or the baselines uniform and unbudgeted")
 	return command
 }

@@ -4,7 +4,7 @@ package main
 var answerMutations = []mutation{
 	{
 		"unverified-voter-confirms", "An unverified voter confirms a read", replicationDirectory + "confirmation.go",
-		"f.ack.Stamp == 0 || !f.isVerified()", "f.ack.Stamp == 0",
+		"b.ack.Stamp == 0 || !b.isVerified()", "b.ack.Stamp == 0",
 		"TestUnverifiedVoterDoesNotConfirmRead",
 	},
 	{
@@ -14,7 +14,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"ignore-change-count", "Any reply of a backup confirms, even if it follows another owner", replicationDirectory + "confirmation.go",
-		" && f.grant.ChangeCount == f.ack.ChangeCount", "",
+		" && b.grant.ChangeCount == b.ack.ChangeCount", "",
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",
 	},
 	{
@@ -63,7 +63,7 @@ var answerMutations = []mutation{
 		"TestRenewalFromBeforeAnEventDoesNotServeTheWatch",
 	},
 	{
-		"ignore-lease-extension", "A successor does not wait for the extension of a lease", replicationDirectory + "contact.go",
+		"ignore-lease-extension", "A successor does not wait for the extension of a lease", replicationDirectory + "grant.go",
 		"h.Clock.Now) * 4 / 5", "h.Clock.Now) * 4 / 5; c.grantedAt = h.Clock.Now",
 		"TestSuccessorWaitsUntilExtendedLeaseHasEnded",
 	},

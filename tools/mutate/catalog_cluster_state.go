@@ -98,7 +98,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"late-ack-hides-silence", "A late acknowledgement keeps a dead replica from being reported", replicationDirectory + "status.go",
-		"(f.progress == followerSilent || f.isSilent())", "f.progress == followerSilent",
+		"(b.progress == backupSilent || b.isSilent())", "b.progress == backupSilent",
 		"TestLateAcknowledgementDoesNotHideASilentReplica",
 	},
 	{

@@ -60,7 +60,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"unverified-voter-commits", "An unverified voter's acknowledgement commits", replicationDirectory + "owner.go",
-		"f.isInstalled && f.isVerified() {", "f.isInstalled && f.member.IsVoter {",
+		"b.isInstalled && b.isVerified() {", "b.isInstalled && b.member.IsVoter {",
 		"TestUnverifiedVoterDoesNotCommit",
 	},
 	{
@@ -110,7 +110,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"unverified-ack-completes-change", "An unverified voter's acknowledgement completes a change", replicationDirectory + "acknowledgement.go",
-		" && f.member.Nonce == f.nonce {", " {",
+		" && b.member.Nonce == b.nonce {", " {",
 		"TestIncompleteExclusionNeedsQuorumOfOldVoters",
 	},
 	{
@@ -145,12 +145,12 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"redundant-before-catch-up", "An owner reports redundancy while a backup lacks records", replicationDirectory + "status.go",
-		"backup.IsCounted && backup.IsCurrent", "backup.IsCounted",
+		"state.IsCounted && state.IsCurrent", "state.IsCounted",
 		"TestRedundancyNeedsUncommittedRecords",
 	},
 	{
 		"redundant-while-unverified", "An owner reports redundancy while a voter is unverified", replicationDirectory + "status.go",
-		"backup.IsCounted && backup.IsCurrent", "backup.IsCurrent",
+		"state.IsCounted && state.IsCurrent", "state.IsCurrent",
 		"TestRedundancyNeedsVerifiedVoters",
 	},
 	{
@@ -170,7 +170,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"move-through-two-voters", "A move excludes the old voter before it adds the new one", replicationDirectory + "membership.go",
-		"voterChange{added: f.node.ID, removed: ", "voterChange{removed: ",
+		"voterChange{added: b.node.ID, removed: ", "voterChange{removed: ",
 		"TestOneFailureAtAnyStepOfAMoveLeavesTheTileWritable",
 	},
 	{
@@ -190,7 +190,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"release-before-second-copy", "A replica is released while only the owner knows that its replacement is complete", replicationDirectory + "floor.go",
-		" && !f.isChanging", "",
+		" && !b.isChanging", "",
 		"TestReplacedVoterIsReleasedOnlyOnceTwoVotersKnowTheCompletion",
 	},
 	{

@@ -28,7 +28,7 @@ type Options struct {
 	Scheduler     *gossip.Scheduler
 	Random        *rand.Rand
 	ProbeInterval time.Duration
-	// FailureTimeout sets the delay of complaints about a neighbour.
+	// FailureTimeout sets the delay of suspicions of a neighbour.
 	FailureTimeout time.Duration
 }
 

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// complaintDelayDivisor gives the share of the failure timeout for which a neighbour must be quiet before the
-	// first complaint about its owner. Complaints have the highest traffic class, so on a busy link each
-	// needless one delays more rounds, which then cause more complaints.
-	complaintDelayDivisor = 6
-	// maxComplaintDelay applies to a long failure timeout, since a complaint also finds an owner that has changed.
-	maxComplaintDelay = 50 * time.Millisecond
-	// maxLocateInterval bounds the backoff of the complaints.
+	// suspicionDelayDivisor gives the share of the failure timeout for which a neighbour must be quiet before the
+	// first suspicion of its owner. Suspicions have the highest traffic class, so on a busy link each
+	// needless one delays more rounds, which then cause more suspicions.
+	suspicionDelayDivisor = 6
+	// maxSuspicionDelay applies to a long failure timeout, since a suspicion also finds an owner that has changed.
+	maxSuspicionDelay = 50 * time.Millisecond
+	// maxLocateInterval bounds the backoff of the suspicions.
 	maxLocateInterval = 500 * time.Millisecond
 )
 
@@ -103,7 +103,7 @@ func (n *neighbour) checkProcess(nonce uint64) bool {
 // isReachable reports that the tile's owner is known and believed to answer.
 func (n *neighbour) isReachable() bool { return n.entry.Epoch != 0 && !n.peer.IsSilent() }
 
-// beginLocating complains if an edge still fails after one more round trip, so that one lost packet does not.
+// beginLocating reports a suspicion if an edge still fails after one more round trip, so that one lost packet does not.
 func (n *neighbour) beginLocating() {
 	if !n.locateTimer.IsArmed() {
 		n.locateCount = 0
@@ -122,7 +122,7 @@ func (n *neighbour) locate() {
 		return
 	}
 	// A node that still sends is alive, but it may not hear this one, or may no longer own the tile.
-	delay := min(g.FailureTimeout/complaintDelayDivisor, maxComplaintDelay)
+	delay := min(g.FailureTimeout/suspicionDelayDivisor, maxSuspicionDelay)
 	if dueAt := min(max(failingSince, n.peer.LastHeardAt), failingSince+2*delay) + delay; dueAt > g.Clock.Now && n.entry.Epoch != 0 {
 		n.locateTimer.Set(dueAt)
 		return

@@ -35,8 +35,8 @@ type Entry struct {
 type Handler interface {
 	// HandleOwnerChange reports a higher Epoch of an entry.
 	HandleOwnerChange(*Entry)
-	// HandleComplaint reports that some node gets no answer from the owner of a tile.
-	HandleComplaint(cell.TileID)
+	// HandleSuspicion reports that some node gets no answer from the owner of a tile.
+	HandleSuspicion(cell.TileID)
 }
 
 // Directory holds the entries of one node.
@@ -140,7 +140,7 @@ func (d *Directory) Locate(entry *Entry, minInterval time.Duration) {
 	entry.locatedAt = d.clock.Now
 	for _, node := range entry.Route.Replicas {
 		if node == d.local.Self {
-			d.handler.HandleComplaint(entry.Route.ID)
+			d.handler.HandleSuspicion(entry.Route.ID)
 		} else {
 			d.send(d.link.GetPeer(node.ID), entry, wire.TypeLocate)
 		}
@@ -157,7 +157,7 @@ func (d *Directory) HandleMessage(message link.Message) error {
 	// A correction that crosses the receiver's own news is not corrected again, so none circulates.
 	isAnnouncement := message.Type == wire.TypeOwner && owner.Node == message.Peer.ID
 	if (message.Type == wire.TypeLocate || isAnnouncement) && !d.Correct(message.Peer, owner.Tile, owner.Tenure) && !isAnnouncement {
-		d.handler.HandleComplaint(owner.Tile)
+		d.handler.HandleSuspicion(owner.Tile)
 	}
 	return nil
 }

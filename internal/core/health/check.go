@@ -124,7 +124,7 @@ func (m *Monitor) updateSuspicions() {
 	lossPercent, _ := m.measureLoss()
 	q.TestsDisk = m.slowTickCount >= suspectTickCount
 	q.TestsLinks = (q.TestsLinks || m.lossScore > maxLossScore-timeoutWeight) && (q.Round < minLossRound || lossPercent > 0)
-	q.TestsClientPort = (q.TestsClientPort || m.hasComplaints()) &&
+	q.TestsClientPort = (q.TestsClientPort || m.isSuspected()) &&
 		!m.isMajority(func(a *wire.HealthAnswer) bool { return a.HasDialed && !a.IsPortUnreachable })
 }
 

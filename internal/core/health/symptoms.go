@@ -20,9 +20,9 @@ const (
 	timeoutWeight = 6
 	maxLossScore  = 5 * timeoutWeight
 
-	// Complaints at most maxComplaintGap apart that last for minComplaintDuration put the client port in doubt.
-	maxComplaintGap      = 120 * time.Millisecond
-	minComplaintDuration = 200 * time.Millisecond
+	// Suspicions at most maxSuspicionGap apart that last for minSuspicionDuration start a test of the client port.
+	maxSuspicionGap      = 120 * time.Millisecond
+	minSuspicionDuration = 200 * time.Millisecond
 )
 
 // symptoms holds what the node notices in its ordinary work.
@@ -34,7 +34,7 @@ type symptoms struct {
 	isDiskFull                      bool
 
 	lossScore                         int
-	firstComplaintAt, lastComplaintAt time.Duration
+	firstSuspicionAt, lastSuspicionAt time.Duration
 }
 
 // BeginDiskWrite reports that the node has issued a write.
@@ -96,16 +96,16 @@ func (m *Monitor) NoteTimeout() {
 	}
 }
 
-// NoteComplaint reports that someone waits for a tile that this node serves.
-func (m *Monitor) NoteComplaint() {
-	if m.Clock.Now-m.lastComplaintAt > maxComplaintGap {
-		m.firstComplaintAt = m.Clock.Now
+// NoteSuspicion reports that someone waits for a tile that this node serves.
+func (m *Monitor) NoteSuspicion() {
+	if m.Clock.Now-m.lastSuspicionAt > maxSuspicionGap {
+		m.firstSuspicionAt = m.Clock.Now
 	}
-	if m.lastComplaintAt = m.Clock.Now; m.hasComplaints() {
+	if m.lastSuspicionAt = m.Clock.Now; m.isSuspected() {
 		m.requestCheck()
 	}
 }
 
-func (m *Monitor) hasComplaints() bool {
-	return m.Clock.Now-m.lastComplaintAt <= maxComplaintGap && m.lastComplaintAt-m.firstComplaintAt >= minComplaintDuration
+func (m *Monitor) isSuspected() bool {
+	return m.Clock.Now-m.lastSuspicionAt <= maxSuspicionGap && m.lastSuspicionAt-m.firstSuspicionAt >= minSuspicionDuration
 }

@@ -51,9 +51,9 @@ type Config struct {
 	// HeartbeatInterval is the longest time between two requests from an owner to each backup's node. It bounds
 	// the time to notice the failure of a tile that nobody uses. Above 500 ms an idle owner refuses writes late.
 	HeartbeatInterval time.Duration
-	// IgnoresComplaints leaves failure detection to the heartbeats. It is the baseline of
+	// IgnoresSuspicions leaves failure detection to the heartbeats. It is the baseline of
 	// journal/failure-detection.md, needs a HeartbeatInterval below FailureTimeout, and gains nothing.
-	IgnoresComplaints bool
+	IgnoresSuspicions bool
 	// HasColdBackups logs the cells that a tile learns only when their strip is sealed. It saves log bytes and
 	// makes a new owner fetch those cells from its neighbours, which is why it is off (journal/learned-cells.md).
 	// Turn it on if links to the backups are scarcer than the time of a failover.

@@ -92,11 +92,11 @@ func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 	(*Node)(n).reportOwner(tile)
 }
 
-func (n *eventHandler) HandleComplaint(tile cell.TileID) {
+func (n *eventHandler) HandleSuspicion(tile cell.TileID) {
 	if n.tiles[tile] != nil {
-		n.health.NoteComplaint()
+		n.health.NoteSuspicion()
 	}
-	if !n.config.IgnoresComplaints {
+	if !n.config.IgnoresSuspicions {
 		n.host.SuspectOwner(tile)
 	}
 }
@@ -112,7 +112,7 @@ func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachin
 	return (*Node)(n).newOwnedTile(n.local.TilesByID[tile])
 }
 
-func (n *eventHandler) Complain(tile cell.TileID) {
+func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
 	n.directory.Locate(n.directory.Get(tile), 0)
 }
 

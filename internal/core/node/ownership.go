@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// suspectInterval limits the complaints that clients cause about one tile.
+	// suspectInterval limits the suspicions that clients cause about one tile.
 	suspectInterval = 10 * time.Millisecond
 	// connectInterval keeps the handshakes of connectPeers, under 0.5 ms each, below 3% of a core.
 	connectInterval = 20 * time.Millisecond

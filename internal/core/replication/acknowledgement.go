@@ -19,8 +19,8 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 		return nil
 	}
 	// Only the newest acknowledgement counts, also if it is lower: the replica may have lost its disk.
-	o, f := l.owner, l.owner.findFollower(from.node.ID)
-	if f == nil || ack.Stamp <= f.lastAckStamp {
+	o, b := l.owner, l.owner.findBackup(from.node.ID)
+	if b == nil || ack.Stamp <= b.lastAckStamp {
 		return nil
 	}
 	if ack.Next > l.log.end || ack.Stamp > h.Clock.LastStamp || ack.IsInstalled && ack.Next < l.header.BaseLength {
@@ -28,25 +28,25 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	}
 	l.noteSender(from)
 	// The appends of one batch would all give the same sample.
-	if f.progress == followerReplicating && f.lastAckAt != h.Clock.Now {
-		f.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.Stamp))
+	if b.progress == backupReplicating && b.lastAckAt != h.Clock.Now {
+		b.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.Stamp))
 	}
-	f.lastAckAt = h.Clock.Now
+	b.lastAckAt = h.Clock.Now
 	from.observeGrant(ack.Grant)
 	from.endBatches(ack.Stamp)
 
-	before := f.summarize()
-	f.updatePosition(&ack, from.nonce)
-	f.restartTimers()
-	if l.header.IsChanging() && !f.member.IsHolder && f.isInstalled && f.member.Nonce == f.nonce {
-		o.addHolder(f)
+	before := b.summarize()
+	b.updatePosition(&ack, from.nonce)
+	b.restartTimers()
+	if l.header.IsChanging() && !b.member.IsHolder && b.isInstalled && b.member.Nonce == b.nonce {
+		o.addHolder(b)
 	}
-	f.isDue = f.isDue || f.lacksCompletion() && len(f.inFlight) == 0
-	if f.summarize() != before {
+	b.isDue = b.isDue || b.lacksCompletion() && len(b.inFlight) == 0
+	if b.summarize() != before {
 		o.isReviewDue = true
 	}
-	if f != o.primary && f.isBetterPrimary() {
-		o.setPrimary(f)
+	if b != o.primary && b.isBetterPrimary() {
+		o.setPrimary(b)
 	}
 	o.choosePrimary()
 	l.markDirty()
@@ -56,52 +56,52 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	return nil
 }
 
-// followerSummary holds the state of a follower on which Owner.review depends.
-type followerSummary struct {
-	progress            followerState
+// backupSummary holds the state of a backup on which Owner.review depends.
+type backupSummary struct {
+	progress            backupState
 	nonce               uint64
 	isInstalled, canOwn bool
 }
 
-func (f *follower) summarize() followerSummary {
-	return followerSummary{f.progress, f.nonce, f.isInstalled, f.canOwn}
+func (b *backup) summarize() backupSummary {
+	return backupSummary{b.progress, b.nonce, b.isInstalled, b.canOwn}
 }
 
-func (f *follower) updatePosition(ack *wire.AppendAck, nonce uint64) {
-	end, previous := f.owner.log.log.end, f.progress
-	hasLostLog := ack.Next < f.received || nonce != f.nonce
-	f.nonce, f.ack, f.canOwn, f.isInstalled, f.lastAckStamp, f.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.Stamp, 0
-	f.isChanging, f.preload.isComplete = ack.IsChanging, ack.IsPreloaded
-	if f.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
-		f.isDue, f.inFlight = true, f.inFlight[:0]
-		if previous != followerSilent {
-			f.progress = followerProbing
+func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
+	end, previous := b.owner.log.log.end, b.progress
+	hasLostLog := ack.Next < b.received || nonce != b.nonce
+	b.nonce, b.ack, b.canOwn, b.isInstalled, b.lastAckStamp, b.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.Stamp, 0
+	b.isChanging, b.preload.isComplete = ack.IsChanging, ack.IsPreloaded
+	if b.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
+		b.isDue, b.inFlight = true, b.inFlight[:0]
+		if previous != backupSilent {
+			b.progress = backupProbing
 		}
 		return
 	}
-	isReturning := previous == followerProbing || previous == followerSilent
-	if isReturning || ack.HasGap && ack.Stamp > f.rewindStamp {
-		f.next, f.rewindStamp, f.isDue = ack.Next, f.host.Clock.LastStamp, f.isDue || ack.Next < end
+	isReturning := previous == backupProbing || previous == backupSilent
+	if isReturning || ack.HasGap && ack.Stamp > b.rewindStamp {
+		b.next, b.rewindStamp, b.isDue = ack.Next, b.host.Clock.LastStamp, b.isDue || ack.Next < end
 	}
-	f.received, f.next = ack.Next, max(f.next, ack.Next)
+	b.received, b.next = ack.Next, max(b.next, ack.Next)
 	switch {
-	case previous == followerSilent && !ack.IsEmpty && f.startPacing():
-	case (isReturning || hasLostLog) && end-f.received > minCatchUpBytes:
-		f.progress, f.catchUpEnd, f.pacing.endAt = followerCatchingUp, end, 0
-	case isReturning || f.received >= f.catchUpEnd:
-		f.progress = followerReplicating
+	case previous == backupSilent && !ack.IsEmpty && b.startPacing():
+	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes:
+		b.progress, b.catchUpEnd, b.pacing.endAt = backupCatchingUp, end, 0
+	case isReturning || b.received >= b.catchUpEnd:
+		b.progress = backupReplicating
 	}
 }
 
-func (f *follower) restartTimers() {
-	f.inFlight = slices.DeleteFunc(f.inFlight, func(stamp uint64) bool { return stamp <= f.lastAckStamp })
-	if len(f.inFlight) > 0 {
-		f.unansweredSince = f.host.Clock.Now
-		f.setRetryTimer()
+func (b *backup) restartTimers() {
+	b.inFlight = slices.DeleteFunc(b.inFlight, func(stamp uint64) bool { return stamp <= b.lastAckStamp })
+	if len(b.inFlight) > 0 {
+		b.unansweredSince = b.host.Clock.Now
+		b.setRetryTimer()
 		return
 	}
-	f.retryTimer.Stop()
-	f.transfer.Cancel()
+	b.retryTimer.Stop()
+	b.transfer.Cancel()
 	// With nothing in flight, bytes that were sent and are not acknowledged were lost.
-	f.next = f.received
+	b.next = b.received
 }

@@ -12,8 +12,12 @@ import (
 // has answered a request with that stamp and still followed its epoch: no later owner had committed by then.
 // That needs no clock and no fsync, rides on appends, and one reply confirms all tiles of a pair of nodes.
 
-// confirmTimeout is how long a confirmation may take.
-const confirmTimeout = reachTimeout
+const (
+	// confirmTimeout is how long a confirmation may take.
+	confirmTimeout = reachTimeout
+	// minProbeInterval lets the confirmations of a busy node share probes, and ride on its appends.
+	minProbeInterval = time.Millisecond
+)
 
 type confirmations struct {
 	confirmedStamp uint64
@@ -57,13 +61,13 @@ func (o *Owner) collectGrants() {
 	if o.epoch != epochCommitted || o.phase == ownerStopped {
 		return
 	}
-	for _, f := range o.followers {
-		if f.ack.Stamp == 0 || !f.isVerified() {
+	for _, b := range o.backups {
+		if b.ack.Stamp == 0 || !b.isVerified() {
 			continue
 		}
-		o.addGrant(&f.ack)
-		if f.grantNonce == f.nonce && f.grant.ChangeCount == f.ack.ChangeCount {
-			o.addGrant(&f.grant)
+		o.addGrant(&b.ack)
+		if b.grantNonce == b.nonce && b.grant.ChangeCount == b.ack.ChangeCount {
+			o.addGrant(&b.grant)
 		}
 	}
 }
@@ -72,8 +76,8 @@ func (o *Owner) addGrant(grant *wire.Grant) {
 	o.confirmedStamp, o.leaseEnd = max(o.confirmedStamp, grant.Stamp), max(o.leaseEnd, time.Duration(grant.Stamp)+grant.Lease)
 }
 
-func (f *follower) requestConfirmation(o *Owner) {
-	c := f.contact
+func (b *backup) requestConfirmation(o *Owner) {
+	c := b.contact
 	if c.neededStamp = c.host.Clock.LastStamp; !slices.Contains(c.confirming, o) {
 		c.confirming = append(c.confirming, o)
 	}
@@ -126,12 +130,12 @@ func (o *Owner) finishConfirmations(count int, isConfirmed bool) {
 func (o *Owner) handleConfirmTimeout() {
 	now := o.host.Clock.Now
 	o.confirmMissCount++
-	for _, f := range o.followers {
-		if f.member.IsVoter && !f.isSilent() {
-			f.requestConfirmation(o)
-			f.beginProbing()
-			if time.Duration(f.probeStamp)+o.getHedgeDelay()/2 < now && f.missCount == 0 {
-				f.sendProbe()
+	for _, b := range o.backups {
+		if b.member.IsVoter && !b.isSilent() {
+			b.requestConfirmation(o)
+			b.beginProbing()
+			if time.Duration(b.probeStamp)+o.getHedgeDelay()/2 < now && b.missCount == 0 {
+				b.sendProbe()
 			}
 		}
 	}
@@ -154,11 +158,30 @@ func (o *Owner) handleConfirmTimeout() {
 // one machine's wrong clock cannot raise it. It asks for new readings if they are older than maxAge.
 func (o *Owner) GetCheckedWallClock(maxAge time.Duration) (wallClock uint64) {
 	now := o.host.Clock.Now
-	for _, f := range o.followers {
-		if now-f.wallClockAt > maxAge && now-time.Duration(f.probeStamp) > maxAge/2 && !f.isSilent() {
-			f.sendProbe()
+	for _, b := range o.backups {
+		if now-b.wallClockAt > maxAge && now-time.Duration(b.probeStamp) > maxAge/2 && !b.isSilent() {
+			b.sendProbe()
 		}
-		wallClock = max(wallClock, f.wallClock)
+		wallClock = max(wallClock, b.wallClock)
 	}
 	return min(wallClock, o.host.Clock.Wall)
+}
+
+func (c *contact) markDirty() {
+	if !c.isDirty {
+		c.isDirty, c.host.dirtyContacts = true, append(c.host.dirtyContacts, c)
+	}
+}
+
+// flush sends a probe for the confirmations that no append has served. One probe is in flight at a time.
+func (c *contact) flush() {
+	c.isDirty = false
+	switch readyAt := time.Duration(c.probeStamp) + minProbeInterval; {
+	case c.neededStamp < c.requestStamp || c.neededStamp == 0 || c.probeStamp > c.grant.Stamp:
+		c.flushTimer.Stop()
+	case c.host.Clock.Now < readyAt && c.primaryCount > 1:
+		c.flushTimer.Set(readyAt)
+	default:
+		c.sendProbe()
+	}
 }

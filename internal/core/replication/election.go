@@ -265,7 +265,7 @@ func (e *election) planEpoch() []stored.Member {
 
 // approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too.
 func (e *election) approveChange() voterChange {
-	removed := e.log.owner.findFollower(e.change.removed)
+	removed := e.log.owner.findBackup(e.change.removed)
 	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced ||
 		slices.ContainsFunc(e.votes, func(v vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
 		return e.change

@@ -79,8 +79,8 @@ func (o *Owner) proposeFloor() uint64 {
 	if l.route.RemovalRevision == 0 || l.header.Revision < l.route.RemovalRevision || !l.hasOnlyPlacedVoters() || o.epoch != epochCommitted {
 		return 0
 	}
-	for _, f := range o.followers {
-		if f.isVerified() && f.isInstalled && !f.isChanging && o.unsyncedHolderCount == 0 {
+	for _, b := range o.backups {
+		if b.isVerified() && b.isInstalled && !b.isChanging && o.unsyncedHolderCount == 0 {
 			return l.header.Epoch.Number
 		}
 	}

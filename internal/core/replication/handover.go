@@ -30,18 +30,18 @@ const (
 
 func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
 
-func (f *follower) canSucceed() bool {
-	return f.isVerified() && f.isCurrent() && f.canOwn && f.isPlaced && !f.isLeaving() && !f.host.Topology.IsDrained(f.node)
+func (b *backup) canSucceed() bool {
+	return b.isVerified() && b.isCurrent() && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node)
 }
 
-// chooseSuccessor prefers a healthy node, then the preferred one, and otherwise spreads the node's tiles over its followers.
-func (o *Owner) chooseSuccessor() (successor *follower) {
-	getScore := func(f *follower) uint64 {
-		return scoreCandidate(f.node.ID, o.log.tile, f.node == o.log.route.Node, !f.isUnhealthy())
+// chooseSuccessor prefers a healthy node, then the preferred one, and otherwise spreads the node's tiles over its backups.
+func (o *Owner) chooseSuccessor() (successor *backup) {
+	getScore := func(b *backup) uint64 {
+		return scoreCandidate(b.node.ID, o.log.tile, b.node == o.log.route.Node, !b.isUnhealthy())
 	}
-	for _, f := range o.followers {
-		if f.canSucceed() && (successor == nil || getScore(f) > getScore(successor)) {
-			successor = f
+	for _, b := range o.backups {
+		if b.canSucceed() && (successor == nil || getScore(b) > getScore(successor)) {
+			successor = b
 		}
 	}
 	return successor
@@ -87,28 +87,28 @@ func (o *Owner) beginHandoverIfDue() bool {
 
 // getReturnTime returns when the preferred node may get the tile. A node that the controller has chosen since the
 // tenure began has not just lost the tile, so it waits only if it has failed.
-func (o *Owner) getReturnTime(f *follower) time.Duration {
+func (o *Owner) getReturnTime(b *backup) time.Duration {
 	switch {
 	case o.log.route.SkipsReturnDelay:
-	case f.node.ID == o.firstPreferred:
-		return max(f.changedAt, o.servingSince) + f.getReturnDelay()
-	case f.hasFailed:
-		return f.changedAt + f.getReturnDelay()
+	case b.node.ID == o.firstPreferred:
+		return max(b.changedAt, o.servingSince) + b.getReturnDelay()
+	case b.hasFailed:
+		return b.changedAt + b.getReturnDelay()
 	}
 	return 0
 }
 
-// refreshCandidates asks the followers again that were still waiting for the tile's definition.
+// refreshCandidates asks the backups again that were still waiting for the tile's definition.
 func (o *Owner) refreshCandidates() {
-	for _, f := range o.followers {
-		if !f.canOwn && f.isCurrent() && !f.isLeaving() && o.host.Clock.Now-f.sentAt >= reviewInterval {
-			f.markDue()
+	for _, b := range o.backups {
+		if !b.canOwn && b.isCurrent() && !b.isLeaving() && o.host.Clock.Now-b.sentAt >= reviewInterval {
+			b.markDue()
 		}
 	}
 }
 
 // beginHandover hands the tile to this node again if successor is nil.
-func (o *Owner) beginHandover(successor *follower) {
+func (o *Owner) beginHandover(successor *backup) {
 	o.machine.PrepareHandover()
 	o.phase, o.successor = ownerHandingOver, successor
 	o.continueHandover()
@@ -191,7 +191,7 @@ func (h *Host) HasLeft() bool {
 		case l.owner != nil && l.owner.phase == ownerStarting:
 			return l.owner.canCommit()
 		case l.owner != nil:
-			return l.owner.hasAlternative(nil) && slices.ContainsFunc(l.owner.followers, func(f *follower) bool { return f.canOwn && f.isAvailable() })
+			return l.owner.hasAlternative(nil) && slices.ContainsFunc(l.owner.backups, func(b *backup) bool { return b.canOwn && b.isAvailable() })
 		case l.leader.contact == nil:
 			return h.Clock.Now-l.handoverBeganAt < handoverSlotDuration && l.handoverBeganAt != 0
 		}
@@ -199,21 +199,21 @@ func (h *Host) HasLeft() bool {
 	})
 }
 
-func (f *follower) isAvailable() bool { return f.isResponsive() && !f.isLeaving() }
+func (b *backup) isAvailable() bool { return b.isResponsive() && !b.isLeaving() }
 
-// hasAlternative reports that a follower other than leaving could still take over its part.
-func (o *Owner) hasAlternative(leaving *follower) bool {
-	return slices.ContainsFunc(o.followers, func(f *follower) bool { return f != leaving && f.isAvailable() })
+// hasAlternative reports that a backup other than leaving could still take over its part.
+func (o *Owner) hasAlternative(leaving *backup) bool {
+	return slices.ContainsFunc(o.backups, func(b *backup) bool { return b != leaving && b.isAvailable() })
 }
 
-// updateMayLeave tells a follower that is shutting down when it has been excluded, or cannot be.
+// updateMayLeave tells a backup that is shutting down when it has been excluded, or cannot be.
 func (o *Owner) updateMayLeave() {
-	for _, f := range o.followers {
-		isExcluded := f.member.Node == 0 && o.epoch == epochCommitted
-		isUnknown := slices.ContainsFunc(o.followers, (*follower).isUnheard)
-		if mayLeave := f.isLeaving() && (isExcluded || !isUnknown && !o.hasAlternative(f)); mayLeave != f.mayLeave {
-			f.mayLeave = mayLeave
-			f.markDue()
+	for _, b := range o.backups {
+		isExcluded := b.member.Node == 0 && o.epoch == epochCommitted
+		isUnknown := slices.ContainsFunc(o.backups, (*backup).isUnheard)
+		if mayLeave := b.isLeaving() && (isExcluded || !isUnknown && !o.hasAlternative(b)); mayLeave != b.mayLeave {
+			b.mayLeave = mayLeave
+			b.markDue()
 		}
 	}
 }

@@ -57,8 +57,8 @@ type Application interface {
 	GetSeed(cell.TileID) (seed Seed, obstacle string)
 	// ObserveOwner reports another node that serves a tile.
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
-	// Complain makes the other replicas of a tile check its owner.
-	Complain(cell.TileID)
+	// ReportSuspicion makes the other replicas of a tile check its owner.
+	ReportSuspicion(cell.TileID)
 	// ReadFloor passes done the floor of a tile, if this node is the controller and can confirm that after the call.
 	ReadFloor(tile cell.TileID, done func(floor uint64))
 	// Fail reports that the node cannot go on.

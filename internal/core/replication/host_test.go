@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestComplaintStartsFailoverAndTileReturns(t *testing.T) {
+func TestSuspicionStartsFailoverAndTileReturns(t *testing.T) {
 	c := newTestCluster(t)
 	c.check(c.a.write("first"))
 	tenure := c.a.owner.Tenure()

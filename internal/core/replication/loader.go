@@ -137,9 +137,9 @@ type preloadRequest struct {
 	isComplete         bool
 }
 
-// prepareSuccessor makes f preload the log, and reports whether the handover may begin.
-func (o *Owner) prepareSuccessor(f *follower) bool {
-	now, request, timeout := o.host.Clock.Now, &f.preload, preloadTimeout
+// prepareSuccessor makes b preload the log, and reports whether the handover may begin.
+func (o *Owner) prepareSuccessor(b *backup) bool {
+	now, request, timeout := o.host.Clock.Now, &b.preload, preloadTimeout
 	if !o.log.needsPreload() {
 		return true
 	}
@@ -149,8 +149,8 @@ func (o *Owner) prepareSuccessor(f *follower) bool {
 	if request.expiresAt = now + preloadRetention/2; o.host.isLeaving {
 		timeout = leavingPreloadTimeout
 	}
-	if now-f.sentAt >= PreloadPollInterval {
-		f.markDue()
+	if now-b.sentAt >= PreloadPollInterval {
+		b.markDue()
 	}
 	o.reviewTimer.SetNoLaterThan(now + PreloadPollInterval)
 	return request.isComplete || now-request.beganAt >= timeout

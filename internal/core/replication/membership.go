@@ -41,7 +41,7 @@ func (o *Owner) review() {
 	case o.phase == ownerStopped:
 		return
 	case o.epoch == epochWriting && o.host.Disk.IsStalled():
-		// No follower can hold this epoch, so none can be named as successor.
+		// No backup can hold this epoch, so none can be named as successor.
 		l.stepDown()
 		return
 	case o.epoch == epochWriting:
@@ -63,7 +63,7 @@ func (o *Owner) review() {
 func (o *Owner) isAsPreferred() bool {
 	return o.log.route.Node == o.host.Topology.Self && !o.host.isLeaving && !o.host.Topology.IsDrained(o.host.Topology.Self) && !o.needsReload && !o.host.Disk.IsStalled() &&
 		!o.host.Health.HasFault && o.epoch == epochCommitted && !o.needsEpoch() &&
-		!slices.ContainsFunc(o.followers, func(f *follower) bool { return !f.isPlaced || !f.isVerified() || !f.isCurrent() || f.isLeaving() })
+		!slices.ContainsFunc(o.backups, func(b *backup) bool { return !b.isPlaced || !b.isVerified() || !b.isCurrent() || b.isLeaving() })
 }
 
 // needsEpoch reports that the tile needs a new epoch even if its members stay the same: the present one is fenced, or
@@ -71,37 +71,37 @@ func (o *Owner) isAsPreferred() bool {
 func (o *Owner) needsEpoch() bool {
 	l := o.log
 	return o.isOutranked || o.isFenced() || l.header.Revision < l.route.RemovalRevision && l.hasOnlyPlacedVoters() &&
-		!slices.ContainsFunc(o.followers, (*follower).isUnheard)
+		!slices.ContainsFunc(o.backups, (*backup).isUnheard)
 }
 
 // isUnheard reports that the replica has neither answered this owner nor fallen silent.
-func (f *follower) isUnheard() bool {
-	return f.lastAckStamp == 0 && f.progress != followerSilent && !f.isSilent()
+func (b *backup) isUnheard() bool {
+	return b.lastAckStamp == 0 && b.progress != backupSilent && !b.isSilent()
 }
 
 // chooseChange returns the next change of voters, and whether the tile needs a new epoch with or without one.
 func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	l := o.log
 	isDue = o.needsEpoch() || l.lost != 0 && !o.canCommit()
-	for _, f := range o.followers {
-		isDue = isDue || f.member.Node != 0 && f.isResponsive() && f.nonce != f.member.Nonce
+	for _, b := range o.backups {
+		isDue = isDue || b.member.Node != 0 && b.isResponsive() && b.nonce != b.member.Nonce
 	}
 	if l.header.IsChanging() {
 		return change, isDue
 	}
-	for _, f := range o.followers {
-		if f.member.IsVoter || !f.isPlaced || !f.isAvailable() {
+	for _, b := range o.backups {
+		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() {
 			continue
 		}
 		if l.header.CountVoters() == 2 {
-			return voterChange{added: f.node.ID}, true
+			return voterChange{added: b.node.ID}, true
 		}
 		// A voter that moves is replaced in one epoch, once its replacement has the log.
-		if index := slices.IndexFunc(o.followers, func(other *follower) bool { return !other.isPlaced && o.hasPartnerBesides(other) }); index >= 0 && f.isCurrent() {
-			return voterChange{added: f.node.ID, removed: o.followers[index].node.ID}, true
+		if index := slices.IndexFunc(o.backups, func(other *backup) bool { return !other.isPlaced && o.hasPartnerBesides(other) }); index >= 0 && b.isCurrent() {
+			return voterChange{added: b.node.ID, removed: o.backups[index].node.ID}, true
 		}
 	}
-	// A voter that the topology no longer has gets no follower, and so is removed once the others suffice.
+	// A voter that the topology no longer has gets no backup, and so is removed once the others suffice.
 	for _, member := range l.header.Members {
 		if l.header.CountVoters() == 3 && member.Node != o.host.self.Node && o.shouldExclude(member.Node) {
 			return voterChange{removed: member.Node}, true
@@ -110,35 +110,35 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	return change, isDue
 }
 
-// hasPartnerBesides reports that the owner can commit without f.
-func (o *Owner) hasPartnerBesides(f *follower) bool {
-	return slices.ContainsFunc(o.followers, func(other *follower) bool {
-		return other != f && other.isVerified() && other.isCurrent() && !other.isLeaving()
+// hasPartnerBesides reports that the owner can commit without b.
+func (o *Owner) hasPartnerBesides(b *backup) bool {
+	return slices.ContainsFunc(o.backups, func(other *backup) bool {
+		return other != b && other.isVerified() && other.isCurrent() && !other.isLeaving()
 	})
 }
 
 func (o *Owner) shouldExclude(node topology.NodeID) bool {
-	f := o.findFollower(node)
+	b := o.findBackup(node)
 	switch {
-	case !o.hasPartnerBesides(f) || o.host.isLeaving:
+	case !o.hasPartnerBesides(b) || o.host.isLeaving:
 		return false
-	case f == nil || f.isLeaving() || f.isSilent() && o.host.Clock.Now-f.changedAt >= exclusionTimeout:
+	case b == nil || b.isLeaving() || b.isSilent() && o.host.Clock.Now-b.changedAt >= exclusionTimeout:
 		return true
-	case !f.isPlaced && slices.ContainsFunc(o.log.route.Replicas, func(placed *topology.Peer) bool {
-		return placed.Machine == f.node.Machine && o.log.header.GetMember(placed.ID).IsVoter
+	case !b.isPlaced && slices.ContainsFunc(o.log.route.Replicas, func(placed *topology.Peer) bool {
+		return placed.Machine == b.node.Machine && o.log.header.GetMember(placed.ID).IsVoter
 	}):
 		// Its replacement has joined two voters. Their machine must not hold two of the three.
 		return true
 	}
 	// A healthy voter leaves without a replacement only if the placement has none.
-	return !f.isPlaced && !slices.ContainsFunc(o.followers, func(other *follower) bool { return other.isPlaced && (!other.member.IsVoter || !other.isCurrent()) })
+	return !b.isPlaced && !slices.ContainsFunc(o.backups, func(other *backup) bool { return other.isPlaced && (!other.member.IsVoter || !other.isCurrent()) })
 }
 
-// addHolder notes that f has stored the epoch of a change. Commits need not wait until this proof is durable: it is a
+// addHolder notes that b has stored the epoch of a change. Commits need not wait until this proof is durable: it is a
 // fact about the holders' disks, from which a candidate that needs both quorums gets the whole log.
-func (o *Owner) addHolder(f *follower) {
+func (o *Owner) addHolder(b *backup) {
 	l, header := o.log, o.log.header
-	header.AddHolder(f.node.ID)
+	header.AddHolder(b.node.ID)
 	o.queueTail()
 	l.replaceHeader(header)
 	o.unsyncedHolderCount++
@@ -146,13 +146,13 @@ func (o *Owner) addHolder(f *follower) {
 	if !header.IsChanging() {
 		o.host.Logger.Info("changed the voters of a tile", "tile", l.getName(), "epoch", header.Epoch.Number, "voter_count", header.CountVoters())
 	}
-	o.updateFollowers()
+	o.updateBackups()
 }
 
 // handleQuery reacts to a replica that looks for the owner: it may have restarted.
 func (o *Owner) handleQuery(from sender) {
-	if f := o.findFollower(from.node.ID); f != nil {
-		f.beginProbing()
-		f.askAgain()
+	if b := o.findBackup(from.node.ID); b != nil {
+		b.beginProbing()
+		b.askAgain()
 	}
 }

@@ -73,9 +73,9 @@ type Owner struct {
 	// unsyncedHolderCount counts the holders whose addition to the header is not durable yet.
 	unsyncedHolderCount int
 
-	followers []*follower
-	// primary is the follower that gets each record at once.
-	primary *follower
+	backups []*backup
+	// primary is the backup that gets each record at once.
+	primary *backup
 
 	// The log's offsets obey commitEnd <= durableEnd <= queuedEnd <= log.end.
 	commitEnd, durableEnd, queuedEnd uint64
@@ -87,7 +87,7 @@ type Owner struct {
 	nextRetention *stored.Retention
 
 	confirmations
-	successor                *follower
+	successor                *backup
 	isReviewDue, needsReload bool
 
 	commitTimer, abortTimer, hedgeTimer, reviewTimer timer.Timer
@@ -112,10 +112,10 @@ func (l *Log) becomeOwner(e *election) {
 	header := e.makeHeader(o.tenure, e.plan.getEnd())
 	l.owner, o.commitEnd, o.durableEnd = o, header.BaseLength, header.BaseLength
 	o.installEpoch(header, e.plan)
-	for _, f := range o.followers {
+	for _, b := range o.backups {
 		// The first append then carries what the replica lacks, which saves a round trip.
-		if v := e.findVote(f.node.ID); v != nil {
-			f.assumePosition(v.Nonce, getCommonLength(&header, v.Log.Header.Epoch, v.Log.End))
+		if v := e.findVote(b.node.ID); v != nil {
+			b.assumePosition(v.Nonce, getCommonLength(&header, v.Log.Header.Epoch, v.Log.End))
 		}
 	}
 	o.choosePrimary()
@@ -133,9 +133,9 @@ func (o *Owner) installEpoch(header stored.Header, plan splice) {
 	l.install(header, plan)
 	o.queuedEnd, o.epoch = header.BaseLength, epochWriting
 	o.reviewTimer.SetNoLaterThan(o.host.Clock.Now + reviewInterval)
-	o.updateFollowers()
-	for _, f := range o.followers {
-		f.resetForEpoch()
+	o.updateBackups()
+	for _, b := range o.backups {
+		b.resetForEpoch()
 	}
 	o.host.Disk.AfterDurable(func() {
 		if o.phase != ownerStopped && l.header.Epoch == header.Epoch {
@@ -175,13 +175,13 @@ func (o *Owner) canCommit() bool {
 	if header := &o.log.header; header.IsChanging() && !header.HasTwoOfEachSet(o.canHold) {
 		return false
 	}
-	return slices.ContainsFunc(o.followers, (*follower).canCommit)
+	return slices.ContainsFunc(o.backups, (*backup).canCommit)
 }
 
 // canHold reports that member is a holder of the change of voters, or is about to become one.
 func (o *Owner) canHold(member stored.Member) bool {
-	f := o.findFollower(member.Node)
-	return member.IsHolder || f != nil && f.nonce == member.Nonce && f.canAcknowledge()
+	b := o.findBackup(member.Node)
+	return member.IsHolder || b != nil && b.nonce == member.Nonce && b.canAcknowledge()
 }
 
 // CountPendingBytes returns the length of the uncommitted records.
@@ -232,9 +232,9 @@ func (o *Owner) flush() {
 	if o.epoch != epochWriting && !o.isFenced() {
 		o.trimLog()
 		sentEnd := o.queuedEnd
-		for _, f := range o.followers {
-			if f.sendRecords(); f.progress == followerReplicating {
-				sentEnd = min(sentEnd, f.next)
+		for _, b := range o.backups {
+			if b.sendRecords(); b.progress == backupReplicating {
+				sentEnd = min(sentEnd, b.next)
 			}
 		}
 		o.log.log.compress(sentEnd)
@@ -260,9 +260,9 @@ func (o *Owner) queueTail() {
 func (o *Owner) advanceCommit() {
 	var backedEnd uint64
 	isBacked := false
-	for _, f := range o.followers {
-		if f.isInstalled && f.isVerified() {
-			backedEnd, isBacked = max(backedEnd, f.received), true
+	for _, b := range o.backups {
+		if b.isInstalled && b.isVerified() {
+			backedEnd, isBacked = max(backedEnd, b.received), true
 		}
 	}
 	if !isBacked || o.log.header.IsChanging() || o.epoch == epochWriting || o.phase == ownerStopped {
@@ -287,8 +287,8 @@ func (o *Owner) advanceCommit() {
 func (o *Owner) commitEpoch() {
 	assert(!o.log.header.IsChanging(), "nothing commits during a change of voters")
 	o.epoch, o.log.commitEnd = epochCommitted, o.commitEnd
-	for _, f := range o.followers {
-		f.markDue()
+	for _, b := range o.backups {
+		b.markDue()
 	}
 	o.review()
 }
@@ -302,8 +302,8 @@ func (o *Owner) beginServing() {
 		*o.takeoverCount++
 	}
 	o.host.Logger.Info("owns a tile", "tile", l.getName(), "epoch", o.tenure, "is_failover", o.takeoverCount == &o.host.FailoverCount)
-	for _, f := range o.followers {
-		f.markDue()
+	for _, b := range o.backups {
+		b.markDue()
 	}
 	o.updateConfirmations()
 	o.machine.Activate(o)
@@ -319,8 +319,8 @@ func (o *Owner) stop(cause error) {
 		t.Stop()
 	}
 	o.primary.primaryCount--
-	for _, f := range o.followers {
-		f.remove()
+	for _, b := range o.backups {
+		b.remove()
 	}
 	if wasActive {
 		o.host.Logger.Info("no longer owns a tile", "tile", o.log.getName(), "epoch", o.tenure)

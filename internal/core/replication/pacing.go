@@ -43,58 +43,58 @@ type pacing struct {
 }
 
 // startPacing runs when a silent backup has answered, and reports whether its lag needs a schedule.
-func (f *follower) startPacing() bool {
-	log, now, p := &f.owner.log.log, f.host.Clock.Now, &f.pacing
-	lag := float64(log.end - max(f.received, log.start))
-	if lag <= pacedAppendBytes || !f.host.Link.IsBudgeted() {
+func (b *backup) startPacing() bool {
+	log, now, p := &b.owner.log.log, b.host.Clock.Now, &b.pacing
+	lag := float64(log.end - max(b.received, log.start))
+	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() {
 		return false
 	}
 	// The log may have been trimmed meanwhile, so its growth can exceed the lag.
-	growth, outage := float64(log.end-min(max(p.silentEnd, f.received), log.end)), max(now-f.unansweredSince, reachTimeout)
+	growth, outage := float64(log.end-min(max(p.silentEnd, b.received), log.end)), max(now-b.unansweredSince, reachTimeout)
 	// A replica with an old disk lacks more than that growth, and still takes no longer than its outage.
 	p.bytesPerSecond = max(growth/outage.Seconds(), lag/min(outage, maxPacingDuration).Seconds(), pacedAppendBytes)
-	p.endAt, f.progress, f.catchUpEnd = now+time.Duration(lag/p.bytesPerSecond*float64(time.Second)), followerCatchingUp, log.end
+	p.endAt, b.progress, b.catchUpEnd = now+time.Duration(lag/p.bytesPerSecond*float64(time.Second)), backupCatchingUp, log.end
 	return true
 }
 
 // isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.
-func (f *follower) isNeeded() bool {
-	return f.host.isLeaving || f.member.WasVoter && !f.member.IsHolder || !slices.ContainsFunc(f.owner.followers, func(other *follower) bool {
-		return other != f && other.canCommit() && !other.isSilent() && !other.isLeaving()
+func (b *backup) isNeeded() bool {
+	return b.host.isLeaving || b.member.WasVoter && !b.member.IsHolder || !slices.ContainsFunc(b.owner.backups, func(other *backup) bool {
+		return other != b && other.canCommit() && !other.isSilent() && !other.isLeaving()
 	})
 }
 
 // advancePacing returns the number of bytes at the end of the log that the backup must not get yet. It
 // ends the pacing when the backup is needed.
-func (f *follower) advancePacing() (withheldBytes uint64) {
-	log, now, p := &f.owner.log.log, f.host.Clock.Now, &f.pacing
-	if f.progress != followerCatchingUp {
+func (b *backup) advancePacing() (withheldBytes uint64) {
+	log, now, p := &b.owner.log.log, b.host.Clock.Now, &b.pacing
+	if b.progress != backupCatchingUp {
 		p.isActive, p.endAt = false, 0
 		return 0
 	}
 	if p.endAt != 0 {
-		f.catchUpEnd = log.end
+		b.catchUpEnd = log.end
 	}
-	isNeeded := f.isNeeded()
+	isNeeded := b.isNeeded()
 	if now >= p.endAt || isNeeded {
 		p.endAt = 0
 	}
-	if p.isActive = p.endAt != 0 || f.catchUpEnd > f.received+pacedAppendBytes && !isNeeded && f.host.Link.IsBudgeted(); !p.isActive {
-		f.isDue = f.isDue || f.next >= f.catchUpEnd && len(f.inFlight) == 0
+	if p.isActive = p.endAt != 0 || b.catchUpEnd > b.received+pacedAppendBytes && !isNeeded && b.host.Link.IsBudgeted(); !p.isActive {
+		b.isDue = b.isDue || b.next >= b.catchUpEnd && len(b.inFlight) == 0
 		return 0
 	}
 	p.timer.SetNoLaterThan(now + minPacedTimeout)
-	unsentBytes := log.end - f.next
+	unsentBytes := log.end - b.next
 	dueBytes := unsentBytes - min(uint64(max(p.endAt-now, 0).Seconds()*p.bytesPerSecond), unsentBytes)
-	return unsentBytes - f.acquireWindow(dueBytes)
+	return unsentBytes - b.acquireWindow(dueBytes)
 }
 
 // acquireWindow returns the part of dueBytes that the congestion window permits in an append now.
-func (f *follower) acquireWindow(dueBytes uint64) uint64 {
-	window, flow, byteCount := &f.host.Link.Window, &f.pacing.flow, int(min(dueBytes, uint64(f.host.Link.GetCatchUpSize())))
-	canSend := f.timeoutCount < silenceMissCount && len(f.inFlight) == 0 && !f.transfer.IsActive()
+func (b *backup) acquireWindow(dueBytes uint64) uint64 {
+	window, flow, byteCount := &b.host.Link.Window, &b.pacing.flow, int(min(dueBytes, uint64(b.host.Link.GetCatchUpSize())))
+	canSend := b.timeoutCount < silenceMissCount && len(b.inFlight) == 0 && !b.transfer.IsActive()
 	if !canSend || dueBytes < pacedAppendBytes || !window.Request(flow, byteCount) {
 		return 0
 	}
-	return max(uint64(window.Consume(flow, byteCount, f.peer, wire.ClassGossip, &f.roundTrip)), pacedAppendBytes)
+	return max(uint64(window.Consume(flow, byteCount, b.peer, wire.ClassGossip, &b.roundTrip)), pacedAppendBytes)
 }

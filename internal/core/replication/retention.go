@@ -28,15 +28,15 @@ func (o *Owner) trimLog() {
 		return
 	}
 	isOverdue := next.Start-log.start > maxTrimDelayBytes+8*(next.SnapshotEnd-next.Start)
-	for _, f := range o.followers {
-		if f.isResponsive() && f.received < next.Start && !isOverdue {
+	for _, b := range o.backups {
+		if b.isResponsive() && b.received < next.Start && !isOverdue {
 			return
 		}
 	}
 	o.log.write(stored.Entry{Type: stored.EntryTrim, Retention: *next})
 	o.nextRetention = nil
 	// A replica trims its own log with the next append, which an idle log would not send.
-	for _, f := range o.followers {
-		f.sentCommitEnd = 0
+	for _, b := range o.backups {
+		b.sentCommitEnd = 0
 	}
 }

@@ -52,8 +52,8 @@ func (h *Host) BeginCheck(maxAge time.Duration) Check {
 	for _, l := range h.logs {
 		if o := l.owner; o != nil {
 			check.ends[o] = l.log.end
-			for _, f := range o.followers {
-				f.markDue()
+			for _, b := range o.backups {
+				b.markDue()
 			}
 		}
 	}
@@ -63,10 +63,10 @@ func (h *Host) BeginCheck(maxAge time.Duration) Check {
 // IsChecking reports that more evidence for check is expected soon.
 func (h *Host) IsChecking(check Check) (isChecking bool) {
 	for _, l := range h.logs {
-		for index := 0; l.owner != nil && check.ends != nil && index < len(l.owner.followers); index++ {
-			if f := l.owner.followers[index]; f.progress == followerReplicating && !f.isSilent() && !f.isShownCurrent(check) {
-				if isChecking = true; len(f.inFlight) == 0 && !f.isDue {
-					f.markDue()
+		for index := 0; l.owner != nil && check.ends != nil && index < len(l.owner.backups); index++ {
+			if b := l.owner.backups[index]; b.progress == backupReplicating && !b.isSilent() && !b.isShownCurrent(check) {
+				if isChecking = true; len(b.inFlight) == 0 && !b.isDue {
+					b.markDue()
 				}
 			}
 		}
@@ -74,13 +74,13 @@ func (h *Host) IsChecking(check Check) (isChecking bool) {
 	return isChecking
 }
 
-func (f *follower) isShownCurrent(check Check) bool {
-	stamp := f.ack.Stamp
-	if check.ends == nil && f.grantNonce == f.nonce {
-		stamp = f.grant.Stamp
+func (b *backup) isShownCurrent(check Check) bool {
+	stamp := b.ack.Stamp
+	if check.ends == nil && b.grantNonce == b.nonce {
+		stamp = b.grant.Stamp
 	}
 	// An abort may have shortened the log since.
-	return f.isCurrent() && stamp > check.stamp && f.received >= min(check.ends[f.owner], f.owner.log.log.end)
+	return b.isCurrent() && stamp > check.stamp && b.received >= min(check.ends[b.owner], b.owner.log.log.end)
 }
 
 // ListStatuses describes the tiles that the topology places on the node, and the replicas that wait for their release.
@@ -101,11 +101,11 @@ func (l *Log) getStatus(check Check) Status {
 	status.IsRedundant = status.IsWritable && l.isPlaced && l.route.RemovalRevision == 0 && l.committedEpoch == header.Epoch && l.staged == nil &&
 		header.GetMember(l.host.self.Node).Process == l.host.self && header.CountVoters() == len(placement) &&
 		!slices.ContainsFunc(placement, func(node topology.NodeID) bool { return !header.GetMember(node).IsVoter })
-	for index := 0; o != nil && index < len(o.followers); index++ {
-		f := o.followers[index]
-		backup := BackupState{Node: f.node, IsReachable: f.isResponsive(), IsCounted: f.isVerified(), IsCurrent: f.isShownCurrent(check)}
-		backup.LagBytes = l.log.end - min(max(f.received, l.log.start), l.log.end)
-		status.Backups, status.IsRedundant = append(status.Backups, backup), status.IsRedundant && backup.IsCounted && backup.IsCurrent
+	for index := 0; o != nil && index < len(o.backups); index++ {
+		b := o.backups[index]
+		state := BackupState{Node: b.node, IsReachable: b.isResponsive(), IsCounted: b.isVerified(), IsCurrent: b.isShownCurrent(check)}
+		state.LagBytes = l.log.end - min(max(b.received, l.log.start), l.log.end)
+		status.Backups, status.IsRedundant = append(status.Backups, state), status.IsRedundant && state.IsCounted && state.IsCurrent
 	}
 	return status
 }
@@ -144,9 +144,9 @@ func (l *Log) DescribeWait() string {
 		return "waiting for the local disk, which is stalled or full; free space in the data directory or replace the disk"
 	case o != nil && !o.canCommit():
 		var nodes []topology.NodeID
-		for _, f := range o.followers {
-			if f.member.IsVoter && !f.canCommit() {
-				nodes = append(nodes, f.node.ID)
+		for _, b := range o.backups {
+			if b.member.IsVoter && !b.canCommit() {
+				nodes = append(nodes, b.node.ID)
 			}
 		}
 		return fmt.Sprintf("waiting for %s to answer and catch up; start a replica named here or restore the network to it", h.describeNodes(nodes))
@@ -174,21 +174,21 @@ func (o *Owner) Describe() wire.TileReport {
 	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, Floor: o.proposeFloor()}
 	isStable := o.epoch == epochCommitted && !o.isFenced()
 	for _, member := range l.header.Members {
-		f := o.findFollower(member.Node)
-		isReady := member.Node == o.host.self.Node || f != nil && f.isVerified() && f.isCurrent() && !f.isLeaving()
+		b := o.findBackup(member.Node)
+		isReady := member.Node == o.host.self.Node || b != nil && b.isVerified() && b.isCurrent() && !b.isLeaving()
 		report.Voters = append(report.Voters, wire.VoterReport{Node: member.Node, IsReady: isStable && isReady})
 	}
-	for _, f := range o.followers {
+	for _, b := range o.backups {
 		// A node that answers probes is silent too if its disk is, unless the disk of this one is no better.
-		silentFor := now - f.unansweredSince
-		if f.isSilent() {
-			silentFor = now - f.changedAt
+		silentFor := now - b.unansweredSince
+		if b.isSilent() {
+			silentFor = now - b.changedAt
 		}
-		if !f.isSilent() && o.host.Health.HasSlowDisk() {
+		if !b.isSilent() && o.host.Health.HasSlowDisk() {
 			continue
 		}
-		if f.isPlaced && (f.progress == followerSilent || f.isSilent()) && silentFor >= report.SilentFor {
-			report.Silent, report.SilentFor = f.node.ID, silentFor
+		if b.isPlaced && (b.progress == backupSilent || b.isSilent()) && silentFor >= report.SilentFor {
+			report.Silent, report.SilentFor = b.node.ID, silentFor
 		}
 	}
 	return report

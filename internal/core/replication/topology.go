@@ -56,7 +56,7 @@ func (l *Log) followTopology() {
 	case o != nil && l.header.Epoch.Number < l.getFloor():
 		l.stepDown()
 	case o != nil && l.isPlaced:
-		o.updateFollowers()
+		o.updateBackups()
 		o.reviewSoon()
 	case o != nil:
 		o.resign(h.Topology.Self)

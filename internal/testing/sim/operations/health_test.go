@@ -10,19 +10,19 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
-// complaintInterval is how long a forwarding node waits for an owner before each complaint.
-const complaintInterval = 25 * time.Millisecond
+// suspicionInterval is how long a forwarding node waits for an owner before each suspicion.
+const suspicionInterval = 25 * time.Millisecond
 
 func makeSlowDisk(minMilliseconds, maxMilliseconds int) sim.Degradation {
 	return sim.Degradation{ExtraDiskLatency: sim.Latency{Min: time.Duration(minMilliseconds) * time.Millisecond, Max: time.Duration(maxMilliseconds) * time.Millisecond}}
 }
 
-// startComplaints makes n complain about tile, as a forwarding node does, whenever isWaiting.
-func (r *ring) startComplaints(n *sim.Node, tile string, isWaiting func() bool) {
+// startSuspecting makes n suspect the owner of tile, as a forwarding node does, whenever isWaiting.
+func (r *ring) startSuspecting(n *sim.Node, tile string, isWaiting func() bool) {
 	if isWaiting() {
 		n.Submit(func(machine *node.Node) { machine.SuspectOwner(n.Local.RoutesByTile[tile]) })
 	}
-	r.Schedule(complaintInterval, func() { r.startComplaints(n, tile, isWaiting) })
+	r.Schedule(suspicionInterval, func() { r.startSuspecting(n, tile, isWaiting) })
 }
 
 // requireNoVerdict exempts degraded, which may be nil.
@@ -60,7 +60,7 @@ func TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers(t *testing.
 			degraded := r.Nodes[1]
 			degraded.Degradation = test.Degradation
 			degraded.Disk.SetFull(test.expected == wire.HealthFullDisk)
-			r.startComplaints(r.Nodes[0], "t1", func() bool { return r.GetOwner("t1").IsClientPortBlocked })
+			r.startSuspecting(r.Nodes[0], "t1", func() bool { return r.GetOwner("t1").IsClientPortBlocked })
 			startedAt := r.Now()
 			r.waitUntil("the tiles to have other owners", func() bool { return r.GetOwner("t1") != degraded && r.GetOwner("t6") != degraded })
 			t.Logf("the tiles left after %v", r.Now()-startedAt)
@@ -141,7 +141,7 @@ func TestEquallyDegradedMachinesKeepTheirTiles(t *testing.T) {
 			for _, n := range r.Nodes {
 				n.Degradation = degradation
 			}
-			r.startComplaints(r.Nodes[0], "t1", func() bool { return true })
+			r.startSuspecting(r.Nodes[0], "t1", func() bool { return true })
 			r.RunFor(time.Minute)
 			r.requireNoVerdict(nil)
 			r.require(r.State.Revision == revision && r.countOwnerChanges() == changeCount,

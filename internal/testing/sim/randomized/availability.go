@@ -52,7 +52,7 @@ func (r *run) checkService(required service) {
 		if p := (&probe{run: r, service: required, tile: tile}); !required.isExempt(tile.Name) {
 			probes = append(probes, p)
 			p.write()
-			r.cluster.Schedule(complaintInterval, p.complain)
+			r.cluster.Schedule(suspicionInterval, p.suspectOwner)
 		}
 	}
 	start := r.cluster.Now()
@@ -75,7 +75,7 @@ func (r *run) describeNodes() string {
 	return strings.Join(descriptions, "; ")
 }
 
-func (p *probe) complain() {
+func (p *probe) suspectOwner() {
 	if p.obstacle == "" {
 		return
 	}
@@ -84,7 +84,7 @@ func (p *probe) complain() {
 			suspectOwner(n, p.tile)
 		}
 	}
-	p.cluster.Schedule(complaintInterval, p.complain)
+	p.cluster.Schedule(suspicionInterval, p.suspectOwner)
 }
 
 // findOwner returns the reachable node that serves the tile with the highest tenure, or nil.

@@ -12,8 +12,8 @@ import (
 
 // A random fault seldom strikes a tile's owner and then leaves it running beside its successor. These do.
 
-// complaintInterval is how often a waiting client asks a tile's replicas to check its owner.
-const complaintInterval = 20 * time.Millisecond
+// suspicionInterval is how often a waiting client asks a tile's replicas to check its owner.
+const suspicionInterval = 20 * time.Millisecond
 
 func (r *run) pickTile() *topology.LocalTile { return pick(r.random, r.tiles...) }
 
@@ -29,7 +29,7 @@ func suspectOwner(n *sim.Node, tile *topology.LocalTile) {
 	}
 }
 
-// useTiles keeps clients busy on tiles, with complaints, for about the time of a failover and a lease.
+// useTiles keeps clients busy on tiles, with suspicions, for about the time of a failover and a lease.
 func (r *run) useTiles(tiles ...*topology.LocalTile) {
 	for range 40 {
 		tile := pick(r.random, tiles...)

@@ -242,10 +242,10 @@ func TestSuspicionOfOneBackupReachesTheOther(t *testing.T) {
 	s.a.Machine.LosePower()
 	s.RunFor(20 * time.Millisecond)
 	lostAt := s.Now()
-	complaint := hold[wire.Owner](s.scenario, s.b, s.c)
+	suspicion := hold[wire.Owner](s.scenario, s.b, s.c)
 	s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(s.b.Local.RoutesByTile[soleTile]) })
 	s.RunFor(20 * time.Millisecond)
-	s.remove(complaint)
+	s.remove(suspicion)
 	s.waitUntil("a failover", func() bool { return isOwner(s.b, soleTile) || isOwner(s.c, soleTile) })
-	s.require(complaint.hasMatched() && s.Now()-lostAt < 250*time.Millisecond, fmt.Sprint("a failover within 250 ms, but it took ", s.Now()-lostAt))
+	s.require(suspicion.hasMatched() && s.Now()-lostAt < 250*time.Millisecond, fmt.Sprint("a failover within 250 ms, but it took ", s.Now()-lostAt))
 }

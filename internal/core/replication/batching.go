@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxBatchesInFlight lets one batch of appends travel while the replica syncs another. Records that arrive
+	// beyond that share a datagram, whatever their tiles, so packets and fsyncs per write fall as the load rises.
+	maxBatchesInFlight = 2
+	// A replica that no commit waits for gets its records after lazyDelay, or after busyLazyDelay once
+	// busyLazyCount tiles have some.
+	lazyDelay     = 800 * time.Millisecond
+	busyLazyDelay = 40 * time.Millisecond
+	busyLazyCount = 8
+)
+
+// beginBatch reports whether b may send appends in this Flush. If not, it is marked once it may.
+func (c *contact) beginBatch(b *backup) bool {
+	h := c.host
+	switch {
+	case c.batchFlushCount == h.flushCount:
+	case len(c.batches) < maxBatchesInFlight:
+		c.batches, c.batchFlushCount = append(c.batches, h.Clock.TakeStamp()), h.flushCount
+	default:
+		if !b.isBlocked {
+			b.isBlocked, c.blocked = true, append(c.blocked, b)
+		}
+		c.batchTimer.SetNoLaterThan(time.Duration(c.batches[0]) + c.roundTrip.GetTimeout(0))
+		return false
+	}
+	return true
+}
+
+// endBatches records that the appends up to stamp are answered or overdue.
+func (c *contact) endBatches(stamp uint64) {
+	if c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= stamp }); len(c.batches) == maxBatchesInFlight {
+		return
+	}
+	for _, b := range c.blocked {
+		b.isBlocked = false
+		b.owner.log.markDirty()
+	}
+	clear(c.blocked)
+	c.blocked = c.blocked[:0]
+	c.batchTimer.Stop()
+}
+
+// addLazy makes b send within lazyDelay. All tiles do so together, and share datagrams and an fsync.
+func (c *contact) addLazy(b *backup) {
+	if b.isLazy {
+		return
+	}
+	b.isLazy, c.lazy = true, append(c.lazy, b)
+	switch len(c.lazy) {
+	case 1:
+		c.lazyTimer.SetAfter(lazyDelay)
+	case busyLazyCount:
+		c.lazyTimer.SetNoLaterThan(c.host.Clock.Now + busyLazyDelay)
+	}
+}
+
+func (c *contact) sendLazyRecords() {
+	for _, b := range c.lazy {
+		if b.isLazy = false; b.next < b.owner.log.log.end || b.sentCommitEnd < b.owner.log.commitEnd && c.host.Clock.Now-b.sentAt >= lazyDelay/2 {
+			b.markDue()
+		} else if b.sentCommitEnd < b.owner.log.commitEnd {
+			b.owner.log.markDirty()
+		}
+	}
+	clear(c.lazy)
+	c.lazy = c.lazy[:0]
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// Every answer to a probe or an append carries a grant, which shows that its node runs, and renews the lease of the requester.
+
+func (h *Host) getMaxLeaseExtension() time.Duration { return h.FailureTimeout / 3 }
+
+// makeGrant answers the request with stamp.
+func (c *contact) makeGrant(stamp uint64) wire.Grant {
+	h := c.host
+	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), Stamp: stamp, ChangeCount: c.ownChangeCount}
+	if c.missCount < leaseMissLimit {
+		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
+		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)
+		grant.Lease = (c.grantedAt + h.FailureTimeout - h.Clock.Now) * 4 / 5
+	}
+	return grant
+}
+
+func (s sender) handleProbe(body []byte) error {
+	var probe wire.Probe
+	if err := probe.Decode(body); err != nil {
+		return err
+	}
+	// The node cannot hear this one, or it is back after a silence.
+	if probe.IsRepeated && s.followedCount > 0 || s.isSilent() && s.host.Clock.Now-time.Duration(s.probeStamp) > s.getProbeInterval() {
+		s.suspect()
+	}
+	s.noteLeaving(probe.IsLeaving)
+	s.leaseExtension = min(probe.RoundTrip, s.host.getMaxLeaseExtension())
+	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
+	s.send(s.host.message)
+	return nil
+}
+
+func (s sender) handleProbeReply(body []byte) error {
+	var reply wire.ProbeReply
+	if err := reply.Decode(body); err != nil || reply.Nonce != s.host.self.Nonce {
+		return err
+	}
+	if reply.Stamp > s.host.Clock.LastStamp {
+		return codec.ErrMalformed
+	}
+	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
+	s.observeGrant(reply.Grant)
+	s.updateConfirmations()
+	return nil
+}
+
+func (s sender) noteLeaving(isLeaving bool) {
+	if isLeaving && s.leavingNonce != s.nonce {
+		s.leavingNonce = s.nonce
+		for _, b := range s.backups {
+			b.owner.reviewSoon()
+		}
+	}
+}
+
+// observeGrant records that the node has answered a request.
+func (s sender) observeGrant(grant wire.Grant) {
+	c, now := s.contact, s.host.Clock.Now
+	if s.noteLeaving(grant.IsLeaving); grant.Stamp <= c.grant.Stamp {
+		return
+	}
+	wasSilent, hasRestarted := c.isSilent(), s.nonce != c.grantNonce
+	mustAskAgain := wasSilent || c.isLost || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
+	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
+	c.grant, c.grantNonce = grant, s.nonce
+	c.host.Health.NoteAnswer()
+	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {
+		return
+	}
+	c.becomeAlive()
+	if wasSilent {
+		c.host.Logger.Info("node answers again", "peer", c.node.Name)
+	}
+	if wasSilent || hasRestarted {
+		c.changedAt = now
+	}
+	if wasSilent || hasRestarted || c.followsOtherProcess {
+		c.endFollowing(s.nonce)
+	}
+	for index := 0; mustAskAgain && index < len(c.backups); index++ {
+		c.backups[index].askAgain()
+	}
+	if c.neededStamp >= c.requestStamp {
+		c.markDirty()
+	}
+}

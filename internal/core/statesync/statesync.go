@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	treeArity = 4
 	// maxTransferCount bounds the large deltas that a node sends at once. Other peers ask again, or elsewhere.
 	maxTransferCount = treeArity + 1
 	// attemptsPerPeer lets a large delta finish before another peer is asked for it.
@@ -36,9 +35,10 @@ type Handler interface {
 
 // Syncer is one node's part.
 type Syncer struct {
-	link    *link.Link
-	clock   *timer.Clock
-	handler Handler
+	link     *link.Link
+	clock    *timer.Clock
+	handler  Handler
+	notifier notifier
 	// state is the installed one, and offered the newest one known. Each may be nil.
 	state, offered *clusterstate.State
 
@@ -65,8 +65,9 @@ type transfer struct {
 
 // New returns a syncer without a state. round must be random.
 func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Syncer {
-	s := &Syncer{link: l, clock: clock, handler: handler, round: round}
+	s := &Syncer{link: l, clock: clock, handler: handler, round: round, notifier: notifier{link: l, clock: clock}}
 	clock.Init(&s.retryTimer, s.request)
+	clock.Init(&s.notifier.timer, s.notifier.repeat)
 	return s
 }
 
@@ -76,31 +77,7 @@ func (s *Syncer) SetState(state *clusterstate.State, local, previous *topology.L
 	if state.Revision >= s.offered.GetRevision() {
 		s.offered = state
 	}
-	s.notifyNeighbours(local, local.Nodes, slices.Index(local.Nodes, local.Self), -1)
-	// The new tree lacks the removed nodes, and a node of the previous generation does not hear an added one.
-	if previous.Revision != 0 && previous.Generation != local.Generation {
-		s.notifyNeighbours(local, previous.Nodes, slices.Index(previous.Nodes, previous.Self), -1)
-	}
-}
-
-// notifyNeighbours shows the revision to the neighbours of tree[vertex] other than tree[origin]. It stands in for
-// those that local no longer has, which exit instead of passing the revision on.
-func (s *Syncer) notifyNeighbours(local *topology.Local, tree []*topology.Peer, vertex, origin int) {
-	for offset := range treeArity + 1 {
-		index := vertex*treeArity + offset
-		if offset == 0 {
-			index = (vertex - 1) / treeArity
-		}
-		if index >= len(tree) || index == vertex || index == origin {
-			continue
-		}
-		if peer := s.link.GetPeer(tree[index].ID); peer.Revision < local.Revision {
-			s.link.SendPong(peer)
-		}
-		if local.NodesByID[tree[index].ID] == nil {
-			s.notifyNeighbours(local, tree, index, vertex)
-		}
-	}
+	s.notifier.begin(local, previous)
 }
 
 // Search pings the next few nodes. A node without tiles, whose file or state names only former replicas of the

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -198,4 +199,18 @@ func TestRemovedNodeJoinsAgainWithItsDisk(t *testing.T) {
 	s.require(requests.hasMatched() && d.IsRunning(), "d to wait for the generation of its file")
 	s.awaitOperation(s.beginApply(file))
 	s.waitUntil("d to have the third generation", func() bool { return d.Local.Generation == 3 })
+}
+
+// In the tree of the nodes a to z, b is the parent of f, and f that of v. None of them has a replica.
+func TestRevisionBypassesFailedNodesOfTheTree(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "acd befghijklmnopqrstuvw xyz", "first@a"), 1)
+	for index, failed := range s.listNodes("bf") {
+		failed.Crash()
+		generation := uint64(index + 2)
+		s.awaitOperation(s.beginApply(makeGroupFile(generation, "acd befghijklmnopqrstuvw xyz", "first@a")))
+		s.RunFor(2 * time.Second)
+		for _, n := range s.Nodes {
+			s.require(!n.IsRunning() || n.Local.Generation == generation, fmt.Sprint(n.Name, " to have generation ", generation))
+		}
+	}
 }

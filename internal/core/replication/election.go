@@ -165,6 +165,11 @@ func (e *election) restart() {
 
 // handleQuery asks a node again that has just shown that it runs and has no leader.
 func (e *election) handleQuery(from sender) {
+	// Only the nodes that answered in time are fenced. If one of them has a stalled disk, from can take its place.
+	if e.phase == phaseFence && e.attemptCount > 0 && e.queried.findVote(from.node.ID) == nil && !from.isSilent() && slices.Contains(e.log.listReplicas(), from.contact) {
+		e.beginRound()
+		return
+	}
 	if e.phase != phaseQuery || e.round == 0 {
 		return
 	}

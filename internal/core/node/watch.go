@@ -36,8 +36,8 @@ type Watch struct {
 
 	// overlaps is indexed like the tile's overlaps.
 	overlaps []watchedOverlap
-	// listingCount counts the snapshots whose cells are being listed. No other event is made meanwhile.
-	listingCount int
+	// isListing is set while the cells of a snapshot are listed. No other snapshot begins meanwhile.
+	isListing bool
 }
 
 // watchedOverlap is a watch's state of one overlap.
@@ -46,6 +46,8 @@ type watchedOverlap struct {
 	// resumeDigest is from WatchRequest.ResumeDigests.
 	resumeDigest uint64
 	admission    snapshotAdmission
+	// needsSnapshot is set until a snapshot that is due has been delivered.
+	needsSnapshot bool
 }
 
 // StartWatch starts a watch, or returns an *Error.
@@ -142,7 +144,8 @@ func (n *Node) StopWatch(watch *Watch) {
 type watchSubscriber Watch
 
 func (w *watchSubscriber) IsFull(edge *agreement.Edge) bool {
-	return w.listingCount > 0 || w.overlaps[edge.Overlap.Index].admission == admissionAwaited || w.request.Sink.IsFull()
+	watched := &w.overlaps[edge.Overlap.Index]
+	return w.isListing && watched.needsSnapshot || watched.admission == admissionAwaited || w.request.Sink.IsFull()
 }
 
 func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcome, previous *section.View) bool {
@@ -155,10 +158,10 @@ func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcom
 	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {
 		event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View)
 	}
-	switch {
+	switch watched.needsSnapshot = !hasChanges; {
 	case hasChanges:
 		w.request.Sink.Deliver(event)
-	case w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
+	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
 		(*Watch)(w).deliverSnapshot(event, *outcome)
 	default:
 		return false
@@ -169,9 +172,9 @@ func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcom
 
 func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
 	isLate := false
-	w.listingCount++
+	w.isListing = true
 	w.tile.listCells(event.Overlap, outcome.View, func(cells []Cell, replacement *section.View) {
-		if w.listingCount--; isLate && w.subscriptions == nil {
+		if w.isListing, w.overlaps[event.Overlap.Index].needsSnapshot = false, false; isLate && w.subscriptions == nil {
 			return
 		}
 		if event.Cells, event.IsSnapshot = cells, true; replacement != nil {

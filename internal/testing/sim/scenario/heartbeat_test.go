@@ -1,11 +1,14 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 // heartbeatCounts is a watch's sink that counts the agreed events of each instant, which share a response.
@@ -49,4 +52,22 @@ func TestHeartbeatsWaitForEachOtherButNotForASilentNeighbour(t *testing.T) {
 	s.third.Crash()
 	s.b1.Crash()
 	requireHeartbeats(1)
+}
+
+// Each event loop iteration lists one cell, so the snapshot of c-f takes over a second. The checker times the events of f-third.
+func TestLargeSnapshotDoesNotDelayHeartbeatsOfAnotherOverlap(t *testing.T) {
+	s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) { config.ScanCellCount = 1 }))
+	s.startAll()
+	request := &promise.Request{Tile: "f"}
+	for index := range 500 {
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "border", Field: "peak", Name: fmt.Sprint(index)}})
+	}
+	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+	s.RunFor(settleTime)
+	s.Options.BatchLatency = sim.Latency{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}
+	replies, agreedCount := hold[wire.Exchange](s.scenario, s.c, s.f), s.checker.AgreedCount
+	s.checker.StartWatch("f")
+	s.waitUntil("an agreed event of f-third", func() bool { return s.checker.AgreedCount > agreedCount })
+	s.remove(replies)
+	s.RunFor(settleTime)
 }

@@ -39,7 +39,7 @@ var contentMutations = []mutation{
 	},
 	{
 		"snapshot-live-writes-only", "A snapshot omits superseded writes", nodeDirectory + "snapshot.go",
-		"n.record = section.AppendStoredCell(n.record, c, c.Current().Register)", "for e := range c.Current().Register.Entries() {\nif e.IsLive() { delta, _ := c.Pending[:0].Write(e.Origin, e.Timestamp, e.Value); n.record = section.AppendStoredCell(n.record, c, delta) }\n}",
+		"n.record = section.AppendStoredCell(n.record, c, c.Register())", "for e := range c.Register().Entries() {\nif e.IsLive() { delta, _ := c.Pending[:0].Write(e.Origin, e.Timestamp, e.Value); n.record = section.AppendStoredCell(n.record, c, delta) }\n}",
 		"TestSnapshotKeepsContextOfEarlierDeltas",
 	},
 	{

@@ -95,7 +95,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	g.cells = g.cells[:0]
 	for index := range cells {
 		c := section.GetPrefetched(cells, index)
-		g.cells = section.AppendCell(g.cells, c, c.Current().Register)
+		g.cells = section.AppendCell(g.cells, c, c.Register())
 	}
 	view := e.TakeView()
 	message := wire.Exchange{

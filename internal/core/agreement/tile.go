@@ -91,9 +91,9 @@ func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
 	isLazy = isLazy || c.Strip.IsContended(c, now)
-	for _, overlap := range c.Strip.Overlaps {
-		switch e := t.Edges[overlap.Index]; {
-		case e == source && c.Current().Register == update.Register:
+	for _, index := range c.Strip.OverlapIndexes {
+		switch e := t.Edges[index]; {
+		case e == source && c.Register() == update.Register:
 			e.backlog.Remove(c)
 		case e == source:
 			e.backlog.Add(c, update.Register, false, now)
@@ -102,7 +102,7 @@ func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 			e.backlog.Add(c, previous, isLazy, now)
 			e.hasUnsentCells = e.hasUnsentCells || !isLazy
 			e.touch()
-			if isLazy && overlap.IsCoordinator {
+			if isLazy && e.Overlap.IsCoordinator {
 				e.lazyTimer.SetNoLaterThan(now + lazyTimeout)
 			} else if isLazy {
 				e.lazyTimer.SetNoLaterThan(now + lazyTimeout*3/2)

@@ -30,7 +30,7 @@ func (t *ownedTile) beginArrival(updates []section.Update, done func()) *arrival
 		if len(update.Cell.Strip.Members) < gossip.MinWideStripSize {
 			continue
 		}
-		current := update.Cell.Current().Register
+		current := update.Cell.Register()
 		if joined := cell.Join(current, update.Register); joined != current {
 			if t.pendingCells == nil {
 				t.pendingCells = map[*section.Cell]pendingCell{}

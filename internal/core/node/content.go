@@ -100,7 +100,7 @@ func (c *tileContent) findCell(key Key) *section.Cell {
 // InspectCell returns the register that an owned tile holds for key now, for the simulator's measurements.
 func (n *Node) InspectCell(key Key) cell.Register {
 	if t := n.tiles[key.Strip.Tile.ID]; t != nil && t.section.LocalTile == key.Strip.Tile && t.findCell(key) != nil {
-		return t.findCell(key).Current().Register
+		return t.findCell(key).Register()
 	}
 	return ""
 }

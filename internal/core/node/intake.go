@@ -41,13 +41,13 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 	changed := n.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
 		update.Resolve()
-		if strip, joined := update.Cell.Strip, update.GetJoined(); joined != update.Cell.Current().Register {
+		if strip, joined := update.Cell.Strip, update.GetJoined(); joined != update.Cell.Register() {
 			// A snapshot may trim the record of the floor, so each later record must hold no write that it has removed.
 			if joined.GetFloor() != 0 {
 				update.Register = joined
 			}
 			if isWide(strip) {
-				update.Register = update.Register.OmitKnown(update.Cell.Current().Register)
+				update.Register = update.Register.OmitKnown(update.Cell.Register())
 			}
 			changed, t.strips[strip.Index].learnedAt = append(changed, update), n.clock.Now
 			needsCommit = needsCommit || t.strips[strip.Index].state != stripOpen || isWide(strip)
@@ -82,7 +82,7 @@ func (t *ownedTile) mayBeDead(update section.Update) bool {
 	if !p.isRecordPending || p.nextWatermark <= update.Cell.Strip.Watermark {
 		return false
 	}
-	current := update.Cell.Current().Register
+	current := update.Cell.Register()
 	return cell.Join(current.RaiseFloor(p.nextWatermark), update.Register).Summarize().LiveCount < cell.Join(current, update.Register).Summarize().LiveCount
 }
 

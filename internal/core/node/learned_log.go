@@ -116,7 +116,7 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 	n, count := t.node, 0
 	for n.record = append(n.record[:0], byte(stored.RecordCells)); count < len(t.unlogged) && len(n.record) < maxBytes; count++ {
 		c := section.GetPrefetched(t.unlogged, count)
-		c.IsUnlogged, n.record = false, section.AppendStoredCell(n.record, c, c.Current().Register)
+		c.IsUnlogged, n.record = false, section.AppendStoredCell(n.record, c, c.Register())
 	}
 	t.Append(n.record, &learnedRecord{t, t.unlogged[:count:count]})
 	t.unlogged, t.loggedAt, t.isDraining = t.unlogged[count:], n.clock.Now, t.isDraining && count < len(t.unlogged)

@@ -150,7 +150,7 @@ func (r *tileRead) describe(key Key, c *section.Cell) Cell {
 	if c != nil && r.source != nil {
 		described.Register = hidePurged(r.source.GetRegister(c))
 	} else if c != nil {
-		described.Register = hidePurged(c.Current().Register)
+		described.Register = hidePurged(c.Register())
 	}
 	for _, overlap := range key.Strip.Overlaps {
 		outcome := r.outcomes[overlap.Index]

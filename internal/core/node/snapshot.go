@@ -159,8 +159,8 @@ func (s *snapshotter) appendCells(budget int) (cost int) {
 				return len(n.record)
 			}
 			c := section.GetPrefetched(cells, index)
-			if cursor.serial = c.Serial + 1; c.Current().Register != "" && !c.IsRemoved() {
-				n.record = section.AppendStoredCell(n.record, c, c.Current().Register)
+			if cursor.serial = c.Serial + 1; c.Register() != "" && !c.IsRemoved() {
+				n.record = section.AppendStoredCell(n.record, c, c.Register())
 			}
 		}
 		if t.strips[cursor.strip].state != stripSealed {

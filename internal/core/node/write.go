@@ -129,9 +129,9 @@ func getAcceptedRegister(c *section.Cell) cell.Register {
 	case c == nil:
 		return ""
 	case c.PendingCount == 0:
-		return c.Current().Register
+		return c.Register()
 	}
-	return cell.Join(c.Pending, c.Current().Register)
+	return cell.Join(c.Pending, c.Register())
 }
 
 // hasSiblings compares the names of the origins, as a client sees them.
@@ -170,7 +170,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		delta, version := previous.Write(c.Strip.Origin, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
 		if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
 			// The log may list a third origin's write as live, which only the unlogged write has superseded.
-			delta = cell.Join(c.Current().Register, delta)
+			delta = cell.Join(c.Register(), delta)
 		}
 		delta = t.addFloor(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)

@@ -86,7 +86,7 @@ func (e *entry) getEnergy() float64 {
 		return 0
 	}
 	if e.energy == unknownEnergy {
-		e.energy = max(ComputeEnergy(e.cell.Strip.LocalStrip, e.cell.Field, e.baseline, e.cell.Current().Register), 1)
+		e.energy = max(ComputeEnergy(e.cell.Strip.LocalStrip, e.cell.Field, e.baseline, e.cell.Register()), 1)
 	}
 	return e.energy
 }

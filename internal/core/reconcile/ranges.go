@@ -88,13 +88,13 @@ func (s *Step) Continue(maxCellCount int, now time.Duration) (next *wire.Ranges,
 }
 
 func (s *Step) visitCell(c *section.Cell, now time.Duration) {
-	state, prefix := c.Current(), getPrefix(c, s.depth)
-	if state.Register.IsEmpty() {
+	prefix := getPrefix(c, s.depth)
+	if c.Register().IsEmpty() {
 		return
 	}
 	if summary := s.byPrefix[prefix]; summary != nil {
 		child := &summary.Children[getPrefix(c, s.depth+1)%wire.RangeFanOut]
-		child.Digest += state.Digest.Low
+		child.Digest += c.ComputeDigest().Low
 		child.Count++
 	}
 	if s.isSent[prefix] {

@@ -26,7 +26,7 @@ func newSide(t testing.TB, name string) *side {
 
 // change writes a key and adds it to the backlog.
 func (s *side) change(key string, position int64) {
-	baseline := s.GetCell(key).Current().Register
+	baseline := s.GetCell(key).Register()
 	s.backlog.Add(s.Write(key, position).Cell, baseline, false, s.Clock.Now)
 }
 
@@ -34,7 +34,7 @@ func (s *side) change(key string, position int64) {
 func (s *side) sendBacklog(receiver *side) int {
 	size, view := s.backlog.CountBytes(), s.TakeView()
 	for _, c := range s.backlog.Select(nil, Quota{Bytes: math.MaxInt}, 0) {
-		receiver.Store.Join(receiver.Import(section.Update{Cell: c, Register: c.Current().Register}))
+		receiver.Store.Join(receiver.Import(section.Update{Cell: c, Register: c.Register()}))
 	}
 	s.backlog.AcknowledgeAll(&view)
 	return size

@@ -16,7 +16,7 @@ import (
 
 func newTestStrip() *Strip {
 	store := &Store{clock: new(timer.Clock), HistoryLimit: math.MaxInt}
-	return &Strip{LocalStrip: &topology.LocalStrip{Strip: new(topology.Strip), Tile: new(topology.LocalTile)}, Section: &Tile{store: store}}
+	return &Strip{LocalStrip: &topology.LocalStrip{Strip: new(topology.Strip), Tile: new(topology.LocalTile)}, Section: &Tile{store: store}, Origin: 1}
 }
 
 func writeText(strip *Strip, name, text string) {
@@ -26,7 +26,7 @@ func writeText(strip *Strip, name, text string) {
 	if c == nil {
 		c = strip.CreateCell(field, key)
 	}
-	delta, _ := c.Current().Register.Write(1, 1, cell.NewText(text))
+	delta, _ := c.Register().Write(1, 1, cell.NewText(text))
 	strip.Section.store.Join(Update{c, delta})
 }
 
@@ -62,8 +62,8 @@ func TestKeysAndRegistersOfEverySizeKeepTheirBytes(t *testing.T) {
 	runtime.GC()
 	for size, c := range strip.Cells {
 		expected, _ := cell.Register("").Write(1, 1, cell.NewText(strings.Repeat(fmt.Sprint(size%10), size)))
-		if c.Name() != strings.Repeat("k", size) || c.Current().Register != expected {
-			t.Fatalf("cell %d has the key %q and the register %q", size, c.Name(), c.Current().Register)
+		if c.Name() != strings.Repeat("k", size) || c.Register() != expected {
+			t.Fatalf("cell %d has the key %q and the register %q", size, c.Name(), c.Register())
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (s *Strip) ContinueAudit(maxCellCount int) (cellCount int, err error) {
 	cells = cells[:min(maxCellCount, len(cells))]
 	for index := range cells {
 		c := GetPrefetched(cells, index)
-		s.auditedSerial, s.auditedDigest = c.Serial+1, s.auditedDigest.Add(c.computeDigest(c.Current().Register))
+		s.auditedSerial, s.auditedDigest = c.Serial+1, s.auditedDigest.Add(c.computeDigest(c.Register()))
 	}
 	if len(cells) == maxCellCount {
 		return len(cells), nil
@@ -36,9 +36,8 @@ func (s *Strip) ContinueAudit(maxCellCount int) (cellCount int, err error) {
 	return len(cells), err
 }
 
-// replaceDigest accounts for a change of c from the state old to the state current.
-func (s *Strip) replaceDigest(c *Cell, old, current *State) {
-	difference := current.Digest.Subtract(old.Digest)
+// addToDigest accounts for a change of the digest of c by difference.
+func (s *Strip) addToDigest(c *Cell, difference cell.Digest) {
 	if s.digest = s.digest.Add(difference); c.Serial < s.auditedSerial {
 		s.auditedDigest = s.auditedDigest.Add(difference)
 	}

@@ -34,7 +34,7 @@ func AppendStoredCell(buffer []byte, c *Cell, register cell.Register) []byte {
 }
 
 // EstimateCellSize returns the length of AppendCell's encoding of c, to within four bytes.
-func EstimateCellSize(c *Cell) int { return c.estimateSize(c.Current().Register) }
+func EstimateCellSize(c *Cell) int { return c.estimateSize(c.Register()) }
 
 func (c *Cell) estimateSize(register cell.Register) int {
 	if register == "" {
@@ -64,22 +64,22 @@ func decodeCells(updates []Update, tile *Tile, strips map[topology.StripID]*Stri
 		if index%prefetchCount == 0 && len(d.Input) >= minPrefetchBytes {
 			prefetchCells(&prefetcher, strips, d)
 		}
-		stripID, key, register := topology.StripID(d.ReadFixed()), d.ReadBytes(), cell.Register(d.ReadBytes())
-		if d.Err != nil || len(key) < FieldIDSize || register.Validate() != nil {
+		stripID, key, register := topology.StripID(d.ReadFixed()), d.ReadBytes(), d.ReadBytes()
+		if d.Err != nil || len(key) < FieldIDSize {
 			return updates, codec.ErrMalformed
 		}
 		if stripID != lastStripID {
 			strip, lastStripID = strips[stripID], stripID
 		}
 		update, err := tile.resolveUpdate(strip, key, register)
-		if err != nil && !dropsUndefined {
+		if err != nil && (!dropsUndefined || !errors.Is(err, ErrUndefined)) {
 			return updates, err
 		}
 		if tile.HasDroppedCells = tile.HasDroppedCells || err != nil; update.Register != "" {
 			updates = append(updates, update)
 		}
 		// The owner may drop the update, which leaves a new cell empty.
-		if update.Cell != nil && update.Cell.state == emptyState && (update.Register == "" || tile.OnGarbage != nil) {
+		if update.Cell != nil && update.Cell.register == "" && (update.Register == "" || tile.OnGarbage != nil) {
 			update.Cell.QueueIfGarbage()
 		}
 	}
@@ -87,12 +87,22 @@ func decodeCells(updates []Update, tile *Tile, strips map[topology.StripID]*Stri
 }
 
 // resolveUpdate returns the part of a cell that the topology defines, and an error unless that is all of it.
-func (t *Tile) resolveUpdate(strip *Strip, key []byte, register cell.Register) (Update, error) {
-	name := key[FieldIDSize:]
+func (t *Tile) resolveUpdate(strip *Strip, key, encoded []byte) (Update, error) {
+	var c *Cell
+	if strip != nil {
+		c = strip.FindCell(key)
+	}
+	// Every overlap of a wide strip delivers the same register, which needs no copy and no second check.
+	if c != nil && string(c.register) == string(encoded) {
+		return Update{c, c.register}, nil
+	}
+	name, register := key[FieldIDSize:], cell.Register(encoded)
+	if register.Validate() != nil {
+		return Update{}, codec.ErrMalformed
+	}
 	if strip == nil {
 		return Update{}, fmt.Errorf("tile %q: the strip of key %q: %w", t.Name, name, ErrUndefined)
 	}
-	c := strip.FindCell(key)
 	if c == nil {
 		field := t.Local.FieldsByID[topology.FieldID(binary.LittleEndian.Uint32(key))]
 		if field == nil {
@@ -122,5 +132,5 @@ func prefetchCells(prefetcher *Prefetcher, strips map[topology.StripID]*Strip, d
 
 func (c *Cell) canHold(entry cell.Entry) bool {
 	return (entry.Value.Kind <= cell.KindDeleted || entry.Value.Kind == c.Field.Type) &&
-		(entry.Origin == c.Strip.Origin || entry.IsFloor() || c.Strip.FindOrigin(entry.Origin) != nil)
+		(entry.Origin == c.Strip.Origin || entry.Origin == c.Strip.nextOrigin || entry.IsFloor() || c.Strip.FindOrigin(entry.Origin) != nil)
 }

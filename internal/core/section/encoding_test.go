@@ -29,7 +29,7 @@ func FuzzDecodeCells(f *testing.F) {
 		updates, _ := section.DecodeCells(nil, side.Tile, input)
 		for _, update := range updates {
 			side.Store.Join(update)
-			side.Strip.AppendSiblings(nil, update.Cell.Field, update.Cell.Current().Register)
+			side.Strip.AppendSiblings(nil, update.Cell.Field, update.Cell.Register())
 		}
 		if _, err := side.Strip.ContinueAudit(math.MaxInt32); err != nil {
 			t.Error(err)

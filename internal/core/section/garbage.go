@@ -1,8 +1,6 @@
 package section
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -41,7 +39,7 @@ func (s *Strip) join(held, received cell.Register) cell.Register {
 
 // GetJoined returns the register that the update would give its cell.
 func (u Update) GetJoined() cell.Register {
-	return u.Cell.Strip.join(u.Cell.Current().Register, u.Register)
+	return u.Cell.Strip.join(u.Cell.Register(), u.Register)
 }
 
 // Resolve replaces a cell that has been removed since the update was made.
@@ -70,8 +68,8 @@ func (s *Strip) isResponsibleFor(origin cell.TileID) bool {
 
 // QueueIfGarbage makes Sweep look at a cell that is empty, or that this tile has deleted.
 func (c *Cell) QueueIfGarbage() {
-	s, summary := c.Strip, c.Current().Register.Summarize()
-	if c.isGarbage || c.isRemoved || !c.Current().Register.IsEmpty() && !c.isDeletedHere(&summary) {
+	s, summary := c.Strip, c.Register().Summarize()
+	if c.isGarbage || c.isRemoved || !c.Register().IsEmpty() && !c.isDeletedHere(&summary) {
 		return
 	}
 	if c.isGarbage = true; summary.MaxTimestamp > s.Watermark {
@@ -113,7 +111,7 @@ func popCell(queue *[]*Cell) *Cell {
 // deleted key; if that update is lost, the caller must queue the cell again. It removes the purged cells unless isInUse.
 func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (count int) {
 	for remaining := len(s.ready); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
-		if state := s.ready[0].Current(); state.previous != nil && state.Register.IsEmpty() {
+		if c := s.ready[0]; c.hasHistory() && c.register.IsEmpty() {
 			// The cells behind it changed later, so the history holds their states too.
 			break
 		}
@@ -123,23 +121,22 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 		s.sweepCell(popCell(&s.waiting), isInUse, purge)
 	}
 	if 2*s.removedCount > len(s.Cells) {
-		s.Cells, s.removedCount = slices.Clone(slices.DeleteFunc(s.Cells, func(c *Cell) bool { return c.isRemoved })), 0
+		s.compactCells()
 	}
 	return count
 }
 
 func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update)) {
-	state := c.Current()
-	switch summary := state.Register.Summarize(); {
+	switch summary := c.register.Summarize(); {
 	case summary.MaxTimestamp > s.Watermark:
 		c.QueueIfGarbage()
 	case c.isDeletedHere(&summary):
 		purge(Update{c, cell.NewPurged(summary.MaxTimestamp)})
-	case !state.Register.IsEmpty() || state.previous != nil || c.PendingCount > 0 || c.IsUnlogged || isInUse(c):
+	case !c.register.IsEmpty() || c.hasHistory() || c.PendingCount > 0 || c.IsUnlogged || isInUse(c):
 		c.QueueIfGarbage()
 	default:
-		c.isRemoved, s.removedCount, s.removedSequence = true, s.removedCount+1, max(s.removedSequence, state.sequence)
-		s.unlink(c)
+		c.isRemoved, s.removedCount, s.removedSequence = true, s.removedCount+1, max(s.removedSequence, c.sequence)
+		s.changes.sequences[c.position] = 0
 		s.index.removeCell(c, len(s.Cells)-s.removedCount)
 		s.Section.CellCount--
 		s.Section.LiveBytes -= EstimateCellSize(c)

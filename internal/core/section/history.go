@@ -3,52 +3,61 @@ package section
 import "time"
 
 // changesPerChunk makes a chunk about 4 KiB.
-const changesPerChunk = 102
+const changesPerChunk = 73
 
-// change is a state that still points to its predecessor.
+// change holds the state that a change of a cell replaced.
 type change struct {
-	strip *Strip
-	state *State
-	time  time.Duration
-	// sequence and size spare TrimHistory from reading states that left the cache seconds ago.
+	strip    *Strip
+	replaced state
+	// sequence is the number of the change, and time its node time.
 	sequence uint64
-	size     int
+	time     time.Duration
 }
 
-// changeQueue is a FIFO of chunks. A busy node holds 700,000 changes, and copying them as one slice
-// would stop its event loop for tens of milliseconds.
+// getSize estimates the memory that the change keeps.
+func (c *change) getSize() int { return len(c.replaced.register) + historyOverhead }
+
+// changeQueue is a FIFO whose elements have consecutive indexes from 1. It is in chunks, because a busy node holds
+// 700,000 changes, and copying them as one slice would stop its event loop for tens of milliseconds.
 type changeQueue struct {
-	oldest, newest *changeChunk
-	// popIndex is in oldest, and pushIndex in newest.
-	popIndex, pushIndex int
+	// chunks[0] holds the oldest change.
+	chunks              []*[changesPerChunk]change
+	popCount, pushCount uint64
 }
 
-type changeChunk struct {
-	changes [changesPerChunk]change
-	next    *changeChunk
+func (q *changeQueue) isEmpty() bool { return q.popCount == q.pushCount }
+
+func (q *changeQueue) contains(index uint64) bool { return index > q.popCount }
+
+func (q *changeQueue) getChange(index uint64) *change {
+	return &q.chunks[(index-1)/changesPerChunk-q.popCount/changesPerChunk][(index-1)%changesPerChunk]
 }
 
-func (q *changeQueue) isEmpty() bool { return q.oldest == q.newest && q.popIndex == q.pushIndex }
+func (q *changeQueue) getOldest() *change { return q.getChange(q.popCount + 1) }
 
-func (q *changeQueue) getOldest() *change { return &q.oldest.changes[q.popIndex] }
-
-func (q *changeQueue) pushChange(c change) {
-	if q.newest == nil {
-		q.newest = new(changeChunk)
-		q.oldest = q.newest
+// getState returns the state that the change at index replaced, or the empty state if the queue does not contain it.
+func (q *changeQueue) getState(index uint64) state {
+	if !q.contains(index) {
+		return state{}
 	}
-	q.newest.changes[q.pushIndex] = c
-	if q.pushIndex++; q.pushIndex == changesPerChunk {
-		q.newest.next = new(changeChunk)
-		q.newest, q.pushIndex = q.newest.next, 0
-	}
+	return q.getChange(index).replaced
 }
 
-func (q *changeQueue) popChange() change {
-	c := *q.getOldest()
-	*q.getOldest() = change{}
-	if q.popIndex++; q.popIndex == changesPerChunk {
-		q.oldest, q.popIndex = q.oldest.next, 0
+// pushChange returns the index of c.
+func (q *changeQueue) pushChange(c change) uint64 {
+	if q.pushCount%changesPerChunk == 0 {
+		q.chunks = append(q.chunks, new([changesPerChunk]change))
 	}
-	return c
+	q.pushCount++
+	*q.getChange(q.pushCount) = c
+	return q.pushCount
+}
+
+func (q *changeQueue) popChange() (popped change) {
+	oldest := q.getOldest()
+	popped, *oldest = *oldest, change{}
+	if q.popCount++; q.popCount%changesPerChunk == 0 {
+		q.chunks[0], q.chunks = nil, q.chunks[1:]
+	}
+	return popped
 }

@@ -9,34 +9,37 @@ const minSlotCount = 8
 // index, so the seed does not affect a node's behaviour.
 var indexSeed = maphash.MakeSeed()
 
-// cellIndex is a hash table with linear probing. Unlike a Go map
-// it lets a Prefetcher split a lookup into its memory accesses (journal/packed-node.md).
+// cellIndex is a hash table with linear probing from keys to positions in Strip.Cells. Unlike a Go map, it holds no
+// pointer for the collector to follow (journal/cell-layout.md).
 type cellIndex []indexSlot
 
-type indexSlot struct {
-	hash uint64
-	cell *Cell
-}
+// indexSlot is empty if hash is 0.
+type indexSlot struct{ hash, position uint32 }
+
+// hashKey never returns 0.
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(indexSeed, key)) | 1<<31 }
 
 // findSlot returns the first slot from start on that is empty or holds hash.
-func (x cellIndex) findSlot(start, hash uint64) (index uint64) {
-	mask := uint64(len(x) - 1)
-	for index = start & mask; x[index].cell != nil && x[index].hash != hash; {
+func (x cellIndex) findSlot(start, hash uint32) (index uint32) {
+	mask := uint32(len(x) - 1)
+	for index = start & mask; x[index].hash != 0 && x[index].hash != hash; {
 		index = (index + 1) & mask
 	}
 	return index
 }
 
-func (x cellIndex) findCell(key []byte) *Cell {
+// findCell returns the element of cells that has key, or nil.
+func (x cellIndex) findCell(cells []*Cell, key []byte) *Cell {
 	if len(x) == 0 {
 		return nil
 	}
-	hash := maphash.Bytes(indexSeed, key)
-	index := x.findSlot(hash, hash)
-	for x[index].cell != nil && x[index].cell.Key != string(key) {
-		index = x.findSlot(index+1, hash)
+	hash := hashKey(key)
+	for index := x.findSlot(hash, hash); x[index].hash != 0; index = x.findSlot(index+1, hash) {
+		if c := cells[x[index].position]; c.Key == string(key) {
+			return c
+		}
 	}
-	return x[index].cell
+	return nil
 }
 
 // addCell adds a cell that the index lacks. cellCount includes it. At most 3/4 of the slots are used.
@@ -44,17 +47,17 @@ func (x *cellIndex) addCell(c *Cell, cellCount int) {
 	if 4*cellCount > 3*len(*x) {
 		x.resize(max(2*len(*x), minSlotCount))
 	}
-	x.insertSlot(indexSlot{maphash.String(indexSeed, c.Key), c})
+	x.insertSlot(indexSlot{hashKey([]byte(c.Key)), c.position})
 }
 
 // removeCell moves later slots back, so that no search ends at the gap. cellCount excludes c.
 func (x *cellIndex) removeCell(c *Cell, cellCount int) {
-	slots, hash := *x, maphash.String(indexSeed, c.Key)
-	mask, gap := uint64(len(slots)-1), slots.findSlot(hash, hash)
-	for slots[gap].cell != c {
+	slots, hash := *x, hashKey([]byte(c.Key))
+	mask, gap := uint32(len(slots)-1), slots.findSlot(hash, hash)
+	for slots[gap].position != c.position {
 		gap = slots.findSlot(gap+1, hash)
 	}
-	for index := (gap + 1) & mask; slots[index].cell != nil; index = (index + 1) & mask {
+	for index := (gap + 1) & mask; slots[index].hash != 0; index = (index + 1) & mask {
 		if (index-slots[index].hash)&mask >= (index-gap)&mask {
 			slots[gap], gap = slots[index], index
 		}
@@ -64,20 +67,23 @@ func (x *cellIndex) removeCell(c *Cell, cellCount int) {
 	}
 }
 
+// moveCells replaces each position p with newPositions[p].
+func (x cellIndex) moveCells(newPositions []uint32) {
+	for index, slot := range x {
+		if slot.hash != 0 {
+			x[index].position = newPositions[slot.position]
+		}
+	}
+}
+
 func (x *cellIndex) resize(slotCount int) {
 	previous := *x
 	*x = make(cellIndex, slotCount)
 	for _, slot := range previous {
-		if slot.cell != nil {
+		if slot.hash != 0 {
 			x.insertSlot(slot)
 		}
 	}
 }
 
-func (x cellIndex) insertSlot(slot indexSlot) {
-	index := x.findSlot(slot.hash, slot.hash)
-	for x[index].cell != nil {
-		index = x.findSlot(index+1, slot.hash)
-	}
-	x[index] = slot
-}
+func (x cellIndex) insertSlot(slot indexSlot) { x[x.findSlot(slot.hash, 0)] = slot }

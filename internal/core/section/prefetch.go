@@ -1,7 +1,6 @@
 package section
 
 import (
-	"hash/maphash"
 	"iter"
 	"slices"
 )
@@ -22,16 +21,10 @@ func discard(uint64) {}
 func loadCells(cells []*Cell) {
 	var sum uint64
 	for _, c := range cells {
-		sum += uint64(c.Serial)
-		if c.newer != nil {
-			sum++
-		}
+		sum += uint64(c.Serial) + uint64(len(c.register))
 	}
 	for _, c := range cells {
-		sum += uint64(len(c.Current().Register))
-	}
-	for _, c := range cells {
-		if register := c.Current().Register; register != "" {
+		if register := c.Register(); register != "" {
 			sum += uint64(register[0]) + uint64(register[len(register)-1])
 		}
 	}
@@ -70,15 +63,6 @@ func loadUpdates(updates []Update) {
 		}
 	}
 	loadCells(cells[:len(updates)])
-	// A join unlinks the cell from its neighbours in the order of changes.
-	for _, c := range cells[:len(updates)] {
-		if c.older != nil && c.older.newer == nil {
-			sum++
-		}
-		if c.newer != nil && c.newer.older == nil {
-			sum++
-		}
-	}
 	discard(sum)
 }
 
@@ -88,14 +72,14 @@ type Prefetcher struct {
 }
 
 type lookup struct {
-	index cellIndex
-	hash  uint64
+	strip *Strip
+	hash  uint32
 }
 
 // AddKey queues a key made by AppendKey.
 func (p *Prefetcher) AddKey(strip *Strip, key []byte) {
 	if len(strip.index) > 0 {
-		p.lookups = append(p.lookups, lookup{strip.index, maphash.Bytes(indexSeed, key)})
+		p.lookups = append(p.lookups, lookup{strip, hashKey(key)})
 	}
 }
 
@@ -104,13 +88,13 @@ func (p *Prefetcher) LoadCells() {
 	for lookups := range slices.Chunk(p.lookups, prefetchCount) {
 		var sum uint64
 		for _, l := range lookups {
-			sum += l.index[l.hash&uint64(len(l.index)-1)].hash
+			sum += uint64(l.strip.index[l.hash&uint32(len(l.strip.index)-1)].hash)
 		}
 		discard(sum)
 		cells := make([]*Cell, 0, prefetchCount)
 		for _, l := range lookups {
-			if c := l.index[l.index.findSlot(l.hash, l.hash)].cell; c != nil {
-				cells = append(cells, c)
+			if slot := l.strip.index[l.strip.index.findSlot(l.hash, l.hash)]; slot.hash != 0 {
+				cells = append(cells, l.strip.Cells[slot.position])
 			}
 		}
 		loadCells(cells)

@@ -35,7 +35,7 @@ func (t *Tile) RecordChanges(minCellCount int) { t.recent = &recentChanges{minCe
 // ForgetChanges ends RecordChanges.
 func (t *Tile) ForgetChanges() { t.recent = nil }
 
-func (t *Tile) recordChange(c *Cell, old *State) {
+func (t *Tile) recordChange(c *Cell, difference cell.Digest) {
 	r := t.recent
 	if t.CellCount < r.minCellCount {
 		return
@@ -44,12 +44,12 @@ func (t *Tile) recordChange(c *Cell, old *State) {
 		r.changes = slices.Delete(r.changes, 0, maxRecentChangeCount)
 	}
 	var latest cell.Entry
-	for entry := range c.state.Register.Entries() {
+	for entry := range c.register.Entries() {
 		if entry.Timestamp >= latest.Timestamp {
 			latest = entry
 		}
 	}
-	r.changes = append(r.changes, recentChange{c, c.state.Digest.Low - old.Digest.Low, c.state.sequence, latest.Origin == c.Strip.Origin})
+	r.changes = append(r.changes, recentChange{c, difference.Low, c.sequence, latest.Origin == c.Strip.Origin})
 }
 
 // FindChangesSince returns the cells in which a readable view of t may differ from the state of its strips whose digest
@@ -71,7 +71,7 @@ func (t *Tile) FindChangesSince(digest uint64, view *View) (cells []*Cell, isFou
 	// The overlay lists changes after view.Sequence.
 	excess := view.Digest.Low - digest
 	for c, register := range view.overlay {
-		cells, excess = append(cells, c), excess-c.computeDigest(register).Low+c.GetStateAt(view.Sequence).Digest.Low
+		cells, excess = append(cells, c), excess-c.computeDigest(register).Low+c.computeDigest(c.getStateAt(view.Sequence).register).Low
 	}
 	undone, isFound := findPrefixesWithSum(own, learned, excess)
 	for _, change := range undone {

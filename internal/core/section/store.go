@@ -15,7 +15,7 @@ const (
 	// agreed version is served, because the version's snapshot is older than its agreement.
 	historyDuration = 6 * time.Second
 	// historyOverhead estimates the memory of a replaced state beyond its register.
-	historyOverhead = 96
+	historyOverhead = 64
 	// trimSlackDivisor lets Join exceed HistoryLimit by this fraction, so that it drops many states at
 	// once and the processor waits for their cache misses together.
 	trimSlackDivisor = 1024
@@ -61,7 +61,7 @@ type Store struct {
 	clock *timer.Clock
 	// sequence counts the changes since the node started.
 	sequence uint64
-	// history lists, oldest first, the states that still point to their predecessor.
+	// history lists, oldest first, the changes whose replaced states a view can still read.
 	history changeQueue
 }
 
@@ -73,16 +73,22 @@ func NewStore(local *topology.Local, clock *timer.Clock) *Store {
 // NewTile returns an empty section. The store refers to it only from the history.
 func (s *Store) NewTile(definition *topology.LocalTile) *Tile {
 	tile := &Tile{LocalTile: definition, Local: s.Local, StripsByID: map[topology.StripID]*Strip{}, StripsByStoredID: map[topology.StripID]*Strip{}, store: s}
-	for _, stripDefinition := range definition.Strips {
-		strip := &Strip{LocalStrip: stripDefinition, Section: tile, Origin: stripDefinition.GetMember().Origin, StoredID: stripDefinition.GetMember().StoredID}
+	strips := make([]Strip, len(definition.Strips))
+	for index := range strips {
+		strip := &strips[index]
+		strip.init(tile, definition.Strips[index])
 		tile.Strips = append(tile.Strips, strip)
 		tile.StripsByID[strip.ID], tile.StripsByStoredID[strip.StoredID] = strip, strip
 	}
 	return tile
 }
 
-// ListStrips returns the strips of an overlap of the tile.
+// ListStrips returns the strips of an overlap of the tile. The caller must not change the result.
 func (t *Tile) ListStrips(overlap *topology.LocalOverlap) (strips []*Strip) {
+	if len(overlap.Strips) == 1 {
+		index := overlap.Strips[0].Index
+		return t.Strips[index : index+1 : index+1]
+	}
 	for _, strip := range overlap.Strips {
 		strips = append(strips, t.Strips[strip.Index])
 	}
@@ -93,53 +99,49 @@ func (t *Tile) ListStrips(overlap *topology.LocalOverlap) (strips []*Strip) {
 func (s *Store) Load(update Update) {
 	// A snapshot may restate the watermark before a cell that it covers, so the watermark plays no part here.
 	c := update.Cell
-	if state, old := s.replaceState(c, cell.Join(c.Current().Register, update.Register)); state != nil && old != emptyState {
-		update.Cell.Strip.horizon = s.sequence
+	if previous, joined := c.register, cell.Join(c.register, update.Register); joined != previous {
+		if s.replaceRegister(c, joined); previous != "" {
+			c.Strip.horizon = s.sequence
+		}
 	}
 }
 
-// replaceState returns the cell's new state, or nil if it already holds joined, and its old one.
-func (s *Store) replaceState(c *Cell, joined cell.Register) (state, old *State) {
-	old = c.Current()
-	if joined == old.Register {
-		return nil, old
-	}
+// replaceRegister gives c the next sequence and a register that differs from its present one.
+func (s *Store) replaceRegister(c *Cell, register cell.Register) {
+	strip, difference := c.Strip, c.computeDigest(register).Subtract(c.ComputeDigest())
+	strip.Section.LiveBytes += c.estimateSize(register) - c.estimateSize(c.register)
 	s.sequence++
-	c.state = newState(joined)
-	c.state.Digest, c.state.sequence = c.computeDigest(joined), s.sequence
-	c.Strip.replaceDigest(c, old, c.state)
-	c.Strip.moveToNewest(c)
-	c.Strip.Section.LiveBytes += c.estimateSize(joined) - c.estimateSize(old.Register)
+	c.state = state{register: register, sequence: s.sequence}
+	strip.addToDigest(c, difference)
+	strip.changes.recordChange(c.position, s.sequence)
 	c.QueueIfGarbage()
-	if c.Strip.Section.recent != nil {
-		c.Strip.Section.recordChange(c, old)
+	if strip.Section.recent != nil {
+		strip.Section.recordChange(c, difference)
 	}
-	return c.state, old
 }
 
 // Join joins an update into its cell, which must not be removed. It returns the previous register, and whether that changed.
 func (s *Store) Join(update Update) (previous cell.Register, isChanged bool) {
-	state, old := s.replaceState(update.Cell, update.GetJoined())
-	if state == nil {
-		return old.Register, false
+	c, old, joined := update.Cell, update.Cell.state, update.GetJoined()
+	if joined == old.register {
+		return old.register, false
 	}
-	if old != emptyState {
-		state.previous = old
-		size := len(old.Register) + historyOverhead
-		s.history.pushChange(change{strip: update.Cell.Strip, state: state, sequence: s.sequence, time: s.clock.Now, size: size})
-		s.HistoryBytes += size
+	if s.replaceRegister(c, joined); old.register != "" {
+		replaced := change{strip: c.Strip, replaced: old, sequence: s.sequence, time: s.clock.Now}
+		c.previous = s.history.pushChange(replaced)
+		s.HistoryBytes += replaced.getSize()
 	}
 	if s.HistoryBytes > s.HistoryLimit+s.HistoryLimit/trimSlackDivisor {
 		s.TrimHistory()
 	}
-	return old.Register, true
+	return old.register, true
 }
 
 // TrimHistory drops the replaced states that are too old or exceed HistoryLimit.
 func (s *Store) TrimHistory() {
 	for !s.history.isEmpty() && (s.HistoryBytes > s.HistoryLimit || s.clock.Now-s.history.getOldest().time > historyDuration) {
 		oldest := s.history.popChange()
-		s.HistoryBytes -= oldest.size
-		oldest.state.previous, oldest.strip.horizon = nil, oldest.sequence
+		s.HistoryBytes -= oldest.getSize()
+		oldest.strip.horizon = oldest.sequence
 	}
 }

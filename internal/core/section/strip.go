@@ -2,7 +2,6 @@ package section
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -12,93 +11,48 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// FieldIDSize is the length of the field ID that begins a cell's key.
-const FieldIDSize = 4
-
-// AppendKey appends the key of a cell: its field's ID, little-endian, and its name.
-func AppendKey(buffer []byte, field *topology.Field, name string) []byte {
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(field.ID)), name...)
-}
-
-// State is one immutable content of a cell.
-type State struct {
-	Register cell.Register
-	Digest   cell.Digest
-	// sequence is the number of the change that produced this state.
-	sequence uint64
-	// previous is the state that this one replaced, until the store's history drops it.
-	previous *State
-}
-
-var emptyState = &State{}
-
-// Cell is one key of one tile. A delete is a write; garbage.go describes how a cell is removed.
-type Cell struct {
-	Strip *Strip
-	Field *topology.Field
-	Key   string
-	// KeyHash is the same on every tile. It seeds the digest and places the cell in a key range.
-	KeyHash uint64
-	// Serial orders Strip.Cells.
-	Serial uint32
-	// Pending is the join of the PendingCount writes that the tile has accepted and not committed.
-	PendingCount int32
-	Pending      cell.Register
-	// IsUnlogged means that the cell holds a learned write which waits to enter the tile's log.
-	IsUnlogged bool
-	// isGarbage is set while the cell is in one of its strip's queues of garbage.
-	isGarbage, isRemoved bool
-	// BacklogPosition belongs to the backlog of the strip's overlap, if the strip has only one.
-	BacklogPosition int32
-
-	state *State
-	// older and newer link the strip's cells in the order of their last change.
-	older, newer *Cell
-}
-
-// Name returns the key without its field.
-func (c *Cell) Name() string { return c.Key[FieldIDSize:] }
-
-// Current returns the committed state.
-func (c *Cell) Current() *State { return c.state }
-
-// HasChangedSince reports whether a change numbered above sequence altered the cell.
-func (c *Cell) HasChangedSince(sequence uint64) bool { return c.Current().sequence > sequence }
-
-// GetStateAt returns the state after the change numbered sequence, which must be within the history.
-func (c *Cell) GetStateAt(sequence uint64) *State {
-	for state := c.Current(); state != nil; state = state.previous {
-		if state.sequence <= sequence {
-			return state
-		}
-	}
-	return emptyState
-}
-
-// Strip holds the cells of one strip of one tile.
+// Strip holds the cells of one strip of one tile. The fields that every exchange reads come first.
 type Strip struct {
-	*topology.LocalStrip
-	Section *Tile
-	// Origin and StoredID are those of the tile's topology.Member.
-	Origin   cell.TileID
-	StoredID topology.StripID
-	// Cells is in order of creation. It may hold cells whose register is empty, removed ones among them.
-	Cells []*Cell
-	// NextSerial is that of the next cell.
-	NextSerial uint32
-	garbage
-
-	index  cellIndex
 	digest cell.Digest
-	newest *Cell
 	// horizon is the lowest sequence at which every cell's state is still known.
 	horizon uint64
+	changes changeIndex
+	// Cells is in order of creation. It may hold cells whose register is empty, removed ones among them.
+	Cells   []*Cell
+	index   cellIndex
+	Section *Tile
+	// ID, Index, Members and Overlaps repeat those of LocalStrip, where each would be a cache miss.
+	ID       topology.StripID
+	Index    int
+	Members  []topology.Member
+	Overlaps []*topology.LocalOverlap
+	// OverlapIndexes holds the Index of each of Overlaps. firstOverlapIndex backs it if there is one.
+	OverlapIndexes    []int32
+	firstOverlapIndex [1]int32
+	// auditedDigest is the digest of the cells below auditedSerial, which the running audit has covered.
+	auditedSerial uint32
+	// Origin and StoredID are those of the tile's topology.Member. nextOrigin is that of the member after it.
+	Origin, nextOrigin cell.TileID
+	StoredID           topology.StripID
+	*topology.LocalStrip
+	garbage
+
+	// NextSerial is that of the next cell.
+	NextSerial uint32
 	// contendedUntil holds the node time until which a collector spreads each of some cells.
 	contendedUntil     map[*Cell]time.Duration
 	lastContendedUntil time.Duration
-	// auditedDigest is the digest of the cells below auditedSerial, which the running audit has covered.
-	auditedSerial uint32
-	auditedDigest cell.Digest
+	auditedDigest      cell.Digest
+}
+
+func (s *Strip) init(tile *Tile, definition *topology.LocalStrip) {
+	member := definition.GetMember()
+	s.LocalStrip, s.Section, s.Origin, s.StoredID = definition, tile, member.Origin, member.StoredID
+	s.ID, s.Index, s.Members, s.Overlaps = definition.ID, definition.Index, definition.Members, definition.Overlaps
+	s.nextOrigin, s.OverlapIndexes = s.Members[(s.MemberIndex+1)%len(s.Members)].Origin, s.firstOverlapIndex[:0]
+	for _, overlap := range s.Overlaps {
+		s.OverlapIndexes = append(s.OverlapIndexes, int32(overlap.Index))
+	}
 }
 
 // maxContendedCellCount bounds the marks of a strip on which some cell is always contended.
@@ -122,13 +76,14 @@ func (s *Strip) IsContended(c *Cell, now time.Duration) bool {
 }
 
 // FindCell returns the cell with a key made by AppendKey, or nil.
-func (s *Strip) FindCell(key []byte) *Cell { return s.index.findCell(key) }
+func (s *Strip) FindCell(key []byte) *Cell { return s.index.findCell(s.Cells, key) }
 
 // CreateCell adds an empty cell for a key that FindCell did not find.
 func (s *Strip) CreateCell(field *topology.Field, key []byte) *Cell {
 	c := newCell(key)
 	c.Strip, c.Field, c.KeyHash, c.Serial = s, field, xxh3.HashSeed(key, uint64(s.ID)), s.NextSerial
-	c.state = emptyState
+	c.position = uint32(len(s.Cells))
+	s.changes.appendCell(0)
 	s.Cells, s.NextSerial = append(s.Cells, c), s.NextSerial+1
 	s.index.addCell(c, len(s.Cells)-s.removedCount)
 	s.Section.CellCount++
@@ -141,25 +96,16 @@ func (s *Strip) ListCellsFrom(serial uint32) []*Cell {
 	return s.Cells[index:]
 }
 
-func (s *Strip) moveToNewest(c *Cell) {
-	if s.newest == c {
-		return
+// compactCells drops the removed cells from Cells.
+func (s *Strip) compactCells() {
+	previous, newPositions := s.Cells, make([]uint32, len(s.Cells))
+	s.Cells, s.changes, s.removedCount = make([]*Cell, 0, len(previous)-s.removedCount), changeIndex{latest: s.changes.latest}, 0
+	for position, c := range previous {
+		if !c.isRemoved {
+			c.position = uint32(len(s.Cells))
+			s.Cells, newPositions[position] = append(s.Cells, c), c.position
+			s.changes.appendCell(c.sequence)
+		}
 	}
-	if s.unlink(c); s.newest != nil {
-		s.newest.newer = c
-	}
-	c.older, s.newest = s.newest, c
-}
-
-func (s *Strip) unlink(c *Cell) {
-	if s.newest == c {
-		s.newest = c.older
-	}
-	if c.newer != nil {
-		c.newer.older = c.older
-	}
-	if c.older != nil {
-		c.older.newer = c.newer
-	}
-	c.older, c.newer = nil, nil
+	s.index.moveCells(newPositions)
 }

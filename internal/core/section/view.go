@@ -40,16 +40,16 @@ func (v *View) Join(updates []Update) View {
 	joined := *v
 	for _, update := range updates {
 		update.Resolve()
-		state := update.Cell.GetStateAt(v.Sequence)
-		register := update.Cell.Strip.join(state.Register, update.Register)
-		if register == state.Register {
+		state := update.Cell.getStateAt(v.Sequence)
+		register := update.Cell.Strip.join(state.register, update.Register)
+		if register == state.register {
 			continue
 		}
 		if joined.overlay == nil {
 			joined.overlay = make(map[*Cell]cell.Register, len(updates))
 		}
 		joined.overlay[update.Cell] = register
-		joined.Digest = joined.Digest.Subtract(state.Digest).Add(update.Cell.computeDigest(register))
+		joined.Digest = joined.Digest.Subtract(update.Cell.computeDigest(state.register)).Add(update.Cell.computeDigest(register))
 	}
 	return joined
 }
@@ -59,7 +59,7 @@ func (v *View) GetRegister(c *Cell) cell.Register {
 	if register, isOverlaid := v.overlay[c]; isOverlaid {
 		return register
 	}
-	return c.GetStateAt(v.Sequence).Register
+	return c.getStateAt(v.Sequence).register
 }
 
 // HasChangesSince reports whether VisitChanges can list all changes since earlier, which it cannot once a cell
@@ -69,8 +69,8 @@ func (v *View) HasChangesSince(earlier *View) bool {
 }
 
 // VisitChanges calls visit for each cell that differs from an earlier view, which need not be
-// readable. After the zero View it visits every cell that is not empty. The time is proportional to
-// the number of cells changed since the earlier view.
+// readable. After the zero View it visits every cell that is not empty. It reads only the cells
+// that have changed since the earlier view.
 func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 	if v.Digest == earlier.Digest {
 		return
@@ -79,14 +79,15 @@ func (v *View) VisitChanges(earlier *View, visit func(*Cell, cell.Register)) {
 		if earlier.Sequence == 0 && len(strip.Cells) <= prefetchCount {
 			loadCells(strip.Cells)
 		}
-		for c := strip.newest; c != nil && c.HasChangedSince(earlier.Sequence); c = c.older {
+		for position := range strip.changes.listChangedSince(earlier.Sequence) {
+			c := strip.Cells[position]
 			register, isOverlaid := v.overlay[c]
 			if !isOverlaid {
-				state := c.GetStateAt(v.Sequence)
+				state := c.getStateAt(v.Sequence)
 				if state.sequence <= earlier.Sequence {
 					continue
 				}
-				register = state.Register
+				register = state.register
 			}
 			if register != earlier.overlay[c] && (!register.IsEmpty() || earlier.Digest != cell.Digest{}) {
 				visit(c, register)

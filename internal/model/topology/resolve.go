@@ -9,6 +9,12 @@ import (
 
 // FindOrigin returns the present or former member whose writes have origin, or nil.
 func (s *Strip) FindOrigin(origin cell.TileID) *Member {
+	// Most strips have two members, and their map would cost three cache misses.
+	for index := range min(len(s.Members), 2) {
+		if s.Members[index].Origin == origin {
+			return &s.Members[index]
+		}
+	}
 	if index, isMember := s.MemberIndexes[origin]; isMember && s.Members[index].Origin == origin {
 		return &s.Members[index]
 	}

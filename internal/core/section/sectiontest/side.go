@@ -64,9 +64,9 @@ func (s *Side) GetCell(name string) *section.Cell {
 // Write commits a position and returns the cell with its new register.
 func (s *Side) Write(name string, position int64) section.Update {
 	c := s.GetCell(name)
-	delta, _ := c.Current().Register.Write(s.Tile.ID, 1, cell.NewInteger(position))
+	delta, _ := c.Register().Write(s.Tile.ID, 1, cell.NewInteger(position))
 	s.Store.Join(section.Update{Cell: c, Register: delta})
-	return section.Update{Cell: c, Register: c.Current().Register}
+	return section.Update{Cell: c, Register: c.Register()}
 }
 
 // Import returns the other side's update as one of this side, without joining it.

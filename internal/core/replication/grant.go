@@ -92,4 +92,8 @@ func (s sender) observeGrant(grant wire.Grant) {
 	if c.neededStamp >= c.requestStamp {
 		c.markDirty()
 	}
+	// Only a probe tells the node the round trip, and a link that carries appends sends none until a lease has lapsed.
+	if 0 < grant.Lease && grant.Lease < min(c.host.FailureTimeout, 3*c.roundTrip.GetExpected()) && c.probeStamp < grant.Stamp {
+		c.sendProbe()
+	}
 }

@@ -39,10 +39,12 @@ func (b *backoff) waitForRetry(ctx context.Context, called *target) {
 	}
 }
 
-// sleep waits for the duration or the end of ctx.
-func sleep(ctx context.Context, duration time.Duration) {
+// sleep waits for the duration, and reports false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
+		return true
 	case <-ctx.Done():
+		return false
 	}
 }

@@ -82,14 +82,11 @@ type Client struct {
 
 	tileWriters sync.Map // tile name to *tileWriter
 
-	streamsMutex sync.Mutex
-	streams      map[endpoint]*writeStream
-
 	readsMutex sync.Mutex
 	reads      map[readKey]*readGroup
 
-	multiplexersMutex sync.Mutex
-	multiplexers      map[multiplexerKey]*multiplexer
+	connectionsMutex sync.Mutex
+	connections      map[endpoint]*connection
 }
 
 // Connect returns a client. Unless config.Routes is set, it fetches the routes from a seed, and
@@ -114,9 +111,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		transport:      transport,
 		clock:          bootclock.New(bootclock.System{}),
 		producerPrefix: rand.Text()[:producerPrefixLength],
-		streams:        map[endpoint]*writeStream{},
 		reads:          map[readKey]*readGroup{},
-		multiplexers:   map[multiplexerKey]*multiplexer{},
+		connections:    map[endpoint]*connection{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.router = newRouter(c)

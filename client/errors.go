@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -106,4 +108,48 @@ func normalizeError(ctx context.Context, err error) error {
 	default:
 		return err
 	}
+}
+
+// decodeWriteError returns nil for a committed request.
+func decodeWriteError(response *sheafv1.WriteResponse) error {
+	if response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED {
+		return nil
+	}
+	var code connect.Code
+	if code.UnmarshalText([]byte(response.Error.GetCode())) != nil {
+		code = connect.CodeUnknown
+	}
+	err := connect.NewWireError(code, errors.New(response.Error.GetMessage()))
+	if address := response.Error.GetOwnerAddress(); address != "" || response.Error.GetNotOwner() {
+		err.Meta().Set(sheafv1.NotOwnerHeader, "true")
+		err.Meta().Set(sheafv1.OwnerHeader, address)
+		err.Meta().Set(sheafv1.EpochHeader, strconv.FormatUint(response.Error.OwnerEpoch, 10))
+	}
+	return err
+}
+
+func getResponseField(response *http.Response, name string) string {
+	return cmp.Or(response.Trailer.Get(name), response.Header.Get(name))
+}
+
+func describeResponse(response *http.Response) string {
+	message, _ := url.PathUnescape(getResponseField(response, "Grpc-Message"))
+	return cmp.Or(message, "HTTP status "+response.Status)
+}
+
+// decodeRefusal returns an error if a node or a proxy has rejected the call as a whole, and a retry would not help.
+func decodeRefusal(response *http.Response) error {
+	number, _ := strconv.ParseUint(getResponseField(response, "Grpc-Status"), 10, 32)
+	code := connect.Code(number)
+	switch {
+	case code == connect.CodeUnauthenticated || response.StatusCode == http.StatusUnauthorized:
+		code = connect.CodeUnauthenticated
+	case code == connect.CodePermissionDenied || response.StatusCode == http.StatusForbidden:
+		code = connect.CodePermissionDenied
+	case response.StatusCode == http.StatusRequestEntityTooLarge:
+		code = connect.CodeInvalidArgument
+	default:
+		return nil
+	}
+	return newCodedError(code, "%s", describeResponse(response))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -14,23 +15,20 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
-// maxRetainedCallBytes is the largest buffer that a call keeps for reuse. It holds a typical tile.
-const maxRetainedCallBytes = 256 << 10
+const (
+	// maxRetainedBytes is the largest buffer that is kept for reuse. It holds a typical tile.
+	maxRetainedBytes = 256 << 10
+	// maxUnconsumedBytes is the backlog at which a watch is paused, until its consumer takes the backlog.
+	maxUnconsumedBytes = 1 << 20
+)
 
-// multiplexerKey separates a node's watches from its reads, so that a large read delays no event. The
-// calls that follow owners go with the watches.
-type multiplexerKey struct {
-	endpoint
-	isWatch bool
-}
-
-// multiplexedCall is a read or a watch on a multiplexer. One goroutine uses it.
+// multiplexedCall is a read or a watch on a connection. One goroutine uses it.
 type multiplexedCall struct {
-	multiplexer *multiplexer
-	id          uint64
-	isWatch     bool
-	hasFrames   chan struct{}
-	// The multiplexer's mutex guards received and isPaused.
+	connection *connection
+	id         uint64
+	isWatch    bool
+	hasFrames  chan struct{}
+	// The connection's mutex guards received and isPaused.
 	received []byte
 	isPaused bool
 	// taken is an earlier content of received, and unconsumed is its end.
@@ -51,91 +49,100 @@ func (c *Client) startCall(ctx context.Context, destination endpoint, kind multi
 		return nil, nil // The ordinary call reports an invalid request.
 	}
 	for {
-		m := c.getMultiplexer(multiplexerKey{destination, kind != multiplex.KindReadOverlap && kind != multiplex.KindReadTile})
-		if err := m.waitUntilOpen(ctx); errors.Is(err, errUpgradeDeclined) {
-			return nil, nil
-		} else if err != nil {
+		connection := c.getConnection(destination)
+		if err := connection.waitUntilOpen(ctx); err != nil || connection.isDeclined.Load() {
 			return nil, err
 		}
-		if call, err := m.startCall(kind, payload); !errors.Is(err, errMultiplexerRetired) {
+		if call, err := connection.startCall(kind, payload); !errors.Is(err, errConnectionRetired) {
 			return call, err
 		}
 	}
 }
 
-func (c *Client) getMultiplexer(key multiplexerKey) *multiplexer {
-	c.multiplexersMutex.Lock()
-	defer c.multiplexersMutex.Unlock()
-	m := c.multiplexers[key]
-	if m == nil || !m.isUsable() {
-		m = openMultiplexer(c.ctx, c.transport, key.endpoint, c.config.ResponseTimeout)
-		c.multiplexers[key] = m
-	}
-	return m
-}
-
-func (m *multiplexer) startCall(kind multiplex.Kind, payload []byte) (*multiplexedCall, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := context.Cause(m.ctx); err != nil {
+func (c *connection) startCall(kind multiplex.Kind, payload []byte) (*multiplexedCall, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := context.Cause(c.ctx); err != nil {
 		return nil, err
 	}
-	if len(m.calls) == 0 && !m.isAwaitingInput {
-		m.silentSince = time.Now()
+	if len(c.calls) == 0 && !c.isAwaitingInput {
+		c.silentSince = time.Now()
 	}
-	m.isAwaitingInput = true
-	m.lastCallID++
+	c.isAwaitingInput = true
+	c.lastCallID++
 	call := callPool.Get().(*multiplexedCall)
-	call.multiplexer, call.id, call.isWatch = m, m.lastCallID, kind == multiplex.KindWatch || kind == multiplex.KindWatchOwners
-	m.calls[call.id] = call
-	m.queueFrame(multiplex.Frame{Kind: kind, CallID: call.id, Payload: payload})
+	call.connection, call.id, call.isWatch = c, c.lastCallID, kind == multiplex.KindWatch || kind == multiplex.KindWatchOwners
+	c.calls[call.id] = call
+	c.queueFrame(multiplex.Frame{Kind: kind, CallID: call.id, Payload: payload})
 	return call, nil
 }
 
-// addFrame queues a copy of frame for the consumer. The caller holds the multiplexer's mutex.
-func (c *multiplexedCall) addFrame(frame multiplex.Frame) {
-	c.received = multiplex.AppendFrame(c.received, frame)
-	notify(c.hasFrames)
-	if c.isWatch && !c.isPaused && len(c.received) >= maxUnconsumedBytes {
-		c.isPaused = true
-		c.multiplexer.queueFrame(multiplex.Frame{Kind: multiplex.KindPauseWatch, CallID: c.id})
+// deliverFrame queues a copy of frame for the consumer of its call.
+func (c *connection) deliverFrame(frame multiplex.Frame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A ping has the call ID 0, and a cancelled call is no longer listed.
+	call := c.calls[frame.CallID]
+	if call == nil {
+		return
+	}
+	call.received = multiplex.AppendFrame(call.received, frame)
+	notify(call.hasFrames)
+	if call.isWatch && !call.isPaused && len(call.received) >= maxUnconsumedBytes {
+		call.isPaused = true
+		c.queueFrame(multiplex.Frame{Kind: multiplex.KindPauseWatch, CallID: call.id})
 	}
 }
 
 func (c *multiplexedCall) takeFrames() {
-	c.multiplexer.mutex.Lock()
-	defer c.multiplexer.mutex.Unlock()
-	c.taken, c.received = c.received, recycleCallBuffer(c.taken)
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	c.taken, c.received = c.received, recycleBuffer(c.taken)
 	c.unconsumed = c.taken
 	if c.isPaused {
 		c.isPaused = false
-		c.multiplexer.queueFrame(multiplex.Frame{Kind: multiplex.KindResumeWatch, CallID: c.id})
+		c.connection.queueFrame(multiplex.Frame{Kind: multiplex.KindResumeWatch, CallID: c.id})
 	}
 }
 
-func recycleCallBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedCallBytes {
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBytes {
 		return nil
 	}
 	return buffer[:0]
 }
 
-// receiveResponse decodes the call's next response into message, or returns the error that ended the call.
-func (c *multiplexedCall) receiveResponse(ctx context.Context, codec connect.Codec, message proto.Message) error {
+// receiveFrame returns the call's next frame, whose payload is valid until the next call.
+func (c *multiplexedCall) receiveFrame(ctx context.Context) (frame multiplex.Frame, err error) {
 	for len(c.unconsumed) == 0 {
 		select {
 		case <-c.hasFrames:
 			c.takeFrames()
-		case <-c.multiplexer.ctx.Done():
+		case <-c.connection.ctx.Done():
 			if c.takeFrames(); len(c.unconsumed) == 0 {
-				return context.Cause(c.multiplexer.ctx)
+				return frame, context.Cause(c.connection.ctx)
 			}
 		case <-ctx.Done():
-			return convertContextError(ctx)
+			return frame, convertContextError(ctx)
 		}
 	}
-	var frame multiplex.Frame
-	if frame, c.unconsumed = multiplex.CutFrame(c.unconsumed); frame.Kind == multiplex.KindResponse {
+	frame, c.unconsumed = multiplex.CutFrame(c.unconsumed)
+	return frame, nil
+}
+
+// receiveResponse decodes the call's next response into message, or returns the error that ended the call.
+func (c *multiplexedCall) receiveResponse(ctx context.Context, codec connect.Codec, message proto.Message) error {
+	var fragments bytes.Buffer
+	frame, err := c.receiveFrame(ctx)
+	for ; err == nil && frame.Kind == multiplex.KindFragment; frame, err = c.receiveFrame(ctx) {
+		fragments.Write(frame.Payload)
+	}
+	switch {
+	case err != nil:
+		return err
+	case frame.Kind == multiplex.KindResponse && fragments.Len() > 0:
+		return codec.Unmarshal(append(fragments.Bytes(), frame.Payload...), message)
+	case frame.Kind == multiplex.KindResponse:
 		return codec.Unmarshal(frame.Payload, message)
 	}
 	failure := new(sheafv1.WriteError)
@@ -147,14 +154,14 @@ func (c *multiplexedCall) receiveResponse(ctx context.Context, codec connect.Cod
 
 // close ends the call, which must not be used again.
 func (c *multiplexedCall) close() {
-	m := c.multiplexer
-	m.mutex.Lock()
-	delete(m.calls, c.id)
+	connection := c.connection
+	connection.mutex.Lock()
+	delete(connection.calls, c.id)
 	if c.isWatch {
-		m.queueFrame(multiplex.Frame{Kind: multiplex.KindCancelWatch, CallID: c.id})
+		connection.queueFrame(multiplex.Frame{Kind: multiplex.KindCancelWatch, CallID: c.id})
 	}
-	m.mutex.Unlock()
-	*c = multiplexedCall{hasFrames: c.hasFrames, received: recycleCallBuffer(c.taken)}
+	connection.mutex.Unlock()
+	*c = multiplexedCall{hasFrames: c.hasFrames, received: recycleBuffer(c.taken)}
 	callPool.Put(c)
 }
 

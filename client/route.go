@@ -39,8 +39,6 @@ type route struct {
 	target atomic.Pointer[target]
 	// isUsed is set from the tile's first call on, when the router follows its replicas.
 	isUsed atomic.Bool
-	// isWritten is set from the tile's first write on.
-	isWritten atomic.Bool
 	// isFixed is set if the nodes are of a release without failover, which rejects after_sequences.
 	isFixed atomic.Bool
 

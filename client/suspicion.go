@@ -98,9 +98,6 @@ func (r *route) startLocating(timeout time.Duration) {
 		if called.liveness.beginReport(key, timeout) {
 			go r.locateOwner(called, endpoint{address: address}, timeout)
 		}
-		if r.isWritten.Load() {
-			r.router.client.getWriteStream(endpoint{address: address}) // No handshake then follows an election.
-		}
 	}
 }
 

@@ -29,10 +29,10 @@ type tileWriter struct {
 
 	mutex     sync.Mutex
 	producers producerPool
-	// The attempts in flight went to target, on stream.
-	target    *target
-	stream    *writeStream
-	callCount uint64
+	// The attempts in flight went to target, on connection.
+	target     *target
+	connection *connection
+	callCount  uint64
 	// appliedCallIndex is that of the latest request that has, or may have, taken effect.
 	appliedCallIndex uint64
 	// queued holds the requests that wait for a sequence, and failed those that wait for a retry round.
@@ -82,42 +82,42 @@ func (w *tileWriter) sendQueued() {
 }
 
 func (w *tileWriter) startAttempt(request *writeRequest) {
-	// A request on a new stream must not pass those whose failure the old one has yet to report.
+	// A request on a new connection must not pass those whose failure the old one has yet to report.
 	if w.attemptCount == 0 {
-		w.chooseStream()
+		w.chooseConnection()
 	}
 	w.attemptCount++
 	request.target = w.target
 	w.route.beginAttempt()
-	w.stream.enqueue(request)
+	w.connection.startWrite(request)
 }
 
-func (w *tileWriter) chooseStream() {
+func (w *tileWriter) chooseConnection() {
 	current := w.route.target.Load()
 	if current != w.target {
 		context.AfterFunc(current.ctx, func() { w.abandonAttempts(current) })
 	}
-	if current != w.target || w.stream.isClosed.Load() {
-		w.target, w.stream = current, w.client.getWriteStream(current.endpoint)
+	if current != w.target || w.connection.ctx.Err() != nil {
+		w.target, w.connection = current, w.client.getConnection(current.endpoint)
 	}
 }
 
 // abandonAttempts stops waiting for a target that was replaced, which may never answer.
 func (w *tileWriter) abandonAttempts(replaced *target) {
 	w.mutex.Lock()
-	stream, isWaiting := w.stream, w.target == replaced && w.attemptCount > 0
+	connection, isWaiting := w.connection, w.target == replaced && w.attemptCount > 0
 	w.mutex.Unlock()
 	if !isWaiting || w.client.ctx.Err() != nil {
 		return
 	}
-	// Without a producer no retry can tell an outcome, so the stream gets a moment to report it.
+	// Without a producer no retry can tell an outcome, so the connection gets a moment to report it.
 	if w.client.config.DisableRetries {
-		if !stream.hasConnected.Load() {
-			stream.cancel(newReplacedError(replaced))
+		if !connection.isOpened() {
+			connection.fail(newReplacedError(replaced))
 		}
 		sleep(w.client.ctx, redirectTimeout)
 	}
-	abandoned := stream.abandonAttempts(func(request *writeRequest) bool { return request.target == replaced })
+	abandoned := connection.abandonWrites(func(request *writeRequest, _ bool) bool { return request.target == replaced })
 	for _, request := range abandoned {
 		w.finishAttempt(request, nil, newReplacedError(replaced), false)
 	}

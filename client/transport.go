@@ -102,19 +102,25 @@ func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
 	if t.scheme == "https" || request.GetBody == nil {
 		return t.pool.RoundTrip(request)
 	}
-	if _, isHTTP1 := t.http1Addresses.Load(request.URL.Host); isHTTP1 {
-		return t.http1Pool.RoundTrip(request)
+	_, isHTTP1 := t.http1Addresses.Load(request.URL.Host)
+	first, second := t.pool, t.http1Pool
+	if isHTTP1 {
+		first, second = second, first
 	}
-	response, err := t.pool.RoundTrip(request)
+	response, err := first.RoundTrip(request)
 	isWrite := strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure)
-	if err == nil || isWrite || isDialError(err) || request.Context().Err() != nil {
+	if isHTTP1 && err == nil && response.StatusCode == http.StatusHTTPVersionNotSupported {
+		// A node of a release without failover takes a WriteStream only over HTTP/2.
+		t.http1Addresses.Delete(request.URL.Host)
+		_ = response.Body.Close()
+	} else if isHTTP1 || err == nil || isWrite || isDialError(err) || request.Context().Err() != nil {
 		return response, err
 	}
 	request = request.Clone(request.Context())
 	if request.Body, err = request.GetBody(); err != nil {
 		return nil, err
 	}
-	if response, err = t.http1Pool.RoundTrip(request); err == nil {
+	if response, err = second.RoundTrip(request); err == nil && !isHTTP1 {
 		t.http1Addresses.Store(request.URL.Host, true)
 	}
 	return response, err
@@ -146,18 +152,17 @@ func (t *transport) formatBaseURL(address string) string {
 // errUpgradeDeclined means that the address accepts only ordinary calls, as most proxies do.
 var errUpgradeDeclined = errors.New("the node declined the upgrade")
 
-// upgrade opens a connection and switches it to protocol. ctx applies only until upgrade returns.
-func (t *transport) upgrade(ctx context.Context, destination endpoint, path, protocol string) (io.ReadWriteCloser, error) {
+// upgrade opens a connection and switches it to multiplex.Protocol. ctx applies only until upgrade returns.
+func (t *transport) upgrade(ctx context.Context, destination endpoint) (io.ReadWriteCloser, error) {
 	if destination.isGateway {
 		return nil, errUpgradeDeclined // A node forwards nothing from an upgraded connection.
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.formatBaseURL(destination.address)+multiplex.Path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", protocol)
-	request.Header.Set(multiplex.CompressionHeader, multiplex.Compression)
+	request.Header.Set("Upgrade", multiplex.Protocol)
 	t.addHeaders(request, destination)
 	response, err := t.upgrader.RoundTrip(request)
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.

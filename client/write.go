@@ -11,7 +11,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
-// maxRequestBytes is a node's limit for one request. A larger one would end the whole stream.
+// maxRequestBytes is a node's limit for one request. A larger one would end the whole connection.
 const maxRequestBytes = 4 << 20
 
 var keyHashSeed = maphash.MakeSeed()
@@ -148,20 +148,7 @@ func (c *Client) getTileWriter(ctx context.Context, tile string) (*tileWriter, e
 		if err != nil {
 			return nil, err
 		}
-		route.isWritten.Store(true)
 		writer, _ = c.tileWriters.LoadOrStore(tile, newTileWriter(c, route))
 	}
 	return writer.(*tileWriter), nil
-}
-
-// getWriteStream returns the open stream to destination, or opens one.
-func (c *Client) getWriteStream(destination endpoint) *writeStream {
-	c.streamsMutex.Lock()
-	defer c.streamsMutex.Unlock()
-	stream := c.streams[destination]
-	if stream == nil || stream.isClosed.Load() {
-		stream = openWriteStream(c.ctx, c.transport, destination, c.config.ResponseTimeout)
-		c.streams[destination] = stream
-	}
-	return stream
 }

@@ -1,67 +1,59 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
 // sendBatches is run for an address that does not upgrade connections. A proxy may buffer a request until
 // its body ends, so each batch is a WriteStream call of its own, which starts when the previous one has ended.
-func (s *writeStream) sendBatches(ctx context.Context, transport *transport) (isRefused bool, err error) {
-	for {
-		frames, requestCount := s.takeBatch()
-		if requestCount == 0 {
-			return true, context.Cause(ctx)
+func (c *connection) sendBatches(transport *transport) (isRefused bool, err error) {
+	for frames := c.takeFrames(nil); len(frames) > 0; frames = c.takeFrames(nil) {
+		var body []byte
+		requestCount := 0
+		for ; len(frames) > 0; requestCount++ {
+			var frame multiplex.Frame
+			frame, frames = multiplex.CutFrame(frames)
+			body = append(binary.BigEndian.AppendUint32(append(body, 0), uint32(len(frame.Payload))), frame.Payload...)
 		}
-		if isRefused, err := s.sendBatch(ctx, transport, frames, requestCount); err != nil {
+		if isRefused, err := c.sendBatch(transport, body, requestCount); err != nil {
 			return isRefused, err
 		}
 	}
+	return true, context.Cause(c.ctx)
 }
 
-// takeBatch waits for released requests, and returns the first and those that fit in maxSendBufferBytes.
-// It returns none if the stream is closed.
-func (s *writeStream) takeBatch() (frames []byte, requestCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.waitUntilReleased()
-	size := 0
-	for released := s.unsent.Bytes()[:s.releasedBytes]; size < len(released); requestCount++ {
-		frameSize := measureFrame(released[size:])
-		if size > 0 && size+frameSize > maxSendBufferBytes {
-			break
-		}
-		size += frameSize
-	}
-	s.releasedBytes -= size
-	return bytes.Clone(s.unsent.Next(size)), requestCount
-}
-
-func (s *writeStream) sendBatch(ctx context.Context, transport *transport, frames []byte, requestCount int) (isRefused bool, err error) {
+func (c *connection) sendBatch(transport *transport, body []byte, requestCount int) (isRefused bool, err error) {
 	var isConnected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	url := transport.formatBaseURL(s.address) + sheafv1connect.SheafServiceWriteStreamProcedure
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(frames))
+	ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	url := transport.formatBaseURL(c.address) + sheafv1connect.SheafServiceWriteStreamProcedure
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return true, err
 	}
 	request.Header.Set("Content-Type", "application/grpc")
 	request.Header.Set("Te", "trailers")
-	response, err := endpointClient{transport, s.endpoint}.Do(request)
+	response, err := endpointClient{transport, c.endpoint}.Do(request)
 	if err != nil {
 		return !isConnected.Load(), err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		responseCount, err := s.receiveResponses(response.Body)
+		responseCount, err := c.receiveBatch(response.Body)
 		if responseCount == requestCount {
 			return false, nil
 		}
@@ -71,4 +63,29 @@ func (s *writeStream) sendBatch(ctx context.Context, transport *transport, frame
 	}
 	refusal := decodeRefusal(response)
 	return refusal != nil, cmp.Or(refusal, errors.New("write stream ended: "+describeResponse(response)))
+}
+
+// receiveBatch completes a write for each gRPC message of body, and returns io.EOF at its end.
+//
+//	| is compressed: 1 byte | length: 4 bytes, big-endian | protobuf message |
+func (c *connection) receiveBatch(body io.Reader) (responseCount int, err error) {
+	var prefix [5]byte
+	var data []byte
+	var response sheafv1.WriteResponse
+	for reader := bufio.NewReader(body); ; responseCount++ {
+		if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+			return responseCount, err
+		}
+		length := binary.BigEndian.Uint32(prefix[1:])
+		if prefix[0] != 0 || length > maxResponseBytes {
+			return responseCount, fmt.Errorf("response frame has flags %#x and length %d, expected 0 and at most %d", prefix[0], length, maxResponseBytes)
+		}
+		data = slices.Grow(data[:0], int(length))[:length]
+		if _, err = io.ReadFull(reader, data); err == nil {
+			err = c.completeWrite(c.writes.firstIndex, data, &response) // Only this goroutine changes firstIndex.
+		}
+		if err != nil {
+			return responseCount, err
+		}
+	}
 }

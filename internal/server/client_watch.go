@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
@@ -73,13 +72,10 @@ func (w *clientWatch) serveLocally(ctx context.Context) error {
 		return err
 	}
 	return s.runLocalWatch(ctx, request, &watchSink{startTime: w.startTime}, func(response *watchResponse) error {
-		w.sendResponse(ctx, s.owners.getOwnOwnership(w.tile), response, response.size, len(response.events))
-		mayBeCutOff := false
-		for index := range response.events {
-			event := &response.events[index]
-			w.recordEvent(event.Overlap.Name, event.Digest, len(response.remaining) > 0)
-			mayBeCutOff = mayBeCutOff || event.Reason == agreement.ReasonOwnerUnconfirmed || event.Reason == agreement.ReasonNeighbourUnreachable
-		}
+		w.sendResponse(ctx, s.owners.getOwnOwnership(w.tile), response)
+		mayBeCutOff := slices.ContainsFunc(response.events, func(event codec.WatchEvent) bool {
+			return event.Reason == agreement.ReasonOwnerUnconfirmed || event.Reason == agreement.ReasonNeighbourUnreachable
+		})
 		if mayBeCutOff && w.sendError == nil && getCall(ctx).mayForward() {
 			if owner := w.tile.view.Load().Node; owner != nil && !s.owners.isSelfNode(owner) {
 				return &node.Error{Code: node.CodeUnavailable, IsNotOwner: true, Message: errSuperseded.Error()}
@@ -91,16 +87,20 @@ func (w *clientWatch) serveLocally(ctx context.Context) error {
 }
 
 // sendResponse sends the headers, which name owner, unless they have been sent, and then response if it has events.
-func (w *clientWatch) sendResponse(ctx context.Context, owner node.Ownership, response expiringResponse, size, eventCount int) {
+func (w *clientWatch) sendResponse(ctx context.Context, owner node.Ownership, response *watchResponse) {
 	isFirst := w.isPartial == nil
 	if w.unreachableAt = 0; isFirst {
 		w.isPartial = map[string]bool{}
 		setOwnerHeaders(getCall(ctx).writer.Header(), owner)
 	}
-	if eventCount > 0 {
-		w.sendError = w.server.sendWatchResponse(ctx, w.connection, response, size)
+	if len(response.events) > 0 {
+		w.sendError = w.server.sendWatchResponse(ctx, w.connection, response)
 	} else if isFirst {
 		w.sendError = w.connection.Send(nil)
+	}
+	for index := range response.events {
+		event := &response.events[index]
+		w.recordEvent(event.Overlap.Name, event.Digest, event.IsPartial || len(response.remaining) > 0)
 	}
 }
 
@@ -121,38 +121,9 @@ func (w *clientWatch) reportUnreachable(ctx context.Context) {
 	if len(w.isPartial) == 0 || w.unreachableAt != 0 && now-w.unreachableAt < w.heartbeatInterval {
 		return
 	}
-	response := &relayedResponse{startTime: w.startTime}
+	response := &watchResponse{startTime: w.startTime}
 	for _, overlap := range slices.Sorted(maps.Keys(w.isPartial)) {
-		response.events = append(response.events, &sheafv1.WatchEvent{
-			Overlap: overlap, Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE,
-			Digest: w.message.ResumeDigests[overlap], Partial: w.isPartial[overlap],
-		})
+		response.events = append(response.events, codec.NewUnreachableEvent(overlap, w.message.ResumeDigests[overlap], w.isPartial[overlap]))
 	}
-	w.unreachableAt, w.sendError = now, w.server.sendWatchResponse(ctx, w.connection, response, 0)
-}
-
-// relayedResponse is a response whose events do not come from this node's event loop.
-type relayedResponse struct {
-	events []*sheafv1.WatchEvent
-	// expiries holds a node time for each of events. An agreed event without one has expired.
-	expiries   []int64
-	startTime  time.Duration
-	downgraded []*sheafv1.DowngradedEvent
-}
-
-func (r *relayedResponse) expireEvents(now time.Duration) (count int) {
-	for index, event := range r.events {
-		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && (index >= len(r.expiries) || int64(now) > r.expiries[index]) {
-			event.Status, event.Reason, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT, 0
-			r.downgraded = append(r.downgraded, &sheafv1.DowngradedEvent{Overlap: event.Overlap, Urgent: event.Snapshot || len(event.Cells) > 0})
-			count++
-		}
-	}
-	return count
-}
-
-func (r *relayedResponse) appendMessage(buffer []byte, now time.Duration) []byte {
-	// Encoding fails only for a string that is not UTF-8, which decoding has ruled out.
-	buffer, _ = proto.MarshalOptions{}.MarshalAppend(buffer, &sheafv1.WatchResponse{Events: r.events})
-	return codec.AppendWatchElapsed(buffer, now-r.startTime)
+	w.unreachableAt, w.sendError = now, w.server.sendWatchResponse(ctx, w.connection, response)
 }

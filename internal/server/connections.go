@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ const (
 	// the new one first waits for evictionDelay, so that an excess of busy clients evicts at a low rate.
 	minEvictedSilence = time.Second
 	evictionDelay     = 10 * time.Millisecond
+	// maxUnsentBytes limits what waits in a socket for the network. The kernel would queue megabytes, which no limit
+	// counts, and behind which a small response would wait.
+	maxUnsentBytes = 128 << 10
 )
 
 // getDescriptorLimit returns the number of descriptors that this process may open.
@@ -68,6 +72,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			time.Sleep(evictionDelay)
 		}
 	}
+	limitUnsentBytes(accepted)
 	connection := &clientConnection{Conn: accepted, listener: l}
 	connection.recordActivity()
 	l.limits.connections.usage.Add(1)
@@ -75,6 +80,17 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	defer l.mutex.Unlock()
 	l.connections[connection] = struct{}{}
 	return connection, nil
+}
+
+// limitUnsentBytes leaves the kernel's default after a failure.
+func limitUnsentBytes(connection net.Conn) {
+	if socket, isSocket := connection.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			})
+		}
+	}
 }
 
 // findEvictable returns the longest silent connection without a stream, or nil if its silence is below minSilence.

@@ -37,13 +37,13 @@ func (n *testNode) startSecondServer(t *testing.T) *testNode {
 func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west.startSecondServer(t)
-	watcher, idle := west.upgradeConnection(t), west.upgradeWriteStream(t)
+	watcher, idle := west.upgradeConnection(t), west.upgradeConnection(t)
 	watcher.sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west", HeartbeatIntervalMs: 60_000})
 	watcher.receiveFrame(t, multiplex.KindResponse, 1, new(sheafv1.WatchResponse))
 	limit := west.server.limits.connections
 	for range limit.capacity {
 		west.upgradeConnection(t)
-		west.upgradeWriteStream(t)
+		west.upgradeConnection(t)
 	}
 	if usage := limit.usage.Load(); usage != limit.capacity {
 		t.Errorf("%d connections are open, expected %d", usage, limit.capacity)

@@ -50,7 +50,7 @@ const (
 // forwardClients holds a Connect client for each forwarded method.
 type forwardClients struct {
 	writes                *connect.Client[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse]
-	watch                 *connect.Client[sheafv1.ForwardWatchRequest, sheafv1.ForwardWatchResponse]
+	watch                 *connect.Client[sheafv1.ForwardWatchRequest, encodedMessage]
 	locateTile            *connect.Client[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse]
 	readOverlap, readTile *connect.Client[encodedMessage, encodedMessage]
 }
@@ -58,7 +58,7 @@ type forwardClients struct {
 func newForwardClients(client *peer.Client) forwardClients {
 	return forwardClients{
 		writes:      newForwardClient[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse](client, sheafv1connect.ForwardServiceForwardWritesProcedure),
-		watch:       newForwardClient[sheafv1.ForwardWatchRequest, sheafv1.ForwardWatchResponse](client, sheafv1connect.ForwardServiceForwardWatchProcedure),
+		watch:       newForwardClient[sheafv1.ForwardWatchRequest, encodedMessage](client, sheafv1connect.ForwardServiceForwardWatchProcedure),
 		locateTile:  newForwardClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](client, sheafv1connect.SheafServiceLocateTileProcedure),
 		readOverlap: newForwardClient[encodedMessage, encodedMessage](client, sheafv1connect.SheafServiceReadOverlapProcedure),
 		readTile:    newForwardClient[encodedMessage, encodedMessage](client, sheafv1connect.SheafServiceReadTileProcedure),

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
@@ -47,7 +48,7 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 	stream := s.forwardClients.watch.CallBidiStream(attempt.Attach(callContext))
 	// The first Send creates the request, which only one goroutine may do.
 	_ = stream.Send(nil) // Receive reports why a call failed.
-	responses, downgrades := make(chan *sheafv1.ForwardWatchResponse), make(chan []*sheafv1.DowngradedEvent)
+	responses, downgrades := make(chan *watchResponse), make(chan []*sheafv1.DowngradedEvent)
 	isRelayed := newSignal()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -59,8 +60,12 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 	group.Go(func() {
 		defer stream.CloseResponse() //nolint:errcheck // The call has failed already.
 		for callContext.Err() == nil {
-			response, err := stream.Receive()
-			holder := memory.takeHolder()
+			message, err := stream.Receive()
+			holder, response := memory.takeHolder(), &watchResponse{startTime: w.startTime}
+			if err == nil {
+				response.size = len(message.data)
+				response.events, err = codec.DecodeForwardedEvents(message.data)
+			}
 			if err != nil {
 				holder.close()
 				cancel(attempt.convertError(callContext, err))
@@ -105,7 +110,7 @@ func (w *clientWatch) serveRemotely(ctx context.Context, target *topology.Peer) 
 				}
 			}
 			// A watch without overlaps has no heartbeats.
-			if heardAt = s.backend.Now(); len(received.Events) > 0 {
+			if heardAt = s.backend.Now(); len(received.events) > 0 {
 				silenceTimer.Reset(w.heartbeatInterval + s.suspicionDelay)
 			} else {
 				silenceTimer.Stop()
@@ -132,19 +137,13 @@ func (w *clientWatch) sendClockReadings(ctx context.Context, send func(*sheafv1.
 }
 
 // relayResponse sends the owner's events to the client, and returns those that expired on the way.
-func (w *clientWatch) relayResponse(ctx context.Context, owner node.Ownership, received *sheafv1.ForwardWatchResponse) []*sheafv1.DowngradedEvent {
-	response := &relayedResponse{events: received.Events, expiries: received.ExpiriesNs, startTime: w.startTime}
-	w.sendResponse(ctx, owner, response, proto.Size(received), len(received.Events))
-	for _, event := range received.Events {
-		w.recordEvent(event.Overlap, event.Digest, event.Partial)
-	}
+func (w *clientWatch) relayResponse(ctx context.Context, owner node.Ownership, response *watchResponse) []*sheafv1.DowngradedEvent {
+	w.sendResponse(ctx, owner, response)
 	// An owner that is cut off from its replicas does not learn of its successor.
-	if slices.ContainsFunc(received.Events, func(event *sheafv1.WatchEvent) bool {
-		return event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
-	}) {
+	if slices.ContainsFunc(response.events, func(event codec.WatchEvent) bool { return event.Reason == agreement.ReasonOwnerUnconfirmed }) {
 		w.server.suspectOwner(w.tile, w.server.suspicionDelay)
 	}
-	return response.downgraded
+	return codec.ListDowngrades(response.events)
 }
 
 // clockPairing holds a reading of another node's clock, and a node time that is no earlier than that reading.
@@ -154,20 +153,6 @@ type clockPairing struct{ remote, local time.Duration }
 func (p *clockPairing) convertTime(local time.Duration) time.Duration {
 	distance := local - p.local
 	return p.remote + distance - distance.Abs()/clockSlewDivisor
-}
-
-// forwardedResponse is a watchResponse as a sheaf.v1.ForwardWatchResponse.
-type forwardedResponse struct {
-	*watchResponse
-	clock *clockPairing
-}
-
-func (r forwardedResponse) appendMessage(buffer []byte, now time.Duration) []byte {
-	buffer = r.watchResponse.appendMessage(buffer, now)
-	for index := range r.events {
-		buffer = codec.AppendWatchExpiry(buffer, r.clock.convertTime(r.events[index].Expiry))
-	}
-	return buffer
 }
 
 func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStream[sheafv1.ForwardWatchRequest, encodedMessage]) error {
@@ -206,7 +191,7 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 				cancel(err)
 				return
 			}
-			s.repeatStatuses(sink, request.Overlaps, message.DowngradedEvents)
+			s.repeatStatuses(sink, message.DowngradedEvents[:min(len(message.DowngradedEvents), maxSinkBytes/eventOverheadBytes)])
 		}
 	})
 	err = s.runLocalWatch(ctx, request, sink, func(response *watchResponse) error {
@@ -214,21 +199,11 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 			hasHeaders = true
 			setOwnerHeaders(current.writer.Header(), s.owners.getOwnOwnership(tile))
 		}
-		return s.sendWatchResponse(ctx, stream.Conn(), forwardedResponse{response, clock.Load()}, response.size)
+		response.clock = clock.Load()
+		return s.sendWatchResponse(ctx, stream.Conn(), response)
 	})
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return s.addOwner(tile.name, err)
-}
-
-// repeatStatuses makes the node report those of overlaps again whose events the forwarding node has downgraded.
-func (s *Server) repeatStatuses(sink *watchSink, overlaps []*topology.LocalOverlap, events []*sheafv1.DowngradedEvent) {
-	var downgrades []downgrade
-	for _, event := range events[:min(len(events), len(overlaps))] {
-		if index := slices.IndexFunc(overlaps, func(overlap *topology.LocalOverlap) bool { return overlap.Name == event.Overlap }); index >= 0 {
-			downgrades = append(downgrades, downgrade{overlaps[index], event.Urgent})
-		}
-	}
-	s.reportDowngrades(sink, downgrades)
 }

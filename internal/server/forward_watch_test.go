@@ -147,7 +147,7 @@ func TestMultiplexedCallsFollowAHandover(t *testing.T) {
 		t.Fatalf("the tile is located at %v, expected a backup with an epoch above %d", located.Owner, epoch)
 	}
 	for {
-		frame, err := watcher.frames.ReadFrame()
+		frame, err := watcher.frames.ReadResponse()
 		requireNoError(t, err)
 		if frame.Kind == multiplex.KindError {
 			var failure sheafv1.WriteError

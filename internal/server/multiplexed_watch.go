@@ -1,6 +1,9 @@
 package server
 
 import (
+	"maps"
+	"slices"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -10,14 +13,8 @@ import (
 // multiplexedWatch is one watch of a multiplexer, whose mutex guards the flags.
 type multiplexedWatch struct {
 	watchSink
-	callID uint64
-	// isReady is set while the watch is in readyWatches. An ended watch stays paused.
-	isReady, isPaused bool
-}
-
-type multiplexedResponse struct {
-	watchResponse
-	watch *multiplexedWatch
+	// isDeferred is set while the watch is paused and has events. An ended watch stays paused.
+	isPaused, isDeferred bool
 }
 
 func (m *multiplexer) startWatch(frame multiplex.Frame) error {
@@ -29,7 +26,7 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 	if err != nil {
 		return s.addOwner(message.Tile, err)
 	}
-	w := &multiplexedWatch{callID: frame.CallID}
+	w := &multiplexedWatch{watchSink: watchSink{callID: frame.CallID}}
 	request.Sink, w.startTime, w.onEvents = &w.watchSink, s.backend.Now(), func() { m.markReady(w) }
 	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(message.Tile, cause)) }
 
@@ -94,6 +91,15 @@ func (m *multiplexer) endWatch(callID uint64, cause error) {
 	}
 }
 
+func (m *multiplexer) endWatches(cause error) {
+	m.mutex.Lock()
+	callIDs := slices.Collect(maps.Keys(m.watches))
+	m.mutex.Unlock()
+	for _, callID := range callIDs {
+		m.endWatch(callID, cause)
+	}
+}
+
 // getWatchProgress counts the progress of the connection, on which a watch may have to wait for its turn.
 func (m *multiplexer) getWatchProgress(w *multiplexedWatch) uint64 {
 	if m.isWatchPaused(w) {
@@ -106,7 +112,7 @@ func (m *multiplexer) evictWatch(w *multiplexedWatch) {
 	if m.isWatchPaused(w) {
 		m.endWatch(w.callID, m.server.limits.watchEventBytes.overload)
 	} else {
-		m.disconnect() // The blocked sender refers to the events.
+		m.connection.disconnect() // The blocked sender refers to the events.
 	}
 }
 
@@ -118,82 +124,33 @@ func (m *multiplexer) isWatchPaused(w *multiplexedWatch) bool {
 
 func (m *multiplexer) setWatchPaused(callID uint64, isPaused bool) {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	w := m.watches[callID]
-	if w != nil {
-		w.isPaused = isPaused
+	if w == nil {
+		return
 	}
-	m.mutex.Unlock()
-	if w != nil {
-		m.markReady(w)
+	if w.isPaused = isPaused; w.isDeferred && !isPaused {
+		w.isDeferred, m.readyWatches = false, append(m.readyWatches, w)
+		m.hasOutput.notify()
 	}
 }
 
 func (m *multiplexer) markReady(w *multiplexedWatch) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if !w.isReady && !w.isPaused {
-		w.isReady, m.readyWatches = true, append(m.readyWatches, w)
-		m.hasOutput.notify()
-	}
+	m.readyWatches = append(m.readyWatches, w)
+	m.mutex.Unlock()
+	m.hasOutput.notify()
 }
 
 // takeWatchResponses appends one response of each ready watch, so that a long snapshot takes turns with
 // the other watches. The caller holds the mutex.
-func (m *multiplexer) takeWatchResponses(responses []multiplexedResponse) []multiplexedResponse {
+func (m *multiplexer) takeWatchResponses(responses []watchResponse) []watchResponse {
 	for _, w := range m.readyWatches {
-		if w.isReady = false; w.isPaused {
-			continue
-		}
-		if response := w.prepareResponse(); len(response.events) > 0 {
-			responses = append(responses, multiplexedResponse{response, w})
+		if w.isDeferred = w.isPaused; !w.isPaused {
+			responses = append(responses, w.prepareResponse())
 		}
 	}
 	clear(m.readyWatches)
 	m.readyWatches = m.readyWatches[:0]
 	return responses
-}
-
-// sendWatchResponses writes small responses together, and a large one alone.
-func (m *multiplexer) sendWatchResponses(responses []multiplexedResponse) error {
-	for len(responses) > 0 {
-		count, _ := measureBatch(responses, largeMessageBytes, func(response *multiplexedResponse) int { return response.size })
-		if err := m.sendWatchBatch(responses[:count]); err != nil {
-			return err
-		}
-		responses = responses[count:]
-	}
-	return nil
-}
-
-func (m *multiplexer) sendWatchBatch(responses []multiplexedResponse) error {
-	s := m.server
-	output := acquireResponse(nil)
-	defer releaseResponse(output)
-	// The batch is encoded again if an event has expired meanwhile.
-	m.expireEvents(responses)
-	for isStale := true; isStale; isStale = m.expireEvents(responses) {
-		output.data = output.data[:0]
-		now := s.backend.Now()
-		for index := range responses {
-			buffer, payloadOffset := multiplex.BeginFrame(output.data, multiplex.KindResponse, responses[index].watch.callID)
-			output.data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
-		}
-	}
-	if err := m.writeFrames(output.data); err != nil {
-		return err
-	}
-	for index := range responses {
-		if response := &responses[index]; s.finishResponse(&response.watchResponse) {
-			m.markReady(response.watch)
-		}
-	}
-	return nil
-}
-
-func (m *multiplexer) expireEvents(responses []multiplexedResponse) (hasExpired bool) {
-	now := m.server.backend.Now()
-	for index := range responses {
-		hasExpired = m.server.expireEvents(&responses[index].watchResponse, now) || hasExpired
-	}
-	return hasExpired
 }

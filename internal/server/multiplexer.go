@@ -1,11 +1,8 @@
 package server
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,25 +19,25 @@ import (
 // the limit the connection is not read, and TCP slows the client.
 const maxQueuedReplyCount = 1024
 
-// maxCompressedBytes bounds the memory of a compressed copy, which no limit counts, and the time between the
-// check of an event's expiry and its write.
-const maxCompressedBytes = 256 << 10
-
-// finalWriteTimeout bounds how long a client that does not receive can delay the close of its connection.
+// finalWriteTimeout bounds how long a client that does not receive can delay the close of its connection, once
+// its writes have their results.
 const finalWriteTimeout = time.Second
 
-// multiplexer serves the reads and watches of one upgraded connection with two goroutines. The receiver
-// starts calls. The event loop queues their results. The sender encodes whatever is queued and writes once.
+// multiplexer serves the calls of one upgraded connection with two goroutines. The receiver starts calls. The event
+// loop queues their results. The sender encodes whatever is queued and writes once. A large response has a goroutine of
+// its own, so that neither its encoding nor its transfer delays a small one.
 type multiplexer struct {
 	server      *Server
 	connection  *upgradedConnection
 	hasOutput   signal // wakes the sender
 	hasCapacity signal // wakes the receiver
+	writes      multiplexedWrites
 	// responseMemory is what the replies hold of limits.responseBytes.
 	responseMemory *memoryHolder
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
-	ownerWatches       map[uint64]context.CancelFunc
-	acceptsCompression bool
+	ownerWatches map[uint64]context.CancelFunc
+	// largeMutex admits one large response at a time to encoding and sending.
+	largeMutex sync.Mutex
 
 	mutex   sync.Mutex
 	replies []reply
@@ -60,62 +57,77 @@ type reply struct {
 	callCount, responseBytes int
 }
 
-func (s *Server) serveMultiplexedCalls(connection *upgradedConnection, reader *bufio.Reader) {
-	m := &multiplexer{
-		server: s, connection: connection, hasOutput: newSignal(), hasCapacity: newSignal(), watches: map[uint64]*multiplexedWatch{},
-		ownerWatches:       map[uint64]context.CancelFunc{},
-		acceptsCompression: connection.request.Header.Get(multiplex.CompressionHeader) == multiplex.Compression,
+func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
+	pipeline := s.newWritePipeline(context.Background(), false)
+	pipeline.isUnordered = true
+	return &multiplexer{
+		server: s, connection: connection, hasOutput: pipeline.hasProgress, hasCapacity: pipeline.hasCapacity,
+		writes:  multiplexedWrites{pipeline: pipeline, refusal: s.checkPermission(permissionWrite, connection.request)},
+		watches: map[uint64]*multiplexedWatch{}, ownerWatches: map[uint64]context.CancelFunc{},
+
+		responseMemory: s.limits.responseBytes.newHolder(connection.progress.Load, connection.disconnect),
 	}
-	m.responseMemory = s.limits.responseBytes.newHolder(connection.progress.Load, m.disconnect)
-	defer m.responseMemory.close()
-	ctx, cancel := context.WithCancel(s.lifetime)
-	context.AfterFunc(ctx, func() { time.AfterFunc(finalWriteTimeout, m.disconnect) })
+}
+
+// serve returns when the input has ended and each submitted write has its response. A shutdown ends the input alone.
+// It is reported to the watches; the client repeats its other calls when the connection closes.
+func (m *multiplexer) serve(frames *multiplex.Reader) {
+	ctx, cancel := context.WithCancel(m.server.lifetime)
+	context.AfterFunc(ctx, m.connection.interruptInput)
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		m.sendOutput(ctx)
+		m.sendOutput()
 		cancel()
-		m.disconnect()
 	})
-	m.receiveFrames(ctx, multiplex.NewReader(reader, multiplex.MaxRequestBytes))
+	for m.receiveFrame(ctx, frames) == nil && ctx.Err() == nil {
+		continue
+	}
 	cancel()
+	m.endWatches(context.Cause(m.server.lifetime))
+	defer time.AfterFunc(m.writes.endInput()+finalWriteTimeout, m.connection.disconnect).Stop()
 	sender.Wait()
 	m.close()
 }
 
-func (m *multiplexer) disconnect() { _ = m.connection.Close() }
-
 // close releases what the open calls hold.
 func (m *multiplexer) close() {
+	m.connection.disconnect()
+	m.responseMemory.close()
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.isClosed = true
-	replies, callIDs := m.replies, slices.Collect(maps.Keys(m.watches))
-	m.mutex.Unlock()
-	for index := range replies {
-		m.releaseReply(&replies[index])
-	}
-	for _, callID := range callIDs {
-		m.endWatch(callID, nil)
+	for index := range m.replies {
+		m.releaseReply(&m.replies[index])
 	}
 }
 
-// receiveFrames returns when the connection fails or ctx ends.
-func (m *multiplexer) receiveFrames(ctx context.Context, frames *multiplex.Reader) {
-	for {
-		for m.isBacklogged() {
-			select {
-			case <-m.hasCapacity:
-			case <-ctx.Done():
-				return
-			}
-		}
-		frame, err := frames.ReadFrame()
-		if err != nil {
-			return
-		}
-		if err := m.handleFrame(ctx, frame); err != nil {
-			m.queueReply(m.newErrorReply(frame.Kind, frame.CallID, err))
+// receiveFrame waits for one frame and starts its call. An error ends the input.
+func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader) error {
+	if !frames.HasFrame() {
+		m.writes.submit()
+	}
+	kind, payloadBytes, err := frames.PeekHeader()
+	switch {
+	case err != nil:
+		return err
+	case kind == multiplex.KindWrite:
+		return m.receiveWrite(ctx, frames, payloadBytes)
+	case payloadBytes > multiplex.MaxRequestBytes:
+		return fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", payloadBytes, multiplex.MaxRequestBytes)
+	}
+	for m.isBacklogged() {
+		if err := m.hasCapacity.wait(ctx); err != nil {
+			return err
 		}
 	}
+	frame, err := frames.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if err := m.handleFrame(ctx, frame); err != nil {
+		m.queueReply(m.newErrorReply(frame.Kind, frame.CallID, err))
+	}
+	return nil
 }
 
 func (m *multiplexer) isBacklogged() bool {
@@ -227,81 +239,4 @@ func (m *multiplexer) releaseReply(sent *reply) {
 	if sent.responseBytes > 0 {
 		m.responseMemory.add(-sent.responseBytes)
 	}
-}
-
-// sendOutput returns when the connection fails or ctx ends.
-func (m *multiplexer) sendOutput(ctx context.Context) {
-	var replies []reply
-	var responses []multiplexedResponse
-	for {
-		select {
-		case <-m.hasOutput:
-		case <-ctx.Done():
-			m.reportShutdown()
-			return
-		}
-		m.mutex.Lock()
-		replies, m.replies = m.replies, replies[:0]
-		responses = m.takeWatchResponses(responses[:0])
-		m.mutex.Unlock()
-		m.hasCapacity.notify()
-		if m.sendReplies(replies) != nil || m.sendWatchResponses(responses) != nil {
-			return
-		}
-		clear(replies)
-		clear(responses)
-	}
-}
-
-// reportShutdown ends each watch with the cause, if the server is stopping. The client repeats its other
-// open calls when the connection closes.
-func (m *multiplexer) reportShutdown() {
-	cause := context.Cause(m.server.lifetime)
-	if cause == nil {
-		return
-	}
-	var replies []reply
-	m.mutex.Lock()
-	for callID := range m.watches {
-		replies = append(replies, m.newErrorReply(multiplex.KindWatch, callID, connect.NewError(connect.CodeUnavailable, cause)))
-	}
-	m.mutex.Unlock()
-	_ = m.sendReplies(replies) // The connection closes next.
-}
-
-// sendReplies releases every reply, even if it fails.
-func (m *multiplexer) sendReplies(replies []reply) (err error) {
-	output := acquireResponse(nil)
-	defer releaseResponse(output)
-	for index := range replies {
-		if err == nil {
-			output.data, err = appendReply(output.data, &replies[index])
-		}
-		if err == nil && (len(output.data) >= largeMessageBytes || index == len(replies)-1) {
-			err = m.writeFrames(output.data)
-			output.data = output.data[:0]
-		}
-		m.releaseReply(&replies[index])
-	}
-	return err
-}
-
-// writeFrames sends whole frames, compressed if that may save a segment.
-func (m *multiplexer) writeFrames(frames []byte) error {
-	if m.acceptsCompression && len(frames) >= multiplex.MinCompressedBytes && len(frames) <= maxCompressedBytes {
-		output := acquireResponse(nil)
-		defer releaseResponse(output)
-		output.data = multiplex.AppendCompressed(output.data[:0], frames)
-		frames = output.data
-	}
-	_, err := m.connection.Write(frames)
-	return err
-}
-
-func appendReply(buffer []byte, sent *reply) (_ []byte, err error) {
-	buffer, payloadOffset := multiplex.BeginFrame(slices.Grow(buffer, sent.responseBytes), sent.kind, sent.callID)
-	if sent.appendPayload != nil {
-		buffer, err = sent.appendPayload(buffer)
-	}
-	return multiplex.EndFrame(buffer, payloadOffset), err
 }

@@ -2,10 +2,14 @@ package server
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -34,23 +38,26 @@ func (n *testNode) connectClient(t testing.TB) *client.Client {
 type testConnection struct {
 	io.ReadWriteCloser
 	frames *multiplex.Reader
+	// writeResponses holds those that have arrived, by the index of their request.
+	writeResponses map[uint64]*sheafv1.WriteResponse
+	nextWriteIndex uint64
 }
 
-// dialUpgraded returns a connection that has switched to protocol.
-func (n *testNode) dialUpgraded(t testing.TB, path, protocol string) io.ReadWriteCloser {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+path, nil)
+// upgradeConnection opens a multiplexed connection. headers alternates names and values.
+func (n *testNode) upgradeConnection(t testing.TB, headers ...string) *testConnection {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+multiplex.Path, nil)
 	requireNoError(t, err)
-	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", protocol)
+	for pair := range slices.Chunk(append([]string{"Connection", "Upgrade", "Upgrade", multiplex.Protocol}, headers...), 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
 	response, err := n.httpClient.Do(request)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
-	return response.Body.(io.ReadWriteCloser)
+	return newTestConnection(response.Body.(io.ReadWriteCloser))
 }
 
-func (n *testNode) upgradeConnection(t testing.TB) *testConnection {
-	connection := n.dialUpgraded(t, multiplex.Path, multiplex.Protocol)
-	return &testConnection{connection, multiplex.NewReader(connection, 4<<20)}
+func newTestConnection(socket io.ReadWriteCloser) *testConnection {
+	return &testConnection{ReadWriteCloser: socket, frames: multiplex.NewReader(socket, 16<<20), writeResponses: map[uint64]*sheafv1.WriteResponse{}}
 }
 
 func (c *testConnection) sendFrame(t testing.TB, kind multiplex.Kind, callID uint64, message proto.Message) {
@@ -62,7 +69,7 @@ func (c *testConnection) sendFrame(t testing.TB, kind multiplex.Kind, callID uin
 
 func (c *testConnection) receiveFrame(t testing.TB, expectedKind multiplex.Kind, expectedCallID uint64, message proto.Message) {
 	t.Helper()
-	frame, err := c.frames.ReadFrame()
+	frame, err := c.frames.ReadResponse()
 	requireNoError(t, err)
 	if frame.Kind != expectedKind || frame.CallID != expectedCallID {
 		t.Fatalf("a frame of kind %d for call %d, expected kind %d for call %d", frame.Kind, frame.CallID, expectedKind, expectedCallID)
@@ -221,4 +228,49 @@ func TestMultiplexedSnapshotArrivesInParts(t *testing.T) {
 		t.Errorf("snapshot flags and cell counts are %q with error %v, expected %q", actual, err, expected)
 	}
 	waitUntil(t, "the node has no watch", func() bool { return west.countWatches(t) == 0 })
+}
+
+// commitIncompressibleNotes writes texts of 64 KiB, which fill the socket buffers of a client that does not read.
+func (n *testNode) commitIncompressibleNotes(t *testing.T, count int) {
+	random, data := rand.NewChaCha8([32]byte{}), make([]byte, 32<<10)
+	for index := range count {
+		_, _ = random.Read(data)
+		n.commitWrites(t, newNoteWrite(fmt.Sprint(index), hex.EncodeToString(data)))
+	}
+}
+
+func TestLargeReadDoesNotDelayASmallResult(t *testing.T) {
+	t.Parallel()
+	const cellCount = 100
+	west := startCluster(t).west
+	west.commitIncompressibleNotes(t, cellCount)
+	connection, request := west.upgradeConnection(t), &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central"}
+	connection.sendFrame(t, multiplex.KindReadOverlap, 1, request)
+	var payload []byte
+	bytesBeforeResult := math.MaxInt
+	for frame := (multiplex.Frame{}); frame.Kind != multiplex.KindResponse; {
+		var err error
+		frame, err = connection.frames.ReadResponse()
+		if requireNoError(t, err); frame.Kind == multiplex.KindWrite {
+			bytesBeforeResult = len(payload)
+			continue
+		}
+		if payload == nil {
+			committedCount := west.server.metrics.writeLatency.getCounts()
+			connection.sendBytes(t, encodeRequest(t, newPositionWrite("train", 1)))
+			waitUntil(t, "the result is encoded", func() bool { return !slices.Equal(west.server.metrics.writeLatency.getCounts(), committedCount) })
+		}
+		payload = append(payload, frame.Payload...)
+	}
+	var response sheafv1.ReadOverlapResponse
+	if requireNoError(t, proto.Unmarshal(payload, &response)); len(response.Cells) != cellCount || bytesBeforeResult > len(payload)/2 {
+		t.Errorf("%d cells, and the write's result after %d of %d bytes, expected %d cells and the result in the first half", len(response.Cells), bytesBeforeResult, len(payload), cellCount)
+	}
+
+	// A client of the first protocol knows neither fragments nor compression.
+	connection = west.upgradeConnection(t, "Upgrade", multiplex.FirstProtocol)
+	connection.sendFrame(t, multiplex.KindReadOverlap, 1, request)
+	if frame, err := connection.frames.ReadFrame(); frame.Kind != multiplex.KindResponse || len(frame.Payload) < len(payload) {
+		t.Errorf("a frame of kind %d with %d bytes and error %v, expected the whole response", frame.Kind, len(frame.Payload), err)
+	}
 }

@@ -42,9 +42,7 @@ func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
 // startLargeOverlap returns a node whose overlap takes several MiB, and whose limits on responses admit it once.
 func startLargeOverlap(t *testing.T) *testNode {
 	west := startCluster(t).west
-	for index := range 100 {
-		west.commitWrites(t, newNoteWrite(fmt.Sprint(index), strings.Repeat("t", 64<<10)))
-	}
+	west.commitIncompressibleNotes(t, 100)
 	for _, memory := range []*responseMemory{west.server.limits.responseBytes, west.server.limits.watchEventBytes} {
 		memory.usage.Add(maxResponseBytes - 20<<20)
 	}

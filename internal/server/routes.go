@@ -87,8 +87,7 @@ func (s *Server) newHandler() http.Handler {
 	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
 	}
-	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, s.newUpgradeHandler(multiplex.Protocol, s.serveMultiplexedCalls)))
-	mux.Handle("GET "+multiplex.WriteStreamPath, s.requirePermission(permissionWrite, s.newUpgradeHandler(multiplex.WriteStreamProtocol, s.serveUpgradedWrites)))
+	mux.Handle("GET "+multiplex.Path, s.requirePermission(permissionRead, http.HandlerFunc(s.handleUpgrade)))
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())

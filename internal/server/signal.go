@@ -1,5 +1,9 @@
 package server
 
+import (
+	"context"
+)
+
 // signal wakes one goroutine. Notifications that it has not consumed yet merge into one.
 type signal chan struct{}
 
@@ -9,5 +13,15 @@ func (s signal) notify() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// wait consumes a notification, or returns the cause of the end of ctx.
+func (s signal) wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

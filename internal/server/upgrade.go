@@ -9,54 +9,97 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
-// deadlineRenewalInterval spares most writes the cost of resetting a timer.
-const deadlineRenewalInterval = time.Second
+const (
+	// deadlineRenewalInterval spares most writes the cost of resetting a timer.
+	deadlineRenewalInterval = time.Second
+	// fragmentBytes is how much of a large response may precede a small one. It takes half a millisecond at 1 Gbit/s.
+	fragmentBytes = 64 << 10
+	// maxCompressedBytes bounds the memory of a compressed copy, which no limit counts.
+	maxCompressedBytes = 256 << 10
+)
 
-// upgradedConnection gives every write about transferTimeout. No ping detects a paused client here, as on
-// HTTP/2, and the replies queued behind a blocked write hold their share of the node-wide limits.
-// One goroutine may call Write at a time.
+// upgradedConnection is the socket of a multiplexer. Any goroutine may call its methods.
 type upgradedConnection struct {
 	net.Conn
 	// request is the upgrade request.
-	request       *http.Request
-	deadlineSetAt time.Time
+	request *http.Request
+	// isFirstProtocol rules out compression and fragments.
+	isFirstProtocol bool
 	// progress rises while the client reads.
 	progress atomic.Uint64
+	// writeLock guards writes and deadlineSetAt. Unlike a sync.Mutex, a channel admits its waiters in order.
+	writeLock     chan struct{}
+	deadlineSetAt time.Time
 }
 
-func (c *upgradedConnection) Write(data []byte) (int, error) {
+// writeFrames sends whole frames, compressed if that may save a segment. A write has about transferTimeout: no ping
+// detects a paused client here, as on HTTP/2, and the replies behind it hold their share of the node-wide limits.
+func (c *upgradedConnection) writeFrames(frames []byte) error {
+	if !c.isFirstProtocol && len(frames) >= multiplex.MinCompressedBytes && len(frames) <= maxCompressedBytes {
+		output := acquireResponse(nil)
+		defer releaseResponse(output)
+		output.data = multiplex.AppendCompressed(output.data, frames)
+		frames = output.data
+	}
+	c.writeLock <- struct{}{}
+	defer func() { <-c.writeLock }()
 	if time.Since(c.deadlineSetAt) > deadlineRenewalInterval {
 		c.deadlineSetAt = time.Now()
-		// Setting a deadline fails only on a closed connection, which Write reports.
+		// Setting a deadline fails only on a closed connection, which the write reports.
 		_ = c.SetWriteDeadline(c.deadlineSetAt.Add(transferTimeout))
 	}
-	return writeInParts(c.Conn, data, &c.progress)
+	_, err := writeInParts(c.Conn, frames, &c.progress)
+	if err != nil {
+		c.disconnect()
+	}
+	return err
 }
 
-// newUpgradeHandler returns a handler that switches an HTTP/1.1 connection to protocol, and counts it as a
-// stream until serve returns. serve must read through reader, which may hold input already.
-func (s *Server) newUpgradeHandler(protocol string, serve func(connection *upgradedConnection, reader *bufio.Reader)) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := s.limits.streams.reserve(1); err != nil {
-			s.refuseRequest(writer, request, err)
-			return
+// writeLargeFrame sends one frame of KindResponse in fragments, between which other frames may leave.
+func (c *upgradedConnection) writeLargeFrame(data []byte) error {
+	frame, _ := multiplex.CutFrame(data)
+	for !c.isFirstProtocol && len(data) > multiplex.HeaderBytes+fragmentBytes {
+		// Each header overwrites the end of the fragment that has been sent.
+		multiplex.BeginFrame(data[:0], multiplex.KindFragment, frame.CallID)
+		if err := c.writeFrames(multiplex.EndFrame(data[:multiplex.HeaderBytes+fragmentBytes], multiplex.HeaderBytes)); err != nil {
+			return err
 		}
-		defer s.limits.streams.release(1)
-		connection, reader, err := upgradeConnection(writer, request, protocol)
-		if err != nil {
-			s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument, err))
-			return
-		}
-		defer connection.Close()
-		serve(connection, reader)
-	})
+		data = data[fragmentBytes:]
+	}
+	multiplex.BeginFrame(data[:0], frame.Kind, frame.CallID)
+	return c.writeFrames(multiplex.EndFrame(data, multiplex.HeaderBytes))
 }
 
-func upgradeConnection(writer http.ResponseWriter, request *http.Request, protocol string) (*upgradedConnection, *bufio.Reader, error) {
-	if offered := request.Header.Get("Upgrade"); offered != protocol {
-		return nil, nil, fmt.Errorf("header Upgrade is %.80q, expected %q over HTTP/1.1", offered, protocol)
+func (c *upgradedConnection) disconnect() { _ = c.Close() }
+
+// interruptInput makes reads fail. Setting a deadline fails only on a closed connection, whose reads fail too.
+func (c *upgradedConnection) interruptInput() { _ = c.SetReadDeadline(time.Unix(1, 0)) }
+
+// handleUpgrade switches an HTTP/1.1 connection to the protocol of the package multiplex, and counts it as a stream.
+func (s *Server) handleUpgrade(writer http.ResponseWriter, request *http.Request) {
+	if err := s.limits.streams.reserve(1); err != nil {
+		s.refuseRequest(writer, request, err)
+		return
+	}
+	defer s.limits.streams.release(1)
+	connection, reader, err := upgradeConnection(writer, request)
+	if err != nil {
+		s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument, err))
+		return
+	}
+	s.newMultiplexer(connection).serve(multiplex.NewReader(reader, codec.MaxRequestBytes))
+}
+
+// upgradeConnection also returns the connection's reader, which may hold input already.
+func upgradeConnection(writer http.ResponseWriter, request *http.Request) (*upgradedConnection, *bufio.Reader, error) {
+	protocol := request.Header.Get("Upgrade")
+	if protocol != multiplex.Protocol && protocol != multiplex.FirstProtocol {
+		return nil, nil, fmt.Errorf("header Upgrade is %.80q, expected %q over HTTP/1.1", protocol, multiplex.Protocol)
 	}
 	connection, buffers, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
@@ -65,5 +108,9 @@ func upgradeConnection(writer http.ResponseWriter, request *http.Request, protoc
 	// After a failure of either call, the caller's first read fails too.
 	_ = connection.SetDeadline(time.Time{})
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
-	return &upgradedConnection{Conn: connection, request: request}, buffers.Reader, nil
+	return newUpgradedConnection(connection, request), buffers.Reader, nil
+}
+
+func newUpgradedConnection(connection net.Conn, request *http.Request) *upgradedConnection {
+	return &upgradedConnection{Conn: connection, request: request, isFirstProtocol: request.Header.Get("Upgrade") == multiplex.FirstProtocol, writeLock: make(chan struct{}, 1)}
 }

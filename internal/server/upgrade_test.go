@@ -5,12 +5,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -35,19 +37,13 @@ func loadExampleTopology(t *testing.T) *topology.Local {
 
 func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 	local := loadExampleTopology(t)
-	for path, input := range map[string]struct {
-		protocol string
-		request  []byte
-	}{
-		multiplex.Path:            {multiplex.Protocol, multiplex.AppendFrame(nil, multiplex.Frame{Kind: multiplex.KindPing})},
-		multiplex.WriteStreamPath: {multiplex.WriteStreamProtocol, make([]byte, multiplex.MessagePrefixBytes)},
-	} {
+	for _, kind := range []multiplex.Kind{multiplex.KindPing, multiplex.KindWrite} {
 		synctest.Test(t, func(t *testing.T) {
 			server := New(Config{Backend: new(testNode), Owners: NewOwners(local)})
 			clientEnd, serverEnd := net.Pipe()
 			defer clientEnd.Close()
-			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+path, nil)
-			request.Header.Set("Upgrade", input.protocol)
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+multiplex.Path, nil)
+			request.Header.Set("Upgrade", multiplex.Protocol)
 			go server.httpServer.Handler.ServeHTTP(pipeResponseWriter{httptest.NewRecorder(), serverEnd}, request)
 			response, err := http.ReadResponse(bufio.NewReader(clientEnd), request)
 			requireNoError(t, err)
@@ -55,11 +51,11 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 			requireStreamCount := func(delay time.Duration, expected int64) {
 				time.Sleep(delay)
 				if actual := server.limits.streams.usage.Load(); actual != expected {
-					t.Errorf("%s: %d streams are open after a further %v, expected %d", path, actual, delay, expected)
+					t.Errorf("kind %d: %d streams are open after a further %v, expected %d", kind, actual, delay, expected)
 				}
 			}
 			requireStreamCount(2*transferTimeout, 1)
-			_, err = clientEnd.Write(input.request)
+			_, err = clientEnd.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind}))
 			requireNoError(t, err)
 			requireStreamCount(transferTimeout-time.Second, 1)
 			requireStreamCount(2*time.Second, 0)
@@ -70,10 +66,23 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 func TestUpgradesRequireTokens(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithCredentials(t, t.TempDir())
-	for path, protocol := range map[string]string{multiplex.Path: multiplex.Protocol, multiplex.WriteStreamPath: multiplex.WriteStreamProtocol} {
-		cluster.west.sendHTTP(t, path, "", "Connection", "Upgrade", "Upgrade", protocol).checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
+	cluster.west.sendHTTP(t, multiplex.Path, "", "Connection", "Upgrade", "Upgrade", multiplex.Protocol).checkRefusal(t, connect.CodeUnauthenticated, "Authorization")
+	reader := cluster.west.upgradeConnection(t, cluster.readAuthorization(t, "read.token")...)
+	reader.sendBytes(t, encodeRequest(t, newPositionWrite("train", 1)))
+	if response := reader.receiveResponse(t); response.Outcome != sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED || response.Error.GetCode() != "permission_denied" || !strings.Contains(response.Error.GetMessage(), "write token") {
+		t.Errorf("a write with the read token gave %v, expected a refusal with permission_denied", response)
 	}
-	cluster.west.sendHTTP(t, multiplex.WriteStreamPath, "",
-		append(cluster.readAuthorization(t, "read.token"), "Connection", "Upgrade", "Upgrade", multiplex.WriteStreamProtocol)...,
-	).checkRefusal(t, connect.CodePermissionDenied, "write token")
+	var tile sheafv1.ReadTileResponse
+	reader.sendFrame(t, multiplex.KindReadTile, 1, &sheafv1.ReadTileRequest{Tile: "west", TimeoutMs: testTimeoutMs})
+	if reader.receiveFrame(t, multiplex.KindResponse, 1, &tile); len(tile.Cells) > 0 {
+		t.Errorf("the tile holds %v, expected nothing", tile.Cells)
+	}
+}
+
+// Earlier Go clients send their writes as gRPC after this status.
+func TestUpgradeToAWriteStreamIsDeclined(t *testing.T) {
+	t.Parallel()
+	if result := startCluster(t).west.sendHTTP(t, "/write-stream", "", "Connection", "Upgrade", "Upgrade", "sheaf-write-stream/1"); result.status != http.StatusNotFound {
+		t.Errorf("the upgrade gave %+v, expected status 404", result)
+	}
 }

@@ -38,57 +38,33 @@ func (s *Server) runLocalWatch(ctx context.Context, request *node.WatchRequest, 
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
 	_, err := callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
 	if err == nil && len(request.Overlaps) == 0 {
-		err = send(&watchResponse{sink: sink})
+		err = send(&watchResponse{startTime: sink.startTime})
 	}
 	for err == nil {
-		select {
-		case <-hasEvents:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := hasEvents.wait(ctx); err != nil {
+			return err
 		}
-		if response := sink.prepareResponse(); len(response.events) > 0 {
-			if err = send(&response); err == nil && s.finishResponse(&response) {
-				hasEvents.notify()
-			}
+		response := sink.prepareResponse()
+		if err = send(&response); err == nil {
+			s.finishResponse(&response)
 		}
 	}
 	return err
 }
 
-// expiringResponse is a watch's response whose agreed events may expire before it leaves.
-type expiringResponse interface {
-	// expireEvents unsettles the agreed events whose expiry is before the node time now, and returns their number.
-	expireEvents(now time.Duration) int
-	// appendMessage appends the encoding as of the node time now.
-	appendMessage(buffer []byte, now time.Duration) []byte
-}
-
-// expireEvents reports whether any event of response has expired since the last call.
-func (s *Server) expireEvents(response expiringResponse, now time.Duration) bool {
-	count := response.expireEvents(now)
-	if count > 0 {
-		s.metrics.expiredEvents.Add(float64(count))
-	}
-	return count > 0
-}
-
-// sendWatchResponse sends a response of about size bytes.
-func (s *Server) sendWatchResponse(ctx context.Context, connection connect.StreamingHandlerConn, response expiringResponse, size int) error {
+// sendWatchResponse sends response on the stream of the call of ctx.
+func (s *Server) sendWatchResponse(ctx context.Context, connection connect.StreamingHandlerConn, response *watchResponse) (err error) {
 	writer := getCall(ctx).writer
-	if size >= largeMessageBytes {
+	if response.size >= largeMessageBytes {
 		writer.setWriteDeadline(time.Now().Add(transferTimeout))
 		defer writer.setWriteDeadline(time.Time{})
 	}
-	message := acquireResponse((*sheafv1.WatchResponse)(nil))
-	defer releaseResponse(message)
-	// Encoding can take longer than the watch's timeout, as JSON above all. The response is therefore
-	// held back, and encoded again if an event has expired meanwhile.
-	s.expireEvents(response, s.backend.Now())
-	for {
-		message.data = response.appendMessage(message.data[:0], s.backend.Now())
+	s.encodeUnexpired([]watchResponse{*response}, func(now time.Duration) {
+		message := acquireResponse((*sheafv1.WatchResponse)(nil))
+		defer releaseResponse(message)
+		message.data = response.appendMessage(message.data, now)
 		writer.cork()
-		if err := connection.Send(message); err != nil || !s.expireEvents(response, s.backend.Now()) {
-			return errors.Join(err, writer.uncork())
-		}
-	}
+		err = connection.Send(message)
+	})
+	return errors.Join(err, writer.uncork())
 }

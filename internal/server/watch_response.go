@@ -1,19 +1,25 @@
 package server
 
 import (
+	"slices"
 	"time"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
-// watchResponse is one response of a watch, from prepareResponse until finishResponse.
+// watchResponse is one response of a watch.
 type watchResponse struct {
+	// sink is nil unless the events come from this node's event loop.
 	sink   *watchSink
-	events []queuedEvent
+	events []codec.WatchEvent
 	// size is the estimated size of events.
 	size int
+	// startTime is the node time at which the watch's request arrived.
+	startTime time.Duration
+	// clock is nil unless the response goes to a node that forwards the watch.
+	clock *clockPairing
 	// remaining holds the cells that did not fit. Only an event that is alone has any.
 	remaining []node.Cell
 }
@@ -27,72 +33,78 @@ func measureBatch[Item any](items []Item, maxBytes int, getSize func(*Item) int)
 	return count, size
 }
 
-// prepareResponse returns the watch's next response, which may have no events. A large event goes alone, so
+// prepareResponse returns the watch's next response. A large event goes alone, so
 // that no other expires while it is being encoded.
 func (w *watchSink) prepareResponse() watchResponse {
 	unsent := w.listUnsent()
-	count, size := measureBatch(unsent, largeMessageBytes, func(event *queuedEvent) int { return event.size })
-	return watchResponse{sink: w, events: unsent[:count], size: size}
+	count, size := measureBatch(unsent, largeMessageBytes, func(event *codec.WatchEvent) int { return event.Size })
+	return watchResponse{sink: w, events: unsent[:count], size: size, startTime: w.startTime}
 }
 
-func (r *watchResponse) expireEvents(now time.Duration) (count int) {
+// encodeUnexpired is the exit of every watch event. It calls encode, whose output the caller then writes at once.
+// Encoding can take longer than a watch's timeout, as JSON above all, so it is repeated if an event has expired meanwhile.
+func (s *Server) encodeUnexpired(responses []watchResponse, encode func(now time.Duration)) {
+	for isEncoded := false; ; isEncoded = true {
+		now, expiredCount := s.backend.Now(), 0
+		for _, response := range responses {
+			for index := range response.events {
+				if response.events[index].Expire(now) {
+					expiredCount++
+				}
+			}
+		}
+		if expiredCount > 0 {
+			s.metrics.expiredEvents.Add(float64(expiredCount))
+		} else if isEncoded {
+			return
+		}
+		encode(now)
+	}
+}
+
+// appendMessage appends the sheaf.v1.WatchResponse or ForwardWatchResponse as of the node time now.
+func (r *watchResponse) appendMessage(buffer []byte, now time.Duration) []byte {
+	buffer = slices.Grow(buffer, min(r.size, codec.MaxEventBytes+largeMessageBytes))
 	for index := range r.events {
-		if codec.ExpireWatchEvent(&r.events[index].WatchEvent, now) {
-			count++
+		if buffer, r.remaining = r.events[index].Append(buffer); r.clock != nil {
+			buffer = codec.AppendWatchExpiry(buffer, r.clock.convertTime(r.events[index].Expiry))
 		}
 	}
-	return count
+	return codec.AppendWatchElapsed(buffer, now-r.startTime)
 }
 
-// appendMessage appends the sheaf.v1.WatchResponse as of the node time now.
-func (r *watchResponse) appendMessage(buffer []byte, now time.Duration) []byte {
-	for index := range r.events {
-		buffer, r.remaining = codec.AppendWatchEvent(buffer, &r.events[index].WatchEvent)
-	}
-	return codec.AppendWatchElapsed(buffer, now-r.sink.startTime)
-}
-
-// finishResponse removes what was sent from the sink, and reports whether the sink has further events.
-func (s *Server) finishResponse(response *watchResponse) (hasEvents bool) {
+// finishResponse removes what was sent from the sink.
+func (s *Server) finishResponse(response *watchResponse) {
 	s.metrics.watchEvents.Add(float64(len(response.events)))
 	s.metrics.watchResponses.Inc()
+	sink, size := response.sink, int64(response.size)
 	if len(response.remaining) > 0 {
 		response.events[0].Cells, response.events[0].IsSnapshot = response.remaining, false
-		return true
+		sink.onEvents()
+		return
 	}
-	sink, size := response.sink, int64(response.size)
-	s.reportDowngrades(sink, listDowngrades(response.events))
+	s.repeatStatuses(sink, codec.ListDowngrades(response.events))
 	sink.memory.add(-response.size)
 	if queued := sink.queuedBytes.Add(-size); queued < maxSinkBytes && queued+size >= maxSinkBytes {
 		s.submitWatchAction(sink, (*node.Node).ResumeWatch)
 	}
-	return sink.discardSent(len(response.events))
+	sink.discardSent(len(response.events))
 }
 
-// downgrade is an agreed event that was sent as unsettled.
-type downgrade struct {
-	overlap  *topology.LocalOverlap
-	isUrgent bool
-}
-
-func listDowngrades(events []queuedEvent) []downgrade {
-	var downgrades []downgrade
-	for index := range events {
-		if event := &events[index]; event.wasAgreed && event.Status != node.StatusAgreed {
-			// Heartbeats expire under overload, which repeating them at once would amplify.
-			downgrades = append(downgrades, downgrade{event.Overlap, event.IsSnapshot || len(event.Cells) > 0})
-		}
-	}
-	return downgrades
-}
-
-func (s *Server) reportDowngrades(sink *watchSink, downgrades []downgrade) {
-	if downgrades == nil {
+// repeatStatuses makes the node report the overlaps again whose agreed events the client received as unsettled.
+func (s *Server) repeatStatuses(sink *watchSink, downgrades []*sheafv1.DowngradedEvent) {
+	if len(downgrades) == 0 {
 		return
 	}
+	isUrgent := map[string]bool{}
+	for _, event := range downgrades {
+		isUrgent[event.Overlap] = isUrgent[event.Overlap] || event.Urgent
+	}
 	s.submitWatchAction(sink, func(n *node.Node, watch *node.Watch) {
-		for _, downgraded := range downgrades {
-			n.RepeatWatchStatus(watch, downgraded.overlap, downgraded.isUrgent)
+		for _, overlap := range sink.overlaps {
+			if isUrgent, isDowngraded := isUrgent[overlap.Name]; isDowngraded {
+				n.RepeatWatchStatus(watch, overlap, isUrgent)
+			}
 		}
 	})
 }

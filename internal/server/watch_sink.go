@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -18,7 +19,9 @@ const (
 
 // watchSink is the queue between the event loop and the goroutine that sends one watch's responses.
 type watchSink struct {
-	// onEvents is called in the event loop when events stops being empty. It must not block.
+	// callID is that of a multiplexed watch.
+	callID uint64
+	// onEvents asks for one response. It is not called again before finishResponse, and must not block.
 	onEvents func()
 	// onEnd ends the watch with a cause. It must not block either.
 	onEnd func(error)
@@ -28,29 +31,25 @@ type watchSink struct {
 	memory *memoryHolder
 	// snapshotCount starts at the number of overlaps and falls with each event. Only the event loop uses it.
 	snapshotCount int
-	// watch is nil unless StartWatch has succeeded. Only the event loop uses it.
-	watch *node.Watch
+	// watch is nil unless StartWatch has succeeded. Only the event loop uses it and overlaps.
+	watch    *node.Watch
+	overlaps []*topology.LocalOverlap
 	// startTime is the node time at which the request arrived.
 	startTime time.Duration
 
 	mutex  sync.Mutex
-	events []queuedEvent
+	events []codec.WatchEvent
+	// isSending is set from a call of onEvents until every event has been sent.
+	isSending bool
 
 	// taken holds the events that the sender has taken, of which it has sent sentCount.
-	taken     []queuedEvent
+	taken     []codec.WatchEvent
 	sentCount int
-}
-
-type queuedEvent struct {
-	node.WatchEvent
-	size int
-	// wasAgreed is true if the node delivered the event as agreed, whatever it is sent as.
-	wasAgreed bool
 }
 
 // start runs in the event loop.
 func (w *watchSink) start(n *node.Node, request *node.WatchRequest) (err error) {
-	w.snapshotCount = len(request.Overlaps)
+	w.overlaps, w.snapshotCount = request.Overlaps, len(request.Overlaps)
 	w.watch, err = n.StartWatch(request)
 	return err
 }
@@ -69,8 +68,9 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 	w.memory.add(size)
 	w.snapshotCount = max(w.snapshotCount-1, 0)
 	w.mutex.Lock()
-	w.events = append(w.events, queuedEvent{event, size, event.Status == node.StatusAgreed})
-	isFirst := len(w.events) == 1
+	w.events = append(w.events, codec.WatchEvent{WatchEvent: event, Size: size})
+	isFirst := !w.isSending
+	w.isSending = true
 	w.mutex.Unlock()
 	if isFirst {
 		w.onEvents()
@@ -81,18 +81,20 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 func (w *watchSink) End(cause error) { w.onEnd(cause) }
 
 // listUnsent returns the oldest events that have not been sent.
-func (w *watchSink) listUnsent() []queuedEvent {
+func (w *watchSink) listUnsent() []codec.WatchEvent {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.sentCount == len(w.taken) {
-		w.mutex.Lock()
 		w.taken, w.events, w.sentCount = w.events, w.taken[:0], 0
-		w.mutex.Unlock()
+		w.isSending = len(w.taken) > 0
 	}
 	return w.taken[w.sentCount:]
 }
 
-// discardSent removes the first count events of listUnsent, and reports whether any event is left.
-func (w *watchSink) discardSent(count int) (hasEvents bool) {
+// discardSent removes the first count events of listUnsent, and asks for a response if any event is left.
+func (w *watchSink) discardSent(count int) {
 	clear(w.taken[w.sentCount:][:count])
-	w.sentCount += count
-	return len(w.listUnsent()) > 0
+	if w.sentCount += count; len(w.listUnsent()) > 0 {
+		w.onEvents()
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
@@ -145,13 +146,13 @@ func (w *pendingWrite) finish(err error) {
 		}
 		err = pipeline.server.addOwner(w.tile.name, err)
 	}
-	mayBeBlocked := w.ordinal > 0 && isRefusedAsUnavailable(err)
+	mayBeBlocked := w.ordinal > 0 && !pipeline.isUnordered && isRefusedAsUnavailable(err)
 	w.err = err
 	w.isComplete.Store(true) // From here on w may be released.
 	if mayBeBlocked {
 		pipeline.scheduleBlockingCheck()
 	}
-	pipeline.hasProgress.notify()
+	pipeline.reportProgress()
 }
 
 // isRefusedAsUnavailable excludes the refusal of a node that is not the owner, whose earlier writes may be about to commit.
@@ -173,4 +174,13 @@ func (s *Server) appendWriteResponse(buffer []byte, write *pendingWrite, now tim
 	}
 	s.metrics.writeLatency.observe(now - write.startTime)
 	return codec.AppendWriteResults(buffer, s.owners.getTopology(), &write.request, write.results)
+}
+
+// appendStreamResponse is appendWriteResponse for a request whose failure does not fail a call, and so is counted here.
+func (s *Server) appendStreamResponse(buffer []byte, write *pendingWrite, now time.Duration) []byte {
+	if write.err != nil {
+		code, _ := codec.ClassifyError(write.err)
+		s.metrics.countFailure(sheafv1connect.SheafServiceWriteStreamProcedure, code)
+	}
+	return s.appendWriteResponse(buffer, write, now)
 }

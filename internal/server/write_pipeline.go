@@ -1,9 +1,9 @@
 package server
 
-// Every write takes one path through the server, whether it arrives in a call of Write, on a stream, or from
-// a node that forwards it:
+// Every write takes one path through the server, whether it arrives in a call of Write, on a stream, on a multiplexed
+// connection, or from a node that forwards it:
 //
-//	acceptRequest -> submitBatch -> startWrites -> this node ---------> finish -> waitForResults
+//	acceptRequest -> submitBatch -> startWrites -> this node ---------> finish -> takeResults -> releaseResults
 //	                                     |           | no longer owner    ^
 //	                                     +------> writeRelay -> owner ----+
 //
@@ -15,6 +15,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -28,10 +29,23 @@ const (
 	forwardedBytesPerSecond = 1 << 20
 	// expiryDelay lets the relay report first, because it knows whether an attempt may have reached the owner.
 	expiryDelay = 25 * time.Millisecond
-	// Responses keep their order, so a refusal as unavailable would wait for the commit timeout of the requests
+	// A stream keeps the order of its responses, so a refusal as unavailable would wait for the commit timeout of the requests
 	// before it. Those that have waited for maxBlockingDuration are therefore answered with an unknown outcome.
 	maxBlockingDuration   = 50 * time.Millisecond
 	blockingCheckInterval = 10 * time.Millisecond
+)
+
+// maxStreamPendingBytes limits the requests of one stream that have no response yet. At the limit
+// the stream stops reading, and flow control slows the client. It admits about 10,000 single
+// writes, which is 500,000 a second at a commit latency of 20 ms.
+const maxStreamPendingBytes = 4 << 20
+
+// While the writes of all streams exceed sharedPendingBytes, each stream stops reading at minStreamPendingBytes.
+// The node's queue then stays short enough to commit, however many streams send without pausing, and a stream
+// that sends little is not held up (journal/overload.md).
+const (
+	sharedPendingBytes    = 8 << 20
+	minStreamPendingBytes = 64 << 10
 )
 
 var (
@@ -39,22 +53,32 @@ var (
 	errExpired   = errors.New("the outcome is unknown: the write has not committed by its deadline")
 )
 
-// writePipeline holds the write requests of one call, from their arrival until their results are taken in the same
-// order. One goroutine accepts and submits requests. The same or another one waits for results.
+// writePipeline holds the write requests of one call or connection, from their arrival until their results are
+// released. One goroutine at a time accepts and submits requests. The same or another one takes the results.
 type writePipeline struct {
 	server *Server
 	// relay is nil if the pipeline refuses the requests for other nodes' tiles.
 	relay *writeRelay
 	// requests is the event loop's buffer in startWrites.
 	requests []*node.WriteRequest
+	// isUnordered lets a result pass those of earlier requests.
+	isUnordered bool
+	// pendingBytes is the size of the requests whose results have not been released.
+	pendingBytes atomic.Int64
+	// hasProgress follows each result, and hasCapacity each release after which isFull may have changed.
+	hasProgress, hasCapacity signal
+	// hasResults is false while takeResults would find nothing new.
+	hasResults atomic.Bool
 
 	acceptedCount uint64
 	// batch holds the accepted requests that have not been submitted.
-	batch       []*pendingWrite
-	hasProgress signal
+	batch []*pendingWrite
+	// snapshot is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
+	snapshot *topologySnapshot
 
 	mutex        sync.Mutex
 	queue        []*pendingWrite
+	lastDeadline time.Duration
 	isInputEnded bool
 	// timer runs expireWrites at the node time checkTime, which is 0 while it is stopped.
 	timer     *time.Timer
@@ -63,32 +87,47 @@ type writePipeline struct {
 
 // newWritePipeline returns the pipeline of the call whose context is ctx.
 func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePipeline {
-	p := &writePipeline{server: s, hasProgress: newSignal()}
+	p := &writePipeline{server: s, hasProgress: newSignal(), hasCapacity: newSignal()}
 	if mayForward {
 		p.relay = &writeRelay{pipeline: p, ctx: ctx}
 	}
 	return p
 }
 
+// isFull reports whether further requests should wait for hasCapacity.
+func (p *writePipeline) isFull() bool {
+	pendingBytes := p.pendingBytes.Load()
+	return pendingBytes >= maxStreamPendingBytes ||
+		pendingBytes >= minStreamPendingBytes && p.server.limits.pendingWriteBytes.usage.Load() >= sharedPendingBytes
+}
+
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.
-func (p *writePipeline) acceptRequest(snapshot *topologySnapshot, data []byte, refusal error) *pendingWrite {
+func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite {
+	if p.snapshot == nil {
+		p.snapshot = p.server.owners.snapshot.Load()
+	}
 	write := acquireWrite()
 	if refusal == nil {
-		refusal = p.server.admitWrite(snapshot, write, data, p.relay != nil)
+		refusal = p.server.admitWrite(p.snapshot, write, data, p.relay != nil)
 	}
 	if refusal != nil {
-		*write = pendingWrite{done: write.done, err: refusal}
+		*write = pendingWrite{done: write.done, size: requestOverheadBytes, err: refusal}
 		write.isComplete.Store(true)
 	} else {
-		write.pipeline, write.ordinal, write.request.Done = p, p.acceptedCount, write.done
+		write.pipeline, write.request.Done = p, write.done
 		if p.relay != nil {
 			write.data = append(write.data, data...)
 		}
 	}
+	write.ordinal = p.acceptedCount
 	p.acceptedCount++
+	p.pendingBytes.Add(int64(write.size))
 	p.batch = append(p.batch, write)
 	return write
 }
+
+// submitReceived uses several short functions, which lets the event loop handle acknowledgements in between.
+func (p *writePipeline) submitReceived() { p.submitBatch(node.MaxPrefetchCount) }
 
 // submitBatch passes the batch to the event loop, in functions of about maxWriteCount writes.
 func (p *writePipeline) submitBatch(maxWriteCount int) {
@@ -117,23 +156,22 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A request that waits behind a large one inherits its deadline, so the queue is in order of deadline.
-	var deadline time.Duration
-	if len(p.queue) > 0 {
-		deadline = p.queue[len(p.queue)-1].deadline
+	if len(p.queue) == 0 {
+		p.lastDeadline = 0
 	}
 	for _, write := range p.batch {
-		deadline = max(deadline, baseDeadline+time.Duration(len(write.data))*time.Second/forwardedBytesPerSecond)
-		if write.startTime, write.deadline = now, deadline; write.err == nil {
+		p.lastDeadline = max(p.lastDeadline, baseDeadline+time.Duration(len(write.data))*time.Second/forwardedBytesPerSecond)
+		if write.startTime, write.deadline = now, p.lastDeadline; write.err == nil {
 			admitted = append(admitted, write)
 		}
 	}
 	p.queue = append(p.queue, p.batch...)
 	p.scheduleCheck(now, baseDeadline+expiryDelay)
 	if hasRefusal := len(admitted) < len(p.batch); hasRefusal {
-		p.hasProgress.notify()
+		p.reportProgress()
 	}
 	clear(p.batch)
-	p.batch = p.batch[:0]
+	p.batch, p.snapshot = p.batch[:0], nil
 	return admitted
 }
 
@@ -152,32 +190,70 @@ func (p *writePipeline) startWrites(n *node.Node, writes []*pendingWrite) {
 	p.requests = p.requests[:0]
 }
 
-// endInput declares that the last request has been submitted.
-func (p *writePipeline) endInput() {
+// endInput declares that the last request has been submitted, and returns the time within which it has its result.
+func (p *writePipeline) endInput() time.Duration {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.isInputEnded = true
-	p.mutex.Unlock()
-	p.hasProgress.notify()
+	if p.reportProgress(); len(p.queue) == 0 {
+		return 0
+	}
+	return max(p.lastDeadline+expiryDelay-p.server.backend.Now(), 0)
 }
 
-// waitForResults appends to results the next requests in order that are complete, which may be none, and reports
-// whether they are the last.
-func (p *writePipeline) waitForResults(ctx context.Context, results []*pendingWrite) (_ []*pendingWrite, isLast bool, err error) {
-	select {
-	case <-p.hasProgress:
-	case <-ctx.Done():
-		return nil, false, ctx.Err()
+func (p *writePipeline) reportProgress() {
+	if !p.hasResults.Swap(true) {
+		p.hasProgress.notify()
+	}
+}
+
+// takeResults appends to results the requests that may be answered, which may be none, and reports whether they are the last.
+func (p *writePipeline) takeResults(results []*pendingWrite) (_ []*pendingWrite, isLast bool) {
+	if !p.hasResults.Swap(false) {
+		return results, false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.queue) > 0 && p.queue[0].isComplete.Load() {
-		results = append(results, p.queue[0])
-		p.queue[0], p.queue = nil, p.queue[1:]
-	}
+	isBlocked := false
+	p.queue = slices.DeleteFunc(p.queue, func(write *pendingWrite) bool {
+		if isBlocked || !write.isComplete.Load() {
+			isBlocked = !p.isUnordered
+			return false
+		}
+		results = append(results, write)
+		return true
+	})
 	if isLast = p.isInputEnded && len(p.queue) == 0; isLast && p.timer != nil {
 		p.timer.Stop()
 	}
-	return results, isLast, nil
+	return results, isLast
+}
+
+// releaseResults ends the use of what takeResults has returned.
+func (p *writePipeline) releaseResults(writes []*pendingWrite) {
+	var size int64
+	for _, write := range writes {
+		size += int64(write.size)
+		write.release()
+	}
+	if p.pendingBytes.Add(-size)+size >= minStreamPendingBytes {
+		p.hasCapacity.notify()
+	}
+}
+
+// deliverResults calls deliver with each batch of results, until the last one, a failure or the end of ctx.
+func (p *writePipeline) deliverResults(ctx context.Context, deliver func([]*pendingWrite) error) (err error) {
+	var writes []*pendingWrite
+	for isLast := false; !isLast && err == nil; clear(writes) {
+		if err := p.hasProgress.wait(ctx); err != nil {
+			return err
+		}
+		if writes, isLast = p.takeResults(writes[:0]); len(writes) > 0 {
+			err = deliver(writes)
+			p.releaseResults(writes)
+		}
+	}
+	return err
 }
 
 // scheduleCheck runs expireWrites no later than the node time checkTime. It needs the mutex.
@@ -215,7 +291,7 @@ func (p *writePipeline) expireWrites() {
 		}
 		preferred := write.tile.route.Load().Node
 		expiry, cause := write.deadline+expiryDelay, errExpired
-		if isBeforeRefusal[preferred] {
+		if isBeforeRefusal[preferred] && !p.isUnordered {
 			expiry, cause = write.startTime+maxBlockingDuration, errAbandoned
 		}
 		switch {
@@ -224,10 +300,10 @@ func (p *writePipeline) expireWrites() {
 		case now >= expiry:
 			// The node or the relay still holds write, so a substitute takes its position.
 			substitute := acquireWrite()
-			substitute.size, substitute.err = write.size, cause
+			substitute.ordinal, substitute.size, substitute.err = write.ordinal, write.size, cause
 			substitute.isComplete.Store(true)
 			p.queue[index] = substitute
-			p.hasProgress.notify()
+			p.reportProgress()
 		case nextExpiry == 0 || expiry < nextExpiry:
 			nextExpiry = expiry
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,7 +34,7 @@ func (p stalledPipeline) submitWrite() *pendingWrite {
 	data, err := proto.Marshal(newSequencedRequest(p.acceptedCount+1, newPositionWrite("train", 1)))
 	requireNoError(p.t, err)
 	defer p.submitBatch(1)
-	return p.acceptRequest(p.server.owners.snapshot.Load(), data, nil)
+	return p.acceptRequest(data, nil)
 }
 
 // requireFailure requires that exactly the next write fails, between writeTimeout and maxWriteDuration after arrival.
@@ -41,9 +42,8 @@ func (p stalledPipeline) requireFailure(arrival time.Time) {
 	p.t.Helper()
 	var results []*pendingWrite
 	for len(results) == 0 {
-		var err error
-		results, _, err = p.waitForResults(p.t.Context(), nil)
-		requireNoError(p.t, err)
+		<-p.hasProgress
+		results, _ = p.takeResults(nil)
 	}
 	code, isRefused := codec.ClassifyError(results[0].err)
 	if len(results) != 1 || results[0].err == nil || code != connect.CodeUnavailable || isRefused {
@@ -99,5 +99,65 @@ func TestExpiredWriteIsNotForwardedAndDoesNotFailALaterOne(t *testing.T) {
 		if _, isRefused := codec.ClassifyError(expired.err); !isRefused {
 			t.Errorf("the expired write ended with %v, expected that it was not sent", expired.err)
 		}
+	})
+}
+
+// requireResults requires that the next results have the expected codes, and releases them.
+func (p stalledPipeline) requireResults(expected ...connect.Code) {
+	p.t.Helper()
+	var actual []connect.Code
+	for len(actual) < len(expected) {
+		<-p.hasProgress
+		results, _ := p.takeResults(nil)
+		for _, result := range results {
+			code, _ := codec.ClassifyError(result.err)
+			if actual = append(actual, code); result.err == nil {
+				p.t.Errorf("write %d committed, expected a failure", result.ordinal)
+			}
+		}
+		p.releaseResults(results)
+	}
+	if !slices.Equal(actual, expected) {
+		p.t.Fatalf("the results have the codes %v, expected %v", actual, expected)
+	}
+}
+
+var errAborted = &node.Error{Code: node.CodeAborted, IsRefused: true}
+
+func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipeline, startTime := newStalledPipeline(t, false), time.Now()
+		writes := []*pendingWrite{pipeline.submitWrite(), pipeline.submitWrite(), pipeline.submitWrite()}
+		writes[1].handleLocalResult("", &node.Error{Code: node.CodeUnavailable, IsRefused: true})
+		pipeline.requireResults(connect.CodeUnavailable, connect.CodeUnavailable)
+		if delay := time.Since(startTime); delay < maxBlockingDuration || delay > 100*time.Millisecond {
+			t.Errorf("the refusal waited for %v of simulated time, expected %v to 100 ms", delay, maxBlockingDuration)
+		}
+		// The late outcome of the first request is dropped, and the third still gets its own.
+		time.Sleep(time.Second)
+		writes[0].handleLocalResult("", nil)
+		writes[2].handleLocalResult("", errAborted)
+		pipeline.requireResults(connect.CodeAborted)
+		if usage := pipeline.server.limits.pendingWriteBytes.usage.Load(); usage != 0 {
+			t.Errorf("%d bytes of writes are pending, expected 0", usage)
+		}
+		// Later requests reuse the memory of those that were answered.
+		for range 10 {
+			pipeline.submitWrite().request.Done("", errAborted)
+		}
+		pipeline.requireResults(slices.Repeat([]connect.Code{connect.CodeAborted}, 10)...)
+	})
+}
+
+func TestUnorderedResultPassesAnEarlierWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipeline, arrival := newStalledPipeline(t, false), time.Now()
+		pipeline.isUnordered = true
+		pipeline.submitWrite()
+		pipeline.submitWrite().handleLocalResult("", &node.Error{Code: node.CodeUnavailable, IsRefused: true})
+		if pipeline.requireResults(connect.CodeUnavailable); time.Since(arrival) > 0 {
+			t.Errorf("the second result waited for %v of simulated time, expected 0", time.Since(arrival))
+		}
+		pipeline.requireFailure(arrival)
 	})
 }

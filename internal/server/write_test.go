@@ -247,15 +247,15 @@ func TestStreamsShareOneWindowAndAreNotRefused(t *testing.T) {
 	resume, limit := west.pauseEventLoop(t), west.server.limits.pendingWriteBytes
 	const streamCount, requestCount = 32, 40
 	request := encodeRequest(t, newNoteWrite("k", strings.Repeat("t", 60<<10)))
-	var streams []testWriteStream
+	var streams []*testConnection
 	for range streamCount {
-		stream := west.upgradeWriteStream(t)
+		stream := west.upgradeConnection(t)
 		streams = append(streams, stream)
 		go func() { _, _ = stream.Write(bytes.Repeat(request, requestCount)) }()
 	}
 	waitUntil(t, "the window is full", func() bool { return limit.usage.Load() >= sharedPendingBytes })
 	// A stream that has nothing pending is still read.
-	quiet := west.upgradeWriteStream(t)
+	quiet := west.upgradeConnection(t)
 	quiet.sendBytes(t, encodeRequest(t))
 	quiet.checkResponse(t, "invalid_argument", 0)
 	if usage := limit.usage.Load(); usage > sharedPendingBytes+streamCount*2*minStreamPendingBytes || limit.refusalCount.Load() > 0 {

@@ -50,6 +50,9 @@ type rawConnection struct {
 	listener *rawListener
 }
 
+// SyscallConn implements syscall.Conn, through which the server sets socket options.
+func (c *rawConnection) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+
 func (c *rawConnection) Close() error {
 	c.listener.connections.Delete(c)
 	return c.Conn.Close()

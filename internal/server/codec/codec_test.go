@@ -225,7 +225,8 @@ func TestReadTileResponseFlagsAbsentKeysAndCountsConflicts(t *testing.T) {
 
 func TestExpiredWatchEventIsUnsettledAndKeepsItsCells(t *testing.T) {
 	local := loadCentral(t)
-	event := &node.WatchEvent{IsSnapshot: true, Expiry: time.Second, OverlapResult: node.OverlapResult{
+	var event WatchEvent
+	event.WatchEvent = node.WatchEvent{IsSnapshot: true, Expiry: time.Second, OverlapResult: node.OverlapResult{
 		OverlapState: node.OverlapState{
 			Overlap: local.TilesByName["central"].OverlapsByName["central-east"], Status: node.StatusAgreed, Version: math.MaxUint64,
 			HasResidual: true, Residual: 1.5, ResidualAge: time.Second,
@@ -234,8 +235,8 @@ func TestExpiredWatchEventIsUnsettledAndKeepsItsCells(t *testing.T) {
 	}}
 	var data []byte
 	for _, now := range []time.Duration{time.Second, time.Second + 1} {
-		ExpireWatchEvent(event, now)
-		data, _ = AppendWatchEvent(data, event)
+		event.Expire(now)
+		data, _ = event.Append(data)
 	}
 	const common = `"overlap": "central-east", "snapshot": true, "residual": 1.5, "residualAgeMs": 1000,
 		"cells": [{"strip": "line-a", "field": "note", "key": "k", "deleted": true, "version": {"timestamp": "1", "origin": "east"}}]`
@@ -257,7 +258,7 @@ func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *te
 		content.Strip.Members, content.Strip.MemberIndexes[id] = append(content.Strip.Members, topology.Member{Tile: id, Origin: id, Name: write.origin}), index
 	}
 	result := node.OverlapResult{OverlapState: node.OverlapState{Overlap: content.Strip.Overlaps[0]}, Cells: []node.Cell{content}}
-	event, _ := AppendWatchEvent(nil, &node.WatchEvent{OverlapResult: result})
+	event, _ := (&WatchEvent{WatchEvent: node.WatchEvent{OverlapResult: result}}).Append(nil)
 	read, err := AppendReadOverlapResponse(nil, &result)
 	var watched sheafv1.WatchResponse
 	var whole sheafv1.ReadOverlapResponse

@@ -4,12 +4,10 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -78,55 +76,4 @@ func AppendReadTileResponse(buffer []byte, request *node.ReadTileRequest, result
 	}
 	slices.SortFunc(response.Overlaps, func(a, b *sheafv1.OverlapState) int { return strings.Compare(a.Overlap, b.Overlap) })
 	return proto.MarshalOptions{}.MarshalAppend(buffer, response)
-}
-
-// ExpireWatchEvent turns event into an unsettled one, with its cells, if it is agreed and now is past
-// its expiry. It reports whether it did.
-func ExpireWatchEvent(event *node.WatchEvent, now time.Duration) bool {
-	if event.Status != node.StatusAgreed || now <= event.Expiry {
-		return false
-	}
-	event.Status, event.Reason = node.StatusUnsettled, agreement.ReasonTimeout
-	return true
-}
-
-// MaxEventBytes is the size at which an event's cells are continued in another event. It leaves room
-// for one more cell below the 4 MiB that gRPC libraries accept by default.
-const MaxEventBytes = 3 << 20
-
-// AppendWatchElapsed appends sheaf.v1.WatchResponse.elapsed_ms.
-func AppendWatchElapsed(buffer []byte, elapsed time.Duration) []byte {
-	return appendUnlessZero(buffer, tagWatchElapsed, uint64(elapsed.Milliseconds()))
-}
-
-// AppendWatchExpiry appends one element of sheaf.v1.ForwardWatchResponse.expiries_ns.
-func AppendWatchExpiry(buffer []byte, expiry time.Duration) []byte {
-	return appendVarint(buffer, tagWatchExpiries, uint64(expiry))
-}
-
-// AppendWatchEvent appends one element of sheaf.v1.WatchResponse.events, and returns the cells that did
-// not fit. If there are any, it unsettles the event, because a part is not the agreed version.
-func AppendWatchEvent(buffer []byte, event *node.WatchEvent) (_ []byte, remaining []node.Cell) {
-	state := &event.OverlapState
-	buffer, start := beginMessage(buffer, tagWatchEvents)
-	buffer = appendString(buffer, tagEventOverlap, state.Overlap.Name)
-	for remaining = event.Cells; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
-		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes)
-	}
-	if len(remaining) > 0 && state.Status == node.StatusAgreed {
-		state.Status, state.Reason = node.StatusUnsettled, agreement.ReasonBacklog
-	}
-	buffer = appendFlag(buffer, tagEventPartial, len(remaining) > 0)
-	buffer = appendVarint(buffer, tagEventStatus, uint64(state.Status))
-	buffer = appendUnlessZero(buffer, tagEventVersion, getVersion(state))
-	buffer = appendUnlessZero(buffer, tagEventReason, uint64(state.Reason))
-	buffer = appendFlag(buffer, tagEventSnapshot, event.IsSnapshot)
-	if len(remaining) == 0 && event.Digest != 0 {
-		buffer = appendFixed64(buffer, tagEventDigest, event.Digest)
-	}
-	if state.HasResidual {
-		buffer = appendDouble(buffer, tagEventResidual, state.Residual)
-		buffer = appendUnlessZero(buffer, tagEventResidualAge, uint64(getResidualAgeMs(state)))
-	}
-	return endMessage(buffer, start), remaining
 }

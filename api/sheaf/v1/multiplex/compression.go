@@ -7,14 +7,8 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-const (
-	// CompressionHeader in the upgrade request says that the client accepts frames of KindCompressed.
-	CompressionHeader = "Sheaf-Multiplex-Compression"
-	// Compression is the value of CompressionHeader.
-	Compression = "s2"
-	// MinCompressedBytes is about the payload of one TCP segment. Compressing less would save no packet.
-	MinCompressedBytes = 1400
-)
+// MinCompressedBytes is about the payload of one TCP segment. Compressing less would save no packet.
+const MinCompressedBytes = 1400
 
 // AppendCompressed appends a frame of KindCompressed that holds frames, a sequence of whole frames.
 func AppendCompressed(buffer, frames []byte) []byte {
@@ -51,7 +45,7 @@ func (r *Reader) ReadResponse() (frame Frame, err error) {
 			return Frame{}, err
 		}
 	}
-	if len(r.pending) < headerBytes || getPayloadLength(r.pending) > int64(len(r.pending)-headerBytes) {
+	if len(r.pending) < HeaderBytes || getPayloadLength(r.pending) > int64(len(r.pending)-HeaderBytes) {
 		return Frame{}, fmt.Errorf("a compressed frame ends with an incomplete frame of %d bytes", len(r.pending))
 	}
 	frame, r.pending = CutFrame(r.pending)

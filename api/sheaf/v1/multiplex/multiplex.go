@@ -1,4 +1,4 @@
-// Package multiplex defines the connection on which the Go client sends reads and watches.
+// Package multiplex defines the connection on which the Go client sends its writes, reads and watches to one node.
 //
 // It carries the messages of sheaf.proto without HTTP/2, whose implementation sends headers, data and
 // window updates in separate segments and passes each message through three goroutines. Here each side
@@ -10,6 +10,12 @@
 //	| payload length: 4 bytes | kind: 1 byte | call ID: 8 bytes | payload |
 //
 // The client chooses the call IDs, and uses each once. Calls are independent and end in any order.
+//
+//	client                                    node
+//	  |-- Write, Write, ReadTile 1 ------------>|   one segment
+//	  |<- Fragment 1 ---------------------------|   the first 64 KiB of the tile
+//	  |<- Write 1, Write 0, Response 7 ---------|   two acknowledgements and an event of watch 7
+//	  |<- Response 1 ---------------------------|   the rest of the tile
 package multiplex
 
 import (
@@ -24,11 +30,17 @@ const (
 	// Path is the URL path of the upgrade request.
 	Path = "/multiplex"
 	// Protocol is the value of the Upgrade header.
-	Protocol = "sheaf-multiplex/1"
-	// MaxRequestBytes limits the payload of a client's frame. A larger request needs an ordinary call.
+	Protocol = "sheaf-multiplex/2"
+	// FirstProtocol is that of earlier Go clients. It ends with KindLocateTile.
+	FirstProtocol = "sheaf-multiplex/1"
+	// MaxRequestBytes limits the payload of a client's frame, unless it is a write. A larger request needs an ordinary call.
 	MaxRequestBytes = 64 << 10
+	// WriteWindowBytes is the size of the unanswered frames of KindWrite at which a client sends no further one. An
+	// overloaded node buffers as much, so that it can read the other calls behind them.
+	WriteWindowBytes = 2 << 20
 
-	headerBytes = 13
+	// HeaderBytes is the size of a frame without its payload.
+	HeaderBytes = 13
 )
 
 // Kind is the type of a frame.
@@ -57,6 +69,11 @@ const (
 	KindLocateTile
 	// KindCompressed comes from the node, and holds other frames as one S2 block.
 	KindCompressed
+	// KindFragment comes from the node, and holds a leading part of the payload of its call's next KindResponse.
+	KindFragment
+	// KindWrite holds a WriteRequest, whose call ID is ignored, or a WriteResponse. The node applies the requests in order,
+	// and answers them in any order. The call ID of a response is the number of writes that preceded its request.
+	KindWrite
 )
 
 // Frame is one decoded frame.
@@ -74,7 +91,7 @@ func BeginFrame(buffer []byte, kind Kind, callID uint64) (_ []byte, payloadOffse
 
 // EndFrame fills in the length of the payload, which extends from payloadOffset to the end of buffer.
 func EndFrame(buffer []byte, payloadOffset int) []byte {
-	binary.BigEndian.PutUint32(buffer[payloadOffset-headerBytes:], uint32(len(buffer)-payloadOffset))
+	binary.BigEndian.PutUint32(buffer[payloadOffset-HeaderBytes:], uint32(len(buffer)-payloadOffset))
 	return buffer
 }
 
@@ -88,8 +105,8 @@ func getPayloadLength(header []byte) int64 { return int64(binary.BigEndian.Uint3
 
 // CutFrame splits off the first frame of data, which must begin with a whole one.
 func CutFrame(data []byte) (frame Frame, rest []byte) {
-	end := headerBytes + int(getPayloadLength(data))
-	return Frame{Kind(data[4]), binary.BigEndian.Uint64(data[5:]), data[headerBytes:end]}, data[end:]
+	end := HeaderBytes + int(getPayloadLength(data))
+	return Frame{Kind(data[4]), binary.BigEndian.Uint64(data[5:]), data[HeaderBytes:end]}, data[end:]
 }
 
 // maxRetainedBytes is the largest buffer that a Reader keeps between frames. It holds a typical tile.
@@ -109,20 +126,41 @@ func NewReader(source io.Reader, maxPayloadBytes int) *Reader {
 	return &Reader{source: bufio.NewReader(source), maxPayloadBytes: maxPayloadBytes}
 }
 
-// ReadFrame returns the next frame, whose payload is valid until the next call.
-func (r *Reader) ReadFrame() (Frame, error) {
+// HasFrame reports whether ReadFrame would return a frame without waiting for input.
+func (r *Reader) HasFrame() bool {
+	buffered, _ := r.source.Peek(r.source.Buffered()) // It cannot fail.
+	return len(buffered) >= HeaderBytes && getPayloadLength(buffered) <= int64(len(buffered)-HeaderBytes)
+}
+
+// PeekHeader waits for the header of the next frame, and leaves the frame unread.
+func (r *Reader) PeekHeader() (kind Kind, payloadBytes int, err error) {
 	if cap(r.buffer) > maxRetainedBytes {
 		r.buffer = nil
 	}
-	header, err := r.source.Peek(headerBytes)
+	header, err := r.source.Peek(HeaderBytes)
 	if err != nil {
-		return Frame{}, err
+		return 0, 0, err
 	}
 	length := getPayloadLength(header)
 	if length > int64(r.maxPayloadBytes) {
-		return Frame{}, fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", length, r.maxPayloadBytes)
+		return 0, 0, fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", length, r.maxPayloadBytes)
 	}
-	r.buffer = slices.Grow(r.buffer[:0], headerBytes+int(length))[:headerBytes+length]
+	return Kind(header[4]), int(length), nil
+}
+
+// DiscardFrame skips the frame for which PeekHeader has returned payloadBytes.
+func (r *Reader) DiscardFrame(payloadBytes int) error {
+	_, err := r.source.Discard(HeaderBytes + payloadBytes)
+	return err
+}
+
+// ReadFrame returns the next frame, whose payload is valid until the next call.
+func (r *Reader) ReadFrame() (Frame, error) {
+	_, payloadBytes, err := r.PeekHeader()
+	if err != nil {
+		return Frame{}, err
+	}
+	r.buffer = slices.Grow(r.buffer[:0], HeaderBytes+payloadBytes)[:HeaderBytes+payloadBytes]
 	if _, err := io.ReadFull(r.source, r.buffer); err != nil {
 		return Frame{}, err
 	}

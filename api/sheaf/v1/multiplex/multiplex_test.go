@@ -20,7 +20,7 @@ func TestEncodingIsStable(t *testing.T) {
 func TestReaderJoinsFragmentsAndRejectsBadFrames(t *testing.T) {
 	frames := []Frame{{KindPing, 0, []byte{}}, {KindResponse, 1 << 40, bytes.Repeat([]byte("x"), 5000)}}
 	data := AppendFrame(AppendFrame(nil, frames[0]), frames[1])
-	reader := NewReader(iotest.OneByteReader(bytes.NewReader(append(data, data[headerBytes:100]...))), 5000)
+	reader := NewReader(iotest.OneByteReader(bytes.NewReader(append(data, data[HeaderBytes:100]...))), 5000)
 	for _, expected := range frames {
 		if actual, err := reader.ReadFrame(); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("frame %d of kind %d with error %v, expected frame %d", actual.CallID, actual.Kind, err, expected.CallID)
@@ -29,7 +29,7 @@ func TestReaderJoinsFragmentsAndRejectsBadFrames(t *testing.T) {
 	if _, err := reader.ReadFrame(); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("a truncated frame gives %v, expected %v", err, io.ErrUnexpectedEOF)
 	}
-	if _, err := NewReader(bytes.NewReader(data[headerBytes:]), 4999).ReadFrame(); err == nil || !strings.Contains(err.Error(), "at most 4999") {
+	if _, err := NewReader(bytes.NewReader(data[HeaderBytes:]), 4999).ReadFrame(); err == nil || !strings.Contains(err.Error(), "at most 4999") {
 		t.Errorf("an oversized frame gives %v, expected the limit", err)
 	}
 }

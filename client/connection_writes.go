@@ -1,0 +1,220 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
+
+const (
+	// While requests are unanswered, batchesPerRoundTrip batches leave in each round trip, and one at least every
+	// maxHoldDelay. Overload thus enlarges the batches instead of the queue.
+	batchesPerRoundTrip = 3
+	maxHoldDelay        = 100 * time.Millisecond
+	// maxReadFrameDelay is how long a read may wait to share the segment of such a batch.
+	maxReadFrameDelay = 10 * time.Millisecond
+	// maxHeldBytes is a batch that is worth its packets, so a bulk load stays pipelined.
+	maxHeldBytes = 16 << 10
+	// minHeldRoundTrip is the round trip from which requests are held. A node that answers sooner has CPU to
+	// spare, so holding would only add delay. If the smaller batches slow it, the hold returns
+	// (journal/write-path.md).
+	minHeldRoundTrip = 4 * time.Millisecond
+	// maxBatchBytes is the size from which further writes leave in the next socket write, behind any other calls.
+	maxBatchBytes = 64 << 10
+)
+
+const (
+	// The field numbers in sheaf.v1.WriteRequest. Protobuf allows appending fields to an encoded message.
+	producerIDField     = 3
+	sequenceField       = 4
+	afterSequencesField = 5
+	// maxSequenceFieldsBytes bounds these fields with their tags.
+	maxSequenceFieldsBytes = 64 + producerWindow*(1+binary.MaxVarintLen64)
+)
+
+// writeQueue is the part of a connection that holds its writes. The connection's mutex guards it.
+//
+// A request on an idle connection leaves at once. While a slow node has not answered earlier ones, requests gather
+// and leave together, as in Nagle's algorithm. Each batch costs the node one fsync and one set of
+// peer messages, and a busier node gets larger batches (journal/batching.md, journal/dense-edge.md).
+type writeQueue struct {
+	unsent bytes.Buffer
+	// attempts begins with the oldest unanswered one, which firstIndex attempts have preceded on the connection.
+	attempts                           queue[writeAttempt]
+	firstIndex, sentCount, answerCount uint64
+	// inFlightBytes is the size of the frames that are sent and unanswered.
+	inFlightBytes int
+	// isMonitored is set while a timer will check answerCount for progress.
+	isMonitored bool
+	// sentAt is when the last batch left. The next is due holdDelay later, unless that is 0.
+	sentAt    time.Time
+	holdDelay time.Duration
+	// roundTrip is a moving average. A sample runs from sampledAt until answerCount reaches sampledCount.
+	roundTrip    time.Duration
+	sampledAt    time.Time
+	sampledCount uint64
+}
+
+// writeAttempt has no request once its outcome has been reported, and no size once it has been answered.
+type writeAttempt struct {
+	request *writeRequest
+	size    int
+}
+
+func appendWriteFrame(buffer []byte, request *writeRequest) []byte {
+	buffer, payloadOffset := multiplex.BeginFrame(buffer, multiplex.KindWrite, 0)
+	buffer = append(buffer, request.body...)
+	if request.producer != nil {
+		buffer = protowire.AppendString(protowire.AppendTag(buffer, producerIDField, protowire.BytesType), request.producer.id)
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sequenceField, protowire.VarintType), request.sequence)
+		for predecessor := range request.listUnfinishedPredecessors {
+			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, afterSequencesField, protowire.VarintType), predecessor.sequence)
+		}
+	}
+	return multiplex.EndFrame(buffer, payloadOffset)
+}
+
+// startWrite starts an attempt. The connection reports its outcome to request.writer from another goroutine.
+func (c *connection) startWrite(request *writeRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		go request.writer.finishAttempt(request, nil, context.Cause(c.ctx), true)
+		return
+	}
+	q := &c.writes
+	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
+	q.attempts.push(writeAttempt{request, size})
+	if c.scheduleSend(maxHoldDelay); !q.isMonitored {
+		c.monitorWrites()
+	}
+}
+
+// scheduleSend makes the unsent frames leave with the next batch, at most maxDelay after the last. It needs the mutex.
+func (c *connection) scheduleSend(maxDelay time.Duration) {
+	q := &c.writes
+	delay := min(q.roundTrip/batchesPerRoundTrip, maxDelay)
+	if q.inFlightBytes == 0 || q.unsent.Len() >= maxHeldBytes || q.roundTrip < minHeldRoundTrip {
+		notify(c.hasUnsent)
+	} else if remaining := delay - time.Since(q.sentAt); remaining <= 0 {
+		notify(c.hasUnsent)
+	} else if q.holdDelay == 0 || delay < q.holdDelay {
+		q.holdDelay = delay
+		c.holdTimer.Reset(remaining)
+	}
+}
+
+// takeWrites appends the next batch of write frames, as far as the window allows. It needs the mutex.
+func (c *connection) takeWrites(buffer []byte) []byte {
+	q, size := &c.writes, 0
+	if q.sentAt = time.Now(); q.holdDelay != 0 {
+		q.holdDelay = 0
+		c.holdTimer.Stop()
+	}
+	for _, attempt := range q.attempts.list()[q.sentCount-q.firstIndex:] {
+		if q.inFlightBytes >= multiplex.WriteWindowBytes {
+			break
+		}
+		if size > 0 && size+attempt.size > maxBatchBytes {
+			notify(c.hasUnsent)
+			break
+		}
+		size, q.inFlightBytes, q.sentCount = size+attempt.size, q.inFlightBytes+attempt.size, q.sentCount+1
+	}
+	if q.sampledCount <= q.answerCount && size > 0 {
+		q.sampledAt, q.sampledCount = q.sentAt, q.sentCount
+	}
+	return append(buffer, q.unsent.Next(size)...)
+}
+
+// completeWrite reports the outcome of the connection's write with the given index. response is storage to decode data into.
+func (c *connection) completeWrite(index uint64, data []byte, response *sheafv1.WriteResponse) error {
+	if err := (responseCodec{}).Unmarshal(data, response); err != nil {
+		return err
+	}
+	request, err := c.removeAttempt(index)
+	if request != nil {
+		request.writer.finishAttempt(request, response, decodeWriteError(response), response.Outcome == sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED)
+	}
+	return err
+}
+
+// removeAttempt returns nil for an attempt that was abandoned.
+func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q, answered := &c.writes, writeAttempt{}
+	if index >= q.firstIndex && index < q.sentCount {
+		entry := &q.attempts.list()[index-q.firstIndex]
+		answered, *entry = *entry, writeAttempt{}
+	}
+	if answered.size == 0 {
+		return nil, fmt.Errorf("received a response to write %d, which is not in flight", index)
+	}
+	for ; q.attempts.len() > 0 && q.attempts.peek().size == 0; q.firstIndex++ {
+		q.attempts.pop()
+	}
+	if q.answerCount++; q.answerCount == q.sampledCount {
+		// A sample is limited, so that one stall does not start or prolong the hold.
+		q.roundTrip += (min(time.Since(q.sampledAt), 2*max(q.roundTrip, minHeldRoundTrip)) - q.roundTrip) / 8
+	}
+	wasFull := q.inFlightBytes >= multiplex.WriteWindowBytes
+	if q.inFlightBytes -= answered.size; q.unsent.Len() > 0 && (wasFull || q.inFlightBytes == 0) {
+		notify(c.hasUnsent)
+	}
+	return answered.request, nil
+}
+
+// monitorWrites fails the writes unless one is answered within responseTimeout, and the connection with them
+// unless it has had other input. The caller holds the mutex, and a write is unanswered.
+func (c *connection) monitorWrites() {
+	q := &c.writes
+	q.isMonitored = true
+	previousCount := q.answerCount
+	time.AfterFunc(c.responseTimeout, func() {
+		c.mutex.Lock()
+		isStalled, isSilent := q.answerCount == previousCount, c.isAwaitingInput || time.Since(c.silentSince) >= c.responseTimeout
+		if q.isMonitored = false; q.attempts.len() > 0 && c.ctx.Err() == nil {
+			c.monitorWrites()
+		}
+		c.mutex.Unlock()
+		if err := newCodedError(connect.CodeUnavailable, "node at %s sent no response for %v", c.address, c.responseTimeout); isStalled && isSilent {
+			c.fail(err)
+		} else if isStalled {
+			for _, request := range c.abandonWrites(func(*writeRequest, bool) bool { return true }) {
+				request.writer.finishAttempt(request, nil, err, false)
+			}
+		}
+	})
+}
+
+// abandonWrites returns the selected unanswered requests, whose outcomes the connection then no longer reports.
+func (c *connection) abandonWrites(isSelected func(request *writeRequest, isSent bool) bool) (abandoned []*writeRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	attempts := c.writes.attempts.list()
+	for index, attempt := range attempts {
+		if attempt.request != nil && isSelected(attempt.request, c.writes.firstIndex+uint64(index) < c.writes.sentCount) {
+			abandoned, attempts[index].request = append(abandoned, attempt.request), nil
+		}
+	}
+	return abandoned
+}
+
+// failWrites follows the end of the connection. isRefused says that none of the sent writes had an effect.
+func (c *connection) failWrites(err error, isRefused bool) {
+	for _, request := range c.abandonWrites(func(_ *writeRequest, isSent bool) bool { return isSent }) {
+		request.writer.finishAttempt(request, nil, err, isRefused)
+	}
+	for _, request := range c.abandonWrites(func(*writeRequest, bool) bool { return true }) {
+		request.writer.finishAttempt(request, nil, err, true)
+	}
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
+
+func TestRequestsAreHeldOnlyForASlowNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 30 * time.Millisecond
+		for _, test := range []struct {
+			roundTrip, gap time.Duration
+			expectedCount  uint64
+		}{
+			{minHeldRoundTrip, 0, 1}, {minHeldRoundTrip - 1, 0, 2},
+			{roundTrip, roundTrip/batchesPerRoundTrip - 1, 1}, {roundTrip, roundTrip / batchesPerRoundTrip, 2}, {time.Second, maxHoldDelay, 2},
+		} {
+			c := startUnansweredConnection(t)
+			c.writes.roundTrip = test.roundTrip
+			c.startWrite(&writeRequest{})
+			synctest.Wait()
+			time.Sleep(test.gap)
+			c.startWrite(&writeRequest{})
+			if actual := c.countSentWrites(); actual != test.expectedCount {
+				t.Errorf("with %+v, %d of 2 unanswered requests left", test, actual)
+			}
+			if time.Sleep(test.roundTrip / batchesPerRoundTrip); c.countSentWrites() != 2 {
+				t.Errorf("with %+v, the second request is still held", test)
+			}
+		}
+	})
+}
+
+func startUnansweredConnection(t *testing.T) *connection {
+	c := newConnection(endpoint{}, time.Hour)
+	t.Cleanup(func() { c.fail(ErrClosed) })
+	go c.sendFrames(io.Discard)
+	return c
+}
+
+func (c *connection) countSentWrites() uint64 {
+	synctest.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writes.sentCount
+}
+
+func TestWritesStayWithinTheWindowAndAreAnsweredInAnyOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, requests := startUnansweredConnection(t), make([]writeRequest, 6)
+		for index := range requests {
+			requests[index].body = make([]byte, multiplex.WriteWindowBytes/4)
+			c.startWrite(&requests[index])
+		}
+		for answerCount, index := range []uint64{2, 0, 5, 1, 4, 3} {
+			if actual, expected := c.countSentWrites(), uint64(min(4+answerCount, 6)); actual != expected {
+				t.Fatalf("%d requests left after %d responses, expected %d", actual, answerCount, expected)
+			}
+			if request, err := c.removeAttempt(index); request != &requests[index] {
+				t.Fatalf("response %d went to another request, with error %v", index, err)
+			}
+			if _, err := c.removeAttempt(index); err == nil {
+				t.Fatalf("a second response to write %d was accepted", index)
+			}
+		}
+	})
+}

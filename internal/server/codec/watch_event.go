@@ -1,0 +1,157 @@
+package codec
+
+import (
+	"math"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// WatchEvent is an event on its way to a client, from this node's event loop or from the tile's owner.
+type WatchEvent struct {
+	node.WatchEvent
+	// Size is the memory that the event is charged with.
+	Size int
+	// IsPartial is set if another node has announced further cells of this event.
+	IsPartial bool
+	// isDowngraded is set if the event was agreed when this node got it, and no longer is.
+	isDowngraded bool
+	// encodedCells replaces Cells in an event from another node, whose Overlap has only a name.
+	encodedCells []byte
+}
+
+// NewUnreachableEvent returns the event of an overlap whose tile has no owner in reach.
+func NewUnreachableEvent(overlap string, digest uint64, isPartial bool) WatchEvent {
+	event := WatchEvent{IsPartial: isPartial}
+	event.Overlap, event.Digest = &topology.LocalOverlap{Name: overlap}, digest
+	event.Status, event.Reason = node.StatusUnsettled, agreement.Reason(sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
+	return event
+}
+
+// Expire turns an agreed event into an unsettled one, with its cells, if now is past its expiry. It reports whether it did.
+func (e *WatchEvent) Expire(now time.Duration) bool {
+	return now > e.Expiry && e.downgrade(agreement.ReasonTimeout)
+}
+
+func (e *WatchEvent) downgrade(reason agreement.Reason) (wasAgreed bool) {
+	if e.Status != node.StatusAgreed {
+		return false
+	}
+	e.Status, e.Reason, e.isDowngraded = node.StatusUnsettled, reason, true
+	return true
+}
+
+// ListDowngrades returns the agreed events that this node has sent as unsettled.
+func ListDowngrades(events []WatchEvent) (downgrades []*sheafv1.DowngradedEvent) {
+	for index := range events {
+		if event := &events[index]; event.isDowngraded {
+			// Heartbeats expire under overload, which repeating them at once would amplify.
+			isUrgent := event.IsSnapshot || len(event.Cells)+len(event.encodedCells) > 0
+			downgrades = append(downgrades, &sheafv1.DowngradedEvent{Overlap: event.Overlap.Name, Urgent: isUrgent})
+		}
+	}
+	return downgrades
+}
+
+// MaxEventBytes is the size at which an event's cells are continued in another event. It leaves room
+// for one more cell below the 4 MiB that gRPC libraries accept by default.
+const MaxEventBytes = 3 << 20
+
+// AppendWatchElapsed appends sheaf.v1.WatchResponse.elapsed_ms.
+func AppendWatchElapsed(buffer []byte, elapsed time.Duration) []byte {
+	return appendUnlessZero(buffer, tagWatchElapsed, uint64(elapsed.Milliseconds()))
+}
+
+// AppendWatchExpiry appends one element of sheaf.v1.ForwardWatchResponse.expiries_ns.
+func AppendWatchExpiry(buffer []byte, expiry time.Duration) []byte {
+	return appendVarint(buffer, tagWatchExpiries, uint64(expiry))
+}
+
+// Append appends one element of sheaf.v1.WatchResponse.events, and returns the cells that did
+// not fit. If there are any, it unsettles the event, because a part is not the agreed version.
+func (e *WatchEvent) Append(buffer []byte) (_ []byte, remaining []node.Cell) {
+	state := &e.OverlapState
+	buffer, start := beginMessage(buffer, tagWatchEvents)
+	buffer = append(appendString(buffer, tagEventOverlap, state.Overlap.Name), e.encodedCells...)
+	for remaining = e.Cells; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
+		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes)
+	}
+	if len(remaining) > 0 {
+		e.downgrade(agreement.ReasonBacklog)
+	}
+	buffer = appendFlag(buffer, tagEventPartial, e.IsPartial || len(remaining) > 0)
+	buffer = appendVarint(buffer, tagEventStatus, uint64(state.Status))
+	buffer = appendUnlessZero(buffer, tagEventVersion, getVersion(state))
+	buffer = appendUnlessZero(buffer, tagEventReason, uint64(state.Reason))
+	buffer = appendFlag(buffer, tagEventSnapshot, e.IsSnapshot)
+	if len(remaining) == 0 && e.Digest != 0 {
+		buffer = appendFixed64(buffer, tagEventDigest, e.Digest)
+	}
+	if state.HasResidual {
+		buffer = appendDouble(buffer, tagEventResidual, state.Residual)
+		buffer = appendUnlessZero(buffer, tagEventResidualAge, uint64(getResidualAgeMs(state)))
+	}
+	return endMessage(buffer, start), remaining
+}
+
+// DecodeForwardedEvents decodes a sheaf.v1.ForwardWatchResponse. The cells stay encoded, in the memory of data.
+// An agreed event without an expiry has expired.
+func DecodeForwardedEvents(data []byte) ([]WatchEvent, error) {
+	var events []WatchEvent
+	var expiries []uint64
+	reader := fieldReader{remaining: data}
+	for reader.readField() {
+		switch reader.tag {
+		case tagWatchEvents:
+			event, err := decodeWatchEvent(reader.bytes)
+			if err != nil {
+				return nil, err
+			}
+			events = append(events, event)
+		case tagWatchExpiries:
+			expiries = append(expiries, reader.scalar)
+		}
+	}
+	for index := range min(len(events), len(expiries)) {
+		events[index].Expiry = time.Duration(expiries[index])
+	}
+	return events, reader.checkEnd("ForwardWatchResponse")
+}
+
+// decodeWatchEvent is the inverse of Append, which puts the cells next to each other.
+func decodeWatchEvent(data []byte) (event WatchEvent, _ error) {
+	event.Overlap = new(topology.LocalOverlap)
+	var fromFirstCell []byte
+	reader := fieldReader{remaining: data}
+	for ; reader.readField(); data = reader.remaining {
+		switch reader.tag {
+		case tagEventCells:
+			if fromFirstCell == nil {
+				fromFirstCell = data
+			}
+			event.encodedCells = fromFirstCell[:len(fromFirstCell)-len(reader.remaining)]
+		case tagEventOverlap:
+			event.Overlap.Name = string(reader.bytes)
+		case tagEventPartial:
+			event.IsPartial = reader.scalar != 0
+		case tagEventStatus:
+			event.Status = node.Status(reader.scalar)
+		case tagEventVersion:
+			event.Version = reader.scalar
+		case tagEventReason:
+			event.Reason = agreement.Reason(reader.scalar)
+		case tagEventSnapshot:
+			event.IsSnapshot = reader.scalar != 0
+		case tagEventDigest:
+			event.Digest = reader.scalar
+		case tagEventResidual:
+			event.HasResidual, event.Residual = true, math.Float64frombits(reader.scalar)
+		case tagEventResidualAge:
+			event.ResidualAge = time.Duration(reader.scalar) * time.Millisecond
+		}
+	}
+	return event, reader.checkEnd("WatchEvent")
+}

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
+
+// sendOutput returns when the connection fails, or when the input has ended and each write has its response.
+func (m *multiplexer) sendOutput() {
+	var writes []*pendingWrite
+	var replies []reply
+	var responses []watchResponse
+	for isLast := false; !isLast; {
+		<-m.hasOutput
+		writes, isLast = m.writes.pipeline.takeResults(writes[:0])
+		m.mutex.Lock()
+		replies, m.replies = m.replies, replies[:0]
+		responses = m.takeWatchResponses(responses[:0])
+		m.mutex.Unlock()
+		if len(replies) >= maxQueuedReplyCount {
+			m.hasCapacity.notify()
+		}
+		if m.sendBatch(writes, replies, responses) != nil {
+			return
+		}
+		clear(writes)
+		clear(replies)
+		clear(responses)
+	}
+}
+
+// frameBuffer gathers frames for one write of the connection. After a failure it discards them.
+type frameBuffer struct {
+	*encodedMessage
+	write func([]byte) error
+	err   error
+}
+
+// flush writes the frames if they have at least minBytes.
+func (b *frameBuffer) flush(minBytes int) error {
+	if len(b.data) >= minBytes {
+		if b.err == nil {
+			b.err = b.write(b.data)
+		}
+		b.data = b.data[:0]
+	}
+	return b.err
+}
+
+// sendBatch releases every write and reply, even if it fails. The events come last, since they may expire.
+func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, responses []watchResponse) error {
+	output := frameBuffer{encodedMessage: acquireResponse(nil), write: m.connection.writeFrames}
+	defer releaseResponse(output.encodedMessage)
+	if len(writes) > 0 {
+		m.appendWriteResponses(&output, writes)
+	}
+	for _, queued := range replies {
+		if queued.responseBytes == 0 {
+			m.appendReply(&output, queued)
+		} else {
+			go m.sendLarge(func(output *frameBuffer) { m.appendReply(output, queued) })
+		}
+	}
+	for len(responses) > 0 {
+		count, size := measureBatch(responses, largeMessageBytes, func(response *watchResponse) int { return response.size })
+		if size < largeMessageBytes {
+			m.sendWatchResponses(&output, responses[:count])
+		} else {
+			large := slices.Clone(responses[:count])
+			go m.sendLarge(func(output *frameBuffer) { m.sendWatchResponses(output, large) })
+		}
+		responses = responses[count:]
+	}
+	return output.flush(1)
+}
+
+// sendLarge sends the only frame that appendFrame appends.
+func (m *multiplexer) sendLarge(appendFrame func(*frameBuffer)) {
+	m.largeMutex.Lock()
+	defer m.largeMutex.Unlock()
+	output := frameBuffer{encodedMessage: acquireResponse(nil), write: m.connection.writeLargeFrame}
+	defer releaseResponse(output.encodedMessage)
+	if appendFrame(&output); output.flush(1) != nil {
+		m.connection.disconnect()
+	}
+}
+
+func (m *multiplexer) appendWriteResponses(output *frameBuffer, writes []*pendingWrite) {
+	now := m.server.backend.Now()
+	for _, write := range writes {
+		buffer, payloadOffset := multiplex.BeginFrame(output.data, multiplex.KindWrite, write.ordinal)
+		output.data = multiplex.EndFrame(m.server.appendStreamResponse(buffer, write, now), payloadOffset)
+		_ = output.flush(largeMessageBytes) // The last flush reports a failure.
+	}
+	m.writes.releaseResults(writes)
+}
+
+func (m *multiplexer) appendReply(output *frameBuffer, queued reply) {
+	defer m.releaseReply(&queued)
+	buffer, payloadOffset := multiplex.BeginFrame(slices.Grow(output.data, queued.responseBytes), queued.kind, queued.callID)
+	if queued.appendPayload != nil && output.err == nil {
+		buffer, output.err = queued.appendPayload(buffer)
+	}
+	output.data = multiplex.EndFrame(buffer, payloadOffset)
+	_ = output.flush(largeMessageBytes) // The last flush reports a failure.
+}
+
+// sendWatchResponses writes responses together with the frames in output.
+func (m *multiplexer) sendWatchResponses(output *frameBuffer, responses []watchResponse) {
+	earlierBytes := len(output.data)
+	m.server.encodeUnexpired(responses, func(now time.Duration) {
+		output.data = output.data[:earlierBytes]
+		for index := range responses {
+			buffer, payloadOffset := multiplex.BeginFrame(output.data, multiplex.KindResponse, responses[index].sink.callID)
+			output.data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
+		}
+	})
+	if output.flush(1) == nil {
+		for index := range responses {
+			m.server.finishResponse(&responses[index])
+		}
+	}
+}

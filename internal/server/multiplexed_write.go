@@ -1,0 +1,101 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
+
+// multiplexedWrites feeds the writes of one multiplexer to their pipeline. While that is full they wait in a backlog,
+// so that the connection's other calls are still read. The receiver and the sender both use it.
+type multiplexedWrites struct {
+	pipeline *writePipeline
+	// refusal is nil if the connection's token permits writes.
+	refusal error
+
+	// mutex guards the input of pipeline and backlog.
+	mutex sync.Mutex
+	// backlog holds frames, and as much of limits.receivingBytes.
+	backlog []byte
+}
+
+// receiveWrite reads the next frame, which is a write of payloadBytes.
+func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader, payloadBytes int) (err error) {
+	refusal, receivingBytes := m.writes.refusal, m.server.limits.receivingBytes
+	if payloadBytes > largeMessageBytes && refusal == nil {
+		if refusal = receivingBytes.reserve(payloadBytes); refusal == nil {
+			defer receivingBytes.release(payloadBytes)
+			defer time.AfterFunc(transferTimeout, m.connection.interruptInput).Stop()
+		}
+	}
+	var frame multiplex.Frame
+	if refusal == nil {
+		frame, err = frames.ReadFrame()
+	} else {
+		err = frames.DiscardFrame(payloadBytes)
+	}
+	for err == nil && !m.writes.offer(frame, refusal) {
+		m.writes.submit()
+		err = m.hasCapacity.wait(ctx)
+	}
+	return err
+}
+
+// offer takes a request or its refusal, and reports so. It does not if the client exceeds its window, or the node its memory.
+func (w *multiplexedWrites) offer(frame multiplex.Frame, refusal error) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case len(w.backlog) == 0 && !w.pipeline.isFull():
+		w.pipeline.acceptRequest(frame.Payload, refusal)
+	case refusal == nil && len(w.backlog) < multiplex.WriteWindowBytes && w.pipeline.server.limits.receivingBytes.reserve(multiplex.HeaderBytes+len(frame.Payload)) == nil:
+		w.backlog = multiplex.AppendFrame(w.backlog, frame)
+		w.pipeline.submitReceived()
+	default:
+		return false
+	}
+	return true
+}
+
+func (w *multiplexedWrites) submit() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pipeline.submitReceived()
+}
+
+// releaseResults replaces answered writes in the pipeline with those of the backlog.
+func (w *multiplexedWrites) releaseResults(writes []*pendingWrite) {
+	w.pipeline.releaseResults(writes)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.backlog) == 0 {
+		return
+	}
+	rest := w.backlog
+	for len(rest) > 0 && !w.pipeline.isFull() {
+		var frame multiplex.Frame
+		frame, rest = multiplex.CutFrame(rest)
+		w.pipeline.acceptRequest(frame.Payload, nil)
+	}
+	w.shortenBacklog(rest)
+}
+
+// shortenBacklog keeps only rest, the end of the backlog, and submits the accepted requests. It needs the mutex.
+func (w *multiplexedWrites) shortenBacklog(rest []byte) {
+	w.pipeline.server.limits.receivingBytes.release(len(w.backlog) - len(rest))
+	if w.backlog = rest; len(rest) == 0 {
+		w.backlog = nil
+	}
+	w.pipeline.submitReceived()
+	w.pipeline.hasCapacity.notify()
+}
+
+// endInput drops the backlog, and returns the time within which each other write has its result.
+func (w *multiplexedWrites) endInput() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.shortenBacklog(nil)
+	return w.pipeline.endInput()
+}

@@ -1,0 +1,148 @@
+package server
+
+// The methods Write, ForwardWrites and WriteStream, each of which only feeds a writePipeline.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+)
+
+// runWrites calls deliver with the result of each encoded request, in order.
+func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]byte, deliver func(*pendingWrite)) error {
+	pipeline := s.newWritePipeline(ctx, mayForward)
+	for _, data := range requests {
+		pipeline.acceptRequest(data, nil)
+	}
+	// In one function of the event loop, a change of the tile's owner cannot refuse a request and admit a later one.
+	pipeline.submitBatch(math.MaxInt)
+	pipeline.endInput()
+	return pipeline.deliverResults(ctx, func(writes []*pendingWrite) error {
+		for _, write := range writes {
+			deliver(write)
+		}
+		return nil
+	})
+}
+
+func (s *Server) handleWrite(ctx context.Context, message *encodedWriteRequest) (response *encodedMessage, failure error) {
+	current := getCall(ctx)
+	current.clearRefused()
+	err := s.runWrites(ctx, current.mayForward(), [][]byte{message.data}, func(write *pendingWrite) {
+		if failure = write.err; failure == nil {
+			setOwnerHeaders(current.writer.Header(), write.owner)
+			response = &encodedMessage{(*sheafv1.WriteResponse)(nil), s.appendWriteResponse(nil, write, s.backend.Now())}
+		} else if _, isRefused := codec.ClassifyError(failure); isRefused {
+			markRefused(current.writer, current.request)
+		}
+	})
+	return response, cmp.Or(err, failure)
+}
+
+func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.ForwardWritesRequest) (*sheafv1.ForwardWritesResponse, error) {
+	if len(request.Requests) > maxBatchCount {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the batch has %d requests; the limit is %d", len(request.Requests), maxBatchCount))
+	}
+	response := new(sheafv1.ForwardWritesResponse)
+	return response, s.runWrites(ctx, false, request.Requests, func(write *pendingWrite) {
+		if write.err == nil {
+			response.Epoch = write.owner.Epoch
+		}
+		response.Responses = append(response.Responses, s.appendWriteResponse(nil, write, s.backend.Now()))
+	})
+}
+
+// handleWriteStream uses two goroutines, which exchange batches and not messages. This one decodes everything that
+// has arrived and submits it. The other encodes the results and flushes once.
+func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStream[encodedWriteRequest, encodedMessage]) error {
+	current, connection := getCall(ctx), stream.Conn()
+	pipeline := s.newWritePipeline(ctx, current.mayForward())
+	current.clearRefused()
+	current.body.stopDeadline()
+	current.body.beforeWait = pipeline.submitReceived
+	if err := connection.Send(nil); err != nil { // only the response headers
+		return err
+	}
+	// A shutdown ends the input alone, so that each submitted request still gets its response.
+	inputContext, cancelInput := s.withLifetime(ctx)
+	defer cancelInput(nil)
+	defer context.AfterFunc(inputContext, func() { _ = current.body.Close() })()
+
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	sender.Go(func() {
+		cancelInput(pipeline.deliverResults(ctx, func(writes []*pendingWrite) error { return s.sendWriteResponses(current, connection, writes) }))
+	})
+	defer pipeline.endInput()
+	defer pipeline.submitReceived()
+	err := receiveWrites(inputContext, connection, pipeline)
+	return cmp.Or(context.Cause(inputContext), err)
+}
+
+// receiveWrites returns nil at the end of the stream.
+func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn, pipeline *writePipeline) error {
+	var message encodedWriteRequest
+	for body := getCall(ctx).body; ; message.data = recycleBuffer(message.data) {
+		for pipeline.isFull() {
+			pipeline.submitReceived()
+			if err := pipeline.hasCapacity.wait(ctx); err != nil {
+				return err
+			}
+		}
+		err := connection.Receive(&message)
+		body.endMessage()
+		body.stopDeadline()
+		var refusal error
+		switch {
+		case err == nil:
+		case errors.Is(err, io.EOF):
+			return nil
+		case body.err != nil && !errors.Is(body.err, io.EOF):
+			return body.err
+		default:
+			if refusal = convertReceiveError(err); refusal == nil {
+				return err
+			}
+		}
+		pipeline.acceptRequest(message.data, refusal)
+	}
+}
+
+// convertReceiveError returns a refusal if err concerns one message, which Connect has consumed, or
+// nil if the stream cannot continue.
+func convertReceiveError(err error) error {
+	switch failure := toConnectError(err); failure.Code() {
+	case connect.CodeResourceExhausted:
+		return codec.ErrRequestTooLarge
+	case connect.CodeInvalidArgument:
+		const maxMessageBytes = 200 // The decoder quotes the input.
+		message := strings.ToValidUTF8(failure.Message()[:min(len(failure.Message()), maxMessageBytes)], "")
+		return &node.Error{Code: node.CodeInvalidArgument, IsRefused: true, Message: message}
+	default:
+		return nil
+	}
+}
+
+func (s *Server) sendWriteResponses(current *call, connection connect.StreamingHandlerConn, writes []*pendingWrite) (err error) {
+	response, now := acquireResponse((*sheafv1.WriteResponse)(nil)), s.backend.Now()
+	defer releaseResponse(response)
+	current.writer.cork()
+	for _, write := range writes {
+		response.data = s.appendStreamResponse(response.data[:0], write, now)
+		if err = connection.Send(response); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, current.writer.uncork())
+}

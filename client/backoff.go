@@ -38,13 +38,3 @@ func (b *backoff) waitForRetry(ctx context.Context, called *target) {
 		b.nextDelay = minNewTargetBackoff
 	}
 }
-
-// sleep waits for the duration, and reports false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

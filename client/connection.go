@@ -12,6 +12,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ type connection struct {
 	opened     chan struct{}
 	isDeclined atomic.Bool
 	// hasUnsent and holdTimer each make everything leave that is unsent.
-	hasUnsent chan struct{}
+	hasUnsent wait.Signal
 	holdTimer *time.Timer
 
 	mutex sync.Mutex
@@ -71,7 +72,7 @@ func (c *Client) getConnection(destination endpoint) *connection {
 
 func newConnection(destination endpoint, responseTimeout time.Duration) *connection {
 	c := &connection{
-		endpoint: destination, responseTimeout: responseTimeout, opened: make(chan struct{}), hasUnsent: make(chan struct{}, 1),
+		endpoint: destination, responseTimeout: responseTimeout, opened: make(chan struct{}), hasUnsent: wait.NewSignal(),
 		holdTimer: time.NewTimer(math.MaxInt64), calls: map[uint64]*multiplexedCall{}, silentSince: time.Now(),
 	}
 	c.writes.roundTrip = minHeldRoundTrip
@@ -126,20 +127,13 @@ func (c *connection) waitUntilOpen(ctx context.Context) error {
 	}
 }
 
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // queueFrame sends frame soon. The caller holds the mutex.
 func (c *connection) queueFrame(frame multiplex.Frame) {
 	c.unsent = multiplex.AppendFrame(c.unsent, frame)
 	if frame.Kind == multiplex.KindReadOverlap || frame.Kind == multiplex.KindReadTile {
 		c.scheduleSend(maxReadFrameDelay)
 	} else {
-		notify(c.hasUnsent)
+		c.hasUnsent.Notify()
 	}
 }
 
@@ -203,7 +197,7 @@ func (c *connection) receiveFrames(socket io.Reader) error {
 // responseTimeout, and gives it the same time to answer.
 func (c *connection) monitorSilence() {
 	var pingTime time.Time
-	for delay := c.responseTimeout; sleep(c.ctx, delay); {
+	for delay := c.responseTimeout; wait.Sleep(c.ctx, delay) == nil; {
 		c.mutex.Lock()
 		silence, isIdle := time.Since(c.silentSince), len(c.calls) == 0 && !c.isAwaitingInput
 		switch delay = c.responseTimeout; {

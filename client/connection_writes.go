@@ -103,9 +103,9 @@ func (c *connection) scheduleSend(maxDelay time.Duration) {
 	q := &c.writes
 	delay := min(q.roundTrip/batchesPerRoundTrip, maxDelay)
 	if q.inFlightBytes == 0 || q.unsent.Len() >= maxHeldBytes || q.roundTrip < minHeldRoundTrip {
-		notify(c.hasUnsent)
+		c.hasUnsent.Notify()
 	} else if remaining := delay - time.Since(q.sentAt); remaining <= 0 {
-		notify(c.hasUnsent)
+		c.hasUnsent.Notify()
 	} else if q.holdDelay == 0 || delay < q.holdDelay {
 		q.holdDelay = delay
 		c.holdTimer.Reset(remaining)
@@ -124,7 +124,7 @@ func (c *connection) takeWrites(buffer []byte) []byte {
 			break
 		}
 		if size > 0 && size+attempt.size > maxBatchBytes {
-			notify(c.hasUnsent)
+			c.hasUnsent.Notify()
 			break
 		}
 		size, q.inFlightBytes, q.sentCount = size+attempt.size, q.inFlightBytes+attempt.size, q.sentCount+1
@@ -168,7 +168,7 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 	}
 	wasFull := q.inFlightBytes >= multiplex.WriteWindowBytes
 	if q.inFlightBytes -= answered.size; q.unsent.Len() > 0 && (wasFull || q.inFlightBytes == 0) {
-		notify(c.hasUnsent)
+		c.hasUnsent.Notify()
 	}
 	return answered.request, nil
 }

@@ -13,6 +13,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ type multiplexedCall struct {
 	connection *connection
 	id         uint64
 	isWatch    bool
-	hasFrames  chan struct{}
+	hasFrames  wait.Signal
 	// The connection's mutex guards received and isPaused.
 	received []byte
 	isPaused bool
@@ -36,7 +37,7 @@ type multiplexedCall struct {
 }
 
 // callPool lets reads reuse the buffers of earlier ones.
-var callPool = sync.Pool{New: func() any { return &multiplexedCall{hasFrames: make(chan struct{}, 1)} }}
+var callPool = sync.Pool{New: func() any { return &multiplexedCall{hasFrames: wait.NewSignal()} }}
 
 // startCall sends request on a multiplexed connection. It returns neither a call nor an error if the
 // request needs an ordinary call.
@@ -87,7 +88,7 @@ func (c *connection) deliverFrame(frame multiplex.Frame) {
 		return
 	}
 	call.received = multiplex.AppendFrame(call.received, frame)
-	notify(call.hasFrames)
+	call.hasFrames.Notify()
 	if call.isWatch && !call.isPaused && len(call.received) >= maxUnconsumedBytes {
 		call.isPaused = true
 		c.queueFrame(multiplex.Frame{Kind: multiplex.KindPauseWatch, CallID: call.id})

@@ -7,6 +7,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -43,7 +44,7 @@ func (r *router) runOwnerWatch(address string, watch *ownerWatch) {
 		if r.receiveOwners(address, watch); watch.isConnected.Swap(false) {
 			retry = backoff{maxDelay: maxReconnectDelay}
 		}
-		sleep(r.ctx, retry.takeDelay())
+		_ = wait.Sleep(r.ctx, retry.takeDelay()) // The loop checks the context.
 	}
 }
 

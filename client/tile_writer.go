@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 // tileWriter sends and retries the write requests of one tile.
@@ -115,7 +116,7 @@ func (w *tileWriter) abandonAttempts(replaced *target) {
 		if !connection.isOpened() {
 			connection.fail(newReplacedError(replaced))
 		}
-		sleep(w.client.ctx, redirectTimeout)
+		_ = wait.Sleep(w.client.ctx, redirectTimeout) // The attempts end either way.
 	}
 	abandoned := connection.abandonWrites(func(request *writeRequest, _ bool) bool { return request.target == replaced })
 	for _, request := range abandoned {

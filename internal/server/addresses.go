@@ -24,6 +24,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
@@ -37,7 +38,7 @@ const (
 
 // checkNewAddresses fails unless each running node is reached at the addresses that next gives it.
 func (s *Server) checkNewAddresses(ctx context.Context, next []*topology.Peer) error {
-	local := s.owners.getTopology()
+	local := s.owners.Topology()
 	checks, checkContext := errgroup.WithContext(ctx)
 	checks.SetLimit(maxAddressCheckCount)
 	for _, moved := range next {
@@ -57,7 +58,7 @@ func (s *Server) checkNewAddresses(ctx context.Context, next []*topology.Peer) e
 }
 
 func (s *Server) reachNewAddresses(ctx context.Context, present, moved *topology.Peer) error {
-	client := newForwardClient[sheafv1.TryAddressesRequest, sheafv1.TryAddressesResponse](s.peers, sheafv1connect.ForwardServiceTryAddressesProcedure)
+	client := forward.NewClient[sheafv1.TryAddressesRequest, sheafv1.TryAddressesResponse](s.peers, sheafv1connect.ForwardServiceTryAddressesProcedure)
 	request := &sheafv1.TryAddressesRequest{Node: moved.Name, PeerAddress: moved.PeerAddress, ClientAddress: moved.ClientAddress, ProbeToken: rand.Uint64()}
 	send := func(address string) (*connect.Response[sheafv1.TryAddressesResponse], error) {
 		callContext, cancel := context.WithTimeout(ctx, addressCheckTimeout)
@@ -89,7 +90,7 @@ func (s *Server) reachNewAddresses(ctx context.Context, present, moved *topology
 }
 
 func (s *Server) handleTryAddresses(_ context.Context, request *sheafv1.TryAddressesRequest) (*sheafv1.TryAddressesResponse, error) {
-	if name := s.owners.getTopology().Self.Name; request.Node != name || s.tryAddresses == nil {
+	if name := s.owners.Topology().Self.Name; request.Node != name || s.tryAddresses == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q answers, expected %.80q", name, request.Node))
 	}
 	hasReceivedProbe, err := s.tryAddresses(request.PeerAddress, request.ClientAddress, request.ProbeToken)
@@ -102,7 +103,7 @@ func (s *Server) handleTryAddresses(_ context.Context, request *sheafv1.TryAddre
 // findFileAddress returns the client_address that the node's file gives the node at address, or else address. It
 // never returns that of another node, whose answer would pass for the called one's.
 func (s *Server) findFileAddress(address string) string {
-	nodes := s.owners.getTopology().Nodes
+	nodes := s.owners.Topology().Nodes
 	findIndex := func(address string) int {
 		return slices.IndexFunc(nodes, func(node *topology.Peer) bool { return node.ClientAddress == address })
 	}

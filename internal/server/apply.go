@@ -109,7 +109,7 @@ type rollout struct {
 // check surveys the nodes once. The rollout does not wait for a tile with a replica on an unreachable node, since
 // an added node may be started only after the command.
 func (r *rollout) check(ctx context.Context) (*sheafv1.CommandProgress, error) {
-	local := r.server.owners.getTopology()
+	local := r.server.owners.Topology()
 	state, err := r.server.getClusterState(ctx)
 	if err != nil || local.Generation < r.generation {
 		return &sheafv1.CommandProgress{Detail: "waiting for the controller's node to install the generation", Revision: local.Revision}, err

@@ -15,6 +15,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 const (
@@ -48,8 +49,8 @@ func (s *Server) checkReversals(current *clusterstate.Document, generation uint6
 // explainConflict returns err, the failure of a change that was checked against checkedGeneration, with advice if
 // another change has been applied first.
 func (s *Server) explainConflict(checkedGeneration uint64, err error) error {
-	generation := s.owners.getTopology().Generation
-	if code, _ := codec.ClassifyError(err); generation <= checkedGeneration || code != connect.CodeFailedPrecondition || isNotOwner(err) {
+	generation := s.owners.Topology().Generation
+	if code, _ := codec.ClassifyError(err); generation <= checkedGeneration || code != connect.CodeFailedPrecondition || forward.IsNotOwner(err) {
 		return err
 	}
 	s.conflictGeneration.Store(generation)

@@ -28,7 +28,7 @@ func drainStream[Response any](stream *connect.ServerStreamForClient[Response], 
 
 func (n *testNode) waitForClusterState(t *testing.T) {
 	t.Helper()
-	waitUntil(t, "the node has a cluster state", func() bool { return n.owners.getTopology().Revision > 0 })
+	waitUntil(t, "the node has a cluster state", func() bool { return n.owners.Topology().Revision > 0 })
 }
 
 // applyChange applies the successor of the node's topology that change makes.
@@ -107,11 +107,11 @@ func TestNewNameWaitsForItsDefinition(t *testing.T) {
 	west.stalledGeneration.Store(2)
 	var tasks errgroup.Group
 	tasks.Go(func() error { return west.applyChange(t.Context(), addWestStrip("yard")) })
-	waitUntil(t, "the node has generation 2", func() bool { return west.owners.getTopology().Generation == 2 })
+	waitUntil(t, "the node has generation 2", func() bool { return west.owners.Topology().Generation == 2 })
 
 	status, err := west.client.GetClusterStatus(t.Context(), &sheafv1.GetClusterStatusRequest{NodesOnly: true, TimeoutMs: testTimeoutMs})
 	requireNoError(t, err)
-	if revision := west.owners.getTopology().RoutesByTile["west"].DefinitionRevision; status.LowestRevision >= revision {
+	if revision := west.owners.Topology().RoutesByTile["west"].DefinitionRevision; status.LowestRevision >= revision {
 		t.Errorf("lowest revision is %d, expected less than %d while a node compiles", status.LowestRevision, revision)
 	}
 	west.commitWrites(t, newPositionWrite("train", 1))
@@ -123,7 +123,7 @@ func TestNewNameWaitsForItsDefinition(t *testing.T) {
 		_, err := west.client.Write(t.Context(), newWestRequest(write))
 		return err
 	})
-	waitUntil(t, "the write waits", func() bool { return west.server.limits.unaryCalls.usage.Load() > 0 })
+	waitUntil(t, "the write waits", func() bool { return west.server.limits.unaryCalls.Usage.Load() > 0 })
 	west.stalledGeneration.Store(0)
 	requireNoError(t, tasks.Wait())
 	west.callJSON(t, "ReadTile", `{"tile": "west", "strips": ["shed"]}`).checkError(t, connect.CodeNotFound, "shed")

@@ -16,6 +16,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 type callKind uint8
@@ -42,12 +45,24 @@ type call struct {
 	// gzipBody is nil unless it is the source of body.
 	gzipBody *gzipBody
 	// responseMemory is nil until the call holds a part of limits.responseBytes.
-	responseMemory *memoryHolder
+	responseMemory *quota.Holder
+	// unreservedBytes is the part of the response that responseMemory does not count.
+	unreservedBytes int
 	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
 	authorization, forwardMode string
 }
 
 func (c *call) mayForward() bool { return c.forwardMode == "" }
+
+// newHolder returns a share of memory that the call loses if its client stops reading.
+func (c *call) newHolder(memory *quota.Memory) *quota.Holder {
+	return memory.NewHolder(c.writer.progress.Load, c.writer.interrupt)
+}
+
+// newForwardCall prepares to forward the call of ctx to the owner of tile.
+func (s *Server) newForwardCall(ctx context.Context, tile *owners.Tile) forward.Call {
+	return forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: getCall(ctx).authorization}
+}
 
 type callContextKey struct{}
 
@@ -67,15 +82,15 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		}
 		if kind >= serverStreamCall {
 			connection := getConnection(request.Context())
-			if err := connection.beginStream(); err != nil {
+			if err := connection.BeginStream(); err != nil {
 				s.refuseRequest(writer, request, err)
 				return
 			}
-			defer connection.endStream()
+			defer connection.EndStream()
 			// nginx otherwise holds a response back until it fills a buffer.
 			writer.Header().Set("X-Accel-Buffering", "no")
 		}
-		if err := calls.reserve(1); err != nil {
+		if err := calls.Reserve(1); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
 		}
@@ -91,9 +106,9 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			current.gzipBody.releaseMessage()
 			current.writer.finish()
 			if current.responseMemory != nil {
-				current.responseMemory.close()
+				current.responseMemory.Close()
 			}
-			calls.release(1)
+			calls.Release(1)
 		}()
 
 		if kind == bidiStreamCall && request.ProtoMajor > 1 {
@@ -165,19 +180,19 @@ func (c *call) bufferBody() error {
 	return nil
 }
 
-// reserveResponse accounts for a response of about size bytes until the call ends.
+// reserveResponse accounts for about size further bytes of the response until the call ends.
 func (s *Server) reserveResponse(ctx context.Context, size int) error {
-	if size < largeMessageBytes {
+	current := getCall(ctx)
+	if current.unreservedBytes += size; current.unreservedBytes < largeMessageBytes {
 		return nil
 	}
-	current := getCall(ctx)
-	if current.responseMemory == nil {
-		current.responseMemory = s.limits.responseBytes.newHolder(current.writer.progress.Load, current.writer.interrupt)
+	if size, current.unreservedBytes = current.unreservedBytes, 0; current.responseMemory == nil {
+		current.responseMemory = current.newHolder(s.limits.responseBytes)
 	}
-	if err := current.responseMemory.reserve(size); err != nil {
+	if err := current.responseMemory.Reserve(size); err != nil {
 		return err
 	}
-	current.writer.progress.Add(1) // A forwarded response is reserved as it arrives.
+	current.responseMemory.RecordProgress() // A forwarded response is reserved as it arrives.
 	current.writer.setWriteDeadline(time.Now().Add(transferTimeout))
 	return nil
 }
@@ -222,7 +237,7 @@ func toConnectError(err error) *connect.Error {
 	converted := connect.NewError(code, err)
 	if refusal, isNotOwner := errors.AsType[*codec.NotOwnerError](err); isNotOwner {
 		converted.Meta().Set(sheafv1.NotOwnerHeader, "true")
-		setOwnerHeaders(converted.Meta(), refusal.Owner)
+		owners.SetHeaders(converted.Meta(), refusal.Owner)
 	}
 	return converted
 }

@@ -24,6 +24,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 // testTimeoutMs is the timeout of reads that must be agreed, even on a busy machine.
@@ -33,7 +36,7 @@ const testTimeoutMs = 20_000
 type testNode struct {
 	local  *topology.Local
 	server *Server
-	owners *Owners
+	owners *owners.Table
 	// tile is the tile that prefers this node.
 	tile string
 	url  string
@@ -45,7 +48,7 @@ type testNode struct {
 	startTime time.Time
 	// Each reading moves the server's clock ahead of the node's by serverClockStep, as if it were slow.
 	serverClockStep, serverClockOffset atomic.Int64
-	hasWork                            signal
+	hasWork                            wait.Signal
 	// isIsolated drops the node's datagrams in both directions.
 	isIsolated atomic.Bool
 	// No task completes while the node runs stalledGeneration.
@@ -65,7 +68,7 @@ func (n *testNode) Submit(function func(*node.Node)) {
 	n.mutex.Lock()
 	n.submitted = append(n.submitted, function)
 	n.mutex.Unlock()
-	n.hasWork.notify()
+	n.hasWork.Notify()
 }
 
 func (n *testNode) RunTask(task func()) { task() }
@@ -93,7 +96,7 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		for _, task := range output.Tasks {
 			go func() {
 				finish := task()
-				for ctx.Err() == nil && n.owners.getTopology().Generation == n.stalledGeneration.Load() {
+				for ctx.Err() == nil && n.owners.Topology().Generation == n.stalledGeneration.Load() {
 					time.Sleep(time.Millisecond)
 				}
 				n.Submit(finish)
@@ -172,10 +175,10 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	var nodes []*testNode
 	peers := make(map[topology.NodeID]*testNode)
 	for _, spec := range file.Nodes {
-		member := &testNode{startTime: time.Now(), hasWork: newSignal()}
+		member := &testNode{startTime: time.Now(), hasWork: wait.NewSignal()}
 		member.local, err = compiled.Localize(spec.Name)
 		requireNoError(t, err)
-		member.owners = NewOwners(member.local)
+		member.owners = owners.NewTable(member.local)
 		nodes, peers[member.local.Self.ID] = append(nodes, member), member
 	}
 	loopContext, stopLoops := context.WithCancel(context.Background())
@@ -211,17 +214,17 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	return cluster
 }
 
-func (n *testNode) getTileOwner(tile string) *tileOwner {
-	return n.owners.get(n.local.RoutesByTile[tile])
+func (n *testNode) getTileOwner(tile string) *owners.Tile {
+	return n.owners.Get(n.local.RoutesByTile[tile])
 }
 
 func (n *testNode) waitUntilOwner(t testing.TB, tile string) {
 	t.Helper()
-	waitUntil(t, n.local.Self.Name+" owns "+tile, func() bool { return n.owners.isSelf(n.getTileOwner(tile).view.Load().Ownership) })
+	waitUntil(t, n.local.Self.Name+" owns "+tile, func() bool { return n.owners.IsSelf(n.getTileOwner(tile).View.Load().Ownership) })
 }
 
 func (n *testNode) startServer(t testing.TB, listener net.Listener, credentialsDirectory string) {
-	config := Config{Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / ownerTimeoutFactor, SoftwareVersion: "test"}
+	config := Config{Backend: n, Owners: n.owners, FailureTimeout: testTimeoutMs * time.Millisecond / forward.OwnerTimeoutFactor, SoftwareVersion: "test"}
 	http1, http2 := &http.Transport{}, &http.Transport{Protocols: new(http.Protocols)}
 	if credentialsDirectory == "" {
 		n.url = "http://" + listener.Addr().String()
@@ -356,6 +359,6 @@ func (n *testNode) readLocalCells(t testing.TB) []*sheafv1.Cell {
 func (n *testNode) waitUntilIdle(t testing.TB) {
 	t.Helper()
 	for _, limit := range n.server.limits.listCallQuotas() {
-		waitUntil(t, limit.name+" is unused", func() bool { return limit.usage.Load() == 0 })
+		waitUntil(t, limit.Name+" is unused", func() bool { return limit.Usage.Load() == 0 })
 	}
 }

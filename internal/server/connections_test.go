@@ -41,12 +41,12 @@ func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
 	watcher.sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west", HeartbeatIntervalMs: 60_000})
 	watcher.receiveFrame(t, multiplex.KindResponse, 1, new(sheafv1.WatchResponse))
 	limit := west.server.limits.connections
-	for range limit.capacity {
+	for range limit.Capacity {
 		west.upgradeConnection(t)
 		west.upgradeConnection(t)
 	}
-	if usage := limit.usage.Load(); usage != limit.capacity {
-		t.Errorf("%d connections are open, expected %d", usage, limit.capacity)
+	if usage := limit.Usage.Load(); usage != limit.Capacity {
+		t.Errorf("%d connections are open, expected %d", usage, limit.Capacity)
 	}
 	idle.checkEnd(t)
 	if result := west.callJSON(t, "Write", formatRequest(validWrite)); result.status != http.StatusOK {
@@ -59,7 +59,7 @@ func TestWatchesCannotTakeEveryConnection(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west.startSecondServer(t)
 	var last io.Closer
-	for range west.server.limits.streamConnections.capacity {
+	for range west.server.limits.streamConnections.Capacity {
 		watcher := west.upgradeConnection(t)
 		watcher.sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west"})
 		watcher.receiveFrame(t, multiplex.KindResponse, 1, new(sheafv1.WatchResponse))
@@ -78,5 +78,5 @@ func TestWatchesCannotTakeEveryConnection(t *testing.T) {
 
 	requireNoError(t, last.Close())
 	limit := west.server.limits.streamConnections
-	waitUntil(t, "the closed watch has released its connection", func() bool { return limit.usage.Load() == limit.capacity-1 })
+	waitUntil(t, "the closed watch has released its connection", func() bool { return limit.Usage.Load() == limit.Capacity-1 })
 }

@@ -14,8 +14,10 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -28,46 +30,23 @@ const (
 
 // newCommandHandler returns the handler of a command, whose function run is called at the controller only.
 func newCommandHandler[Request, Response any](s *Server, procedure string, run func(context.Context, *Request, func(*Response) error) error, options ...connect.HandlerOption) http.Handler {
-	client := newForwardClient[Request, Response](s.peers, procedure)
+	client := forward.NewClient[Request, Response](s.peers, procedure)
 	return connect.NewServerStreamHandlerSimple(procedure, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
 		ctx, cancel := s.withLifetime(ctx)
 		defer cancel(nil)
 		tile := s.getStateTile()
 		if !getCall(ctx).mayForward() {
-			return s.addRouteOwner(tile.route.Load(), run(ctx, request, stream.Send))
+			return s.addRouteOwner(tile.Route.Load(), run(ctx, request, stream.Send))
 		}
-		err := s.callOwner(ctx, tile, s.ownerTimeout, func(target *topology.Peer) (retryKind, error) {
-			var err error
-			if s.owners.isSelfNode(target) {
-				err = run(ctx, request, stream.Send)
-			} else {
-				err = relayStream(ctx, s.newRemoteAttempt(ctx, tile, target), client, request, stream.Send)
-			}
-			return classifyRetry(err), err
-		})
-		if classifyRetry(err) != retryNever && ctx.Err() == nil {
-			return fmt.Errorf("no controller answers; it needs two of the nodes %q: %w", survey.ListNames(tile.route.Load().Replicas), err)
+		err := forward.RelayStream(ctx, s.newForwardCall(ctx, tile), client, request, stream.Send, func() error { return run(ctx, request, stream.Send) })
+		if forward.IsTransient(err) && ctx.Err() == nil {
+			return fmt.Errorf("no controller answers; it needs two of the nodes %q: %w", survey.ListNames(tile.Route.Load().Replicas), err)
 		}
 		return err
 	}, options...)
 }
 
-// relayStream passes on the responses of a call to another node until that ends.
-func relayStream[Request, Response any](ctx context.Context, attempt *remoteAttempt, client *connect.Client[Request, Response], request *Request, send func(*Response) error) error {
-	stream, err := client.CallServerStream(attempt.Attach(ctx), connect.NewRequest(request))
-	if err != nil {
-		return attempt.convertError(ctx, err)
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		if err := send(stream.Msg()); err != nil {
-			return err
-		}
-	}
-	return attempt.convertError(ctx, stream.Err())
-}
-
-func (s *Server) getStateTile() *tileOwner { return s.owners.get(s.owners.getTopology().StateRoute) }
+func (s *Server) getStateTile() *owners.Tile { return s.owners.Get(s.owners.Topology().StateRoute) }
 
 // stepCommand makes the controller, which must be this node, take the command's next step.
 func (s *Server) stepCommand(ctx context.Context, command controller.Command) (controller.Progress, error) {
@@ -91,10 +70,8 @@ func pollProgress(ctx context.Context, step func() (*sheafv1.CommandProgress, er
 			}
 			sentDetail, sentAt = progress.Detail, time.Now()
 		}
-		select {
-		case <-time.After(commandPollInterval):
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		if err := wait.Sleep(ctx, commandPollInterval); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -121,7 +98,7 @@ func (s *Server) moveTile(ctx context.Context, request *sheafv1.MoveTileRequest,
 	if _, err := s.stepCommand(ctx, controller.Command{}); err != nil {
 		return err
 	}
-	local := s.owners.getTopology()
+	local := s.owners.Topology()
 	route, err := codec.ResolveRoute(local, request.Tile)
 	if err != nil {
 		return err
@@ -159,7 +136,7 @@ func (s *Server) undrainMachine(ctx context.Context, request *sheafv1.UndrainReq
 // the controller within timeout.
 func (s *Server) queryController(ctx context.Context, timeout time.Duration) <-chan *sheafv1.ControllerStatus {
 	result := make(chan *sheafv1.ControllerStatus, 1)
-	if !s.owners.isSelf(s.getStateTile().view.Load().Ownership) {
+	if !s.owners.IsSelf(s.getStateTile().View.Load().Ownership) {
 		close(result)
 		return result
 	}
@@ -171,7 +148,7 @@ func (s *Server) queryController(ctx context.Context, timeout time.Duration) <-c
 		if err != nil {
 			return
 		}
-		local := s.owners.getTopology()
+		local := s.owners.Topology()
 		status := survey.NewControllerStatus(local)
 		status.Node, status.MoveCount, status.UnhealthyNodes = local.Self.Name, progress.MoveCount, progress.UnhealthyNodes
 		// Both come from one revision, because a machine that only the first lists counts as safe to stop.

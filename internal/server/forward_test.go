@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +18,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 const statusAgreed = sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
@@ -56,7 +57,7 @@ func (n *testNode) readWestCells(t *testing.T, request *sheafv1.ReadTileRequest)
 
 func checkOwnerHeaders(t *testing.T, header http.Header, expected *testNode) {
 	t.Helper()
-	if address := header.Get(sheafv1.OwnerHeader); address != expected.local.Self.ClientAddress || parseEpochHeader(header) == 0 {
+	if address := header.Get(sheafv1.OwnerHeader); address != expected.local.Self.ClientAddress || owners.ParseEpochHeader(header) == 0 {
 		t.Errorf("headers are %v, expected the owner %s and an epoch", header, expected.local.Self.ClientAddress)
 	}
 }
@@ -172,9 +173,9 @@ func TestNodeThatMustNotForwardNamesTheOwner(t *testing.T) {
 func TestNodesThatNameEachOtherAsOwnerDoNotLoop(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	cluster.central.server.ownerTimeout = briefOwnerTimeout
+	cluster.central.server.forwarder.OwnerTimeout = forward.BriefOwnerTimeout
 	for _, pair := range [][2]*testNode{{cluster.central, cluster.east}, {cluster.east, cluster.central}} {
-		pair[0].owners.learn(pair[0].getTileOwner("west"), node.Ownership{Node: pair[1].local.Self, Epoch: 1 << 60})
+		pair[0].owners.Learn(pair[0].getTileOwner("west"), node.Ownership{Node: pair[1].local.Self, Epoch: 1 << 60})
 	}
 	cluster.central.callJSON(t, "Write", formatRequest(validWrite)).checkRefusal(t, connect.CodeUnavailable, "no owner in reach")
 	if metrics := cluster.east.sendHTTP(t, "/metrics", "").body; strings.Contains(metrics, "sheaf_forwarded_requests_total{") {
@@ -246,33 +247,10 @@ func TestStreamSurvivesChangesOfOwner(t *testing.T) {
 			t.Parallel()
 			entry, fault := test(t, startFailoverCluster(t))
 			streamPositions(t, entry, 2000, []string{"west"}, fault)
-			if owner := entry.getTileOwner("west").view.Load().Node; owner.Name == "n0" {
+			if owner := entry.getTileOwner("west").View.Load().Node; owner.Name == "n0" {
 				t.Error("the tile has not moved")
 			}
 		})
-	}
-}
-
-func TestOnlyRefusedAndSequencedWritesAreSentAgain(t *testing.T) {
-	unknown, refused := &node.Error{Code: node.CodeUnavailable}, &node.Error{Code: node.CodeUnavailable, IsRefused: true, IsNotOwner: true}
-	writesByLetter := map[rune]*pendingWrite{
-		'c': {}, 'r': {err: refused}, 'u': {err: unknown}, 's': {err: unknown, request: node.WriteRequest{Producer: "p"}},
-		'i': {err: &node.Error{Code: node.CodeInvalidArgument, IsRefused: true}}, 'p': {err: &node.Error{Code: node.CodeFailedPrecondition, IsRefused: true}},
-	}
-	for letters, expected := range map[string][]int{
-		"crs": {1, 2}, "u": nil, "sur": {2}, "rc": nil, "rir": {0, 2}, "rpr": {2},
-	} {
-		var writes []*pendingWrite
-		for _, letter := range letters {
-			writes = append(writes, &pendingWrite{err: writesByLetter[letter].err, request: writesByLetter[letter].request})
-		}
-		var actual []int
-		for _, retry := range selectRetries(writes) {
-			actual = append(actual, slices.Index(writes, retry))
-		}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("of %q, the writes %v are sent again, expected %v", letters, actual, expected)
-		}
 	}
 }
 
@@ -295,7 +273,7 @@ func TestWriteWithoutSequenceWaitsForTheSuccessorOfADeadOwner(t *testing.T) {
 	cluster.west.kill(t)
 	waitUntil(t, "the spare has no connection", func() bool {
 		cluster.spare.server.peers.CloseIdleConnections()
-		return cluster.spare.server.limits.dialedConnections.usage.Load() == 0
+		return cluster.spare.server.limits.dialedConnections.Usage.Load() == 0
 	})
 	if result := cluster.spare.callJSON(t, "Write", formatRequest(validWrite)); result.status != http.StatusOK {
 		t.Errorf("the write gave %+v, expected status 200", result)
@@ -305,14 +283,14 @@ func TestWriteWithoutSequenceWaitsForTheSuccessorOfADeadOwner(t *testing.T) {
 func TestRefusalAfterUnansweredAttemptIsNotReportedAsOne(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	cluster.spare.server.ownerTimeout = briefOwnerTimeout
+	cluster.spare.server.forwarder.OwnerTimeout = forward.BriefOwnerTimeout
 	cluster.west.freeze(t)
 	outcome := make(chan error)
 	go func() {
 		_, err := cluster.spare.client.Write(t.Context(), newSequencedRequest(1, newPositionWrite("train", 1)))
 		outcome <- err
 	}()
-	waitUntil(t, "the write has reached the owner", func() bool { return cluster.west.server.limits.pendingWriteBytes.usage.Load() > 0 })
+	waitUntil(t, "the write has reached the owner", func() bool { return cluster.west.server.limits.pendingWriteBytes.Usage.Load() > 0 })
 	requireNoError(t, cluster.west.server.httpServer.Close())
 	if failure, _ := errors.AsType[*connect.Error](<-outcome); failure == nil || failure.Code() != connect.CodeUnavailable || failure.Meta().Get(sheafv1.OutcomeHeader) != "" {
 		t.Errorf("error %v, expected unavailable with an unknown outcome", failure)
@@ -323,7 +301,7 @@ func TestRefusalAfterUnansweredAttemptIsNotReportedAsOne(t *testing.T) {
 func TestReplicaAnswersOnlyReadsThatAcceptIt(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	cluster.spare.server.ownerTimeout, cluster.central.server.ownerTimeout = time.Second, time.Second
+	cluster.spare.server.forwarder.OwnerTimeout, cluster.central.server.forwarder.OwnerTimeout = time.Second, time.Second
 	session := cluster.west.commitWrites(t, newPositionWrite("train", 1)).Session
 	for _, backup := range []*testNode{cluster.central, cluster.east} {
 		waitUntil(t, "the backup holds the write as committed", func() bool {
@@ -345,23 +323,10 @@ func TestReplicaAnswersOnlyReadsThatAcceptIt(t *testing.T) {
 	}
 }
 
-// A replica is not the owner, which must not end a call whose connection takes longer than suspicionDelay to open.
-func TestReplicaReadWaitsForASlowConnection(t *testing.T) {
-	t.Parallel()
-	cluster := startClusterWithOptions(t, clusterOptions{})
-	server := cluster.west.server
-	attempt := &remoteAttempt{server: server, tile: cluster.west.getTileOwner("west"), target: cluster.central.local.Self}
-	attempt.ForwardMode = sheafv1.ForwardReplica
-	requireNoError(t, attempt.run(t.Context(), func(ctx context.Context) error {
-		time.Sleep(10 * server.suspicionDelay)
-		return ctx.Err()
-	}))
-}
-
 func TestForwardedWriteEndsWhileItsSilentOwnerKeepsTheTile(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	cluster.spare.server.ownerTimeout = minOwnerTimeout
+	cluster.spare.server.forwarder.OwnerTimeout = forward.MinOwnerTimeout
 	cluster.west.freeze(t)
 	startTime := time.Now()
 	_, err := cluster.spare.client.Write(t.Context(), newSequencedRequest(1, newPositionWrite("train", 1)))

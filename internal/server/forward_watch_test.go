@@ -11,6 +11,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 // watchWest watches the tile "west" through n, up to its first agreed event.
@@ -67,7 +68,7 @@ func TestWatchSurvivesChangesOfOwner(t *testing.T) {
 func TestWatchWithoutOwnerKeepsReportingUnsettled(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	cluster.spare.server.ownerTimeout = briefOwnerTimeout
+	cluster.spare.server.forwarder.OwnerTimeout = forward.BriefOwnerTimeout
 	stream := cluster.spare.watchWest(t, &sheafv1.WatchRequest{HeartbeatIntervalMs: 50})
 	cluster.west.kill(t)
 	unreachableCount := 0
@@ -99,23 +100,6 @@ func TestEventThatExpiresAfterItLeftTheOwnerIsUnsettledAndRepeated(t *testing.T)
 	receiveUntil(t, stream, isAgreed)
 }
 
-func TestConvertedExpiryIsNeverLate(t *testing.T) {
-	const readingTime = time.Hour
-	for _, rate := range []float64{0.9, 1, 1.1} {
-		// readRemoteClock returns the forwarding node's clock at a time of the owner.
-		readRemoteClock := func(local time.Duration) time.Duration { return time.Minute + time.Duration(rate*float64(local)) }
-		for _, delay := range []time.Duration{time.Microsecond, time.Second} {
-			pairing := clockPairing{remote: readRemoteClock(readingTime), local: readingTime + delay}
-			for _, distance := range []time.Duration{-time.Second, 0, 200 * time.Millisecond} {
-				expiry := pairing.local + distance
-				if margin := readRemoteClock(expiry) - pairing.convertTime(expiry); margin < 0 || margin > 2*delay+distance.Abs()/5 {
-					t.Errorf("at rate %v, delay %v and distance %v the expiry is %v early", rate, delay, distance, margin)
-				}
-			}
-		}
-	}
-}
-
 func TestClientResumesWatchFromDigest(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
@@ -135,7 +119,7 @@ func TestMultiplexedCallsFollowAHandover(t *testing.T) {
 	watcher := cluster.west.upgradeConnection(t)
 	watcher.sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: 60_000})
 	watcher.receiveFrame(t, multiplex.KindResponse, 1, new(sheafv1.WatchResponse))
-	epoch := cluster.west.getTileOwner("west").ownEpoch.Load()
+	epoch := cluster.west.getTileOwner("west").OwnEpoch.Load()
 	cluster.west.Submit((*node.Node).BeginLeave)
 
 	var located sheafv1.LocateTileResponse
@@ -195,9 +179,9 @@ func TestOwnerWatchesReportGainedTiles(t *testing.T) {
 	if connection.receiveFrame(t, multiplex.KindResponse, 1, &response); len(response.Owners) == 0 || response.Owners[0].Node != gained.Node {
 		t.Errorf("the first response is %v, expected the tiles of %s", &response, gained.Node)
 	}
-	streamCount := successor.server.limits.streams.usage.Load()
+	streamCount := successor.server.limits.streams.Usage.Load()
 	connection.sendFrame(t, multiplex.KindCancelWatch, 1, nil)
-	waitUntil(t, "the call has ended", func() bool { return successor.server.limits.streams.usage.Load() < streamCount })
+	waitUntil(t, "the call has ended", func() bool { return successor.server.limits.streams.Usage.Load() < streamCount })
 }
 
 func TestDeclareLostChecksTheMachine(t *testing.T) {

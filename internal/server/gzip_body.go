@@ -15,6 +15,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 // compressedFlag marks a compressed message in the first byte of its envelope.
@@ -28,7 +29,7 @@ var errExpandsTooFar = &node.Error{
 // and 4 KiB of gzip can hold a request of the largest size.
 type gzipBody struct {
 	io.ReadCloser
-	quota       *quota
+	quota       *quota.Limit
 	isEnveloped bool
 	// maxBytes limits an enveloped message.
 	maxBytes int
@@ -38,7 +39,7 @@ type gzipBody struct {
 }
 
 // newGzipBody returns nil unless the request declares gzip.
-func newGzipBody(request *http.Request, limit *quota) *gzipBody {
+func newGzipBody(request *http.Request, limit *quota.Limit) *gzipBody {
 	if request.Header.Get("Grpc-Encoding") == "gzip" && isGRPC(request) || request.Header.Get("Connect-Content-Encoding") == "gzip" && isEnveloped(request) {
 		return &gzipBody{ReadCloser: request.Body, quota: limit, isEnveloped: true, maxBytes: getRequestLimit(request)}
 	}
@@ -85,7 +86,7 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 	length := 0
 	for partBytes := 1 << 10; err == nil && length <= b.maxBytes; partBytes = min(2*partBytes, largeMessageBytes) {
 		if length >= largeMessageBytes {
-			if err := b.quota.reserve(partBytes); err != nil {
+			if err := b.quota.Reserve(partBytes); err != nil {
 				return nil, err
 			}
 			b.reservedBytes += partBytes
@@ -105,7 +106,7 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 // releaseMessage accepts a nil body.
 func (b *gzipBody) releaseMessage() {
 	if b != nil {
-		b.quota.release(b.reservedBytes)
+		b.quota.Release(b.reservedBytes)
 		b.message, b.reservedBytes = nil, 0
 	}
 }

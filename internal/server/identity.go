@@ -24,7 +24,7 @@ var isTileProcedure = map[string]bool{
 func (s *Server) rejectOtherClusters(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, isNode := peer.ReadCluster(request.Header)
-		local, detail := s.owners.getTopology(), ""
+		local, detail := s.owners.Topology(), ""
 		switch {
 		case isNode && (caller.Name != local.ClusterID || local.IsForeign(caller.Origin)):
 			detail = fmt.Sprintf("node %q belongs to cluster %v, expected %v; one of the two nodes runs on a wrong data directory or has a wrong address", local.Self.Name, peer.GetCluster(local), caller)

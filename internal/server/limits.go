@@ -1,11 +1,9 @@
 package server
 
 import (
-	"fmt"
-	"sync/atomic"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 // Limits on what the server holds in memory. Work past a limit is refused as resource_exhausted,
@@ -62,67 +60,37 @@ const (
 
 // limits holds the state of the node-wide limits.
 type limits struct {
-	pendingWriteBytes, receivingBytes *quota
-	responseBytes, watchEventBytes    *responseMemory
-	nodeCalls, unaryCalls, streams    *quota
-	forwardedCalls, forwardedTiles    *quota
+	pendingWriteBytes, receivingBytes *quota.Limit
+	responseBytes, watchEventBytes    *quota.Memory
+	nodeCalls, unaryCalls, streams    *quota.Limit
+	forwardedCalls, forwardedTiles    *quota.Limit
 	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
 	// call of WriteStream.
-	connections, streamConnections, dialedConnections *quota
+	connections, streamConnections, dialedConnections *quota.Limit
 }
 
 func newLimits(descriptorLimit int64) limits {
 	acceptedCount, dialedCount := divideDescriptors(descriptorLimit)
 	return limits{
-		connections:       newQuota("connections", acceptedCount),
-		streamConnections: newQuota("stream_connections", acceptedCount-acceptedCount/8),
-		dialedConnections: newQuota("dialed_connections", dialedCount),
-		pendingWriteBytes: newQuota("pending_write_bytes", maxPendingWriteBytes),
-		receivingBytes:    newQuota("receiving_bytes", maxReceivingBytes),
-		responseBytes:     newResponseMemory("response_bytes", maxResponseBytes),
-		nodeCalls:         newQuota("pending_reads", maxNodeCallCount),
-		unaryCalls:        newQuota("unary_calls", maxUnaryCallCount),
-		streams:           newQuota("streams", maxStreamCount),
-		forwardedCalls:    newQuota("forwarded_calls", maxForwardedCount),
-		forwardedTiles:    newQuota("forwarded_tiles", maxForwardedCount),
-		watchEventBytes:   newResponseMemory("watch_event_bytes", maxResponseBytes),
+		connections:       quota.NewLimit("connections", acceptedCount),
+		streamConnections: quota.NewLimit("stream_connections", acceptedCount-acceptedCount/8),
+		dialedConnections: quota.NewLimit("dialed_connections", dialedCount),
+		pendingWriteBytes: quota.NewLimit("pending_write_bytes", maxPendingWriteBytes),
+		receivingBytes:    quota.NewLimit("receiving_bytes", maxReceivingBytes),
+		responseBytes:     quota.NewMemory("response_bytes", maxResponseBytes),
+		nodeCalls:         quota.NewLimit("pending_reads", maxNodeCallCount),
+		unaryCalls:        quota.NewLimit("unary_calls", maxUnaryCallCount),
+		streams:           quota.NewLimit("streams", maxStreamCount),
+		forwardedCalls:    quota.NewLimit("forwarded_calls", maxForwardedCount),
+		forwardedTiles:    quota.NewLimit("forwarded_tiles", maxForwardedCount),
+		watchEventBytes:   quota.NewMemory("watch_event_bytes", maxResponseBytes),
 	}
 }
 
 // listCallQuotas returns the quotas that are unused while no call is open.
-func (l *limits) listCallQuotas() []*quota {
-	return []*quota{
-		l.pendingWriteBytes, l.receivingBytes, l.responseBytes.quota, l.watchEventBytes.quota,
+func (l *limits) listCallQuotas() []*quota.Limit {
+	return []*quota.Limit{
+		l.pendingWriteBytes, l.receivingBytes, l.responseBytes.Limit, l.watchEventBytes.Limit,
 		l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles,
 	}
 }
-
-// quota is a limit that refuses instead of waiting. It takes no lock, so the event loop may release.
-type quota struct {
-	name         string
-	capacity     int64
-	overload     *node.Error
-	usage        atomic.Int64
-	refusalCount atomic.Uint64
-}
-
-func newQuota(name string, capacity int64) *quota {
-	return &quota{name: name, capacity: capacity, overload: &node.Error{
-		Code:      node.CodeResourceExhausted,
-		IsRefused: true,
-		Message:   fmt.Sprintf("the node is overloaded: %s would exceed the limit of %d; retry later", name, capacity),
-	}}
-}
-
-// reserve takes amount, or returns a refusal. An unused quota admits any amount, so that a response
-// larger than the capacity can still be read.
-func (q *quota) reserve(amount int) error {
-	if usage := q.usage.Add(int64(amount)); usage > q.capacity && usage > int64(amount) {
-		q.release(amount)
-		q.refusalCount.Add(1)
-		return q.overload
-	}
-	return nil
-}
-
-func (q *quota) release(amount int) { q.usage.Add(-int64(amount)) }

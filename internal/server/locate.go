@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,83 +11,25 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
-const (
-	// An owner is suspected after this fraction of the failure timeout, or after maxSuspicionDelay. A wrong
-	// suspicion costs a few datagrams.
-	suspicionDivisor     = 6
-	maxSuspicionDelay    = 25 * time.Millisecond
-	defaultLocateTimeout = 100 * time.Millisecond
-	// successorSearchInterval is about the duration of a failover.
-	successorSearchInterval = 250 * time.Millisecond
-)
+const defaultLocateTimeout = 100 * time.Millisecond
 
-// claimInterval sets lastTime to the node time, and reports so, unless it was set within minInterval.
-func (s *Server) claimInterval(lastTime *atomic.Int64, minInterval time.Duration) bool {
-	now, previous := s.backend.Now(), lastTime.Load()
-	return (previous == 0 || now-time.Duration(previous) >= minInterval) && lastTime.CompareAndSwap(previous, int64(now))
-}
-
-// findSuccessor follows a failure of the call of ctx. If this node takes itself for the tile's owner, it asks the other
-// replicas in the background, at their client ports: a node whose peer datagrams are lost learns of no election otherwise.
-func (s *Server) findSuccessor(ctx context.Context, tile *tileOwner) {
-	if !s.owners.isSelfNode(s.owners.selectTarget(tile, tile.view.Load())) || !s.claimInterval(&tile.searchedAt, successorSearchInterval) {
-		return
-	}
-	for _, replica := range tile.route.Load().Replicas {
-		if s.owners.isSelfNode(replica) || s.limits.forwardedCalls.reserve(1) != nil {
-			continue
-		}
-		attempt := s.newRemoteAttempt(ctx, tile, replica)
-		go func() {
-			defer s.limits.forwardedCalls.release(1)
-			ctx, cancel := context.WithTimeout(s.lifetime, minOwnerTimeout)
-			defer cancel()
-			response, err := s.forwardClients.locateTile.CallUnary(attempt.Attach(ctx), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: tile.name}))
-			if err == nil {
-				s.owners.learnAddress(tile, response.Msg.Owner.GetClientAddress(), response.Msg.Owner.GetEpoch())
-			}
-		}()
-	}
-}
-
-// suspectOwner asks the tile's replicas to check its owner, unless that was done within minInterval.
-func (s *Server) suspectOwner(tile *tileOwner, minInterval time.Duration) {
-	if s.claimInterval(&tile.suspectedAt, minInterval) && s.limits.nodeCalls.reserve(1) == nil {
+func (s *Server) reportSilence(tile *owners.Tile) {
+	if s.limits.nodeCalls.Reserve(1) == nil {
 		s.backend.Submit(func(n *node.Node) {
-			s.limits.nodeCalls.release(1)
-			n.SuspectOwner(tile.route.Load())
+			s.limits.nodeCalls.Release(1)
+			n.SuspectOwner(tile.Route.Load())
 		})
 	}
 }
 
-// waitForChange suspects the owner until view is replaced, which it reports, or until timeout or the end of ctx.
-func (s *Server) waitForChange(ctx context.Context, tile *tileOwner, view *ownerView, timeout time.Duration) bool {
-	for deadline := time.Now().Add(timeout); ; {
-		select {
-		case <-view.isReplaced:
-			return true
-		default:
-		}
-		s.suspectOwner(tile, s.suspicionDelay)
-		remaining := time.Until(deadline)
-		if remaining <= 0 {
-			return false
-		}
-		select {
-		case <-view.isReplaced:
-			return true
-		case <-ctx.Done():
-			return false
-		case <-time.After(min(remaining, s.suspicionDelay)):
-		}
-	}
-}
-
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
-	tile, err := s.owners.resolveTile(request.Tile)
+	tile, err := s.owners.ResolveTile(request.Tile)
 	if err != nil {
 		return nil, err
 	}
@@ -99,13 +40,13 @@ func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTi
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
 	for deadline := time.Now().Add(timeout); ; {
-		view := tile.view.Load()
-		if view.Node != nil && view.Epoch > request.SuspectedEpoch || !s.waitForChange(ctx, tile, view, time.Until(deadline)) {
-			response := &sheafv1.LocateTileResponse{Owner: convertOwner(tile.name, view.Ownership)}
-			if route := tile.route.Load(); route.Revision > 0 {
+		view := tile.View.Load()
+		if view.Node != nil && view.Epoch > request.SuspectedEpoch || !s.forwarder.WaitForChange(ctx, tile, view, time.Until(deadline)) {
+			response := &sheafv1.LocateTileResponse{Owner: owners.Convert(tile.Name, view.Ownership)}
+			if route := tile.Route.Load(); route.Revision > 0 {
 				response.Route = convertPlacement(route)
 			}
-			response.Generation = s.owners.getTopology().Generation
+			response.Generation = s.owners.Topology().Generation
 			return response, nil
 		}
 	}
@@ -121,26 +62,26 @@ func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwners
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
 	type sentState struct{ epoch, revision uint64 }
-	sentStates, sentGeneration := map[*tileOwner]sentState{}, uint64(0)
+	sentStates, sentGeneration := map[*owners.Tile]sentState{}, uint64(0)
 	for isFirst := true; ; isFirst = false {
-		hasUpdate, snapshot := s.owners.getUpdateSignal(), s.owners.snapshot.Load()
+		hasUpdate, snapshot := s.owners.GetUpdateSignal(), s.owners.Snapshot()
 		response := &sheafv1.WatchOwnersResponse{Generation: snapshot.Generation}
-		for _, tile := range snapshot.hosted {
+		for _, tile := range snapshot.Hosted {
 			if _, isListed := sentStates[tile]; !isListed {
 				sentStates[tile] = sentState{}
 			}
 		}
 		for tile, sent := range sentStates {
-			route, owner := tile.route.Load(), tile.view.Load().Ownership
+			route, owner := tile.Route.Load(), tile.View.Load().Ownership
 			if route.Revision != sent.revision {
 				sent.revision, response.Routes = route.Revision, append(response.Routes, convertPlacement(route))
 			}
-			if !s.owners.isSelf(owner) {
+			if !s.owners.IsSelf(owner) {
 				sent.epoch = 0
 			} else if owner.Epoch != sent.epoch {
-				sent.epoch, response.Owners = owner.Epoch, append(response.Owners, convertOwner(tile.name, owner))
+				sent.epoch, response.Owners = owner.Epoch, append(response.Owners, owners.Convert(tile.Name, owner))
 			}
-			if sentStates[tile] = sent; snapshot.hosted[route.ID] == nil {
+			if sentStates[tile] = sent; snapshot.Hosted[route.ID] == nil {
 				delete(sentStates, tile)
 			}
 		}
@@ -150,16 +91,14 @@ func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwners
 			}
 		}
 		sentGeneration = snapshot.Generation
-		select {
-		case <-hasUpdate:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if _, err := wait.Receive(ctx, hasUpdate); err != nil {
+			return err
 		}
 	}
 }
 
 func (s *Server) handleDeclareLost(ctx context.Context, request *sheafv1.DeclareLostRequest) (*sheafv1.DeclareLostResponse, error) {
-	local := s.owners.getTopology()
+	local := s.owners.Topology()
 	if !slices.ContainsFunc(local.Nodes, func(peer *topology.Peer) bool { return peer.Machine == request.Machine }) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown machine %.80q", request.Machine))
 	}
@@ -171,4 +110,28 @@ func (s *Server) handleDeclareLost(ctx context.Context, request *sheafv1.Declare
 		return nil, err
 	}
 	return &sheafv1.DeclareLostResponse{TileCount: uint32(tileCount)}, nil
+}
+
+// addOwner returns err, with the owner that this node knows if err refuses a tile that it does not own.
+func (s *Server) addOwner(tile string, err error) error {
+	if !forward.IsNotOwner(err) {
+		return err
+	}
+	route, removalError := codec.ResolveRoute(s.owners.Topology(), tile)
+	if removalError != nil {
+		return removalError
+	}
+	return s.addRouteOwner(route, err)
+}
+
+// addRouteOwner is addOwner for any route, that of the cluster state included.
+func (s *Server) addRouteOwner(route *topology.Route, err error) error {
+	if !forward.IsNotOwner(err) {
+		return err
+	}
+	refusal := &codec.NotOwnerError{Route: route, Owner: s.owners.GetOwnership(route), Detail: err.Error()}
+	if s.owners.IsSelfNode(refusal.Owner.Node) {
+		refusal.Owner.Node = nil
+	}
+	return refusal
 }

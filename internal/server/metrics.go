@@ -107,7 +107,7 @@ type nodeCollector struct{ server *Server }
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
-	s, local, output := c.server, c.server.owners.getTopology(), metricOutput(channel)
+	s, local, output := c.server, c.server.owners.Topology(), metricOutput(channel)
 	output.sendGauge("sheaf_node_info", "Identifies the node. Always 1.", 1, "cluster", local.ClusterID,
 		"node", local.Self.Name, "machine", local.Self.Machine, "version", s.softwareVersion)
 	output.sendGauge("sheaf_topology_generation", "The generation of the node's topology.", float64(local.Generation))
@@ -117,9 +117,9 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")
 	output <- s.metrics.readLatency.newMetric("sheaf_read_duration_seconds", "Time that the node took for a ReadOverlap or ReadTile.")
 	for _, limit := range append(s.limits.listCallQuotas(), s.limits.connections, s.limits.dialedConnections) {
-		output.sendGauge("sheaf_api_limit_usage", "Current use of an API limit.", float64(limit.usage.Load()), "limit", limit.name)
-		output.sendGauge("sheaf_api_limit_capacity", "Capacity of an API limit.", float64(limit.capacity), "limit", limit.name)
-		output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", limit.refusalCount.Load(), "limit", limit.name)
+		output.sendGauge("sheaf_api_limit_usage", "Current use of an API limit.", float64(limit.Usage.Load()), "limit", limit.Name)
+		output.sendGauge("sheaf_api_limit_capacity", "Capacity of an API limit.", float64(limit.Capacity), "limit", limit.Name)
+		output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", limit.RefusalCount.Load(), "limit", limit.Name)
 	}
 
 	controller := s.queryController(context.Background(), survey.DefaultTimeout)

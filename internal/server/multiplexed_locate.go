@@ -15,7 +15,7 @@ func (m *multiplexer) startLocateTile(ctx context.Context, frame multiplex.Frame
 	if err := decodeRequest(frame, request); err != nil {
 		return err
 	}
-	if err := s.limits.unaryCalls.reserve(1); err != nil {
+	if err := s.limits.unaryCalls.Reserve(1); err != nil {
 		return err
 	}
 	go func() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // sendOutput returns when the connection fails, or when the input has ended and each write has its response.
@@ -20,7 +21,7 @@ func (m *multiplexer) sendOutput() {
 		responses = m.takeWatchResponses(responses[:0])
 		m.mutex.Unlock()
 		if len(replies) >= maxQueuedReplyCount {
-			m.hasCapacity.notify()
+			m.hasCapacity.Notify()
 		}
 		if m.sendBatch(writes, replies, responses) != nil {
 			return
@@ -33,26 +34,26 @@ func (m *multiplexer) sendOutput() {
 
 // frameBuffer gathers frames for one write of the connection. After a failure it discards them.
 type frameBuffer struct {
-	*encodedMessage
+	*codec.Message
 	write func([]byte) error
 	err   error
 }
 
 // flush writes the frames if they have at least minBytes.
 func (b *frameBuffer) flush(minBytes int) error {
-	if len(b.data) >= minBytes {
+	if len(b.Data) >= minBytes {
 		if b.err == nil {
-			b.err = b.write(b.data)
+			b.err = b.write(b.Data)
 		}
-		b.data = b.data[:0]
+		b.Data = b.Data[:0]
 	}
 	return b.err
 }
 
 // sendBatch releases every write and reply, even if it fails. The events come last, since they may expire.
 func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, responses []watchResponse) error {
-	output := frameBuffer{encodedMessage: acquireResponse(nil), write: m.connection.writeFrames}
-	defer releaseResponse(output.encodedMessage)
+	output := frameBuffer{Message: acquireResponse(nil), write: m.connection.writeFrames}
+	defer releaseResponse(output.Message)
 	if len(writes) > 0 {
 		m.appendWriteResponses(&output, writes)
 	}
@@ -80,8 +81,8 @@ func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, respons
 func (m *multiplexer) sendLarge(appendFrame func(*frameBuffer)) {
 	m.largeMutex.Lock()
 	defer m.largeMutex.Unlock()
-	output := frameBuffer{encodedMessage: acquireResponse(nil), write: m.connection.writeLargeFrame}
-	defer releaseResponse(output.encodedMessage)
+	output := frameBuffer{Message: acquireResponse(nil), write: m.connection.writeLargeFrame}
+	defer releaseResponse(output.Message)
 	if appendFrame(&output); output.flush(1) != nil {
 		m.connection.disconnect()
 	}
@@ -90,8 +91,8 @@ func (m *multiplexer) sendLarge(appendFrame func(*frameBuffer)) {
 func (m *multiplexer) appendWriteResponses(output *frameBuffer, writes []*pendingWrite) {
 	now := m.server.backend.Now()
 	for _, write := range writes {
-		buffer, payloadOffset := multiplex.BeginFrame(output.data, multiplex.KindWrite, write.ordinal)
-		output.data = multiplex.EndFrame(m.server.appendStreamResponse(buffer, write, now), payloadOffset)
+		buffer, payloadOffset := multiplex.BeginFrame(output.Data, multiplex.KindWrite, write.ordinal)
+		output.Data = multiplex.EndFrame(m.server.appendStreamResponse(buffer, write, now), payloadOffset)
 		_ = output.flush(largeMessageBytes) // The last flush reports a failure.
 	}
 	m.writes.releaseResults(writes)
@@ -99,22 +100,22 @@ func (m *multiplexer) appendWriteResponses(output *frameBuffer, writes []*pendin
 
 func (m *multiplexer) appendReply(output *frameBuffer, queued reply) {
 	defer m.releaseReply(&queued)
-	buffer, payloadOffset := multiplex.BeginFrame(slices.Grow(output.data, queued.responseBytes), queued.kind, queued.callID)
+	buffer, payloadOffset := multiplex.BeginFrame(slices.Grow(output.Data, queued.responseBytes), queued.kind, queued.callID)
 	if queued.appendPayload != nil && output.err == nil {
 		buffer, output.err = queued.appendPayload(buffer)
 	}
-	output.data = multiplex.EndFrame(buffer, payloadOffset)
+	output.Data = multiplex.EndFrame(buffer, payloadOffset)
 	_ = output.flush(largeMessageBytes) // The last flush reports a failure.
 }
 
 // sendWatchResponses writes responses together with the frames in output.
 func (m *multiplexer) sendWatchResponses(output *frameBuffer, responses []watchResponse) {
-	earlierBytes := len(output.data)
+	earlierBytes := len(output.Data)
 	m.server.encodeUnexpired(responses, func(now time.Duration) {
-		output.data = output.data[:earlierBytes]
+		output.Data = output.Data[:earlierBytes]
 		for index := range responses {
-			buffer, payloadOffset := multiplex.BeginFrame(output.data, multiplex.KindResponse, responses[index].sink.callID)
-			output.data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
+			buffer, payloadOffset := multiplex.BeginFrame(output.Data, multiplex.KindResponse, responses[index].sink.callID)
+			output.Data = multiplex.EndFrame(responses[index].appendMessage(buffer, now), payloadOffset)
 		}
 	})
 	if output.flush(1) == nil {

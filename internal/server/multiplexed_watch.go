@@ -22,7 +22,7 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
-	request, err := codec.ResolveWatch(s.owners.getTopology(), message)
+	request, err := codec.ResolveWatch(s.owners.Topology(), message)
 	if err != nil {
 		return s.addOwner(message.Tile, err)
 	}
@@ -40,14 +40,14 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 		return err
 	}
 	// This bounds the starts that wait for a stalled event loop, which outlast a cancellation.
-	if err := s.limits.nodeCalls.reserve(1); err != nil {
+	if err := s.limits.nodeCalls.Reserve(1); err != nil {
 		m.releaseStream()
 		return err
 	}
 	m.watches[w.callID] = w
-	w.memory = s.limits.watchEventBytes.newHolder(func() uint64 { return m.getWatchProgress(w) }, func() { m.evictWatch(w) })
+	w.memory = s.limits.watchEventBytes.NewHolder(func() uint64 { return m.getWatchProgress(w) }, func() { m.evictWatch(w) })
 	s.backend.Submit(func(n *node.Node) {
-		s.limits.nodeCalls.release(1)
+		s.limits.nodeCalls.Release(1)
 		if err := w.start(n, request); err != nil {
 			w.End(err)
 		}
@@ -57,19 +57,19 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 
 // reserveStream takes what one watch holds of the limits until releaseStream.
 func (m *multiplexer) reserveStream() error {
-	if err := m.server.limits.streams.reserve(1); err != nil {
+	if err := m.server.limits.streams.Reserve(1); err != nil {
 		return err
 	}
-	err := getConnection(m.connection.request.Context()).beginStream()
+	err := getConnection(m.connection.request.Context()).BeginStream()
 	if err != nil {
-		m.server.limits.streams.release(1)
+		m.server.limits.streams.Release(1)
 	}
 	return err
 }
 
 func (m *multiplexer) releaseStream() {
-	getConnection(m.connection.request.Context()).endStream()
-	m.server.limits.streams.release(1)
+	getConnection(m.connection.request.Context()).EndStream()
+	m.server.limits.streams.Release(1)
 }
 
 // endWatch stops a watch unless it has ended, and reports cause to the client unless that is nil.
@@ -83,7 +83,7 @@ func (m *multiplexer) endWatch(callID uint64, cause error) {
 	delete(m.watches, callID)
 	w.isPaused = true
 	m.mutex.Unlock()
-	w.memory.close()
+	w.memory.Close()
 	m.server.submitWatchAction(&w.watchSink, (*node.Node).StopWatch)
 	m.releaseStream()
 	if cause != nil {
@@ -110,7 +110,7 @@ func (m *multiplexer) getWatchProgress(w *multiplexedWatch) uint64 {
 
 func (m *multiplexer) evictWatch(w *multiplexedWatch) {
 	if m.isWatchPaused(w) {
-		m.endWatch(w.callID, m.server.limits.watchEventBytes.overload)
+		m.endWatch(w.callID, m.server.limits.watchEventBytes.Overload)
 	} else {
 		m.connection.disconnect() // The blocked sender refers to the events.
 	}
@@ -131,7 +131,7 @@ func (m *multiplexer) setWatchPaused(callID uint64, isPaused bool) {
 	}
 	if w.isPaused = isPaused; w.isDeferred && !isPaused {
 		w.isDeferred, m.readyWatches = false, append(m.readyWatches, w)
-		m.hasOutput.notify()
+		m.hasOutput.Notify()
 	}
 }
 
@@ -139,7 +139,7 @@ func (m *multiplexer) markReady(w *multiplexedWatch) {
 	m.mutex.Lock()
 	m.readyWatches = append(m.readyWatches, w)
 	m.mutex.Unlock()
-	m.hasOutput.notify()
+	m.hasOutput.Notify()
 }
 
 // takeWatchResponses appends one response of each ready watch, so that a long snapshot takes turns with

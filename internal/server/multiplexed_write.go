@@ -25,8 +25,8 @@ type multiplexedWrites struct {
 func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader, payloadBytes int) (err error) {
 	refusal, receivingBytes := m.writes.refusal, m.server.limits.receivingBytes
 	if payloadBytes > largeMessageBytes && refusal == nil {
-		if refusal = receivingBytes.reserve(payloadBytes); refusal == nil {
-			defer receivingBytes.release(payloadBytes)
+		if refusal = receivingBytes.Reserve(payloadBytes); refusal == nil {
+			defer receivingBytes.Release(payloadBytes)
 			defer time.AfterFunc(transferTimeout, m.connection.interruptInput).Stop()
 		}
 	}
@@ -38,7 +38,7 @@ func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader
 	}
 	for err == nil && !m.writes.offer(frame, refusal) {
 		m.writes.submit()
-		err = m.hasCapacity.wait(ctx)
+		err = m.hasCapacity.Wait(ctx)
 	}
 	return err
 }
@@ -50,7 +50,7 @@ func (w *multiplexedWrites) offer(frame multiplex.Frame, refusal error) bool {
 	switch {
 	case len(w.backlog) == 0 && !w.pipeline.isFull():
 		w.pipeline.acceptRequest(frame.Payload, refusal)
-	case refusal == nil && len(w.backlog) < multiplex.WriteWindowBytes && w.pipeline.server.limits.receivingBytes.reserve(multiplex.HeaderBytes+len(frame.Payload)) == nil:
+	case refusal == nil && len(w.backlog) < multiplex.WriteWindowBytes && w.pipeline.server.limits.receivingBytes.Reserve(multiplex.HeaderBytes+len(frame.Payload)) == nil:
 		w.backlog = multiplex.AppendFrame(w.backlog, frame)
 		w.pipeline.submitReceived()
 	default:
@@ -84,12 +84,12 @@ func (w *multiplexedWrites) releaseResults(writes []*pendingWrite) {
 
 // shortenBacklog keeps only rest, the end of the backlog, and submits the accepted requests. It needs the mutex.
 func (w *multiplexedWrites) shortenBacklog(rest []byte) {
-	w.pipeline.server.limits.receivingBytes.release(len(w.backlog) - len(rest))
+	w.pipeline.server.limits.receivingBytes.Release(len(w.backlog) - len(rest))
 	if w.backlog = rest; len(rest) == 0 {
 		w.backlog = nil
 	}
 	w.pipeline.submitReceived()
-	w.pipeline.hasCapacity.notify()
+	w.pipeline.hasCapacity.Notify()
 }
 
 // endInput drops the backlog, and returns the time within which each other write has its result.

@@ -113,10 +113,10 @@ func TestMultiplexedConnectionRefusesALargeRequestAtTheReceivingLimit(t *testing
 	t.Parallel()
 	west := startCluster(t).west
 	stream, note := west.upgradeConnection(t), newNoteWrite("large", strings.Repeat("t", 60<<10))
-	requireNoError(t, west.server.limits.receivingBytes.reserve(maxReceivingBytes))
+	requireNoError(t, west.server.limits.receivingBytes.Reserve(maxReceivingBytes))
 	stream.sendBytes(t, encodeRequest(t, note, note))
 	stream.checkResponse(t, "resource_exhausted", 0)
-	west.server.limits.receivingBytes.release(maxReceivingBytes)
+	west.server.limits.receivingBytes.Release(maxReceivingBytes)
 	stream.sendBytes(t, encodeRequest(t, note, note))
 	stream.checkResponse(t, "", 2)
 }
@@ -126,13 +126,13 @@ func TestShutdownWaitsForAMultiplexedWrite(t *testing.T) {
 	west := startCluster(t).west
 	stream, resume := west.upgradeConnection(t), west.pauseEventLoop(t)
 	stream.sendBytes(t, encodeRequest(t, newPositionWrite("k", 1)))
-	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.usage.Load() > 0 })
+	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.Usage.Load() > 0 })
 	pendingBytes := make(chan int64)
 	go func() {
 		if err := west.server.Shutdown(t.Context()); err != nil {
 			t.Error(err)
 		}
-		pendingBytes <- west.server.limits.pendingWriteBytes.usage.Load()
+		pendingBytes <- west.server.limits.pendingWriteBytes.Usage.Load()
 	}()
 	<-west.server.lifetime.Done()
 	resume()
@@ -147,13 +147,13 @@ func TestFullWritePipelineDoesNotStopOtherCalls(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
 	connection, resume, limit := west.upgradeConnection(t), west.pauseEventLoop(t), west.server.limits.pendingWriteBytes
-	requireNoError(t, limit.reserve(sharedPendingBytes))
+	requireNoError(t, limit.Reserve(sharedPendingBytes))
 	request := encodeRequest(t, newNoteWrite("k", strings.Repeat("t", 30<<10)))
 	requestCount := multiplex.WriteWindowBytes/len(request) + 1
 	connection.sendBytes(t, bytes.Repeat(request, requestCount))
 	connection.sendFrame(t, multiplex.KindLocateTile, 1, &sheafv1.LocateTileRequest{Tile: "west"})
 	connection.receiveFrame(t, multiplex.KindResponse, 1, new(sheafv1.LocateTileResponse))
-	if admitted := limit.usage.Load() - sharedPendingBytes; admitted > 2*minStreamPendingBytes {
+	if admitted := limit.Usage.Load() - sharedPendingBytes; admitted > 2*minStreamPendingBytes {
 		t.Errorf("%d bytes of writes were admitted, expected about %d", admitted, minStreamPendingBytes)
 	}
 	resume()
@@ -165,7 +165,7 @@ func TestFullWritePipelineDoesNotStopOtherCalls(t *testing.T) {
 		}
 		previous = response
 	}
-	limit.release(sharedPendingBytes)
+	limit.Release(sharedPendingBytes)
 	requireNoError(t, connection.Close())
 	west.waitUntilIdle(t)
 }
@@ -174,12 +174,12 @@ func TestClosedConnectionReleasesItsBacklog(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
 	connection, resume, limit := west.upgradeConnection(t), west.pauseEventLoop(t), west.server.limits.pendingWriteBytes
-	requireNoError(t, limit.reserve(sharedPendingBytes))
+	requireNoError(t, limit.Reserve(sharedPendingBytes))
 	connection.sendBytes(t, bytes.Repeat(encodeRequest(t, newNoteWrite("k", strings.Repeat("t", 30<<10))), 10))
-	waitUntil(t, "writes wait in the backlog", func() bool { return west.server.limits.receivingBytes.usage.Load() > 0 })
+	waitUntil(t, "writes wait in the backlog", func() bool { return west.server.limits.receivingBytes.Usage.Load() > 0 })
 	requireNoError(t, connection.Close())
-	waitUntil(t, "the backlog is released", func() bool { return west.server.limits.receivingBytes.usage.Load() == 0 })
-	limit.release(sharedPendingBytes)
+	waitUntil(t, "the backlog is released", func() bool { return west.server.limits.receivingBytes.Usage.Load() == 0 })
+	limit.Release(sharedPendingBytes)
 	resume()
 	west.waitUntilIdle(t)
 }

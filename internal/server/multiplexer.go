@@ -12,7 +12,10 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 // maxQueuedReplyCount limits the replies that wait for a client which sends and does not receive. At
@@ -29,11 +32,11 @@ const finalWriteTimeout = time.Second
 type multiplexer struct {
 	server      *Server
 	connection  *upgradedConnection
-	hasOutput   signal // wakes the sender
-	hasCapacity signal // wakes the receiver
+	hasOutput   wait.Signal // wakes the sender
+	hasCapacity wait.Signal // wakes the receiver
 	writes      multiplexedWrites
 	// responseMemory is what the replies hold of limits.responseBytes.
-	responseMemory *memoryHolder
+	responseMemory *quota.Holder
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
 	// largeMutex admits one large response at a time to encoding and sending.
@@ -65,7 +68,7 @@ func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
 		writes:  multiplexedWrites{pipeline: pipeline, refusal: s.checkPermission(permissionWrite, connection.request)},
 		watches: map[uint64]*multiplexedWatch{}, ownerWatches: map[uint64]context.CancelFunc{},
 
-		responseMemory: s.limits.responseBytes.newHolder(connection.progress.Load, connection.disconnect),
+		responseMemory: s.limits.responseBytes.NewHolder(connection.progress.Load, connection.disconnect),
 	}
 }
 
@@ -92,7 +95,7 @@ func (m *multiplexer) serve(frames *multiplex.Reader) {
 // close releases what the open calls hold.
 func (m *multiplexer) close() {
 	m.connection.disconnect()
-	m.responseMemory.close()
+	m.responseMemory.Close()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isClosed = true
@@ -116,7 +119,7 @@ func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader
 		return fmt.Errorf("a frame has a payload of %d bytes, expected at most %d", payloadBytes, multiplex.MaxRequestBytes)
 	}
 	for m.isBacklogged() {
-		if err := m.hasCapacity.wait(ctx); err != nil {
+		if err := m.hasCapacity.Wait(ctx); err != nil {
 			return err
 		}
 	}
@@ -169,7 +172,7 @@ func decodeRequest(frame multiplex.Frame, message proto.Message) error {
 }
 
 // startMultiplexedRead applies the limits of a unary read, and submits it.
-func startMultiplexedRead[Message readMessage](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool) (preparedRead, error)) error {
+func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool) (preparedRead, error)) error {
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
@@ -178,20 +181,20 @@ func startMultiplexedRead[Message readMessage](m *multiplexer, frame multiplex.F
 	if err != nil {
 		return s.addOwner(message.GetTile(), err)
 	}
-	if err := s.limits.unaryCalls.reserve(1); err != nil {
+	if err := s.limits.unaryCalls.Reserve(1); err != nil {
 		return err
 	}
-	if err := s.limits.nodeCalls.reserve(1); err != nil {
-		s.limits.unaryCalls.release(1)
+	if err := s.limits.nodeCalls.Reserve(1); err != nil {
+		s.limits.unaryCalls.Release(1)
 		return err
 	}
 	startTime := s.backend.Now()
 	s.backend.Submit(func(n *node.Node) {
 		start(n, func(result readResult, err error) {
-			s.limits.nodeCalls.release(1)
+			s.limits.nodeCalls.Release(1)
 			response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
 			if size := codec.EstimateSize(result.cells); size >= largeMessageBytes {
-				response.responseBytes, err = size, m.responseMemory.reserve(size)
+				response.responseBytes, err = size, m.responseMemory.Reserve(size)
 			}
 			if err != nil {
 				response = m.newErrorReply(kind, callID, s.addOwner(message.GetTile(), err))
@@ -231,12 +234,12 @@ func (m *multiplexer) queueReply(queued reply) {
 		return
 	}
 	m.replies = append(m.replies, queued)
-	m.hasOutput.notify()
+	m.hasOutput.Notify()
 }
 
 func (m *multiplexer) releaseReply(sent *reply) {
-	m.server.limits.unaryCalls.release(sent.callCount)
+	m.server.limits.unaryCalls.Release(sent.callCount)
 	if sent.responseBytes > 0 {
-		m.responseMemory.add(-sent.responseBytes)
+		m.responseMemory.Add(-sent.responseBytes)
 	}
 }

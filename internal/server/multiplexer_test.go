@@ -136,9 +136,9 @@ func TestClosedConnectionReleasesItsCalls(t *testing.T) {
 	connection, resume := west.upgradeConnection(t), west.pauseEventLoop(t)
 	connection.sendFrame(t, multiplex.KindWatch, 1, &sheafv1.WatchRequest{Tile: "west"})
 	connection.sendFrame(t, multiplex.KindReadTile, 2, &sheafv1.ReadTileRequest{Tile: "west"})
-	waitUntil(t, "both calls wait for the node", func() bool { return west.server.limits.nodeCalls.usage.Load() == 2 })
+	waitUntil(t, "both calls wait for the node", func() bool { return west.server.limits.nodeCalls.Usage.Load() == 2 })
 	requireNoError(t, connection.Close())
-	waitUntil(t, "the connection has ended", func() bool { return west.server.limits.streams.usage.Load() == 0 })
+	waitUntil(t, "the connection has ended", func() bool { return west.server.limits.streams.Usage.Load() == 0 })
 	resume()
 	west.waitUntilIdle(t)
 	if actual := west.countWatches(t); actual != 0 {

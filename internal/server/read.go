@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 // preparedRead starts a validated read. It runs in the event loop, and so does done.
@@ -21,14 +22,8 @@ type readResult struct {
 	appendResponse func([]byte) ([]byte, error)
 }
 
-// readMessage is a ReadOverlapRequest or a ReadTileRequest.
-type readMessage interface {
-	proto.Message
-	codec.ReadOptions
-}
-
 func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isReplicaRead bool) (preparedRead, error) {
-	request, err := codec.ResolveReadOverlap(s.owners.getTopology(), message)
+	request, err := codec.ResolveReadOverlap(s.owners.Topology(), message)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +38,7 @@ func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isRepli
 }
 
 func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead bool) (preparedRead, error) {
-	request, err := codec.ResolveReadTile(s.owners.getTopology(), message)
+	request, err := codec.ResolveReadTile(s.owners.Topology(), message)
 	if err != nil {
 		return nil, err
 	}
@@ -57,87 +52,68 @@ func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead
 	}, nil
 }
 
-func (s *Server) handleReadOverlap(ctx context.Context, message *sheafv1.ReadOverlapRequest) (*encodedMessage, error) {
-	return s.serveRead(ctx, &readCall{
-		message: message, prototype: (*sheafv1.ReadOverlapResponse)(nil), client: s.forwardClients.readOverlap,
-		prepare: func(isReplicaRead bool) (preparedRead, error) { return s.prepareOverlapRead(message, isReplicaRead) },
-	})
+func (s *Server) handleReadOverlap(ctx context.Context, message *sheafv1.ReadOverlapRequest) (*codec.Message, error) {
+	return serveRead(ctx, s, message, s.prepareOverlapRead, (*sheafv1.ReadOverlapResponse)(nil))
 }
 
-func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRequest) (*encodedMessage, error) {
-	return s.serveRead(ctx, &readCall{
-		message: message, prototype: (*sheafv1.ReadTileResponse)(nil), client: s.forwardClients.readTile,
-		prepare: func(isReplicaRead bool) (preparedRead, error) { return s.prepareTileRead(message, isReplicaRead) },
-	})
+func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRequest) (*codec.Message, error) {
+	return serveRead(ctx, s, message, s.prepareTileRead, (*sheafv1.ReadTileResponse)(nil))
 }
 
-// readCall is one call of ReadOverlap or ReadTile.
-type readCall struct {
-	message readMessage
-	// prototype is a nil pointer of the response's type.
-	prototype proto.Message
-	client    *connect.Client[encodedMessage, encodedMessage]
-	prepare   func(isReplicaRead bool) (preparedRead, error)
-	tile      *tileOwner
-
-	// The last successful attempt sets these. owner has no node if a replica answered.
-	response []byte
-	owner    node.Ownership
-}
-
-// acceptsReplica reports whether a node other than a confirmed owner may answer.
-func (r *readCall) acceptsReplica() bool {
-	return r.message.GetAllowStale() || r.message.GetSession() != ""
-}
-
-func (s *Server) serveRead(ctx context.Context, read *readCall) (_ *encodedMessage, err error) {
-	if read.tile, err = s.owners.resolveTile(read.message.GetTile()); err != nil {
+// serveRead takes a nil pointer of the response's type as prototype.
+func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, message Message, prepare func(Message, bool) (preparedRead, error), prototype proto.Message) (*codec.Message, error) {
+	tile, err := s.owners.ResolveTile(message.GetTile())
+	if err != nil {
 		return nil, err
 	}
-	current := getCall(ctx)
+	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, size) }}
+	read.RunLocally = func(isReplicaRead bool) error {
+		start, err := prepare(message, isReplicaRead)
+		if err != nil {
+			return err
+		}
+		if err = s.readLocally(ctx, tile, read, start); isReplicaRead {
+			read.Owner = node.Ownership{}
+		}
+		return err
+	}
 	if current.mayForward() {
-		err = s.forwardRead(ctx, read)
+		err = s.newForwardCall(ctx, tile).Read(ctx, read)
 	} else {
-		err = s.addOwner(read.tile.name, s.readLocally(ctx, read, current.forwardMode == sheafv1.ForwardReplica && read.acceptsReplica()))
+		err = s.addOwner(tile.Name, read.RunLocally(current.forwardMode == sheafv1.ForwardReplica && forward.AcceptsReplica(message)))
 	}
 	if err != nil {
 		return nil, err
 	}
-	setOwnerHeaders(current.writer.Header(), read.owner)
-	return &encodedMessage{read.prototype, read.response}, nil
+	owners.SetHeaders(current.writer.Header(), read.Owner)
+	return &codec.Message{Prototype: prototype, Data: read.Response}, nil
 }
 
 // readLocally runs the read on this node, and records its latency.
-func (s *Server) readLocally(ctx context.Context, read *readCall, isReplicaRead bool) error {
-	start, err := read.prepare(isReplicaRead)
-	if err != nil {
-		return err
-	}
+func (s *Server) readLocally(ctx context.Context, tile *owners.Tile, read *forward.Read, start preparedRead) error {
 	startTime := s.backend.Now()
 	var owner node.Ownership
 	result, err := callNode(ctx, s, func(n *node.Node, done func(readResult, error)) {
 		start(n, func(result readResult, err error) {
-			if !isReplicaRead {
-				owner = s.owners.getOwnOwnership(read.tile)
-			}
+			owner = s.owners.GetOwnOwnership(tile)
 			done(result, err)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	s.observeRead(read.message, startTime)
+	s.observeRead(read.Request, startTime)
 	size := codec.EstimateSize(result.cells)
 	if err := s.reserveResponse(ctx, size); err != nil {
 		return err
 	}
-	read.owner = owner
-	read.response, err = result.appendResponse(make([]byte, 0, size))
+	read.Owner = owner
+	read.Response, err = result.appendResponse(make([]byte, 0, size))
 	return err
 }
 
 // observeRead records the latency of a read, unless it refreshes a display.
-func (s *Server) observeRead(message readMessage, startTime time.Duration) {
+func (s *Server) observeRead(message forward.ReadRequest, startTime time.Duration) {
 	if overlapRead, _ := message.(*sheafv1.ReadOverlapRequest); !overlapRead.GetPassive() {
 		s.metrics.readLatency.observe(s.backend.Now() - startTime)
 	}

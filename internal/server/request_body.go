@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 // meteredBody is a request body whose large messages count against a quota and have a deadline.
@@ -15,7 +17,7 @@ type meteredBody struct {
 	source io.ReadCloser
 	// maxBytes is the size limit of one message.
 	maxBytes int
-	quota    *quota
+	quota    *quota.Limit
 	writer   *corkedWriter
 	// beforeWait, unless nil, makes the body read ahead into buffer. It runs when that is used up.
 	beforeWait        func()
@@ -57,7 +59,7 @@ func (b *meteredBody) readSource(destination []byte) (int, error) {
 	// The part of a message beyond maxBytes is discarded, and so needs no reservation.
 	if missing := min(b.messageBytes, b.maxBytes) - b.reservedBytes; b.err == nil && b.messageBytes > largeMessageBytes {
 		b.startDeadline()
-		if b.err = b.quota.reserve(missing); b.err == nil {
+		if b.err = b.quota.Reserve(missing); b.err == nil {
 			b.reservedBytes += missing
 		}
 	}
@@ -78,7 +80,7 @@ func (b *meteredBody) Close() error { return b.source.Close() }
 // endMessage releases what the current message holds.
 func (b *meteredBody) endMessage() {
 	if b.reservedBytes > 0 {
-		b.quota.release(b.reservedBytes)
+		b.quota.Release(b.reservedBytes)
 	}
 	b.messageBytes, b.reservedBytes = 0, 0
 }

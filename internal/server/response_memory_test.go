@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,37 +12,15 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
-
-func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const size = 1 << 20
-		memory := newResponseMemory("test", 2*size+100)
-		var progress, evictionCount atomic.Uint64
-		var stalled *memoryHolder
-		stalled = memory.newHolder(progress.Load, func() { stalled.close() })
-		reading := memory.newHolder(func() uint64 { return uint64(time.Now().UnixNano()) }, func() { evictionCount.Add(1) })
-		small := memory.newHolder(progress.Load, func() { evictionCount.Add(1) })
-		for holder, heldBytes := range map[*memoryHolder]int{stalled: size, reading: size, small: 100} {
-			requireNoError(t, holder.reserve(heldBytes))
-		}
-		time.Sleep(time.Minute)
-		if reading.reserve(size) == nil {
-			t.Fatal("a reservation beyond the capacity succeeded")
-		}
-		time.Sleep(time.Second)
-		if err := reading.reserve(size); err != nil || evictionCount.Load() > 0 {
-			t.Errorf("error %v and %d wrong evictions, expected that the stalled holder alone made room", err, evictionCount.Load())
-		}
-	})
-}
 
 // startLargeOverlap returns a node whose overlap takes several MiB, and whose limits on responses admit it once.
 func startLargeOverlap(t *testing.T) *testNode {
 	west := startCluster(t).west
 	west.commitIncompressibleNotes(t, 100)
-	for _, memory := range []*responseMemory{west.server.limits.responseBytes, west.server.limits.watchEventBytes} {
-		memory.usage.Add(maxResponseBytes - 20<<20)
+	for _, memory := range []*quota.Memory{west.server.limits.responseBytes, west.server.limits.watchEventBytes} {
+		memory.Usage.Add(maxResponseBytes - 20<<20)
 	}
 	return west
 }
@@ -72,13 +48,13 @@ func TestWatchersThatStopReadingGiveWay(t *testing.T) {
 			t.Parallel()
 			west := startLargeOverlap(t)
 			memory := west.server.limits.watchEventBytes
-			for memory.usage.Load() <= memory.capacity {
-				usage := memory.usage.Load()
+			for memory.Usage.Load() <= memory.Capacity {
+				usage := memory.Usage.Load()
 				startStalledWatch(t, west)
-				waitUntil(t, "the snapshot is queued", func() bool { return memory.usage.Load() > usage })
+				waitUntil(t, "the snapshot is queued", func() bool { return memory.Usage.Load() > usage })
 			}
 			west.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
-			if memory.refusalCount.Load() == 0 {
+			if memory.RefusalCount.Load() == 0 {
 				t.Error("the last watch had its snapshot although no other was evicted")
 			}
 		})
@@ -89,16 +65,16 @@ func TestReadersThatStopReadingGiveWay(t *testing.T) {
 	t.Parallel()
 	west := startLargeOverlap(t)
 	memory, request := west.server.limits.responseBytes, &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central"}
-	usage := memory.usage.Load()
+	usage := memory.Usage.Load()
 	west.upgradeConnection(t).sendFrame(t, multiplex.KindReadOverlap, 1, request)
-	waitUntil(t, "the response waits", func() bool { return memory.usage.Load() > usage })
+	waitUntil(t, "the response waits", func() bool { return memory.Usage.Load() > usage })
 	startTime := time.Now()
 	waitUntil(t, "another client's read succeeds", func() bool {
 		_, err := west.client.ReadOverlap(t.Context(), request)
 		return err == nil
 	})
-	if memory.refusalCount.Load() < 2 || time.Since(startTime) >= transferTimeout {
-		t.Errorf("%d refusals and evictions, expected that the read was refused and then evicted the stalled one", memory.refusalCount.Load())
+	if memory.RefusalCount.Load() < 2 || time.Since(startTime) >= transferTimeout {
+		t.Errorf("%d refusals and evictions, expected that the read was refused and then evicted the stalled one", memory.RefusalCount.Load())
 	}
 }
 
@@ -122,15 +98,15 @@ func TestCompressedRequestsCountAtTheirExpandedSize(t *testing.T) {
 			}
 		}
 
-		requireNoError(t, limit.reserve(maxReceivingBytes-200<<10))
+		requireNoError(t, limit.Reserve(maxReceivingBytes-200<<10))
 		_, err = client.Write(t.Context(), large)
-		checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.name)
+		checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.Name)
 		requireNoError(t, stream.Send(large))
 		if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("the stream ended with %v, expected resource_exhausted", err)
 		}
 		requireNoError(t, stream.CloseRequest())
-		limit.release(maxReceivingBytes - 200<<10)
+		limit.Release(maxReceivingBytes - 200<<10)
 		west.waitUntilIdle(t)
 	}
 	west.callJSON(t, "Write", formatRequest(validWrite), "Content-Encoding", "gzip").checkRefusal(t, connect.CodeInvalidArgument, "decompress")
@@ -141,15 +117,15 @@ func TestForwardedSnapshotWaitsForMemory(t *testing.T) {
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
 	cluster.west.commitWrites(t, newNoteWrite("large", strings.Repeat("t", 64<<10)))
 	memory, isEvicted := cluster.spare.server.limits.watchEventBytes, make(chan struct{})
-	stalled := memory.newHolder(func() uint64 { return 0 }, func() { close(isEvicted) })
-	stalled.add(maxResponseBytes + 1)
+	stalled := memory.NewHolder(func() uint64 { return 0 }, func() { close(isEvicted) })
+	stalled.Add(maxResponseBytes + 1)
 	go func() {
 		<-isEvicted
-		stalled.close()
+		stalled.Close()
 	}()
 	cluster.spare.watchWest(t, &sheafv1.WatchRequest{TimeoutMs: testTimeoutMs})
-	if memory.refusalCount.Load() != 1 {
-		t.Errorf("the snapshot arrived after %d evictions, expected 1", memory.refusalCount.Load())
+	if memory.RefusalCount.Load() != 1 {
+		t.Errorf("the snapshot arrived after %d evictions, expected 1", memory.RefusalCount.Load())
 	}
-	waitUntil(t, "the memory is released", func() bool { return memory.usage.Load() == 0 })
+	waitUntil(t, "the memory is released", func() bool { return memory.Usage.Load() == 0 })
 }

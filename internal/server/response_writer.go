@@ -5,6 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 // corkedWriter lets a handler send several messages in one HTTP/2 frame, although Connect flushes
@@ -12,7 +17,7 @@ import (
 type corkedWriter struct {
 	http.ResponseWriter
 	// held is nil unless the writer is corked.
-	held *encodedMessage
+	held *codec.Message
 	// progress rises while the client takes the response.
 	progress atomic.Uint64
 
@@ -23,9 +28,9 @@ type corkedWriter struct {
 
 func (w *corkedWriter) Write(data []byte) (int, error) {
 	if w.held == nil {
-		return writeInParts(w.ResponseWriter, data, &w.progress)
+		return quota.WriteInParts(w.ResponseWriter, data, &w.progress)
 	}
-	w.held.data = append(w.held.data, data...)
+	w.held.Data = append(w.held.Data, data...)
 	return len(data), nil
 }
 
@@ -43,7 +48,7 @@ func (w *corkedWriter) uncork() error {
 	held := w.held
 	w.held = nil
 	defer releaseResponse(held)
-	_, err := w.Write(held.data)
+	_, err := w.Write(held.Data)
 	w.Flush()
 	return err
 }
@@ -80,4 +85,19 @@ func recycleBuffer(buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:0]
+}
+
+// responsePool shares buffers among streams, most of which are idle at any time.
+var responsePool = sync.Pool{New: func() any { return new(codec.Message) }}
+
+// acquireResponse returns an empty message, for releaseResponse to take back.
+func acquireResponse(prototype proto.Message) *codec.Message {
+	response := responsePool.Get().(*codec.Message)
+	response.Prototype = prototype
+	return response
+}
+
+func releaseResponse(response *codec.Message) {
+	response.Data = recycleBuffer(response.Data)
+	responsePool.Put(response)
 }

@@ -19,9 +19,9 @@ import (
 // newHandler returns the handler of every path.
 func (s *Server) newHandler() http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec{"json"}),
-		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithCodec(codec.Binary{}),
+		connect.WithCodec(codec.JSON{ContentType: "json"}),
+		connect.WithCodec(codec.JSON{ContentType: "json; charset=utf-8"}),
 		connect.WithReadMaxBytes(codec.MaxRequestBytes),
 		// Clients offer gzip by default, and it costs more than the rest of a call.
 		connect.WithCompressMinBytes(math.MaxInt),

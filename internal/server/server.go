@@ -24,7 +24,11 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -51,7 +55,7 @@ type Security struct {
 type Config struct {
 	Backend Backend
 	// Owners must receive the node's Config.OnOwnerChange and Config.OnTopologyChange.
-	Owners *Owners
+	Owners *owners.Table
 	// FileNodes holds the nodes of the topology file, whose addresses are also dialed for a node that does not answer.
 	FileNodes map[topology.NodeID]*topology.Peer
 	// TryAddresses makes the node listen on two more addresses for a while, and reports whether a probe has arrived.
@@ -76,24 +80,19 @@ type Server struct {
 	security        *Security
 	allowedOrigins  []string
 	softwareVersion string
-	owners          *Owners
+	owners          *owners.Table
 	fileNodes       map[topology.NodeID]*topology.Peer
 	tryAddresses    func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
-	// ownerTimeout is how long requests wait for a tile that has no owner in reach.
-	ownerTimeout time.Duration
-	// suspicionDelay is the silence of an owner after which its replicas are asked to check it, and the
-	// interval at which that request, whose datagrams may be lost, is repeated.
-	suspicionDelay time.Duration
-	failureTimeout time.Duration
+	failureTimeout  time.Duration
 
-	httpServer     *http.Server
-	errorWriter    *connect.ErrorWriter
-	peers          *peer.Client
-	forwardClients forwardClients
-	surveyor       *survey.Surveyor
-	metrics        *metrics
-	limits         limits
-	topologyCache  topologyCache
+	httpServer    *http.Server
+	errorWriter   *connect.ErrorWriter
+	peers         *peer.Client
+	forwarder     *forward.Forwarder
+	surveyor      *survey.Surveyor
+	metrics       *metrics
+	limits        limits
+	topologyCache topologyCache
 	// documentSemaphore admits one call at a time to Backend.RunTask, so that calls cannot starve the node's own tasks.
 	documentSemaphore *semaphore.Weighted
 	// conflictGeneration is the last generation for which this node, as the controller, has refused a competing file.
@@ -117,8 +116,6 @@ func New(config Config) *Server {
 		fileNodes:       config.FileNodes,
 		tryAddresses:    config.TryAddresses,
 		failureTimeout:  config.FailureTimeout,
-		ownerTimeout:    max(minOwnerTimeout, ownerTimeoutFactor*config.FailureTimeout),
-		suspicionDelay:  min(max(config.FailureTimeout/suspicionDivisor, time.Millisecond), maxSuspicionDelay),
 		errorWriter:     connect.NewErrorWriter(),
 		limits:          newLimits(getDescriptorLimit()),
 
@@ -152,15 +149,18 @@ func New(config Config) *Server {
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
-	s.peers = peer.NewClient(peer.DialFunction(s.dialNode).WithAlternative(s.findFileAddress), clientTLS, s.owners.getTopology)
-	s.httpServer.Handler = s.newHandler()
-	s.forwardClients, s.surveyor = newForwardClients(s.peers), survey.NewSurveyor(s.owners.getTopology, s.surveyNode, s.peers)
+	s.peers = peer.NewClient(peer.DialFunction(s.dialNode).WithAlternative(s.findFileAddress), clientTLS, s.owners.Topology)
+	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
+	s.forwarder = forward.New(forward.Config{
+		Owners: s.owners, Peers: s.peers, Now: s.backend.Now, ReportSilence: s.reportSilence, FailureTimeout: config.FailureTimeout,
+		Calls: s.limits.forwardedCalls, Requests: s.metrics.forwardedRequests,
+	})
 	return s
 }
 
 // Serve serves a plain TCP listener, adding TLS itself, and returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = newLimitedListener(listener, &s.limits)
+	listener = quota.NewListener(listener, s.limits.connections, s.limits.streamConnections)
 	var err error
 	if s.security != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")
@@ -196,11 +196,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // waitForStreams returns when no stream is open. http.Server.Shutdown does not wait for upgraded
 // connections, whose submitted requests must still get their responses.
 func (s *Server) waitForStreams(ctx context.Context) error {
-	for s.limits.streams.usage.Load() > 0 {
-		select {
-		case <-time.After(streamPollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("wait for open streams: %w", ctx.Err())
+	for s.limits.streams.Usage.Load() > 0 {
+		if err := wait.Sleep(ctx, streamPollInterval); err != nil {
+			return fmt.Errorf("wait for open streams: %w", err)
 		}
 	}
 	return nil
@@ -210,16 +208,11 @@ func (s *Server) waitForStreams(ctx context.Context) error {
 // alone would keep an idle HTTP/2 connection for a second, during which the tiles are not served.
 func (s *Server) waitUntilIdle(ctx context.Context) {
 	for wasIdle := false; ; {
-		isIdle := s.limits.unaryCalls.usage.Load() == 0 && s.limits.streams.usage.Load() == 0
-		if isIdle && wasIdle {
+		isIdle := s.limits.unaryCalls.Usage.Load() == 0 && s.limits.streams.Usage.Load() == 0
+		if isIdle && wasIdle || wait.Sleep(ctx, lingerDuration) != nil {
 			return
 		}
 		wasIdle = isIdle
-		select {
-		case <-time.After(lingerDuration):
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 
@@ -237,14 +230,14 @@ func (s *Server) withLifetime(parent context.Context) (context.Context, context.
 // against maxNodeCallCount until then, even if ctx expires first.
 func callNode[Result any](ctx context.Context, s *Server, start func(n *node.Node, done func(Result, error))) (Result, error) {
 	var zero Result
-	if err := s.limits.nodeCalls.reserve(1); err != nil {
+	if err := s.limits.nodeCalls.Reserve(1); err != nil {
 		return zero, err
 	}
 	var result Result
 	completion := make(chan error, 1)
 	s.backend.Submit(func(n *node.Node) {
 		start(n, func(value Result, err error) {
-			s.limits.nodeCalls.release(1)
+			s.limits.nodeCalls.Release(1)
 			result = value
 			completion <- err
 		})

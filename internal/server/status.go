@@ -17,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -85,13 +86,13 @@ func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStat
 	if err != nil {
 		return nil, err
 	}
-	return s.newNodeStatus(s.owners.snapshot.Load(), &result), nil
+	return s.newNodeStatus(s.owners.Snapshot(), &result), nil
 }
 
 // surveyNode is this node's part of a wave.
 func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*survey.NodeResult, error) {
 	// The snapshot is taken first, so that the survey shows the tiles of its revision or of a later one.
-	snapshot, controller := s.owners.snapshot.Load(), s.queryController(ctx, timeout)
+	snapshot, controller := s.owners.Snapshot(), s.queryController(ctx, timeout)
 	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: readsOverlaps})
 	if err != nil {
 		return nil, err
@@ -105,7 +106,7 @@ func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOve
 	}, nil
 }
 
-func (s *Server) newNodeStatus(local *topologySnapshot, result *node.Survey) *sheafv1.GetNodeStatusResponse {
+func (s *Server) newNodeStatus(local *owners.Snapshot, result *node.Survey) *sheafv1.GetNodeStatusResponse {
 	status := &sheafv1.GetNodeStatusResponse{
 		Node:                local.Self.Name,
 		Machine:             local.Self.Machine,
@@ -114,7 +115,7 @@ func (s *Server) newNodeStatus(local *topologySnapshot, result *node.Survey) *sh
 		Incarnation:         result.Incarnation,
 		Generation:          local.Generation,
 		Revision:            local.Revision,
-		CompiledRevision:    local.compiledRevision,
+		CompiledRevision:    local.CompiledRevision,
 		RedundancyRestored:  result.IsRedundant,
 		CellCount:           result.CellCount,
 		CommittedWriteCount: result.CommittedWriteCount,
@@ -127,7 +128,7 @@ func (s *Server) newNodeStatus(local *topologySnapshot, result *node.Survey) *sh
 	}
 	status.CpuSeconds, status.ResidentBytes = measureProcess()
 	for _, tile := range result.Tiles {
-		owner := convertOwner(tile.Route.Tile, tile.Owner)
+		owner := owners.Convert(tile.Route.Tile, tile.Owner)
 		status.Tiles = append(status.Tiles, &sheafv1.TileStatus{
 			Tile: owner.Tile, Owner: owner.Node, Epoch: owner.Epoch, Owned: tile.IsOwned, Writable: tile.IsWritable,
 			Redundant: tile.IsRedundant, Detail: tile.Detail, Replicas: convertBackups(tile.Replicas),

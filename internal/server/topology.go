@@ -15,34 +15,35 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
 var mergeRuleNames = map[cell.MergeRule]string{cell.MergeLatest: "latest", cell.MergeMin: "min", cell.MergeMax: "max"}
 
-func (s *Server) handleGetTopology(ctx context.Context, _ *sheafv1.GetTopologyRequest) (*encodedMessage, error) {
+func (s *Server) handleGetTopology(ctx context.Context, _ *sheafv1.GetTopologyRequest) (*codec.Message, error) {
 	response, err := s.getTopologyResponse()
 	if err != nil {
 		return nil, err
 	}
-	if err := s.reserveResponse(ctx, len(response.data)); err != nil {
+	if err := s.reserveResponse(ctx, len(response.Data)); err != nil {
 		return nil, err
 	}
 	return response, nil
 }
 
-// topologyCache holds the encoded GetTopologyResponse, as of a value of Owners.changeCount.
+// topologyCache holds the encoded GetTopologyResponse, as of a value of owners.Table.ChangeCount.
 type topologyCache struct {
 	mutex       sync.Mutex
-	response    *encodedMessage
+	response    *codec.Message
 	changeCount uint64
 }
 
-func (s *Server) getTopologyResponse() (*encodedMessage, error) {
+func (s *Server) getTopologyResponse() (*codec.Message, error) {
 	cache := &s.topologyCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if changeCount := s.owners.changeCount.Load(); cache.response == nil || cache.changeCount != changeCount {
+	if changeCount := s.owners.ChangeCount(); cache.response == nil || cache.changeCount != changeCount {
 		response, err := s.encodeTopology()
 		if err != nil {
 			return nil, err
@@ -52,8 +53,8 @@ func (s *Server) getTopologyResponse() (*encodedMessage, error) {
 	return cache.response, nil
 }
 
-func (s *Server) encodeTopology() (*encodedMessage, error) {
-	local := s.owners.getTopology()
+func (s *Server) encodeTopology() (*codec.Message, error) {
+	local := s.owners.Topology()
 	response := &sheafv1.GetTopologyResponse{ClusterId: local.ClusterID, Generation: local.Generation, Revision: local.Revision, Node: local.Self.Name}
 	response.TopologyDigest, response.FailureTimeoutMs = survey.ComputeTopologyDigest(local), uint32(s.failureTimeout.Milliseconds())
 	for _, peer := range local.Nodes {
@@ -63,7 +64,7 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 	}
 	for index := range local.Routes {
 		route := &local.Routes[index]
-		tile, owner := convertPlacement(route), convertOwner(route.Tile, s.owners.getOwnership(route))
+		tile, owner := convertPlacement(route), owners.Convert(route.Tile, s.owners.GetOwnership(route))
 		tile.Location, tile.Labels, tile.Owner, tile.Epoch = route.Location, route.Labels, owner.Node, owner.Epoch
 		response.Tiles = append(response.Tiles, tile)
 	}
@@ -84,7 +85,7 @@ func (s *Server) encodeTopology() (*encodedMessage, error) {
 		}
 	}
 	data, err := proto.Marshal(response)
-	return &encodedMessage{(*sheafv1.GetTopologyResponse)(nil), data}, err
+	return &codec.Message{Prototype: (*sheafv1.GetTopologyResponse)(nil), Data: data}, err
 }
 
 func convertPlacement(route *topology.Route) *sheafv1.TileRoute {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 const (
@@ -43,8 +44,8 @@ func (c *upgradedConnection) writeFrames(frames []byte) error {
 	if !c.isFirstProtocol && len(frames) >= multiplex.MinCompressedBytes && len(frames) <= maxCompressedBytes {
 		output := acquireResponse(nil)
 		defer releaseResponse(output)
-		output.data = multiplex.AppendCompressed(output.data, frames)
-		frames = output.data
+		output.Data = multiplex.AppendCompressed(output.Data, frames)
+		frames = output.Data
 	}
 	c.writeLock <- struct{}{}
 	defer func() { <-c.writeLock }()
@@ -53,7 +54,7 @@ func (c *upgradedConnection) writeFrames(frames []byte) error {
 		// Setting a deadline fails only on a closed connection, which the write reports.
 		_ = c.SetWriteDeadline(c.deadlineSetAt.Add(transferTimeout))
 	}
-	_, err := writeInParts(c.Conn, frames, &c.progress)
+	_, err := quota.WriteInParts(c.Conn, frames, &c.progress)
 	if err != nil {
 		c.disconnect()
 	}
@@ -82,11 +83,11 @@ func (c *upgradedConnection) interruptInput() { _ = c.SetReadDeadline(time.Unix(
 
 // handleUpgrade switches an HTTP/1.1 connection to the protocol of the package multiplex, and counts it as a stream.
 func (s *Server) handleUpgrade(writer http.ResponseWriter, request *http.Request) {
-	if err := s.limits.streams.reserve(1); err != nil {
+	if err := s.limits.streams.Reserve(1); err != nil {
 		s.refuseRequest(writer, request, err)
 		return
 	}
-	defer s.limits.streams.release(1)
+	defer s.limits.streams.Release(1)
 	connection, reader, err := upgradeConnection(writer, request)
 	if err != nil {
 		s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument, err))

@@ -15,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 // pipeResponseWriter lets a handler hijack one end of a net.Pipe, whose writes block until they are read.
@@ -39,7 +40,7 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 	local := loadExampleTopology(t)
 	for _, kind := range []multiplex.Kind{multiplex.KindPing, multiplex.KindWrite} {
 		synctest.Test(t, func(t *testing.T) {
-			server := New(Config{Backend: new(testNode), Owners: NewOwners(local)})
+			server := New(Config{Backend: new(testNode), Owners: owners.NewTable(local)})
 			clientEnd, serverEnd := net.Pipe()
 			defer clientEnd.Close()
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+multiplex.Path, nil)
@@ -50,7 +51,7 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 			requireNoError(t, response.Body.Close())
 			requireStreamCount := func(delay time.Duration, expected int64) {
 				time.Sleep(delay)
-				if actual := server.limits.streams.usage.Load(); actual != expected {
+				if actual := server.limits.streams.Usage.Load(); actual != expected {
 					t.Errorf("kind %d: %d streams are open after a further %v, expected %d", kind, actual, delay, expected)
 				}
 			}

@@ -1,70 +1,154 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
-func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[encodedMessage]) error {
-	tile, err := s.owners.resolveTile(message.Tile)
+func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[codec.Message]) error {
+	tile, err := s.owners.ResolveTile(message.Tile)
 	if err != nil {
 		return err
 	}
-	watch := &clientWatch{server: s, connection: stream.Conn(), message: message, tile: tile, startTime: s.backend.Now()}
 	ctx, cancel := s.withLifetime(ctx)
 	defer cancel(nil)
-	if !getCall(ctx).mayForward() {
-		return s.addOwner(tile.name, watch.serveLocally(ctx))
+	current, output := getCall(ctx), &watchOutput{server: s, call: getCall(ctx), connection: stream.Conn(), startTime: s.backend.Now(), cancel: cancel}
+	if !current.mayForward() {
+		return s.addOwner(tile.Name, s.runLocalWatch(ctx, tile, message, new(watchSink), output.sendResponse))
 	}
-	return watch.followOwner(ctx)
+	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse, Memory: current.newHolder(s.limits.watchEventBytes)}
+	defer watch.Memory.Close()
+	watch.RunLocally = func() error {
+		return s.runLocalWatch(ctx, tile, message, new(watchSink), func(owner node.Ownership, events []codec.WatchEvent, size int) error {
+			return cmp.Or(output.sendResponse(owner, events, size), watch.RecordLocalEvents(events))
+		})
+	}
+	return watch.FollowOwner(ctx)
 }
 
 // runLocalWatch watches on this node until that fails. send also gets one response without events if the
 // watch has no overlap, since nothing else would carry the response headers.
-func (s *Server) runLocalWatch(ctx context.Context, request *node.WatchRequest, sink *watchSink, send func(*watchResponse) error) error {
+func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *sheafv1.WatchRequest, sink *watchSink, send func(node.Ownership, []codec.WatchEvent, int) error) error {
+	request, err := codec.ResolveWatch(s.owners.Topology(), message)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	hasEvents := newSignal()
-	request.Sink, sink.onEvents, sink.onEnd = sink, hasEvents.notify, cancel
-	writer := getCall(ctx).writer
-	sink.memory = s.limits.watchEventBytes.newHolder(writer.progress.Load, writer.interrupt)
-	defer sink.memory.close()
+	hasEvents := wait.NewSignal()
+	request.Sink, sink.onEvents, sink.onEnd = sink, hasEvents.Notify, cancel
+	sink.memory = getCall(ctx).newHolder(s.limits.watchEventBytes)
+	defer sink.memory.Close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
-	_, err := callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
+	_, err = callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
 	if err == nil && len(request.Overlaps) == 0 {
-		err = send(&watchResponse{startTime: sink.startTime})
+		err = send(s.owners.GetOwnOwnership(tile), nil, 0)
 	}
 	for err == nil {
-		if err := hasEvents.wait(ctx); err != nil {
+		if err := hasEvents.Wait(ctx); err != nil {
 			return err
 		}
 		response := sink.prepareResponse()
-		if err = send(&response); err == nil {
+		if err = send(s.owners.GetOwnOwnership(tile), response.events, response.size); err == nil {
 			s.finishResponse(&response)
 		}
 	}
 	return err
 }
 
-// sendWatchResponse sends response on the stream of the call of ctx.
-func (s *Server) sendWatchResponse(ctx context.Context, connection connect.StreamingHandlerConn, response *watchResponse) (err error) {
-	writer := getCall(ctx).writer
-	if response.size >= largeMessageBytes {
+// watchOutput is the stream of a call of Watch or ForwardWatch.
+type watchOutput struct {
+	server     *Server
+	call       *call
+	connection connect.StreamingHandlerConn
+	// startTime is the node time at which the request arrived.
+	startTime time.Duration
+	// cancel ends the call after a failure of the stream.
+	cancel context.CancelCauseFunc
+	// clock is nil unless the caller is a node that forwards the watch.
+	clock      atomic.Pointer[forward.ClockPairing]
+	hasHeaders bool
+}
+
+// sendResponse sends the headers, which name owner, unless they have been sent, and then any events, of about size bytes.
+func (o *watchOutput) sendResponse(owner node.Ownership, events []codec.WatchEvent, size int) error {
+	writer := o.call.writer
+	if !o.hasHeaders {
+		o.hasHeaders = true
+		owners.SetHeaders(writer.Header(), owner)
+	}
+	if size >= largeMessageBytes {
 		writer.setWriteDeadline(time.Now().Add(transferTimeout))
 		defer writer.setWriteDeadline(time.Time{})
 	}
-	s.encodeUnexpired([]watchResponse{*response}, func(now time.Duration) {
-		message := acquireResponse((*sheafv1.WatchResponse)(nil))
-		defer releaseResponse(message)
-		message.data = response.appendMessage(message.data, now)
-		writer.cork()
-		err = connection.Send(message)
+	var message any
+	if len(events) > 0 {
+		message = codec.Encoder(func(buffer []byte, convert codec.Converter) (output []byte, err error) {
+			responses := []watchResponse{{events: events, size: size, startTime: o.startTime, clock: o.clock.Load()}}
+			o.server.encodeUnexpired(responses, func(now time.Duration) {
+				output, err = convert((*sheafv1.WatchResponse)(nil), responses[0].appendMessage(buffer, now))
+			})
+			return output, err
+		})
+	}
+	err := o.connection.Send(message)
+	if err != nil {
+		o.cancel(err)
+	}
+	return err
+}
+
+func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStream[sheafv1.ForwardWatchRequest, codec.Message]) error {
+	ctx, cancel := s.withLifetime(ctx)
+	defer cancel(nil)
+	current := getCall(ctx)
+	output := &watchOutput{server: s, call: current, connection: stream.Conn(), startTime: s.backend.Now(), cancel: cancel}
+	receive := func() (*sheafv1.ForwardWatchRequest, error) {
+		message, err := stream.Receive()
+		current.body.endMessage()
+		current.body.stopDeadline()
+		output.clock.Store(&forward.ClockPairing{Remote: time.Duration(message.GetClockNs()), Local: s.backend.Now()})
+		return message, err
+	}
+	first, err := receive()
+	if err != nil {
+		return err
+	}
+	tile, err := s.owners.ResolveTile(first.Watch.GetTile())
+	if err != nil {
+		return err
+	}
+	sink := new(watchSink)
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer current.body.Close()
+	receiver.Go(func() {
+		for {
+			message, err := receive()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			s.repeatStatuses(sink, message.DowngradedEvents[:min(len(message.DowngradedEvents), maxSinkBytes/eventOverheadBytes)])
+		}
 	})
-	return errors.Join(err, writer.uncork())
+	err = s.runLocalWatch(ctx, tile, first.Watch, sink, output.sendResponse)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return s.addOwner(tile.Name, err)
 }

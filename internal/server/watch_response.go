@@ -7,6 +7,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 // watchResponse is one response of a watch.
@@ -19,9 +20,7 @@ type watchResponse struct {
 	// startTime is the node time at which the watch's request arrived.
 	startTime time.Duration
 	// clock is nil unless the response goes to a node that forwards the watch.
-	clock *clockPairing
-	// remaining holds the cells that did not fit. Only an event that is alone has any.
-	remaining []node.Cell
+	clock *forward.ClockPairing
 }
 
 // measureBatch returns how many items are sent together within maxBytes, and their size. A larger item goes alone.
@@ -66,8 +65,8 @@ func (s *Server) encodeUnexpired(responses []watchResponse, encode func(now time
 func (r *watchResponse) appendMessage(buffer []byte, now time.Duration) []byte {
 	buffer = slices.Grow(buffer, min(r.size, codec.MaxEventBytes+largeMessageBytes))
 	for index := range r.events {
-		if buffer, r.remaining = r.events[index].Append(buffer); r.clock != nil {
-			buffer = codec.AppendWatchExpiry(buffer, r.clock.convertTime(r.events[index].Expiry))
+		if buffer = r.events[index].Append(buffer); r.clock != nil {
+			buffer = codec.AppendWatchExpiry(buffer, r.clock.ConvertTime(r.events[index].Expiry))
 		}
 	}
 	return codec.AppendWatchElapsed(buffer, now-r.startTime)
@@ -78,13 +77,13 @@ func (s *Server) finishResponse(response *watchResponse) {
 	s.metrics.watchEvents.Add(float64(len(response.events)))
 	s.metrics.watchResponses.Inc()
 	sink, size := response.sink, int64(response.size)
-	if len(response.remaining) > 0 {
-		response.events[0].Cells, response.events[0].IsSnapshot = response.remaining, false
+	if first := &response.events[0]; first.IsPartial() { // Such an event is alone.
+		first.AdvanceToNextPart()
 		sink.onEvents()
 		return
 	}
 	s.repeatStatuses(sink, codec.ListDowngrades(response.events))
-	sink.memory.add(-response.size)
+	sink.memory.Add(-response.size)
 	if queued := sink.queuedBytes.Add(-size); queued < maxSinkBytes && queued+size >= maxSinkBytes {
 		s.submitWatchAction(sink, (*node.Node).ResumeWatch)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 const (
@@ -28,7 +29,7 @@ type watchSink struct {
 	// queuedBytes is the size of the events that have been delivered and not sent.
 	queuedBytes atomic.Int64
 	// memory holds as much of limits.watchEventBytes.
-	memory *memoryHolder
+	memory *quota.Holder
 	// snapshotCount starts at the number of overlaps and falls with each event. Only the event loop uses it.
 	snapshotCount int
 	// watch is nil unless StartWatch has succeeded. Only the event loop uses it and overlaps.
@@ -58,14 +59,14 @@ func (w *watchSink) start(n *node.Node, request *node.WatchRequest) (err error) 
 // snapshots and has sent everything gets further events.
 func (w *watchSink) IsFull() bool {
 	queuedBytes := w.queuedBytes.Load()
-	return queuedBytes >= maxSinkBytes || (queuedBytes > 0 || w.snapshotCount > 0) && w.memory.memory.checkExhausted()
+	return queuedBytes >= maxSinkBytes || (queuedBytes > 0 || w.snapshotCount > 0) && w.memory.CheckExhausted()
 }
 
 // Deliver implements node.WatchSink.
 func (w *watchSink) Deliver(event node.WatchEvent) {
 	size := eventOverheadBytes + codec.EstimateSize(event.Cells)
 	w.queuedBytes.Add(int64(size))
-	w.memory.add(size)
+	w.memory.Add(size)
 	w.snapshotCount = max(w.snapshotCount-1, 0)
 	w.mutex.Lock()
 	w.events = append(w.events, codec.WatchEvent{WatchEvent: event, Size: size})

@@ -117,7 +117,7 @@ func TestSlowWatcherGetsCoalescedEventsAndDelaysNoWrite(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
 	stream := west.startWatch(t, testTimeoutMs)
-	queuedBytes := &west.server.limits.watchEventBytes.usage
+	queuedBytes := &west.server.limits.watchEventBytes.Usage
 	// The client reads nothing, so the events fill its window and then the sink.
 	padding, writeCount := strings.Repeat("t", 16<<10), 0
 	const coalescedCount = 100

@@ -17,6 +17,8 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 // runWrites calls deliver with the result of each encoded request, in order.
@@ -36,13 +38,13 @@ func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]by
 	})
 }
 
-func (s *Server) handleWrite(ctx context.Context, message *encodedWriteRequest) (response *encodedMessage, failure error) {
+func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (response *codec.Message, failure error) {
 	current := getCall(ctx)
 	current.clearRefused()
-	err := s.runWrites(ctx, current.mayForward(), [][]byte{message.data}, func(write *pendingWrite) {
-		if failure = write.err; failure == nil {
-			setOwnerHeaders(current.writer.Header(), write.owner)
-			response = &encodedMessage{(*sheafv1.WriteResponse)(nil), s.appendWriteResponse(nil, write, s.backend.Now())}
+	err := s.runWrites(ctx, current.mayForward(), [][]byte{message.Data}, func(write *pendingWrite) {
+		if failure = write.Err; failure == nil {
+			owners.SetHeaders(current.writer.Header(), write.Owner)
+			response = &codec.Message{Prototype: (*sheafv1.WriteResponse)(nil), Data: s.appendWriteResponse(nil, write, s.backend.Now())}
 		} else if _, isRefused := codec.ClassifyError(failure); isRefused {
 			markRefused(current.writer, current.request)
 		}
@@ -51,13 +53,13 @@ func (s *Server) handleWrite(ctx context.Context, message *encodedWriteRequest) 
 }
 
 func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.ForwardWritesRequest) (*sheafv1.ForwardWritesResponse, error) {
-	if len(request.Requests) > maxBatchCount {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the batch has %d requests; the limit is %d", len(request.Requests), maxBatchCount))
+	if len(request.Requests) > forward.MaxBatchCount {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the batch has %d requests; the limit is %d", len(request.Requests), forward.MaxBatchCount))
 	}
 	response := new(sheafv1.ForwardWritesResponse)
 	return response, s.runWrites(ctx, false, request.Requests, func(write *pendingWrite) {
-		if write.err == nil {
-			response.Epoch = write.owner.Epoch
+		if write.Err == nil {
+			response.Epoch = write.Owner.Epoch
 		}
 		response.Responses = append(response.Responses, s.appendWriteResponse(nil, write, s.backend.Now()))
 	})
@@ -65,7 +67,7 @@ func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.Forwa
 
 // handleWriteStream uses two goroutines, which exchange batches and not messages. This one decodes everything that
 // has arrived and submits it. The other encodes the results and flushes once.
-func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStream[encodedWriteRequest, encodedMessage]) error {
+func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStream[codec.WriteRequest, codec.Message]) error {
 	current, connection := getCall(ctx), stream.Conn()
 	pipeline := s.newWritePipeline(ctx, current.mayForward())
 	current.clearRefused()
@@ -92,11 +94,11 @@ func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStre
 
 // receiveWrites returns nil at the end of the stream.
 func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn, pipeline *writePipeline) error {
-	var message encodedWriteRequest
-	for body := getCall(ctx).body; ; message.data = recycleBuffer(message.data) {
+	var message codec.WriteRequest
+	for body := getCall(ctx).body; ; message.Data = recycleBuffer(message.Data) {
 		for pipeline.isFull() {
 			pipeline.submitReceived()
-			if err := pipeline.hasCapacity.wait(ctx); err != nil {
+			if err := pipeline.hasCapacity.Wait(ctx); err != nil {
 				return err
 			}
 		}
@@ -115,7 +117,7 @@ func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn,
 				return err
 			}
 		}
-		pipeline.acceptRequest(message.data, refusal)
+		pipeline.acceptRequest(message.Data, refusal)
 	}
 }
 
@@ -139,7 +141,7 @@ func (s *Server) sendWriteResponses(current *call, connection connect.StreamingH
 	defer releaseResponse(response)
 	current.writer.cork()
 	for _, write := range writes {
-		response.data = s.appendStreamResponse(response.data[:0], write, now)
+		response.Data = s.appendStreamResponse(response.Data[:0], write, now)
 		if err = connection.Send(response); err != nil {
 			break
 		}

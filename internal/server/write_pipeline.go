@@ -20,11 +20,14 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 const (
 	// writeTimeout ends all attempts of a write together, within the 2 s in which it must fail. It grows as the
-	// owner timeout exceeds minOwnerTimeout, and by a second for each forwardedBytesPerSecond that may be forwarded.
+	// owner timeout exceeds forward.MinOwnerTimeout, and by a second for each forwardedBytesPerSecond that may be forwarded.
 	writeTimeout            = 1900 * time.Millisecond
 	forwardedBytesPerSecond = 1 << 20
 	// expiryDelay lets the relay report first, because it knows whether an attempt may have reached the owner.
@@ -66,7 +69,7 @@ type writePipeline struct {
 	// pendingBytes is the size of the requests whose results have not been released.
 	pendingBytes atomic.Int64
 	// hasProgress follows each result, and hasCapacity each release after which isFull may have changed.
-	hasProgress, hasCapacity signal
+	hasProgress, hasCapacity wait.Signal
 	// hasResults is false while takeResults would find nothing new.
 	hasResults atomic.Bool
 
@@ -74,7 +77,7 @@ type writePipeline struct {
 	// batch holds the accepted requests that have not been submitted.
 	batch []*pendingWrite
 	// snapshot is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
-	snapshot *topologySnapshot
+	snapshot *owners.Snapshot
 
 	mutex        sync.Mutex
 	queue        []*pendingWrite
@@ -87,7 +90,7 @@ type writePipeline struct {
 
 // newWritePipeline returns the pipeline of the call whose context is ctx.
 func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePipeline {
-	p := &writePipeline{server: s, hasProgress: newSignal(), hasCapacity: newSignal()}
+	p := &writePipeline{server: s, hasProgress: wait.NewSignal(), hasCapacity: wait.NewSignal()}
 	if mayForward {
 		p.relay = &writeRelay{pipeline: p, ctx: ctx}
 	}
@@ -98,25 +101,25 @@ func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePi
 func (p *writePipeline) isFull() bool {
 	pendingBytes := p.pendingBytes.Load()
 	return pendingBytes >= maxStreamPendingBytes ||
-		pendingBytes >= minStreamPendingBytes && p.server.limits.pendingWriteBytes.usage.Load() >= sharedPendingBytes
+		pendingBytes >= minStreamPendingBytes && p.server.limits.pendingWriteBytes.Usage.Load() >= sharedPendingBytes
 }
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.
 func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite {
 	if p.snapshot == nil {
-		p.snapshot = p.server.owners.snapshot.Load()
+		p.snapshot = p.server.owners.Snapshot()
 	}
 	write := acquireWrite()
 	if refusal == nil {
 		refusal = p.server.admitWrite(p.snapshot, write, data, p.relay != nil)
 	}
 	if refusal != nil {
-		*write = pendingWrite{done: write.done, size: requestOverheadBytes, err: refusal}
+		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal}}
 		write.isComplete.Store(true)
 	} else {
 		write.pipeline, write.request.Done = p, write.done
 		if p.relay != nil {
-			write.data = append(write.data, data...)
+			write.Data, write.HasSequence = append(write.Data, data...), write.request.Producer != ""
 		}
 	}
 	write.ordinal = p.acceptedCount
@@ -152,7 +155,7 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 // enqueueBatch gives the batch its deadlines, moves it to the queue, and returns the requests that were not refused.
 func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	now, admitted := p.server.backend.Now(), make([]*pendingWrite, 0, len(p.batch))
-	baseDeadline := now + writeTimeout + max(p.server.ownerTimeout-minOwnerTimeout, 0)
+	baseDeadline := now + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A request that waits behind a large one inherits its deadline, so the queue is in order of deadline.
@@ -160,8 +163,8 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 		p.lastDeadline = 0
 	}
 	for _, write := range p.batch {
-		p.lastDeadline = max(p.lastDeadline, baseDeadline+time.Duration(len(write.data))*time.Second/forwardedBytesPerSecond)
-		if write.startTime, write.deadline = now, p.lastDeadline; write.err == nil {
+		p.lastDeadline = max(p.lastDeadline, baseDeadline+time.Duration(len(write.Data))*time.Second/forwardedBytesPerSecond)
+		if write.startTime, write.Deadline = now, p.lastDeadline; write.Err == nil {
 			admitted = append(admitted, write)
 		}
 	}
@@ -203,7 +206,7 @@ func (p *writePipeline) endInput() time.Duration {
 
 func (p *writePipeline) reportProgress() {
 	if !p.hasResults.Swap(true) {
-		p.hasProgress.notify()
+		p.hasProgress.Notify()
 	}
 }
 
@@ -237,7 +240,7 @@ func (p *writePipeline) releaseResults(writes []*pendingWrite) {
 		write.release()
 	}
 	if p.pendingBytes.Add(-size)+size >= minStreamPendingBytes {
-		p.hasCapacity.notify()
+		p.hasCapacity.Notify()
 	}
 }
 
@@ -245,7 +248,7 @@ func (p *writePipeline) releaseResults(writes []*pendingWrite) {
 func (p *writePipeline) deliverResults(ctx context.Context, deliver func([]*pendingWrite) error) (err error) {
 	var writes []*pendingWrite
 	for isLast := false; !isLast && err == nil; clear(writes) {
-		if err := p.hasProgress.wait(ctx); err != nil {
+		if err := p.hasProgress.Wait(ctx); err != nil {
 			return err
 		}
 		if writes, isLast = p.takeResults(writes[:0]); len(writes) > 0 {
@@ -289,18 +292,18 @@ func (p *writePipeline) expireWrites() {
 		if write.tile == nil {
 			continue
 		}
-		preferred := write.tile.route.Load().Node
-		expiry, cause := write.deadline+expiryDelay, errExpired
+		preferred := write.tile.Route.Load().Node
+		expiry, cause := write.Deadline+expiryDelay, errExpired
 		if isBeforeRefusal[preferred] && !p.isUnordered {
 			expiry, cause = write.startTime+maxBlockingDuration, errAbandoned
 		}
 		switch {
 		case write.isComplete.Load():
-			isBeforeRefusal[preferred] = isBeforeRefusal[preferred] || isRefusedAsUnavailable(write.err)
+			isBeforeRefusal[preferred] = isBeforeRefusal[preferred] || isRefusedAsUnavailable(write.Err)
 		case now >= expiry:
 			// The node or the relay still holds write, so a substitute takes its position.
 			substitute := acquireWrite()
-			substitute.ordinal, substitute.size, substitute.err = write.ordinal, write.size, cause
+			substitute.ordinal, substitute.size, substitute.Err = write.ordinal, write.size, cause
 			substitute.isComplete.Store(true)
 			p.queue[index] = substitute
 			p.reportProgress()

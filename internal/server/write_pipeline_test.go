@@ -12,6 +12,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 // maxWriteDuration is the limit of promise P5.
@@ -26,7 +27,7 @@ type stalledPipeline struct {
 }
 
 func newStalledPipeline(t *testing.T, mayForward bool) stalledPipeline {
-	server := New(Config{Owners: NewOwners(loadExampleTopology(t)), Backend: &testNode{startTime: time.Now()}})
+	server := New(Config{Owners: owners.NewTable(loadExampleTopology(t)), Backend: &testNode{startTime: time.Now()}})
 	return stalledPipeline{server.newWritePipeline(context.WithValue(t.Context(), callContextKey{}, new(call)), mayForward), t}
 }
 
@@ -45,9 +46,9 @@ func (p stalledPipeline) requireFailure(arrival time.Time) {
 		<-p.hasProgress
 		results, _ = p.takeResults(nil)
 	}
-	code, isRefused := codec.ClassifyError(results[0].err)
-	if len(results) != 1 || results[0].err == nil || code != connect.CodeUnavailable || isRefused {
-		p.t.Errorf("%d results, the first with error %v, expected one unknown outcome", len(results), results[0].err)
+	code, isRefused := codec.ClassifyError(results[0].Err)
+	if len(results) != 1 || results[0].Err == nil || code != connect.CodeUnavailable || isRefused {
+		p.t.Errorf("%d results, the first with error %v, expected one unknown outcome", len(results), results[0].Err)
 	}
 	if duration := time.Since(arrival); duration < writeTimeout || duration > maxWriteDuration {
 		p.t.Errorf("the write failed after %v of simulated time, expected %v to %v", duration, writeTimeout, maxWriteDuration)
@@ -96,8 +97,8 @@ func TestExpiredWriteIsNotForwardedAndDoesNotFailALaterOne(t *testing.T) {
 		expired.handleLocalResult("", errDeposed)
 		later.handleLocalResult("", errDeposed)
 		pipeline.requireFailure(arrival)
-		if _, isRefused := codec.ClassifyError(expired.err); !isRefused {
-			t.Errorf("the expired write ended with %v, expected that it was not sent", expired.err)
+		if _, isRefused := codec.ClassifyError(expired.Err); !isRefused {
+			t.Errorf("the expired write ended with %v, expected that it was not sent", expired.Err)
 		}
 	})
 }
@@ -110,8 +111,8 @@ func (p stalledPipeline) requireResults(expected ...connect.Code) {
 		<-p.hasProgress
 		results, _ := p.takeResults(nil)
 		for _, result := range results {
-			code, _ := codec.ClassifyError(result.err)
-			if actual = append(actual, code); result.err == nil {
+			code, _ := codec.ClassifyError(result.Err)
+			if actual = append(actual, code); result.Err == nil {
 				p.t.Errorf("write %d committed, expected a failure", result.ordinal)
 			}
 		}
@@ -138,7 +139,7 @@ func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 		writes[0].handleLocalResult("", nil)
 		writes[2].handleLocalResult("", errAborted)
 		pipeline.requireResults(connect.CodeAborted)
-		if usage := pipeline.server.limits.pendingWriteBytes.usage.Load(); usage != 0 {
+		if usage := pipeline.server.limits.pendingWriteBytes.Usage.Load(); usage != 0 {
 			t.Errorf("%d bytes of writes are pending, expected 0", usage)
 		}
 		// Later requests reuse the memory of those that were answered.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 // writeRelay forwards the requests of one writePipeline that this node cannot commit.
@@ -24,12 +26,13 @@ type writeRelay struct {
 	queueCount atomic.Int32
 
 	mutex  sync.Mutex
-	queues map[*tileOwner][]*pendingWrite
+	queues map[*owners.Tile][]*pendingWrite
 }
 
 // divert queues write, and reports so, unless it should go to this node.
 func (r *writeRelay) divert(write *pendingWrite) bool {
-	isLocal := r.pipeline.server.owners.isLocal(write)
+	table, tile, definition := r.pipeline.server.owners, write.tile, write.request.Tile
+	isLocal := definition != nil && definition == tile.Definition.Load() && table.IsSelfNode(table.SelectTarget(tile, tile.View.Load()))
 	return (!isLocal || r.queueCount.Load() > 0) && r.enqueue(write, !isLocal)
 }
 
@@ -42,12 +45,12 @@ func (r *writeRelay) enqueue(write *pendingWrite, createsQueue bool) bool {
 		if !createsQueue {
 			return false
 		}
-		if err := r.pipeline.server.limits.forwardedTiles.reserve(1); err != nil {
+		if err := r.pipeline.server.limits.forwardedTiles.Reserve(1); err != nil {
 			write.finish(err)
 			return true
 		}
 		if r.queues == nil {
-			r.queues = map[*tileOwner][]*pendingWrite{}
+			r.queues = map[*owners.Tile][]*pendingWrite{}
 		}
 		r.queueCount.Add(1)
 		go r.forwardQueue(write.tile)
@@ -58,7 +61,7 @@ func (r *writeRelay) enqueue(write *pendingWrite, createsQueue bool) bool {
 
 // takeWrites removes the first batch of the tile's queue, or with takesAll the whole queue. The queue ceases
 // to exist if it was empty or takesAll is set.
-func (r *writeRelay) takeWrites(tile *tileOwner, takesAll bool) []*pendingWrite {
+func (r *writeRelay) takeWrites(tile *owners.Tile, takesAll bool) []*pendingWrite {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	queue := r.queues[tile]
@@ -67,26 +70,30 @@ func (r *writeRelay) takeWrites(tile *tileOwner, takesAll bool) []*pendingWrite 
 	if takesAll || len(queue) == 0 {
 		delete(r.queues, tile)
 		r.queueCount.Add(-1)
-		r.pipeline.server.limits.forwardedTiles.release(1)
+		r.pipeline.server.limits.forwardedTiles.Release(1)
 		return queue
 	}
-	count, _ := measureBatch(queue[:min(len(queue), maxBatchCount)], maxBatchBytes, func(write **pendingWrite) int { return len((*write).data) })
+	count, _ := measureBatch(queue[:min(len(queue), forward.MaxBatchCount)], forward.MaxBatchBytes, func(write **pendingWrite) int { return len((*write).Data) })
 	r.queues[tile] = queue[count:]
 	return queue[:count]
 }
 
 // forwardQueue returns when the tile's queue has ceased to exist.
-func (r *writeRelay) forwardQueue(tile *tileOwner) {
+func (r *writeRelay) forwardQueue(tile *owners.Tile) {
 	s := r.pipeline.server
 	for {
 		batch := r.takeWrites(tile, false)
 		if len(batch) == 0 {
 			return
 		}
-		err := s.forwardWrites(r.ctx, tile, batch)
-		isOwner := slices.ContainsFunc(batch, func(write *pendingWrite) bool { return s.owners.isSelfNode(write.owner.Node) })
+		forwarded := make([]*forward.Write, len(batch))
+		for index, write := range batch {
+			forwarded[index] = &write.Write
+		}
+		err := s.newForwardCall(r.ctx, tile).Write(r.ctx, forwarded, s.handleForwardWrites)
+		isOwner := slices.ContainsFunc(batch, func(write *pendingWrite) bool { return s.owners.IsSelfNode(write.Owner.Node) })
 		for _, write := range batch {
-			write.finish(hideRedirection(tile, write.err))
+			write.finish(forward.HideRedirection(tile, write.Err))
 		}
 		switch {
 		case err != nil:

@@ -149,7 +149,7 @@ func TestWriteWithoutBackupsIsUnknownAndThenRefused(t *testing.T) {
 		_, err := west.client.Write(t.Context(), newWestRequest(newPositionWrite("k", 1)))
 		outcome <- err
 	}()
-	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.usage.Load() > 0 })
+	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.Usage.Load() > 0 })
 	west.isIsolated.Store(true)
 	resume()
 	if failure, _ := errors.AsType[*connect.Error](<-outcome); failure == nil || failure.Code() != connect.CodeUnavailable || failure.Meta().Get(sheafv1.OutcomeHeader) != "" {
@@ -225,7 +225,7 @@ func sendBurst(t *testing.T, member *testNode, requestCount int) *connect.BidiSt
 func TestWriteStreamStopsReadingAtItsLimit(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
-	resume, pending := west.pauseEventLoop(t), &west.server.limits.pendingWriteBytes.usage
+	resume, pending := west.pauseEventLoop(t), &west.server.limits.pendingWriteBytes.Usage
 	const requestCount = 150
 	stream := sendBurst(t, west, requestCount)
 	waitUntil(t, "the stream is full", func() bool { return pending.Load() >= maxStreamPendingBytes })
@@ -253,13 +253,13 @@ func TestStreamsShareOneWindowAndAreNotRefused(t *testing.T) {
 		streams = append(streams, stream)
 		go func() { _, _ = stream.Write(bytes.Repeat(request, requestCount)) }()
 	}
-	waitUntil(t, "the window is full", func() bool { return limit.usage.Load() >= sharedPendingBytes })
+	waitUntil(t, "the window is full", func() bool { return limit.Usage.Load() >= sharedPendingBytes })
 	// A stream that has nothing pending is still read.
 	quiet := west.upgradeConnection(t)
 	quiet.sendBytes(t, encodeRequest(t))
 	quiet.checkResponse(t, "invalid_argument", 0)
-	if usage := limit.usage.Load(); usage > sharedPendingBytes+streamCount*2*minStreamPendingBytes || limit.refusalCount.Load() > 0 {
-		t.Errorf("%d bytes are pending after %d refusals, expected about %d and none", usage, limit.refusalCount.Load(), sharedPendingBytes)
+	if usage := limit.Usage.Load(); usage > sharedPendingBytes+streamCount*2*minStreamPendingBytes || limit.RefusalCount.Load() > 0 {
+		t.Errorf("%d bytes are pending after %d refusals, expected about %d and none", usage, limit.RefusalCount.Load(), sharedPendingBytes)
 	}
 	resume()
 	var readers sync.WaitGroup
@@ -279,15 +279,15 @@ func TestBurstIsRefusedAtTheNodeLimitAndWritesResume(t *testing.T) {
 	resume, limit := west.pauseEventLoop(t), west.server.limits.pendingWriteBytes
 	// Only what each stream admits at least can exceed the limit, so this leaves room for a few streams.
 	const roomBytes, requestCount = 1 << 20, 3
-	requireNoError(t, limit.reserve(maxPendingWriteBytes-roomBytes))
+	requireNoError(t, limit.Reserve(maxPendingWriteBytes-roomBytes))
 	var streams []*connect.BidiStreamForClientSimple[sheafv1.WriteRequest, sheafv1.WriteResponse]
 	for range 20 {
 		streams = append(streams, sendBurst(t, west, requestCount))
 	}
-	waitUntil(t, "the limit refuses", func() bool { return limit.refusalCount.Load() > 0 })
+	waitUntil(t, "the limit refuses", func() bool { return limit.RefusalCount.Load() > 0 })
 	_, err := west.client.Write(t.Context(), newWestRequest(newNoteWrite("k", strings.Repeat("t", 64<<10)), newNoteWrite("l", strings.Repeat("t", 64<<10))))
-	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.name)
-	limit.release(maxPendingWriteBytes - roomBytes)
+	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, limit.Name)
+	limit.Release(maxPendingWriteBytes - roomBytes)
 	resume()
 	for _, stream := range streams {
 		for range requestCount {
@@ -304,7 +304,7 @@ func TestStalledRequestsAreLimited(t *testing.T) {
 	west := startCluster(t).west
 	limit := west.server.limits.receivingBytes
 	var bodies []*io.PipeWriter
-	for limit.refusalCount.Load() == 0 {
+	for limit.RefusalCount.Load() == 0 {
 		if len(bodies) > 2*maxReceivingBytes/codec.MaxRequestBytes {
 			t.Fatalf("%d stalled requests were admitted", len(bodies))
 		}
@@ -332,7 +332,7 @@ func TestShutdownAnswersSubmittedWritesAndEndsStreams(t *testing.T) {
 	requireNoError(t, err)
 	resume := west.pauseEventLoop(t)
 	requireNoError(t, stream.Send(newWestRequest(newPositionWrite("k", 1))))
-	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.usage.Load() > 0 })
+	waitUntil(t, "the write is pending", func() bool { return west.server.limits.pendingWriteBytes.Usage.Load() > 0 })
 	shutdown := make(chan error)
 	go func() { shutdown <- west.server.Shutdown(t.Context()) }()
 	<-west.server.lifetime.Done()

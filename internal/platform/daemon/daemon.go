@@ -24,6 +24,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
 	"github.com/sarnhold-transit/sheafstore/internal/server"
+	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
 const (
@@ -71,7 +72,7 @@ type daemon struct {
 	logger                 *slog.Logger
 	loop                   *eventLoop
 	server                 *server.Server
-	owners                 *server.Owners
+	owners                 *owners.Table
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -87,7 +88,7 @@ type daemon struct {
 // cannot continue. It adjusts the Go runtime's settings, so a process should run only one node.
 func Run(ctx context.Context, config Config) error {
 	d := &daemon{
-		config: config, logger: config.Node.Logger, loop: newEventLoop(bootclock.System{}), owners: server.NewOwners(config.File.Local),
+		config: config, logger: config.Node.Logger, loop: newEventLoop(bootclock.System{}), owners: owners.NewTable(config.File.Local),
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
 	d.topology.Store(config.File.Local)

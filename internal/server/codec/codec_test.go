@@ -236,7 +236,7 @@ func TestExpiredWatchEventIsUnsettledAndKeepsItsCells(t *testing.T) {
 	var data []byte
 	for _, now := range []time.Duration{time.Second, time.Second + 1} {
 		event.Expire(now)
-		data, _ = event.Append(data)
+		data = event.Append(data)
 	}
 	const common = `"overlap": "central-east", "snapshot": true, "residual": 1.5, "residualAgeMs": 1000,
 		"cells": [{"strip": "line-a", "field": "note", "key": "k", "deleted": true, "version": {"timestamp": "1", "origin": "east"}}]`
@@ -258,7 +258,7 @@ func TestCellWithManyLargeConflictsKeepsTheirVersionsWithinTheMessageLimit(t *te
 		content.Strip.Members, content.Strip.MemberIndexes[id] = append(content.Strip.Members, topology.Member{Tile: id, Origin: id, Name: write.origin}), index
 	}
 	result := node.OverlapResult{OverlapState: node.OverlapState{Overlap: content.Strip.Overlaps[0]}, Cells: []node.Cell{content}}
-	event, _ := (&WatchEvent{WatchEvent: node.WatchEvent{OverlapResult: result}}).Append(nil)
+	event := (&WatchEvent{WatchEvent: node.WatchEvent{OverlapResult: result}}).Append(nil)
 	read, err := AppendReadOverlapResponse(nil, &result)
 	var watched sheafv1.WatchResponse
 	var whole sheafv1.ReadOverlapResponse

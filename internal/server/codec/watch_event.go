@@ -15,8 +15,10 @@ type WatchEvent struct {
 	node.WatchEvent
 	// Size is the memory that the event is charged with.
 	Size int
-	// IsPartial is set if another node has announced further cells of this event.
-	IsPartial bool
+	// isPartial is set if another node has announced further cells of this event.
+	isPartial bool
+	// omittedCount is the number of cells that did not fit in the last Append.
+	omittedCount int
 	// isDowngraded is set if the event was agreed when this node got it, and no longer is.
 	isDowngraded bool
 	// encodedCells replaces Cells in an event from another node, whose Overlap has only a name.
@@ -25,7 +27,7 @@ type WatchEvent struct {
 
 // NewUnreachableEvent returns the event of an overlap whose tile has no owner in reach.
 func NewUnreachableEvent(overlap string, digest uint64, isPartial bool) WatchEvent {
-	event := WatchEvent{IsPartial: isPartial}
+	event := WatchEvent{isPartial: isPartial}
 	event.Overlap, event.Digest = &topology.LocalOverlap{Name: overlap}, digest
 	event.Status, event.Reason = node.StatusUnsettled, agreement.Reason(sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
 	return event
@@ -70,31 +72,48 @@ func AppendWatchExpiry(buffer []byte, expiry time.Duration) []byte {
 	return appendVarint(buffer, tagWatchExpiries, uint64(expiry))
 }
 
-// Append appends one element of sheaf.v1.WatchResponse.events, and returns the cells that did
-// not fit. If there are any, it unsettles the event, because a part is not the agreed version.
-func (e *WatchEvent) Append(buffer []byte) (_ []byte, remaining []node.Cell) {
+// IsPartial reports whether further cells of the event follow the last Append.
+func (e *WatchEvent) IsPartial() bool { return e.isPartial || e.omittedCount > 0 }
+
+// ResumeDigest returns the digest of what a client holds after the last Append, or 0.
+func (e *WatchEvent) ResumeDigest() uint64 {
+	if e.IsPartial() {
+		return 0
+	}
+	return e.Digest
+}
+
+// AdvanceToNextPart drops the cells that the last Append has included.
+func (e *WatchEvent) AdvanceToNextPart() {
+	e.Cells, e.IsSnapshot = e.Cells[len(e.Cells)-e.omittedCount:], false
+}
+
+// Append appends one element of sheaf.v1.WatchResponse.events. If not all cells fit, it unsettles the event, because
+// a part is not the agreed version.
+func (e *WatchEvent) Append(buffer []byte) []byte {
 	state := &e.OverlapState
 	buffer, start := beginMessage(buffer, tagWatchEvents)
 	buffer = append(appendString(buffer, tagEventOverlap, state.Overlap.Name), e.encodedCells...)
-	for remaining = e.Cells; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
+	remaining := e.Cells
+	for ; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
 		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes)
 	}
-	if len(remaining) > 0 {
+	if e.omittedCount = len(remaining); e.omittedCount > 0 {
 		e.downgrade(agreement.ReasonBacklog)
 	}
-	buffer = appendFlag(buffer, tagEventPartial, e.IsPartial || len(remaining) > 0)
+	buffer = appendFlag(buffer, tagEventPartial, e.IsPartial())
 	buffer = appendVarint(buffer, tagEventStatus, uint64(state.Status))
 	buffer = appendUnlessZero(buffer, tagEventVersion, getVersion(state))
 	buffer = appendUnlessZero(buffer, tagEventReason, uint64(state.Reason))
 	buffer = appendFlag(buffer, tagEventSnapshot, e.IsSnapshot)
-	if len(remaining) == 0 && e.Digest != 0 {
+	if e.ResumeDigest() != 0 {
 		buffer = appendFixed64(buffer, tagEventDigest, e.Digest)
 	}
 	if state.HasResidual {
 		buffer = appendDouble(buffer, tagEventResidual, state.Residual)
 		buffer = appendUnlessZero(buffer, tagEventResidualAge, uint64(getResidualAgeMs(state)))
 	}
-	return endMessage(buffer, start), remaining
+	return endMessage(buffer, start)
 }
 
 // DecodeForwardedEvents decodes a sheaf.v1.ForwardWatchResponse. The cells stay encoded, in the memory of data.
@@ -136,7 +155,7 @@ func decodeWatchEvent(data []byte) (event WatchEvent, _ error) {
 		case tagEventOverlap:
 			event.Overlap.Name = string(reader.bytes)
 		case tagEventPartial:
-			event.IsPartial = reader.scalar != 0
+			event.isPartial = reader.scalar != 0
 		case tagEventStatus:
 			event.Status = node.Status(reader.scalar)
 		case tagEventVersion:

@@ -72,9 +72,10 @@ type Call struct {
 	Authorization string
 	// ForwardMode is the value of sheafv1.ForwardHeader, by default sheafv1.ForwardNever. Calls therefore cannot loop.
 	ForwardMode string
-	// OnProgress, unless nil, runs when bytes of the response arrive, and its error ends the call. It also runs with
-	// byteCount 0 after a TLS handshake. A TCP handshake proves nothing: the kernel answers for a paused process.
-	OnProgress func(byteCount int) error
+	// OnBytes, unless nil, runs when bytes of the response arrive, and its error ends the call.
+	OnBytes func(byteCount int) error
+	// OnHandshake, unless nil, runs after a TLS handshake. A TCP handshake proves nothing: the kernel answers for a paused process.
+	OnHandshake func()
 
 	hasConnection atomic.Bool
 }
@@ -88,8 +89,8 @@ func (c *Call) Attach(ctx context.Context) context.Context {
 		GetConn: func(string) { c.hasConnection.Store(false) },
 		GotConn: func(httptrace.GotConnInfo) { c.hasConnection.Store(true) },
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
-			if err == nil && c.OnProgress != nil {
-				_ = c.OnProgress(0) // Only bytes can exceed a limit.
+			if err == nil && c.OnHandshake != nil {
+				c.OnHandshake()
 			}
 		},
 	}
@@ -110,8 +111,8 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		request.Header.Set("Authorization", call.Authorization)
 	}
 	response, err := c.transport.RoundTrip(request)
-	if err == nil && call.OnProgress != nil {
-		response.Body = &progressReader{response.Body, call.OnProgress}
+	if err == nil && call.OnBytes != nil {
+		response.Body = &progressReader{response.Body, call.OnBytes}
 	}
 	return response, err
 }

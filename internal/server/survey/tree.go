@@ -167,10 +167,11 @@ func (w *wave) callPeer(ctx context.Context, root *topology.Peer, descendantCoun
 	watchSilence(ctx, &silence, maxSilence, func() { cancel(errSilent) })
 
 	// Any byte is a sign of life, because a large report takes a while to arrive and to decode.
-	call := &peer.Call{Address: root.ClientAddress, Authorization: w.authorization, OnProgress: func(int) error {
+	call := &peer.Call{Address: root.ClientAddress, Authorization: w.authorization, OnBytes: func(int) error {
 		silence.Store(0)
 		return nil
 	}}
+	call.OnHandshake = func() { _ = call.OnBytes(0) }
 	stream, err := w.client.SurveySubtree(call.Attach(ctx), &sheafv1.SurveySubtreeRequest{
 		ClusterId: w.local.ClusterID, Generation: w.generation, Node: root.Name,
 		DescendantCount: uint32(descendantCount), Options: w.options,

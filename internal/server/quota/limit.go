@@ -1,0 +1,41 @@
+// Package quota holds the node-wide limits on what clients may use: counts, memory and connections.
+package quota
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+)
+
+// Limit is a limit that refuses instead of waiting. It takes no lock, so the event loop may Release.
+type Limit struct {
+	Name         string
+	Capacity     int64
+	Overload     *node.Error
+	Usage        atomic.Int64
+	RefusalCount atomic.Uint64
+}
+
+// NewLimit returns an unused limit. Its name appears in refusals and metrics.
+func NewLimit(name string, capacity int64) *Limit {
+	return &Limit{Name: name, Capacity: capacity, Overload: &node.Error{
+		Code:      node.CodeResourceExhausted,
+		IsRefused: true,
+		Message:   fmt.Sprintf("the node is overloaded: %s would exceed the limit of %d; retry later", name, capacity),
+	}}
+}
+
+// Reserve takes amount, or returns a refusal. An unused Limit admits any amount, so that a response
+// larger than the capacity can still be read.
+func (q *Limit) Reserve(amount int) error {
+	if usage := q.Usage.Add(int64(amount)); usage > q.Capacity && usage > int64(amount) {
+		q.Release(amount)
+		q.RefusalCount.Add(1)
+		return q.Overload
+	}
+	return nil
+}
+
+// Release returns what Reserve has taken.
+func (q *Limit) Release(amount int) { q.Usage.Add(-int64(amount)) }

@@ -27,9 +27,8 @@ import (
 
 const (
 	// writeTimeout ends all attempts of a write together, within the 2 s in which it must fail. It grows as the
-	// owner timeout exceeds forward.MinOwnerTimeout, and by a second for each forwardedBytesPerSecond that may be forwarded.
-	writeTimeout            = 1900 * time.Millisecond
-	forwardedBytesPerSecond = 1 << 20
+	// owner timeout exceeds forward.MinOwnerTimeout.
+	writeTimeout = 1900 * time.Millisecond
 	// expiryDelay lets the relay report first, because it knows whether an attempt may have reached the owner.
 	expiryDelay = 25 * time.Millisecond
 	// A stream keeps the order of its responses, so a refusal as unavailable would wait for the commit timeout of the requests
@@ -81,7 +80,6 @@ type writePipeline struct {
 
 	mutex        sync.Mutex
 	queue        []*pendingWrite
-	lastDeadline time.Duration
 	isInputEnded bool
 	// timer runs expireWrites at the node time checkTime, which is 0 while it is stopped.
 	timer     *time.Timer
@@ -155,21 +153,16 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 // enqueueBatch gives the batch its deadlines, moves it to the queue, and returns the requests that were not refused.
 func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	now, admitted := p.server.backend.Now(), make([]*pendingWrite, 0, len(p.batch))
-	baseDeadline := now + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
+	deadline := now + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// A request that waits behind a large one inherits its deadline, so the queue is in order of deadline.
-	if len(p.queue) == 0 {
-		p.lastDeadline = 0
-	}
 	for _, write := range p.batch {
-		p.lastDeadline = max(p.lastDeadline, baseDeadline+time.Duration(len(write.Data))*time.Second/forwardedBytesPerSecond)
-		if write.startTime, write.Deadline = now, p.lastDeadline; write.Err == nil {
+		if write.startTime, write.Deadline = now, deadline; write.Err == nil {
 			admitted = append(admitted, write)
 		}
 	}
 	p.queue = append(p.queue, p.batch...)
-	p.scheduleCheck(now, baseDeadline+expiryDelay)
+	p.scheduleCheck(now, deadline+expiryDelay)
 	if hasRefusal := len(admitted) < len(p.batch); hasRefusal {
 		p.reportProgress()
 	}
@@ -201,7 +194,7 @@ func (p *writePipeline) endInput() time.Duration {
 	if p.reportProgress(); len(p.queue) == 0 {
 		return 0
 	}
-	return max(p.lastDeadline+expiryDelay-p.server.backend.Now(), 0)
+	return max(p.queue[len(p.queue)-1].Deadline+expiryDelay-p.server.backend.Now(), 0)
 }
 
 func (p *writePipeline) reportProgress() {

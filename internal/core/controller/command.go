@@ -104,10 +104,9 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 		return nil, "", nil
 	case command.Change != nil && command.Change.Document.HasContentOf(c.state.Document):
 		// Applying the present generation again cancels a removal that was interrupted.
-		if (len(c.state.Retiring) > 0 || c.state.DepartureRevision != 0) && command.Change.BaseRevision == c.state.Document.Revision {
+		if c.state.IsPreparingChange() && command.Change.BaseRevision == c.state.Document.Revision {
 			next = c.state.BeginRevision()
-			next.Retiring = nil
-			next.SetDeparture(topology.Departure{})
+			next.EndPreparation()
 		}
 		return next, "", nil
 	case local.Revision != c.state.Revision:
@@ -218,7 +217,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if err := p.checkRemoval(change); err != nil {
 		return nil, "", err
 	}
-	next = c.state.BeginRevision()
+	next, c.changeRequestedAt = c.state.BeginRevision(), c.Clock.Now
 	switch count := c.countRetiringReplicas(change, retiring); {
 	case count > 0 && slices.Equal(retiring, c.state.Retiring):
 		return nil, fmt.Sprintf("%d tiles still have a replica on a node that is being removed", count), nil

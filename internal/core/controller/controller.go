@@ -72,8 +72,8 @@ type Controller struct {
 	snapshotStart, stateBytes uint64
 	isSnapshot                bool
 
-	// departureRequestedAt is when a command last waited for the present departure.
-	startedAt, departureBeganAt, departureRequestedAt time.Duration
+	// changeRequestedAt is when a command last asked for a new topology.
+	startedAt, departureBeganAt, changeRequestedAt time.Duration
 
 	nodes    map[topology.NodeID]*nodeRecord
 	tiles    map[cell.TileID]*tileRecord
@@ -263,7 +263,7 @@ func (c *Controller) plan() {
 		c.planSoon()
 		return
 	}
-	next := c.endUnattendedDeparture(c.planRevision())
+	next := c.cancelUnattendedChange(c.planRevision())
 	if next == nil && c.state.ControllerTenure != c.owner.Tenure() {
 		next = c.state.BeginRevision()
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -49,20 +50,24 @@ func (p *plan) retryCreations() {
 	p.attemptsBeganAt = beganAt
 }
 
-// isAbsent gives a node that has just been added the repair delay, since it may be started only afterwards.
-func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
-	now, record := p.Clock.Now, p.getNodeRecord(node.ID)
-	if record.addedAt > record.receivedAt && !node.isRetiring {
-		return now-record.addedAt >= max(p.RepairDelay, newReplicaTimeout)
-	}
-	return node.isRetiring || !node.isAlive && now-p.startedAt >= newReplicaTimeout || now-max(p.Link.GetPeer(node.ID).LastHeardAt, pingedSince) >= newReplicaTimeout
+// isExpected gives a node that has just been added the repair delay, since it may be started only afterwards.
+func (p *plan) isExpected(node *nodeModel) bool {
+	record := p.getNodeRecord(node.ID)
+	return record.addedAt > record.receivedAt && !node.isRetiring && p.Clock.Now-record.addedAt < max(p.RepairDelay, newReplicaTimeout)
 }
 
-// replaceAbsent does with two replicas if no third machine answers.
+func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
+	now, knownSince := p.Clock.Now, max(p.startedAt, p.getNodeRecord(node.ID).addedAt)
+	return node.isRetiring || !node.isAlive && now-knownSince >= newReplicaTimeout || now-max(p.Link.GetPeer(node.ID).LastHeardAt, pingedSince) >= newReplicaTimeout
+}
+
+// replaceAbsent does with two replicas if no third machine answers. It waits for several expected nodes, but not for
+// one, which may have failed. If that is the preferred owner, the tile moves there once it starts.
 func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time.Duration) {
 	var replicas []topology.NodeID
+	expected := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return !p.isExpected(p.nodesByID[id]) })
 	for _, id := range placement.Replicas {
-		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) {
+		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) || len(expected) > 1 && p.isExpected(node) {
 			replicas = append(replicas, id)
 		} else if !node.isRetiring {
 			node.isEligible, p.getNodeRecord(id).accusedAt = false, p.Clock.Now
@@ -81,6 +86,9 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 	if len(replicas) >= 2 {
 		next := p.edit(placement.Tile)
 		next.Replicas, next.AttemptRevision, next.DefinitionRevision = replicas, next.Revision, next.Revision
+		if slices.Contains(expected, placement.Replicas[0]) {
+			next.Goal = placement.Replicas[0]
+		}
 		p.Logger.Info("creating a tile on other nodes", "tile", p.local.RoutesByID[placement.Tile].Tile, "revision", next.Revision)
 	}
 }

@@ -13,8 +13,9 @@ import (
 const (
 	// abandonDelay lets the tiles that are in reach complete their part of a departure that may be abandoned.
 	abandonDelay = 10 * time.Second
-	// departureTimeout ends a departure whose command is no longer repeated. Its leaving tiles refuse writes until then.
-	departureTimeout = 5 * time.Second
+	// changeTimeout cancels a change whose command is no longer repeated. Until then its leaving tiles refuse writes,
+	// and its retiring nodes get no replica.
+	changeTimeout = 5 * time.Second
 	// firstReportDelay is the time within which every node that is in reach reports to a new controller.
 	firstReportDelay = maxReportRetryInterval
 	// maxListedTileCount bounds the names in the description of a wait.
@@ -39,7 +40,6 @@ func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 	if len(sealing) == 0 || change.AbandonsWrites && c.Clock.Now-max(c.departureBeganAt, c.startedAt) >= abandonDelay {
 		return ""
 	}
-	c.departureRequestedAt = c.Clock.Now
 	const advice = "; if one is lost for good, --abandon-writes goes on without the writes that only it holds"
 	if leaving := c.listIncompleteTiles(change.Departure.Leaving); len(leaving) > 0 {
 		return fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips%s", leaving, advice)
@@ -47,15 +47,15 @@ func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 	return fmt.Sprintf("waiting for the tiles %q to commit the cells of the neighbours that they lose%s", sealing, advice)
 }
 
-// endUnattendedDeparture returns next, which may be nil, without the departure of a command that was interrupted.
-func (c *Controller) endUnattendedDeparture(next *clusterstate.State) *clusterstate.State {
-	if c.state.DepartureRevision == 0 || c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.departureRequestedAt) < departureTimeout {
+// cancelUnattendedChange returns next, which may be nil, without the preparations of a command that was interrupted.
+func (c *Controller) cancelUnattendedChange(next *clusterstate.State) *clusterstate.State {
+	if !c.state.IsPreparingChange() || c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.changeRequestedAt) < changeTimeout {
 		return next
 	}
 	if next == nil {
 		next = c.state.BeginRevision()
 	}
-	next.SetDeparture(topology.Departure{})
+	next.EndPreparation()
 	return next
 }
 

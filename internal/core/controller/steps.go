@@ -217,7 +217,7 @@ func (p *plan) preferAnother(tile tileModel) {
 // approachGoal moves a tile towards the node that it is pinned to, or that an operator or the balancer chose.
 func (p *plan) approachGoal(tile tileModel) {
 	goal, owner := p.nodesByID[cmp.Or(p.local.RoutesByID[tile.Tile].PinnedNode, tile.Goal)], p.nodesByID[tile.report.owner]
-	if owner == nil {
+	if owner == nil || goal != nil && p.isExpected(goal) {
 		return
 	}
 	if goal == nil || !goal.isEligible || goal == owner && tile.Replicas[0] == goal.ID {
@@ -255,7 +255,7 @@ func (p *plan) endMove(tile tileModel) {
 const thirdMachineAdvice = "a replica moves only while the tile has two others, so add a third machine first"
 
 // canEverMove counts a machine that is being removed only while the tile has a replica on a retiring node, since it
-// gets no new one. An interrupted removal leaves its nodes retiring until the next topology is applied.
+// gets no new one.
 func (p *plan) canEverMove(placement *clusterstate.Placement, goal *nodeModel) bool {
 	machineCount := len(p.machines)
 	if !slices.ContainsFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].isRetiring }) {

@@ -135,8 +135,16 @@ func (s *State) ApplyChange(change *Change) {
 			p.Goal = 0
 		}
 	}
-	s.Document, s.Placements, s.Retiring = &document, placements, nil
-	s.Departure, s.DepartureRevision = topology.Departure{}, 0
+	s.Document, s.Placements = &document, placements
+	s.EndPreparation()
+}
+
+// IsPreparingChange reports that nodes are retiring or tiles are leaving strips for a topology that is not applied yet.
+func (s *State) IsPreparingChange() bool { return len(s.Retiring) > 0 || s.DepartureRevision != 0 }
+
+// EndPreparation makes a revision from BeginRevision prepare no change.
+func (s *State) EndPreparation() {
+	s.Retiring, s.Departure, s.DepartureRevision = nil, topology.Departure{}, 0
 }
 
 // SetDeparture makes a revision from BeginRevision begin departure, or end the present one if departure is empty.

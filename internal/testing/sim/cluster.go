@@ -106,6 +106,8 @@ type Cluster struct {
 	State *clusterstate.State
 	// ForeignOrigin, unless 0, is that of another cluster, whose states are neither recorded nor checked.
 	ForeignOrigin uint64
+	// lostOrigins lists those of the first revisions that a rollback has revived. They count as foreign too.
+	lostOrigins []uint64
 	// Nodes and Machines are in order of first appearance.
 	Nodes    []*Node
 	Machines []*Machine

@@ -132,9 +132,8 @@ func (m *Machine) Wipe() {
 // RollBack crashes the nodes and restores image. A node that was added since gets an empty disk.
 func (m *Machine) RollBack(image DiskImage) {
 	if image.origin != 0 && image.origin != m.cluster.State.Origin {
-		// That state was lost before its first use. Its image is a foreign directory, which the operator must empty.
-		m.Wipe()
-		return
+		// That state was lost before its first use, so the image may be a foreign directory.
+		m.cluster.lostOrigins = append(m.cluster.lostOrigins, image.origin)
 	}
 	m.cluster.Tracef(m.Name, "is ROLLED BACK to generation %d", image.topology.File.Generation)
 	m.Topology = image.topology

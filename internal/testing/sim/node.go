@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,9 +78,13 @@ func (n *Node) String() string { return n.Name }
 // IsRunning reports whether the node has a process, paused or not.
 func (n *Node) IsRunning() bool { return n.process != nil }
 
-// IsForeign reports whether the latest process has the state of Cluster.ForeignOrigin.
+// IsForeign reports whether the latest process has the state of another cluster.
 func (n *Node) IsForeign() bool {
-	return n.Local.Origin != 0 && n.Local.Origin == n.cluster.ForeignOrigin
+	return n.Local.Origin != 0 && n.cluster.isForeign(n.Local.Origin)
+}
+
+func (c *Cluster) isForeign(origin uint64) bool {
+	return origin == c.ForeignOrigin || slices.Contains(c.lostOrigins, origin)
 }
 
 // IsPaused reports whether the node has a paused process.

@@ -156,7 +156,7 @@ func (p *process) flush() {
 // recordTopology implements node.Config.OnTopologyChange.
 func (p *process) recordTopology(local *topology.Local) {
 	previous := p.node.Local
-	if local.Origin == p.cluster.ForeignOrigin {
+	if p.cluster.isForeign(local.Origin) {
 		p.node.Local = local
 		return
 	}

@@ -31,6 +31,8 @@ type service struct {
 	failed *sim.Machine
 	// isExempt, unless nil, selects the tiles that may be unavailable.
 	isExempt func(tile string) bool
+	// leaving holds the memberships that may refuse writes.
+	leaving map[topology.Membership]bool
 }
 
 // probe is a client that writes to one tile and then reads its overlaps. It repeats each step until it succeeds.
@@ -108,8 +110,9 @@ func (p *probe) write() {
 		p.cluster.Schedule(retryDelay, p.write)
 		return
 	}
-	for _, member := range p.cluster.Topology.GetStrip(key.Strip).Members {
-		if p.isExempt(member.Name) {
+	strip := p.cluster.Topology.GetStrip(key.Strip)
+	for _, member := range strip.Members {
+		if p.isExempt(member.Name) || p.leaving[topology.Membership{Tile: tile.ID, Strip: strip.ID}] {
 			p.readOverlaps(p.tile.Overlaps)
 			return
 		}
@@ -125,6 +128,11 @@ func (p *probe) write() {
 	})
 }
 
+// mayAwaitCells reports that the tile has joined strip, whose cells may have to come from an exempt tile.
+func (p *probe) mayAwaitCells(strip *topology.LocalStrip) bool {
+	return !strip.GetMember().IsFounder && slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return p.isExempt(member.Name) })
+}
+
 func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 	tile := p.findTile(p.tile.Name)
 	if len(overlaps) == 0 || tile == nil {
@@ -132,7 +140,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		return
 	}
 	overlap := overlaps[0]
-	if p.isExempt(overlap.Neighbour) || tile.OverlapsByName[overlap.Name] == nil {
+	if p.isExempt(overlap.Neighbour) || slices.ContainsFunc(overlap.Strips, p.mayAwaitCells) || tile.OverlapsByName[overlap.Name] == nil {
 		p.readOverlaps(overlaps[1:])
 		return
 	}
@@ -151,13 +159,28 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 	})
 }
 
-// checkServiceOf requires service of the present tiles that isRequired selects now.
-func (r *run) checkServiceOf(isRequired func(tile string) bool) {
-	required := map[string]bool{}
+// describeServiceWithoutDeclaration exempts only what needs a log that lacks a verified majority, which takes a
+// second failure beside that of the lost machine.
+func (r *run) describeServiceWithoutDeclaration() service {
+	hasController, isExempt, leaving := r.checker.HasVerifiedMajority(topology.StateTile), map[string]bool{}, map[topology.Membership]bool{}
 	for _, tile := range r.tiles {
-		required[tile.Name] = isRequired(tile.Name)
+		// An added tile is created by the controller.
+		if r.checker.GetLatestTenure(tile.Name) == 0 && r.files[0].RoutesByID[tile.ID] == nil {
+			isExempt[tile.Name] = !hasController
+		} else {
+			isExempt[tile.Name] = !r.checker.HasVerifiedMajority(tile.ID)
+		}
 	}
-	r.checkService(service{timeout: progressTimeout, isExempt: func(tile string) bool { return !required[tile] }})
+	// Only the controller knows whether a departure has led to a generation.
+	for _, n := range r.listMembers() {
+		for index := 0; !hasController && n.IsRunning() && index < len(n.Local.Departure.Leaving); index++ {
+			leaving[n.Local.Departure.Leaving[index]] = true
+		}
+	}
+	return service{timeout: progressTimeout, leaving: leaving, isExempt: func(tile string) bool {
+		exempt, isKnown := isExempt[tile]
+		return exempt || !isKnown && !hasController
+	}}
 }
 
 // checkLossOfMachine ends every fault but the loss of one machine, in whatever state the faults have left
@@ -174,34 +197,19 @@ func (r *run) checkLossOfMachine() {
 	r.cluster.RunFor(time.Second)
 	// The clients cannot know of a generation that only the lost machine had installed.
 	if slices.ContainsFunc(r.listMembers(), r.hasLatestGeneration) {
-		// An added tile that has never served needs the controller, which may need the declaration. So does the end of a departure.
-		r.checkServiceOf(func(tile string) bool {
-			id := r.cluster.GetTileID(tile)
-			isLeaving := slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
-				return n.IsRunning() && slices.ContainsFunc(n.Local.Departure.Leaving, func(m topology.Membership) bool { return m.Tile == id })
-			})
-			if isLeaving && !r.checker.HasVerifiedMajority(topology.StateTile) {
-				return false
-			}
-			return r.checker.HasVerifiedMajority(id) && (r.checker.GetLatestTenure(tile) != 0 || r.files[0].RoutesByID[id] != nil)
-		})
+		r.checkService(r.describeServiceWithoutDeclaration())
 	}
 	r.declareAfterEachStart(lost, 0)
-	// A tile of the first file needs all of its replicas to begin, once one of the others has restarted.
-	hasRepairs := r.repairDelay < progressTimeout && r.cluster.GetController() != nil
-	exists := func(tile string) bool {
-		return r.checker.GetLatestTenure(tile) != 0 || hasRepairs && r.files[0].RoutesByID[r.cluster.GetTileID(tile)] == nil
+	// Without a cluster state, --bootstrap waits for every node of the file.
+	hasState := slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool { return n.IsRunning() && n.Local.Revision != 0 })
+	if hasState {
+		r.checkService(service{timeout: progressTimeout})
 	}
-	r.checkServiceOf(exists)
-	if hasRepairs && len(r.cluster.State.Retiring) > 0 {
-		// A node whose removal was interrupted gets no replica until the operator cancels that.
-		r.apply(r.cluster.TopologyFile)
-	}
-	if hasRepairs {
+	if hasState && r.repairDelay < progressTimeout {
 		r.waitUntilNone("P10: expected a repair", func() string {
 			// A node that was added again stops if its file is old and a peer shows it the generation that removed it.
 			r.startMembers()
-			return r.findUnrepairedTile(lost, exists)
+			return r.findUnrepairedTile(lost)
 		})
 	}
 	lost.IsDisabled = false

@@ -50,8 +50,8 @@ func (r *run) hasThreeReplicas() bool {
 		!slices.ContainsFunc(state.Placements, func(placement clusterstate.Placement) bool { return len(placement.Replicas) < 3 })
 }
 
-// findUnrepairedTile describes a log that exists and still has a replica on lost, although a spare machine runs (P10).
-func (r *run) findUnrepairedTile(lost *sim.Machine, exists func(tile string) bool) string {
+// findUnrepairedTile describes a log that still has a replica on lost, although a spare machine runs (P10).
+func (r *run) findUnrepairedTile(lost *sim.Machine) string {
 	for _, placement := range r.cluster.State.Placements {
 		var machines []*sim.Machine
 		for _, id := range placement.Replicas {
@@ -60,7 +60,7 @@ func (r *run) findUnrepairedTile(lost *sim.Machine, exists func(tile string) boo
 		hasSpare := slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
 			return !slices.Contains(machines, n.Machine) && !slices.Contains(r.cluster.State.Drained, n.Machine.Name)
 		})
-		if name := r.cluster.DescribeTile(placement.Tile); hasSpare && slices.Contains(machines, lost) && (placement.Tile == topology.StateTile || exists(name)) {
+		if name := r.cluster.DescribeTile(placement.Tile); hasSpare && slices.Contains(machines, lost) {
 			return fmt.Sprintf("%s still has a replica on %s; %s", name, lost.Name, r.describeNodes())
 		}
 	}
@@ -227,7 +227,7 @@ func (r *run) checkTimedRepair() {
 	// Redundancy needs the floor of the cluster state on a quorum of the machines, so the operator must keep one.
 	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineQuorum(func(n *sim.Node) bool { return n.Machine.IsDisabled })
 	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
-		if obstacle := r.findUnrepairedTile(lost, func(string) bool { return true }); obstacle != "" || r.isRedundant || mustRemove {
+		if obstacle := r.findUnrepairedTile(lost); obstacle != "" || r.isRedundant || mustRemove {
 			return obstacle
 		}
 		return fmt.Sprint(r.unconfirmed, " do not report it")

@@ -48,7 +48,7 @@ func (r *run) replaceMachine(lost *sim.Machine) {
 	pick(r.random, lost.LosePower, lost.Wipe)()
 	r.runClients(sim.Latency{Max: r.repairDelay}.Draw(r.random))
 	r.takeImages()
-	r.waitUntilNone("P10: expected a repair", func() string { return r.findUnrepairedTile(lost, func(string) bool { return true }) })
+	r.waitUntilNone("P10: expected a repair", func() string { return r.findUnrepairedTile(lost) })
 	r.waitUntilRedundant()
 	r.runClients(slackRoundTripCount * r.getRoundTrip())
 }

@@ -192,3 +192,15 @@ func TestTwoMachinesRefuseToMoveAReplica(t *testing.T) {
 	s.requireRefusal(s.beginApply(makeSharedMachineFile(2, "a2", "b")), "add a third machine")
 	s.requireRefusal(s.beginApply(makeSharedMachineFile(2, "a", "a2", "c")), "a generation of their own")
 }
+
+// b is the only spare node, and nobody cancels its removal.
+func TestInterruptedRemovalDoesNotPreventARepair(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abcd", "first@a"), 1)
+	removal := s.beginApply(makeGroupFile(2, "acd", "first@a"))
+	s.waitUntil("b to lose its replica", func() bool { return !slices.Contains(s.ListReplicas("first"), s.GetNode("b")) })
+	removal.Cancel()
+	s.RunFor(settleTime)
+	s.GetNode("c").Machine.LosePower()
+	s.RunFor(stallTimeout)
+	s.require(slices.Contains(s.ListReplicas("first"), s.GetNode("b")), fmt.Sprint("b to replace c, but the replicas are ", s.ListReplicas("first")))
+}

@@ -116,3 +116,16 @@ func TestTileWithTwoReplicasIsNotRedundantOnThreeMachines(t *testing.T) {
 	s.RunFor(5 * settleTime)
 	s.require(len(s.ListReplicas("added")) == 3 && s.takeSurvey(s.GetNode("a")).IsRedundant, "redundancy with three replicas")
 }
+
+func TestNewTileDoesNotWaitForOneAddedNode(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	addition := s.beginApply(makeGroupFile(2, "abcd", "first@a", "added@d"))
+	s.GetNode("d").Crash()
+	s.awaitOperation(addition)
+	s.RunFor(2 * settleTime)
+	s.require(s.hasOwner("added"), "the tile to be served without d")
+	s.writeValue(addedTilePath, cell.NewText("kept"))
+	s.GetNode("d").Start()
+	s.awaitOwner(s.GetNode("d"), "added")
+	s.requireShownValue(addedTilePath, "kept")
+}

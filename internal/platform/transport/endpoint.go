@@ -40,6 +40,8 @@ type endpoint struct {
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
 	startLookup func(peer topology.NodeID, hostPort string)
 	fileNodes   map[topology.NodeID]*topology.Peer
+	// firstUnlistedAt is when an empty node first refused a peer at an address that its file lacks.
+	firstUnlistedAt time.Time
 
 	now    time.Time
 	outbox outbox

@@ -193,6 +193,13 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 		e.rejectForeignPeer(p, sender.Origin, source)
 		return
 	}
+	if !e.mayJoinThrough(p, &sender, source) {
+		// The listed peer may send from another address than the one at which it listens.
+		if e.counters.drop(dropOtherCluster, 1); p.hostPort != "" {
+			e.connect(p)
+		}
+		return
+	}
 	initiatorKey := string(state.PeerEphemeral())
 	for _, s := range slices.Concat(p.sessions, p.unconfirmedSessions) {
 		if s.initiatorKey == initiatorKey {

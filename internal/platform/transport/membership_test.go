@@ -115,3 +115,19 @@ func TestUnknownPeerIsAdmittedOnlyWithALaterGeneration(t *testing.T) {
 	n.send(1, "added")
 	n.expectReceived(0, "added")
 }
+
+// Endpoint 1 belongs to a cluster that lists the address of endpoint 0, whose file has that peer elsewhere.
+func TestEmptyNodeJoinsOnlyTheClusterAtTheAddressesOfItsFile(t *testing.T) {
+	n := newTestNetwork(t)
+	n.setAddresses(n.addresses[0].String(), "127.0.0.2:2")
+	n.setVersion(0, 0, 2)
+	n.setVersion(1, 7, 3)
+	n.expectDisconnected()
+	n.advanceClock(unlistedPeerDelay)
+	n.setVersion(1, 7, 2)
+	n.expectDisconnected()
+
+	n.setVersion(1, 7, 3)
+	n.send(1, "the file may be out of date")
+	n.expectReceived(0, "the file may be out of date")
+}

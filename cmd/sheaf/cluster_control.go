@@ -76,7 +76,7 @@ func newControlCommand(command *cobra.Command, listers []nameLister, execute fun
 func (r *controlRun) printProgress(message proto.Message, progress *sheafv1.CommandProgress) {
 	if r.detail = progress.GetDetail(); r.printsJSON {
 		_ = printMessageJSON(r.output, message)
-	} else if r.detail != "" && time.Now().After(r.nextProgressTime) {
+	} else if r.detail != "" && (progress.GetComplete() || time.Now().After(r.nextProgressTime)) {
 		r.nextProgressTime = time.Now().Add(waitProgressInterval)
 		fmt.Fprintln(r.errorOutput, escapeText(r.detail))
 	}

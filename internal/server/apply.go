@@ -106,8 +106,8 @@ type rollout struct {
 	unreachableNodes []string
 }
 
-// check surveys the nodes once. The rollout does not wait for a tile with a replica on an unreachable node, since
-// an added node may be started only after the command.
+// check surveys the nodes once. The rollout only names the tiles that need unreachable nodes, since
+// added nodes may be started only after the command.
 func (r *rollout) check(ctx context.Context) (*sheafv1.CommandProgress, error) {
 	local := r.server.owners.Topology()
 	state, err := r.server.getClusterState(ctx)
@@ -132,19 +132,35 @@ func (r *rollout) check(ctx context.Context) (*sheafv1.CommandProgress, error) {
 		r.laggingCount, r.laggingSince = len(lagging), time.Now()
 	}
 	r.unreachableNodes = slices.Sorted(slices.Values(append(lagging, status.UnreachableNodes...)))
-	awaited := slices.DeleteFunc(status.OwnerlessTiles, func(tile string) bool {
-		route := local.RoutesByTile[tile]
-		return route == nil || route.DefinitionRevision < state.Document.Revision ||
-			slices.ContainsFunc(route.Replicas, func(replica *topology.Peer) bool { return slices.Contains(r.unreachableNodes, replica.Name) })
-	})
+	awaited, blocked := r.listUnservedTiles(local, state.Document.Revision, status.OwnerlessTiles)
 	progress := &sheafv1.CommandProgress{Revision: local.Revision}
 	switch {
 	case compilingCount > 0 || r.laggingCount > 0 && time.Since(r.laggingSince) < rolloutStallTimeout:
 		progress.Detail = fmt.Sprintf("%d of %d nodes have generation %d", len(status.Nodes)-r.laggingCount-compilingCount, status.NodeCount, r.generation)
 	case len(awaited) > 0:
 		progress.Detail = fmt.Sprintf("waiting for %d new or changed tiles to be served, among them %q", len(awaited), awaited[0])
+	case len(blocked) > 0:
+		progress.Complete, progress.Detail = true, fmt.Sprintf("%d new or changed tiles are not served yet and have replicas on unreachable nodes, among them %q", len(blocked), blocked[0])
 	default:
 		progress.Complete = true
 	}
 	return progress, nil
+}
+
+// listUnservedTiles returns the tiles that revision has added or changed, and that are not served. The controller creates
+// an added tile elsewhere if one of its nodes is unreachable. Any other unreachable replica may block its tile.
+func (r *rollout) listUnservedTiles(local *topology.Local, revision uint64, ownerless []string) (awaited, blocked []string) {
+	for index := range local.Routes {
+		route := &local.Routes[index]
+		if route.DefinitionRevision < revision || !slices.Contains(ownerless, route.Tile) && (!route.IsNew || route.AttemptRevision == 0) {
+			continue
+		}
+		reachable := slices.DeleteFunc(slices.Clone(route.Replicas), func(replica *topology.Peer) bool { return slices.Contains(r.unreachableNodes, replica.Name) })
+		if len(reachable) == len(route.Replicas) || len(reachable) >= 2 && route.CreatedRevision == revision {
+			awaited = append(awaited, route.Tile)
+		} else {
+			blocked = append(blocked, route.Tile)
+		}
+	}
+	return awaited, blocked
 }

@@ -35,6 +35,11 @@ var lineageMutations = []mutation{
 		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
 	},
 	{
+		"reuse-name-of-serving-tile", "A tile is added under the name of a removed one that two replicas still serve", "internal/core/controller/removed_tile.go",
+		"len(tile.Holders) >= 2", "false",
+		"TestTileIsNotAddedAgainWhileItsPredecessorMayServe",
+	},
+	{
 		"reuse-origin", "A tile that joins a strip again writes with its earlier origin", topologyDirectory + "lineage.go",
 		"deriveID(member.Tile, member.JoinRevision)", "member.Tile",
 		"TestWriteOfEarlierMembershipDoesNotEraseNewWrite",

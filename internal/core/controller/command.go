@@ -217,6 +217,9 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if err := p.checkRemoval(change); err != nil {
 		return nil, "", err
 	}
+	if detail := c.describeReusedNames(change); detail != "" {
+		return nil, detail, nil
+	}
 	next, c.changeRequestedAt = c.state.BeginRevision(), c.Clock.Now
 	switch count := c.countRetiringReplicas(change, retiring); {
 	case count > 0 && slices.Equal(retiring, c.state.Retiring):
@@ -233,6 +236,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		return nil, detail, nil
 	}
 	next.ApplyChange(change)
+	c.recordRemovedTiles(next)
 	if err := c.retireVersions(next, change); err != nil {
 		return nil, "", err
 	}

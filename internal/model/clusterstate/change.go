@@ -27,6 +27,7 @@ type Change struct {
 	// Placements has each tile's definition and the placement that the file asks for, in order of Tile.
 	Placements []Placement
 	Nodes      map[topology.NodeID]bool
+	TileNames  map[string]bool
 	// Departure must be complete before the change is applied, unless AbandonsWrites is set.
 	Departure      topology.Departure
 	AbandonsWrites bool
@@ -41,7 +42,7 @@ func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
 		return nil, err
 	}
 	document.FieldVersion = fieldVersion
-	change := &Change{Document: document, Nodes: map[topology.NodeID]bool{}}
+	change := &Change{Document: document, Nodes: map[topology.NodeID]bool{}, TileNames: map[string]bool{}}
 	for _, node := range next.Nodes {
 		change.Nodes[node.ID] = true
 	}
@@ -55,6 +56,7 @@ func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
 	add(next.PlaceState(), 0)
 	for _, tile := range next.DefineTiles(func(cell.TileID) bool { return true }, fieldVersion) {
 		add(next.RoutesByID[tile.ID], tile.Definition)
+		change.TileNames[tile.Name] = true
 	}
 	slices.SortFunc(change.Placements, func(a, b Placement) int { return cmp.Compare(a.Tile, b.Tile) })
 	return change, nil

@@ -30,6 +30,7 @@ type State struct {
 	// topology.Local documents the departure.
 	Departure         topology.Departure
 	DepartureRevision uint64
+	RemovedTiles      []RemovedTile
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.

@@ -29,6 +29,7 @@ type report struct {
 	time    time.Duration
 	// tenureOffset tells apart the overlaps that have had the name.
 	tenureOffset uint64
+	tiles        []string
 }
 
 // spanKey names a key as two memberships share it. A tile that joins a strip again begins with none of its cells.
@@ -36,6 +37,13 @@ type spanKey struct {
 	origins [2]cell.TileID
 	overlap topology.OverlapID
 	history *keyHistory
+}
+
+// listDefinedKeys omits the keys of the fields that the overlap's definition lacks.
+func (c *Checker) listDefinedKeys(seen observation) []*keyHistory {
+	return slices.DeleteFunc(slices.Clone(seen.keys), func(history *keyHistory) bool {
+		return history.isFieldRemoved && !slices.Contains(c.fieldsByDefinition[seen.Overlap.Definition], history.Field)
+	})
 }
 
 // span says that the versions first and last, and hence all between them, hold register.
@@ -75,18 +83,19 @@ func (c *Checker) checkAgreed(seen observation) {
 		if earlier.version <= seen.Version {
 			break
 		}
-		// Two tiles that have not learned of its removal may still agree on an overlap whose name has a successor.
-		if earlier.time < seen.start && earlier.tenureOffset <= overlap.TenureOffset {
+		// A request names a tile too, so no client confuses an overlap with a successor between two other tiles.
+		if earlier.time < seen.start && (slices.Contains(earlier.tiles, overlap.Tile.Name) || slices.Contains(earlier.tiles, overlap.Neighbour) ||
+			earlier.tenureOffset <= overlap.TenureOffset) {
 			c.cluster.Failf("P3(c): %s reports version %d of %s for a read that began at %v, but %d was reported at %v",
 				overlap.Tile.Name, seen.Version, overlap.Name, seen.start, earlier.version, earlier.time)
 		}
 	}
 	if count := len(versions.reports); count == 0 || versions.reports[count-1].version < seen.Version {
-		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now(), overlap.TenureOffset})
+		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now(), overlap.TenureOffset, []string{overlap.Tile.Name, overlap.Neighbour}})
 	}
 	for _, tile := range []cell.TileID{overlap.Tile.ID, overlap.NeighbourID} {
-		for _, history := range seen.keys {
-			if write := history.findLastAcknowledged(history.getOrigin(overlap.Tile, tile), seen.start); write != nil && !write.isIncludedIn(seen.cells[history.Key]) {
+		for _, history := range c.listDefinedKeys(seen) {
+			if write := history.findLastWrite(history.getOrigin(overlap.Tile, tile), seen.start); write != nil && !write.isIncludedIn(seen.cells[history.Key]) {
 				c.cluster.Failf("P3(b): %s reports version %d of %s with %s, which lacks %v, acknowledged as %s before %v", overlap.Tile.Name,
 					seen.Version, overlap.Name, c.formatRegister(seen.cells[history.Key]), write, c.formatVersion(write.Version), seen.start)
 			}
@@ -102,7 +111,7 @@ func (c *Checker) checkVersionContent(seen observation) {
 		c.cluster.Failf("P3: %s reports %s at version 0", seen.Overlap.Tile.Name, seen.Overlap.Name)
 	}
 	versions := c.getChain(seen.Overlap.Name)
-	for _, history := range listKeysWithField(seen.keys) {
+	for _, history := range c.listDefinedKeys(seen) {
 		tile := seen.Overlap.Tile
 		key := spanKey{[2]cell.TileID{history.getOrigin(tile, tile.ID), history.getOrigin(tile, seen.Overlap.NeighbourID)}, seen.Overlap.ID, history}
 		slices.Sort(key.origins[:])

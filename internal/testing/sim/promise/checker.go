@@ -67,6 +67,8 @@ type Statistics struct {
 
 // Checker submits requests to a cluster and checks what comes back.
 type Checker struct {
+	// fieldsByDefinition holds the qualified names of the fields of each topology.LocalOverlap.Definition.
+	fieldsByDefinition map[uint64][]string
 	Statistics
 	cluster *sim.Cluster
 	// writes is indexed by the serial number that each value carries.
@@ -252,11 +254,19 @@ func (k *keyHistory) includes(upper, lower cell.Register) bool {
 	return true
 }
 
-// findLastAcknowledged returns the origin's write with the highest timestamp among those acknowledged
+// findLastAcknowledged is findLastWrite, but returns nil once the field is removed.
+func (k *keyHistory) findLastAcknowledged(origin cell.TileID, before time.Duration) *Write {
+	if k.isFieldRemoved {
+		return nil
+	}
+	return k.findLastWrite(origin, before)
+}
+
+// findLastWrite returns the origin's write with the highest timestamp among those acknowledged
 // before a time, or nil.
-func (k *keyHistory) findLastAcknowledged(origin cell.TileID, before time.Duration) (last *Write) {
+func (k *keyHistory) findLastWrite(origin cell.TileID, before time.Duration) (last *Write) {
 	for _, write := range k.acknowledged {
-		if write.Version.Origin == origin && !k.isFieldRemoved && write.request.acknowledgedAt < before &&
+		if write.Version.Origin == origin && write.request.acknowledgedAt < before &&
 			(last == nil || write.Version.Timestamp > last.Version.Timestamp) {
 			last = write
 		}

@@ -142,8 +142,18 @@ func (c *Checker) recordGeneration() {
 	previous, tiles := c.latestTopology, c.cluster.Topology.DefineTiles(isAnyTile, 0)
 	c.latestTopology, c.latestTiles = c.cluster.Topology, map[string]*topology.LocalTile{}
 	c.recordIdentities(previous, tiles)
+	var fields []string
+	for _, field := range c.latestTopology.Fields {
+		fields = append(fields, c.fields.qualify(field.Name, field.ID))
+	}
+	if c.fieldsByDefinition == nil {
+		c.fieldsByDefinition = map[uint64][]string{}
+	}
 	for _, tile := range tiles {
 		c.latestTiles[tile.Name] = tile
+		for _, overlap := range tile.Overlaps {
+			c.fieldsByDefinition[overlap.Definition] = fields
+		}
 	}
 	for _, history := range c.keys {
 		history.isFieldRemoved = !c.hasField(history.Field)

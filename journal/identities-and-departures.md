@@ -46,17 +46,34 @@ the one that joined first. A new owner therefore no longer waits for a tile that
 A former member's map is stored relative to the nearest member that stays. Relative to the strip's root, a calibration of an unrelated overlap
 would have moved its values away from the track on which they were measured.
 
+## Joins
+
+Two adjacent tiles that had both just joined a strip had equal digests, and reported an occupied strip as agreed and empty.
+A joining tile now reports no agreement until it holds a snapshot of a neighbour that has the cells (internal/core/agreement/join.go).
+
+| Option | Why not |
+|---|---|
+| Inherit the promise only together with the cells | Writes would wait for the copy of a large strip. |
+| Keep the fact only in memory | After each failover, two tiles that joined long ago would need the strip's first tiles. |
+| A watermark of 1 as the marker | A tile with a clock before 1970 writes timestamp 1. |
+| **A record type for a promise without cells** | Chosen. Earlier logs lack it, so their tiles count as joined. |
+
+## A removed tile that still serves
+
+Replicas that are cut off together serve a removed tile, since P8 needs no controller. That looked like a harmless limit on versions. But a client
+names the tile, so with a successor in service it could lose acknowledged writes to the predecessor. The cluster state now lists each removed tile with
+the replicas that have not shown the revision, and the name is free once at most one is left. Making the *removal* wait would block the removal of a dead tile.
+
+An overlap needs no such list. A successor that shares a tile with it agrees only after that tile has committed its new definition, and a
+request for one between two other tiles names another tile. The checker now exempts only that case.
+A node that was itself removed while it was cut off is not waited for: it exits without an answer, so the controller cannot tell.
+
 ## Not done
 
-A former member stays in the lineage until its strip is removed, even if no cell names it. Dropping it sooner needs a proof that no log of the strip does.
-
-Two adjacent tiles that have both just joined a strip agree on it before its cells have reached them, like any two tiles that lag on a wide strip.
-That includes the writes of their own earlier memberships.
-
-A replica that is an epoch behind when `declare-lost` reaches it drops the declaration on learning that epoch, so the command must be repeated.
-Keeping the declaration would be unsafe if that epoch had readmitted the machine.
+A former member stays in the lineage until its strip is removed, even if no cell names it. One tile's report that it has no live write of that origin is not enough:
+a tile that still lacks the superseding write would drop the value, and agree on an absent key. It needs a wave over all members, after a scan of the strip.
 
 ## The simulator
 
-The checker exempted every key that a removed tile had written or read. It now follows identities, and exempts only the keys of a removed field.
+The checker exempted every key that a removed tile had written or read. It now follows identities, and exempts only the keys of a removed field. An agreed version is still checked for those while its definition has the field.
 The generator inserts tiles, takes tiles off strips, returns to earlier files (which reuses names), and keeps sending requests of the previous generation.

@@ -110,13 +110,19 @@ Each replacement was compared with the old check on planted bugs, by a model tha
 
 The second measurement cannot see redundant traffic that only a restart starts. It ran in none of those 1,500 seeds.
 
-## Open seeds
+## Rare seeds
 
-Of 100,000 new seeds at commit 424f9cf, nine failed; [stalled-moves-and-creations.md](stalled-moves-and-creations.md) has some of the causes. Of another 100,000 at 9569c61, one failed.
-None of the following lost a write or reported a false agreement.
+Of 100,000 new seeds at commit 424f9cf, nine failed; [stalled-moves-and-creations.md](stalled-moves-and-creations.md) has some of the causes.
+Each seed below was replayed at its own commit. None lost a write or reported a false agreement. Where a scenario is named, it fails without the fix.
 
-| Seed | Commit | Failure |
-|---|---|---|
-| 5200762670 | 9569c61 | One node lacks a generation after 5 s, because no peer has notified it. |
-| 7000184439 | 424f9cf | A watch has no event for 500 ms, apparently while the snapshot of another of its overlaps is listed. |
-| 7000057587, 7000079414, 7000113379, 7000132789 | 138edc0, 02c9ff6, 351cd35, dbea34e | P6 or P8. No fix is confirmed. |
+| Seed, commit | Cause | Fix | Scenario |
+|---|---|---|---|
+| 5200762670, 9569c61 | A node without tiles hears of a revision only from its neighbours in the tree, once. | Repeat the notification, and bypass silent nodes. | `TestRevisionBypassesFailedNodesOfTheTree` |
+| 7000184439, 424f9cf | Listing one overlap's snapshot held back every event of the watch. | Hold back only other snapshots. | `TestLargeSnapshotDoesNotDelayHeartbeatsOfAnotherOverlap` |
+| 7000057587, 138edc0; 7000113379, 351cd35 | With probes half a round trip apart, two misses are normal. They spread the suspicion, and each told node probed too. | Tell others only after a round trip. | `TestSuspicionEndsWhenRoundTripNearsTheFailureTimeout` |
+| 7000079414, 02c9ff6 | Delayed health queries kept starting checks. | 7570596. With that patch alone the seed passes, with 2,565 datagrams with a query instead of 5,570. | |
+| 7000132789, dbea34e | The other backup's answer was late, so the candidate fenced only the old owner, whose disk had stalled. | Begin again when that backup asks. | `TestCandidateThatFencedOnlyTheStalledOwnerBeginsAgain` |
+| 6100874705, 04bf26b | After `declare-lost`, the last voter's new partner was a node of its own machine. | Choose another machine. | `TestDeclarationFindsAPartnerOnAnotherMachine` |
+
+The repeated notifications changed the random delays of a scenario with round trips of up to 90 ms, in which a watch then had one unsettled event. Only probes
+carried the round trip that lengthens a lease, and a busy link sent none. It now sends one when its lease is too short: 1 of 60 runs failed before, and none after.

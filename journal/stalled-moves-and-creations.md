@@ -12,3 +12,14 @@ election, and before it had written the header. The header got the members of th
 the new one. A node of the first placement therefore kept its replica: it did not look abandoned, and no floor released
 it. A new attempt now ends an election in any phase. Restarting every election changed the failing run before the fault,
 so its passing proved nothing; the fix leaves the phases alone that already began a new round.
+
+**Waits that one failure could cause.** The simulator had exempted four waits.
+
+| Wait | Result |
+|---|---|
+| A retiring node took no replica after an interrupted removal, so one later failure went unrepaired. | The controller cancels the removal after 5 s, as it does a departure. |
+| A new tile waited the repair delay for an added node, which may have failed. | With one such node it is created elsewhere after 3 s, and moves there if the node starts within the repair delay. |
+| A leaving tile refuses writes while the cluster state has no owner. | That takes two failures. Only its leaving strips are exempt now. |
+| A log of the first file has one dead and one restarted replica. | That is two failures. After `declare-lost` it is no longer exempt. |
+
+A rollback to a first revision that was lost before its use had been simulated as a wipe. It is a rollback again, and the image counts as a foreign directory.

@@ -112,7 +112,7 @@ var clusterStateMutations = []mutation{
 		"TestReplicaDoesNotFollowAReleasedOwner",
 	},
 	{
-		"notify-only-new-tree", "A generation spreads only over the tree of its own nodes", "internal/core/statesync/statesync.go",
+		"notify-only-new-tree", "A generation spreads only over the tree of its own nodes", "internal/core/statesync/notifier.go",
 		"previous.Revision != 0 && previous.Generation != local.Generation", "false",
 		"TestGenerationReachesNodesBelowAddedAndRemovedOnes",
 	},

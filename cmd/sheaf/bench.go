@@ -16,6 +16,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
@@ -115,7 +116,7 @@ func (f *benchFlags) registerWorkloadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&w.Pauses, "pauses", false, "pause each node for 500 ms in every 20 s; with --topology, 'sheaf bench pause' must do it")
 	flags.DurationVar(&w.CutAt, "cut-at", 0, "time in the measured interval at which a partition begins")
 	flags.DurationVar(&w.HealAt, "heal-at", 0, "time in the measured interval at which it heals; with --topology, you make the partition")
-	flags.Func("fault", "time the outage of `KIND:MACHINE@START-END`, where KIND is kill, stop, freeze, cut or loss; repeatable; with --topology, you inject it", func(text string) error {
+	flags.Func("fault", fmt.Sprintf("time the outage of `KIND:MACHINE@START-END`, where KIND is one of %v; repeatable; with --topology, you inject it", localcluster.FaultKinds), func(text string) error {
 		fault, err := bench.ParseFault(text)
 		w.Faults = append(w.Faults, fault)
 		return err
@@ -183,11 +184,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command, nodeFlags []string) (e
 	if err != nil {
 		return err
 	}
-	f.options.Topology, f.options.CredentialsDirectory, f.options.Pauser = cluster.Topology, cluster.CredentialsDirectory, cluster
-	f.options.FaultInjector = cluster
-	if f.local.Cut.TileCount != 0 {
-		f.options.Partitioner = cluster
-	}
+	f.options.Topology, f.options.CredentialsDirectory, f.options.Local = cluster.Topology, cluster.CredentialsDirectory, cluster
 	return errors.Join(f.measureCluster(command), cluster.CheckRunning(), cluster.Close())
 }
 

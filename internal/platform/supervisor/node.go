@@ -9,10 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
@@ -42,8 +40,7 @@ type Node struct {
 	// notifiedAddress is the client_address that the latest run has reported. It overrides that of entry.
 	notifiedAddress string
 	// retirement yields, once the latest run has exited, whether the node is no part of this machine.
-	retirement     func() bool
-	earlierCPUTime time.Duration
+	retirement func() bool
 }
 
 // Name returns the node's name in the topology.
@@ -117,20 +114,6 @@ func (n *Node) IsRetired() bool {
 	return process != nil && !process.IsRunning() && retirement()
 }
 
-// ExitedCPUTime returns the user and system time of the node's runs that have ended.
-func (n *Node) ExitedCPUTime() time.Duration {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.sumExitedCPUTime()
-}
-
-func (n *Node) sumExitedCPUTime() time.Duration {
-	if n.process == nil || n.process.IsRunning() {
-		return n.earlierCPUTime
-	}
-	return n.earlierCPUTime + n.process.ExitState().UserTime() + n.process.ExitState().SystemTime()
-}
-
 // Process returns the node's latest run, or nil before the first.
 func (n *Node) Process() *Process {
 	n.mutex.Lock()
@@ -181,9 +164,6 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 		}
 		defer output.Close()
 	}
-	if options.ListFlags != nil {
-		extraFlags = slices.Concat(options.ListFlags(n.name), extraFlags)
-	}
 	messages, pipe, err := os.Pipe()
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.name, err)
@@ -203,14 +183,13 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	// The node must use Options.CredentialsDirectory only, as the readiness check does.
 	command.Env = append(append(os.Environ(), "SHEAF_CREDENTIALS=", inheritedPipeSetting), options.Environment...)
 	command.Stdout, command.Stderr, command.ExtraFiles = output, output, []*os.File{topologyFile, pipe}
-	started, err := StartProcess(command)
+	started, err := options.StartProcess(n.name, command)
 	if err != nil {
 		return errors.Join(fmt.Errorf("start node %s: %w", n.name, err), messages.Close())
 	}
 	if options.usesNotifiedAddresses {
 		entry.ClientAddress = ""
 	}
-	n.earlierCPUTime = n.sumExitedCPUTime()
 	n.process, n.entry, n.notifiedAddress = started, entry, ""
 	n.retirement = sync.OnceValue(func() bool {
 		defer messages.Close()

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
 
@@ -42,8 +43,8 @@ type Options struct {
 	Output *os.File
 	// OpenTopology is called before each start of a node. The node inherits the file as its topology.
 	OpenTopology func() (*os.File, error)
-	// ListFlags, unless nil, returns further flags for a start of the named node.
-	ListFlags func(name string) []string
+	// StartProcess, unless nil, starts the named node's command in place of the function of that name.
+	StartProcess func(name string, command *exec.Cmd) (*Process, error)
 
 	// usesNotifiedAddresses probes no client_address of the file, which the cluster state may have given to another
 	// node. It needs a BinaryPath that uses package notify.
@@ -65,6 +66,9 @@ type NodeSet struct {
 
 // NewNodeSet prepares the nodes of entries without starting any.
 func NewNodeSet(options Options, entries []topology.NodeSpec) (*NodeSet, error) {
+	if options.StartProcess == nil {
+		options.StartProcess = func(_ string, command *exec.Cmd) (*Process, error) { return StartProcess(command) }
+	}
 	s := &NodeSet{options: options, entries: entries, nodes: make(map[string]*Node)}
 	if err := s.configureHTTPClient(); err != nil {
 		return nil, err

@@ -38,12 +38,19 @@ type Process struct {
 
 // StartProcess starts command.
 func StartProcess(command *exec.Cmd) (*Process, error) {
+	return StartProcessWith(command, func(command *exec.Cmd) error {
+		started := make(chan error)
+		spawnQueue() <- func() { started <- command.Start() }
+		return <-started
+	})
+}
+
+// StartProcessWith starts command through start, which must use a thread that outlives the process.
+func StartProcessWith(command *exec.Cmd, start func(*exec.Cmd) error) (*Process, error) {
 	// SIGKILL also ends a stopped child. A separate process group keeps a terminal's Ctrl-C from
 	// reaching the child before the parent has decided how to shut down.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	started := make(chan error)
-	spawnQueue() <- func() { started <- command.Start() }
-	if err := <-started; err != nil {
+	if err := start(command); err != nil {
 		return nil, err
 	}
 	p := &Process{command: command, exited: make(chan struct{})}

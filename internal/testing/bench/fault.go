@@ -7,37 +7,17 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
-// FaultKind is the way in which a machine fails.
-type FaultKind string
-
-// The fault kinds.
-const (
-	// FaultKill sends SIGKILL to the machine's nodes, so their connections are reset.
-	FaultKill FaultKind = "kill"
-	// FaultStop sends SIGTERM.
-	FaultStop FaultKind = "stop"
-	// FaultFreeze sends SIGSTOP, so the machine is silent to peers and clients.
-	FaultFreeze FaultKind = "freeze"
-	// FaultCut drops the machine's peer datagrams while its nodes run.
-	FaultCut FaultKind = "cut"
-	// FaultLoss drops faultLossProbability of them.
-	FaultLoss FaultKind = "loss"
-)
-
-const faultLossProbability = 0.3
-
-var (
-	faultKinds   = []FaultKind{FaultKill, FaultStop, FaultFreeze, FaultCut, FaultLoss}
-	faultPattern = regexp.MustCompile(`^([^:]+):(.+)@([^-]+)-(.+)$`)
-)
+var faultPattern = regexp.MustCompile(`^([^:]+):(.+)@([^-]+)-(.+)$`)
 
 // Fault is the failure of one machine. Its times count from the start of the measured interval.
 type Fault struct {
-	Kind    FaultKind     `json:"kind"`
-	Machine string        `json:"machine"`
-	Start   time.Duration `json:"start_ns"`
+	Kind    localcluster.FaultKind `json:"kind"`
+	Machine string                 `json:"machine"`
+	Start   time.Duration          `json:"start_ns"`
 	// End may lie after the measured interval.
 	End time.Duration `json:"end_ns"`
 }
@@ -48,7 +28,7 @@ func ParseFault(text string) (Fault, error) {
 		start, startError := time.ParseDuration(match[3])
 		end, endError := time.ParseDuration(match[4])
 		if startError == nil && endError == nil {
-			return Fault{Kind: FaultKind(match[1]), Machine: match[2], Start: start, End: end}, nil
+			return Fault{Kind: localcluster.FaultKind(match[1]), Machine: match[2], Start: start, End: end}, nil
 		}
 	}
 	return Fault{}, fmt.Errorf("fault is %q, expected KIND:MACHINE@START-END, such as kill:m0@5s-15s", text)
@@ -57,24 +37,18 @@ func ParseFault(text string) (Fault, error) {
 // String returns the form that ParseFault accepts.
 func (f Fault) String() string { return fmt.Sprintf("%s:%s@%v-%v", f.Kind, f.Machine, f.Start, f.End) }
 
-func (f Fault) dropsDatagrams() bool { return f.Kind == FaultCut || f.Kind == FaultLoss }
-
 func (w Workload) validateFaults() error {
 	const earliestStart = outageLead + outageWindow
 	for index, f := range w.Faults {
 		switch {
-		case !slices.Contains(faultKinds, f.Kind):
-			return fmt.Errorf("--fault %v has the kind %q, expected one of %q", f, f.Kind, faultKinds)
+		case !slices.Contains(localcluster.FaultKinds, f.Kind):
+			return fmt.Errorf("--fault %v has the kind %q, expected one of %q", f, f.Kind, localcluster.FaultKinds)
 		case f.Start < earliestStart || f.Start > w.Duration-outageWindow || f.End <= f.Start:
 			return fmt.Errorf("--fault is %v, expected a start from %v to %v before the end of --duration, and a later end", f, earliestStart, outageWindow)
 		case index > 0 && f.Start < w.Faults[index-1].Start:
 			return fmt.Errorf("--fault %v follows %v, expected the order of their starts", f, w.Faults[index-1])
 		case slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool { return earlier.Machine == f.Machine && earlier.End >= f.Start }):
 			return fmt.Errorf("--fault %v starts before an earlier fault of machine %q has ended", f, f.Machine)
-		case f.dropsDatagrams() && slices.ContainsFunc(w.Faults[:index], func(earlier Fault) bool {
-			return earlier.dropsDatagrams() && earlier.End >= f.Start && earlier.End != f.End
-		}):
-			return fmt.Errorf("--fault %v overlaps an earlier cut, expected both to have the same end", f)
 		}
 	}
 	return nil
@@ -86,12 +60,6 @@ func (w Workload) getLastFaultEnd() (end time.Duration) {
 		end = max(end, f.End)
 	}
 	return end
-}
-
-// FaultInjector makes machines fail and return.
-type FaultInjector interface {
-	BeginFault(Fault) error
-	EndFault(context.Context, Fault) error
 }
 
 // applyFaults returns when the last fault has ended, also if something else injects the faults.
@@ -108,18 +76,19 @@ func (r *run) applyFaults(ctx context.Context) {
 }
 
 func (r *run) applyFault(ctx context.Context, f Fault) error {
-	injector, origin := r.options.FaultInjector, r.startAt.Add(r.Warmup)
-	if injector == nil {
+	cluster, origin := r.options.Local, r.startAt.Add(r.Warmup)
+	if cluster == nil {
 		return sleepUntil(ctx, origin.Add(f.End))
 	}
 	if err := sleepUntil(ctx, origin.Add(f.Start)); err != nil {
 		return err
 	}
-	if err := injector.BeginFault(f); err != nil {
+	end, err := cluster.BeginFault(f.Kind, cluster.Machine(f.Machine))
+	if err != nil {
 		return err
 	}
 	if err := sleepUntil(ctx, origin.Add(f.End)); err != nil {
 		return err
 	}
-	return injector.EndFault(ctx, f)
+	return end(ctx)
 }

@@ -1,17 +1,16 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench/floor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -30,7 +29,7 @@ type LocalOptions struct {
 	// UsesTLS gives the cluster credentials. Peer datagrams are encrypted in any case.
 	UsesTLS   bool
 	NodeFlags []string
-	// A LossPercent, a Cut, or a FaultCut or FaultLoss among Faults routes all peer datagrams through a relay in this process.
+	// A LossPercent, a Cut, or one of Faults that drops datagrams routes all peer datagrams through a relay in this process.
 	LossPercent float64
 	Cut         Cut
 	Faults      []Fault
@@ -38,6 +37,7 @@ type LocalOptions struct {
 
 // LocalCluster is a running cluster of node processes.
 type LocalCluster struct {
+	*localcluster.Cluster
 	Topology             *topology.Topology
 	CredentialsDirectory string
 	Directory            string
@@ -47,8 +47,7 @@ type LocalCluster struct {
 	// cutNodes and otherNodes are the two sides of the Cut.
 	cutNodes, otherNodes []string
 	ports                localcluster.PortAllocator
-	cluster              *localcluster.Cluster
-	stopResponders       []func() error
+	responders           []*supervisor.Process
 }
 
 // StartLocalCluster generates a topology on free ports, and starts one process for each node.
@@ -88,8 +87,7 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 		}
 	}
 	topologyPath := filepath.Join(c.Directory, "topology.json")
-	var content bytes.Buffer
-	if err := errors.Join(file.Write(&content), os.WriteFile(topologyPath, content.Bytes(), 0o600)); err != nil {
+	if err := localcluster.WriteTopology(topologyPath, file); err != nil {
 		return err
 	}
 	if options.UsesTLS {
@@ -98,16 +96,20 @@ func (c *LocalCluster) startNodes(ctx context.Context, file *topology.File, opti
 			return err
 		}
 	}
-	c.cluster, err = localcluster.Start(ctx, localcluster.Options{
+	var kinds []localcluster.FaultKind
+	for _, fault := range options.Faults {
+		kinds = append(kinds, fault.Kind)
+	}
+	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{
 		BinaryPath: options.BinaryPath, TopologyPath: topologyPath, DataDirectory: c.Directory, Bootstrap: true,
 		CredentialsDirectory: c.CredentialsDirectory, NodeFlags: options.NodeFlags,
-		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil || slices.ContainsFunc(options.Faults, Fault.dropsDatagrams),
+		RelayNetwork: options.LossPercent > 0 || c.cutNodes != nil, Faults: kinds,
 	})
 	if err != nil {
 		return err
 	}
 	if options.LossPercent > 0 {
-		c.cluster.Network().SetConditions(localcluster.Conditions{LossProbability: options.LossPercent / 100})
+		c.Network().SetConditions(localcluster.Conditions{LossProbability: options.LossPercent / 100})
 	}
 	if options.ResponderBinaryPath == "" {
 		return nil
@@ -123,82 +125,40 @@ func (c *LocalCluster) startResponders(binaryPath, topologyPath string) error {
 	for _, name := range machines.Names {
 		command := exec.Command(binaryPath, "bench", "floor", "--topology", topologyPath, "--name", name, "--data-dir", c.Directory)
 		command.Stderr = os.Stderr
-		stop, err := localcluster.StartCommand(command)
+		responder, err := supervisor.StartProcess(command)
 		if err != nil {
 			return err
 		}
-		c.stopResponders = append(c.stopResponders, stop)
+		c.responders = append(c.responders, responder)
 	}
 	return nil
 }
 
 // Pause implements Pauser.
 func (c *LocalCluster) Pause(nodeName string) error {
-	localcluster.Group{c.cluster.Node(nodeName)}.Pause()
+	localcluster.Group{c.Node(nodeName)}.Pause()
 	return nil
 }
 
 // Resume implements Pauser.
 func (c *LocalCluster) Resume(nodeName string) error {
-	localcluster.Group{c.cluster.Node(nodeName)}.Resume()
-	return nil
-}
-
-// Cut implements Partitioner. It requires a LocalOptions.Cut.
-func (c *LocalCluster) Cut() {
-	if c.isCutOneWay {
-		c.cluster.Network().CutOneWay(c.cutNodes, c.otherNodes)
-	} else {
-		c.cluster.Network().Isolate(c.cutNodes)
-	}
-}
-
-// Heal implements Partitioner.
-func (c *LocalCluster) Heal() { c.cluster.Network().Heal() }
-
-// BeginFault implements FaultInjector. A FaultCut or FaultLoss must be among LocalOptions.Faults.
-func (c *LocalCluster) BeginFault(f Fault) error {
-	switch nodes := c.cluster.Machine(f.Machine); f.Kind {
-	case FaultKill:
-		nodes.Kill()
-	case FaultStop:
-		return nodes.Stop()
-	case FaultFreeze:
-		nodes.Pause()
-	case FaultCut:
-		c.cluster.Network().Isolate(nodes.Names())
-	case FaultLoss:
-		c.cluster.Network().DegradeLinks(nodes.Names(), faultLossProbability)
-	}
-	return nil
-}
-
-// EndFault implements FaultInjector. The end of a FaultCut or FaultLoss heals every cut.
-func (c *LocalCluster) EndFault(ctx context.Context, f Fault) error {
-	switch nodes := c.cluster.Machine(f.Machine); f.Kind {
-	case FaultKill, FaultStop:
-		return nodes.Start(ctx)
-	case FaultFreeze:
-		nodes.Resume()
-	case FaultCut, FaultLoss:
-		c.Heal()
-	}
+	localcluster.Group{c.Node(nodeName)}.Resume()
 	return nil
 }
 
 // CheckRunning returns the exit status and last output of every node that has exited.
-func (c *LocalCluster) CheckRunning() error { return c.cluster.Nodes().CheckRunning() }
+func (c *LocalCluster) CheckRunning() error { return c.Nodes().CheckRunning() }
 
 // Close stops the nodes, and deletes the directory unless it is to be kept.
 func (c *LocalCluster) Close() (err error) {
-	for _, stop := range c.stopResponders {
-		err = errors.Join(err, stop())
+	for _, responder := range c.responders {
+		err = errors.Join(err, responder.Terminate())
 	}
-	if c.cluster != nil {
+	if c.Cluster != nil {
 		if c.keepsDirectory {
-			err = errors.Join(err, c.cluster.Nodes().Stop())
+			err = errors.Join(err, c.Nodes().Stop())
 		}
-		c.cluster.Close()
+		c.Cluster.Close()
 	}
 	c.ports.Release()
 	if c.keepsDirectory {

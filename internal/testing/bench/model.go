@@ -15,6 +15,7 @@ type model struct {
 	nodes       []*node
 	tiles       []*tile
 	tilesByName map[string]*tile
+	nodesByName map[string]*node
 	overlaps    []*overlap
 	strips      []*strip
 }
@@ -56,14 +57,14 @@ type member struct {
 
 func newModel(compiled *topology.Topology) *model {
 	file := compiled.File
-	m := &model{fields: compiled.Fields, tilesByName: map[string]*tile{}}
-	nodesByName, machines := map[string]*node{}, map[string]bool{}
+	m := &model{fields: compiled.Fields, tilesByName: map[string]*tile{}, nodesByName: map[string]*node{}}
+	machines := map[string]bool{}
 	for _, peer := range compiled.Nodes {
-		nodesByName[peer.Name] = &node{name: peer.Name, machine: peer.Machine, address: peer.ClientAddress}
-		m.nodes, machines[peer.Machine] = append(m.nodes, nodesByName[peer.Name]), true
+		m.nodesByName[peer.Name] = &node{name: peer.Name, machine: peer.Machine, address: peer.ClientAddress}
+		m.nodes, machines[peer.Machine] = append(m.nodes, m.nodesByName[peer.Name]), true
 	}
 	for index, route := range compiled.Routes {
-		t := &tile{index: int32(index), name: route.Tile, node: nodesByName[route.Node.Name]}
+		t := &tile{index: int32(index), name: route.Tile, node: m.nodesByName[route.Node.Name]}
 		copy(t.location[:], route.Location)
 		t.node.firstTile = cmp.Or(t.node.firstTile, t)
 		m.tiles, m.tilesByName[t.name] = append(m.tiles, t), t

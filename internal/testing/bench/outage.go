@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 )
 
 // A quiet tile gets too few writes of the load to time an outage, so each tile of a failing machine also
@@ -42,6 +44,8 @@ type FaultResult struct {
 	// OwnedTileCount is the number of tiles that the machine owned just before the fault. It is below the
 	// number of Tiles if some had not returned since an earlier fault.
 	OwnedTileCount int `json:"owned_tile_count"`
+	// Evacuation is the time from the fault's start until another machine owned each of Tiles. It is infinite if the fault ended first.
+	Evacuation time.Duration `json:"evacuation_ns"`
 	// The rest covers the writes to all tiles, from this fault until the next one. SlowestWrite is the
 	// longest write-to-agreed of the load, with probes and wide strips left out.
 	FailedWriteCount int64         `json:"failed_write_count"`
@@ -60,7 +64,7 @@ func (f *FaultResult) merge(other FaultResult) {
 	for name, outage := range other.Tiles {
 		f.addTile(name, outage)
 	}
-	f.OwnedTileCount += other.OwnedTileCount
+	f.OwnedTileCount, f.Evacuation = f.OwnedTileCount+other.OwnedTileCount, max(f.Evacuation, other.Evacuation)
 	f.FailedWriteCount, f.SlowestWrite = f.FailedWriteCount+other.FailedWriteCount, max(f.SlowestWrite, other.SlowestWrite)
 }
 
@@ -94,6 +98,7 @@ func (r *run) sendOutageProbes(ctx context.Context) {
 		for _, n := range r.nodes {
 			if n.machine == r.Faults[index].Machine {
 				group.Go(func() { r.countOwnedTiles(ctx, index, n) })
+				group.Go(func() { r.timeEvacuation(ctx, index, n) })
 			}
 		}
 	}
@@ -109,6 +114,40 @@ func (r *run) countOwnedTiles(ctx context.Context, faultIndex int, n *node) {
 		defer r.mutex.Unlock()
 		r.result.Faults[faultIndex].OwnedTileCount += int(status.OwnedTileCount)
 	}
+}
+
+// timeEvacuation asks the other replicas of the node's tiles for their owners, one tile after another.
+func (r *run) timeEvacuation(ctx context.Context, faultIndex int, failed *node) {
+	f, evacuation := r.Faults[faultIndex], never
+	ctx, cancel := context.WithDeadline(ctx, r.startAt.Add(r.Warmup+f.End))
+	defer cancel()
+	routing, err := r.store.GetTopology(ctx)
+	if err != nil {
+		r.errors.addf("get the topology: %v", err)
+	}
+	_ = sleepUntil(ctx, r.startAt.Add(r.Warmup+f.Start)) // A cancellation also ends the loop below.
+	for _, route := range routing.GetTiles() {
+		knowsNewOwner := func(name string) bool {
+			replica := r.model.nodesByName[name]
+			return replica != nil && replica != failed && r.hasOwnerElsewhere(ctx, replica, route.GetName(), f.Machine)
+		}
+		for route.GetNode() == failed.name && ctx.Err() == nil && !slices.ContainsFunc(route.GetReplicas(), knowsNewOwner) {
+			time.Sleep(outageProbeInterval)
+		}
+	}
+	if err == nil && ctx.Err() == nil {
+		evacuation = r.readClock() - r.Warmup - f.Start
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.Faults[faultIndex].merge(FaultResult{Evacuation: evacuation})
+}
+
+// hasOwnerElsewhere reports whether replica knows an owner of the tile that is not on machine.
+func (r *run) hasOwnerElsewhere(ctx context.Context, replica *node, tileName, machine string) bool {
+	response, _ := r.store.Service(replica.address).LocateTile(ctx, &sheafv1.LocateTileRequest{Tile: tileName}) // A failure names no owner.
+	owner := r.model.nodesByName[response.GetOwner().GetNode()]
+	return owner != nil && owner.machine != machine && response.GetOwner().GetEpoch() > 0
 }
 
 func (s *writeSender) probeFault(ctx context.Context, faultIndex int, requests *sync.WaitGroup) {
@@ -171,7 +210,7 @@ func (r *Result) writeFaults(table io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tuntil acknowledged\tbefore\tfailed writes\tslowest write")
+	fmt.Fprintln(table, "\nfault (times in ms)\ttiles\towned\toutage: median tile\tworst tile\tuntil acknowledged\tbefore\tfailed writes\tslowest write\ttiles left after")
 	for index, result := range r.Faults {
 		var outages []float64
 		var healthy, writeOutage time.Duration
@@ -179,7 +218,8 @@ func (r *Result) writeFaults(table io.Writer) {
 			outages, healthy, writeOutage = append(outages, float64(convertToMilliseconds(t.Outage))), max(healthy, t.Healthy), max(writeOutage, t.WriteOutage)
 		}
 		median, worst := computeMedianAndMax(outages)
-		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
-			median, worst, convertToMilliseconds(writeOutage), convertToMilliseconds(healthy), result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite))
+		fmt.Fprintf(table, "%v\t%d\t%d\t%v\t%v\t%v\t%v\t%d\t%v\t%v\n", r.Workload.Faults[index], len(result.Tiles), result.OwnedTileCount,
+			median, worst, convertToMilliseconds(writeOutage), convertToMilliseconds(healthy), result.FailedWriteCount, convertToMilliseconds(result.SlowestWrite),
+			convertToMilliseconds(result.Evacuation))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
 func TestFaultsAreParsedAndValidated(t *testing.T) {
@@ -18,12 +20,12 @@ func TestFaultsAreParsedAndValidated(t *testing.T) {
 		}
 		return workload.Validate()
 	}
-	if err := validate("kill:rack-1@2s-5s", "cut:m1@3s-1m", "cut:m2@4s-1m", "stop:rack-1@6s-7s"); err != nil {
+	if err := validate("kill:rack-1@2s-5s", "cut:m1@3s-1m", "packet-loss:m2@4s-9s", "stop:rack-1@6s-7s"); err != nil {
 		t.Errorf("error is %v, expected none", err)
 	}
 	for _, texts := range [][]string{
 		{"kill:m0"}, {"kill:m0@2-3"}, {"melt:m0@2s-3s"}, {"kill:m0@1s-3s"}, {"kill:m0@3s-3s"}, {"kill:m0@20s-21s"},
-		{"kill:m0@5s-6s", "kill:m1@2s-3s"}, {"kill:m0@2s-6s", "stop:m0@5s-7s"}, {"cut:m0@2s-6s", "cut:m1@5s-7s"},
+		{"kill:m0@5s-6s", "kill:m1@2s-3s"}, {"kill:m0@2s-6s", "stop:m0@5s-7s"},
 	} {
 		if validate(texts...) == nil {
 			t.Errorf("%q was accepted, expected an error", texts)
@@ -34,7 +36,7 @@ func TestFaultsAreParsedAndValidated(t *testing.T) {
 func TestOutageIsTheSlowestProbeOfTheFaultsWindow(t *testing.T) {
 	const ms = time.Millisecond
 	p := createPairPlan(t)
-	p.Duration, p.Faults = 10*time.Second, []Fault{{FaultKill, "m0", 2000 * ms, 3000 * ms}, {FaultStop, "m1", 6000 * ms, 7000 * ms}}
+	p.Duration, p.Faults = 10*time.Second, []Fault{{localcluster.FaultKill, "m0", 2000 * ms, 3000 * ms}, {localcluster.FaultStop, "m1", 6000 * ms, 7000 * ms}}
 	var h history
 	var writes []writeRecord
 	var events []observation

@@ -52,19 +52,20 @@ func (c Cut) SplitNodes(compiled *topology.Topology, seed uint64) (inside, outsi
 	return inside, outside, nil
 }
 
-// Partitioner cuts and heals the network between nodes.
-type Partitioner interface {
-	Cut()
-	Heal()
-}
+// hasCut is false for a nil cluster.
+func (c *LocalCluster) hasCut() bool { return c != nil && c.cutNodes != nil }
 
 func (r *run) applyPartition(ctx context.Context) {
-	if r.HealAt == 0 || r.options.Partitioner == nil || sleepUntil(ctx, r.startAt.Add(r.Warmup+r.CutAt)) != nil {
+	c := r.options.Local
+	if r.HealAt == 0 || !c.hasCut() || sleepUntil(ctx, r.startAt.Add(r.Warmup+r.CutAt)) != nil {
 		return
 	}
-	r.options.Partitioner.Cut()
+	if c.isCutOneWay {
+		defer c.Network().CutOneWay(c.cutNodes, c.otherNodes)()
+	} else {
+		defer c.Network().Isolate(c.cutNodes)()
+	}
 	_ = sleepUntil(ctx, r.startAt.Add(r.Warmup+r.HealAt)) // A cancelled partition heals early.
-	r.options.Partitioner.Heal()
 }
 
 // healTimer times one watcher from the heal to its next agreed event, if it was unsettled at the heal.

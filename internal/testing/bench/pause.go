@@ -81,14 +81,14 @@ func (s PauseSchedule) Apply(ctx context.Context, pauser Pauser, nodeNames []str
 }
 
 func (r *run) applyPauses(ctx context.Context) {
-	if r.pauses == nil || r.options.Pauser == nil {
+	if r.pauses == nil || r.options.Local == nil {
 		return
 	}
 	var names []string
 	for _, n := range r.nodes {
 		names = append(names, n.name)
 	}
-	if err := r.pauses.Apply(ctx, r.options.Pauser, names, r.startAt, r.Warmup+r.Duration); err != nil {
+	if err := r.pauses.Apply(ctx, r.options.Local, names, r.startAt, r.Warmup+r.Duration); err != nil {
 		r.abort(err)
 	}
 }

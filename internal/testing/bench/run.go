@@ -45,12 +45,8 @@ type Options struct {
 	// FloorRate is the number of floor probes per second of all shards. Unless it is 0, every machine must
 	// run a responder (package floor).
 	FloorRate float64
-	// Pauser, if set, lets the run pause the nodes itself when Workload.Pauses is set.
-	Pauser Pauser
-	// Partitioner, if set, lets the run carry out the partition that the workload declares.
-	Partitioner Partitioner
-	// FaultInjector, if set, lets the run carry out Workload.Faults.
-	FaultInjector FaultInjector
+	// Local, if set, lets the run carry out the workload's pauses, partition and faults itself.
+	Local *LocalCluster
 	// OnStart, if set, receives the time at which the warm-up begins. It must not block. Its caller may
 	// carry out the partition itself.
 	OnStart func(time.Time)
@@ -110,14 +106,14 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if err := options.Validate(workload); err != nil {
 		return nil, err
 	}
-	if workload.HealAt != 0 && options.Partitioner == nil && options.OnStart == nil && options.StartAt.IsZero() {
+	if workload.HealAt != 0 && !options.Local.hasCut() && options.OnStart == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--heal-at needs --cut-tiles, or --start-at for a partition that something else makes")
 	}
-	if len(workload.Faults) > 0 && options.FaultInjector == nil && options.StartAt.IsZero() {
+	if len(workload.Faults) > 0 && options.Local == nil && options.StartAt.IsZero() {
 		return nil, errors.New("--fault on an existing cluster needs --start-at, shared with whatever injects the faults")
 	}
 	options.SamplesEverySecond = options.SamplesEverySecond || workload.HealAt != 0
-	if workload.Pauses && options.Pauser == nil && options.StartAt.IsZero() {
+	if workload.Pauses && options.Local == nil && options.StartAt.IsZero() {
 		return nil, errors.New("pauses on an existing cluster need --start-at, shared with 'sheaf bench pause' on each machine")
 	}
 	if len(options.Topology.Fields) == 0 || len(options.Topology.Routes) == 0 {

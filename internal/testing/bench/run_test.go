@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
@@ -87,8 +88,8 @@ func TestRunOnRealNodes(t *testing.T) {
 
 	t.Run("a killed machine has an outage for each of its tiles", func(t *testing.T) {
 		workload, options := workload, options
-		workload.Duration, options.FaultInjector = 3*time.Second, cluster
-		workload.Faults = []Fault{{Kind: FaultKill, Machine: "m0", Start: 2 * time.Second, End: 3 * time.Second}}
+		workload.Duration, options.Local = 3*time.Second, cluster
+		workload.Faults = []Fault{{Kind: localcluster.FaultKill, Machine: "m0", Start: 2 * time.Second, End: 3 * time.Second}}
 		result, err := Run(t.Context(), workload, options)
 		if err != nil || result.Err() != nil {
 			t.Fatalf("error is %v, expected a result with no violation: %+v", err, result)

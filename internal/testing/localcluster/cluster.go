@@ -15,14 +15,18 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/faultydisk"
 )
 
 // Options configures a cluster. supervisor.Options documents the fields that it shares.
@@ -41,6 +45,9 @@ type Options struct {
 	// It adds a hop to each datagram, so it is off for
 	// measurements (journal/local-cluster.md).
 	RelayNetwork bool
+	// Faults lists the kinds that BeginFault may get. A kind that drops datagrams implies RelayNetwork. With a fault of
+	// the disk, each write and sync of a node waits for this process.
+	Faults []FaultKind
 	// OperationTimeout bounds each operation of a Group. The default is defaultOperationTimeout.
 	OperationTimeout time.Duration
 }
@@ -54,6 +61,7 @@ type Cluster struct {
 	mutex        sync.Mutex
 	topologyPath string
 	nodes        map[string]*Node
+	disks        []*faultydisk.Disk
 }
 
 // Start starts every node and waits until all are ready. On error no process is left running.
@@ -71,8 +79,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // New prepares a cluster without starting any node.
 func New(options Options) (*Cluster, error) {
+	if slices.Contains(options.Faults, FaultClientPort) {
+		options.Environment = append([]string{plainTCPSetting}, options.Environment...)
+	}
 	c := &Cluster{options: options, nodes: make(map[string]*Node)}
-	if options.RelayNetwork {
+	if options.RelayNetwork || slices.ContainsFunc(options.Faults, FaultKind.dropsDatagrams) {
 		c.network = newNetwork()
 	}
 	if err := c.SetTopology(options.TopologyPath); err != nil {
@@ -103,7 +114,10 @@ func (c *Cluster) SetTopology(path string) error {
 	} else if c.processes, err = supervisor.NewNodeSet(supervisor.Options{
 		BinaryPath: options.BinaryPath, DataDirectory: options.DataDirectory, CredentialsDirectory: options.CredentialsDirectory,
 		Bootstrap: options.Bootstrap, Machine: options.Machine, NodeFlags: options.NodeFlags, Environment: options.Environment,
-		Output: options.Output, OpenTopology: func() (*os.File, error) { return os.Open(c.TopologyPath()) }, ListFlags: c.network.listNodeFlags,
+		Output: options.Output, OpenTopology: func() (*os.File, error) { return os.Open(c.TopologyPath()) },
+		StartProcess: func(name string, command *exec.Cmd) (*supervisor.Process, error) {
+			return c.Node(name).startProcess(command)
+		},
 	}, file.Nodes); err != nil {
 		return err
 	}
@@ -111,7 +125,13 @@ func (c *Cluster) SetTopology(path string) error {
 		if name := process.Name(); c.nodes[name] == nil {
 			c.nodes[name] = &Node{
 				Node: process, savedDirectory: filepath.Join(c.options.DataDirectory, "saved", name),
-				operationTimeout: cmp.Or(c.options.OperationTimeout, defaultOperationTimeout),
+				operationTimeout: cmp.Or(c.options.OperationTimeout, defaultOperationTimeout), flags: c.network.listNodeFlags(name),
+			}
+			if slices.ContainsFunc(c.options.Faults, FaultKind.affectsDisk) {
+				if c.nodes[name].disk, err = faultydisk.New(); err != nil {
+					return fmt.Errorf("prepare the disk faults of node %s: %w", name, err)
+				}
+				c.disks = append(c.disks, c.nodes[name].disk)
 			}
 		}
 	}
@@ -168,4 +188,10 @@ func (c *Cluster) Close() {
 	if c.network != nil {
 		c.network.close()
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, disk := range c.disks {
+		disk.Close()
+	}
+	c.disks = nil
 }

@@ -42,7 +42,7 @@ type Network struct {
 	// sockets holds one for each peer_address that any topology has had.
 	sockets          map[netip.AddrPort]*relaySocket
 	endpointsByPeer  map[netip.AddrPort]*endpoint
-	cuts             []cut
+	cuts             []*cut
 	conditions       Conditions
 	delayedDatagrams atomic.Int64
 	relays           sync.WaitGroup
@@ -69,17 +69,13 @@ func newNetwork() *Network {
 }
 
 // Isolate drops all datagrams between the named nodes and the other nodes. Like every cut, it adds
-// to earlier ones and lasts until Heal.
-func (n *Network) Isolate(names []string) {
-	isInside := newNameSet(names)
-	n.addCut(func(source, destination string) bool { return isInside[source] != isInside[destination] })
-}
+// to earlier ones, and lasts until Heal or until a call of the function that it returns.
+func (n *Network) Isolate(names []string) (undo func()) { return n.dropDatagrams(names, 1) }
 
-// DegradeLinks drops each datagram between the named nodes and the other nodes with lossProbability, until Heal.
-func (n *Network) DegradeLinks(names []string, lossProbability float64) {
+func (n *Network) dropDatagrams(names []string, probability float64) (undo func()) {
 	isInside := newNameSet(names)
-	n.addCut(func(source, destination string) bool {
-		return isInside[source] != isInside[destination] && rand.Float64() < lossProbability
+	return n.addCut(func(source, destination string) bool {
+		return isInside[source] != isInside[destination] && rand.Float64() < probability
 	})
 }
 
@@ -92,9 +88,9 @@ func (n *Network) Partition(sides ...[]string) {
 }
 
 // CutOneWay drops the datagrams that any of sources sends to any of destinations.
-func (n *Network) CutOneWay(sources, destinations []string) {
+func (n *Network) CutOneWay(sources, destinations []string) (undo func()) {
 	isSource, isDestination := newNameSet(sources), newNameSet(destinations)
-	n.addCut(func(source, destination string) bool { return isSource[source] && isDestination[destination] })
+	return n.addCut(func(source, destination string) bool { return isSource[source] && isDestination[destination] })
 }
 
 // Heal removes every cut. Conditions stay.
@@ -111,10 +107,15 @@ func (n *Network) SetConditions(conditions Conditions) {
 	n.conditions = conditions
 }
 
-func (n *Network) addCut(isCut cut) {
+func (n *Network) addCut(isCut cut) (undo func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.cuts = append(n.cuts, isCut)
+	n.cuts = append(n.cuts, &isCut)
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == &isCut })
+	}
 }
 
 func newNameSet(names []string) map[string]bool {
@@ -186,7 +187,7 @@ func (n *Network) forwardDatagram(datagram []byte, sourceAddress netip.AddrPort,
 	n.mutex.RLock()
 	source, destination, conditions := n.endpointsByPeer[sourceAddress], socket.destination, n.conditions
 	var sourceSocket *relaySocket
-	if source != nil && !slices.ContainsFunc(n.cuts, func(isCut cut) bool { return isCut(source.name, destination.name) }) {
+	if source != nil && !slices.ContainsFunc(n.cuts, func(isCut *cut) bool { return (*isCut)(source.name, destination.name) }) {
 		sourceSocket = source.socket
 	}
 	n.mutex.RUnlock()

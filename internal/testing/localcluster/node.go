@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/faultydisk"
 )
 
 // Usage is the resource use of one node or the sum over several.
@@ -32,32 +34,46 @@ type Node struct {
 	operationTimeout time.Duration
 	// pausedProcess is the run that Pause has stopped, if any.
 	pausedProcess atomic.Pointer[supervisor.Process]
+	// disk is nil unless Options.Faults has a fault of the disk.
+	disk *faultydisk.Disk
+	// flags are added to each start.
+	flags []string
+
+	mutex sync.Mutex
+	// runs holds every process that the node has had.
+	runs []*supervisor.Process
+}
+
+func (n *Node) startProcess(command *exec.Cmd) (process *supervisor.Process, err error) {
+	if command.Args = append(command.Args, n.flags...); n.disk == nil {
+		process, err = supervisor.StartProcess(command)
+	} else {
+		process, err = supervisor.StartProcessWith(command, n.disk.Start)
+	}
+	if err == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.runs = append(n.runs, process)
+	}
+	return process, err
 }
 
 // IsPaused reports whether the node's process is stopped by Pause.
 func (n *Node) IsPaused() bool { return n.pausedProcess.Load().IsRunning() }
 
 // ReadUsage returns the node's CPU time and resident memory.
-func (n *Node) ReadUsage() Usage {
-	current, exitedCPUTime := n.Process(), n.ExitedCPUTime()
-	if current.IsRunning() {
-		if entry, err := procfs.NewProc(current.PID()); err == nil {
-			if stat, err := entry.Stat(); err == nil {
-				return Usage{CPUTime: exitedCPUTime + time.Duration(stat.CPUTime()*float64(time.Second)), ResidentBytes: int64(stat.ResidentMemory())}
-			}
+func (n *Node) ReadUsage() (usage Usage) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, process := range n.runs {
+		if state := process.ExitState(); state != nil {
+			usage.CPUTime += state.UserTime() + state.SystemTime()
+		} else if entry, err := procfs.NewProc(process.PID()); err == nil {
+			stat, _ := entry.Stat() // It is zero if the process has just exited.
+			usage = Usage{usage.CPUTime + time.Duration(stat.CPUTime()*float64(time.Second)), int64(stat.ResidentMemory())}
 		}
 	}
-	return Usage{CPUTime: n.ExitedCPUTime()}
-}
-
-// StartCommand starts a program other than a node, which also ends with this process. stop returns an error
-// if its exit was not clean.
-func StartCommand(command *exec.Cmd) (stop func() error, err error) {
-	process, err := supervisor.StartProcess(command)
-	if err != nil {
-		return nil, err
-	}
-	return process.Terminate, nil
+	return usage
 }
 
 // The methods below are operations of Group.apply.

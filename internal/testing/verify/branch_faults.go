@@ -97,7 +97,7 @@ func (i *injector) changeBranch(ctx context.Context, current *injection, steps .
 			continue
 		}
 		err := i.injectStep(ctx, current, func(step *injection) error {
-			if step.random.IntN(3) > 0 || i.checkPossible(faultFailedChange) != nil {
+			if step.random.IntN(3) > 0 || i.options.MachineCount < replicaCount {
 				return i.applyBranch(ctx, step, omitted)
 			}
 			return i.failMachineDuring(ctx, step, maxApplyDuration, func(context.Context) error { return i.applyBranch(ctx, step, omitted) })

@@ -55,12 +55,13 @@ func (i *injector) freezeClock(ctx context.Context, current *injection) error {
 	if err := adjustClocks(machine, clock.Adjustment{Rate: frozenRate}); err != nil {
 		return err
 	}
+	var err error
 	if current.random.IntN(2) == 0 {
-		i.holdPause(ctx, current, machine, minFailoverDuration, maxFailoverDuration)
+		err = i.failNodesFor(ctx, current, localcluster.FaultFreeze, machine, minFailoverDuration, maxFailoverDuration)
 	} else {
 		i.holdCuts(ctx, current, addReverseCut(i.separateNodes(machine.Names())), minFailoverDuration)
 	}
-	return adjustClocks(machine, clock.Adjustment{Rate: 1})
+	return errors.Join(err, adjustClocks(machine, clock.Adjustment{Rate: 1}))
 }
 
 // wallClockStep is a change to the wall clock of one process.

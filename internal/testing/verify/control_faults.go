@@ -42,7 +42,7 @@ func connectClient(ctx context.Context, cluster *localcluster.Cluster) (*client.
 
 // runCommand repeats an operator's command while it fails with unavailable, and then waits until isDone.
 func (i *injector) runCommand(ctx context.Context, description string, command func(context.Context, *client.Client) error, isDone func() bool) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	ctx, cancel := i.newHealContext(ctx)
 	defer cancel()
 	operator, err := connectClient(ctx, i.cluster)
 	if err != nil {
@@ -127,8 +127,8 @@ func (i *injector) moveTile(ctx context.Context, current *injection) error {
 	if current.random.IntN(2) == 0 {
 		workload.Sleep(ctx, chooseDuration(current.random, 0, maxRestartDelay))
 		crashErr = i.injectStep(ctx, current, func(crash *injection) error {
-			victim := workload.Choose(crash.random, append(i.workload.ListReplicas(tile), node))
-			return i.crashNodes(ctx, crash, i.findNodes(victim), 0, maxRestartDelay, nil)
+			crashedNode := workload.Choose(crash.random, append(i.workload.ListReplicas(tile), node))
+			return i.crashNodes(ctx, crash, i.findNodes(crashedNode), 0, maxRestartDelay, nil)
 		})
 	}
 	<-moved
@@ -180,7 +180,7 @@ func (i *injector) waitForRepair(ctx context.Context, current *injection, nodes 
 	})
 	if err == nil && len(current.Cuts) == 0 {
 		// A node that is only cut off from its peers still answers the survey.
-		err = i.waitUntilRedundant(ctx, i.options.HealTimeout)
+		err = i.waitUntilRedundant(ctx)
 		i.options.Logger.Info("the cluster is redundant without a machine", "after", (i.history.Now() - current.From).Round(time.Millisecond))
 	}
 	current.Until = i.history.Now()
@@ -192,14 +192,14 @@ func (i *injector) waitForRepair(ctx context.Context, current *injection, nodes 
 func (i *injector) destroyMachines(ctx context.Context, current *injection) error {
 	defer i.pauseNetworkFaults(ctx, current)()
 	i.redundancyUnknown = true
-	return i.destroyInTurn(ctx, current, shuffle(current.random, i.workload.ListReplicas(i.chooseTile(current))), len(i.cluster.MachineNames()))
+	return i.destroySequentially(ctx, current, shuffle(current.random, i.workload.ListReplicas(i.chooseTile(current))), len(i.cluster.MachineNames()))
 }
 
-func (i *injector) destroyInTurn(ctx context.Context, parent *injection, nodeNames []string, machineCount int) error {
+func (i *injector) destroySequentially(ctx context.Context, parent *injection, nodeNames []string, machineCount int) error {
 	if len(nodeNames) == 0 {
 		return nil
 	}
-	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
+	if err := i.waitUntilRedundant(ctx); err != nil {
 		return err
 	}
 	return i.injectStep(ctx, parent, func(step *injection) error {
@@ -213,7 +213,7 @@ func (i *injector) destroyInTurn(ctx context.Context, parent *injection, nodeNam
 			if err := i.waitForRepair(ctx, step, machine); err != nil {
 				return err
 			}
-			if err := i.destroyInTurn(ctx, parent, nodeNames[1:], machineCount-1); err != nil {
+			if err := i.destroySequentially(ctx, parent, nodeNames[1:], machineCount-1); err != nil {
 				return err
 			}
 		}
@@ -225,35 +225,21 @@ func (i *injector) destroyInTurn(ctx context.Context, parent *injection, nodeNam
 // returnAfterRepair kills, pauses or cuts off an owner's machine until its replicas have been rebuilt elsewhere.
 // It then returns with its logs, while the clients still call it.
 func (i *injector) returnAfterRepair(ctx context.Context, current *injection) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	if err := i.prepareDiskLoss(ctx, current); err != nil {
 		return err
 	}
 	defer i.pauseNetworkFaults(ctx, current)()
 	owner, _ := i.workload.FindOwner(i.chooseTile(current))
 	machine := i.findMachine(owner)
-	switch current.random.IntN(3) {
-	case 0:
-		defer i.applyCuts(current, addReverseCut(i.separateNodes(machine.Names())))()
-	case 1:
-		current.Down = machine.Names()
-		machine.Pause()
-		defer machine.Resume()
-	default:
-		current.Down = machine.Names()
-		machine.Kill()
-	}
-	current.From = i.history.Now()
-	if err := i.waitForRepair(ctx, current, machine); err != nil {
-		return err
-	}
-	return i.startNodes(ctx, machine, false)
+	kind := workload.Choose(current.random, []localcluster.FaultKind{localcluster.FaultCut, localcluster.FaultFreeze, localcluster.FaultKill})
+	return i.failNodes(ctx, current, kind, machine, func() error { return i.waitForRepair(ctx, current, machine) })
 }
 
 // killController kills all replicas of the cluster state, with their machines if three others remain. Meanwhile it
 // restarts another node, whose tiles must fail over and return without a controller.
 func (i *injector) killController(ctx context.Context, current *injection) error {
 	defer i.pauseNetworkFaults(ctx, current)()
-	waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	waitContext, cancel := i.newHealContext(ctx)
 	defer cancel()
 	var names []string
 	err := waitUntil(waitContext, "a controller answers", func() bool {
@@ -275,10 +261,7 @@ func (i *injector) killController(ctx context.Context, current *injection) error
 	if others := excludeNodes(i.cluster.Nodes(), dead); len(others) > 0 {
 		err = i.injectStep(ctx, current, func(crash *injection) error {
 			node := localcluster.Group{workload.Choose(crash.random, others)}
-			crash.Down = node.Names()
-			node.Kill()
-			i.holdFault(ctx, crash, minFailoverDuration, minFailoverDuration)
-			return i.startNodes(ctx, node, false)
+			return i.failNodesFor(ctx, crash, localcluster.FaultKill, node, minFailoverDuration, minFailoverDuration)
 		})
 		workload.Sleep(ctx, minFailoverDuration)
 	}

@@ -16,26 +16,32 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
-// spendRedundancy waits until one more machine may lose its disk, and notes that it is about to.
-func (i *injector) spendRedundancy(ctx context.Context, current *injection) (err error) {
+// prepareDiskLoss waits until one more machine may lose its disk, and notes that it is about to.
+func (i *injector) prepareDiskLoss(ctx context.Context, current *injection) (err error) {
 	if i.redundancyUnknown {
-		err = i.waitUntilRedundant(ctx, i.options.HealTimeout)
+		err = i.waitUntilRedundant(ctx)
 	}
 	i.redundancyUnknown, current.start = true, i.history.Now()
 	return err
 }
 
-func (i *injector) waitUntilRedundant(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+// waitForRedundancy delays the start of current until redundancy is restored.
+func (i *injector) waitForRedundancy(ctx context.Context, current *injection) error {
+	defer func() { current.start = i.history.Now() }()
+	return i.waitUntilRedundant(ctx)
+}
+
+func (i *injector) waitUntilRedundant(ctx context.Context) error {
+	ctx, cancel := i.newHealContext(ctx)
 	defer cancel()
 	if err := i.workload.WaitUntilRedundant(ctx, false); err != nil {
-		return fmt.Errorf("redundancy was not restored within %v: %w", timeout, err)
+		return fmt.Errorf("redundancy was not restored within %v: %w", i.options.HealTimeout, err)
 	}
 	return nil
 }
 
 func (i *injector) damageDisks(ctx context.Context, current *injection, nodes localcluster.Group, damage func() error) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	if err := i.prepareDiskLoss(ctx, current); err != nil {
 		return err
 	}
 	return i.crashNodes(ctx, current, nodes, 0, maxRestartDelay, damage)
@@ -49,7 +55,7 @@ func (i *injector) wipeMachine(ctx context.Context, current *injection) error {
 // wipeBehindPartition wipes an owner while its tile's replicas are cut off from the other nodes. The tile recovers
 // its log, but not from its neighbours what it had learned and returned.
 func (i *injector) wipeBehindPartition(ctx context.Context, current *injection) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	if err := i.prepareDiskLoss(ctx, current); err != nil {
 		return err
 	}
 	i.networkMutex.Lock()
@@ -80,7 +86,7 @@ func (i *injector) damageBehindCuts(ctx context.Context, current *injection, cut
 // replaceMachineAfterOutage keeps a machine down until owners have stopped counting it as a backup, crashes
 // other nodes meanwhile, and brings it back, half of the time with an empty disk.
 func (i *injector) replaceMachineAfterOutage(ctx context.Context, current *injection) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	if err := i.prepareDiskLoss(ctx, current); err != nil {
 		return err
 	}
 	names := shuffle(current.random, i.cluster.MachineNames())

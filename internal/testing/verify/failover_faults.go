@@ -20,14 +20,14 @@ const (
 	// A failover fault outlasts the longest outage that the checker allows.
 	minFailoverDuration = 2600 * time.Millisecond
 	maxFailoverDuration = 3500 * time.Millisecond
-	// A round of a duel ends before, during or just after an election.
-	duelRoundCount       = 8
-	minDuelRoundDuration = 50 * time.Millisecond
-	maxDuelRoundDuration = 450 * time.Millisecond
+	// A round of forceConcurrentElections ends before, during or just after an election.
+	electionRoundCount       = 8
+	minElectionRoundDuration = 50 * time.Millisecond
+	maxElectionRoundDuration = 450 * time.Millisecond
 )
 
-// duelConditions stretch an election, so that two candidates overlap.
-var duelConditions = localcluster.Conditions{LossProbability: 0.05, DuplicateProbability: 0.05, Jitter: 15 * time.Millisecond}
+// electionConditions stretch an election, so that two candidates overlap.
+var electionConditions = localcluster.Conditions{LossProbability: 0.05, DuplicateProbability: 0.05, Jitter: 15 * time.Millisecond}
 
 // pauseNetworkFaults ends the network's own faults and lets the cluster become healthy. It returns the function
 // that lets them continue.
@@ -75,7 +75,7 @@ func (i *injector) failOwners(ctx context.Context, current *injection, nodes loc
 	case 0:
 		return i.crashNodes(ctx, current, nodes, minFailoverDuration, maxFailoverDuration, nil)
 	case 1:
-		i.holdPause(ctx, current, nodes, minFailoverDuration, maxFailoverDuration)
+		return i.failNodesFor(ctx, current, localcluster.FaultFreeze, nodes, minFailoverDuration, maxFailoverDuration)
 	default:
 		i.holdCuts(ctx, current, chooseDirections(current, i.separateNodes(nodes.Names())), minFailoverDuration)
 	}
@@ -104,15 +104,15 @@ func (i *injector) deposeOwner(ctx context.Context, current *injection) error {
 	return nil
 }
 
-// provokeDuels repeatedly cuts a tile's owner off from one or both backups, and makes all replicas suspect it at once.
-func (i *injector) provokeDuels(ctx context.Context, current *injection) error {
+// forceConcurrentElections repeatedly cuts a tile's owner off from one or both backups, and makes all replicas suspect it at once.
+func (i *injector) forceConcurrentElections(ctx context.Context, current *injection) error {
 	i.networkMutex.Lock()
 	defer i.networkMutex.Unlock()
 	current.start, current.Lossy = i.history.Now(), true
-	i.cluster.Network().SetConditions(duelConditions)
+	i.cluster.Network().SetConditions(electionConditions)
 	defer i.cluster.Network().SetConditions(i.baseConditions)
 	tile := i.chooseTile(current)
-	for range duelRoundCount {
+	for range electionRoundCount {
 		// A round cannot fail.
 		_ = i.injectStep(ctx, current, func(round *injection) error {
 			owner, backups := i.workload.FindOwner(tile)
@@ -120,7 +120,7 @@ func (i *injector) provokeDuels(ctx context.Context, current *injection) error {
 			defer i.applyCuts(round, chooseDirections(round, history.Cut{Senders: []string{owner}, Receivers: backups}))()
 			stop := startTask(ctx, func(ctx context.Context) { i.workload.SuspectOwner(ctx, tile) })
 			defer stop()
-			i.holdFault(ctx, round, minDuelRoundDuration, maxDuelRoundDuration)
+			i.holdFault(ctx, round, minElectionRoundDuration, maxElectionRoundDuration)
 			return nil
 		})
 	}
@@ -130,7 +130,7 @@ func (i *injector) provokeDuels(ctx context.Context, current *injection) error {
 // rollBackDuringFailover lets an owner commit writes with one backup only. It then cuts the owner off while that
 // backup restarts from an old disk, so that the two backups together lack acknowledged writes.
 func (i *injector) rollBackDuringFailover(ctx context.Context, current *injection) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
+	if err := i.prepareDiskLoss(ctx, current); err != nil {
 		return err
 	}
 	defer i.pauseNetworkFaults(ctx, current)()
@@ -143,7 +143,7 @@ func (i *injector) rollBackDuringFailover(ctx context.Context, current *injectio
 	// A cut cannot fail.
 	_ = i.injectStep(ctx, current, func(lag *injection) error {
 		defer i.applyCuts(lag, addReverseCut(history.Cut{Senders: []string{owner}, Receivers: backups[1:]}))()
-		i.holdFault(ctx, lag, minDuelRoundDuration, time.Second)
+		i.holdFault(ctx, lag, minElectionRoundDuration, time.Second)
 		return nil
 	})
 	return i.damageBehindCuts(ctx, current, addReverseCut(i.separateNodes([]string{owner})), machine, machine.RollBack)
@@ -162,10 +162,10 @@ func (i *injector) stopMachine(ctx context.Context, current *injection) error {
 func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *injection) error {
 	// A tile whose voters were changing would need the lost machine, whatever is declared.
 	defer i.pauseNetworkFaults(ctx, current)()
-	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
+	if err := i.waitForRedundancy(ctx, current); err != nil {
 		return err
 	}
-	i.redundancyUnknown, current.start = true, i.history.Now()
+	i.redundancyUnknown = true
 	name := workload.Choose(current.random, i.cluster.MachineNames())
 	machine := i.cluster.Machine(name)
 	current.Down, current.DiskLost = machine.Names(), machine.Names()
@@ -184,7 +184,7 @@ func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *inject
 		return err
 	}
 	workload.Sleep(ctx, chooseDuration(current.random, 0, time.Second))
-	declareContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	declareContext, cancel := i.newHealContext(ctx)
 	defer cancel()
 	if err := i.workload.DeclareLost(declareContext, name); err != nil {
 		return err
@@ -197,10 +197,9 @@ func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *inject
 // keepMachineDead wipes a machine, runs during without it, and then replaces it.
 func (i *injector) keepMachineDead(ctx context.Context, current *injection, during func()) error {
 	i.pauseNetworkFaults(ctx, current)()
-	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
+	if err := i.waitForRedundancy(ctx, current); err != nil {
 		return err
 	}
-	current.start = i.history.Now()
 	machine := i.cluster.Machine(workload.Choose(current.random, i.cluster.MachineNames()))
 	if err := i.cluster.Nodes().CheckRunning(); err != nil {
 		return fmt.Errorf("a node exited by itself: %w", err)

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,54 +23,64 @@ import (
 type faultType struct {
 	name   string
 	inject func(injector *injector, ctx context.Context, injection *injection) error
+	// minMachineCount and kind, unless they are zero, are what the fault needs of the cluster and of the host.
+	minMachineCount int
+	kind            localcluster.FaultKind
 }
 
 // Process faults and network faults follow two independent schedules, so that they also strike together.
 var (
 	processFaults = []faultType{
-		{"kill", (*injector).killNodes},
-		{"pause", (*injector).pauseNodes},
-		{"kill-all", (*injector).killAllNodes},
-		{"wipe", (*injector).wipeMachine},
-		{"rollback", (*injector).rollBackMachine},
-		{"cut-off-wipe", (*injector).wipeBehindPartition},
-		{"corrupt", (*injector).corruptFile},
-		{"rolling-restart", (*injector).restartInTurn},
-		{"topology-change", (*injector).changeTopology},
-		{"move-tile", (*injector).moveTile},
-		{faultFailedMove, (*injector).failDuringMoves},
-		{faultFailedChange, (*injector).failDuringChange},
-		{"remove-writer", (*injector).removeWriter},
-		{"reuse-names", (*injector).reuseNames},
-		{"stray-bootstrap", (*injector).startStrayMachines},
-		{faultForeignDirectory, (*injector).startOnForeignDirectories},
-		{faultDrain, (*injector).drainMachine},
-		{faultDestroy, (*injector).destroyMachines},
-		{faultLateReturn, (*injector).returnAfterRepair},
-		{"dead-controller", (*injector).killController},
-		{"sigterm", (*injector).stopMachine},
-		{"failover", (*injector).failOverMachine},
-		{"border-failover", (*injector).failOverBorder},
-		{"depose", (*injector).deposeOwner},
-		{"duel", (*injector).provokeDuels},
-		{"failover-rollback", (*injector).rollBackDuringFailover},
-		{"declare-lost", (*injector).declareLostAfterPowerCut},
-		{faultFrozenClock, (*injector).freezeClock},
-		{faultSlewedClock, (*injector).slewClocks},
-		{faultOutage, (*injector).replaceMachineAfterOutage},
+		{name: "kill", inject: (*injector).killNodes},
+		{name: "pause", inject: (*injector).pauseNodes},
+		{name: "kill-all", inject: (*injector).killAllNodes},
+		{name: "wipe", inject: (*injector).wipeMachine},
+		{name: "rollback", inject: (*injector).rollBackMachine},
+		{name: "cut-off-wipe", inject: (*injector).wipeBehindPartition},
+		{name: "corrupt", inject: (*injector).corruptFile},
+		{name: "rolling-restart", inject: (*injector).restartSequentially},
+		{name: "topology-change", inject: (*injector).changeTopology},
+		{name: "move-tile", inject: (*injector).moveTile},
+		{name: "failed-move", inject: (*injector).failDuringMoves, minMachineCount: replicaCount},
+		{name: "failed-change", inject: (*injector).failDuringChange, minMachineCount: replicaCount},
+		{name: "remove-writer", inject: (*injector).removeWriter},
+		{name: "reuse-names", inject: (*injector).reuseNames},
+		{name: "stray-bootstrap", inject: (*injector).startStrayMachines},
+		{name: faultForeignDirectory, inject: (*injector).startOnForeignDirectories},
+		{name: "drain", inject: (*injector).drainMachine, minMachineCount: replicaCount},
+		{name: "destroy", inject: (*injector).destroyMachines, minMachineCount: replicaCount + 1},
+		{name: "late-return", inject: (*injector).returnAfterRepair, minMachineCount: replicaCount + 1},
+		{name: "dead-controller", inject: (*injector).killController},
+		{name: "sigterm", inject: (*injector).stopMachine},
+		{name: "failover", inject: (*injector).failOverMachine},
+		{name: "border-failover", inject: (*injector).failOverBorder},
+		{name: "depose", inject: (*injector).deposeOwner},
+		{name: "duel", inject: (*injector).forceConcurrentElections},
+		{name: "failover-rollback", inject: (*injector).rollBackDuringFailover},
+		{name: "declare-lost", inject: (*injector).declareLostAfterPowerCut, minMachineCount: replicaCount},
+		{name: faultFrozenClock, inject: (*injector).freezeClock},
+		{name: faultSlewedClock, inject: (*injector).slewClocks},
+		{"slow-disk", slowDisk.injectAtOwner, replicaCount, slowDisk.kind},
+		{"stalling-disk", stallingDisk.injectAtOwner, replicaCount, stallingDisk.kind},
+		{"full-disk", fullDisk.injectAtOwner, replicaCount, fullDisk.kind},
+		{"packet-loss", packetLoss.injectAtOwner, replicaCount, packetLoss.kind},
+		{"client-port", clientPort.injectAtOwner, replicaCount, clientPort.kind},
+		{"cut", peerPort.injectAtOwner, replicaCount, peerPort.kind},
+		{"slow-backup", (*injector).slowDownBackup, replicaCount, slowDisk.kind},
+		{"slow-cluster", (*injector).slowDownCluster, 0, slowDisk.kind},
+		{name: faultOutage, inject: (*injector).replaceMachineAfterOutage},
 	}
 	networkFaults = []faultType{
-		{"partition", (*injector).partitionNetwork},
-		{"one-way", (*injector).cutOneWay},
-		{"isolate", (*injector).isolateNode},
-		{"loss", (*injector).degradeNetwork},
-		{"lossy-node", (*injector).degradeNode},
+		{name: "partition", inject: (*injector).partitionNetwork},
+		{name: "one-way", inject: (*injector).cutOneWay},
+		{name: "isolate", inject: (*injector).isolateNode},
+		{name: "loss", inject: (*injector).degradeNetwork},
+		{name: "lossy-node", inject: (*injector).degradeNode},
 	}
-	// impossibleFaults need control of a machine. Inject them from outside, into an attached cluster.
-	impossibleFaults = []history.SkippedFault{
-		{Name: "power-loss", Reason: "killing a process keeps its unsynced writes in the page cache"},
-		{Name: "full-disk", Reason: "the data directories share the file system of this host"},
-	}
+	// allFaults ends with the fault that follows the schedules.
+	allFaults = slices.Concat(processFaults, networkFaults, []faultType{{name: faultDeadMachine, minMachineCount: replicaCount}})
+	// powerLoss needs control of a machine. Inject it from outside, into an attached cluster.
+	powerLoss = history.SkippedFault{Name: "power-loss", Reason: "killing a process keeps its unsynced writes in the page cache"}
 )
 
 // Values of Options.Faults that are not a faultType.
@@ -83,21 +94,15 @@ const (
 	faultDeadMachine = "dead-machine"
 )
 
-// faultOutage takes a quarter of a default run, so it comes last in each pass over the faults.
-const faultOutage = "outage"
-
-// faultForeignDirectory needs a trial cluster, which runs before the real one.
-const faultForeignDirectory = "foreign-directory"
-
-// The faults that not every host or cluster permits.
+// The faults that need special treatment.
 const (
-	faultDrain        = "drain"
-	faultFailedMove   = "failed-move"
-	faultFailedChange = "failed-change"
-	faultDestroy      = "destroy"
-	faultLateReturn   = "late-return"
-	faultFrozenClock  = "frozen-clock"
-	faultSlewedClock  = "slewed-clock"
+	// faultOutage takes a quarter of a default run, so it comes last in each pass over the faults.
+	faultOutage = "outage"
+	// faultForeignDirectory needs a trial cluster, which runs before the real one.
+	faultForeignDirectory = "foreign-directory"
+	// Not every host permits the faults of the clocks.
+	faultFrozenClock = "frozen-clock"
+	faultSlewedClock = "slewed-clock"
 )
 
 // The pause between two faults of one schedule. That of the network is long enough for a node to recover.
@@ -109,8 +114,8 @@ const (
 
 // ListFaultNames returns the valid values of Options.Faults.
 func ListFaultNames() []string {
-	names := []string{FaultsAll, faultsNone, faultDegraded, faultDeadMachine}
-	for _, fault := range slices.Concat(processFaults, networkFaults) {
+	names := []string{FaultsAll, faultsNone, faultDegraded}
+	for _, fault := range allFaults {
 		names = append(names, fault.name)
 	}
 	return names
@@ -168,25 +173,29 @@ func (i *injector) isSelected(name string) bool {
 	return slices.Contains(i.options.Faults, name) || name != faultDegraded && slices.Contains(i.options.Faults, FaultsAll)
 }
 
-// checkPossible returns the reason why this host or cluster does not permit the named fault, or nil.
-func (i *injector) checkPossible(name string) error {
-	minMachineCount := 0
-	switch name {
-	case faultFrozenClock, faultSlewedClock:
+// checkPossible returns the reason why this host or cluster does not permit fault, or nil.
+func (i *injector) checkPossible(fault faultType) error {
+	if fault.name == faultFrozenClock || fault.name == faultSlewedClock {
 		return clock.CheckSupport()
-	case faultDeadMachine, "declare-lost", faultDrain, faultFailedMove, faultFailedChange:
-		minMachineCount = replicaCount
-	case faultDestroy, faultLateReturn:
-		minMachineCount = replicaCount + 1
 	}
-	if i.options.MachineCount < minMachineCount {
-		return fmt.Errorf("--machines is %d, expected at least %d", i.options.MachineCount, minMachineCount)
+	if i.options.MachineCount < fault.minMachineCount {
+		return fmt.Errorf("--machines is %d, expected at least %d", i.options.MachineCount, fault.minMachineCount)
 	}
-	return nil
+	return fault.kind.CheckSupport()
 }
 
 func (i *injector) isEnabled(name string) bool {
-	return i.isSelected(name) && i.checkPossible(name) == nil
+	return i.isSelected(name) && slices.ContainsFunc(allFaults, func(fault faultType) bool { return fault.name == name && i.checkPossible(fault) == nil })
+}
+
+// listFaultKinds returns the kinds that the cluster must be prepared for.
+func (i *injector) listFaultKinds() (kinds []localcluster.FaultKind) {
+	for _, fault := range allFaults {
+		if fault.kind != "" && i.isEnabled(fault.name) {
+			kinds = append(kinds, fault.kind)
+		}
+	}
+	return kinds
 }
 
 // run injects faults until ctx ends, and leaves every node started and the network healed.
@@ -257,7 +266,7 @@ func (i *injector) injectFault(ctx context.Context, random *rand.Rand, fault fau
 
 // injectStep records a part of parent as a fault of its own, without a name.
 func (i *injector) injectStep(ctx context.Context, parent *injection, inject func(*injection) error) error {
-	return i.injectFault(ctx, parent.random, faultType{"", func(_ *injector, _ context.Context, step *injection) error { return inject(step) }})
+	return i.injectFault(ctx, parent.random, faultType{name: "", inject: func(_ *injector, _ context.Context, step *injection) error { return inject(step) }})
 }
 
 // holdFault keeps a fault that has just taken effect for a random time, and notes that span as certain.
@@ -267,14 +276,50 @@ func (i *injector) holdFault(ctx context.Context, current *injection, minDuratio
 	current.Until = i.history.Now()
 }
 
+// failNodes keeps a fault of nodes in effect while during runs, and describes it in current. It does not wait for
+// the recovery of killed nodes.
+func (i *injector) failNodes(ctx context.Context, current *injection, kind localcluster.FaultKind, nodes localcluster.Group, during func() error) error {
+	switch kind {
+	case localcluster.FaultKill, localcluster.FaultStop, localcluster.FaultFreeze:
+		current.Down = nodes.Names()
+	case localcluster.FaultCut:
+		current.Cuts = addReverseCut(i.separateNodes(nodes.Names()))
+	default:
+		current.Lossy = kind == localcluster.FaultPacketLoss
+	}
+	end, err := i.cluster.BeginFault(kind, nodes)
+	if err != nil {
+		return err
+	}
+	current.From = i.history.Now()
+	err = during()
+	current.Until = i.history.Now()
+	ctx, cancel := i.newHealContext(ctx)
+	defer cancel()
+	return errors.Join(err, end(ctx))
+}
+
+// failNodesFor is failNodes for a random time.
+func (i *injector) failNodesFor(ctx context.Context, current *injection, kind localcluster.FaultKind, nodes localcluster.Group, minDuration, maxDuration time.Duration) error {
+	return i.failNodes(ctx, current, kind, nodes, func() error {
+		i.holdFault(ctx, current, minDuration, maxDuration)
+		return nil
+	})
+}
+
+// newHealContext returns a context that ends after the heal timeout, and not with ctx.
+func (i *injector) newHealContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+}
+
 // recordSkippedFaults names every fault that the run did not inject.
 func (i *injector) recordSkippedFaults() {
 	var unselected []string
-	skipped := slices.Clone(impossibleFaults)
-	for _, fault := range slices.Concat(processFaults, networkFaults, []faultType{{name: faultDeadMachine}}) {
+	skipped := []history.SkippedFault{powerLoss}
+	for _, fault := range allFaults {
 		if _, injected := i.injectedNames.Load(fault.name); !i.isSelected(fault.name) {
 			unselected = append(unselected, fault.name)
-		} else if err := i.checkPossible(fault.name); err != nil {
+		} else if err := i.checkPossible(fault); err != nil {
 			skipped = append(skipped, history.SkippedFault{Name: fault.name, Reason: err.Error()})
 		} else if !injected {
 			skipped = append(skipped, history.SkippedFault{Name: fault.name, Reason: "the run ended first; raise --duration"})

@@ -75,9 +75,9 @@ func (i *injector) createStrayFile(tiles []string) (file *model.File, strays []m
 	return file, strays, nil
 }
 
-// replaceDirectories wipes a machine, lets misuse run its nodes, and then restarts them in the ordinary way.
-func (i *injector) replaceDirectories(ctx context.Context, current *injection, misuse func(localcluster.Group) error) error {
-	if err := i.spendRedundancy(ctx, current); err != nil {
+// replaceDirectories wipes a machine, lets runNodes run its nodes, and then restarts them in the ordinary way.
+func (i *injector) replaceDirectories(ctx context.Context, current *injection, runNodes func(localcluster.Group) error) error {
+	if err := i.prepareDiskLoss(ctx, current); err != nil {
 		return err
 	}
 	machine := i.chooseFirstMachine(current)
@@ -85,7 +85,7 @@ func (i *injector) replaceDirectories(ctx context.Context, current *injection, m
 	if err := machine.Wipe(); err != nil {
 		return err
 	}
-	if err := misuse(machine); err != nil {
+	if err := runNodes(machine); err != nil {
 		return err
 	}
 	machine.Kill()

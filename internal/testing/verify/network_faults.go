@@ -87,12 +87,7 @@ func (i *injector) degradeNetwork(ctx context.Context, current *injection) error
 
 // degradeNode lasts long enough for the node to find itself unhealthy and hand its tiles over.
 func (i *injector) degradeNode(ctx context.Context, current *injection) error {
-	const lossProbability = 0.3
-	current.Lossy = true
-	i.cluster.Network().DegradeLinks(i.splitNodes(current, 1).Senders, lossProbability)
-	defer i.cluster.Network().Heal()
-	i.holdFault(ctx, current, maxCutDuration, longCutDuration)
-	return nil
+	return i.failNodesFor(ctx, current, localcluster.FaultPacketLoss, i.findNodes(i.splitNodes(current, 1).Senders...), maxCutDuration, longCutDuration)
 }
 
 // endWritesInPartition calls stopWriters inside a last partition, so that gossip alone has to repair that.
@@ -101,7 +96,7 @@ func (i *injector) endWritesInPartition(ctx context.Context, stopWriters func())
 		stopWriters()
 		return
 	}
-	i.injectOrReport(ctx, newRandom(i.options.Seed, streamLastPartition), faultType{"partition", func(i *injector, ctx context.Context, current *injection) error {
+	i.injectOrReport(ctx, newRandom(i.options.Seed, streamLastPartition), faultType{name: "partition", inject: func(i *injector, ctx context.Context, current *injection) error {
 		defer i.applyCuts(current, addReverseCut(i.splitNodes(current, 0)))()
 		i.holdFault(ctx, current, unreadPartitionDuration, unreadPartitionDuration)
 		stopWriters()

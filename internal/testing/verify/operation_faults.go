@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/workload"
 )
 
@@ -24,7 +25,7 @@ const (
 // context of operation ends with that failure.
 func (i *injector) failMachineDuring(ctx context.Context, current *injection, maxDelay time.Duration, operation func(context.Context) error) error {
 	resumeNetworkFaults := i.pauseNetworkFaults(ctx, current)
-	if err := i.waitUntilRedundant(ctx, i.options.HealTimeout); err != nil {
+	if err := i.waitUntilRedundant(ctx); err != nil {
 		resumeNetworkFaults()
 		return err
 	}
@@ -38,15 +39,13 @@ func (i *injector) failMachineDuring(ctx context.Context, current *injection, ma
 	time.Sleep(delay)
 	err := i.injectStep(ctx, current, func(failure *injection) error {
 		defer resumeNetworkFaults()
-		if failure.Down, failure.IsOnlyFailure = machine.Names(), true; failure.random.IntN(3) == 0 {
-			machine.Pause()
-		} else {
-			machine.Kill()
-		}
-		cancel()
-		i.holdFault(context.WithoutCancel(ctx), failure, minFailoverDuration, maxFailoverDuration)
-		machine.Resume()
-		return i.startNodes(ctx, machine, false)
+		kind := workload.Choose(failure.random, []localcluster.FaultKind{localcluster.FaultFreeze, localcluster.FaultKill, localcluster.FaultKill})
+		failure.IsOnlyFailure = true
+		return i.failNodes(ctx, failure, kind, machine, func() error {
+			cancel()
+			time.Sleep(chooseDuration(failure.random, minFailoverDuration, maxFailoverDuration))
+			return nil
+		})
 	})
 	return errors.Join(err, group.Wait())
 }

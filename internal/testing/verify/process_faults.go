@@ -53,21 +53,12 @@ func (i *injector) killAllNodes(ctx context.Context, current *injection) error {
 }
 
 func (i *injector) pauseNodes(ctx context.Context, current *injection) error {
-	i.holdPause(ctx, current, i.chooseNodes(current.random), 0, maxDownDuration)
-	return nil
-}
-
-func (i *injector) holdPause(ctx context.Context, current *injection, nodes localcluster.Group, minDuration, maxDuration time.Duration) {
-	current.Down = nodes.Names()
-	nodes.Pause()
-	defer nodes.Resume()
-	i.holdFault(ctx, current, minDuration, maxDuration)
+	return i.failNodesFor(ctx, current, localcluster.FaultFreeze, i.chooseNodes(current.random), 0, maxDownDuration)
 }
 
 func (i *injector) pausePeriodically(ctx context.Context, random *rand.Rand, node *localcluster.Node) {
-	pause := faultType{faultDegraded, func(i *injector, ctx context.Context, current *injection) error {
-		i.holdPause(ctx, current, localcluster.Group{node}, degradedPauseDuration, degradedPauseDuration)
-		return nil
+	pause := faultType{name: faultDegraded, inject: func(i *injector, ctx context.Context, current *injection) error {
+		return i.failNodesFor(ctx, current, localcluster.FaultFreeze, localcluster.Group{node}, degradedPauseDuration, degradedPauseDuration)
 	}}
 	for delay := chooseDuration(random, 0, degradedPausePeriod); workload.Sleep(ctx, delay); {
 		if i.processMutex.TryRLock() {
@@ -105,7 +96,7 @@ func (i *injector) crashNodes(ctx context.Context, current *injection, nodes loc
 
 // startNodes starts nodes even if ctx has ended. The end of ctx only ends the wait for their recovery.
 func (i *injector) startNodes(ctx context.Context, nodes localcluster.Group, waitUntilReady bool, flags ...string) error {
-	startContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	startContext, cancel := i.newHealContext(ctx)
 	defer cancel()
 	if err := nodes.Start(startContext, flags...); err != nil || !waitUntilReady {
 		return err
@@ -117,8 +108,8 @@ func (i *injector) startNodes(ctx context.Context, nodes localcluster.Group, wai
 	return nil
 }
 
-// restartInTurn stops each node gracefully and waits for it to recover before it stops the next.
-func (i *injector) restartInTurn(ctx context.Context, current *injection) error {
+// restartSequentially stops each node gracefully and waits for it to recover before it stops the next.
+func (i *injector) restartSequentially(ctx context.Context, current *injection) error {
 	if _, repeated := i.injectedNames.Load(current.Name); !repeated {
 		// Each cut would delay the next node's recovery, and leave a short run no time for other faults.
 		i.networkMutex.Lock()
@@ -141,11 +132,9 @@ func (i *injector) restartGracefully(ctx context.Context, current *injection, no
 	if err := nodes.CheckRunning(); err != nil {
 		return fmt.Errorf("a node exited by itself: %w", err)
 	}
-	current.Down = nodes.Names()
-	if err := nodes.Stop(); err != nil {
+	if err := i.failNodesFor(ctx, current, localcluster.FaultStop, nodes, 0, maxDuration); err != nil {
 		return err
 	}
-	i.holdFault(ctx, current, 0, maxDuration)
 	return i.startNodes(ctx, nodes, true)
 }
 

@@ -187,7 +187,7 @@ func recordLocalCluster(ctx context.Context, r *run) error {
 			return fmt.Errorf("run the trial cluster: %w", err)
 		}
 	}
-	options.RelayNetwork = true
+	options.RelayNetwork, options.Faults = true, r.injector.listFaultKinds()
 	r.injector.cluster, err = localcluster.Start(startContext, options)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
@@ -276,8 +276,8 @@ func (r *run) applyFaults(ctx context.Context, output *history.Writer) {
 		r.injector.endWritesInPartition(ctx, r.load.stopWriters)
 	}
 	if r.injector.isEnabled(faultDeadMachine) && !r.injector.isStuck.Load() {
-		r.injector.injectOrReport(ctx, newRandom(r.options.Seed, streamDeadMachine), faultType{faultDeadMachine,
-			func(i *injector, ctx context.Context, current *injection) error {
+		r.injector.injectOrReport(ctx, newRandom(r.options.Seed, streamDeadMachine), faultType{name: faultDeadMachine,
+			inject: func(i *injector, ctx context.Context, current *injection) error {
 				return i.keepMachineDead(ctx, current, func() {
 					endLoad()
 					r.readFinalState(ctx, output, false)

@@ -68,8 +68,8 @@ func TestTilesKeepPromisesAtOtherOwners(t *testing.T) {
 
 func TestControllerKeepsPromises(t *testing.T) {
 	for _, fault := range []string{
-		"topology-change", "move-tile", faultDrain, faultDestroy, faultLateReturn, "dead-controller",
-		faultFailedMove, faultFailedChange, "remove-writer", "reuse-names", "stray-bootstrap", faultForeignDirectory,
+		"topology-change", "move-tile", "drain", "destroy", "late-return", "dead-controller",
+		"failed-move", "failed-change", "remove-writer", "reuse-names", "stray-bootstrap", faultForeignDirectory,
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()

@@ -127,7 +127,9 @@ func (e *environment) hadToServe(tile *tileFacts, calledNode string, from, to ti
 		if from < max(fault.From, tile.addedBy.to) || to > fault.Until {
 			return false
 		}
-		others := slices.DeleteFunc(tile.listReplicas(from, to), func(name string) bool { return slices.Contains(fault.Down, name) })
+		others := slices.DeleteFunc(tile.listReplicas(from, to), func(name string) bool {
+			return slices.Contains(fault.Down, name) || slices.Contains(fault.Unhealthy, name)
+		})
 		return e.wereResponsive(others, from, to) && (calledNode == "" || e.wasResponsive(calledNode, from, to))
 	})
 }

@@ -99,6 +99,9 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 	if err := scan(c.checkRecord); err != nil {
 		return nil, err
 	}
+	for _, d := range c.environment.degradations {
+		c.checkDegradation(d)
+	}
 	c.report.checkEvidence(c.phase == history.PhaseComplete)
 	return c.report, nil
 }
@@ -140,6 +143,7 @@ func (c *checker) checkRecord(record *history.Record) {
 	if c.checkErrorCode(record); c.isProperForeignAnswer(record) {
 		return
 	}
+	c.checkUnhealthyOwner(record)
 	switch record.Kind {
 	case history.KindWrite:
 		c.checkWrite(record)
@@ -181,6 +185,7 @@ func (c *checker) checkWrite(record *history.Record) {
 	tile := c.model.Tiles[message.GetTile()]
 	c.checkRefusalTiming(record, c.environment.tiles[tile])
 	c.checkWriteService(record, tile, message)
+	c.noteDegradedWrite(record, tile)
 	if record.Failure != nil {
 		c.checkFailedPrecondition(record, message)
 		return

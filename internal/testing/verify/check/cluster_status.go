@@ -11,6 +11,7 @@ import (
 // checkClusterStatus forbids a cluster to be reported as settled, or as redundant, when it provably is not.
 func (c *checker) checkClusterStatus(record *history.Record) {
 	request, status := record.Request.(*sheafv1.GetClusterStatusRequest), record.Response.(*sheafv1.GetClusterStatusResponse)
+	c.checkNoNewVerdict(record, status.GetController())
 	if !status.GetSettled() && !status.GetRedundancyRestored() {
 		return
 	}

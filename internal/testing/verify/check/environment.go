@@ -59,6 +59,9 @@ type environment struct {
 	possibleCuts, possibleLoss intervals
 	// onlyFailures lists the faults with IsOnlyFailure.
 	onlyFailures []*history.Fault
+	degradations []*degradation
+	// otherFaults holds the times of all faults that are not uniform.
+	otherFaults intervals
 	// end is when the last probe ended.
 	end            time.Duration
 	externalFaults bool
@@ -119,30 +122,24 @@ func (e *environment) addProbe(record *history.Record) {
 func (e *environment) addFault(record *history.Record) {
 	fault := record.Event.Fault
 	certain, possible := interval{fault.From + faultDelay, fault.Until}, interval{record.Start, record.End}
-	for _, name := range fault.Down {
-		node := e.findNode(name)
-		node.certainlyDown = append(node.certainlyDown, certain)
-		node.possiblyDown = append(node.possiblyDown, possible)
+	addSpan := func(span interval, selectFact func(*nodeFacts) *intervals, names ...[]string) {
+		for _, name := range slices.Concat(names...) {
+			fact := selectFact(e.findNode(name))
+			*fact = append(*fact, span)
+		}
 	}
-	for _, name := range fault.DiskLost {
-		node := e.findNode(name)
-		node.possibleDiskLoss = append(node.possibleDiskLoss, possible)
+	addSpan(certain, func(n *nodeFacts) *intervals { return &n.certainlyDown }, fault.Down)
+	addSpan(possible, func(n *nodeFacts) *intervals { return &n.possiblyDown }, fault.Down, fault.FrozenClocks, fault.Unhealthy)
+	addSpan(possible, func(n *nodeFacts) *intervals { return &n.possibleDiskLoss }, fault.DiskLost)
+	addSpan(possible, func(n *nodeFacts) *intervals { return &n.slewedClock }, fault.SlewedClocks)
+	addSpan(possible, func(n *nodeFacts) *intervals { return &n.frozenClock }, fault.FrozenClocks)
+	addSpan(certain, func(n *nodeFacts) *intervals { return &n.declaredLost }, fault.DeclaredLost)
+	addSpan(possible, func(n *nodeFacts) *intervals { return &n.foreign }, fault.Foreign)
+	if len(fault.Unhealthy) > 0 {
+		e.degradations = append(e.degradations, &degradation{Fault: fault, writes: map[service][]timedWrite{}})
 	}
-	for _, name := range fault.SlewedClocks {
-		node := e.findNode(name)
-		node.slewedClock = append(node.slewedClock, possible)
-	}
-	for _, name := range fault.FrozenClocks {
-		node := e.findNode(name)
-		node.frozenClock, node.possiblyDown = append(node.frozenClock, possible), append(node.possiblyDown, possible)
-	}
-	for _, name := range fault.DeclaredLost {
-		node := e.findNode(name)
-		node.declaredLost = append(node.declaredLost, certain)
-	}
-	for _, name := range fault.Foreign {
-		node := e.findNode(name)
-		node.foreign = append(node.foreign, possible)
+	if !fault.IsUniform {
+		e.otherFaults = append(e.otherFaults, possible)
 	}
 	if fault.IsOnlyFailure {
 		e.onlyFailures = append(e.onlyFailures, fault)
@@ -171,7 +168,7 @@ func (e *environment) mergeIntervals() {
 			*spans = spans.merge()
 		}
 	}
-	e.possibleCuts, e.possibleLoss = e.possibleCuts.merge(), e.possibleLoss.merge()
+	e.possibleCuts, e.possibleLoss, e.otherFaults = e.possibleCuts.merge(), e.possibleLoss.merge(), e.otherFaults.merge()
 	for _, tile := range e.tiles {
 		if e.externalFaults {
 			// A large cluster is polled too rarely to tell when its placements changed.

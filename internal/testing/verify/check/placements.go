@@ -84,6 +84,11 @@ func (t *tileFacts) listReplicas(from, to time.Duration) (nodes []string) {
 	return nodes
 }
 
+// listAddedReplicas returns the nodes that became replicas of the tile from from to to.
+func (t *tileFacts) listAddedReplicas(from, to time.Duration) []string {
+	return slices.DeleteFunc(t.listReplicas(from, to), func(name string) bool { return slices.Contains(t.listReplicas(from, from), name) })
+}
+
 // hadReplica reports whether the node certainly was a replica of the tile from from to to.
 func (t *tileFacts) hadReplica(name string, from, to time.Duration) bool {
 	return all(t.placements, func(p placement) bool { return p.from > to || from > p.to || slices.Contains(p.certainNodes, name) })

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
@@ -34,6 +35,8 @@ const (
 	RuleRefusalDeadline    Rule = "P5 refused within 100 ms"
 	RuleNoEffect           Rule = "P5 no effect"
 	RuleAvailable          Rule = "P8 available"
+	RuleUnhealthy          Rule = "P8 unhealthy machine"
+	RuleUniformlySlow      Rule = "P8 uniformly slow"
 	RuleOneOwner           Rule = "P9 one owner"
 	RuleStaysDeleted       Rule = "P11 stays deleted"
 	RulePurged             Rule = "P11 purged"
@@ -77,6 +80,14 @@ type RuleResult struct {
 	Examples   []Violation `json:"examples,omitempty"`
 }
 
+// DegradationFigures measures the response to one unhealthy machine.
+type DegradationFigures struct {
+	Fault string `json:"fault"`
+	// Ownership is how long the machine still answered as an owner. Outage is the total of the worst tile.
+	Ownership time.Duration `json:"ownership_ns"`
+	Outage    time.Duration `json:"outage_ns"`
+}
+
 // Report is the verdict on a history.
 type Report struct {
 	Seed               uint64 `json:"seed"`
@@ -115,6 +126,7 @@ type Report struct {
 	NaiveClaims   int                    `json:"naive_claims"`
 	NaiveErrors   int                    `json:"naive_errors"`
 	Faults        map[string]int         `json:"faults"`
+	Degradations  []DegradationFigures   `json:"degradations,omitempty"`
 	SkippedFaults []history.SkippedFault `json:"skipped_faults"`
 	Rules         map[Rule]*RuleResult   `json:"rules"`
 }
@@ -127,7 +139,7 @@ func newReport(seed uint64) *Report {
 		RuleSettledFlag, RuleStatus, RuleAtVersion, RuleWatch, RuleWatchSilence, RuleSequence, RulePrecondition,
 		RuleAtomicity, RuleErrors, RuleClusterStatus, RuleRecovery, RuleSufficientHistory, RuleSupersedesReturned,
 		RuleOlderValue, RuleReusedSequence, RuleAvailable, RuleOneOwner, RuleSession, RuleStaysDeleted, RulePurged,
-		RuleOutlivesWriter, RuleStartsEmpty,
+		RuleOutlivesWriter, RuleStartsEmpty, RuleUnhealthy, RuleUniformlySlow,
 	} {
 		report.Rules[rule] = &RuleResult{}
 	}
@@ -217,6 +229,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		r.NaiveErrors, r.NaiveClaims)
 	for _, name := range slices.Sorted(maps.Keys(r.Faults)) {
 		fmt.Fprintf(table, "injected\t%s (%d)\n", name, r.Faults[name])
+	}
+	for _, d := range r.Degradations {
+		fmt.Fprintf(table, "unhealthy machine\t%s: answered as an owner for %d ms; %d ms of outage\n", d.Fault, d.Ownership.Milliseconds(), d.Outage.Milliseconds())
 	}
 	for _, skipped := range r.SkippedFaults {
 		fmt.Fprintf(table, "skipped\t%s: %s\n", skipped.Name, skipped.Reason)

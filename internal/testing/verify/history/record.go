@@ -148,6 +148,13 @@ type Fault struct {
 	Foreign []string `json:"foreign,omitempty"`
 	// IsOnlyFailure means that the cluster was healthy and redundant before, and had no other fault until the end.
 	IsOnlyFailure bool `json:"is_only_failure,omitempty"`
+	// Unhealthy lists the nodes that ran with a slow or full disk, with lossy links, or with one port unreachable.
+	Unhealthy []string `json:"unhealthy,omitempty"`
+	// MaxOutage limits the total outage of each tile. Unless IsIntermittent, the tiles must have left Unhealthy by then.
+	MaxOutage      time.Duration `json:"max_outage,omitempty"`
+	IsIntermittent bool          `json:"is_intermittent,omitempty"`
+	// IsUniform means that Unhealthy lists every node, so that nothing may move.
+	IsUniform bool `json:"is_uniform,omitempty"`
 	// Topology is the generation that the fault applied, without the branch. Each one only adds to the previous one.
 	Topology *model.File `json:"topology,omitempty"`
 	// Branch is a new generation of the tiles, overlaps and fields that faults also remove.

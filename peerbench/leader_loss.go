@@ -6,12 +6,13 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"text/tabwriter"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/faultydisk"
 )
 
 const (
@@ -21,10 +22,10 @@ const (
 	idleDelay = 2 * time.Second
 )
 
-// leaderLossSignals maps each fault that the leader never returns from to its signal.
-var leaderLossSignals = map[string]syscall.Signal{"kill-leader": syscall.SIGKILL, "freeze-leader": syscall.SIGSTOP}
+// leaderFaults lists the faults from which the leader never recovers.
+var leaderFaults = []string{"kill-leader", "freeze-leader", "slow-leader"}
 
-func (s scenario) losesLeader() bool { return leaderLossSignals[s.Fault] != 0 }
+func (s scenario) losesLeader() bool { return slices.Contains(leaderFaults, s.Fault) }
 
 // selectReplicas returns the replicas that the writers and the watcher use. When the leader is lost, a
 // peer's clients use a survivor, which is their best case. Sheafstore's must find the new owner.
@@ -38,12 +39,21 @@ func (s scenario) selectReplicas(target peer, leaderIndex, replicaCount int) (wr
 	return followerIndex, followerIndex
 }
 
-// loseLeader signals leader at a random time in the first second of the window, so that the fault is
+// failLeader begins the fault at a random time in the first second of the window, so that it is
 // not in phase with the servers' timers.
-func (l *load) loseLeader(leader *os.Process) {
+func (l *load) failLeader(servers *serverGroup, leaderIndex int) {
 	l.sleepUntil(l.windowStart + rand.Int64N(int64(time.Second)))
-	if err := leader.Signal(leaderLossSignals[l.Fault]); err != nil {
-		log.Panicf("signal the leader, process %d: %v", leader.Pid, err)
+	var err error
+	switch leader := servers.commands[leaderIndex].Process; l.Fault {
+	case "kill-leader":
+		err = leader.Kill()
+	case "freeze-leader":
+		err = leader.Signal(syscall.SIGSTOP)
+	case "slow-leader":
+		servers.disks[leaderIndex].SetConditions(faultydisk.Slow)
+	}
+	if err != nil {
+		log.Panicf("%s: %v", l.Fault, err)
 	}
 }
 
@@ -58,9 +68,9 @@ func measureIdleCPU(servers *serverGroup) float64 {
 // printLeaderLosses prints one row for each fault of each configuration that lost its leader.
 func printLeaderLosses(output io.Writer, names []string, configurations [][]*runResult) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	header := "\nmedian (worst)\tfault\twrite gap, ms\twatcher gap, ms\tfailed writes\tidle CPU of a member, %\n"
+	header := "\nmedian (worst)\tfault\twrite gap, ms\twatcher gap, ms\tfailed writes\tidle CPU of a member, %\tp50 ack, ms\tp99 ack, ms\n"
 	for index, runs := range configurations {
-		for _, fault := range []string{"kill-leader", "freeze-leader"} {
+		for _, fault := range leaderFaults {
 			selected := slices.DeleteFunc(slices.Clone(runs), func(r *runResult) bool { return r.Fault != fault })
 			if len(selected) == 0 {
 				continue
@@ -71,6 +81,8 @@ func printLeaderLosses(output io.Writer, names []string, configurations [][]*run
 				func(r *runResult) float64 { return r.LongestWatcherStall },
 				func(r *runResult) float64 { return float64(r.UnacknowledgedCount) },
 				func(r *runResult) float64 { return r.IdleCPUPercent },
+				func(r *runResult) float64 { return r.AcknowledgementP50 },
+				getAcknowledgementP99,
 			} {
 				slices.SortFunc(selected, func(a, b *runResult) int { return cmp.Compare(getValue(a), getValue(b)) })
 				text, _ := measure{getValue: getValue}.formatCell(selected)

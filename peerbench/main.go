@@ -11,12 +11,17 @@ import (
 	"log"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/affinity"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/faultydisk"
 )
+
+// maxReplicaCount is the most servers that a peer starts.
+const maxReplicaCount = 3
 
 type options struct {
 	peerName, serverBinary, dataDirectory, scenarios, networkNamespace string
@@ -46,7 +51,7 @@ func main() {
 	flag.StringVar(&opts.peerName, "peer", "", "sheafstore, etcd, nats, valkey, fdatasync or udp")
 	flag.StringVar(&opts.serverBinary, "server", "", "path of the server executable")
 	flag.StringVar(&opts.dataDirectory, "data", "", "parent of the temporary data directories")
-	flag.StringVar(&opts.scenarios, "scenarios", "5000,60000,saturation", "comma-separated list of (RATE|saturation)[:pause-leader|:pause-follower|:kill-leader|:freeze-leader|:loss][@WORKERS]")
+	flag.StringVar(&opts.scenarios, "scenarios", "5000,60000,saturation", "comma-separated list of (RATE|saturation)[:pause-leader|:pause-follower|:kill-leader|:freeze-leader|:slow-leader|:loss][@WORKERS]")
 	flag.StringVar(&opts.networkNamespace, "netns", "", "named network namespace that peerbench runs in; required by :loss")
 	flag.IntVar(&opts.workerCount, "workers", 1024, "maximum number of batches in flight")
 	flag.IntVar(&opts.connectionCount, "connections", 4, "write connections for sheafstore, etcd and nats; valkey uses one per worker")
@@ -124,6 +129,15 @@ func measurePeer(opts options, target peer, directory string) error {
 		scenarios = append(scenarios, parsed)
 	}
 	servers := &serverGroup{binary: opts.serverBinary, directory: directory, environment: strings.Fields(opts.serverEnvironment)}
+	// A faulty disk adds a round trip to each sync, so the other scenarios run without one.
+	for slices.ContainsFunc(scenarios, func(s scenario) bool { return s.Fault == "slow-leader" }) && len(servers.disks) < maxReplicaCount {
+		disk, err := faultydisk.New()
+		if err != nil {
+			return err
+		}
+		defer disk.Close()
+		servers.disks = append(servers.disks, disk)
+	}
 	defer servers.killServers()
 	if err := prepareCluster(opts, target, servers); err != nil {
 		return err

@@ -31,7 +31,7 @@ func TestSummaryListsEachLeaderLoss(t *testing.T) {
 	runs := []*runResult{{scenario: scenario{Rate: 2000}}}
 	for _, gap := range []float64{300, 100, 200} {
 		runs = append(runs, &runResult{
-			scenario: scenario{Rate: 2000, Fault: "freeze-leader"}, IdleCPUPercent: 0.25,
+			scenario: scenario{Rate: 2000, Fault: "freeze-leader"}, IdleCPUPercent: 0.25, AcknowledgementP50: 2, AcknowledgementP99: gap,
 			LongestStall: gap, LongestWatcherStall: findLongestGap([]int64{int64(gap+11) * 1e6, 0, 1e6}),
 		})
 	}
@@ -39,8 +39,8 @@ func TestSummaryListsEachLeaderLoss(t *testing.T) {
 	if err := printLeaderLosses(&output, []string{"etcd-failover"}, [][]*runResult{runs}); err != nil {
 		t.Fatal(err)
 	}
-	_, rows, _ := strings.Cut(output.String(), "%\n")
-	expected := "etcd-failover freeze-leader 200 (300) 210 (310) 0 (0) 0.25 (0.25)"
+	_, rows, _ := strings.Cut(output.String(), "p99 ack, ms\n")
+	expected := "etcd-failover freeze-leader 200 (300) 210 (310) 0 (0) 0.25 (0.25) 2.0 (2.0) 200 (300)"
 	if actual := strings.Join(strings.Fields(rows), " "); actual != expected {
 		t.Errorf("rows are %q, expected %q", actual, expected)
 	}

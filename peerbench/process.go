@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/faultydisk"
 )
 
 const microsecondsPerTick = 10000 // USER_HZ is 100 on Linux.
@@ -19,6 +21,8 @@ type serverGroup struct {
 	binary, directory string
 	environment       []string
 	commands          []*exec.Cmd
+	// disks is empty, or has the disk of each server.
+	disks []*faultydisk.Disk
 }
 
 // startServer starts one replica in its own directory, which holds configuration as server.conf.
@@ -39,7 +43,11 @@ func (g *serverGroup) startServer(configuration string, arguments ...string) err
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
 	command.Env = append(os.Environ(), g.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	start := (*exec.Cmd).Start
+	if len(g.disks) > 0 {
+		start = g.disks[len(g.commands)].Start
+	}
+	if err := start(command); err != nil {
 		return err
 	}
 	g.commands = append(g.commands, command)
@@ -50,6 +58,9 @@ func (g *serverGroup) killServers() {
 	for _, command := range g.commands {
 		_ = command.Process.Kill() // It fails only if the server has exited.
 		_ = command.Wait()
+	}
+	for _, disk := range g.disks {
+		disk.SetConditions(faultydisk.Conditions{})
 	}
 	g.commands = nil
 }

@@ -7,6 +7,7 @@ etcd_version=v3.7.5
 nats_version=v2.15.3
 default_configurations=(sheafstore valkey-batch64 sheafstore-batch64 valkey valkey-io4 etcd etcd-txn64 nats)
 failover_configurations=(sheafstore-failover sheafstore-failover-tuned etcd-failover etcd-failover-tuned nats-failover)
+slow_disk_configurations=(sheafstore-slow-disk etcd-slow-disk)
 
 print_usage() {
   cat >&2 <<USAGE
@@ -16,7 +17,8 @@ Usage: run.sh [-d DURATION] [-r RUNS] [-w WORK_DIRECTORY] [-s] [CONFIGURATION...
   -w  keeps servers, data and results; must be on the disk under test (default \$TMPDIR/peerbench)
   -s  set up only
 Configurations: ${default_configurations[*]} (the default), fdatasync, udp,
-and for the loss of a leader ${failover_configurations[*]}, or all five as failover.
+for the loss of a leader ${failover_configurations[*]}, or all five as failover,
+and for a leader's slow disk ${slow_disk_configurations[*]}, or both as slow-disk.
 \$NODE_FLAGS is added to each 'sheaf node'.
 USAGE
   exit 2
@@ -36,8 +38,9 @@ shift $((OPTIND - 1))
 configurations=("$@")
 ((${#configurations[@]})) || configurations=("${default_configurations[@]}")
 [[ ${configurations[*]} != failover ]] || configurations=("${failover_configurations[@]}")
+[[ ${configurations[*]} != slow-disk ]] || configurations=("${slow_disk_configurations[@]}")
 for name in "${configurations[@]}"; do
-  [[ " ${default_configurations[*]} ${failover_configurations[*]} fdatasync udp " == *" $name "* ]] || print_usage
+  [[ " ${default_configurations[*]} ${failover_configurations[*]} ${slow_disk_configurations[*]} fdatasync udp " == *" $name "* ]] || print_usage
 done
 mkdir -p "$work_directory"/{bin,data,results}
 work_directory=$(realpath "$work_directory")
@@ -96,22 +99,20 @@ trap 'ip netns delete "$namespace"' EXIT
 ip -n "$namespace" link set lo up
 
 go_environment=(-server-env "GOMAXPROCS=8 GOGC=400")
-# The default budgets suit a tile's share of a network link. Above about 350,000 writes/s on one overlap
-# they throttle agreement, so the batched configuration raises them.
-budgets="--gossip-bytes-per-second 100000000 --gossip-packets-per-second 100000 --agreement-bytes-per-second 100000000"
 sheafstore=(-peer sheafstore -server "$binary_directory/sheaf" "${go_environment[@]}")
 etcd=(-peer etcd -server "$binary_directory/etcd" "${go_environment[@]}")
 nats=(-peer nats -server "$binary_directory/nats-server" "${go_environment[@]}")
 valkey=(-peer valkey -server "$binary_directory/valkey-server" -getack-interval 1ms)
 # The workers hold every write of the 5 s for which a request may wait. Each run starts an empty cluster.
 leader_loss=(-preload 0 -workers 10240 -scenarios 2000:kill-leader,2000:freeze-leader)
+slow_disk=(-preload 0 -workers 10240 -scenarios 2000:slow-leader -duration 10s)
 
 exit_status=0 result_paths=()
 for name in "${configurations[@]}"; do
   driver_procs=8
   case $name in
     sheafstore) flags=("${sheafstore[@]}" -node-flags "${NODE_FLAGS:-}" -workers 4096 -scenarios 5000:loss,60000,saturation) ;;
-    sheafstore-batch64) flags=("${sheafstore[@]}" -node-flags "$budgets ${NODE_FLAGS:-}" -workers 128 -batch 64 -scenarios 60000@32,60000,saturation) ;;
+    sheafstore-batch64) flags=("${sheafstore[@]}" -node-flags "${NODE_FLAGS:-}" -workers 128 -batch 64 -scenarios 60000@32,60000,saturation) ;;
     valkey) flags=("${valkey[@]}" -workers 512 -scenarios 5000:loss,saturation) ;;
     valkey-io4) flags=("${valkey[@]}" -workers 512 -io-threads 4 -scenarios saturation) ;;
     valkey-batch64) flags=("${valkey[@]}" -workers 128 -batch 64 -scenarios 60000@8,60000@32,saturation) ;;
@@ -123,6 +124,8 @@ for name in "${configurations[@]}"; do
     etcd-failover) flags=("${etcd[@]}" "${leader_loss[@]}") ;;
     etcd-failover-tuned) flags=("${etcd[@]}" "${leader_loss[@]}" -node-flags "--election-timeout=100 --heartbeat-interval=10") ;;
     nats-failover) flags=("${nats[@]}" "${leader_loss[@]}" -duration 12s) ;; # An election takes up to 9 s.
+    sheafstore-slow-disk) flags=("${sheafstore[@]}" "${slow_disk[@]}" -node-flags "${NODE_FLAGS:-}") ;;
+    etcd-slow-disk) flags=("${etcd[@]}" "${slow_disk[@]}") ;;
     fdatasync) flags=(-peer fdatasync) driver_procs=300 ;;
     udp) flags=(-peer udp) driver_procs=2 ;;
   esac

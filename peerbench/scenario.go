@@ -46,7 +46,7 @@ func parseScenario(text string, maxWorkerCount int) (s scenario, err error) {
 		}
 	}
 	if !slices.Contains([]string{"", "pause-leader", "pause-follower", "loss"}, fault) && !s.losesLeader() {
-		return s, fmt.Errorf("fault is %q, expected pause-leader, pause-follower, kill-leader, freeze-leader or loss", fault)
+		return s, fmt.Errorf("fault is %q, expected pause-leader, pause-follower, kill-leader, freeze-leader, slow-leader or loss", fault)
 	}
 	if hasWorkerCount {
 		if s.WorkerCount, err = strconv.Atoi(workerText); err != nil || s.WorkerCount < 1 || s.WorkerCount > maxWorkerCount {
@@ -207,8 +207,8 @@ func (l *load) sendWrites(duration time.Duration, servers *serverGroup, leaderIn
 		group.Go(func() { l.sendBatches(workerIndex) })
 	}
 	switch replicaCount := len(servers.commands); l.Fault {
-	case "kill-leader", "freeze-leader":
-		group.Go(func() { l.loseLeader(servers.commands[leaderIndex].Process) })
+	case "kill-leader", "freeze-leader", "slow-leader":
+		group.Go(func() { l.failLeader(servers, leaderIndex) })
 	case "pause-leader":
 		group.Go(func() { l.pauseProcess(servers.commands[leaderIndex].Process) })
 	case "pause-follower": // With 3 replicas this is not the watcher's replica.

@@ -94,6 +94,9 @@ func TestRunOnRealNodes(t *testing.T) {
 		if err != nil || result.Err() != nil {
 			t.Fatalf("error is %v, expected a result with no violation: %+v", err, result)
 		}
+		if evacuation := reloadResult(t, result).Faults[0].Evacuation; evacuation <= 0 {
+			t.Errorf("the tiles left after %v, expected a positive time", evacuation)
+		}
 		outages := reloadResult(t, result).Faults[0].Tiles
 		for _, route := range cluster.Topology.Routes {
 			if outage := outages[route.Tile]; (outage.Outage > 0 && outage.Healthy > 0) != (route.Node.Machine == "m0") {

@@ -40,7 +40,7 @@ var FaultKinds = []FaultKind{
 const packetLossProbability = 0.3
 
 var diskConditions = map[FaultKind]faultydisk.Conditions{
-	FaultSlowDisk:     {SyncDelay: 200 * time.Millisecond, SyncJitter: 600 * time.Millisecond},
+	FaultSlowDisk:     faultydisk.Slow,
 	FaultStallingDisk: {StallDuration: 1500 * time.Millisecond, StallPeriod: 5 * time.Second},
 	FaultFullDisk:     {IsFull: true},
 }

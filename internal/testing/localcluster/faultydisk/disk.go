@@ -34,6 +34,9 @@ type Conditions struct {
 	IsFull bool
 }
 
+// Slow makes each sync take 200 to 800 ms.
+var Slow = Conditions{SyncDelay: 200 * time.Millisecond, SyncJitter: 600 * time.Millisecond}
+
 // Disk is the disk as the processes that it has started see it. Its methods are safe for concurrent use.
 type Disk struct {
 	// tasks run on the thread that has the filter.

@@ -159,6 +159,8 @@ type injector struct {
 	networkMutex  sync.Mutex
 	injectedNames sync.Map
 	isStuck       atomic.Bool
+	// verdictsEndAt is when the last node that a fault has made unhealthy must be healthy again.
+	verdictsEndAt atomic.Int64
 }
 
 // injection is one fault in progress.
@@ -286,6 +288,7 @@ func (i *injector) failNodes(ctx context.Context, current *injection, kind local
 		current.Cuts = addReverseCut(i.separateNodes(nodes.Names()))
 	default:
 		current.Lossy = kind == localcluster.FaultPacketLoss
+		defer func() { i.verdictsEndAt.Store(int64(i.history.Now() + maxVerdictDuration)) }()
 	}
 	end, err := i.cluster.BeginFault(kind, nodes)
 	if err != nil {
@@ -307,9 +310,10 @@ func (i *injector) failNodesFor(ctx context.Context, current *injection, kind lo
 	})
 }
 
-// newHealContext returns a context that ends after the heal timeout, and not with ctx.
+// newHealContext returns a context that ends after the heal timeout, and not with ctx. A node that has been
+// unhealthy is not ready and takes no tile for up to maxVerdictDuration, so the timeout begins after that.
 func (i *injector) newHealContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout)
+	return context.WithTimeout(context.WithoutCancel(ctx), i.options.HealTimeout+i.getRemainingVerdictTime())
 }
 
 // recordSkippedFaults names every fault that the run did not inject.

@@ -15,6 +15,8 @@ import (
 const (
 	// stallsDuration covers three stalls of a disk.
 	stallsDuration = 12 * time.Second
+	// maxVerdictDuration is the longest time for which a node stays unhealthy after its fault has ended.
+	maxVerdictDuration = time.Minute
 	// observationDuration is how long a fault continues after the limit that it sets.
 	observationDuration = 2 * time.Second
 )
@@ -36,6 +38,14 @@ var (
 	clientPort   = healthFault{localcluster.FaultClientPort, time.Second, "unreachable_client_port"}
 	peerPort     = healthFault{localcluster.FaultCut, time.Second, ""}
 )
+
+// getRemainingVerdictTime returns 0 for a nil injector.
+func (i *injector) getRemainingVerdictTime() time.Duration {
+	if i == nil {
+		return 0
+	}
+	return max(0, time.Duration(i.verdictsEndAt.Load())-i.history.Now())
+}
 
 // injectAtOwner degrades the machine of a tile's owner. A full disk lasts until its replicas have been replaced.
 func (f healthFault) injectAtOwner(i *injector, ctx context.Context, current *injection) error {

@@ -294,7 +294,7 @@ func (r *run) applyFaults(ctx context.Context, output *history.Writer) {
 func (r *run) readFinalState(ctx context.Context, output *history.Writer, areAllRunning bool) {
 	clients := r.load.clients
 	runStep := func(step func(context.Context) error) {
-		stepContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+		stepContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout+r.injector.getRemainingVerdictTime())
 		defer cancel()
 		if ctx.Err() != nil {
 			return

@@ -66,11 +66,23 @@ func TestTilesKeepPromisesAtOtherOwners(t *testing.T) {
 	}
 }
 
+func TestUnhealthyMachinesCountAsFailed(t *testing.T) {
+	for _, kind := range localcluster.FaultKinds {
+		if err := kind.CheckSupport(); err != nil {
+			t.Skipf("this host does not permit the fault %s: %v", kind, err)
+		}
+	}
+	runEachFault(t, "slow-disk", "stalling-disk", "full-disk", "packet-loss", "client-port", "cut", "slow-backup")
+}
+
 func TestControllerKeepsPromises(t *testing.T) {
-	for _, fault := range []string{
+	runEachFault(t,
 		"topology-change", "move-tile", "drain", "destroy", "late-return", "dead-controller",
-		"failed-move", "failed-change", "remove-writer", "reuse-names", "stray-bootstrap", faultForeignDirectory,
-	} {
+		"failed-move", "failed-change", "remove-writer", "reuse-names", "stray-bootstrap", faultForeignDirectory)
+}
+
+func runEachFault(t *testing.T, faults ...string) {
+	for _, fault := range faults {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			options := newTestOptions(t)

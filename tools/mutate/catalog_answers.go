@@ -24,7 +24,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"unconfirmed-refusal", "A deposed owner fails a precondition", nodeDirectory + "write.go",
-		"t.refuseIfConfirmed(err, func(err error) { request.Done(\"\", err) })", "request.Done(\"\", err)",
+		"t.refuseWriteIfConfirmed(request, err)", "request.Done(\"\", err)",
 		"TestDeposedOwnerGivesNoDefinitiveAnswer",
 	},
 	{

@@ -44,7 +44,7 @@ var contentMutations = []mutation{
 	},
 	{
 		"forget-producers", "A snapshot omits the producers' receipts", nodeDirectory + "snapshot.go",
-		"t.producers.listProducers()", "nil",
+		"t.producers.ListProducers()", "nil",
 		"TestSnapshotOfLargeReceiptsAbortsNoWrite",
 	},
 	{

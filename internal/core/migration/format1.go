@@ -50,7 +50,7 @@ func convertRecord(logs map[cell.TileID][]byte, frame []byte) error {
 	tile := cell.TileID(d.ReadFixed())
 	receipts := stored.Record{Type: stored.RecordReceipts, Producer: string(d.ReadBytes())}
 	for range d.ReadCount(2) {
-		receipts.Receipts = append(receipts.Receipts, stored.Receipt{Sequence: d.ReadVarint(), Results: string(d.ReadBytes())})
+		receipts.Receipts = append(receipts.Receipts, stored.Receipt{Sequence: d.ReadVarint(), Results: stored.Results(d.ReadBytes())})
 	}
 	if len(receipts.Receipts) > 0 {
 		logs[tile] = codec.AppendBytes(logs[tile], receipts.Append(nil))

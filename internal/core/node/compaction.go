@@ -12,7 +12,7 @@ const (
 // compactState frees what has become unnecessary by the passing of time, or by writes that no others follow.
 func (n *Node) compactState() {
 	for t := range n.listOwnedTiles() {
-		t.producers.dropOldReceipts(n.clock.Now)
+		t.producers.DropOldReceipts(n.clock.Now)
 		t.forgetProducers()
 		t.snapshotter.advance()
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -16,14 +17,14 @@ type tileContent struct {
 	// id differs for any two contents of a tile, since each may hold its cells in another order.
 	id        uint64
 	section   *section.Tile
-	producers *producerTable
+	producers *producer.Table
 	// strips is parallel to the section's strips.
 	strips []stripLogging
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips)),
-		producers: &producerTable{config: &n.config, byName: map[string]*producer{}}}
+		producers: producer.NewTable(producer.Limits{Retention: n.config.ProducerRetention, MaxCount: n.config.MaxProducerCount, ReceiptBytes: n.config.ReceiptBytes})}
 }
 
 // isOutdated reports that the tile needs a new tenure, because the node has compiled another definition.
@@ -77,7 +78,7 @@ func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err e
 }
 
 func (c *tileContent) loadRecord(record *stored.Record) {
-	c.producers.loadRecord(record, c.node.clock.Now)
+	c.producers.LoadRecord(record, c.node.clock.Now)
 	// A strip without cells may have been removed from the topology.
 	switch strip := c.section.StripsByStoredID[record.Strip]; {
 	case strip == nil:

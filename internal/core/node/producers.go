@@ -1,111 +1,85 @@
 package node
 
 import (
-	"cmp"
-	"container/list"
-	"slices"
-	"time"
-
 	"github.com/zeebo/xxh3"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
-// receiptCount is the number of committed requests of a producer whose results a retry can get.
-// It equals the number that a producer may have in flight.
-const receiptCount = 128
-
-// producer is the retry state of one producer on one tile.
-type producer struct {
-	name string
-	// stamp is the issue stamp in name, or 0.
-	stamp uint64
-	// receipts and pending are in order of sequence, and every pending sequence is above every receipt.
-	receipts []receipt
-	pending  []*pendingWrite
-	// time is the wall clock of its latest request, and usedAt the node time, which is never stored.
-	time   uint64
-	usedAt time.Duration
-	// isForgotten is set from the moment at which a record that forgets the producer is in the log.
-	isForgotten bool
-	element     *list.Element
-}
-
-// receipt without Results stands for its own sequence and all lower ones, whose outcomes were dropped.
-type receipt struct {
-	stored.Receipt
-	// offset is producerTable.addedBytes at its commit, or 0 if that precedes the log.
-	offset uint64
-}
-
-func (p *producer) findReceipt(sequence uint64) (int, bool) {
-	if count := len(p.receipts); count == 0 || p.receipts[count-1].Sequence < sequence {
-		return count, false
-	}
-	return slices.BinarySearchFunc(p.receipts, sequence, func(receipt receipt, sequence uint64) int {
-		return cmp.Compare(receipt.Sequence, sequence)
-	})
-}
-
-// isTooOld reports that the outcome of sequence was dropped.
-func (p *producer) isTooOld(sequence uint64) bool {
-	if len(p.receipts) == 0 {
-		return false
-	}
-	oldest := &p.receipts[0]
-	return oldest.Results == "" && sequence <= oldest.Sequence || len(p.receipts) == receiptCount && sequence < oldest.Sequence
-}
-
-// answerRetry handles a request whose sequence is not above all that the producer has used, and
+// answerRetry handles a request whose sequence is not above all that its producer has used, and
 // reports whether it did.
-func (t *ownedTile) answerRetry(p *producer, request *WriteRequest) bool {
-	refuse := func(refusal *Error) { t.refuseIfConfirmed(refusal, func(err error) { request.Done("", err) }) }
-	switch index, isCommitted := p.findReceipt(request.Sequence); {
-	case p.isTooOld(request.Sequence):
-		refuse(newRefusal(CodeOutOfRange, "producer %q: sequence %d is older than the results that the tile keeps, at most the last %d; its outcome is no longer known; continue above its highest sequence %d",
-			p.name, request.Sequence, receiptCount, p.getHighestSequence()))
-		return true
-	case isCommitted && !matchesReceipt(request, p.receipts[index].Receipt):
-		refuse(newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
-			p.name, request.Sequence, p.getHighestSequence()))
-		return true
-	case isCommitted:
+func (t *ownedTile) answerRetry(request *WriteRequest) bool {
+	p := t.producers.Find(request.Producer)
+	switch status, receipt, next := p.Classify(request.Sequence); {
+	case status == producer.StatusNew:
+		return false
+	case status == producer.StatusPending:
+		return t.waitForOutcome(next, request)
+	case status == producer.StatusDropped:
+		t.refuseWriteIfConfirmed(request, newRefusal(CodeOutOfRange,
+			"producer %q: sequence %d is older than the results that the tile keeps, at most the last %d; its outcome is no longer known; continue above its highest sequence %d",
+			request.Producer, request.Sequence, producer.MaxReceiptCount, p.HighestSequence))
+	case status == producer.StatusSkipped:
+		t.refuseWriteIfConfirmed(request, newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
+			request.Producer, request.Sequence, p.HighestSequence))
+	case !matchesReceipt(request, receipt):
+		t.refuseWriteIfConfirmed(request, newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
+			request.Producer, request.Sequence, p.HighestSequence))
+	default:
 		request.Position = t.CommitEnd()
-		request.Done(WriteResults(p.receipts[index].Results), nil)
-		return true
-	case index < len(p.receipts):
-		refuse(p.newAbortedError(request))
-		return true
+		request.Done(receipt.Results, nil)
 	}
-	if count := len(p.pending); count == 0 || p.pending[count-1].request.Sequence < request.Sequence {
-		return false
-	}
-	// Whether the sequence is used up depends on the next pending request at or above it.
-	next := p.pending[slices.IndexFunc(p.pending, func(w *pendingWrite) bool { return w.request.Sequence >= request.Sequence })]
-	// Only a duplicate shares its outcome. A tile that is not writable refuses any other request at once (P5).
-	if t.CheckWritable() != nil && (next.request.Sequence != request.Sequence || next.digest != computeRequestDigest(request)) {
-		return false
-	}
-	next.retries = append(next.retries, request)
 	return true
 }
 
-func (p *producer) newAbortedError(request *WriteRequest) *Error {
-	return newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
-		p.name, request.Sequence, p.getHighestSequence())
-}
-
-func (p *producer) getHighestSequence() uint64 { return p.receipts[len(p.receipts)-1].Sequence }
-
-// hasAccepted reports that sequence is pending or committed, or too old to tell.
-func (p *producer) hasAccepted(sequence uint64) bool {
-	if p == nil {
+// waitForOutcome reports whether request now waits for next, on which it depends whether its sequence is used up.
+func (t *ownedTile) waitForOutcome(next *producer.Pending, request *WriteRequest) bool {
+	// Only a duplicate shares its outcome. A tile that is not writable refuses any other request at once (P5).
+	if t.CheckWritable() != nil && (next.Sequence != request.Sequence || next.Digest != computeRequestDigest(request)) {
 		return false
 	}
-	_, isCommitted := p.findReceipt(sequence)
-	return isCommitted || p.isTooOld(sequence) ||
-		slices.ContainsFunc(p.pending, func(w *pendingWrite) bool { return w.request.Sequence == sequence })
+	next.Waiters = append(next.Waiters, func(failure error) {
+		if failure != nil {
+			request.Done("", failure)
+		} else {
+			t.answerRetry(request)
+		}
+	})
+	return true
+}
+
+var admissionCodes = [...]Code{
+	producer.AdmissionExpired: CodeOutOfRange, producer.AdmissionExpiring: CodeUnavailable,
+	producer.AdmissionInvalid: CodeInvalidArgument, producer.AdmissionFull: CodeResourceExhausted,
+}
+
+// checkProducer refuses a new request that its producer may not make.
+func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
+	if admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer); admission != producer.AdmissionGranted {
+		return newRefusal(admissionCodes[admission], "%s", message)
+	}
+	for _, sequence := range request.AfterSequences {
+		if !t.producers.Find(request.Producer).HasAccepted(sequence) {
+			return newRefusal(CodeUnavailable, "producer %q: sequence %d must follow sequence %d, which is neither committed nor pending", request.Producer, request.Sequence, sequence)
+		}
+	}
+	return nil
+}
+
+// forgetProducers logs that the tile forgets the producers that are due.
+func (t *ownedTile) forgetProducers() {
+	if t.CheckWritable() != nil {
+		return
+	}
+	if record := t.producers.BeginForgetting(t.node.clock.Now, t.node.clock.Wall); record != nil {
+		t.Append(record.Append(nil), finishFunc(func(err error) {
+			if t.producers.FinishForgetting(err == nil) {
+				t.forgetProducers()
+			}
+		}))
+	}
 }
 
 // matchesReceipt compares only the number of writes with a receipt that stored format 1 left without a digest.
@@ -114,7 +88,7 @@ func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
 		return receipt.Digest == computeRequestDigest(request)
 	}
 	count := 0
-	for range WriteResults(receipt.Results).All() {
+	for range receipt.Results.All() {
 		count++
 	}
 	return count == len(request.Writes)

@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -46,6 +47,9 @@ type WriteRequest struct {
 	// Done receives an *Error unless the request committed.
 	Done func(WriteResults, error)
 }
+
+// WriteResults holds the results of a committed request.
+type WriteResults = stored.Results
 
 // Cell is the content of one key. Register is empty for a requested key that was never written.
 // Key.Strip.AppendSiblings turns it into values.

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -32,7 +33,7 @@ const (
 
 // estimateSnapshotBytes returns about the length that a snapshot would have now.
 func (c *tileContent) estimateSnapshotBytes() uint64 {
-	return uint64(c.section.LiveBytes+stripSnapshotBytes*len(c.strips)) + c.producers.estimateSnapshotBytes()
+	return uint64(c.section.LiveBytes+stripSnapshotBytes*len(c.strips)) + c.producers.EstimateSnapshotBytes()
 }
 
 // snapshotter rewrites a tile's live state into its log, a step at a time between the writes,
@@ -47,7 +48,7 @@ type snapshotter struct {
 	startOffset, stepOffset uint64
 	lastSize                uint64
 	// producers lists those that the tile had at startOffset.
-	producers []*producer
+	producers []*producer.Producer
 	snapshotProgress
 	beforeStep snapshotProgress
 	// writtenAt is when the snapshot last found other records in the log.
@@ -82,7 +83,7 @@ func (s *snapshotter) advance() {
 	if !s.isRunning && (t.section.HasDroppedCells ||
 		commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes()))) {
 		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
-		s.writtenAt, s.producers = t.node.clock.Now, t.producers.listProducers()
+		s.writtenAt, s.producers = t.node.clock.Now, t.producers.ListProducers()
 	}
 	if !s.isRunning || s.isStepPending || t.CheckWritable() != nil {
 		return
@@ -103,8 +104,8 @@ func (s *snapshotter) advance() {
 	}
 	budget := int(min(max(earnedBytes, minSnapshotStep), maxSnapshotStep))
 	s.beforeStep = s.snapshotProgress
-	if s.size == 0 && t.producers.watermark > 0 {
-		t.node.record = (&stored.Record{Type: stored.RecordForget, Watermark: t.producers.watermark}).Append(t.node.record[:0])
+	if s.size == 0 && t.producers.Watermark() > 0 {
+		t.node.record = (&stored.Record{Type: stored.RecordForget, Watermark: t.producers.Watermark()}).Append(t.node.record[:0])
 		s.logRecord()
 	}
 	for budget > 0 && !s.isComplete() {
@@ -125,21 +126,13 @@ func (s *snapshotter) isComplete() bool {
 
 // appendReceipts splits a producer over several steps if need be. As one record, the results of its large
 // requests could miss the commit timeout in every attempt.
-func (s *snapshotter) appendReceipts(p *producer, budget int) (cost int) {
+func (s *snapshotter) appendReceipts(p *producer.Producer, budget int) (cost int) {
 	n, cursor := s.tile.node, &s.cursor
-	record := stored.Record{Type: stored.RecordReceipts, Time: p.time, Producer: p.name}
-	index, _ := p.findReceipt(cursor.sequence)
-	// If an abort removes the record that forgets p, it removes this step too.
-	if p.isForgotten {
-		index = len(p.receipts)
-	}
-	for size := 0; index < len(p.receipts) && size < budget; index++ {
-		record.Receipts, size = append(record.Receipts, p.receipts[index].Receipt), size+len(p.receipts[index].Results)
-	}
-	if index < len(p.receipts) {
-		cursor.sequence = p.receipts[index].Sequence
-	} else {
+	record, isComplete := p.MakeSnapshotRecord(cursor.sequence, budget)
+	if isComplete {
 		cursor.producer, cursor.sequence = cursor.producer+1, 0
+	} else {
+		cursor.sequence = record.Receipts[len(record.Receipts)-1].Sequence + 1
 	}
 	if n.record = record.Append(n.record[:0]); len(record.Receipts) > 0 {
 		s.logRecord()
@@ -182,6 +175,11 @@ func (s *snapshotter) logMarker(record stored.Record) {
 	s.tile.Append(marker, ignoredOutcome{})
 	s.size += uint64(len(marker))
 }
+
+// finishFunc is a function as a replication.Pending.
+type finishFunc func(error)
+
+func (f finishFunc) Finish(err error) { f(err) }
 
 // ignoredOutcome is a replication.Pending that does nothing.
 type ignoredOutcome struct{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -17,14 +18,11 @@ const MaxPrefetchCount = 256
 
 // pendingWrite is a request that is in the log and has not committed.
 type pendingWrite struct {
-	tile     *ownedTile
-	digest   uint64
-	request  *WriteRequest
-	producer *producer
-	updates  []section.Update
-	results  WriteResults
-	// retries wait for this request's outcome: its duplicates, and lower sequences that it overtook.
-	retries []*WriteRequest
+	tile    *ownedTile
+	request *WriteRequest
+	updates []section.Update
+	// outcome is in the tile's producers only if the request has one.
+	outcome producer.Pending
 	// firstUpdate backs updates for a request of one write.
 	firstUpdate [1]section.Update
 	queueEntry  queueEntry
@@ -55,11 +53,10 @@ func (n *Node) Write(request *WriteRequest) {
 
 func (t *ownedTile) write(request *WriteRequest) {
 	t.requestCount++
-	p := t.producers.byName[request.Producer]
-	if p != nil && t.answerRetry(p, request) {
+	if t.answerRetry(request) {
 		return
 	}
-	err := t.checkAcceptable(request, p)
+	err := t.checkAcceptable(request)
 	if err == nil {
 		t.appendWrite(request)
 		return
@@ -68,10 +65,14 @@ func (t *ownedTile) write(request *WriteRequest) {
 		request.Done("", err)
 		return
 	}
-	t.refuseIfConfirmed(err, func(err error) { request.Done("", err) })
+	t.refuseWriteIfConfirmed(request, err)
 }
 
-func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
+func (t *ownedTile) refuseWriteIfConfirmed(request *WriteRequest, refusal *Error) {
+	t.refuseIfConfirmed(refusal, func(err error) { request.Done("", err) })
+}
+
+func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	n, name := t.node, t.node.local.Self.Name
 	switch err := t.CheckWritable(); {
 	case errors.Is(err, replication.ErrNotOwner):
@@ -91,13 +92,8 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest, p *producer) *Error {
 		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since the strip may have writes that node %q must know first",
 			request.Tile.Name, strip.Name, name)
 	}
-	if err := t.checkProducer(request.Producer, p); err != nil {
+	if err := t.checkProducer(request); err != nil {
 		return err
-	}
-	for _, sequence := range request.AfterSequences {
-		if !p.hasAccepted(sequence) {
-			return newRefusal(CodeUnavailable, "producer %q: sequence %d must follow sequence %d, which is neither committed nor pending", request.Producer, request.Sequence, sequence)
-		}
 	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.HasPrecondition {
@@ -159,7 +155,7 @@ func describeSiblings(key Key, register cell.Register) (descriptions []string) {
 func (t *ownedTile) appendWrite(request *WriteRequest) {
 	n, w := t.node, &pendingWrite{tile: t, request: request}
 	w.updates = slices.Grow(w.firstUpdate[:0], len(request.Writes))
-	n.out = beginResults(n.out[:0], request.Tile.ID)
+	n.out = stored.BeginResults(n.out[:0], request.Tile.ID)
 	for index := range request.Writes {
 		write := &request.Writes[index]
 		c := t.findCell(write.Key)
@@ -175,16 +171,15 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		delta = t.addFloor(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
-		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), appendResult(n.out, version, previous)
+		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(n.out, version.Timestamp, previous)
 	}
-	w.results = WriteResults(n.out)
+	w.outcome.Results = WriteResults(n.out)
 
 	record := stored.Record{Type: stored.RecordWrite, Time: n.clock.Wall, Producer: request.Producer}
 	if request.Producer != "" {
-		w.digest = computeRequestDigest(request)
-		record.Receipts = []stored.Receipt{w.getReceipt()}
-		w.producer = t.producers.markUsed(request.Producer, n.clock.Now)
-		w.producer.pending, w.producer.time = append(w.producer.pending, w), n.clock.Wall
+		w.outcome.Sequence, w.outcome.Digest = request.Sequence, computeRequestDigest(request)
+		record.Receipts = []stored.Receipt{w.outcome.Receipt}
+		t.producers.Begin(request.Producer, &w.outcome, n.clock.Now, n.clock.Wall)
 	}
 	n.record = record.Append(n.record[:0])
 	for _, update := range w.updates {
@@ -192,13 +187,9 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	}
 	n.pendingWrites.push(&w.queueEntry, len(n.record), n.clock.Now)
 	t.Append(n.record, w)
-	if t.producers.stamped.Len() > n.config.MaxProducerCount {
+	if t.producers.IsOverLimit() {
 		t.forgetProducers()
 	}
-}
-
-func (w *pendingWrite) getReceipt() stored.Receipt {
-	return stored.Receipt{Sequence: w.request.Sequence, Digest: w.digest, Results: string(w.results)}
 }
 
 // Finish makes a committed request visible, and answers it and its retries.
@@ -213,27 +204,27 @@ func (w *pendingWrite) Finish(err error) {
 			update.Cell.QueueIfGarbage()
 		}
 	}
-	if w.producer != nil {
-		w.producer.pending[0], w.producer.pending = nil, w.producer.pending[1:]
+	if w.request.Producer != "" {
+		t.producers.Finish(&w.outcome, err == nil)
 	}
 	if err != nil {
 		failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("node %q: the outcome is unknown: %v", n.local.Self.Name, err)}
-		for _, request := range append(w.retries, w.request) {
-			request.Done("", failure)
-		}
+		w.notifyWaiters(failure)
+		w.request.Done("", failure)
 		return
 	}
 	for update := range section.PrefetchUpdates(w.updates) {
 		t.publish(update)
 	}
 	n.counters.CommittedWriteCount += uint64(len(w.updates))
-	if w.producer != nil {
-		t.producers.addReceipt(w.producer, w.getReceipt(), true)
-	}
 	w.request.Position = t.CommitEnd()
-	w.request.Done(w.results, nil)
-	for _, retry := range w.retries {
-		t.answerRetry(w.producer, retry)
+	w.request.Done(w.outcome.Results, nil)
+	w.notifyWaiters(nil)
+}
+
+func (w *pendingWrite) notifyWaiters(failure error) {
+	for _, notify := range w.outcome.Waiters {
+		notify(failure)
 	}
 }
 

@@ -37,7 +37,7 @@ type Receipt struct {
 	// Digest is a hash of the request's writes, or 0 for a request that format 1 stored.
 	Digest uint64
 	// Results is empty if the outcomes of this sequence and of all lower ones were dropped.
-	Results string
+	Results Results
 }
 
 // Record is one frame of a tile's log.
@@ -96,7 +96,7 @@ func (r *Record) Decode(frame []byte) error {
 	case RecordWrite, RecordReceipts:
 		r.Time, r.Writer, r.Producer = d.ReadVarint(), string(d.ReadBytes()), string(d.ReadBytes())
 		for range d.ReadCount(10) {
-			r.Receipts = append(r.Receipts, Receipt{d.ReadVarint(), d.ReadFixed(), string(d.ReadBytes())})
+			r.Receipts = append(r.Receipts, Receipt{d.ReadVarint(), d.ReadFixed(), Results(d.ReadBytes())})
 		}
 	case RecordForget:
 		r.Watermark = d.ReadVarint()

@@ -1,0 +1,147 @@
+package producer
+
+import (
+	"container/list"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
+
+const (
+	// A tile with maxCountFactor times Limits.MaxCount producers of one kind refuses new ones of that kind.
+	maxCountFactor = 4
+	// While it has at most fewUndatedCount without an issue time, it keeps those for undatedRetentionFactor times
+	// Limits.Retention, which is a day.
+	fewUndatedCount        = 1024
+	undatedRetentionFactor = 144
+	// maxForgetCount bounds a RecordForget at 64 KiB.
+	maxForgetCount = 250
+	// An issue time above maxClockTime, which is the year 33658, may exceed the watermark only by maxIssueTimeStep. No client
+	// can therefore use up the issue times.
+	maxClockTime     = 1e15
+	maxIssueTimeStep = 1 << 20
+)
+
+// parseIssueTime returns the number in a producer ID of the form "@MILLISECONDS:NAME", or 0.
+func parseIssueTime(name string) uint64 {
+	prefix, _, hasColon := strings.Cut(name, ":")
+	digits, hasAt := strings.CutPrefix(prefix, "@")
+	if issueTime, err := strconv.ParseUint(digits, 10, 64); hasColon && hasAt && err == nil {
+		return issueTime
+	}
+	return 0
+}
+
+// Admission is the decision on a new request of a producer.
+type Admission uint8
+
+// The decisions. All but the first refuse the request.
+const (
+	AdmissionGranted Admission = iota
+	// AdmissionExpired is final. Every later owner has the same watermark, so it needs no confirmation.
+	AdmissionExpired
+	// AdmissionExpiring lasts until a RecordForget has committed or failed.
+	AdmissionExpiring
+	AdmissionInvalid
+	AdmissionFull
+)
+
+// CheckAdmission refuses a new request of a producer that the tile has forgotten, or has no room for. message is for the client.
+func (t *Table) CheckAdmission(tileName, name string) (admission Admission, message string) {
+	p := t.Find(name)
+	if name == "" || p != nil && !p.isForgotten {
+		return AdmissionGranted, ""
+	}
+	switch issueTime := parseIssueTime(name); {
+	case p == nil && issueTime != 0 && issueTime <= t.watermark:
+		// Clients parse the end of this message.
+		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.watermark)
+	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:
+		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
+	case issueTime > max(maxClockTime, t.watermark+maxIssueTimeStep):
+		return AdmissionInvalid, fmt.Sprintf("producer %q has the stamp %d, expected milliseconds since 1970", name, issueTime)
+	case t.getList(issueTime).Len() >= maxCountFactor*t.limits.MaxCount:
+		return AdmissionFull, fmt.Sprintf("tile %q remembers %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME, which it can forget early",
+			tileName, t.getList(issueTime).Len())
+	}
+	return AdmissionGranted, ""
+}
+
+// Watermark returns a committed upper bound of the issue times of the forgotten producers.
+func (t *Table) Watermark() uint64 { return t.watermark }
+
+// IsOverLimit reports that BeginForgetting should run now.
+func (t *Table) IsOverLimit() bool { return t.dated.Len() > t.limits.MaxCount }
+
+// forgetting is a pending RecordForget.
+type forgetting struct {
+	producers []*Producer
+	watermark uint64
+}
+
+// BeginForgetting selects the idle producers, and those with an issue time that exceed their limit. Unless it returns nil,
+// the caller must log the record and then call FinishForgetting.
+func (t *Table) BeginForgetting(now time.Duration, wallClock uint64) *stored.Record {
+	if t.forgetting != nil {
+		return nil
+	}
+	f, retention, maxCount := forgetting{watermark: t.watermark}, t.limits.Retention, t.limits.MaxCount
+	var names []string
+	// getOldest returns nil if the record is full.
+	getOldest := func(queue *list.List) *Producer {
+		if queue.Len() == 0 || len(f.producers) == maxForgetCount || queue.Front().Value.(*Producer).firstPending != nil {
+			return nil
+		}
+		return queue.Front().Value.(*Producer)
+	}
+	forget := func(p *Producer) {
+		t.getList(p.issueTime).Remove(p.element)
+		p.isForgotten, f.watermark, f.producers, names = true, max(f.watermark, p.issueTime), append(f.producers, p), append(names, p.name)
+	}
+	// A full table loses a sixteenth at once, so that not every new producer costs a record.
+	for keptCount, p := 0, getOldest(&t.dated); p != nil; p = getOldest(&t.dated) {
+		isOverLimit := t.dated.Len() > maxCount-maxCount/16
+		if !isOverLimit && now-p.usedAt < retention {
+			break
+		}
+		// Forgetting an issue time in the future would make the tile refuse the IDs of clients with a correct clock.
+		if p.issueTime > max(wallClock/1000, f.watermark) && (!isOverLimit || keptCount <= maxCount/16) {
+			t.markUsed(p.name, now)
+			keptCount++
+		} else {
+			forget(p)
+		}
+	}
+	for p := getOldest(&t.undated); p != nil; p = getOldest(&t.undated) {
+		isFew := t.undated.Len() <= min(fewUndatedCount, maxCount)
+		if idleTime := now - p.usedAt; idleTime < retention || isFew && idleTime < undatedRetentionFactor*retention {
+			break
+		}
+		forget(p)
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	t.forgetting, t.latest = new(f), nil
+	return &stored.Record{Type: stored.RecordForget, Watermark: f.watermark, Forgotten: names}
+}
+
+// FinishForgetting ends the pending RecordForget. It reports whether that has committed and was full, so that another is due.
+func (t *Table) FinishForgetting(isCommitted bool) (hasMore bool) {
+	f := t.forgetting
+	if t.forgetting = nil; !isCommitted {
+		for _, p := range slices.Backward(f.producers) {
+			p.isForgotten, p.element = false, t.getList(p.issueTime).PushFront(p)
+		}
+		return false
+	}
+	t.watermark = f.watermark
+	for _, p := range f.producers {
+		t.removeProducer(p)
+	}
+	return len(f.producers) == maxForgetCount
+}

@@ -1,0 +1,137 @@
+package producer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
+
+// wallClock is 5,000 milliseconds, in microseconds.
+const wallClock = 5_000_000
+
+var limits = Limits{Retention: time.Minute, MaxCount: 16, ReceiptBytes: 1 << 20}
+
+func beginRequest(table *Table, name string, sequence uint64) *Pending {
+	pending := &Pending{Receipt: stored.Receipt{Sequence: sequence, Digest: 1, Results: stored.Results(fmt.Sprint("results ", sequence))}}
+	table.Begin(name, pending, 0, wallClock)
+	return pending
+}
+
+func commitRequest(table *Table, name string, sequence uint64) {
+	table.Finish(beginRequest(table, name, sequence), true)
+}
+
+func checkStatuses(t *testing.T, p *Producer, expected map[uint64]Status) {
+	t.Helper()
+	for sequence, status := range expected {
+		if actual, _, _ := p.Classify(sequence); actual != status {
+			t.Errorf("sequence %d has status %d, expected %d", sequence, actual, status)
+		}
+	}
+}
+
+func checkAdmissions(t *testing.T, table *Table, expected map[string]Admission) {
+	t.Helper()
+	for name, admission := range expected {
+		if actual, message := table.CheckAdmission("west", name); actual != admission {
+			t.Errorf("producer %q has admission %d (%s), expected %d", name, actual, message, admission)
+		}
+	}
+}
+
+func TestSequencesFollowTheOutcomesOfPendingRequests(t *testing.T) {
+	table := NewTable(limits)
+	checkStatuses(t, table.Find("p"), map[uint64]Status{1: StatusNew})
+	second, fourth := beginRequest(table, "p", 2), beginRequest(table, "p", 4)
+	p := table.Find("p")
+	if _, _, next := p.Classify(3); next != fourth || p.HasAccepted(3) || !p.HasAccepted(4) {
+		t.Error("expected sequence 3 to wait for sequence 4, and only the latter to be accepted")
+	}
+	table.Finish(second, true)
+	checkStatuses(t, p, map[uint64]Status{1: StatusSkipped, 2: StatusCommitted, 3: StatusPending, 4: StatusPending, 5: StatusNew})
+	table.Finish(fourth, false)
+	checkStatuses(t, p, map[uint64]Status{2: StatusCommitted, 3: StatusNew, 4: StatusNew})
+}
+
+func TestReceiptsAreDroppedByCountAndByAge(t *testing.T) {
+	table := NewTable(Limits{ReceiptBytes: 2000})
+	for sequence := range uint64(MaxReceiptCount + 1) {
+		commitRequest(table, "p", sequence+1)
+	}
+	table.DropOldReceipts(minReceiptAge)
+	checkStatuses(t, table.Find("p"), map[uint64]Status{1: StatusDropped, 2: StatusCommitted})
+	table.DropOldReceipts(2 * minReceiptAge)
+	checkStatuses(t, table.Find("p"), map[uint64]Status{2: StatusDropped, MaxReceiptCount + 1: StatusCommitted, MaxReceiptCount + 2: StatusNew})
+}
+
+func TestSnapshotRecordsInAnyOrderGiveTheSameAnswers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table, sequence := NewTable(Limits{ReceiptBytes: rapid.IntRange(100, 2000).Draw(t, "receiptBytes")}), uint64(0)
+		for range rapid.IntRange(1, 2*MaxReceiptCount).Draw(t, "requestCount") {
+			sequence += rapid.Uint64Range(1, 2).Draw(t, "step")
+			commitRequest(table, "p", sequence)
+		}
+		var records []stored.Record
+		for next, isComplete := uint64(0), false; !isComplete; {
+			var record stored.Record
+			record, isComplete = table.Find("p").MakeSnapshotRecord(next, 200)
+			records, next = append(records, record), record.Receipts[len(record.Receipts)-1].Sequence+1
+		}
+		loaded := NewTable(limits)
+		for _, record := range rapid.Permutation(append(records, records...)).Draw(t, "records") {
+			loaded.LoadRecord(&record, 0)
+		}
+		for probe := range sequence + 2 {
+			expectedStatus, expectedReceipt, _ := table.Find("p").Classify(probe)
+			if status, receipt, _ := loaded.Find("p").Classify(probe); status != expectedStatus || receipt != expectedReceipt {
+				t.Fatalf("sequence %d has status %d and receipt %v, expected %d and %v", probe, status, receipt, expectedStatus, expectedReceipt)
+			}
+		}
+	})
+}
+
+func TestForgettingTakesEffectOnlyWithItsCommit(t *testing.T) {
+	table := NewTable(limits)
+	for _, name := range []string{"@100:idle", "@9000:future", "undated"} {
+		commitRequest(table, name, 1)
+	}
+	if record := table.BeginForgetting(limits.Retention-1, wallClock); record != nil {
+		t.Fatalf("%q are forgotten within the retention", record.Forgotten)
+	}
+	table.BeginForgetting(limits.Retention, wallClock)
+	checkAdmissions(t, table, map[string]Admission{"@100:idle": AdmissionExpiring, "@99:other": AdmissionExpiring, "@101:other": AdmissionGranted})
+	table.FinishForgetting(false)
+	checkAdmissions(t, table, map[string]Admission{"@100:idle": AdmissionGranted, "@99:other": AdmissionGranted})
+
+	record := table.BeginForgetting(limits.Retention, wallClock)
+	table.FinishForgetting(true)
+	successor := NewTable(limits)
+	successor.LoadRecord(record, 0)
+	for _, owner := range []*Table{table, successor} {
+		checkAdmissions(t, owner, map[string]Admission{"@100:idle": AdmissionExpired, "@99:other": AdmissionExpired, "@101:other": AdmissionGranted})
+	}
+	if actual := strings.Join(record.Forgotten, " "); actual != "@100:idle" {
+		t.Errorf("the record forgets %q, expected only the idle producer with a past issue time", actual)
+	}
+}
+
+func TestProducerWithAPendingRequestIsNotForgotten(t *testing.T) {
+	table := NewTable(limits)
+	beginRequest(table, "@100:busy", 1)
+	if record := table.BeginForgetting(time.Hour, wallClock); record != nil {
+		t.Errorf("%q are forgotten", record.Forgotten)
+	}
+}
+
+func TestFullTableRefusesOnlyNewProducersOfTheSameKind(t *testing.T) {
+	table := NewTable(limits)
+	for index := range maxCountFactor * limits.MaxCount {
+		commitRequest(table, fmt.Sprint("p", index), 1)
+	}
+	checkAdmissions(t, table, map[string]Admission{"p0": AdmissionGranted, "new": AdmissionFull, "@1:new": AdmissionGranted, "@2000000000000000:new": AdmissionInvalid})
+}

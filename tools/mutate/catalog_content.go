@@ -43,6 +43,16 @@ var contentMutations = []mutation{
 		"TestSnapshotKeepsContextOfEarlierDeltas",
 	},
 	{
+		"compress-across-snapshot", "The first record of a trimmed log refers to earlier ones", nodeDirectory + "snapshot.go",
+		"t.compressor.Reset()", "",
+		"TestSnapshotKeepsSupersededWrite",
+	},
+	{
+		"compress-across-abort", "A record refers to records that an abort has removed", nodeDirectory + "log_writer.go",
+		"t.getLogEnd() != t.compressedEnd", "false",
+		"",
+	},
+	{
 		"forget-producers", "A snapshot omits the producers' receipts", nodeDirectory + "snapshot.go",
 		"t.producers.ListProducers()", "nil",
 		"TestSnapshotOfLargeReceiptsAbortsNoWrite",

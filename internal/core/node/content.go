@@ -19,7 +19,8 @@ type tileContent struct {
 	section   *section.Tile
 	producers *producer.Table
 	// strips is parallel to the section's strips.
-	strips []stripLogging
+	strips       []stripLogging
+	decompressor stored.Decompressor
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
@@ -54,14 +55,17 @@ func (c *tileContent) Load(records []byte) error {
 	return err
 }
 
-// loadPart applies about maxBytes of records, and returns the rest.
+// loadPart applies about maxBytes of records after decompression, and returns the rest.
 func (c *tileContent) loadPart(records []byte, maxBytes int) (rest []byte, err error) {
 	var record stored.Record
 	var updates []section.Update
-	for rest = records; len(rest) > 0 && len(records)-len(rest) < maxBytes; {
-		var frame []byte
+	var frame, decompressed []byte
+	for rest = records; len(rest) > 0 && maxBytes > 0; maxBytes -= len(decompressed) {
 		if frame, rest, err = codec.SplitFrame(rest); err == nil {
-			err = record.Decode(frame)
+			decompressed, err = c.decompressor.Append(decompressed[:0], frame)
+		}
+		if err == nil {
+			err = record.Decode(decompressed)
 		}
 		if err == nil {
 			updates, err = section.DecodeStoredCells(updates[:0], c.section, record.Cells)

@@ -90,8 +90,8 @@ type Node struct {
 	counters      Summary
 	nextWarningAt time.Duration
 	// The rest are scratch buffers.
-	record, key, out []byte
-	changedUpdates   []section.Update
+	record, compressed, key, out []byte
+	changedUpdates               []section.Update
 }
 
 // New returns a node with no state.

@@ -44,7 +44,7 @@ func (c *tileContent) estimateSnapshotBytes() uint64 {
 type snapshotter struct {
 	tile                     *ownedTile
 	isRunning, isStepPending bool
-	// startOffset is the commit offset when the snapshot began, and stepOffset that after its last step.
+	// startOffset was the end of the log when the snapshot began, and stepOffset its end after the last step.
 	startOffset, stepOffset uint64
 	lastSize                uint64
 	// producers lists those that the tile had at startOffset.
@@ -77,19 +77,27 @@ func (s *snapshotter) start(t *ownedTile) {
 
 // advance runs whenever the log or its replicas have changed, and after each step.
 func (s *snapshotter) advance() {
+	switch {
+	case s.isStepPending || !s.isRunning && !s.isDue() || s.tile.CheckWritable() != nil:
+	case s.isRunning:
+		s.takeStep()
+	default:
+		s.begin()
+	}
+}
+
+// isDue also lets what a topology has removed leave the log at once.
+func (s *snapshotter) isDue() bool {
 	t := s.tile
-	commitEnd := t.CommitEnd()
-	// What a topology has removed leaves the log at once.
-	if !s.isRunning && (t.section.HasDroppedCells ||
-		commitEnd-t.GetRetention().Start > max(uint64(t.node.config.MinSnapshotBytes), snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes()))) {
-		s.isRunning, s.startOffset, s.stepOffset, s.snapshotProgress = true, commitEnd, commitEnd, snapshotProgress{}
-		s.writtenAt, s.producers = t.node.clock.Now, t.producers.ListProducers()
-	}
-	if !s.isRunning || s.isStepPending || t.CheckWritable() != nil {
-		return
-	}
+	length := t.CommitEnd() - t.GetRetention().Start
+	return t.section.HasDroppedCells || length > uint64(t.node.config.MinSnapshotBytes) && length > snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes())
+}
+
+// takeStep appends the next part of the snapshot, unless it must pause.
+func (s *snapshotter) takeStep() {
+	t := s.tile
 	// An abort may have moved the end of the log below stepOffset.
-	end := commitEnd + t.CountPendingBytes()
+	end := t.getLogEnd()
 	earnedBytes := 2 * (end - min(s.stepOffset, end))
 	if earnedBytes < minSnapshotStep && s.pauseTimer.IsArmed() {
 		return
@@ -108,15 +116,31 @@ func (s *snapshotter) advance() {
 		t.node.record = (&stored.Record{Type: stored.RecordForget, Watermark: t.producers.Watermark()}).Append(t.node.record[:0])
 		s.logRecord()
 	}
-	for budget > 0 && !s.isComplete() {
-		if s.cursor.producer < len(s.producers) {
-			budget -= s.appendReceipts(s.producers[s.cursor.producer], budget)
+	for remaining := budget; remaining > 0 && !s.isComplete(); remaining = budget - int(t.getLogEnd()-end) {
+		// A record is limited before its compression, so a step takes several.
+		if maxBytes := max(remaining, minSnapshotStep); s.cursor.producer < len(s.producers) {
+			s.appendReceipts(s.producers[s.cursor.producer], maxBytes)
 		} else {
-			budget -= s.appendCells(budget)
+			s.appendCells(maxBytes)
 		}
 	}
-	s.stepOffset, s.isStepPending = commitEnd+t.CountPendingBytes(), true
+	s.stepOffset, s.isStepPending = t.getLogEnd(), true
+	s.size += s.stepOffset - end
 	t.AfterCommit(s)
+}
+
+// begin starts a snapshot at the end of the log, which is the only offset from which the compression can be reset. Its
+// first step waits until the tile's state includes all records before that offset.
+func (s *snapshotter) begin() {
+	t := s.tile
+	t.compressor.Reset()
+	s.isStepPending, s.startOffset, s.stepOffset, s.snapshotProgress = true, t.getLogEnd(), t.getLogEnd(), snapshotProgress{}
+	t.AfterCommit(finishFunc(func(err error) {
+		if s.isStepPending = false; err == nil {
+			s.isRunning, s.writtenAt, s.producers = true, t.node.clock.Now, t.producers.ListProducers()
+			s.advance()
+		}
+	}))
 }
 
 // isComplete ignores the producers that have appeared since, whose records follow startOffset.
@@ -126,9 +150,9 @@ func (s *snapshotter) isComplete() bool {
 
 // appendReceipts splits a producer over several steps if need be. As one record, the results of its large
 // requests could miss the commit timeout in every attempt.
-func (s *snapshotter) appendReceipts(p *producer.Producer, budget int) (cost int) {
+func (s *snapshotter) appendReceipts(p *producer.Producer, maxBytes int) {
 	n, cursor := s.tile.node, &s.cursor
-	record, isComplete := p.MakeSnapshotRecord(cursor.sequence, budget)
+	record, isComplete := p.MakeSnapshotRecord(cursor.sequence, maxBytes)
 	if isComplete {
 		cursor.producer, cursor.sequence = cursor.producer+1, 0
 	} else {
@@ -137,19 +161,18 @@ func (s *snapshotter) appendReceipts(p *producer.Producer, budget int) (cost int
 	if n.record = record.Append(n.record[:0]); len(record.Receipts) > 0 {
 		s.logRecord()
 	}
-	return len(n.record)
 }
 
 // appendCells also restates which strips are open, and their watermarks.
-func (s *snapshotter) appendCells(budget int) (cost int) {
+func (s *snapshotter) appendCells(maxBytes int) {
 	t, n, cursor := s.tile, s.tile.node, &s.cursor
 	n.record = append(n.record[:0], byte(stored.RecordCells))
-	for !s.isComplete() && len(n.record) <= budget {
+	for !s.isComplete() && len(n.record) <= maxBytes {
 		strip := t.section.Strips[cursor.strip]
 		for cells, index := strip.ListCellsFrom(cursor.serial), 0; index < len(cells); index++ {
-			if len(n.record) > budget {
+			if len(n.record) > maxBytes {
 				s.logRecord()
-				return len(n.record)
+				return
 			}
 			c := section.GetPrefetched(cells, index)
 			if cursor.serial = c.Serial + 1; c.Register() != "" && !c.IsRemoved() {
@@ -167,29 +190,13 @@ func (s *snapshotter) appendCells(budget int) (cost int) {
 	if len(n.record) > 1 {
 		s.logRecord()
 	}
-	return len(n.record)
 }
 
 func (s *snapshotter) logMarker(record stored.Record) {
-	marker := record.Append(nil)
-	s.tile.Append(marker, ignoredOutcome{})
-	s.size += uint64(len(marker))
+	s.tile.Append(record.Append(nil), ignoredOutcome{})
 }
 
-// finishFunc is a function as a replication.Pending.
-type finishFunc func(error)
-
-func (f finishFunc) Finish(err error) { f(err) }
-
-// ignoredOutcome is a replication.Pending that does nothing.
-type ignoredOutcome struct{}
-
-func (ignoredOutcome) Finish(error) {}
-
-func (s *snapshotter) logRecord() {
-	s.tile.Append(s.tile.node.record, ignoredOutcome{})
-	s.size += uint64(len(s.tile.node.record))
-}
+func (s *snapshotter) logRecord() { s.tile.Append(s.tile.node.record, ignoredOutcome{}) }
 
 // Finish ends a step. A step that an abort has removed is repeated.
 func (s *snapshotter) Finish(err error) {

@@ -31,6 +31,7 @@ type ownedTile struct {
 	resumptionTimer timer.Timer
 	// requestCount counts the requests of clients.
 	requestCount uint64
+	logWriter
 }
 
 func (n *Node) newOwnedTile(definition *topology.LocalTile) *ownedTile {

@@ -19,6 +19,12 @@ func (o *Owner) GetRetention() stored.Retention {
 // CompleteSnapshot declares that the records committed since start restate everything before it.
 func (o *Owner) CompleteSnapshot(start uint64) {
 	o.nextRetention = &stored.Retention{Start: start, SnapshotEnd: o.commitEnd}
+	// The trim waits for the secondary, whose next batch may be far off.
+	for _, b := range o.backups {
+		if b.isCurrent() && b.next < start {
+			b.markDue()
+		}
+	}
 }
 
 // trimLog waits for reachable replicas, which would otherwise have to start their copy again.

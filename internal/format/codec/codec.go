@@ -99,6 +99,12 @@ func (d *Decoder) ReadVarint() uint64 {
 	return value
 }
 
+// ReadSignedVarint reads what binary.AppendVarint wrote.
+func (d *Decoder) ReadSignedVarint() int64 {
+	value := d.ReadVarint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
 // ReadCount reads the length of a list whose elements take at least elementSize bytes each.
 func (d *Decoder) ReadCount(elementSize int) int {
 	count := d.ReadVarint()

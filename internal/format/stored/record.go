@@ -40,7 +40,7 @@ type Receipt struct {
 	Results Results
 }
 
-// Record is one frame of a tile's log.
+// Record is one frame of a tile's log, after a Decompressor.
 //
 //	| RecordWrite: 1    | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts | Cells ...
 //	| RecordCells: 1    | Cells ...

@@ -75,6 +75,8 @@ type Hooks struct {
 	OnReceive func(*Packet)
 	// OnDurable sees every block when its append has returned.
 	OnDurable func(n *Node, block []byte)
+	// OnReplay sees every block that a starting process reads.
+	OnReplay func(n *Node, block []byte)
 	// OnTenureBegin runs inside the state machine when a node begins to serve a tile. It may only inspect.
 	OnTenureBegin func(n *Node, tile *topology.LocalTile, tenure uint64)
 	// OnRevision runs inside a state machine when Cluster.State has changed, and Cluster.Topology with it.

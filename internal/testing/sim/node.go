@@ -161,7 +161,13 @@ func (n *Node) Start() {
 	if !c.Options.DiscardsDiskWrites {
 		identity := storage.Identity{ClusterID: n.Local.ClusterID, NodeName: n.Name}
 		options := storage.Options{MinSegmentBytes: segmentBytes, IsSynchronous: true, ConvertFormat1: migration.Convert}
-		if p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, p.machine.Replay); err != nil {
+		replay := func(block []byte) error {
+			if c.OnReplay != nil {
+				c.OnReplay(n, block)
+			}
+			return p.machine.Replay(block)
+		}
+		if p.store, n.Recovery, err = storage.OpenDirectory(n.Disk, identity, options, replay); err != nil {
 			n.Disk.EndProcess()
 			n.handleStop(err)
 			return

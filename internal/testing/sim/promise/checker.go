@@ -81,8 +81,9 @@ type Checker struct {
 	wipes       map[*sim.Node]wipe
 	// unhandledCount is the number of calls that have ended and are not yet recorded.
 	unhandledCount int
-	// logTails and purgeTails hold the last few bytes that each replica has written.
-	logTails, purgeTails map[replicaID][]byte
+	// logTails holds the last few bytes that each replica has written.
+	logTails   map[replicaID][]byte
+	storedLogs map[replicaID]*storedLog
 	stateHistory
 }
 
@@ -112,7 +113,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		chains:      map[string]*chain{},
 		tiles:       map[cell.TileID]*tileHistory{},
 		wipes:       map[*sim.Node]wipe{},
-		purgeTails:  map[replicaID][]byte{},
+		storedLogs:  map[replicaID]*storedLog{},
 		logTails:    map[replicaID][]byte{},
 		nodes:       map[*sim.Node]*nodeRecord{},
 	}
@@ -122,6 +123,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		OnSend:               c.checkBudget,
 		OnReceive:            c.recordReceipt,
 		OnDurable:            c.recordDurableValues,
+		OnReplay:             c.followReplay,
 		OnTenureBegin:        c.checkNewTenure,
 		OnInstall:            c.checkRevision,
 		OnProcessEnd:         c.handleProcessEnd,

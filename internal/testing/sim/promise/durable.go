@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -18,22 +17,14 @@ type replicaID struct {
 
 // recordDurableValues notes the values that a block adds to their own tiles' logs. A value may span two entries.
 func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
-	err := codec.VisitFrames(block, func(frame []byte) error {
-		var entry stored.Entry
-		if err := entry.Decode(frame); err != nil {
-			return err
-		}
-		c.checkFence(n, &entry)
+	c.visitEntries(n, block, func(entry *stored.Entry) {
+		c.checkFence(n, entry)
+		c.followLog(n, entry)
 		id := replicaID{n, entry.Tile}
 		data := slices.Concat(c.logTails[id], entry.Data)
 		c.recordValues(n, entry.Tile, data)
-		c.recordPurges(id, entry.Data)
 		c.logTails[id] = data[max(len(data)-serialSize-len(marker), 0):]
-		return nil
 	})
-	if err != nil {
-		c.cluster.Failf("%s wrote a block that does not decode: %w", n, err)
-	}
 }
 
 func (c *Checker) recordValues(n *sim.Node, tile cell.TileID, block []byte) {

@@ -1,13 +1,13 @@
 package promise
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -17,39 +17,20 @@ import (
 // history of the key instead: a write may be absent only if a delete can have followed it and a log holds a purge that
 // covers it, and none that an acknowledged write has superseded, directly or not, may be live beside or after that write.
 
-// maxPurgeBytes bounds the encoding of a purged cell of a test.
-const maxPurgeBytes = 128
-
-// recordPurges notes the purged cells in the next bytes of a log. A cell may span two entries.
-func (c *Checker) recordPurges(id replicaID, data []byte) {
-	const timestampOffset = 9
-	data = slices.Concat(c.purgeTails[id], data)
-	c.purgeTails[id] = data[max(len(data)-maxPurgeBytes, 0):]
-	// A purged register is its length, the origin 0, its timestamp and its kind.
-	encoded := codec.AppendBytes(nil, cell.NewPurged(1))
-	for offset := 0; ; offset++ {
-		distance := bytes.Index(data[offset:], encoded[:timestampOffset])
-		if offset += distance; distance < 0 || offset+len(encoded) > len(data) {
-			return
+// recordPurges notes the purged cells of a record.
+func (c *Checker) recordPurges(record *stored.Record) {
+	for d := (codec.Decoder{Input: record.Cells}); d.HasMore(); {
+		strip, key, register := c.stripsByStoredID[topology.StripID(d.ReadFixed())], d.ReadBytes(), cell.Register(d.ReadBytes())
+		if strip == nil || register == "" || !register.IsEmpty() {
+			continue
 		}
+		purged := Key{Strip: c.qualifyStrip(strip), Field: c.fields.names[topology.FieldID(binary.LittleEndian.Uint32(key))], Name: string(key[section.FieldIDSize:])}
 		for _, history := range c.keys {
-			if c.endsWithKey(data[:offset], history.Key) {
-				history.purgedTimestamp = max(history.purgedTimestamp, binary.LittleEndian.Uint64(data[offset+timestampOffset:]))
+			if history.Key == purged {
+				history.purgedTimestamp = max(history.purgedTimestamp, register.GetFloor())
 			}
 		}
 	}
-}
-
-// endsWithKey reports whether data ends with the strip and the key of a stored cell.
-func (c *Checker) endsWithKey(data []byte, key Key) bool {
-	const stripIDSize, lengthSize = 8, 1
-	start := len(data) - len(key.Name) - section.FieldIDSize - lengthSize - stripIDSize
-	if start < 0 || !bytes.HasSuffix(data, []byte(key.Name)) {
-		return false
-	}
-	strip := c.stripsByStoredID[topology.StripID(binary.LittleEndian.Uint64(data[start:]))]
-	field := topology.FieldID(binary.LittleEndian.Uint32(data[start+stripIDSize+lengthSize:]))
-	return strip != nil && c.qualifyStrip(strip) == key.Strip && c.fields.names[field] == key.Field
 }
 
 // mayBePurged reports that a delete at or after version may have taken effect, and been purged.

@@ -20,7 +20,7 @@ import (
 
 // maxFlushLoadBytes is about 2 ms of loading adopted logs. A longer stall of the event loop would delay the
 // tiles that the node already owns, and could pass for its failure.
-const maxFlushLoadBytes = 128 << 10
+const maxFlushLoadBytes = 48 << 10
 
 // StateMachine is the state of a tile that this node is about to own, or owns.
 type StateMachine interface {

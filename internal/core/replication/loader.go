@@ -21,7 +21,7 @@ const (
 	// PreloadPollInterval is how often the owner asks whether a preload is complete.
 	PreloadPollInterval = 10 * time.Millisecond
 	// A node preloads preloadStepBytes each preloadStepInterval, which takes about half of a core.
-	preloadStepBytes    = 64 << 10
+	preloadStepBytes    = 24 << 10
 	preloadStepInterval = 2 * time.Millisecond
 	// preloadRetention is how long a preload that nobody asks for keeps its memory.
 	preloadRetention = 2 * time.Second

@@ -231,13 +231,9 @@ func (o *Owner) flush() {
 	o.queueTail()
 	if o.epoch != epochWriting && !o.isFenced() {
 		o.trimLog()
-		sentEnd := o.queuedEnd
 		for _, b := range o.backups {
-			if b.sendRecords(); b.progress == backupReplicating {
-				sentEnd = min(sentEnd, b.next)
-			}
+			b.sendRecords()
 		}
-		o.log.log.compress(sentEnd)
 	}
 }
 

@@ -34,8 +34,7 @@ func TestPagedLogMatchesASliceAndLeavesClonesIntact(t *testing.T) {
 				model = model[offset-log.start:]
 				log.trim(offset)
 			},
-			"compress": func(t *rapid.T) { log.compress(drawOffset(t)) },
-			"clone":    func(*rapid.T) { clone, cloneModel = log.clone(), bytes.Clone(model) },
+			"clone": func(*rapid.T) { clone, cloneModel = log.clone(), bytes.Clone(model) },
 			"": func(t *rapid.T) {
 				if !bytes.Equal(log.read(nil, log.start, log.end), model) || !bytes.Equal(clone.read(nil, clone.start, clone.end), cloneModel) {
 					t.Fatal("the log or its clone differs from the model")

@@ -56,13 +56,11 @@ func (r *replica) apply(entry *stored.Entry) error {
 		if isValid {
 			r.log.truncate(entry.Offset)
 			r.log.append(entry.Data)
-			r.log.compress(r.log.end)
 			r.header, r.snapshotEnd, r.commitEnd = entry.Header, entry.SnapshotEnd, min(r.commitEnd, entry.Offset)
 		}
 	case stored.EntryAppend:
 		if isValid = entry.Offset == r.log.end; isValid {
 			r.log.append(entry.Data)
-			r.log.compress(r.log.end)
 			r.raiseCommitEnd(entry.CommitEnd)
 		}
 	case stored.EntryTrim:

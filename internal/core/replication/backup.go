@@ -67,7 +67,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	}
 	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()
 	if request.Preloads && ack.CanOwn && ack.IsInstalled {
-		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], func() StateMachine { return h.Application.NewStateMachine(l.tile) })
+		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], l.newStateMachine)
 	}
 	h.Disk.AfterDurable(func() {
 		h.message = ack.Append(h.message[:0])

@@ -26,9 +26,7 @@ type contact struct {
 	reachTimer timer.Timer
 	// changedAt is when the node last became silent or answered again.
 	changedAt, probeUntil time.Duration
-	// promptedAt and nextPromptAt limit the queries that its own queries cause.
-	promptedAt, nextPromptAt time.Duration
-	probeTimer, idleTimer    timer.Timer
+	probeTimer, idleTimer timer.Timer
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
 	// hasFailed reports that it has been silent or has restarted since its first answer.

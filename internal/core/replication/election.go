@@ -58,6 +58,8 @@ type election struct {
 	restartCount int
 	// sentAt is the time of the latest sendQueries.
 	sentAt time.Duration
+	// nextRepeatAt limits the queries that each node's own queries cause.
+	nextRepeatAt map[*contact]time.Duration
 	// quorumSeenAt is when the candidate began to wait for a better one, or 0.
 	quorumSeenAt time.Duration
 	change       voterChange
@@ -70,7 +72,7 @@ type election struct {
 }
 
 func (l *Log) beginElection() {
-	e := &election{log: l}
+	e := &election{log: l, nextRepeatAt: map[*contact]time.Duration{}}
 	if l.election = e; l.owner != nil {
 		e.change, _ = l.owner.chooseChange()
 	}
@@ -175,8 +177,8 @@ func (e *election) handleQuery(from sender) {
 	}
 	if v := e.findVote(from.node.ID); v == nil || v.HasLeader || v.Nonce != from.nonce || v.Lost != e.log.lost {
 		// Two nodes that both lack an answer would otherwise query each other at the speed of the network.
-		if now := e.log.host.Clock.Now; now >= from.nextPromptAt || from.promptedAt == now {
-			from.promptedAt, from.nextPromptAt = now, now+time.Millisecond
+		if now := e.log.host.Clock.Now; now >= e.nextRepeatAt[from.contact] {
+			e.nextRepeatAt[from.contact] = now + time.Millisecond
 			e.sendQuery(from.contact)
 		}
 	}

@@ -85,6 +85,9 @@ func (c *contact) handleProbeTimeout() {
 		if c.missCount == leaseMissLimit && c.followedCount > 0 {
 			c.shareSuspicion()
 		}
+		if c.missCount >= leaseMissLimit && now-c.peer.LastHeardAt >= c.host.FailureTimeout/2 {
+			c.preloadTiles()
+		}
 		return
 	case c.state == contactSuspected:
 		c.becomeSilent()

@@ -62,7 +62,8 @@ type preload struct {
 	// definition and generation are those with which the machine was created.
 	definition *topology.LocalTile
 	generation uint64
-	expiresAt  time.Duration
+	// It reads nothing after pausesAt, and is dropped at expiresAt.
+	pausesAt, expiresAt time.Duration
 	// isComplete reports that it has once reached the end of the committed records, or has failed.
 	isComplete, hasFailed bool
 }
@@ -70,16 +71,40 @@ type preload struct {
 // Preload begins or prolongs the loading of a state machine for definition. It reports whether a tenure could begin
 // without a long load.
 func (l *Log) Preload(definition *topology.LocalTile, newMachine func() StateMachine) bool {
+	return !l.needsPreload() || l.beginPreload(definition, newMachine).isComplete
+}
+
+func (l *Log) newStateMachine() StateMachine { return l.host.Application.NewStateMachine(l.tile) }
+
+func (l *Log) beginPreload(definition *topology.LocalTile, newMachine func() StateMachine) *preload {
 	h := l.host
-	if !l.needsPreload() {
-		return true
-	}
 	if p := l.preload; p == nil || p.definition != definition || p.generation != h.Topology.Generation {
 		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, definition: definition, generation: h.Topology.Generation}
 	}
-	l.preload.expiresAt = h.Clock.Now + preloadRetention
+	l.preload.pausesAt, l.preload.expiresAt = h.Clock.Now+preloadRetention, h.Clock.Now+preloadRetention
 	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
-	return l.preload.isComplete
+	return l.preload
+}
+
+// preloadTiles loads the tiles that this node would take from c, during the rest of the failure timeout. Each
+// unanswered probe prolongs that, so a wrong suspicion costs only the work of a few probe intervals.
+func (c *contact) preloadTiles() {
+	h := c.host
+	for _, l := range h.logs {
+		if l.leader.contact == c && l.tile != topology.StateTile && l.canOwn() && l.isFirstCandidate() {
+			p := l.beginPreload(h.Topology.TilesByID[l.tile], l.newStateMachine)
+			p.pausesAt = h.Clock.Now + 2*c.getProbeInterval()
+			h.markUrgent()
+		}
+	}
+}
+
+// isFirstCandidate predicts the result of ballot.rankCandidate after the failure of the leader.
+func (l *Log) isFirstCandidate() bool {
+	getScore := func(node *topology.Peer) uint64 {
+		return scoreCandidate(node.ID, l.tile, node == l.route.Node, !l.host.Topology.IsDrained(node), node != l.leader.node)
+	}
+	return !slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return getScore(node) > getScore(l.host.Topology.Self) })
 }
 
 func (l *Log) needsPreload() bool {
@@ -95,7 +120,7 @@ func (h *Host) advancePreloads() {
 			continue
 		}
 		end, _ := l.GetCommitEnd()
-		if budget > 0 && !p.hasFailed && p.getReadEnd() < end {
+		if budget > 0 && h.Clock.Now < p.pausesAt && !p.hasFailed && p.getReadEnd() < end {
 			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget)
 			budget, p.hasFailed = budget-byteCount, err != nil
 		}
@@ -128,7 +153,7 @@ func (l *Log) takeLoader(plan *splice) loader {
 	if l.preload = nil; p != nil && !p.hasFailed && p.isPrefixOf(plan) && p.definition == h.Topology.TilesByID[l.tile] && p.generation == h.Topology.Generation {
 		return p.loader
 	}
-	return loader{machine: h.Application.NewStateMachine(l.tile), loadedEnd: plan.Start}
+	return loader{machine: l.newStateMachine(), loadedEnd: plan.Start}
 }
 
 // preloadRequest is the owner's state of its successor's preload.

@@ -132,6 +132,7 @@ func (l *Log) raiseFence(fence stored.Fence) {
 	}
 	l.mayHaveGranted = l.mayHaveGranted && l.fence.Candidate.Node == fence.Candidate.Node
 	l.write(stored.Entry{Type: stored.EntryFence, Fence: fence})
+	l.host.markUrgent()
 }
 
 // becomeBackup ends an election and an ownership. The caller then follows a leader or campaigns.
@@ -200,6 +201,7 @@ func (l *Log) campaign() {
 }
 
 func (l *Log) loseLeader() {
+	l.host.markUrgent()
 	l.setLeader(sender{})
 	l.campaign()
 }

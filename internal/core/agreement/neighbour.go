@@ -142,6 +142,7 @@ func (g *Engine) HandleOwnerChange(entry *directory.Entry) {
 	n.locateTimer.Stop()
 	for _, e := range n.edges {
 		e.reset()
+		e.backlog.AddRecentWrites(g.Clock)
 	}
 }
 

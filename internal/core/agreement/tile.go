@@ -66,6 +66,7 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	g.bySide[e.side] = e
 	e.neighbour.addEdge(e)
 	e.reset()
+	e.backlog.AddRecentWrites(g.Clock)
 	return e
 }
 

@@ -2,6 +2,7 @@ package section
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -94,6 +95,17 @@ func (s *Strip) CreateCell(field *topology.Field, key []byte) *Cell {
 func (s *Strip) ListCellsFrom(serial uint32) []*Cell {
 	index, _ := slices.BinarySearchFunc(s.Cells, serial, func(c *Cell, serial uint32) int { return cmp.Compare(c.Serial, serial) })
 	return s.Cells[index:]
+}
+
+// ListLastChanged yields the cells that the store changed at most changeCount changes before the strip's last.
+func (s *Strip) ListLastChanged(changeCount uint64) iter.Seq[*Cell] {
+	return func(yield func(*Cell) bool) {
+		for position := range s.changes.listChangedSince(s.changes.latest - min(s.changes.latest, changeCount)) {
+			if !yield(s.Cells[position]) {
+				return
+			}
+		}
+	}
 }
 
 // compactCells drops the removed cells from Cells.

@@ -211,9 +211,23 @@ func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
 	s.f.Crash()
 	s.remove(gossip)
 	search := observe(s.scenario, nil, nil, func(m *wire.Exchange) bool { return m.Ranges != nil })
+	// The write is no longer recent, so f does not guess that c lacks it.
+	s.f.Machine.SetWallClock(10*time.Second, false)
 	s.restart(s.f)
 	s.requireAgreed(s.beginRead(s.c, time.Second), written)
 	s.require(search.hasMatched(), "a search for the differing cell")
+}
+
+func TestNewOwnerSendsRecentWriteWithoutSearch(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	gossip := hold[wire.Exchange](s.scenario, s.f, s.c)
+	written := s.commit(s.f, lineKey)
+	s.f.Crash()
+	s.remove(gossip)
+	search := observe(s.scenario, nil, nil, func(m *wire.Exchange) bool { return m.Ranges != nil })
+	s.restart(s.f)
+	s.requireAgreed(s.beginRead(s.c, time.Second), written)
+	s.require(!search.hasMatched(), "no search")
 }
 
 func TestReadWaitsForCommitOfWideCell(t *testing.T) {

@@ -98,6 +98,7 @@ func (t *ownedTile) Deactivate() {
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
+	t.blockTimer.Stop()
 	t.purgeTimer.Stop()
 	t.departure.timer.Stop()
 }

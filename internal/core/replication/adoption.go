@@ -16,13 +16,16 @@ type adoption struct {
 	parent stored.Header
 	// plan collects what the own replica lacks.
 	plan splice
+	// prefetched is a part of the log of prefetchSource, which that process sent once it was fenced.
+	prefetched     wire.Fetch
+	prefetchSource stored.Process
 	loader
 }
 
 func (e *election) beginAdoption(members []stored.Member) {
 	l := e.log
 	source, parent := e.findGreatest()
-	e.adoption = adoption{members: members, source: *source, parent: parent}
+	e.members, e.source, e.parent = members, *source, parent
 	if o := l.owner; o != nil {
 		assert(source.Process == l.host.self, "an owner that has seen no later epoch has the greatest log")
 		l.endElection()
@@ -33,7 +36,31 @@ func (e *election) beginAdoption(members []stored.Member) {
 	if parent.Epoch.Number == 0 {
 		e.plan.data = e.seed.Records
 	}
+	if e.isNextPart(e.prefetchSource, &e.prefetched) {
+		e.addPart(&e.prefetched)
+	}
 	e.continueFetch()
+}
+
+// prefetch asks, together with the fence, for what the answers of phaseQuery show the own replica to lack. The
+// backup that gets its records in batches nearly always lacks some, and would otherwise need another round trip.
+func (e *election) prefetch() {
+	source, parent := e.queried.findGreatest()
+	if plan := e.log.planSplice(&parent, source.Log.Retention); source.Process != e.log.host.self && plan.getEnd() < source.Log.End {
+		e.sendFetch(e.log.host.getContact(source.Node), plan.getEnd())
+	}
+}
+
+func (e *election) sendFetch(source *contact, offset uint64) {
+	source.send((&wire.Fetch{Tile: e.log.tile, Round: e.round, Number: e.number, Offset: offset}).Append(nil, wire.TypeFetch))
+}
+
+func (e *election) isNextPart(from stored.Process, reply *wire.Fetch) bool {
+	return from == e.source.Process && reply.Offset == e.plan.getEnd() && reply.Offset < e.source.Log.End
+}
+
+func (e *election) addPart(reply *wire.Fetch) {
+	e.plan.data = append(e.plan.data, reply.Data[:min(uint64(len(reply.Data)), e.source.Log.End-reply.Offset)]...)
 }
 
 func (e *election) makeHeader(tenure, length uint64) stored.Header {
@@ -52,7 +79,7 @@ func (e *election) continueFetch() {
 		return
 	}
 	source := l.host.getContact(e.source.Node)
-	source.send((&wire.Fetch{Tile: l.tile, Round: e.round, Number: e.number, Offset: e.plan.getEnd()}).Append(nil, wire.TypeFetch))
+	e.sendFetch(source, e.plan.getEnd())
 	e.retryTimer.SetAfter(source.roundTrip.GetTimeout(e.attemptCount + 1))
 }
 
@@ -62,11 +89,15 @@ func (h *Host) handleFetchReply(from sender, body []byte) error {
 		return err
 	}
 	switch e := h.GetLog(reply.Tile).election; {
-	case e == nil || e.phase != phaseFetch || reply.Round != e.round || from.getProcess() != e.source.Process || reply.Offset != e.plan.getEnd():
+	case e == nil || reply.Round != e.round:
+	case e.phase == phaseFence:
+		reply.Data = slices.Clone(reply.Data)
+		e.prefetched, e.prefetchSource = reply, from.getProcess()
+	case e.phase != phaseFetch || !e.isNextPart(from.getProcess(), &reply):
 	case len(reply.Data) == 0:
 		e.restart()
 	default:
-		e.plan.data = append(e.plan.data, reply.Data[:min(uint64(len(reply.Data)), e.source.Log.End-reply.Offset)]...)
+		e.addPart(&reply)
 		e.attemptCount = 0
 		e.continueFetch()
 	}

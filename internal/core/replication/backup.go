@@ -161,6 +161,8 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 		l.loseLeader()
 	case l.election != nil:
 		l.election.handleQuery(from)
+	case l.leader.contact != nil && query.Suspect == l.leader.node.ID:
+		l.leader.confirmSilence()
 	default:
 		l.Suspect()
 	}

@@ -17,7 +17,7 @@ const (
 	// silenceProbeCount is the number of probes in a failure timeout. Counting probes instead of time keeps a
 	// node that was itself paused from declaring another silent.
 	silenceProbeCount = 8
-	// leaseMissLimit is the number of unanswered probes from which a node grants no lease and tells the other.
+	// leaseMissLimit is the number of unanswered probes from which a node grants no lease.
 	leaseMissLimit = 2
 	// reachTimeout is the age of the last answered request at which a suspected node is lost. It keeps the
 	// promise that an owner without backups refuses writes after 1 s.
@@ -67,7 +67,7 @@ func (c *contact) beginProbing() {
 
 func (c *contact) sendProbe() {
 	h := c.host
-	probe := wire.Probe{IsRepeated: c.missCount >= leaseMissLimit, IsLeaving: h.isLeaving, Stamp: h.Clock.TakeStamp(), RoundTrip: c.roundTrip.GetExpected()}
+	probe := wire.Probe{IsRepeated: c.missCount >= c.getOverdueMissCount(), IsLeaving: h.isLeaving, Stamp: h.Clock.TakeStamp(), RoundTrip: c.roundTrip.GetExpected()}
 	h.message = probe.Append(h.message[:0])
 	c.send(h.message)
 	c.requestStamp, c.probeStamp = probe.Stamp, probe.Stamp
@@ -82,7 +82,7 @@ func (c *contact) handleProbeTimeout() {
 	case c.state == contactSuspected && c.missCount < silenceProbeCount:
 		c.sendProbe()
 		c.probeTimer.SetAfter(c.getProbeInterval())
-		if c.missCount == leaseMissLimit && c.followedCount > 0 {
+		if c.missCount == c.getOverdueMissCount() && c.followedCount > 0 {
 			c.shareSuspicion()
 		}
 		if c.missCount >= leaseMissLimit && now-c.peer.LastHeardAt >= c.host.FailureTimeout/2 {
@@ -98,6 +98,22 @@ func (c *contact) handleProbeTimeout() {
 	c.endFollowing(0)
 	c.sendProbe()
 	c.probeTimer.SetAfter(silentProbeInterval)
+}
+
+// confirmSilence follows another backup's verdict. This one began to probe later, so it need not count all of its own
+// probes if it has heard nothing for the failure timeout either.
+func (c *contact) confirmSilence() {
+	if c.state != contactSuspected || c.missCount < leaseMissLimit || c.host.Clock.Now-c.peer.LastHeardAt < c.host.FailureTimeout {
+		c.suspect()
+		return
+	}
+	c.missCount = silenceProbeCount
+	c.handleProbeTimeout()
+}
+
+// getOverdueMissCount returns the number of unanswered probes that a long round trip does not explain.
+func (c *contact) getOverdueMissCount() int {
+	return min(max(leaseMissLimit, int(c.roundTrip.GetTimeout(0)/c.getProbeInterval())+1), silenceProbeCount-2)
 }
 
 // shareSuspicion makes the other backups of the node's tiles probe it now, and not only once this node campaigns.

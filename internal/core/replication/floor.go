@@ -93,7 +93,7 @@ func (e *election) checkFloor() {
 	// Replicas that are all empty may be the replaced ones of an old placement.
 	isRecreation := header.Epoch.Number == 0 && e.countFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
 	if len(e.listWiped(&header)) == 0 && !isRecreation {
-		e.persistFence()
+		e.beginFencing()
 		return
 	}
 	e.phase, e.round, e.attemptCount = phaseFloor, e.log.host.drawRound(), 0
@@ -196,6 +196,6 @@ func (e *election) handleFloorAnswer(from *topology.Peer, floor *wire.Floor) {
 	}
 	if e.missingMachineCount == 0 {
 		e.checkedNumber, e.obstacle = header.Epoch.Number, ""
-		e.persistFence()
+		e.beginFencing()
 	}
 }

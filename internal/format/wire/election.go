@@ -18,7 +18,7 @@ type Query struct {
 	IsOwner bool
 	// Round is random. It ties the answers to one round of one election.
 	Round, Number uint64
-	// Suspect, unless 0, is a voter that the owner proposes to exclude.
+	// Suspect, unless 0, is a voter that the owner proposes to exclude, or the previous owner if a candidate finds it silent.
 	Suspect     topology.NodeID
 	Resignation Resignation
 }

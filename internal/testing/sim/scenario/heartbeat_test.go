@@ -71,3 +71,27 @@ func TestLargeSnapshotDoesNotDelayHeartbeatsOfAnotherOverlap(t *testing.T) {
 	s.remove(replies)
 	s.RunFor(settleTime)
 }
+
+// A probe interval is half a round trip here, so two unanswered probes are normal and must not spread a suspicion.
+func TestSuspicionEndsWhenRoundTripNearsTheFailureTimeout(t *testing.T) {
+	const maxProbesPerSecond = 40
+	s := newReplicaSet(t, "abc", 1, func(config *node.Config) { config.FailureTimeout = 20 * time.Millisecond })
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 4 * time.Millisecond, Max: 10 * time.Millisecond}
+	s.startAll()
+	s.awaitOperation(s.beginApply(makeGroupFile(2, "abc", "a@a", "b@b")))
+	s.RunFor(settleTime)
+	probeCount := 0
+	s.OnSend = func(_ *sim.Node, datagram wire.Datagram) {
+		for _, packet := range (&sim.Packet{Payload: datagram.Payload}).Split() {
+			if packet.MessageType() == wire.TypeProbe {
+				probeCount++
+			}
+		}
+	}
+	for range 300 {
+		s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(machine.Topology().RoutesByTile[soleTile]) })
+		probeCount = 0
+		s.RunFor(time.Second)
+		s.require(probeCount <= maxProbesPerSecond, fmt.Sprintf("at most %d probes in a second, but there are %d", maxProbesPerSecond, probeCount))
+	}
+}

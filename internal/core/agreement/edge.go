@@ -38,9 +38,11 @@ type Edge struct {
 	tile      *Tile
 	neighbour *neighbour
 	side      wire.Side
-	backlog   reconcile.Backlog
-	versions  versions
-	history   history
+	// opposite is the other side, if this node serves it too.
+	opposite *Edge
+	backlog  reconcile.Backlog
+	versions versions
+	history  history
 
 	// nextID is never reset, so that a read can require a snapshot taken after it began.
 	nextID    uint64

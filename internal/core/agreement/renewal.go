@@ -84,6 +84,10 @@ func (b *renewalBatch) getRenewal(peer *link.Peer) *renewal {
 	}
 	b.engine.lastRenewalID++
 	r := &renewal{Renewal: wire.Renewal{Stamp: b.beganAt, ID: b.engine.lastRenewalID}, batch: b, peer: peer}
+	if peer.IsSelf() {
+		// Most overlaps of a node with many tiles lie within it.
+		r.Entries, r.edges = make([]wire.RenewalEntry, 0, wire.MaxRenewalEntries), make([]*Edge, 0, wire.MaxRenewalEntries)
+	}
 	b.engine.Clock.Init(&r.deadline, r.handleTimeout)
 	b.unsent = append(b.unsent, r)
 	b.pendingCount++

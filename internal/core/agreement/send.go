@@ -19,7 +19,7 @@ func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy(
 func (e *Edge) shouldSend() bool { return e.hasMessage() && e.isReachable() && e.pair() }
 
 func (e *Edge) isReachable() bool {
-	return e.neighbour.isReachable() && (!e.neighbour.peer.IsSelf() || e.engine.bySide[e.side.Opposite()] != nil)
+	return e.neighbour.isReachable() && (!e.neighbour.peer.IsSelf() || e.opposite != nil)
 }
 
 // isRound reports that a reader waits for the next message. In the gossip class, a push to a watcher could starve on a

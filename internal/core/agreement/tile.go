@@ -63,7 +63,9 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	g.Clock.Init(&e.retryTimer, e.handleTimeout)
 	g.Clock.Init(&e.lazyTimer, e.probe)
 	g.Clock.Init(&e.stepTimer, e.continueStep)
-	g.bySide[e.side] = e
+	if g.bySide[e.side], e.opposite = e, g.bySide[e.side.Opposite()]; e.opposite != nil {
+		e.opposite.opposite = e
+	}
 	e.neighbour.addEdge(e)
 	e.reset()
 	e.backlog.AddRecentWrites(g.Clock)
@@ -78,7 +80,9 @@ func (t *Tile) Remove() {
 		e.reset()
 		e.lazyTimer.Stop()
 		e.neighbour.removeEdge(e)
-		delete(t.engine.bySide, e.side)
+		if delete(t.engine.bySide, e.side); e.opposite != nil {
+			e.opposite.opposite, e.opposite = nil, nil
+		}
 	}
 }
 

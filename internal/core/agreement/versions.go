@@ -2,8 +2,10 @@ package agreement
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -106,25 +108,37 @@ type historyEntry struct {
 	recordedAt time.Duration
 }
 
-// history holds the recent versions of one overlap, oldest first.
-type history struct{ entries []historyEntry }
+func (e *historyEntry) isExpired(now time.Duration) bool { return now-e.recordedAt > historyDuration }
+
+// history holds the recent versions of one overlap. Renewing the latest reads no other memory.
+type history struct {
+	latest  historyEntry
+	earlier fifo.Queue[historyEntry]
+	// replacedAt is when the last entry of earlier was added.
+	replacedAt time.Duration
+}
 
 func (h *history) record(version uint64, view section.View, now time.Duration) {
-	if last := len(h.entries) - 1; last >= 0 && h.entries[last].version == version {
-		h.entries = h.entries[:last]
+	if version != h.latest.version {
+		for h.earlier.Len() > 0 && h.earlier.Oldest().isExpired(now) {
+			h.earlier.Pop()
+		}
+		if h.replacedAt = now; h.latest.version != 0 {
+			h.earlier.Push(h.latest)
+		}
+	} else if h.earlier.Len() > 0 && now-h.replacedAt > historyDuration {
+		h.earlier.PopAll()
 	}
-	for len(h.entries) > 0 && now-h.entries[0].recordedAt > historyDuration {
-		h.entries[0], h.entries = historyEntry{}, h.entries[1:]
-	}
-	h.entries = append(h.entries, historyEntry{version, view, now})
+	h.latest = historyEntry{version, view, now}
 }
 
 // FindVersion returns the view of a recently agreed version.
 func (e *Edge) FindVersion(version uint64) (section.View, bool) {
-	for index := len(e.history.entries) - 1; index >= 0; index-- {
-		entry := &e.history.entries[index]
-		if entry.version == version && e.engine.Clock.Now-entry.recordedAt <= historyDuration && entry.view.IsReadable() {
-			return entry.view, true
+	for _, entries := range [][]historyEntry{{e.history.latest}, e.history.earlier.Items()} {
+		for _, entry := range slices.Backward(entries) {
+			if entry.version == version && !entry.isExpired(e.engine.Clock.Now) && entry.view.IsReadable() {
+				return entry.view, true
+			}
 		}
 	}
 	return section.View{}, false

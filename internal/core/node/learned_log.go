@@ -7,7 +7,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // A cell of a two-tile strip is durable in the log of the tile that wrote it, so the other tile shows it at
@@ -149,9 +148,7 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 		return false
 	}
 	return t.isClosing() || logging.isSealing || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
-		slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
-			return t.edges.Edges[overlap.Index].HasFailedFor(sealFailureDuration)
-		})
+		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool { return t.edges.Edges[index].HasFailedFor(sealFailureDuration) })
 }
 
 // sealStrips logs the learned cells, and seals the strips that should not stay open.

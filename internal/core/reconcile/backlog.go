@@ -9,6 +9,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
+// maxSpareFactor bounds the capacity of an empty backlog, in units of its recent length.
+const maxSpareFactor = 8
+
 // Backlog is the set of cells of one overlap that the neighbour has not acknowledged. It holds each
 // key once however often it is written, so its size is bounded by the overlap's.
 //
@@ -22,7 +25,9 @@ type Backlog struct {
 	positions  map[*section.Cell]int32
 	byteCount  int
 	eagerCount int
-	blocks     []blockSummary
+	// peakCount is the greatest recent length of entries. It decays in trimCapacity.
+	peakCount int32
+	blocks    []blockSummary
 }
 
 type entry struct {
@@ -91,6 +96,7 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 		b.entries = append(b.entries, entry{cell: c, baseline: baseline, markedAt: now, isLazy: true})
 		position = int32(len(b.entries))
 		b.setPosition(c, position)
+		b.peakCount = max(b.peakCount, position)
 	}
 	e := &b.entries[position-1]
 	b.account(e, -1)
@@ -140,4 +146,15 @@ func (b *Backlog) AcknowledgeAll(view *section.View) {
 	for index := len(b.entries) - 1; index >= 0; index-- {
 		b.Acknowledge(b.entries[index].cell, view)
 	}
+	if len(b.entries) == 0 {
+		b.trimCapacity()
+	}
+}
+
+// trimCapacity frees an array that a past burst has enlarged. The collector scans one for each overlap.
+func (b *Backlog) trimCapacity() {
+	if cap(b.entries) > maxSpareFactor*int(max(b.peakCount, 1)) {
+		b.entries, b.positions = nil, nil
+	}
+	b.peakCount /= 2
 }

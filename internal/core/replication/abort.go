@@ -21,9 +21,9 @@ var errLocalCommitTimeout = fmt.Errorf("%w: the local disk had not synced it", E
 
 func (o *Owner) checkCommitTimeout() {
 	switch {
-	case len(o.pending) == 0:
-	case o.pending[0].appendedAt+commitTimeout > o.host.Clock.Now:
-		o.commitTimer.Set(o.pending[0].appendedAt + commitTimeout)
+	case o.pending.Len() == 0:
+	case o.pending.Oldest().appendedAt+commitTimeout > o.host.Clock.Now:
+		o.commitTimer.Set(o.pending.Oldest().appendedAt + commitTimeout)
 	case o.commitTimer.Lateness() > pauseGrace && !o.hasUsedGrace:
 		o.hasUsedGrace = true
 		o.commitTimer.SetAfter(pauseGrace)
@@ -39,15 +39,15 @@ func (o *Owner) checkCommitTimeout() {
 func (o *Owner) abort() {
 	h, header := o.host, o.log.header
 	cause := ErrCommitTimeout
-	if len(o.pending) > 0 && o.durableEnd < o.pending[0].end {
+	if o.pending.Len() > 0 && o.durableEnd < o.pending.Oldest().end {
 		cause = errLocalCommitTimeout
 	}
-	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", len(o.pending), "cause", cause)
+	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", o.pending.Len(), "cause", cause)
 	o.queueTail()
 	h.AbortCount++
 	h.pendingBytes -= o.CountPendingBytes()
 	o.truncationCount++
-	o.aborted, o.pending, o.hasUsedGrace = append(o.aborted, o.pending...), nil, false
+	o.aborted, o.hasUsedGrace = append(o.aborted, o.pending.PopAll()...), false
 	o.durableEnd = o.commitEnd
 	header.BaseLength, header.Ancestors = o.commitEnd, listAncestors(&header, o.commitEnd)
 	header.Epoch.AbortCount++

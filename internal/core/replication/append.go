@@ -361,7 +361,7 @@ func (b *backup) handleTimeout() {
 		b.becomeSilent()
 	}
 	for _, other := range o.backups {
-		if other == b || b == o.primary && len(other.inFlight) == 0 && len(o.pending) > 0 {
+		if other == b || b == o.primary && len(other.inFlight) == 0 && o.pending.Len() > 0 {
 			other.markDue()
 		}
 	}
@@ -388,7 +388,7 @@ func (b *backup) becomeSilent() {
 	}
 	o.choosePrimary()
 	o.reviewSoon()
-	if len(o.pending) > 0 && !slices.ContainsFunc(o.backups, func(other *backup) bool { return other.progress != backupSilent }) {
+	if o.pending.Len() > 0 && !slices.ContainsFunc(o.backups, func(other *backup) bool { return other.progress != backupSilent }) {
 		o.abort()
 	}
 }

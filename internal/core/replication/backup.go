@@ -69,11 +69,20 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	if request.Preloads && ack.CanOwn && ack.IsInstalled {
 		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], l.newStateMachine)
 	}
-	h.Disk.AfterDurable(func() {
-		h.message = ack.Append(h.message[:0])
-		from.send(h.message)
-	})
+	h.pendingAcks.Add(pendingAck{from.contact, ack})
 	return nil
+}
+
+// pendingAck is an acknowledgement that waits for the disk.
+type pendingAck struct {
+	receiver *contact
+	ack      wire.AppendAck
+}
+
+func (p pendingAck) send() {
+	h := p.receiver.host
+	h.message = p.ack.Append(h.message[:0])
+	p.receiver.send(h.message)
 }
 
 // selectNewData returns the part of a request that follows the bytes before end.

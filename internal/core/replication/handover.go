@@ -148,9 +148,9 @@ func (h *Host) releaseHandoverSlot(l *Log) {
 func (o *Owner) continueHandover() {
 	deadline := o.log.handoverBeganAt + handoverTimeout
 	switch {
-	case len(o.pending) == 0 && o.successor == nil:
+	case o.pending.Len() == 0 && o.successor == nil:
 		o.resign(o.host.Topology.Self)
-	case len(o.pending) == 0 && o.successor.received == o.log.log.end:
+	case o.pending.Len() == 0 && o.successor.received == o.log.log.end:
 		o.resign(o.successor.node)
 	case o.host.Clock.Now < deadline:
 		o.reviewTimer.Set(deadline)

@@ -123,6 +123,9 @@ type Host struct {
 	pendingBytes                    uint64
 	isStarted, isLeaving, isFounder bool
 
+	ownerWrites *groupcommit.Waiters[ownerWrite]
+	pendingAcks *groupcommit.Waiters[pendingAck]
+
 	// data and message are scratch buffers.
 	data, message []byte
 }
@@ -133,6 +136,7 @@ func NewHost(options Options) *Host {
 		Options: options, self: stored.Process{Node: options.Topology.Self.ID, Nonce: options.Nonce},
 		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{},
 	}
+	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
 	return h
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/fifo"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -80,9 +81,10 @@ type Owner struct {
 	// The log's offsets obey commitEnd <= durableEnd <= queuedEnd <= log.end.
 	commitEnd, durableEnd, queuedEnd uint64
 	// truncationCount invalidates the disk completions of records that an abort removed.
-	truncationCount  uint64
-	pending, aborted []pendingRecord
-	hasUsedGrace     bool
+	truncationCount uint64
+	pending         fifo.Queue[pendingRecord]
+	aborted         []pendingRecord
+	hasUsedGrace    bool
 	// nextRetention is a completed snapshot that waits for the backups before it trims the log.
 	nextRetention *stored.Retention
 
@@ -200,7 +202,7 @@ func (o *Owner) Append(record []byte, pending Pending) {
 
 // AfterCommit finishes pending together with the last record appended, or at once if that has committed.
 func (o *Owner) AfterCommit(pending Pending) {
-	if len(o.pending) == 0 {
+	if o.pending.Len() == 0 {
 		pending.Finish(nil)
 	} else {
 		o.addPending(pending)
@@ -209,11 +211,11 @@ func (o *Owner) AfterCommit(pending Pending) {
 
 func (o *Owner) addPending(pending Pending) {
 	now := o.host.Clock.Now
-	if len(o.pending) == 0 {
+	if o.pending.Len() == 0 {
 		o.commitTimer.SetNoLaterThan(now + commitTimeout)
 		o.hedgeTimer.Set(now + o.getHedgeDelay())
 	}
-	o.pending = append(o.pending, pendingRecord{pending, o.log.log.end, now})
+	o.pending.Push(pendingRecord{pending, o.log.log.end, now})
 }
 
 // isFenced reports that the owner has fenced itself for its next epoch, so the present one gets no further.
@@ -238,19 +240,27 @@ func (o *Owner) flush() {
 }
 
 func (o *Owner) queueTail() {
-	l, h, end, truncationCount := o.log, o.host, o.log.log.end, o.truncationCount
+	l, h, end := o.log, o.host, o.log.log.end
 	if o.queuedEnd == end {
 		return
 	}
 	h.data = l.log.read(h.data[:0], o.queuedEnd, end)
 	h.Disk.Append(&stored.Entry{Type: stored.EntryAppend, Tile: l.tile, Offset: o.queuedEnd, CommitEnd: l.commitEnd, Data: h.data})
 	o.queuedEnd = end
-	h.Disk.AfterDurable(func() {
-		if o.truncationCount == truncationCount {
-			o.durableEnd = end
-			o.advanceCommit()
-		}
-	})
+	h.ownerWrites.Add(ownerWrite{o, end, o.truncationCount})
+}
+
+// ownerWrite is a disk write of an owner's log up to end.
+type ownerWrite struct {
+	owner                *Owner
+	end, truncationCount uint64
+}
+
+func (w ownerWrite) complete() {
+	if o := w.owner; o.truncationCount == w.truncationCount {
+		o.durableEnd = w.end
+		o.advanceCommit()
+	}
 }
 
 func (o *Owner) advanceCommit() {
@@ -267,14 +277,13 @@ func (o *Owner) advanceCommit() {
 	if o.epoch != epochCommitted {
 		o.commitEpoch()
 	}
-	for len(o.pending) > 0 && o.pending[0].end <= min(backedEnd, o.durableEnd) {
-		record := o.pending[0]
-		o.pending[0], o.pending = pendingRecord{}, o.pending[1:]
+	for o.pending.Len() > 0 && o.pending.Oldest().end <= min(backedEnd, o.durableEnd) {
+		record := o.pending.Pop()
 		o.host.pendingBytes -= record.end - o.commitEnd
 		o.commitEnd, o.log.commitEnd, o.hasUsedGrace = record.end, record.end, false
 		record.Finish(nil)
 	}
-	if len(o.pending) == 0 {
+	if o.pending.Len() == 0 {
 		o.hedgeTimer.Stop()
 	}
 	o.log.markDirty()
@@ -324,6 +333,6 @@ func (o *Owner) stop(cause error) {
 		o.machine.Deactivate()
 	}
 	finishAll(&o.aborted, cause)
-	finishAll(&o.pending, cause)
+	finishAll(new(o.pending.PopAll()), cause)
 	o.finishConfirmations(len(o.waiters), false)
 }

@@ -196,6 +196,14 @@ func newPositionWrite(strip, key string, position int64) *sheafv1.Write {
 	return client.Put(strip, "position", key, client.Integer(position))
 }
 
+// listPositionWrites returns writes of the positions 0 to count-1, each under its own number.
+func listPositionWrites(strip string, count int) (writes []*sheafv1.Write) {
+	for index := range count {
+		writes = append(writes, newPositionWrite(strip, fmt.Sprint(index), int64(index)))
+	}
+	return writes
+}
+
 // readAgreed returns the first agreed read of the overlap.
 func (f *fixture) readAgreed(tile, overlap string) (response *sheafv1.ReadOverlapResponse) {
 	f.t.Helper()

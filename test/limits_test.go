@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
@@ -51,4 +54,29 @@ func TestWatchThroughNginxIsNotBuffered(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	// With these heartbeats, a buffer of nginx would take half an hour to fill.
 	checkContains(t, startJSONWatch(t, f.startNginx("", "n0"), `{"tile": "west", "heartbeatIntervalMs": 60000}`), `"snapshot":true`)
+}
+
+func TestNodesKeepTheirMemoryLimitUnderUnreadWatchesAndLargeBatches(t *testing.T) {
+	const maxResidentMegabytes, watchCount, writerCount = 300, 200, 64
+	f := startFixture(t, localcluster.Options{Environment: []string{"GOMEMLIMIT=215MiB"}})
+	f.writeKeys("west", "west-tunnel", 40_000)
+	const request = `{"tile": "west"}`
+	for range watchCount {
+		connection := must(net.Dial("tcp", f.Node("n2").ClientAddress()))(t)
+		defer connection.Close()
+		must(fmt.Fprintf(connection, "POST /sheaf.v1.SheafService/Watch HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/connect+json\r\n"+
+			"Content-Length: %d\r\n\r\n\x00\x00\x00\x00%c%s", 5+len(request), len(request), request))(t)
+	}
+	batch, service := &sheafv1.WriteRequest{Tile: "west", Writes: listPositionWrites("west-depot", 10_000)}, f.newStockClient("n0")
+	var writers sync.WaitGroup
+	for range writerCount {
+		writers.Go(func() { _, _ = service.Write(f.ctx, batch) }) // The node may refuse it.
+	}
+	writers.Wait()
+	f.write("west", newPositionWrite("west-depot", "last", 1))
+	for _, node := range f.Nodes() {
+		if peak := readPeakMegabytes(t, node); peak > maxResidentMegabytes {
+			t.Errorf("node %s has taken %.0f MB, expected at most %d", node.Name(), peak, maxResidentMegabytes)
+		}
+	}
 }

@@ -1,13 +1,9 @@
 package test
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -16,60 +12,11 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"google.golang.org/protobuf/encoding/protojson"
 
-	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
-
-// BenchmarkCalls times one call at a time with the given number of cells. In the city, a typical
-// overlap has 25 cells and a tile 1,000.
-func BenchmarkCalls(b *testing.B) {
-	errSnapshotReceived := errors.New("snapshot received")
-	for _, cellCount := range []int{25, 250, 1000, 10_000} {
-		b.Run(fmt.Sprint(cellCount), func(b *testing.B) {
-			f := startFixture(b, localcluster.Options{})
-			f.writeKeys("west", "west-tunnel", cellCount)
-			checkEqual(b, cellCount, len(f.readAgreed("central", "west-central").Cells))
-			runOperation := func(name string, call func(b *testing.B)) {
-				b.Run(name, func(b *testing.B) {
-					for b.Loop() {
-						call(b)
-					}
-				})
-			}
-			runOperation("overlap", func(b *testing.B) {
-				must(f.store.ReadOverlap(f.ctx, &sheafv1.ReadOverlapRequest{Tile: "central", Overlap: "west-central"}))(b)
-			})
-			runOperation("tile", func(b *testing.B) { must(f.store.ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: "central"}))(b) })
-			runOperation("watch", func(b *testing.B) {
-				err := f.store.Watch(f.ctx, &sheafv1.WatchRequest{Tile: "west"}, func(*sheafv1.WatchEvent) error { return errSnapshotReceived })
-				checkEqual(b, true, errors.Is(err, errSnapshotReceived))
-			})
-			runOperation("json", func(b *testing.B) { postJSON(b, f.Node("n1"), "ReadTile", []byte(`{"tile": "central"}`)) })
-			runOperation("command", func(*testing.B) { f.runClientCommand("get", "central").checkSuccess() })
-
-			request := &sheafv1.WriteRequest{Tile: "west"}
-			for index := range cellCount {
-				request.Writes = append(request.Writes, newPositionWrite("west-depot", fmt.Sprint(index), int64(index)))
-			}
-			requestJSON := must(protojson.Marshal(request))(b)
-			runOperation("write", func(*testing.B) { f.write(request.Tile, request.Writes...) })
-			runOperation("json-write", func(b *testing.B) { postJSON(b, f.Node("n0"), "Write", requestJSON) })
-		})
-	}
-}
-
-// postJSON receives the response and does not decode it.
-func postJSON(b *testing.B, node *localcluster.Node, method string, request []byte) {
-	response, err := clustertest.HTTPClient.Post(node.URL()+"/sheaf.v1.SheafService/"+method, "application/json", bytes.NewReader(request))
-	checkNoError(b, err)
-	defer response.Body.Close()
-	must(io.Copy(io.Discard, response.Body))(b)
-	checkEqual(b, http.StatusOK, response.StatusCode)
-}
 
 // BenchmarkRecovery times a killed node until it acknowledges a write, and until redundancy is restored.
 // The node owns the keys of a border strip, and backs up two other nodes. With 100,000 keys and an empty
@@ -165,8 +112,8 @@ func BenchmarkSizing(b *testing.B) {
 	}
 }
 
-func readPeakMegabytes(b *testing.B, node *localcluster.Node) float64 {
-	status := must(must(procfs.NewProc(node.PID()))(b).NewStatus())(b)
+func readPeakMegabytes(t testing.TB, node *localcluster.Node) float64 {
+	status := must(must(procfs.NewProc(node.PID()))(t).NewStatus())(t)
 	return float64(status.VmHWM) / 1e6
 }
 

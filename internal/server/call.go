@@ -1,13 +1,13 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +35,8 @@ const (
 const (
 	// envelopeBytes is the prefix of each message in gRPC and in Connect's streams.
 	envelopeBytes = 5
+	// maxDecodingDelay is about the time in which one core commits the largest request.
+	maxDecodingDelay = 50 * time.Millisecond
 )
 
 // call is the HTTP exchange below one RPC. Connect does not expose it, so it travels in the context.
@@ -56,7 +58,11 @@ func (c *call) mayForward() bool { return c.forwardMode == "" }
 
 // newHolder returns a share of memory that the call loses if its client stops reading.
 func (c *call) newHolder(memory *quota.Memory) *quota.Holder {
-	return memory.NewHolder(c.writer.progress.Load, c.writer.interrupt)
+	holder := memory.NewHolder(c.writer.progress.Load, c.writer.interrupt)
+	if strings.Contains(c.request.Header.Get("Content-Type"), "json") {
+		holder.Weight = codec.JSONExpansion
+	}
+	return holder
 }
 
 // newForwardCall prepares to forward the call of ctx to the owner of tile.
@@ -94,7 +100,7 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			s.refuseRequest(writer, request, err)
 			return
 		}
-		current := &call{writer: &corkedWriter{ResponseWriter: writer}}
+		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}}}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes); current.gzipBody != nil {
@@ -113,9 +119,12 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 
 		if kind == bidiStreamCall && request.ProtoMajor > 1 {
 			current.request.Body = current.body
-		} else if err := current.bufferBody(); err != nil {
+		} else if size, err := current.bufferBody(); err != nil {
 			s.refuseRequest(writer, request, err)
 			return
+		} else if kind == unaryCall && size > largeMessageBytes {
+			current.writer.endDecoding = s.beginDecoding()
+			defer current.writer.endDecoding()
 		} else if kind == bidiStreamCall {
 			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
 			current.request.ProtoMajor = 2
@@ -127,6 +136,16 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(current.writer, current.request)
 	})
+}
+
+// beginDecoding waits until a large unary request may be decoded, for which Connect copies it. Such a request has no
+// flow control, so it also waits briefly for the pending writes; refusing it afterwards would waste its decoding.
+func (s *Server) beginDecoding() (end func()) {
+	s.decodingSlots <- struct{}{}
+	for deadline := time.Now().Add(maxDecodingDelay); s.limits.pendingWriteBytes.Usage.Load() >= s.limits.sharedPendingBytes/2 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	return sync.OnceFunc(func() { <-s.decodingSlots })
 }
 
 // checkContentType explains two common mistakes with curl, which Connect answers with an empty body.
@@ -152,7 +171,7 @@ func getRequestLimit(request *http.Request) int {
 }
 
 // bufferBody reads the call's only request, within the size limit and transferTimeout.
-func (c *call) bufferBody() error {
+func (c *call) bufferBody() (size int, _ error) {
 	limit, errTooLarge := int64(c.body.maxBytes), codec.ErrRequestTooLarge
 	if limit == maxTopologyRequestBytes {
 		errTooLarge = errTopologyTooLarge
@@ -163,21 +182,20 @@ func (c *call) bufferBody() error {
 		limit += envelopeBytes // The tag and the length of the batch's only request take as much.
 	}
 	if c.request.ContentLength > limit {
-		return errTooLarge
+		return 0, errTooLarge
 	}
-	data, err := io.ReadAll(io.LimitReader(c.body, limit+1))
+	parts, size, err := readParts(c.body, int(limit)+1, nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	c.gzipBody.releaseMessage()
-	if int64(len(data)) > limit && c.gzipBody != nil {
-		return errExpandsTooFar
-	} else if int64(len(data)) > limit {
-		return errTooLarge
+	if int64(size) > limit && c.gzipBody != nil {
+		return 0, errExpandsTooFar
+	} else if int64(size) > limit {
+		return 0, errTooLarge
 	}
-	// A MultiReader drops data once it has been read, so that the call does not hold it while it waits.
-	c.request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(data)))
-	return nil
+	c.request.Body = io.NopCloser(&parts)
+	return size, nil
 }
 
 // reserveResponse accounts for about size further bytes of the response until the call ends.

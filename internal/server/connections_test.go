@@ -28,7 +28,7 @@ func (n *testNode) startSecondServer(t *testing.T) *testNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	second := &testNode{local: n.local, server: New(Config{Backend: n, Owners: n.owners}), url: "http://" + listener.Addr().String()}
-	second.server.limits, second.httpClient = newLimits(96), &http.Client{Transport: new(http.Transport)}
+	second.server.limits, second.httpClient = newLimits(96, 0), &http.Client{Transport: new(http.Transport)}
 	go func() { _ = second.server.Serve(listener) }()
 	t.Cleanup(func() { _ = second.server.httpServer.Close() })
 	return second

@@ -81,26 +81,26 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 		return io.MultiReader(bytes.NewReader(prefix), payload), nil
 	}
 	// The envelope needs the length first. One byte past the limit makes Connect refuse the message.
-	parts := net.Buffers{prefix}
 	expanded, err := gzip.NewReader(payload)
-	length := 0
-	for partBytes := 1 << 10; err == nil && length <= b.maxBytes; partBytes = min(2*partBytes, largeMessageBytes) {
-		if length >= largeMessageBytes {
-			if err := b.quota.Reserve(partBytes); err != nil {
-				return nil, err
-			}
-			b.reservedBytes += partBytes
-		}
-		var part bytes.Buffer
-		_, err = io.CopyN(&part, expanded, int64(partBytes))
-		parts, length = append(parts, part.Bytes()), length+part.Len()
+	var parts net.Buffers
+	var length int
+	if err == nil {
+		parts, length, err = readParts(expanded, b.maxBytes+1, b.reserve)
 	}
 	if err == nil || errors.Is(err, io.EOF) {
 		_, err = io.Copy(io.Discard, payload)
 	}
 	prefix[0] &^= compressedFlag
 	binary.BigEndian.PutUint32(prefix[1:], uint32(length))
-	return &parts, err
+	return io.MultiReader(bytes.NewReader(prefix), &parts), err
+}
+
+func (b *gzipBody) reserve(size int) error {
+	err := b.quota.Extend(b.reservedBytes, size)
+	if err == nil {
+		b.reservedBytes += size
+	}
+	return err
 }
 
 // releaseMessage accepts a nil body.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
@@ -15,10 +16,14 @@ const (
 	maxReceivingBytes = 64 << 20
 	// maxTopologyRequestBytes limits a request of ApplyTopology. The file of a city has 8 MB.
 	maxTopologyRequestBytes = 48 << 20
-	// maxResponseBytes limits large read responses that clients have not received yet. Watches have
-	// an allowance of the same size for their events, and wait for it.
+	// maxResponseBytes limits large read responses that clients have not received yet.
 	maxResponseBytes = 256 << 20
-	// largeMessageBytes is the size from which a message counts against the two limits above and
+	// maxWatchEventBytes is the same for watch events, which wait for it.
+	maxWatchEventBytes = 64 << 20
+	// fullMemoryLimit is the memory of a node from which the four limits on bytes have these values, and together take a
+	// third of it. Below, they shrink in proportion. The rest is for the node's state, uncounted copies and garbage.
+	fullMemoryLimit = 3 * (maxPendingWriteBytes + maxReceivingBytes + maxResponseBytes + maxWatchEventBytes)
+	// largeMessageBytes is the size from which a message counts against these limits and
 	// must travel within transferTimeout. Smaller ones are bounded by the number of calls.
 	largeMessageBytes = 64 << 10
 	// maxNodeCallCount limits the reads and status calls that wait for the node. It admits the city's
@@ -39,6 +44,8 @@ const (
 	// times that, so that one stream under backpressure does not stall the others.
 	streamWindowBytes     = 512 << 10
 	connectionWindowBytes = 4 * streamWindowBytes
+	// maxFrameBytes is also the buffer that a caller with net/http keeps for each open stream. The default makes that 512 KiB.
+	maxFrameBytes = 16 << 10
 )
 
 // Timeouts that release what a slow or dead client holds.
@@ -60,6 +67,9 @@ const (
 
 // limits holds the state of the node-wide limits.
 type limits struct {
+	// sharedPendingBytes is the usage of pendingWriteBytes from which clients are slowed down.
+	sharedPendingBytes int64
+
 	pendingWriteBytes, receivingBytes *quota.Limit
 	responseBytes, watchEventBytes    *quota.Memory
 	nodeCalls, unaryCalls, streams    *quota.Limit
@@ -69,21 +79,27 @@ type limits struct {
 	connections, streamConnections, dialedConnections *quota.Limit
 }
 
-func newLimits(descriptorLimit int64) limits {
+// newLimits takes a memoryLimit of 0 for none.
+func newLimits(descriptorLimit, memoryLimit int64) limits {
+	scale := func(maxBytes int64) int64 {
+		return maxBytes * min(cmp.Or(memoryLimit, fullMemoryLimit), fullMemoryLimit) / fullMemoryLimit
+	}
 	acceptedCount, dialedCount := divideDescriptors(descriptorLimit)
 	return limits{
+		sharedPendingBytes: min(sharedPendingBytes, scale(maxPendingWriteBytes)/2),
+
 		connections:       quota.NewLimit("connections", acceptedCount),
 		streamConnections: quota.NewLimit("stream_connections", acceptedCount-acceptedCount/8),
 		dialedConnections: quota.NewLimit("dialed_connections", dialedCount),
-		pendingWriteBytes: quota.NewLimit("pending_write_bytes", maxPendingWriteBytes),
-		receivingBytes:    quota.NewLimit("receiving_bytes", maxReceivingBytes),
-		responseBytes:     quota.NewMemory("response_bytes", maxResponseBytes),
+		pendingWriteBytes: quota.NewLimit("pending_write_bytes", scale(maxPendingWriteBytes)),
+		receivingBytes:    quota.NewLimit("receiving_bytes", scale(maxReceivingBytes)),
+		responseBytes:     quota.NewMemory("response_bytes", scale(maxResponseBytes)),
 		nodeCalls:         quota.NewLimit("pending_reads", maxNodeCallCount),
 		unaryCalls:        quota.NewLimit("unary_calls", maxUnaryCallCount),
 		streams:           quota.NewLimit("streams", maxStreamCount),
 		forwardedCalls:    quota.NewLimit("forwarded_calls", maxForwardedCount),
 		forwardedTiles:    quota.NewLimit("forwarded_tiles", maxForwardedCount),
-		watchEventBytes:   quota.NewMemory("watch_event_bytes", maxResponseBytes),
+		watchEventBytes:   quota.NewMemory("watch_event_bytes", scale(maxWatchEventBytes)),
 	}
 }
 

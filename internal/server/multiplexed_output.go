@@ -67,10 +67,12 @@ func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, respons
 	for len(responses) > 0 {
 		count, size := measureBatch(responses, largeMessageBytes, func(response *watchResponse) int { return response.size })
 		if size < largeMessageBytes {
-			m.sendWatchResponses(&output, responses[:count])
+			output.err = m.sendWatchResponses(&output, responses[:count])
 		} else {
-			large := slices.Clone(responses[:count])
-			go m.sendLarge(func(output *frameBuffer) { m.sendWatchResponses(output, large) })
+			large := responses[0]
+			go m.sendLarge(func(output *frameBuffer) {
+				output.err = large.sendWithinLimit(m.server.lifetime, func() error { return m.sendWatchResponses(output, []watchResponse{large}) })
+			})
 		}
 		responses = responses[count:]
 	}
@@ -109,7 +111,7 @@ func (m *multiplexer) appendReply(output *frameBuffer, queued reply) {
 }
 
 // sendWatchResponses writes responses together with the frames in output.
-func (m *multiplexer) sendWatchResponses(output *frameBuffer, responses []watchResponse) {
+func (m *multiplexer) sendWatchResponses(output *frameBuffer, responses []watchResponse) error {
 	earlierBytes := len(output.Data)
 	m.server.encodeUnexpired(responses, func(now time.Duration) {
 		output.Data = output.Data[:earlierBytes]
@@ -123,4 +125,5 @@ func (m *multiplexer) sendWatchResponses(output *frameBuffer, responses []watchR
 			m.server.finishResponse(&responses[index])
 		}
 	}
+	return output.err
 }

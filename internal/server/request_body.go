@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"time"
 
@@ -59,7 +60,7 @@ func (b *meteredBody) readSource(destination []byte) (int, error) {
 	// The part of a message beyond maxBytes is discarded, and so needs no reservation.
 	if missing := min(b.messageBytes, b.maxBytes) - b.reservedBytes; b.err == nil && b.messageBytes > largeMessageBytes {
 		b.startDeadline()
-		if b.err = b.quota.Reserve(missing); b.err == nil {
+		if b.err = b.quota.Extend(b.reservedBytes, missing); b.err == nil {
 			b.reservedBytes += missing
 		}
 	}
@@ -97,4 +98,26 @@ func (b *meteredBody) stopDeadline() {
 		b.hasDeadline = false
 		b.writer.setReadDeadline(time.Time{})
 	}
+}
+
+// readParts reads source to its end, or at least until maxBytes. Unlike io.ReadAll it copies nothing, and its result drops
+// what has been read from it. reserve, unless nil, is asked for each part beyond largeMessageBytes.
+func readParts(source io.Reader, maxBytes int, reserve func(int) error) (parts net.Buffers, size int, err error) {
+	for partBytes := 512; err == nil && size < maxBytes; partBytes = min(2*partBytes, largeMessageBytes) {
+		if reserve != nil && size >= largeMessageBytes {
+			if err := reserve(partBytes); err != nil {
+				return nil, 0, err
+			}
+		}
+		part := make([]byte, 0, partBytes)
+		for count := 0; err == nil && len(part) < partBytes && size < maxBytes; size += count {
+			count, err = source.Read(part[len(part):partBytes])
+			part = part[:len(part)+count]
+		}
+		parts = append(parts, part)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return parts, size, err
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func startLargeOverlap(t *testing.T) *testNode {
 	west := startCluster(t).west
 	west.commitIncompressibleNotes(t, 100)
 	for _, memory := range []*quota.Memory{west.server.limits.responseBytes, west.server.limits.watchEventBytes} {
-		memory.Usage.Add(maxResponseBytes - 20<<20)
+		memory.Usage.Add(memory.Capacity - 20<<20)
 	}
 	return west
 }
@@ -118,7 +119,7 @@ func TestForwardedSnapshotWaitsForMemory(t *testing.T) {
 	cluster.west.commitWrites(t, newNoteWrite("large", strings.Repeat("t", 64<<10)))
 	memory, isEvicted := cluster.spare.server.limits.watchEventBytes, make(chan struct{})
 	stalled := memory.NewHolder(func() uint64 { return 0 }, func() { close(isEvicted) })
-	stalled.Add(maxResponseBytes + 1)
+	stalled.Add(maxWatchEventBytes + 1)
 	go func() {
 		<-isEvicted
 		stalled.Close()
@@ -128,4 +129,13 @@ func TestForwardedSnapshotWaitsForMemory(t *testing.T) {
 		t.Errorf("the snapshot arrived after %d evictions, expected 1", memory.RefusalCount.Load())
 	}
 	waitUntil(t, "the memory is released", func() bool { return memory.Usage.Load() == 0 })
+}
+
+func TestLimitsOnBytesShareAThirdOfTheMemoryLimit(t *testing.T) {
+	for memoryLimit, expected := range map[int64]int64{0: 448 << 20, math.MaxInt64: 448 << 20, 210 << 20: 70 << 20} {
+		l := newLimits(1024, memoryLimit)
+		if actual := l.pendingWriteBytes.Capacity + l.receivingBytes.Capacity + l.responseBytes.Capacity + l.watchEventBytes.Capacity; actual != expected {
+			t.Errorf("a memory limit of %d leaves clients %d bytes, expected %d", memoryLimit, actual, expected)
+		}
+	}
 }

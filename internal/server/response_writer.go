@@ -18,6 +18,8 @@ type corkedWriter struct {
 	http.ResponseWriter
 	// held is nil unless the writer is corked.
 	held *codec.Message
+	// endDecoding releases the call's share of Server.decodingSlots, if it has one. A write may block, so it comes first.
+	endDecoding func()
 	// progress rises while the client takes the response.
 	progress atomic.Uint64
 
@@ -27,7 +29,7 @@ type corkedWriter struct {
 }
 
 func (w *corkedWriter) Write(data []byte) (int, error) {
-	if w.held == nil {
+	if w.endDecoding(); w.held == nil {
 		return quota.WriteInParts(w.ResponseWriter, data, &w.progress)
 	}
 	w.held.Data = append(w.held.Data, data...)
@@ -35,7 +37,7 @@ func (w *corkedWriter) Write(data []byte) (int, error) {
 }
 
 func (w *corkedWriter) Flush() {
-	if w.held == nil {
+	if w.endDecoding(); w.held == nil {
 		// The next Write reports a failure.
 		_ = http.NewResponseController(w.ResponseWriter).Flush()
 	}

@@ -103,6 +103,7 @@ type errorInterceptor struct{ metrics *metrics }
 
 func (i errorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		getCall(ctx).writer.endDecoding()
 		response, err := next(ctx, request)
 		return response, i.convertError(ctx, request.Spec(), err)
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
@@ -62,7 +63,9 @@ type Config struct {
 	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
-	Logger         *slog.Logger
+	// MemoryLimit is the number of bytes that the whole process may use, or 0. The limits on requests and responses follow it.
+	MemoryLimit int64
+	Logger      *slog.Logger
 	// Security is nil for a loopback cluster without credentials. The server then speaks cleartext
 	// HTTP/1.1 and HTTP/2, and rejects requests whose Host or Origin is not a loopback address.
 	Security *Security
@@ -95,6 +98,8 @@ type Server struct {
 	topologyCache topologyCache
 	// documentSemaphore admits one call at a time to Backend.RunTask, so that calls cannot starve the node's own tasks.
 	documentSemaphore *semaphore.Weighted
+	// decodingSlots limits the large unary requests that are being decoded.
+	decodingSlots chan struct{}
 	// conflictGeneration is the last generation for which this node, as the controller, has refused a competing file.
 	conflictGeneration atomic.Uint64
 
@@ -117,9 +122,10 @@ func New(config Config) *Server {
 		tryAddresses:    config.TryAddresses,
 		failureTimeout:  config.FailureTimeout,
 		errorWriter:     connect.NewErrorWriter(),
-		limits:          newLimits(getDescriptorLimit()),
+		limits:          newLimits(getDescriptorLimit(), config.MemoryLimit),
 
 		documentSemaphore: semaphore.NewWeighted(1),
+		decodingSlots:     make(chan struct{}, codec.MaxConversionCount),
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.metrics = newMetrics(s, config.Collectors)
@@ -137,6 +143,7 @@ func New(config Config) *Server {
 			MaxConcurrentStreams:          maxStreamCount,
 			MaxReceiveBufferPerConnection: connectionWindowBytes,
 			MaxReceiveBufferPerStream:     streamWindowBytes,
+			MaxReadFrameSize:              maxFrameBytes,
 			SendPingTimeout:               pingInterval,
 		},
 	}

@@ -63,7 +63,8 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 			return err
 		}
 		response := sink.prepareResponse()
-		if err = send(s.owners.GetOwnOwnership(tile), response.events, response.size); err == nil {
+		err = response.sendWithinLimit(ctx, func() error { return send(s.owners.GetOwnOwnership(tile), response.events, response.size) })
+		if err == nil {
 			s.finishResponse(&response)
 		}
 	}
@@ -97,13 +98,12 @@ func (o *watchOutput) sendResponse(owner node.Ownership, events []codec.WatchEve
 	}
 	var message any
 	if len(events) > 0 {
-		message = codec.Encoder(func(buffer []byte, convert codec.Converter) (output []byte, err error) {
+		message = codec.Encoder{Prototype: (*sheafv1.WatchResponse)(nil), Run: func(encode func(func([]byte) []byte)) {
 			responses := []watchResponse{{events: events, size: size, startTime: o.startTime, clock: o.clock.Load()}}
 			o.server.encodeUnexpired(responses, func(now time.Duration) {
-				output, err = convert((*sheafv1.WatchResponse)(nil), responses[0].appendMessage(buffer, now))
+				encode(func(buffer []byte) []byte { return responses[0].appendMessage(buffer, now) })
 			})
-			return output, err
-		})
+		}}
 	}
 	err := o.connection.Send(message)
 	if err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -38,6 +39,17 @@ func (w *watchSink) prepareResponse() watchResponse {
 	unsent := w.listUnsent()
 	count, size := measureBatch(unsent, largeMessageBytes, func(event *codec.WatchEvent) int { return event.Size })
 	return watchResponse{sink: w, events: unsent[:count], size: size, startTime: w.startTime}
+}
+
+// sendWithinLimit calls send, which encodes and writes the response, once there is memory for that.
+func (r *watchResponse) sendWithinLimit(ctx context.Context, send func() error) error {
+	if size := min(r.size, codec.MaxEventBytes); size >= largeMessageBytes {
+		if err := r.sink.memory.BeginEncoding(ctx, size); err != nil {
+			return err
+		}
+		defer r.sink.memory.EndEncoding(size)
+	}
+	return send()
 }
 
 // encodeUnexpired is the exit of every watch event. It calls encode, whose output the caller then writes at once.

@@ -97,9 +97,9 @@ func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePi
 
 // isFull reports whether further requests should wait for hasCapacity.
 func (p *writePipeline) isFull() bool {
-	pendingBytes := p.pendingBytes.Load()
+	pendingBytes, limits := p.pendingBytes.Load(), &p.server.limits
 	return pendingBytes >= maxStreamPendingBytes ||
-		pendingBytes >= minStreamPendingBytes && p.server.limits.pendingWriteBytes.Usage.Load() >= sharedPendingBytes
+		pendingBytes >= minStreamPendingBytes && limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes
 }
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.

@@ -112,6 +112,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		defer profiler.Close()
 	}
 	d.loop.prefaulter = reserveHeap(d.config.File.Local.PreferredTileCount)
+	memoryLimit := applyMemoryLimit()
 	// The data directory is locked first, so that a second process reports it and not a busy port.
 	disk, err := d.loadNode()
 	if errors.Is(err, storage.ErrWrongIdentity) && d.config.File.absence != nil {
@@ -142,6 +143,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		FileNodes:       d.listFileNodes(),
 		TryAddresses:    d.tryAddresses,
 		FailureTimeout:  d.config.Node.FailureTimeout,
+		MemoryLimit:     memoryLimit,
 		Logger:          d.logger,
 		Security:        newSecurity(identity),
 		AllowedOrigins:  d.config.AllowedOrigins,

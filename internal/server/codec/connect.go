@@ -2,7 +2,6 @@ package codec
 
 import (
 	"bytes"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -17,12 +16,11 @@ type Message struct {
 	Data      []byte
 }
 
-// Encoder is a message that is encoded only when Connect is about to write it. It appends the wire format to buffer,
-// and returns what convert makes of that.
-type Encoder func(buffer []byte, convert Converter) ([]byte, error)
-
-// Converter turns a message in the wire format into the encoding of a call.
-type Converter func(prototype proto.Message, data []byte) ([]byte, error)
+// Encoder is a message that is encoded only when Connect is about to write it. It calls encode, and again to replace the result.
+type Encoder struct {
+	Prototype proto.Message
+	Run       func(encode func(appendWireFormat func([]byte) []byte))
+}
 
 // WriteRequest is a sheaf.v1.WriteRequest in the protobuf wire format.
 type WriteRequest struct{ Data []byte }
@@ -42,7 +40,9 @@ func (Binary) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	case *Message:
 		return append(buffer, encoded.Data...), nil
 	case Encoder:
-		return encoded(buffer, func(_ proto.Message, data []byte) ([]byte, error) { return data, nil })
+		output := buffer
+		encoded.Run(func(appendWireFormat func([]byte) []byte) { output = appendWireFormat(output[:len(buffer)]) })
+		return output, nil
 	default:
 		return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 	}
@@ -69,14 +69,23 @@ type JSON struct{ ContentType string }
 func (c JSON) Name() string { return c.ContentType }
 
 // Marshal implements connect.Codec.
-func (JSON) Marshal(message any) ([]byte, error) {
+func (c JSON) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend makes Connect reuse its buffers. It would add the result of each Marshal to its pool, and take none out.
+func (JSON) MarshalAppend(buffer []byte, message any) (output []byte, err error) {
 	switch encoded := message.(type) {
 	case *Message:
-		return ConvertToJSON(encoded.Prototype, encoded.Data)
+		return AppendJSON(buffer, encoded.Prototype, encoded.Data)
 	case Encoder:
-		return encoded(nil, ConvertToJSON)
+		output = buffer
+		encoded.Run(func(appendWireFormat func([]byte) []byte) {
+			if err == nil {
+				output, err = AppendJSON(output[:len(buffer)], encoded.Prototype, appendWireFormat(nil))
+			}
+		})
+		return output, err
 	default:
-		return protojson.Marshal(message.(proto.Message))
+		return protojson.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 	}
 }
 
@@ -85,29 +94,19 @@ func (JSON) Unmarshal(data []byte, message any) error {
 	if data = bytes.TrimPrefix(data, []byte("\ufeff")); len(data) == 0 {
 		return nil
 	}
+	defer limitConcurrency(len(data))()
 	request, isEncoded := message.(*WriteRequest)
 	if !isEncoded {
 		return unmarshalGenerated(protojson.Unmarshal, data, message.(proto.Message))
 	}
 	generated := new(sheafv1.WriteRequest)
+	if transcoded, isTranscoded := appendFromJSON(request.Data[:0], generated, data); isTranscoded {
+		request.Data = transcoded
+		return nil
+	}
 	err := unmarshalGenerated(protojson.Unmarshal, data, generated)
 	if err == nil {
 		request.Data, err = proto.MarshalOptions{}.MarshalAppend(request.Data[:0], generated)
 	}
 	return err
 }
-
-// largeDecodeMutex admits one large message at a time to the generated decoders. A list of empty
-// messages grows about fortyfold in them, before any limit on its length can be checked.
-var largeDecodeMutex sync.Mutex
-
-func unmarshalGenerated(unmarshal func([]byte, proto.Message) error, data []byte, message proto.Message) error {
-	if len(data) > maxConcurrentDecodeBytes {
-		largeDecodeMutex.Lock()
-		defer largeDecodeMutex.Unlock()
-	}
-	return unmarshal(data, message)
-}
-
-// maxConcurrentDecodeBytes keeps one decoder under 10 MB.
-const maxConcurrentDecodeBytes = 256 << 10

@@ -14,28 +14,30 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// jsonExpansion is about the size of cells in JSON, as a multiple of their size in the wire format.
-const jsonExpansion = 3
+// JSONExpansion is about the size of cells in JSON, as a multiple of their size in the wire format.
+const JSONExpansion = 3
 
 // errNotTranscoded reports input that only the generated decoder handles.
 var errNotTranscoded = errors.New("the message is malformed, repeats a field, or has a field of an unsupported kind")
 
-// ConvertToJSON returns what protojson makes of a message in the wire format, but for white space.
+// AppendJSON appends what protojson makes of a message in the wire format, but for white space.
 // prototype gives the type, and may be a nil pointer.
 //
 // Responses with cells or write results are transcoded directly, which is several times faster than
 // building the generated structs (journal/json-responses.md). Anything else goes through those structs.
-func ConvertToJSON(prototype proto.Message, data []byte) ([]byte, error) {
-	message := prototype.ProtoReflect()
-	output := make([]byte, 0, jsonExpansion*len(data))
-	if output, err := new(transcoder).appendObject(output, getJSONSchema(message.Descriptor()), data); err == nil {
+func AppendJSON(buffer []byte, prototype proto.Message, data []byte) ([]byte, error) {
+	defer limitConcurrency(JSONExpansion * len(data))()
+	message, t := prototype.ProtoReflect(), transcoderPool.Get().(*transcoder)
+	buffer = slices.Grow(buffer, JSONExpansion*len(data))
+	if output, err := t.appendObject(buffer, getJSONSchema(message.Descriptor()), data); err == nil {
+		transcoderPool.Put(t)
 		return output, nil
 	}
 	generated := message.Type().New().Interface()
 	if err := proto.Unmarshal(data, generated); err != nil {
 		return nil, err
 	}
-	return protojson.Marshal(generated)
+	return protojson.MarshalOptions{}.MarshalAppend(buffer, generated)
 }
 
 // jsonSchema holds the fields of a message by number. It leaves out those that are not transcoded.
@@ -43,7 +45,8 @@ type jsonSchema [64]*jsonField
 
 type jsonField struct {
 	// index is the position in the declaration of the message.
-	index int
+	index  int
+	number protowire.Number
 	// prefix is the quoted name with its colon, and the bracket of a list.
 	prefix   string
 	kind     protoreflect.Kind
@@ -88,7 +91,7 @@ func getJSONSchema(descriptor protoreflect.MessageDescriptor) *jsonSchema {
 
 func newJSONField(field protoreflect.FieldDescriptor, wireType protowire.Type) *jsonField {
 	f := &jsonField{
-		index: field.Index(), prefix: strconv.Quote(field.JSONName()) + ":", kind: field.Kind(), wireType: wireType,
+		index: field.Index(), number: field.Number(), prefix: strconv.Quote(field.JSONName()) + ":", kind: field.Kind(), wireType: wireType,
 		isList: field.IsList(), omitsZero: !field.IsList() && !field.HasPresence(), exclusionMask: 1 << field.Number(),
 	}
 	if f.isList {
@@ -121,6 +124,8 @@ type transcoder struct {
 	values []fieldValue
 }
 
+var transcoderPool = sync.Pool{New: func() any { return new(transcoder) }}
+
 func (t *transcoder) appendObject(output []byte, schema *jsonSchema, input []byte) (_ []byte, err error) {
 	start := len(t.values)
 	if err := t.pushValues(schema, input); err != nil {
@@ -143,6 +148,7 @@ func (t *transcoder) appendObject(output []byte, schema *jsonSchema, input []byt
 			output = append(output, ']')
 		}
 	}
+	clear(t.values[start:])
 	t.values = t.values[:start]
 	return append(output, '}'), nil
 }

@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -72,7 +73,7 @@ func FuzzConvertToJSONEqualsProtojson(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, typeIndex uint8, data []byte) {
 		generated := responses[int(typeIndex)%len(responses)].ProtoReflect().Type().New().Interface()
-		actual, err := ConvertToJSON(generated, data)
+		actual, err := AppendJSON(nil, generated, data)
 		if expectedErr := proto.Unmarshal(data, generated); (err == nil) != (expectedErr == nil) {
 			t.Fatalf("error is %v, expected %v", err, expectedErr)
 		} else if err != nil {
@@ -81,6 +82,37 @@ func FuzzConvertToJSONEqualsProtojson(f *testing.F) {
 		expected, err := protojson.Marshal(generated)
 		if err != nil || compactJSON(t, actual) != compactJSON(t, expected) {
 			t.Fatalf("JSON is %s, expected %s (error %v)", actual, expected, err)
+		}
+	})
+}
+
+const usualWriteRequest = `{"tile": "west", "producerId": "p", "sequence": "0", "writes": [
+	{"strip": "s", "field": "f", "key": "\u00e9\n", "value": {"integer": -7}, "precondition": {"versions": [{"timestamp": "18446744073709551615", "origin": "o"}]}},
+	{"value": {"number": 1e-7}, "delete": false}, {"value": {"text": ""}, "precondition": {}}, {"delete": true}]} `
+
+func TestUsualWriteRequestIsTranscoded(t *testing.T) {
+	if _, isTranscoded := appendFromJSON(nil, (*sheafv1.WriteRequest)(nil), []byte(usualWriteRequest)); !isTranscoded {
+		t.Error("the request was left to protojson")
+	}
+}
+
+func FuzzTranscodedWriteRequestEqualsProtojson(f *testing.F) {
+	for _, seed := range []string{
+		usualWriteRequest, usualWriteRequest + "{}", usualWriteRequest[:80], `{"tile": "a", "tile": "b"}`, `{"tile": null}`, `{"tile": 1}`, "{\"tile\": \"\xff\"}",
+		`{"tile": "\ud800"}`, `{"til": ""}`, `{"producer_id": "p"}`, `{"afterSequences": [1]}`, `{"writes": {}}`, `{"writes": [{},]}`, `{"writes": [null]}`,
+		`{"sequence": "+1"}`, `{"sequence": "01"}`, `{"sequence": -1}`, `{"sequence": 1e2}`, `{"sequence": " 1"}`, `{"sequence": ""}`, `{"sequence": true}`,
+		`{"writes": [{"value": {"integer": "-01"}}]}`, `{"writes": [{"value": {"number": 1e999}}]}`, `{"writes": [{"value": {"integer": 1, "text": ""}}]}`,
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var actual, expected sheafv1.WriteRequest
+		data, isTranscoded := appendFromJSON(nil, &actual, text)
+		if !isTranscoded {
+			return
+		}
+		if err := errors.Join(proto.Unmarshal(data, &actual), protojson.Unmarshal(text, &expected)); err != nil || !proto.Equal(&actual, &expected) {
+			t.Fatalf("the request is %v, expected %v (error %v)", &actual, &expected, err)
 		}
 	})
 }

@@ -43,6 +43,7 @@ func ConvertOverlapState(state *node.OverlapState) *sheafv1.OverlapState {
 
 // AppendReadOverlapResponse appends a sheaf.v1.ReadOverlapResponse with sorted cells.
 func AppendReadOverlapResponse(buffer []byte, result *node.OverlapResult) ([]byte, error) {
+	defer limitConcurrency(EstimateSize(result.Cells))()
 	state := ConvertOverlapState(&result.OverlapState)
 	response := &sheafv1.ReadOverlapResponse{
 		Status: state.Status, Version: state.Version, Reason: state.Reason,
@@ -59,6 +60,7 @@ func AppendReadOverlapResponse(buffer []byte, result *node.OverlapResult) ([]byt
 
 // AppendReadTileResponse appends a sheaf.v1.ReadTileResponse with sorted cells and overlaps.
 func AppendReadTileResponse(buffer []byte, request *node.ReadTileRequest, result *node.TileResult) ([]byte, error) {
+	defer limitConcurrency(EstimateSize(result.Cells))()
 	conflictCounts := make(map[*topology.LocalOverlap]uint32)
 	for _, content := range sortCells(result.Cells) {
 		var hasConflicts bool

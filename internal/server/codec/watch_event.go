@@ -91,6 +91,7 @@ func (e *WatchEvent) AdvanceToNextPart() {
 // Append appends one element of sheaf.v1.WatchResponse.events. If not all cells fit, it unsettles the event, because
 // a part is not the agreed version.
 func (e *WatchEvent) Append(buffer []byte) []byte {
+	defer limitConcurrency(e.Size)()
 	state := &e.OverlapState
 	buffer, start := beginMessage(buffer, tagWatchEvents)
 	buffer = append(appendString(buffer, tagEventOverlap, state.Overlap.Name), e.encodedCells...)

@@ -109,6 +109,10 @@ func (a *remoteAttempt) convertError(ctx context.Context, err error) error {
 	if limit, isLocal := errors.AsType[*node.Error](err); isLocal && limit.Code == node.CodeResourceExhausted {
 		return limit
 	}
+	// The other node is told the deadline in whole milliseconds, and so may reach it first.
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		err = errSilent
+	}
 	failure, _ := errors.AsType[*connect.Error](err)
 	if failure == nil || !connect.IsWireError(failure) {
 		if ctx.Err() != nil {

@@ -19,7 +19,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
@@ -33,8 +32,6 @@ const (
 	minClockInterval = 10 * time.Millisecond
 	// relayCopyCount is the number of copies in which a relayed response is in memory at once.
 	relayCopyCount = 3
-	// memoryPollInterval is the delay between two attempts of a large response to get its memory.
-	memoryPollInterval = 5 * time.Millisecond
 )
 
 // ClockPairing holds a reading of another node's clock, and a node time that is no earlier than that reading.
@@ -92,13 +89,12 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 
 // waitForMemory follows each read of a response, while flow control keeps the rest at the owner. Its size is not
 // known yet, so it takes the share of the largest.
-func (r *watchRelay) waitForMemory(ctx context.Context, byteCount int) (err error) {
-	r.receivedBytes += byteCount
-	for err == nil && r.receivedBytes >= quota.MinEvictedBytes && r.Memory.HeldBytes() == 0 && !r.Memory.AddUnlessExhausted(relayCopyCount*codec.MaxEventBytes) {
-		err = wait.Sleep(ctx, memoryPollInterval)
-	}
+func (r *watchRelay) waitForMemory(ctx context.Context, byteCount int) error {
 	r.Memory.RecordProgress()
-	return err
+	if r.receivedBytes += byteCount; r.receivedBytes < quota.MinEvictedBytes || r.Memory.HeldBytes() > 0 {
+		return nil
+	}
+	return r.Memory.WaitAndAdd(ctx, relayCopyCount*codec.MaxEventBytes)
 }
 
 // relayResponse passes on the next response, and reports to the owner which of its events expired on the way.

@@ -28,8 +28,11 @@ func NewLimit(name string, capacity int64) *Limit {
 
 // Reserve takes amount, or returns a refusal. An unused Limit admits any amount, so that a response
 // larger than the capacity can still be read.
-func (q *Limit) Reserve(amount int) error {
-	if usage := q.Usage.Add(int64(amount)); usage > q.Capacity && usage > int64(amount) {
+func (q *Limit) Reserve(amount int) error { return q.Extend(0, amount) }
+
+// Extend is Reserve for a caller that holds heldAmount already, which does not count as use by others.
+func (q *Limit) Extend(heldAmount, amount int) error {
+	if usage := q.Usage.Add(int64(amount)); usage > q.Capacity && usage > int64(heldAmount+amount) {
 		q.Release(amount)
 		q.RefusalCount.Add(1)
 		return q.Overload

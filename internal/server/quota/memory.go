@@ -1,12 +1,15 @@
 package quota
 
 import (
+	"context"
 	"io"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -18,11 +21,15 @@ const (
 	MinEvictedBytes = 16 << 10
 	// progressBytes is the part of a response whose transfer counts as progress.
 	progressBytes = 64 << 10
+	// pollInterval is the delay between two attempts of a holder that waits for memory.
+	pollInterval = 5 * time.Millisecond
 )
 
 // Memory is a quota on what clients have not received yet. Clients that stop reading cannot keep it from others.
 type Memory struct {
 	*Limit
+	// encoded is the part of the usage that BeginEncoding has admitted.
+	encoded *Limit
 	// remainingScanCount is above 0 while the goroutine of evictStalledHolders runs.
 	remainingScanCount atomic.Int32
 
@@ -32,11 +39,13 @@ type Memory struct {
 
 // NewMemory returns an unused Memory.
 func NewMemory(name string, capacity int64) *Memory {
-	return &Memory{Limit: NewLimit(name, capacity), holders: map[*Holder]struct{}{}}
+	return &Memory{Limit: NewLimit(name, capacity), encoded: NewLimit(name, capacity), holders: map[*Holder]struct{}{}}
 }
 
 // Holder is the share of a Memory that one call, watch or connection holds.
 type Holder struct {
+	// Weight is what each held byte costs. It is 1 unless it is set before the first use.
+	Weight int
 	memory *Memory
 	// getProgress returns a number that changes while the client reads. evict makes the holder close soon.
 	getProgress func() uint64
@@ -53,7 +62,7 @@ type Holder struct {
 
 // NewHolder returns a holder that the caller must close.
 func (m *Memory) NewHolder(getProgress func() uint64, evict func()) *Holder {
-	holder := &Holder{memory: m, getProgress: getProgress, evict: evict}
+	holder := &Holder{Weight: 1, memory: m, getProgress: getProgress, evict: evict}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.holders[holder] = struct{}{}
@@ -62,12 +71,12 @@ func (m *Memory) NewHolder(getProgress func() uint64, evict func()) *Holder {
 
 // Reserve takes size bytes, or returns a refusal.
 func (h *Holder) Reserve(size int) error {
-	if err := h.memory.Reserve(size); err != nil {
+	if err := h.memory.Extend(h.Weight*h.HeldBytes(), h.Weight*size); err != nil {
 		h.memory.reportContention()
 		return err
 	}
 	h.Add(size)
-	h.memory.Release(size)
+	h.memory.Release(h.Weight * size)
 	return nil
 }
 
@@ -77,7 +86,7 @@ func (h *Holder) Add(size int) {
 	defer h.mutex.Unlock()
 	if !h.isClosed {
 		h.heldBytes += size
-		h.memory.Usage.Add(int64(size))
+		h.memory.Usage.Add(int64(h.Weight * size))
 	}
 }
 
@@ -87,15 +96,36 @@ func (h *Holder) Resize(size int) { h.Add(size - h.HeldBytes()) }
 // RecordProgress postpones an eviction, as the client's reading does.
 func (h *Holder) RecordProgress() { h.ownProgress.Add(1) }
 
-// AddUnlessExhausted is Add, and reports so, unless CheckExhausted holds.
-func (h *Holder) AddUnlessExhausted(size int) bool {
-	h.memory.mutex.Lock()
-	defer h.memory.mutex.Unlock()
-	if h.CheckExhausted() {
-		return false
+// WaitAndAdd is Add, once CheckExhausted no longer holds.
+func (h *Holder) WaitAndAdd(ctx context.Context, size int) error {
+	return h.waitUntil(ctx, func() bool {
+		h.memory.mutex.Lock()
+		defer h.memory.mutex.Unlock()
+		if h.CheckExhausted() {
+			return false
+		}
+		h.Add(size)
+		return true
+	})
+}
+
+// BeginEncoding waits until size of the held bytes may be encoded. Add can exceed the capacity many times over, since many
+// holders get one shared snapshot at once; their encodings are not shared. EndEncoding must follow, unless ctx ends first.
+func (h *Holder) BeginEncoding(ctx context.Context, size int) error {
+	return h.waitUntil(ctx, func() bool { return h.memory.encoded.Reserve(h.Weight*size) == nil })
+}
+
+// EndEncoding follows the write of what was encoded.
+func (h *Holder) EndEncoding(size int) { h.memory.encoded.Release(h.Weight * size) }
+
+// waitUntil keeps the holder from being evicted meanwhile, since its client is not at fault.
+func (h *Holder) waitUntil(ctx context.Context, isAdmitted func() bool) (err error) {
+	for err == nil && !isAdmitted() {
+		h.RecordProgress()
+		h.memory.reportContention()
+		err = wait.Sleep(ctx, pollInterval)
 	}
-	h.Add(size)
-	return true
+	return err
 }
 
 // HeldBytes returns the size of the share.
@@ -111,7 +141,7 @@ func (h *Holder) Close() {
 		return
 	}
 	h.mutex.Lock()
-	h.memory.Release(h.heldBytes)
+	h.memory.Release(h.Weight * h.heldBytes)
 	h.heldBytes, h.isClosed = 0, true
 	h.mutex.Unlock()
 	h.memory.mutex.Lock()

@@ -1,10 +1,15 @@
 package quota
 
 import (
+	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
@@ -30,4 +35,40 @@ func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
 			t.Errorf("error %v and %d wrong evictions, expected that the stalled holder alone made room", err, evictionCount.Load())
 		}
 	})
+}
+
+func TestEncodingsStayWithinTheCapacityAndWaitersAreNotEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, holderCount = 1 << 20, 10
+		memory := NewMemory("test", 2*size)
+		var encodingCount atomic.Int32
+		var group sync.WaitGroup
+		for range holderCount {
+			ctx, evict := context.WithCancel(t.Context())
+			holder := memory.NewHolder(func() uint64 { return 0 }, evict)
+			holder.Add(size)
+			group.Go(func() {
+				defer holder.Close()
+				if err := holder.BeginEncoding(ctx, size); err != nil {
+					t.Errorf("a holder was evicted while it waited: %v", err)
+					return
+				}
+				if actual := encodingCount.Add(1); actual > 2 {
+					t.Errorf("%d holders encode at once, expected at most 2", actual)
+				}
+				_ = wait.Sleep(ctx, time.Minute) // The client does not read.
+				encodingCount.Add(-1)
+				holder.EndEncoding(size)
+			})
+		}
+		group.Wait()
+		time.Sleep(time.Second) // The scans end.
+	})
+}
+
+func TestOneCallerMayExceedAnOtherwiseUnusedLimit(t *testing.T) {
+	limit := NewLimit("test", 10)
+	if err := errors.Join(limit.Reserve(8), limit.Extend(8, 8)); err != nil || limit.Reserve(1) == nil {
+		t.Errorf("error %v and usage %d, expected that only the first caller exceeds the capacity", err, limit.Usage.Load())
+	}
 }

@@ -15,10 +15,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
+const typeScriptDirectory = "../client/typescript"
+
 // TestTypeScriptClient runs client/typescript/test against a cluster with credentials.
 func TestTypeScriptClient(t *testing.T) {
-	const packageDirectory = "../client/typescript"
-	_, moduleErr := os.Stat(filepath.Join(packageDirectory, "node_modules"))
+	_, moduleErr := os.Stat(filepath.Join(typeScriptDirectory, "node_modules"))
 	chromiumPath, chromiumErr := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM_PATH"), "chromium"))
 	if err := errors.Join(moduleErr, chromiumErr); err != nil {
 		if os.Getenv("SHEAF_REQUIRE_BROWSER") != "" {
@@ -49,7 +50,7 @@ func TestTypeScriptClient(t *testing.T) {
 		"closedUrl": "https://" + closedAddress, "allowedOrigin": allowedOrigin, "otherOrigin": startPageServer(),
 	}))(t)
 
-	command := exec.CommandContext(t.Context(), "npm", "--prefix", packageDirectory, "--silent", "test")
+	command := exec.CommandContext(t.Context(), "npm", "--prefix", typeScriptDirectory, "--silent", "test")
 	command.Env = append(os.Environ(), "CHROMIUM_PATH="+chromiumPath, "SHEAF_TEST_SETUP="+string(setup),
 		"NODE_EXTRA_CA_CERTS="+filepath.Join(credentialsDirectory, "ca.crt"))
 	output, err := command.CombinedOutput()

@@ -38,3 +38,8 @@
 With the scenario seed replaced by 1 to 12, six seeds fail one of the three balancing tests; seed 1 passes. In the three failures of a growing
 cluster that were traced, one new machine first carries most of the load as a backup, and loses up to a quarter of the mean over the next 20 s.
 A narrower band (0.92 to 1.09) for machines that have just been balanced changed nothing: six seeds failed again.
+
+## A declaration that had to be repeated
+
+A replica dropped a declaration on learning of any later committed epoch, also one that it had merely missed. It now keeps it if that epoch
+was begun without this process and still lists the same process of the lost node: such an epoch has neither used the declaration nor readmitted the machine.

@@ -62,7 +62,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		header = &l.staged.header
 	}
 	if request.IsCommitted && header.Epoch == epoch && l.committedEpoch != epoch {
-		l.noteCommitted(epoch)
+		l.noteCommitted(header)
 		h.Application.ObserveOwner(l.tile, from.node.ID, header.Tenure)
 	}
 	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()

@@ -258,7 +258,7 @@ func (e *election) planEpoch() []stored.Member {
 	case len(e.listMissing(&header)) > 0:
 	case e.phase == phaseFence && len(e.listWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
 	case l.owner != nil:
-		return e.planMembers(&header, e.approveChange(), l.listPlacement())
+		return e.planMembers(&header, e.approveChange(), l.listPartners(&header))
 	case l.loadError != nil:
 		e.obstacle = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
 	case !l.canOwn() || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:
@@ -267,7 +267,7 @@ func (e *election) planEpoch() []stored.Member {
 		if !header.GetMember(l.host.self.Node).IsVoter {
 			e.obstacle = "this node is not a voter"
 		}
-		return e.planMembers(&header, voterChange{}, l.listPlacement())
+		return e.planMembers(&header, voterChange{}, l.listPartners(&header))
 	}
 	return nil
 }
@@ -328,7 +328,7 @@ func (b *ballot) planSameMembers(e *election) []stored.Member {
 	if header.Epoch.Number == 0 {
 		return b.planFirstMembers(e.log.listPlacement())
 	}
-	return b.planMembers(&header, e.change, e.log.listPlacement())
+	return b.planMembers(&header, e.change, e.log.listPartners(&header))
 }
 
 // defersToOthers gives each better candidate one failure timeout.

@@ -67,6 +67,8 @@ type Log struct {
 	// lost is the node that an operator declared lost when the fence had the number lostAt, or 0.
 	lost   topology.NodeID
 	lostAt uint64
+	// lostProcess is that node's entry in the header at the time.
+	lostProcess stored.Process
 	// hasHadOwner reports that this process has known an owner of the tile.
 	hasHadOwner bool
 }
@@ -265,7 +267,7 @@ func (h *Host) DeclareLost(machine string) (tileCount int) {
 				continue
 			}
 			isRepeated := l.lost == node.node.ID
-			l.lost, l.lostAt = node.node.ID, l.fence.Number
+			l.lost, l.lostAt, l.lostProcess = node.node.ID, l.fence.Number, l.header.GetMember(node.node.ID).Process
 			if l.tile != topology.StateTile {
 				tileCount++
 			}
@@ -302,11 +304,13 @@ func (l *Log) noteSender(from sender) {
 	}
 }
 
-// noteCommitted records that epoch has committed. That completes what a declaration was needed for.
-func (l *Log) noteCommitted(epoch stored.Epoch) {
-	l.committedEpoch, l.hasHadOwner = epoch, true
+// noteCommitted records that the epoch of header has committed. That completes what a declaration was needed for, unless
+// the epoch was begun without this process, and has neither excluded the lost node nor readmitted it.
+func (l *Log) noteCommitted(header *stored.Header) {
+	l.committedEpoch, l.hasHadOwner = header.Epoch, true
 	l.host.releaseHandoverSlot(l)
-	if epoch.Number > l.lostAt {
+	isStillNeeded := header.GetMember(l.host.self.Node).Process != l.host.self && l.lostProcess.Node != 0 && header.GetMember(l.lost).Process == l.lostProcess
+	if header.Epoch.Number > l.lostAt && !isStillNeeded {
 		l.lost = 0
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -35,7 +36,7 @@ func (o *Owner) review() {
 		o.beginServing()
 	}
 	if o.phase == ownerServing && o.epoch == epochCommitted {
-		l.noteCommitted(l.header.Epoch)
+		l.noteCommitted(&l.header)
 	}
 	switch {
 	case o.phase == ownerStopped:
@@ -96,6 +97,9 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 		if l.header.CountVoters() == 2 {
 			return voterChange{added: b.node.ID}, true
 		}
+		if o.sharesMachineWithLastVoter() {
+			return voterChange{removed: l.lost, added: b.node.ID}, true
+		}
 		// A voter that moves is replaced in one epoch, once its replacement has the log.
 		if index := slices.IndexFunc(o.backups, func(other *backup) bool { return !other.isPlaced && o.hasPartnerBesides(other) }); index >= 0 && b.isCurrent() {
 			return voterChange{added: b.node.ID, removed: o.backups[index].node.ID}, true
@@ -108,6 +112,24 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 		}
 	}
 	return change, isDue
+}
+
+// sharesMachineWithLastVoter reports that a voter is declared lost during a move within the owner's machine. The
+// remaining two cannot commit together.
+func (o *Owner) sharesMachineWithLastVoter() bool {
+	return o.log.header.GetMember(o.log.lost).IsVoter && slices.ContainsFunc(o.backups, func(b *backup) bool {
+		return b.member.IsVoter && b.node.Machine == o.host.Topology.Self.Machine
+	})
+}
+
+// listPartners returns the placed nodes whose machines have no voter of header.
+func (l *Log) listPartners(header *stored.Header) []topology.NodeID {
+	nodes := l.host.Topology.NodesByID
+	return slices.DeleteFunc(l.listPlacement(), func(placed topology.NodeID) bool {
+		return slices.ContainsFunc(header.Members, func(member stored.Member) bool {
+			return member.IsVoter && nodes[member.Node] != nil && nodes[member.Node].Machine == nodes[placed].Machine
+		})
+	})
 }
 
 // hasPartnerBesides reports that the owner can commit without b.

@@ -302,7 +302,7 @@ func (o *Owner) commitEpoch() {
 func (o *Owner) beginServing() {
 	l := o.log
 	o.phase, o.servingSince, o.firstPreferred = ownerServing, o.host.Clock.Now, o.log.route.Node.ID
-	l.noteCommitted(l.header.Epoch)
+	l.noteCommitted(&l.header)
 	o.host.markUrgent()
 	if o.takeoverCount != nil {
 		*o.takeoverCount++

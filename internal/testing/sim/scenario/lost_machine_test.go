@@ -2,8 +2,11 @@ package scenario
 
 import (
 	"testing"
+	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
@@ -93,4 +96,50 @@ func TestDeclarationDoesNotCompleteExclusion(t *testing.T) {
 	s.require(s.disks[s.a].GetMember(s.b.ID).IsVoter, "the waiver to restore b as a voter")
 	s.awaitOwner(s.a, soleTile)
 	s.requireKept(committed)
+}
+
+// The tile moves from b to b2 on the same machine while c is excluded. Those two can never commit together.
+func TestDeclarationFindsAPartnerOnAnotherMachine(t *testing.T) {
+	for _, isB2Voter := range []bool{false, true} {
+		file := makePlacementFile(1, "abcxyz")
+		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "b2", Machine: "b", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"})
+		s := newScenario(t, file, 1, nil)
+		s.startAll()
+		a, b, b2, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("b2"), s.GetNode("c")
+		committed, copying := s.commit(a, privateKey), hold[wire.Append](s, a, b2)
+		s.Control(controller.Command{MoveTile: s.GetTileID(soleTile), ToNode: b2.ID})
+		s.RunFor(time.Second)
+		c.Leave(nil)
+		if s.RunFor(200 * time.Millisecond); isB2Voter {
+			s.remove(copying)
+			s.waitUntil("b2 to be a voter", observe(s, a, b2, func(m *wire.Append) bool { return m.Header.GetMember(b2.ID).IsVoter && !m.Header.IsChanging() }).hasMatched)
+		}
+		a.Machine.Wipe()
+		c.Start()
+		s.RunFor(settleTime)
+		declareLost(a, b, b2, c)
+		s.RunFor(settleTime)
+		s.requireLive(a, privateKey, committed)
+		s.commit(a, privateKey)
+	}
+}
+
+// b learns after the declaration that an epoch has committed, but a and c began that before it.
+func TestDeclarationOutlastsAnEpochThatStillNeedsTheLostVoter(t *testing.T) {
+	s := newReplicaSet(t, "abcxyz", 1, nil)
+	s.startAll()
+	s.b.Crash()
+	s.awaitOperation(s.beginMove(s.c))
+	committed := s.commit(s.a, privateKey)
+	s.a.Machine.Wipe()
+	s.isolate(s.b)
+	s.b.Start()
+	s.RunFor(100 * time.Millisecond)
+	declareLost(s.a, s.b)
+	s.Network.Heal()
+	s.RunFor(settleTime)
+	declareLost(s.a, s.c)
+	s.RunFor(settleTime)
+	s.requireLive(s.a, privateKey, committed)
+	s.commit(s.a, privateKey)
 }

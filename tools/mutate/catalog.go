@@ -8,6 +8,7 @@ const (
 	controllerDirectory  = "internal/core/controller/"
 	nodeDirectory        = "internal/core/node/"
 	sectionDirectory     = "internal/core/section/"
+	purgeDirectory       = "internal/core/purge/"
 	// runAtOnce replaces a call of AfterDurable with one that does not wait.
 	runAtOnce = "func(action func()) { action() }"
 )

@@ -8,12 +8,12 @@ var contentMutations = []mutation{
 		"TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides",
 	},
 	{
-		"show-uncommitted-wide-cell", "A third tile's cell is shown before its commit", nodeDirectory + "intake.go",
+		"show-uncommitted-wide-cell", "A third tile's cell is shown before its commit", nodeDirectory + "learn.go",
 		"state != stripOpen || isWide(strip)", "state != stripOpen && !isWide(strip)",
 		"TestCellOfWideStripIsNotShownBeforeItsCommit",
 	},
 	{
-		"show-before-open", "A learned cell is shown before the record that opens its strip commits", nodeDirectory + "intake.go",
+		"show-before-open", "A learned cell is shown before the record that opens its strip commits", nodeDirectory + "learn.go",
 		"state != stripOpen ||", "state == stripSealed ||",
 		"TestCellIsNotShownBeforeItsStripIsOpen",
 	},

@@ -30,7 +30,7 @@ var lineageMutations = []mutation{
 		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
 	},
 	{
-		"end-join-with-promise", "A new owner takes an inherited promise for the end of a join", "internal/core/node/purge.go",
+		"end-join-with-promise", "A new owner takes an inherited promise for the end of a join", purgeDirectory + "watermark.go",
 		"record.Type = stored.RecordJoin", "record.Type = stored.RecordWatermark",
 		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
 	},
@@ -76,7 +76,7 @@ var lineageMutations = []mutation{
 	},
 	{
 		"leave-before-final-cells", "A departure does not wait for the cells of the leaving tiles", nodeDirectory + "departure.go",
-		" || !logging.wave.HasFinalCells()", "",
+		" || !t.purger.FindWave(strip.Index).HasFinalCells()", "",
 		"TestRemovedTilesLeaveTheirWrites",
 	},
 	{

@@ -8,7 +8,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"backup-skips-fsync", "A backup acknowledges before its fsync", replicationDirectory + "backup.go",
-		"h.Disk.AfterDurable(func() {\n\t\th.message = ack.", runAtOnce + "(func() {\n\t\th.message = ack.", "",
+		"h.pendingAcks.Add(", "pendingAck.send(", "",
 	},
 	{
 		"skip-backup", "A write commits on the owner alone", replicationDirectory + "owner.go",

@@ -13,23 +13,23 @@ var purgeMutations = []mutation{
 		"purge/TestNothingIsPurgedWhileATileOfTheStripIsCutOff",
 	},
 	{
-		"watermark-before-cells", "A watermark enters the log before the learned cells that it covers", nodeDirectory + "purge.go",
+		"watermark-before-cells", "A watermark enters the log before the learned cells that it covers", purgeDirectory + "watermark.go",
 		"len(strip.Members) == 2 &&", "len(strip.Members) < 0 &&",
 		"purge/TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers",
 	},
 	{
 		"write-below-promise", "A write's timestamp ignores the promise", nodeDirectory + "write.go",
-		"max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp)", "n.clock.Wall",
+		"max(n.clock.Wall, t.purger.GetMinTimestamp(c.Strip))", "n.clock.Wall",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
-		"join-without-promise", "A tile that joins a strip writes before it inherits a promise", nodeDirectory + "purge.go",
+		"join-without-promise", "A tile that joins a strip writes before it inherits a promise", purgeDirectory + "watermark.go",
 		"promise == 0 && !strip.GetMember().IsFounder", "promise == 0 && false",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
 		"snapshot-omits-promise", "A snapshot omits the promise and the watermark", nodeDirectory + "snapshot.go",
-		"promise != 0 {", "promise != 0 && false {",
+		"; exists {", "; exists && false {",
 		"purge/TestSnapshotKeepsThePromise",
 	},
 	{
@@ -48,7 +48,7 @@ var purgeMutations = []mutation{
 		"purge/TestFarFutureClockAffectsOnlyTheKeysThatItWrote",
 	},
 	{
-		"write-drops-floor", "The record of a write omits the floor of its key", nodeDirectory + "purge.go",
+		"write-drops-floor", "The record of a write omits the floor of its key", purgeDirectory + "purger.go",
 		"floor := previous.GetFloor()", "var floor uint64",
 		"purge/TestRecordOfAWriteKeepsALearnedFloor",
 	},

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
+	"github.com/sarnhold-transit/sheafstore/internal/core/purge"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -18,14 +19,17 @@ type tileContent struct {
 	id        uint64
 	section   *section.Tile
 	producers *producer.Table
+	purger    *purge.Purger
 	// strips is parallel to the section's strips.
 	strips       []stripLogging
 	decompressor stored.Decompressor
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
-	return tileContent{node: n, id: n.random.Uint64()>>16 + 1, section: n.store.NewTile(tile), strips: make([]stripLogging, len(tile.Strips)),
-		producers: producer.NewTable(producer.Limits{Retention: n.config.ProducerRetention, MaxCount: n.config.MaxProducerCount, ReceiptBytes: n.config.ReceiptBytes})}
+	cells, limits := n.store.NewTile(tile), producer.Limits{Retention: n.config.ProducerRetention, MaxCount: n.config.MaxProducerCount, ReceiptBytes: n.config.ReceiptBytes}
+	return tileContent{
+		node: n, id: n.random.Uint64()>>16 + 1, section: cells, producers: producer.NewTable(limits), purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
+	}
 }
 
 // isOutdated reports that the tile needs a new tenure, because the node has compiled another definition.
@@ -87,7 +91,7 @@ func (c *tileContent) loadRecord(record *stored.Record) {
 	switch strip := c.section.StripsByStoredID[record.Strip]; {
 	case strip == nil:
 	case record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin:
-		c.applyWatermark(strip, record)
+		c.purger.ApplyRecord(strip, record)
 	case record.Type == stored.RecordOpen:
 		c.strips[strip.Index].state = stripOpen
 	default:

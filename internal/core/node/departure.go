@@ -66,9 +66,9 @@ func (t *ownedTile) followDeparture() {
 			d.phase = departureFencing
 			d.timer.SetAfter(0)
 			t.GetWave(strip)
-			t.schedulePurge()
+			t.purger.Schedule()
 		}
-		if wave := t.strips[index].wave; wave != nil {
+		if wave := t.purger.FindWave(index); wave != nil {
 			wave.SetDeparture(local, false)
 		}
 	}
@@ -94,7 +94,7 @@ func (t *ownedTile) advanceDeparture() {
 // isAwaitingSeal also waits for the end of a join, so that the strip keeps a member that can give later ones a promise and the cells.
 func (t *ownedTile) isAwaitingSeal(strip *section.Strip) bool {
 	logging := &t.strips[strip.Index]
-	return logging.isSealing && (logging.state != stripSealed || !logging.wave.HasFinalCells() || t.isJoining(strip))
+	return logging.isSealing && (logging.state != stripSealed || !t.purger.FindWave(strip.Index).HasFinalCells() || t.purger.IsJoining(strip))
 }
 
 // departureRecord is the pending record that ends a phase.
@@ -115,7 +115,7 @@ func (r *departureRecord) Finish(err error) {
 	}
 	for index := range t.strips {
 		if t.strips[index].isLeaving {
-			t.strips[index].wave.SetDeparture(t.section.Local, true)
+			t.purger.FindWave(index).SetDeparture(t.section.Local, true)
 		}
 	}
 }

@@ -49,9 +49,8 @@ const (
 	stripUncertain
 )
 
-// stripLogging says how the learned cells of a strip enter the log, and how its deleted ones leave it.
+// stripLogging says how the learned cells of a strip enter the log.
 type stripLogging struct {
-	stripPurging
 	stripDeparture
 	state       stripState
 	isStale     bool
@@ -125,12 +124,11 @@ func (t *ownedTile) logLearnedCells(maxBytes int, continues bool) {
 
 // Finish implements replication.Pending.
 func (r *learnedRecord) Finish(err error) {
-	for index := 0; err != nil && index < len(r.cells); index++ {
-		r.tile.markUnlogged(r.cells[index])
-	}
-	// Those cells are now behind the barriers.
-	for index := 0; err != nil && index < len(r.tile.strips); index++ {
-		r.tile.strips[index].nextWatermark = 0
+	if err != nil {
+		for _, c := range r.cells {
+			r.tile.markUnlogged(c)
+		}
+		r.tile.purger.HandleAbortedCells()
 	}
 	// The cells share an array with unlogged, which would keep them after their purge.
 	t, now := r.tile, r.tile.node.clock.Now

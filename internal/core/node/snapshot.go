@@ -182,8 +182,8 @@ func (s *snapshotter) appendCells(maxBytes int) {
 		if t.strips[cursor.strip].state != stripSealed {
 			s.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
 		}
-		if promise := t.strips[cursor.strip].promise; promise != 0 {
-			s.logMarker(makeWatermarkRecord(strip, promise, strip.Watermark, t.isJoining(strip)))
+		if record, exists := t.purger.MakeSnapshotRecord(strip); exists {
+			s.logMarker(record)
 		}
 		cursor.strip, cursor.serial = cursor.strip+1, 0
 	}

@@ -12,7 +12,7 @@ import (
 // A write must supersede everything that its tile has shown for the key. On a strip that the log marks as
 // open, an earlier owner may have shown cells that only the neighbour's log has. Such a strip is stale until
 // the new owner has synchronized with that neighbour, which takes a few round trips. So is a strip that the tile
-// has joined, until it has inherited a promise; see purge.go.
+// has joined, until it has inherited a promise; see package purge.
 
 // maxHoldDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
@@ -43,7 +43,7 @@ func (t *ownedTile) markStaleStrips() {
 			t.strips[index].isStale = true
 			t.staleCount++
 		}
-		if t.needsPromise(strip) {
+		if t.purger.NeedsPromise(strip) {
 			t.joinDeadline = t.node.clock.Now + maxJoinDuration
 		}
 	}
@@ -67,7 +67,7 @@ func (t *ownedTile) hasSynchronized(strip *topology.LocalStrip) bool {
 // HandleSynchronized implements agreement.Owner.
 func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 	for _, strip := range overlap.Strips {
-		if wave := t.strips[strip.Index].wave; wave != nil {
+		if wave := t.purger.FindWave(strip.Index); wave != nil {
 			wave.Poll()
 		}
 		if logging := &t.strips[strip.Index]; logging.isStale && t.hasSynchronized(strip) {
@@ -80,7 +80,7 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 
 func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 	for index := 0; (t.staleCount > 0 || t.joinDeadline != 0) && index < len(request.Writes); index++ {
-		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.needsPromise(t.section.Strips[strip.Index]) {
+		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.purger.NeedsPromise(t.section.Strips[strip.Index]) {
 			return strip
 		}
 	}
@@ -89,7 +89,7 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 
 func (t *ownedTile) admitWrite(request *WriteRequest) {
 	if !t.holdTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
-		if strip := t.findStaleStrip(request); strip != nil && t.needsPromise(t.section.Strips[strip.Index]) {
+		if strip := t.findStaleStrip(request); strip != nil && t.purger.NeedsPromise(t.section.Strips[strip.Index]) {
 			t.holdTimer.SetAfter(maxHoldDuration)
 		}
 	}

@@ -20,7 +20,6 @@ type ownedTile struct {
 
 	learnedLog
 	staleStrips
-	purger
 	departure departure
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
@@ -51,7 +50,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
-	t.startPurging()
+	t.purger.Start(purgeOwner{t}, &n.clock, n.config.PurgeDelay)
 	n.clock.Init(&t.departure.timer, t.advanceDeparture)
 	t.followDeparture()
 	if !n.claimTenure(tile.ID, owner.Tenure()) {
@@ -99,7 +98,7 @@ func (t *ownedTile) Deactivate() {
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
 	t.blockTimer.Stop()
-	t.purgeTimer.Stop()
+	t.purger.Stop()
 	t.departure.timer.Stop()
 }
 

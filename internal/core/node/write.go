@@ -163,12 +163,12 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), n.key)
 		}
 		previous := getAcceptedRegister(c)
-		delta, version := previous.Write(c.Strip.Origin, max(n.clock.Wall, t.strips[write.Strip.Index].minTimestamp), write.Value)
+		delta, version := previous.Write(c.Strip.Origin, max(n.clock.Wall, t.purger.GetMinTimestamp(c.Strip)), write.Value)
 		if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
 			// The log may list a third origin's write as live, which only the unlogged write has superseded.
 			delta = cell.Join(c.Register(), delta)
 		}
-		delta = t.addFloor(c.Strip, previous, delta)
+		delta = t.purger.AddFloor(c.Strip, previous, delta)
 		c.Pending = cell.Join(c.Pending, delta)
 		c.PendingCount++
 		w.updates, n.out = append(w.updates, section.Update{Cell: c, Register: delta}), stored.AppendResult(n.out, version.Timestamp, previous)

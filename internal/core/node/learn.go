@@ -6,7 +6,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -16,14 +15,14 @@ func (t *ownedTile) Learn(updates []section.Update, done func()) { t.learn(updat
 // learn reports whether it has accepted the updates. It waits for a cell that is already on its way instead
 // of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
 func (t *ownedTile) learn(updates []section.Update, isBroadcast bool, done func()) bool {
-	var awaited *arrival
+	var awaited *cellCommit
 	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
-		awaited = t.findArrival(updates[index])
+		awaited = t.findCellCommit(updates[index])
 	}
 	switch {
 	case awaited == nil || t.CheckWritable() != nil:
 		return t.admitUpdates(updates, done)
-	case isBroadcast && !slices.ContainsFunc(updates, func(update section.Update) bool { return t.findArrival(update) != awaited }):
+	case isBroadcast && !slices.ContainsFunc(updates, func(update section.Update) bool { return t.findCellCommit(update) != awaited }):
 		// The broadcast joins first, because a round's join would push the cells over every other overlap.
 		awaited.actions = slices.Insert(awaited.actions, 0, done)
 	default:
@@ -62,7 +61,8 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 		return true
 	}
 	defer clear(changed)
-	if t.CheckWritable() != nil || slices.ContainsFunc(changed, t.mayBeDead) {
+	// The sender repeats an update that is dropped here.
+	if t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead) {
 		return false
 	}
 	n.record = append(n.record[:0], byte(stored.RecordCells))
@@ -71,19 +71,8 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 			t.openStrip(update.Cell.Strip)
 		}
 	}
-	t.Append(n.record, t.beginArrival(updates, done))
+	t.Append(n.record, t.beginCellCommit(updates, done))
 	return true
-}
-
-// mayBeDead reports that a watermark which is about to commit could decide that a write of the update is dead. The log
-// would then hold a write that the tile has ignored. The sender repeats the update.
-func (t *ownedTile) mayBeDead(update section.Update) bool {
-	p := &t.strips[update.Cell.Strip.Index]
-	if !p.isRecordPending || p.nextWatermark <= update.Cell.Strip.Watermark {
-		return false
-	}
-	current := update.Cell.Register()
-	return cell.Join(current.RaiseFloor(p.nextWatermark), update.Register).Summarize().LiveCount < cell.Join(current, update.Register).Summarize().LiveCount
 }
 
 // relay implements gossip.Relay.
@@ -131,8 +120,8 @@ func (n *relay) FallBack(updates []section.Update) {
 		if t == nil {
 			return
 		}
-		if a := t.findArrival(update); a != nil {
-			a.actions = append(a.actions, func() { t.edges.Promote(update.Cell) })
+		if commit := t.findCellCommit(update); commit != nil {
+			commit.actions = append(commit.actions, func() { t.edges.Promote(update.Cell) })
 		} else {
 			t.edges.Promote(update.Cell)
 		}

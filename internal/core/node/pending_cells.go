@@ -6,8 +6,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-// arrival is one record of learned cells on its way to the backups.
-type arrival struct {
+// cellCommit is one record of learned cells on its way to the backups.
+type cellCommit struct {
 	tile    *ownedTile
 	updates []section.Update
 	// actions run in order once the updates may be joined.
@@ -16,16 +16,16 @@ type arrival struct {
 	firstAction [1]func()
 }
 
-// pendingCell is a state of a cell that an arrival will make durable.
+// pendingCell is a state of a cell that a cellCommit will make durable.
 type pendingCell struct {
 	register cell.Register
-	arrival  *arrival
+	commit   *cellCommit
 }
 
-// beginArrival registers the changes that updates make to wide strips, which alone have several paths to a tile.
-func (t *ownedTile) beginArrival(updates []section.Update, done func()) *arrival {
-	a := &arrival{tile: t, updates: updates}
-	a.actions = append(a.firstAction[:0], done)
+// beginCellCommit registers the changes that updates make to wide strips, which alone have several paths to a tile.
+func (t *ownedTile) beginCellCommit(updates []section.Update, done func()) *cellCommit {
+	commit := &cellCommit{tile: t, updates: updates}
+	commit.actions = append(commit.firstAction[:0], done)
 	for _, update := range updates {
 		if len(update.Cell.Strip.Members) < gossip.MinWideStripSize {
 			continue
@@ -35,32 +35,32 @@ func (t *ownedTile) beginArrival(updates []section.Update, done func()) *arrival
 			if t.pendingCells == nil {
 				t.pendingCells = map[*section.Cell]pendingCell{}
 			}
-			t.pendingCells[update.Cell] = pendingCell{joined, a}
+			t.pendingCells[update.Cell] = pendingCell{joined, commit}
 		}
 	}
-	return a
+	return commit
 }
 
 // Finish implements replication.Pending. An aborted record runs no action, so its senders repeat it.
-func (a *arrival) Finish(err error) {
-	if len(a.tile.pendingCells) > 0 {
-		for _, update := range a.updates {
-			if a.tile.pendingCells[update.Cell].arrival == a {
-				delete(a.tile.pendingCells, update.Cell)
+func (commit *cellCommit) Finish(err error) {
+	if len(commit.tile.pendingCells) > 0 {
+		for _, update := range commit.updates {
+			if commit.tile.pendingCells[update.Cell].commit == commit {
+				delete(commit.tile.pendingCells, update.Cell)
 			}
 		}
 	}
 	if err == nil {
-		for _, action := range a.actions {
+		for _, action := range commit.actions {
 			action()
 		}
 	}
 }
 
-// findArrival returns the arrival that already carries all of update, or nil.
-func (t *ownedTile) findArrival(update section.Update) *arrival {
+// findCellCommit returns the cellCommit that already carries all of update, or nil.
+func (t *ownedTile) findCellCommit(update section.Update) *cellCommit {
 	if pending, isPending := t.pendingCells[update.Cell]; isPending && cell.Join(pending.register, update.Register) == pending.register {
-		return pending.arrival
+		return pending.commit
 	}
 	return nil
 }

@@ -1,0 +1,71 @@
+package purge
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
+
+const (
+	// One step looks at 1/sweepDivisor of the garbage, within these bounds. The record of the lower is a few kilobytes, which
+	// hardly delays a write. Each step waits for a commit, so millions of keys need the upper to be purged within a minute.
+	minSweepCount, maxSweepCount, sweepDivisor = 256, 4096, 64
+	// sweepPause follows a full step, after its commit. A strip is not swept while an overlap's backlog exceeds maxBacklogSteps steps.
+	sweepPause      = time.Millisecond
+	maxBacklogSteps = 4
+)
+
+// sweepStrips takes one step: it removes purged cells, and logs the purges of deleted keys.
+func (p *Purger) sweepStrips() {
+	if p.isSweepPending || p.owner.CheckWritable() != nil {
+		return
+	}
+	garbageCount := 0
+	for _, strip := range p.tile.Strips {
+		garbageCount += strip.CountGarbage()
+	}
+	var updates []section.Update
+	stepCount := min(max(garbageCount/sweepDivisor, minSweepCount), maxSweepCount)
+	record, remaining := []byte{byte(stored.RecordCells)}, stepCount
+	for _, strip := range p.tile.Strips {
+		if strip.HasGarbage() && !p.waitsForBacklog(strip, maxBacklogSteps*stepCount) {
+			remaining -= strip.Sweep(remaining, p.owner.IsInUse, func(update section.Update) {
+				updates, record = append(updates, update), section.AppendStoredCell(record, update.Cell, update.Register)
+			})
+		}
+	}
+	if len(updates) > 0 {
+		p.isSweepPending = true
+		p.owner.AppendRecord(record, func(err error) { p.finishSweep(updates, err) })
+	} else if remaining == 0 {
+		p.timer.SetNoLaterThan(p.clock.Now + sweepPause)
+	}
+}
+
+// waitsForBacklog reports that an overlap of strip has more than maxCellCount cells to send. If its neighbour answers, the
+// next step follows soon.
+func (p *Purger) waitsForBacklog(strip *section.Strip, maxCellCount int) bool {
+	for _, overlap := range strip.Overlaps {
+		if cellCount, isFailing := p.owner.InspectBacklog(overlap.Index); cellCount > maxCellCount {
+			if !isFailing {
+				p.timer.SetNoLaterThan(p.clock.Now + 10*sweepPause)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Purger) finishSweep(updates []section.Update, err error) {
+	if p.isSweepPending = false; p.owner == nil {
+		return
+	}
+	for _, update := range updates {
+		if err == nil {
+			p.owner.PublishPurge(update)
+		}
+		update.Cell.QueueIfGarbage()
+	}
+	p.timer.SetNoLaterThan(p.clock.Now + sweepPause)
+}

@@ -1,0 +1,174 @@
+package purge
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+// stripState is a strip's state of purging.
+type stripState struct {
+	// promise has committed. minTimestamp is above every promise that has been appended.
+	promise, minTimestamp uint64
+	// wave is nil until a tile of the strip wants a watermark.
+	wave *agreement.Wave
+	// nextWatermark may be logged once the owner's count of logged cells has reached barrier. So may the end of a join, if endsJoin is set.
+	nextWatermark, barrier uint64
+	// hasJoined reports that a stored.RecordWatermark of the present membership has committed.
+	endsJoin, hasJoined bool
+	// hasLongRegister reports that a write found old entries which the watermark did not cover.
+	hasLongRegister, isRecordPending bool
+}
+
+// ApplyRecord applies a committed stored.RecordWatermark or stored.RecordJoin. It takes only the least timestamp from the
+// record of an earlier membership, which stored format 2 wrote under the same ID.
+func (p *Purger) ApplyRecord(strip *section.Strip, record *stored.Record) {
+	s := &p.strips[strip.Index]
+	if s.minTimestamp = max(s.minTimestamp, record.Promise+1); record.Revision >= strip.GetMember().JoinRevision {
+		s.promise, s.hasJoined = max(s.promise, record.Promise), s.hasJoined || record.Type == stored.RecordWatermark
+		strip.RaiseWatermark(record.Watermark)
+	}
+}
+
+// MakeSnapshotRecord returns the record that restates the strip's promise and watermark, and false if it has neither.
+func (p *Purger) MakeSnapshotRecord(strip *section.Strip) (record stored.Record, exists bool) {
+	promise := p.strips[strip.Index].promise
+	return makeRecord(strip, promise, strip.Watermark, p.IsJoining(strip)), promise != 0
+}
+
+func makeRecord(strip *section.Strip, promise, watermark uint64, isJoining bool) stored.Record {
+	record := stored.Record{Type: stored.RecordWatermark, Strip: strip.StoredID, Revision: strip.GetMember().JoinRevision, Promise: promise, Watermark: watermark}
+	if isJoining {
+		record.Type = stored.RecordJoin
+	}
+	return record
+}
+
+// GetMinTimestamp returns the least timestamp that a new write to strip may have.
+func (p *Purger) GetMinTimestamp(strip *section.Strip) uint64 {
+	return p.strips[strip.Index].minTimestamp
+}
+
+// IsJoining reports that the tile was added to an existing strip, and that its log lacks a promise or the strip's cells.
+func (p *Purger) IsJoining(strip *section.Strip) bool {
+	return !p.strips[strip.Index].hasJoined && !strip.GetMember().IsFounder
+}
+
+// NeedsPromise reports that the other tiles of the strip may have watermarks above this tile's clock, so that it must not write.
+func (p *Purger) NeedsPromise(strip *section.Strip) bool {
+	return p.strips[strip.Index].promise == 0 && !strip.GetMember().IsFounder
+}
+
+// MayBeDead reports that a watermark which is about to commit could decide that a write of the update is dead. The log
+// would then hold a write that the tile has ignored, so the owner must drop the update.
+func (p *Purger) MayBeDead(update section.Update) bool {
+	s := &p.strips[update.Cell.Strip.Index]
+	if !s.isRecordPending || s.nextWatermark <= update.Cell.Strip.Watermark {
+		return false
+	}
+	current := update.Cell.Register()
+	return cell.Join(current.RaiseFloor(s.nextWatermark), update.Register).Summarize().LiveCount < cell.Join(current, update.Register).Summarize().LiveCount
+}
+
+// HandleAbortedCells reports that an abort has removed learned cells from the log. They will be logged again after the
+// present barriers, so each watermark that waits needs a new one.
+func (p *Purger) HandleAbortedCells() {
+	for index := range p.strips {
+		p.strips[index].nextWatermark, p.strips[index].endsJoin = 0, false
+	}
+}
+
+// FindWave returns the wave of the strip with an index in the tile, or nil if it has none yet.
+func (p *Purger) FindWave(stripIndex int) *agreement.Wave { return p.strips[stripIndex].wave }
+
+// GetWave returns a strip's wave, and creates it on first use.
+func (p *Purger) GetWave(strip *section.Strip) *agreement.Wave {
+	s := &p.strips[strip.Index]
+	if s.wave == nil {
+		s.wave = p.owner.NewWave(strip, s.promise, p.IsJoining(strip))
+		s.wave.NeedsPromise = p.NeedsPromise(strip)
+	}
+	return s.wave
+}
+
+// HandleWave reports that a strip's wave may have changed. Two-tile strips wait for the tick, so that their records share a commit.
+func (p *Purger) HandleWave(strip *section.Strip) {
+	if p.Schedule(); len(strip.Members) > 2 || p.IsJoining(strip) {
+		p.timer.SetNoLaterThan(p.clock.Now + sweepPause)
+	}
+}
+
+// computeTarget returns the latest multiple of the delay that is at least minAge old, or 0. All tiles of the strip thus
+// ask for the same targets. The strip's ID sets the phase, which spreads the waves of a city over time.
+func (p *Purger) computeTarget(strip *section.Strip, minAge time.Duration) uint64 {
+	delay, wallClock := uint64(p.delay.Microseconds()), p.owner.GetCheckedWallClock(p.getTick())
+	if wallClock <= 2*delay {
+		return 0
+	}
+	limit := wallClock - uint64(minAge.Microseconds())
+	return limit - (limit+uint64(strip.ID)%delay)%delay
+}
+
+func (p *Purger) raiseTarget(strip *section.Strip, s *stripState) {
+	if target := p.computeTarget(strip, p.delay); target != 0 {
+		s.hasLongRegister = s.hasLongRegister && target <= p.GetWave(strip).Target
+		p.GetWave(strip).RaiseTarget(target)
+	}
+}
+
+// advanceWave logs a higher promise or watermark, or the end of a join.
+func (p *Purger) advanceWave(strip *section.Strip, s *stripState) {
+	if s.isRecordPending || p.owner.CheckWritable() != nil {
+		return
+	}
+	promise, watermark := s.promise, strip.Watermark
+	switch {
+	case s.wave.NeedsPromise:
+		promise = s.wave.GetInherited()
+	case s.wave.Target > promise:
+		// A promise near the tile's own clock would raise the timestamps of its writes. A slow clock promises an
+		// earlier target, because the present one rises as fast as the clock does.
+		promise = max(promise, min(s.wave.Target, p.computeTarget(strip, p.delay/2)))
+	}
+	isJoining := p.IsJoining(strip)
+	if s.endsJoin = s.endsJoin && isJoining; s.nextWatermark <= watermark && !s.endsJoin {
+		s.barrier, _ = p.owner.CountLearnedCells()
+		s.nextWatermark, s.endsJoin = s.wave.GetWatermark(), isJoining && promise != 0 && !s.wave.LacksCells()
+	}
+	// Only a two-tile strip has cells that are joined before they are in the log.
+	if hasLearnedCells := len(strip.Members) == 2 && (s.nextWatermark > watermark || s.endsJoin); !hasLearnedCells || p.reachBarrier(s.barrier) {
+		watermark, isJoining = max(watermark, s.nextWatermark), isJoining && !s.endsJoin
+	}
+	if promise > s.promise || watermark > strip.Watermark || isJoining != p.IsJoining(strip) {
+		record := makeRecord(strip, promise, watermark, isJoining)
+		s.minTimestamp, s.isRecordPending = max(s.minTimestamp, promise+1), true
+		p.owner.AppendRecord(record.Append(nil), func(err error) { p.finishRecord(strip, &record, err) })
+	}
+}
+
+// reachBarrier logs learned cells if need be, and reports whether barrier of them have been logged.
+func (p *Purger) reachBarrier(barrier uint64) bool {
+	if _, loggedCount := p.owner.CountLearnedCells(); loggedCount < barrier {
+		p.owner.LogLearnedCells()
+	}
+	_, loggedCount := p.owner.CountLearnedCells()
+	return loggedCount >= barrier
+}
+
+func (p *Purger) finishRecord(strip *section.Strip, record *stored.Record, err error) {
+	s := &p.strips[strip.Index]
+	if s.isRecordPending = false; p.owner == nil {
+		return
+	}
+	if p.HandleWave(strip); err != nil {
+		return
+	}
+	p.ApplyRecord(strip, record)
+	wasWaiting := s.wave.NeedsPromise
+	if s.wave.SetPromise(s.promise); wasWaiting {
+		p.owner.HandlePromise()
+	}
+}

@@ -187,7 +187,7 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 }
 
 func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
-	f := startControlledFixture(t, 0, localcluster.Options{})
+	f := startFixtureWithSpares(t, 0, localcluster.Options{})
 	stalePath, stopAndCheck, load := f.TopologyPath(), f.startLoad(), f.startCounterLoad(f.store)
 	// The new node starts after the command, which therefore must not wait for its tile.
 	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) {
@@ -232,7 +232,7 @@ func TestApplyAddsAndRemovesNodesUnderLoad(t *testing.T) {
 }
 
 func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
-	f := startControlledFixture(t, 1, localcluster.Options{RelayNetwork: true})
+	f := startFixtureWithSpares(t, 1, localcluster.Options{RelayNetwork: true})
 	stopAndCheck := f.startLoad()
 	// Its client port still answers, so the command must tell it from a node that is merely slow.
 	f.Network().Isolate([]string{"n1"})
@@ -245,7 +245,7 @@ func TestNodeThatWasCutOffDuringAnApplyCatchesUp(t *testing.T) {
 }
 
 func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
-	f := startControlledFixture(t, 1, localcluster.Options{})
+	f := startFixtureWithSpares(t, 1, localcluster.Options{})
 	original := f.cloneTopology()
 	f.runControlCommand("topology", "apply", f.editGeneration(func(file *topology.File) { addSouthLine(file, "n3") })).checkSuccess()
 	withSouth := f.cloneTopology()
@@ -402,7 +402,7 @@ func destroyMachinesInTurn(t *testing.T, f *fixture) {
 }
 
 func TestStatusSaysThatARepairLacksAMachine(t *testing.T) {
-	f := startControlledFixture(t, 0, localcluster.Options{NodeFlags: []string{"--repair-delay", "1s"}})
+	f := startFixtureWithSpares(t, 0, localcluster.Options{NodeFlags: []string{"--repair-delay", "1s"}})
 	f.selectNodes("n0").Kill()
 	f.waitForClusterStatus(func(status *sheafv1.GetClusterStatusResponse) bool {
 		return slices.ContainsFunc(status.Controller.Activities, func(activity *sheafv1.ControllerActivity) bool { return activity.Kind == "blocked" })

@@ -265,7 +265,7 @@ func TestReplacingNodeInOneGenerationUnderLoad(t *testing.T) {
 }
 
 func TestRemovingBackupUnderLoad(t *testing.T) {
-	f := startFixture(t, withoutBalancing)
+	f := startFixture(t, localcluster.Options{})
 	f.addSouth()
 	stopAndCheck := f.startLoad()
 	withNode := f.TopologyPath()

@@ -212,6 +212,7 @@ func (f *benchFlags) startLocalCluster(command *cobra.Command, nodeFlags []strin
 		return nil, errors.New("--cut-tiles needs --cut-at and --heal-at")
 	}
 	f.local.NodeFlags, f.local.Generate.Seed, f.local.Faults = nodeFlags, f.workload.Seed, f.workload.Faults
+	f.local.Generate.GroupsNeighbours = true
 	if f.isDegraded && !command.Flags().Changed("loss-percent") {
 		f.local.LossPercent = bench.DegradedLossPercent
 	}

@@ -30,6 +30,7 @@ func newTopologyCommand() *cobra.Command {
 
 // addDeploymentFlags declares the flags that say where the tiles of a new topology run.
 func addDeploymentFlags(command *cobra.Command, deployment *generate.Deployment) {
+	deployment.GroupsNeighbours = true
 	flags := command.Flags()
 	flags.IntVar(&deployment.NodeCount, "nodes", 0, "number of nodes (default one for each of --hosts, or else for each tile)")
 	flags.IntVar(&deployment.MachineCount, "machines", 0, "number of machines (default one for each host, or for every 4 nodes and at least 3)")

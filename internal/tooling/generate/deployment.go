@@ -31,6 +31,9 @@ type Deployment struct {
 	// BasePort is the first port on each host. A host's node k has peer port BasePort+2k and client
 	// port BasePort+2k+1.
 	BasePort int
+	// GroupsNeighbours swaps tiles between the nodes so that fewer overlaps join two nodes. The commands set it. It is
+	// off for tests and experiments, which derive a tile's node from its number (journal/placement.md).
+	GroupsNeighbours bool
 }
 
 // Deploy replaces the nodes of file with n0, n1, ... on machines m0, m1, ..., gives each node a run
@@ -57,8 +60,15 @@ func (d Deployment) Deploy(file *topology.File) error {
 			ClientAddress: net.JoinHostPort(host, strconv.Itoa(port+1)),
 		}
 	}
-	for index := range file.Tiles {
-		file.Tiles[index].Node = file.Nodes[index*d.NodeCount/len(file.Tiles)].Name
+	nodeIndexes := make([]int, len(file.Tiles))
+	for index := range nodeIndexes {
+		nodeIndexes[index] = index * d.NodeCount / len(file.Tiles)
+	}
+	if d.GroupsNeighbours && d.NodeCount < len(file.Tiles) {
+		nodeIndexes = reduceCut(file, nodeIndexes)
+	}
+	for index, nodeIndex := range nodeIndexes {
+		file.Tiles[index].Node = file.Nodes[nodeIndex].Name
 	}
 	return topology.Place(file)
 }

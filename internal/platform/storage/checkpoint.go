@@ -3,7 +3,6 @@ package storage
 import (
 	"bufio"
 	"fmt"
-	"io"
 	"iter"
 )
 
@@ -50,9 +49,9 @@ func (s *Store) createCheckpoint(number uint64, blocks iter.Seq[[]byte]) (size u
 
 func (s *Store) fillCheckpoint(file File, number uint64, blocks iter.Seq[[]byte]) (uint64, error) {
 	// The writer keeps its first error, and returns it from every later call.
-	writer := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), checkpointBufferBytes)
+	writer := bufio.NewWriterSize(s.newBulkWriter(file), checkpointBufferBytes)
 	_, _ = writer.Write(s.makeHeader(number, 0).encode())
-	size, syncedSize, sequence := s.headerSize, uint64(0), uint64(1)
+	size, sequence := s.headerSize, uint64(1)
 	for block := range blocks {
 		_, _ = writer.Write(appendRecordHeader(writer.AvailableBuffer(), s.salt, sequence, block))
 		if _, err := writer.Write(block); err != nil {
@@ -60,12 +59,6 @@ func (s *Store) fillCheckpoint(file File, number uint64, blocks iter.Seq[[]byte]
 		}
 		sequence++
 		size += uint64(recordHeaderSize + len(block))
-		if size-syncedSize >= bulkSyncBytes {
-			if err := file.Sync(); err != nil {
-				return 0, err
-			}
-			syncedSize = size
-		}
 	}
 	return size, writer.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -169,7 +170,7 @@ func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 		if number == s.end.segment {
 			_, err = file.WriteAt(found.lastRecord, int64(s.end.offset)-int64(len(found.lastRecord)))
 		}
-		if err = cmp.Or(err, writeZeros(file, stored.tailStart, stored.tailEnd)); err != nil {
+		if err = cmp.Or(err, writeZeros(io.NewOffsetWriter(file, int64(stored.tailStart)), stored.tailEnd-stored.tailStart)); err != nil {
 			return 0, classifyError(err)
 		}
 		if err := file.Sync(); err != nil {

@@ -13,6 +13,8 @@ import (
 
 // Definitions from linux/io_uring.h.
 const (
+	ringOpSync            = 3  // IORING_OP_FSYNC
+	ringSyncDataOnly      = 1  // IORING_FSYNC_DATASYNC
 	ringOpWrite           = 23 // IORING_OP_WRITE, since Linux 5.6
 	ringSubmitAsync       = 1 << 4
 	ringSubmissionsOffset = 0x10000000
@@ -101,10 +103,25 @@ func (r *ring) writeDurably(descriptor uintptr, content []byte, offset int64) (i
 	var pinner runtime.Pinner
 	pinner.Pin(&content[0])
 	defer pinner.Unpin()
-	*(*ringSubmission)(unsafe.Pointer(&r.submissions[0])) = ringSubmission{
+	return r.performOperation(ringSubmission{
 		opcode: ringOpWrite, flags: ringSubmitAsync, descriptor: int32(descriptor), rwFlags: unix.RWF_DSYNC,
 		offset: uint64(offset), address: uint64(uintptr(unsafe.Pointer(&content[0]))), length: uint32(len(content)),
-	}
+	})
+}
+
+// syncFile is fdatasync.
+func (r *ring) syncFile(descriptor uintptr) error {
+	_, err := r.performOperation(ringSubmission{opcode: ringOpSync, flags: ringSubmitAsync, descriptor: int32(descriptor), rwFlags: ringSyncDataOnly})
+	return err
+}
+
+// isInterrupted reports that the kernel has cancelled an operation, which may be repeated.
+func isInterrupted(err error) bool {
+	return errors.Is(err, syscall.ECANCELED) || errors.Is(err, syscall.EINTR)
+}
+
+func (r *ring) performOperation(submission ringSubmission) (int, error) {
+	*(*ringSubmission)(unsafe.Pointer(&r.submissions[0])) = submission
 	r.getWord(r.parameters.submissionTailOffset).Store(r.getWord(r.parameters.submissionHeadOffset).Load() + 1)
 
 	head, tail := r.getWord(r.parameters.completionHeadOffset), r.getWord(r.parameters.completionTailOffset)

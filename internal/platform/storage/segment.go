@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 )
 
 const (
@@ -12,9 +13,6 @@ const (
 	maxSegmentBytes = 16 << 20
 	// minShrinkFactor is the size, in least segments, from which a segment is worth the fsyncs of ShrinkSegments.
 	minShrinkFactor = 16
-	// bulkSyncBytes is the amount of a spare segment or a checkpoint between two fsyncs. Every append
-	// that shares the disk waits for such an fsync, whichever node it belongs to (journal/packed-node.md).
-	bulkSyncBytes = 512 << 10
 	// minSparseBlockBytes is the mean block size from which a spare is a sparse file. Writing every
 	// byte twice then costs more than allocating the space in each append.
 	minSparseBlockBytes = 32 << 10
@@ -22,7 +20,7 @@ const (
 
 // zeros is the source of preallocation. fallocate would be cheaper, but it leaves unwritten extents
 // whose conversion costs a journal commit in the fdatasync of an append (journal/storage.md).
-var zeros [256 << 10]byte
+var zeros [bulkStepBytes]byte
 
 type segment struct {
 	file File
@@ -30,17 +28,13 @@ type segment struct {
 	number, size uint64
 }
 
-func writeZeros(file File, start, end uint64) error {
-	for start < end {
-		count, err := file.WriteAt(zeros[:min(end-start, uint64(len(zeros)))], int64(start))
+func writeZeros(writer io.Writer, byteCount uint64) error {
+	for byteCount > 0 {
+		count, err := writer.Write(zeros[:min(byteCount, uint64(len(zeros)))])
 		if err != nil {
 			return err
 		}
-		if start += uint64(count); start < end && start/bulkSyncBytes != (start-uint64(count))/bulkSyncBytes {
-			if err := file.Sync(); err != nil {
-				return err
-			}
-		}
+		byteCount -= uint64(count)
 	}
 	return nil
 }
@@ -111,13 +105,14 @@ func (s *Store) allocateSegment(maxBytes uint64, isSparse bool) error {
 	spare := segment{number: next.lastSegment, size: max(min(storeSize/2, maxBytes), s.options.MinSegmentBytes, s.headerSize)}
 	name := formatFileName(segmentPrefix, spare.number)
 	err := s.createFile(name, func(file File) error {
-		if _, err := file.WriteAt(s.makeHeader(spare.number, spare.size).encode(), 0); err != nil {
+		writer := s.newBulkWriter(file)
+		if _, err := writer.Write(s.makeHeader(spare.number, spare.size).encode()); err != nil {
 			return err
 		}
 		if isSparse {
-			return writeZeros(file, spare.size-1, spare.size)
+			return writeZeros(io.NewOffsetWriter(file, int64(spare.size-1)), 1)
 		}
-		return writeZeros(file, s.headerSize, spare.size)
+		return writeZeros(writer, spare.size-s.headerSize)
 	})
 	if err != nil {
 		return err
@@ -146,7 +141,7 @@ func (s *Store) createFile(name string, fill func(File) error) error {
 	file, err := s.directory.Create(name)
 	if err == nil {
 		if err = fill(file); err == nil {
-			err = file.Sync()
+			err = s.syncFile(file)
 		}
 		if err = errors.Join(err, file.Close()); err != nil {
 			_ = s.directory.Remove(name) // Otherwise the next Open removes it.

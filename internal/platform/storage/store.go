@@ -12,7 +12,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"syscall"
 )
 
 // maxCopiedBlockBytes is the size up to which a block is copied behind its record header to save a
@@ -43,6 +42,8 @@ type Store struct {
 	headerSize uint64
 	// failure is the first error that made the store unusable.
 	failure atomic.Pointer[error]
+	// appendedBytes counts the records that this process has added to the log.
+	appendedBytes atomic.Uint64
 
 	// These fields belong to the appending goroutine.
 	current segment
@@ -60,6 +61,9 @@ type Store struct {
 	isAllocating  atomic.Bool
 	allocation    sync.WaitGroup
 	checkpointing sync.Mutex
+	// bulkRing syncs the other files. It is nil until EnableRing succeeds.
+	bulkRing      *ring
+	bulkRingMutex sync.Mutex
 
 	// manifestMutex is held across disk operations, so Append never takes it.
 	manifestMutex sync.Mutex
@@ -82,6 +86,7 @@ func (s *Store) Append(block []byte) error {
 	if err := s.writeRecordDurably(block); err != nil {
 		return s.recordFailure(fmt.Errorf("append %d bytes: %w", len(block), err))
 	}
+	s.appendedBytes.Add(recordSize)
 	s.end.offset += recordSize
 	s.end.sequence++
 	s.segmentBlockCount++
@@ -109,13 +114,15 @@ func (s *Store) writeRecordDurably(block []byte) error {
 	return s.current.file.Sync()
 }
 
-// EnableRing makes Append wait for io_uring instead of blocking a thread. It needs a store from Open.
+// EnableRing makes Append wait for io_uring instead of blocking a thread. It must directly follow Open.
 // After an error, such as a sandbox that forbids io_uring, the store works as before.
 func (s *Store) EnableRing() (err error) {
 	if _, isReal := s.directory.(osDirectory); !isReal {
 		return errors.ErrUnsupported
 	}
-	s.ring, err = openRing()
+	if s.ring, err = openRing(); err == nil {
+		s.bulkRing, err = openRing()
+	}
 	return err
 }
 
@@ -132,7 +139,7 @@ func (s *Store) writeThroughRing() (isDone bool, err error) {
 	if err == nil {
 		return count == len(s.buffer), nil
 	}
-	return !errors.Is(classifyError(err), ErrDiskFull) && !errors.Is(err, syscall.ECANCELED) && !errors.Is(err, syscall.EINTR), err
+	return !errors.Is(classifyError(err), ErrDiskFull) && !isInterrupted(err), err
 }
 
 // Position returns the position after the last appended block.
@@ -162,8 +169,10 @@ func (s *Store) releaseFiles() error {
 	if s.current.file != nil {
 		err = s.current.file.Close()
 	}
-	if s.ring != nil {
-		err = errors.Join(err, s.ring.close())
+	for _, r := range []*ring{s.ring, s.bulkRing} {
+		if r != nil {
+			err = errors.Join(err, r.close())
+		}
 	}
 	for len(s.spares) > 0 {
 		err = errors.Join(err, (<-s.spares).file.Close())

@@ -32,9 +32,10 @@ const (
 	// than markedBytesPerSecond. The collector's share of a core is then the same for any heap (journal/freeing-space.md).
 	minCollectionInterval = time.Second
 	markedBytesPerSecond  = 64 << 20
-	// preferredCollectionInterval applies on one core, where a collection stops the event loop, within half the
-	// limit of the headroom (journal/dense-edge.md).
-	preferredCollectionInterval = 10 * time.Second
+	// preferredCollectionInterval applies on one core, where a collection delays the event loop, as long as the
+	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/dense-tail.md).
+	preferredCollectionInterval = time.Minute
+	maxPreferredHeapBytes       = 200 << 20
 	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
 	allocationSmoothing = 0.1
 	// baseHeadroomBytes and tileHeadroomBytes limit that headroom, for the node and for each tile.
@@ -46,7 +47,7 @@ const (
 	minGCPercent     = 40
 	minHeapBytes     = 4 << 20
 	// gcPercentTolerance is the factor by which the setting may differ from its target, since a change stops the world.
-	gcPercentTolerance = 1.3
+	gcPercentTolerance = 1.15
 
 	// packedTileCount is the number of tiles from which a node's heap is large whatever its load.
 	packedTileCount = 16
@@ -64,6 +65,10 @@ const (
 
 // reserveHeap prepares huge pages for the heap of a packed node, and of any other that grows large.
 func reserveHeap(tileCount int) *hugepage.Prefaulter {
+	// The first use of a huge page can take 9 ms, and a single core cannot spend them beside the event loop.
+	if runtime.NumCPU() == 1 {
+		return nil
+	}
 	reservedBytes := coreReservedBytes * min(runtime.NumCPU(), maxReservedCoreCount)
 	if tileCount < packedTileCount {
 		return hugepage.ReserveHeap(reservedBytes, smallPageBytes)
@@ -179,7 +184,8 @@ func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveByte
 	heapBytes := float64(max(liveBytes, minHeapBytes))
 	headroomBytes := min(t.allocatedBytesPerSecond*max(minCollectionInterval.Seconds(), heapBytes/markedBytesPerSecond), float64(t.maxHeadroomBytes))
 	if t.hasOneCore {
-		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), float64(t.maxHeadroomBytes)/2))
+		spareBytes := float64(min(t.maxHeadroomBytes, maxPreferredHeapBytes)) - heapBytes
+		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), spareBytes))
 	}
 	target := max(100*max(headroomBytes, minHeapBytes)/heapBytes, minGCPercent)
 	if ratio := target / float64(t.gcPercent); ratio > gcPercentTolerance || ratio < 1/gcPercentTolerance {

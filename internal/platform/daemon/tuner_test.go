@@ -43,8 +43,8 @@ func TestHeapHeadroomFollowsAllocationWithinItsLimit(t *testing.T) {
 	}
 }
 
-func TestOneCoreCollectsRarelyWithinHalfTheHeadroom(t *testing.T) {
-	for allocatedBytesPerSecond, expected := range map[float64]int{4 << 20: 250, 32 << 20: 800} {
+func TestOneCoreCollectsRarelyWithinItsHeapLimit(t *testing.T) {
+	for allocatedBytesPerSecond, expected := range map[float64]int{1 << 20: 375, 32 << 20: 1150} {
 		tuner := &runtimeTuner{maxHeadroomBytes: 256 << 20, gcPercent: defaultGCPercent, hasOneCore: true, allocatedBytesPerSecond: allocatedBytesPerSecond}
 		if percent := tuner.chooseGCPercent(allocatedBytesPerSecond, 16<<20); percent != expected {
 			t.Errorf("at %v bytes/s the GC percentage is %d, expected %d", allocatedBytesPerSecond, percent, expected)

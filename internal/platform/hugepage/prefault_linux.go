@@ -57,12 +57,8 @@ const (
 	objectsIndex
 )
 
-// newPrefaulter takes the range of huge pages at the top of the heap. It returns nil on a single core,
-// where a fault stops the node whichever thread takes it.
+// newPrefaulter takes the range of huge pages at the top of the heap.
 func newPrefaulter(start, end uintptr) *Prefaulter {
-	if runtime.NumCPU() == 1 {
-		return nil
-	}
 	p := &Prefaulter{start: start, end: end, pages: make(chan uintptr, maxLookaheadBytes/hugePageBytes), samples: []metrics.Sample{
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},

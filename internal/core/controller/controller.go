@@ -117,7 +117,7 @@ type tileRecord struct {
 // New returns a controller that waits for its log.
 func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
-	c.balancer = balancer{changedAt: map[string]time.Duration{}, normalAt: map[string]time.Duration{}, movedAt: map[cell.TileID]time.Duration{}}
+	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)
 	return c
 }

@@ -68,7 +68,6 @@ type Reporter struct {
 
 	usage       Usage
 	sampledAt   time.Duration
-	load        average
 	backupUsage activity
 	tileUsage   map[cell.TileID]*activity
 
@@ -93,15 +92,10 @@ func (a *average) add(sample float64) {
 	}
 }
 
-// activity turns a count into a rate.
+// activity is the load of one tenure, or of the node's backups, with its count of requests and messages at the last sample.
 type activity struct {
-	average
+	load          average
 	tenure, count uint64
-}
-
-func (a *activity) addCount(count uint64, elapsed time.Duration) {
-	a.add(float64(count-a.count) / elapsed.Seconds())
-	a.count = count
 }
 
 // NewReporter returns a reporter that waits for CheckSoon.
@@ -133,39 +127,51 @@ func (r *Reporter) SetHealth(health wire.Health) {
 	r.CheckSoon()
 }
 
-// SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages.
+// SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages. Each has
+// its own average and the node's load is their sum, so that a tile which moves takes its load along at once.
 func (r *Reporter) SetUsage(usage Usage) {
 	elapsed, previous := r.clock.Now-r.sampledAt, r.usage
 	if elapsed <= 0 {
 		return
 	}
 	r.usage, r.sampledAt = usage, r.clock.Now
-	tiles := map[cell.TileID]*activity{}
+	// The backups get the load of an idle node.
+	backupCount := r.source.CountBackupMessages()
+	total := backupCount - r.backupUsage.count + 1
+	r.backupUsage.count = backupCount
+	tiles, increments := map[cell.TileID]*activity{}, map[*activity]uint64{&r.backupUsage: total}
 	for _, tile := range r.source.ListOwnedTiles() {
-		if tiles[tile.Tile] = r.tileUsage[tile.Tile]; tiles[tile.Tile] == nil || tiles[tile.Tile].tenure != tile.Tenure {
-			tiles[tile.Tile] = &activity{tenure: tile.Tenure, count: tile.Load}
+		a := r.tileUsage[tile.Tile]
+		if a == nil || a.tenure != tile.Tenure {
+			// The first interval holds the cost of the takeover, and is no sample.
+			a = &activity{tenure: tile.Tenure}
 		} else {
-			tiles[tile.Tile].addCount(tile.Load, elapsed)
+			increments[a] = tile.Load - a.count
 		}
+		total += tile.Load - a.count
+		tiles[tile.Tile], a.count = a, tile.Load
 	}
-	r.tileUsage = tiles
-	r.backupUsage.addCount(r.source.CountBackupMessages(), elapsed)
-	// The first sample holds the cost of starting.
-	if previous.CoreCount != 0 {
-		r.load.add(1e6 * (usage.CPUTime - previous.CPUTime).Seconds() / elapsed.Seconds())
+	// So does the first of the process.
+	if r.tileUsage = tiles; previous.CoreCount == 0 {
+		return
+	}
+	load := 1e6 * (usage.CPUTime - previous.CPUTime).Seconds() / elapsed.Seconds()
+	for a, increment := range increments {
+		a.load.add(load * float64(increment) / float64(total))
 	}
 }
 
 func (r *Reporter) makeReport() wire.Report {
-	report := wire.Report{Load: uint64(r.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed), StateFloor: r.stateFloor, Health: r.health, Tiles: r.source.ListOwnedTiles()}
-	rates, total := make([]float64, len(report.Tiles)), r.backupUsage.value+1
-	for index, tile := range report.Tiles {
-		if usage := r.tileUsage[tile.Tile]; usage != nil {
-			rates[index], total = usage.value, total+usage.value
-		}
+	report := wire.Report{
+		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
+		StateFloor: r.stateFloor, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 	}
 	for index := range report.Tiles {
-		report.Tiles[index].Load = uint64(r.load.value * rates[index] / total)
+		tile := &report.Tiles[index]
+		if tile.Load = 0; r.tileUsage[tile.Tile] != nil {
+			tile.Load = uint64(r.tileUsage[tile.Tile].load.value)
+		}
+		report.Load += tile.Load
 	}
 	return report
 }

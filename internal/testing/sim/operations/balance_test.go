@@ -95,20 +95,32 @@ func TestBalancingDelaysAWriteOnlyByAHandover(t *testing.T) {
 
 func TestBusyTilesAreSpreadAndOneThatOutweighsAllOthersStays(t *testing.T) {
 	t.Parallel()
-	r := startSlowRing(t, makeRingFile(1, 6, 24))
-	r.RunFor(10 * time.Second)
-	r.intervals["t0"], r.intervals["t6"], r.intervals["t12"] = writeInterval, writeInterval, writeInterval
-	r.RunFor(15 * time.Second)
-	owners := map[*sim.Node]bool{r.GetOwner("t0"): true, r.GetOwner("t6"): true, r.GetOwner("t12"): true}
-	r.require(len(owners) == 3, "the three busy tiles of n0 to be on three nodes")
-	r.requireBalancedAndStill(15 * time.Second)
+	for name, load := range map[string]struct{ datagramCost, interval, busyInterval, busiestInterval, maxGap time.Duration }{
+		"light": {1500 * time.Microsecond, slowInterval, writeInterval, writeInterval / 5, 3 * slowInterval},
+		"full":  {100 * time.Microsecond, writeInterval, writeInterval / 4, writeInterval / 40, handoverGap},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := makeRingFile(1, 6, 24)
+			r := startRing(t, file, func(options *sim.Options) { options.DatagramCost = load.datagramCost })
+			for _, tile := range file.Tiles {
+				r.intervals[tile.Name] = load.interval
+			}
+			r.RunFor(10 * time.Second)
+			r.intervals["t0"], r.intervals["t6"], r.intervals["t12"] = load.busyInterval, load.busyInterval, load.busyInterval
+			r.RunFor(15 * time.Second)
+			owners := map[*sim.Node]bool{r.GetOwner("t0"): true, r.GetOwner("t6"): true, r.GetOwner("t12"): true}
+			r.require(len(owners) == 3, "the three busy tiles of n0 to be on three nodes")
+			r.requireBalancedAndStill(15 * time.Second)
 
-	r.intervals["t3"] = writeInterval / 5
-	r.RunFor(20 * time.Second)
-	tenure := r.checker.GetLatestTenure("t3")
-	r.RunFor(70 * time.Second)
-	r.require(r.checker.GetLatestTenure("t3") == tenure, "the busiest tile not to move from machine to machine")
-	r.requireAvailable(3 * slowInterval)
+			r.intervals["t3"] = load.busiestInterval
+			r.RunFor(20 * time.Second)
+			tenure := r.checker.GetLatestTenure("t3")
+			r.RunFor(70 * time.Second)
+			r.require(r.checker.GetLatestTenure("t3") == tenure, "the busiest tile not to move from machine to machine")
+			r.requireAvailable(load.maxGap)
+		})
+	}
 }
 
 func TestDisabledBalancingMovesNothing(t *testing.T) {

@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A machine with less than minReplicaShare of its share of the replicas gets backups.
+const minReplicaShare = 0.8
+
+// evenCounts gives machines with less than half of the mean number of tiles their share, while load says nothing.
+func (b *balancer) evenCounts(p *plan, machines, usable []*machineModel) {
+	ownedCount := 0
+	for _, machine := range usable {
+		ownedCount += machine.ownedCount
+	}
+	meanCount := ownedCount / len(usable)
+	for _, target := range machines {
+		if 2*target.ownedCount >= meanCount {
+			continue
+		}
+		for target.ownedCount < meanCount && b.canMove(target) {
+			donor := slices.MaxFunc(machines, func(a, b *machineModel) int { return a.ownedCount - b.ownedCount })
+			tiles := b.listMovable(p, donor)
+			if donor.ownedCount <= target.ownedCount+1 || len(tiles) == 0 {
+				break
+			}
+			b.move(p, tiles[len(tiles)-1], donor, target)
+		}
+	}
+}
+
+// evenReplicas gives a machine with far less than its share of the replicas and of the load some backups of those
+// with more than theirs.
+func (b *balancer) evenReplicas(p *plan, usable []*machineModel) {
+	var replicaCount, coreCount float64
+	for _, machine := range usable {
+		replicaCount, coreCount = replicaCount+float64(machine.replicaCount), coreCount+machine.coreCount
+	}
+	getShare := func(m *machineModel) float64 { return replicaCount * m.coreCount / coreCount }
+	for _, target := range usable {
+		if float64(target.replicaCount+1) > minReplicaShare*getShare(target) || target.isSilent || target.load >= minDonorLoad && target.getUtilization() > fillRatio*b.mean {
+			continue
+		}
+		for _, tile := range p.reported {
+			if float64(target.replicaCount+1) > getShare(target) || !b.canMove(target) {
+				break
+			}
+			if !b.isMovable(p, tile) || p.findReplica(tile, target) != 0 {
+				continue
+			}
+			getExcess := func(id topology.NodeID) float64 {
+				return float64(p.nodesByID[id].machine.replicaCount) - getShare(p.nodesByID[id].machine)
+			}
+			removed := slices.MaxFunc(tile.Replicas[1:], func(a, b topology.NodeID) int { return cmp.Compare(getExcess(a), getExcess(b)) })
+			if getExcess(removed) >= 1 && !p.nodesByID[removed].machine.isSilent && tile.report.owner == tile.Replicas[0] && p.replace(tile, removed, chooseNode(target, nil)) {
+				b.countMove(p, p.nodesByID[removed].machine, target)
+			}
+		}
+	}
+}

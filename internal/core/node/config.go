@@ -129,7 +129,7 @@ func NewConfig(local *topology.Local) Config {
 		HistoryBytes:            68 << 20,
 		ScanCellCount:           20_000,
 		LargeCellCount:          2000,
-		MinPreloadBytes:         64 << 10,
+		MinPreloadBytes:         16 << 10,
 		MinSnapshotBytes:        128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}

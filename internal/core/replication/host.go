@@ -109,10 +109,11 @@ type Host struct {
 	contactsByNode map[topology.NodeID]*contact
 
 	// dirtyLogs and dirtyContacts have something to do in the next Flush.
-	dirtyLogs     []*Log
-	dirtyContacts []*contact
-	loading       []*election
-	preloadTimer  timer.Timer
+	dirtyLogs                  []*Log
+	dirtyContacts              []*contact
+	loading                    []*election
+	preloadTimer, standbyTimer timer.Timer
+	standbyUntil               time.Duration
 	// handovers lists the tiles that are between this owner and the next.
 	handovers  []*Log
 	flushCount uint64
@@ -138,6 +139,7 @@ func NewHost(options Options) *Host {
 	}
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
+	h.Clock.Init(&h.standbyTimer, h.advanceStandbys)
 	return h
 }
 

@@ -62,7 +62,9 @@ type preload struct {
 	// definition and generation are those with which the machine was created.
 	definition *topology.LocalTile
 	generation uint64
-	// It reads nothing after pausesAt, and is dropped at expiresAt.
+	// start is the offset at which it began.
+	start uint64
+	// It reads at full speed until pausesAt, and is dropped at expiresAt.
 	pausesAt, expiresAt time.Duration
 	// isComplete reports that it has once reached the end of the committed records, or has failed.
 	isComplete, hasFailed bool
@@ -71,40 +73,43 @@ type preload struct {
 // Preload begins or prolongs the loading of a state machine for definition. It reports whether a tenure could begin
 // without a long load.
 func (l *Log) Preload(definition *topology.LocalTile, newMachine func() StateMachine) bool {
-	return !l.needsPreload() || l.beginPreload(definition, newMachine).isComplete
+	if !l.needsPreload() {
+		return true
+	}
+	p := l.keepPreload(definition, newMachine)
+	l.host.runPreload(p, preloadRetention)
+	end, _ := l.GetCommitEnd()
+	return p.isComplete || p.getReadEnd()+l.host.MinPreloadBytes >= end
 }
 
 func (l *Log) newStateMachine() StateMachine { return l.host.Application.NewStateMachine(l.tile) }
 
-func (l *Log) beginPreload(definition *topology.LocalTile, newMachine func() StateMachine) *preload {
+// keepPreload returns the preload for definition, and delays its expiry.
+func (l *Log) keepPreload(definition *topology.LocalTile, newMachine func() StateMachine) *preload {
 	h := l.host
 	if p := l.preload; p == nil || p.definition != definition || p.generation != h.Topology.Generation {
-		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, definition: definition, generation: h.Topology.Generation}
+		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, start: l.log.start, definition: definition, generation: h.Topology.Generation}
 	}
-	l.preload.pausesAt, l.preload.expiresAt = h.Clock.Now+preloadRetention, h.Clock.Now+preloadRetention
-	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
+	l.preload.expiresAt = h.Clock.Now + preloadRetention
+	h.preloadTimer.SetNoLaterThan(l.preload.expiresAt)
 	return l.preload
 }
 
-// preloadTiles loads the tiles that this node would take from c, during the rest of the failure timeout. Each
-// unanswered probe prolongs that, so a wrong suspicion costs only the work of a few probe intervals.
-func (c *contact) preloadTiles() {
-	h := c.host
-	for _, l := range h.logs {
-		if l.leader.contact == c && l.tile != topology.StateTile && l.canOwn() && l.isFirstCandidate() {
-			p := l.beginPreload(h.Topology.TilesByID[l.tile], l.newStateMachine)
-			p.pausesAt = h.Clock.Now + 2*c.getProbeInterval()
-			h.markUrgent()
-		}
-	}
+// runPreload makes p read at full speed for duration.
+func (h *Host) runPreload(p *preload, duration time.Duration) {
+	p.isComplete, p.pausesAt = p.isComplete && h.Clock.Now < p.pausesAt, h.Clock.Now+duration
+	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
 }
 
-// isFirstCandidate predicts the result of ballot.rankCandidate after the failure of the leader.
-func (l *Log) isFirstCandidate() bool {
-	getScore := func(node *topology.Peer) uint64 {
-		return scoreCandidate(node.ID, l.tile, node == l.route.Node, !l.host.Topology.IsDrained(node), node != l.leader.node)
+// advance applies up to maxBytes of the committed records of l, and returns the bytes read.
+func (p *preload) advance(l *Log, maxBytes int) int {
+	end, _ := l.GetCommitEnd()
+	if maxBytes == 0 || p.hasFailed || p.getReadEnd() >= end {
+		return 0
 	}
-	return !slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return getScore(node) > getScore(l.host.Topology.Self) })
+	byteCount, err := p.loadStep(&l.log, &splice{offset: end}, maxBytes)
+	p.hasFailed = err != nil
+	return byteCount
 }
 
 func (l *Log) needsPreload() bool {
@@ -119,12 +124,10 @@ func (h *Host) advancePreloads() {
 			l.preload = nil
 			continue
 		}
-		end, _ := l.GetCommitEnd()
-		if budget > 0 && h.Clock.Now < p.pausesAt && !p.hasFailed && p.getReadEnd() < end {
-			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget)
-			budget, p.hasFailed = budget-byteCount, err != nil
+		if h.Clock.Now < p.pausesAt {
+			budget -= p.advance(l, budget)
+			p.isComplete = p.isComplete || budget > 0
 		}
-		p.isComplete = p.isComplete || p.hasFailed || p.getReadEnd() >= end
 		h.preloadTimer.SetNoLaterThan(p.expiresAt)
 	}
 	if budget == 0 {

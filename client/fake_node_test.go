@@ -36,6 +36,7 @@ const (
 	faultDisconnectAfterApply
 	faultStall
 	faultReusedSequence
+	faultRefuseStrip
 )
 
 // fakeCluster is the state that the replicas of one tile share.
@@ -286,6 +287,8 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	switch injected {
 	case faultRefuse:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
+	case faultRefuseStrip:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, `tile "west" refuses writes to strip "border"`)
 	case faultReusedSequence:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeAlreadyExists, "injected reuse")
 	case faultFailBeforeApply, faultFailAfterApply:

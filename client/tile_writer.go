@@ -23,6 +23,8 @@ import (
 //     sequences. One whose key a later request may have written meanwhile fails instead, which
 //     happens only to a request with a precondition, or around one that was cancelled or invalid.
 //
+// Requests for other keys still leave while the failed ones may be waiting for a single strip; see writeBypass.
+//
 // When the tile's target is replaced, the attempts in flight end at once with an unknown outcome.
 type tileWriter struct {
 	client *Client
@@ -37,11 +39,14 @@ type tileWriter struct {
 	// appliedCallIndex is that of the latest request that has, or may have, taken effect.
 	appliedCallIndex uint64
 	// queued holds the requests that wait for a sequence, and failed those that wait for a retry round.
-	queued       queue[*writeRequest]
-	failed       []*writeRequest
-	attemptCount int
-	isRetrying   bool
-	backoff      backoff
+	queued queue[*writeRequest]
+	failed []*writeRequest
+	// repeatedCount counts the attempts in flight that repeat a sequence.
+	attemptCount, repeatedCount int
+	// isBackingOff is set while runRetryRound waits, and isRoundDue if it has then found attempts in flight.
+	isRetrying, isBackingOff, isRoundDue bool
+	bypass                               writeBypass
+	backoff                              backoff
 }
 
 func newTileWriter(client *Client, route *route) *tileWriter {
@@ -56,7 +61,7 @@ func newTileWriter(client *Client, route *route) *tileWriter {
 func (w *tileWriter) submit(request *writeRequest) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.failed)+w.attemptCount >= limit {
+	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.bypass.deferred)+len(w.failed)+w.attemptCount >= limit {
 		return newCodedError(connect.CodeResourceExhausted, "tile %q has %d unfinished write requests (MaxQueuedWrites)", w.route.tile, limit)
 	}
 	w.callCount++
@@ -67,7 +72,11 @@ func (w *tileWriter) submit(request *writeRequest) error {
 }
 
 func (w *tileWriter) sendQueued() {
-	for !w.isRetrying && w.queued.len() > 0 {
+	for (!w.isRetrying || w.bypass.isOpen()) && w.queued.len() > 0 {
+		if w.bypass.deferIfBlocked(w.queued.peek()) {
+			w.queued.pop()
+			continue
+		}
 		// abandonAttempts has ended, or will end, the attempts at a replaced target.
 		if w.attemptCount > 0 && w.target != w.route.target.Load() {
 			return
@@ -129,7 +138,10 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	w.route.endAttempt(request.target, response.GetSession(), err)
 	isFinished := true
 	w.mutex.Lock()
-	w.attemptCount--
+	if w.attemptCount--; request.isRepeated {
+		request.isRepeated = false
+		w.repeatedCount--
+	}
 	if err != nil {
 		// A refusal covers only its own attempt, but aborted says that the sequence never committed.
 		request.mayHaveCommitted = !isRefused || request.mayHaveCommitted && connect.CodeOf(err) != connect.CodeAborted
@@ -148,13 +160,19 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	} else {
 		w.failed = append(w.failed, request)
 		w.isRetrying = true
+		if w.bypass.blockKeys(request); !w.isBackingOff {
+			w.bypass.close(&w.queued)
+		}
 	}
 	switch {
-	case w.attemptCount > 0:
-	case len(w.failed) > 0:
-		go w.runRetryRound(w.backoff, w.target)
-	default:
+	case len(w.failed)+w.repeatedCount == 0:
 		w.isRetrying = false
+		w.bypass.close(&w.queued)
+	case w.attemptCount == 0 && !w.isBackingOff:
+		if w.isBackingOff = true; !w.isRoundDue && !w.client.config.DisableRetries && slices.ContainsFunc(w.failed, (*writeRequest).isStripRefused) {
+			w.bypass.open(w.failed)
+		}
+		go w.runRetryRound(w.backoff, w.target, w.isRoundDue)
 	}
 	if err == nil && !w.isRetrying {
 		w.backoff = w.client.newBackoff()
@@ -171,11 +189,17 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 
 func (r *writeRequest) reportFailure() { r.done(nil, newWriteError(r.lastError, r.mayHaveCommitted)) }
 
-func (w *tileWriter) runRetryRound(retry backoff, called *target) {
-	retry.waitForRetry(w.client.ctx, called)
+func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
+	if !isDue {
+		retry.waitForRetry(w.client.ctx, called)
+	}
 
 	w.mutex.Lock()
-	w.backoff = retry
+	w.bypass.close(&w.queued)
+	if w.backoff, w.isBackingOff, w.isRoundDue = retry, false, w.attemptCount > 0; w.isRoundDue {
+		w.mutex.Unlock()
+		return
+	}
 	failed := w.failed
 	w.failed = nil
 	slices.SortFunc(failed, func(a, b *writeRequest) int { return cmp.Compare(a.callIndex, b.callIndex) })
@@ -198,7 +222,11 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target) {
 
 	if slices.ContainsFunc(failed, (*writeRequest).needsSameSequence) {
 		for _, request := range failed {
+			request.isRepeated = true
 			w.startAttempt(request)
+		}
+		if w.repeatedCount = len(failed); called != w.target && !w.client.config.DisableRetries {
+			w.bypass.open(failed)
 		}
 	} else {
 		abandoned = append(abandoned, w.requeueRefused(failed)...)

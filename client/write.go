@@ -92,6 +92,8 @@ type writeRequest struct {
 	// predecessors holds, for each key, the latest request that had a sequence when this one took its own.
 	predecessors      []*writeRequest
 	inlinePredecessor [1]*writeRequest
+	// isRepeated is set while an attempt of a retry round repeats the sequence.
+	isRepeated bool
 	// target is that of the latest attempt.
 	target *target
 	// mayHaveCommitted is set while the outcome of an attempt is unknown.

@@ -42,6 +42,9 @@ func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 					if faults.IntN(400) == 0 {
 						go nodes[faults.IntN(len(nodes))].takeOwnership()
 					}
+					if faults.IntN(600) == 0 {
+						return faultRefuseStrip
+					}
 					if faults.IntN(150) > 0 {
 						return faultNone
 					}
@@ -128,6 +131,34 @@ func TestExpiredProducerIsReplacedUnlessItsRequestMayHaveCommitted(t *testing.T)
 	}
 	if actual := node.getHistory("train"); !slices.Equal(actual, append(expected, -1, -2)) {
 		t.Fatalf("history is %v, expected each write once and in order", actual)
+	}
+}
+
+func TestRefusedStripDoesNotBlockOtherWrites(t *testing.T) {
+	node, isRefusing, attemptCount := startFakeNode(t), true, 0
+	node.update(func() {
+		node.chooseFault = func(request *sheafv1.WriteRequest) fault {
+			// The unknown outcome makes each retry round repeat the sequence.
+			if attemptCount++; attemptCount == 1 {
+				return faultFailBeforeApply
+			} else if isRefusing && request.Writes[0].Key == "refused" {
+				return faultRefuseStrip
+			}
+			return faultNone
+		}
+	})
+	store, outcomes := node.connect(t, client.Config{RetryTimeout: time.Minute}), make(chan error, 3)
+	for value := range int64(3) {
+		store.WriteAsync(t.Context(), tileName, []*sheafv1.Write{newWrite("refused", value)}, func(_ []*sheafv1.WriteResult, err error) { outcomes <- err })
+		for range 3 {
+			if _, err := store.Write(t.Context(), tileName, newWrite("other", value)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	node.update(func() { isRefusing = false })
+	if err := errors.Join(<-outcomes, <-outcomes, <-outcomes); err != nil || !slices.Equal(node.getHistory("refused"), []int64{0, 1, 2}) {
+		t.Errorf("the refused key has the history %v and the error %v, expected [0 1 2] and none", node.getHistory("refused"), err)
 	}
 }
 

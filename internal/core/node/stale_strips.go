@@ -18,9 +18,12 @@ import (
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
 const maxHoldDuration = 700 * time.Millisecond
 
-// maxBlockDuration replaces it once a request that needs no stale strip waits behind one that does,
-// unless the neighbour's node answers. A refusal would then cost the client more than the rest of the wait.
-const maxBlockDuration = 50 * time.Millisecond
+// maxBlockDuration replaces it once a request that needs no stale strip waits behind one that does. blockExtension is
+// added if the neighbour answers, since a refusal would then cost the client more than the rest of the wait.
+const (
+	maxBlockDuration = 50 * time.Millisecond
+	blockExtension   = 150 * time.Millisecond
+)
 
 // maxJoinDuration is how long after a change of owner each write to a joined strip may wait so. The neighbours may
 // still be compiling the topology that added the tile.
@@ -128,6 +131,9 @@ func (t *ownedTile) waitsForStrip(request *WriteRequest) bool {
 
 // checkBlockedWrites refuses the held requests if one of them waits for a neighbour that does not answer.
 func (t *ownedTile) checkBlockedWrites() {
+	if len(t.heldWrites) > 0 {
+		t.holdTimer.SetNoLaterThan(t.node.clock.Now + blockExtension)
+	}
 	for _, request := range t.heldWrites {
 		if strip := t.findStaleStrip(request); strip != nil && slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
 			return t.edges.Edges[overlap.Index].HasFailedFor(0)

@@ -28,8 +28,6 @@ type Output struct {
 	Tasks []Task
 	// Deadline is the node time at which the driver must call SetTime and Flush again.
 	Deadline time.Duration
-	// IsUrgent asks the driver not to delay the next inputs for the sake of a larger batch.
-	IsUrgent bool
 	// Err, unless nil, means that the node has stopped and has failed all of its requests.
 	Err error
 }

@@ -202,7 +202,7 @@ func (n *Node) Flush() Output {
 		return Output{Deadline: timer.Never, Err: n.err}
 	}
 	output := Output{Datagrams: n.link.TakeDatagrams(), DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks, Deadline: n.clock.NextDeadline()}
-	n.tasks, output.IsUrgent = nil, n.host.IsUrgent()
+	n.tasks = nil
 	if output.DiskWrite != nil {
 		n.health.BeginDiskWrite()
 		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))

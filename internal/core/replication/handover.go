@@ -109,7 +109,6 @@ func (o *Owner) refreshCandidates() {
 
 // beginHandover hands the tile to this node again if successor is nil.
 func (o *Owner) beginHandover(successor *backup) {
-	o.host.markUrgent()
 	o.machine.PrepareHandover()
 	o.phase, o.successor = ownerHandingOver, successor
 	o.continueHandover()

@@ -22,9 +22,6 @@ import (
 // tiles that the node already owns, and could pass for its failure.
 const maxFlushLoadBytes = 48 << 10
 
-// urgencyDuration covers the time from one step of a change of owner to the next.
-const urgencyDuration = 80 * time.Millisecond
-
 // StateMachine is the state of a tile that this node is about to own, or owns.
 type StateMachine interface {
 	// Load applies the next adopted records, and does not retain them. After an error the node leaves the tile to
@@ -118,8 +115,6 @@ type Host struct {
 	handovers  []*Log
 	flushCount uint64
 	startedAt  time.Duration
-	// urgentUntil ends IsUrgent.
-	urgentUntil time.Duration
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
 	pendingBytes                    uint64
 	isStarted, isLeaving, isFounder bool
@@ -248,12 +243,6 @@ func (h *Host) Flush() {
 
 // IsLoading reports that Flush must run again at once.
 func (h *Host) IsLoading() bool { return len(h.loading) > 0 }
-
-// IsUrgent reports that a tile is changing its owner. That takes a dozen steps in series, none of which should
-// wait for a larger batch.
-func (h *Host) IsUrgent() bool { return h.Clock.Now < h.urgentUntil || h.IsLoading() }
-
-func (h *Host) markUrgent() { h.urgentUntil = h.Clock.Now + urgencyDuration }
 
 // Stop ends every ownership, and fails the uncommitted records with cause.
 func (h *Host) Stop(cause error) {

@@ -134,7 +134,6 @@ func (l *Log) raiseFence(fence stored.Fence) {
 	}
 	l.mayHaveGranted = l.mayHaveGranted && l.fence.Candidate.Node == fence.Candidate.Node
 	l.write(stored.Entry{Type: stored.EntryFence, Fence: fence})
-	l.host.markUrgent()
 }
 
 // becomeBackup ends an election and an ownership. The caller then follows a leader or campaigns.
@@ -203,7 +202,6 @@ func (l *Log) campaign() {
 }
 
 func (l *Log) loseLeader() {
-	l.host.markUrgent()
 	l.setLeader(sender{})
 	l.campaign()
 }

@@ -303,7 +303,6 @@ func (o *Owner) beginServing() {
 	l := o.log
 	o.phase, o.servingSince, o.firstPreferred = ownerServing, o.host.Clock.Now, o.log.route.Node.ID
 	l.noteCommitted(&l.header)
-	o.host.markUrgent()
 	if o.takeoverCount != nil {
 		*o.takeoverCount++
 	}

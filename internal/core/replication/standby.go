@@ -53,7 +53,6 @@ func (c *contact) preloadTiles() {
 	for _, l := range h.logs {
 		if l.leader.contact == c && l.isFirstCandidate() {
 			h.runPreload(l.keepPreload(h.Topology.TilesByID[l.tile], l.newStateMachine), 2*c.getProbeInterval())
-			h.markUrgent()
 		}
 	}
 }

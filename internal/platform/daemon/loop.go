@@ -220,7 +220,6 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.stopNode(output.Err)
 		return l.now
 	}
-	l.pacer.isSuspended = output.IsUrgent
 	for _, task := range output.Tasks {
 		l.startTask(task)
 	}

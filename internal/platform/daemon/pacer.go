@@ -16,11 +16,7 @@ const (
 //
 // An unpaced loop runs whenever an input arrives. Each iteration costs packets and an fsync, whose work outside the process
 // fills whatever time is left, and every step of a write then queues for the core (journal/dense-edge.md).
-type loopPacer struct {
-	interval time.Duration
-	// isSuspended repeats node.Output.IsUrgent.
-	isSuspended bool
-}
+type loopPacer struct{ interval time.Duration }
 
 // adjustInterval moves halfway to the target, since a longer interval lowers the next busyShare.
 func (p *loopPacer) adjustInterval(busyShare, usedCores float64, coreCount int) {
@@ -34,7 +30,7 @@ func (p *loopPacer) adjustInterval(busyShare, usedCores float64, coreCount int) 
 
 // waitForNextIteration reports whether it has slept.
 func (p *loopPacer) waitForNextIteration(iterationStart time.Time) bool {
-	if p.interval == 0 || p.isSuspended {
+	if p.interval == 0 {
 		return false
 	}
 	remaining := p.interval - time.Since(iterationStart)

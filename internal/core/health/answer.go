@@ -47,7 +47,7 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 	if query.TestsLinks {
 		m.testLinks(&a.answer)
 	}
-	a.answer.Round, a.answer.DiskLatency = query.Round, m.getDiskLatency()
+	a.answer.Round, a.answer.DiskLatency, a.answer.StallScore = query.Round, m.getDiskLatency(), uint64(m.getStallScore()+m.slowTickCount)
 	m.Link.Send(message.Peer, wire.ClassCommit, a.answer.Append(nil))
 	return nil
 }

@@ -89,7 +89,7 @@ func (m *Monitor) runRound() {
 }
 
 func (m *Monitor) endCheck() {
-	m.isChecking, m.nextCheckAt, m.lossScore = false, m.Clock.Now+checkInterval, 0
+	m.isChecking, m.nextCheckAt, m.lossScore, m.hasRepeatedStalls = false, m.Clock.Now+checkInterval, 0, false
 }
 
 func (m *Monitor) sendQueries() {
@@ -122,7 +122,7 @@ func (m *Monitor) HandleAnswer(message link.Message) error {
 func (m *Monitor) updateSuspicions() {
 	q := &m.query
 	lossPercent, _ := m.measureLoss()
-	q.TestsDisk = m.slowTickCount >= suspectTickCount
+	q.TestsDisk = m.slowTickCount >= suspectTickCount || m.hasRepeatedStalls && q.Round <= minDiskRound
 	q.TestsLinks = (q.TestsLinks || m.lossScore > maxLossScore-timeoutWeight) && (q.Round < minLossRound || lossPercent > 0)
 	q.TestsClientPort = (q.TestsClientPort || m.isSuspected()) &&
 		!m.isMajority(func(a *wire.HealthAnswer) bool { return a.HasDialed && !a.IsPortUnreachable })
@@ -138,6 +138,8 @@ func (m *Monitor) findFault() (verdict wire.Health, detail string) {
 			return a.Round >= minDiskRound && a.DiskLatency < min(latency, maxComparedLatency)/diskFactor
 		}):
 		return wire.HealthSlowDisk, fmt.Sprintf("a write to its local disk takes %v, over %d times as long as on other machines", latency.Round(time.Millisecond), diskFactor)
+	case m.hasRepeatedStalls && m.query.Round >= minDiskRound && m.isMajority(func(a *wire.HealthAnswer) bool { return a.StallScore < suspectTickCount }):
+		return wire.HealthSlowDisk, "its local disk stalls repeatedly, and those of other machines do not"
 	case m.query.Round == maxRoundCount && linkCount >= 2 && lossPercent >= minLossPercent &&
 		m.isMajority(func(a *wire.HealthAnswer) bool { return a.LossPercent <= lossPercent/lossFactor }):
 		return wire.HealthPacketLoss, fmt.Sprintf("it loses %d%% of its round trips, over %d times as many as other machines", lossPercent, lossFactor)

@@ -15,6 +15,11 @@ const (
 	suspectTickCount = 3
 	faultTickCount   = 10
 
+	// A stall that ends with suspectTickCount ticks or more, but too early for a verdict, adds them to the stall score. The
+	// score loses a tick in each stallDecayInterval, so it reaches maxStallScore if stalls take over 1% of the time.
+	stallDecayInterval = 100 * diskTickInterval
+	maxStallScore      = 2 * faultTickCount
+
 	// An unanswered request adds timeoutWeight to the loss score and an answer takes 1 from it, so the score reaches
 	// maxLossScore if more than a seventh of the round trips fail. At 2% loss each way, 4% do.
 	timeoutWeight = 6
@@ -32,6 +37,11 @@ type symptoms struct {
 	// writeBeganAt belongs to the disk write in progress, and lastWriteDuration to the previous one.
 	writeBeganAt, lastWriteDuration time.Duration
 	isDiskFull                      bool
+	// SlowDiskEndedAt is when HasSlowDisk was last true at the end of a write.
+	SlowDiskEndedAt time.Duration
+	// stallsExpireAt is when the stall score reaches 0. hasRepeatedStalls lasts from maxStallScore to the end of the check.
+	stallsExpireAt    time.Duration
+	hasRepeatedStalls bool
 
 	lossScore                         int
 	firstSuspicionAt, lastSuspicionAt time.Duration
@@ -48,13 +58,30 @@ func (m *Monitor) NoteFullDisk() { m.isDiskFull = true }
 
 // EndDiskWrite reports that the write is durable.
 func (m *Monitor) EndDiskWrite() {
-	m.diskTimer.Stop()
+	if m.diskTimer.Stop(); m.HasSlowDisk() {
+		m.SlowDiskEndedAt = m.Clock.Now
+	}
 	if m.lastWriteDuration = m.Clock.Now - m.writeBeganAt; m.lastWriteDuration < diskTickInterval || m.isDiskFull {
-		m.slowTickCount, m.isDiskFull = 0, false
+		tickCount := m.slowTickCount
+		if m.slowTickCount, m.isDiskFull = 0, false; suspectTickCount <= tickCount && tickCount < faultTickCount {
+			m.addStall(tickCount)
+		}
 	}
 	if suspectTickCount <= m.slowTickCount && m.slowTickCount < faultTickCount {
 		m.testDisk()
 	}
+}
+
+func (m *Monitor) addStall(tickCount int) {
+	score := min(m.getStallScore()+tickCount, maxStallScore)
+	if m.stallsExpireAt = m.Clock.Now + time.Duration(score)*stallDecayInterval; score == maxStallScore && !m.hasRepeatedStalls {
+		m.hasRepeatedStalls = true
+		m.beginCheck()
+	}
+}
+
+func (m *Monitor) getStallScore() int {
+	return int(max(m.stallsExpireAt-m.Clock.Now, 0).Round(stallDecayInterval) / stallDecayInterval)
 }
 
 func (m *Monitor) countSlowTick() {

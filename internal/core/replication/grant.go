@@ -14,7 +14,7 @@ func (h *Host) getMaxLeaseExtension() time.Duration { return h.FailureTimeout / 
 // makeGrant answers the request with stamp.
 func (c *contact) makeGrant(stamp uint64) wire.Grant {
 	h := c.host
-	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), Stamp: stamp, ChangeCount: c.ownChangeCount}
+	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, Stamp: stamp, ChangeCount: c.ownChangeCount}
 	if c.missCount < leaseMissLimit {
 		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
 		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)

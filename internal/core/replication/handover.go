@@ -34,10 +34,11 @@ func (b *backup) canSucceed() bool {
 	return b.isVerified() && b.isCurrent() && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node)
 }
 
-// chooseSuccessor prefers a healthy node, then the preferred one, and otherwise spreads the node's tiles over its backups.
+// chooseSuccessor prefers a healthy node, then one that has recovered, then the preferred one, and otherwise
+// spreads the node's tiles over its backups.
 func (o *Owner) chooseSuccessor() (successor *backup) {
 	getScore := func(b *backup) uint64 {
-		return scoreCandidate(b.node.ID, o.log.tile, b.node == o.log.route.Node, !b.isUnhealthy())
+		return scoreCandidate(b.node.ID, o.log.tile, b.node == o.log.route.Node, !b.isUnhealthy(), !b.grant.HasFault)
 	}
 	for _, b := range o.backups {
 		if b.canSucceed() && (successor == nil || getScore(b) > getScore(successor)) {
@@ -62,7 +63,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 		o.resign(successor.node)
 		return true
 	}
-	if h.Health.HasFault && !successor.isUnhealthy() {
+	if h.Health.HasFault && !successor.grant.HasFault {
 		// The tile is served badly meanwhile, so it waits for no handover slot.
 		o.log.handoverBeganAt = now
 		successor.markDue()

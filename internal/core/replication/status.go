@@ -180,7 +180,7 @@ func (o *Owner) Describe() wire.TileReport {
 	}
 	for _, b := range o.backups {
 		// A node that answers probes is silent too if its disk is, unless the disk of this one is no better.
-		silentFor := now - b.unansweredSince
+		silentFor := now - max(b.unansweredSince, o.host.Health.SlowDiskEndedAt)
 		if b.isSilent() {
 			silentFor = now - b.changedAt
 		}

@@ -48,7 +48,7 @@ func (m *HealthQuery) Decode(body []byte) error {
 
 // HealthAnswer holds the sender's latest measurements.
 //
-//	| type: 1 | flags: 1 | Check: v | Round: v | LossPercent: v | DiskLatency in microseconds: v |
+//	| type: 1 | flags: 1 | Check: v | Round: v | LossPercent: v | StallScore: v | DiskLatency in microseconds: v |
 type HealthAnswer struct {
 	// HasDialed reports that the test of the receiver's client port has ended. IsPortUnreachable reports that the
 	// sender did not reach that port, and did reach another node's.
@@ -56,19 +56,21 @@ type HealthAnswer struct {
 	Check, Round                 uint64
 	// LossPercent is the share of the round trips that the sender's best link loses, or 100 if that is unknown.
 	LossPercent uint64
+	// StallScore is the number of 50 ms ticks for which the sender's disk has stalled recently.
+	StallScore  uint64
 	DiskLatency time.Duration
 }
 
 // Append appends the encoding of m.
 func (m *HealthAnswer) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(append(buffer, byte(TypeHealthAnswer)), m.HasDialed, m.IsPortUnreachable)
-	return appendDuration(codec.AppendVarints(buffer, m.Check, m.Round, m.LossPercent), m.DiskLatency)
+	return appendDuration(codec.AppendVarints(buffer, m.Check, m.Round, m.LossPercent, m.StallScore), m.DiskLatency)
 }
 
 // Decode reads a message without its type byte.
 func (m *HealthAnswer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	d.ReadFlags(&m.HasDialed, &m.IsPortUnreachable)
-	m.Check, m.Round, m.LossPercent, m.DiskLatency = d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readDuration(&d)
+	m.Check, m.Round, m.LossPercent, m.StallScore, m.DiskLatency = d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readDuration(&d)
 	return d.Err
 }

@@ -110,14 +110,15 @@ func TestBackupWithASlowDiskIsReplaced(t *testing.T) {
 }
 
 func TestDiskThatStallsRepeatedlyCostsUnderThreeSecondsInAll(t *testing.T) {
-	for _, period := range []time.Duration{5 * time.Second, 15 * time.Second} {
+	const ms = time.Millisecond
+	for period, stall := range map[time.Duration]time.Duration{5 * time.Second: 1500 * ms, 15 * time.Second: 1500 * ms, 500 * ms: 300 * ms, 2 * time.Second: 400 * ms} {
 		t.Run(period.String(), func(t *testing.T) {
 			t.Parallel()
 			// Three machines leave the controller no way to replace the disk.
 			r := startRing(t, makeRingFile(1, 3, 3), nil)
 			var outage time.Duration
 			for range 150 * time.Second / period {
-				r.Nodes[1].StallDisk(1500 * time.Millisecond)
+				r.Nodes[1].StallDisk(stall)
 				if r.RunFor(period); r.longestGap["t1"] > handoverGap {
 					outage += r.longestGap["t1"]
 				}
@@ -127,6 +128,39 @@ func TestDiskThatStallsRepeatedlyCostsUnderThreeSecondsInAll(t *testing.T) {
 			r.require(outage < 3*time.Second, "an outage under 3 s, but it was %v", outage)
 		})
 	}
+}
+
+// Both backups still hold a verdict when the owner's disk becomes slow.
+func TestTilesLeaveForANodeThatHasRecovered(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	for range 12 {
+		owner := r.GetOwner("t1")
+		owner.Degradation = makeSlowDisk(200, 800)
+		r.RunFor(time.Second)
+		r.require(r.GetOwner("t1") != owner, "the tile to have left %s within 1 s", owner)
+		r.RunFor(time.Second)
+		owner.Degradation = sim.Degradation{}
+		r.RunFor(3 * time.Second)
+	}
+}
+
+func TestIntermittentSlownessOfAllDisksMovesNothing(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 10), nil)
+	revision, changeCount := r.State.Revision, r.countOwnerChanges()
+	for index := range 40 {
+		for _, n := range r.Nodes {
+			n.Degradation = makeSlowDisk(200*(1-index%2), 800*(1-index%2))
+		}
+		r.RunFor(repairDelay + 2*time.Second)
+	}
+	for index := range 100 {
+		r.Nodes[index%len(r.Nodes)].StallDisk(300 * time.Millisecond)
+		r.RunFor(400 * time.Millisecond)
+	}
+	r.require(r.State.Revision == revision && r.countOwnerChanges() == changeCount,
+		"nothing to move, but there were %d revisions and %d changes of owner", r.State.Revision-revision, r.countOwnerChanges()-changeCount)
 }
 
 func TestEquallyDegradedMachinesKeepTheirTiles(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 // maxCheckDuration allows for rounds that begin late.
-const maxCheckDuration = maxRoundCount * roundInterval * 5 / 4
+const maxCheckDuration = maxRoundCount * roundInterval * 2
 
 // asker is what this node does for one check of another. It runs each test once.
 type asker struct {
@@ -48,6 +48,10 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 		m.testLinks(&a.answer)
 	}
 	a.answer.Round, a.answer.DiskLatency, a.answer.StallScore = query.Round, m.getDiskLatency(), uint64(m.getStallScore()+m.slowTickCount)
+	if m.SlowDiskEndedAt > 0 && m.Clock.Now-m.SlowDiskEndedAt < maxComparedLatency {
+		// When all disks recover at once, the asker may still wait for its last slow write.
+		a.answer.DiskLatency = maxComparedLatency
+	}
 	m.Link.Send(message.Peer, wire.ClassCommit, a.answer.Append(nil))
 	return nil
 }

@@ -14,14 +14,14 @@ const (
 	// A check queries up to maxPartnerCount nodes each roundInterval, until no suspicion is left or for maxRoundCount
 	// rounds, one for each bit of partner.answeredRounds.
 	maxPartnerCount = 3
-	roundInterval   = 25 * time.Millisecond
+	roundInterval   = 15 * time.Millisecond
 	maxRoundCount   = 64
 
 	// A partner's disk is better if it is diskFactor times as fast as this one, or as maxComparedLatency. Its latency
 	// counts from minDiskRound on, by when its own test write has lasted longer than that.
 	diskFactor         = 8
 	maxComparedLatency = 800 * time.Millisecond
-	minDiskRound       = 8
+	minDiskRound       = 14
 
 	// Links are lossy if each loses minLossPercent of its round trips, and lossFactor times as many as a partner's best.
 	minLossPercent = 15

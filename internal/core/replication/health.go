@@ -16,6 +16,12 @@ func (h *Host) HandleHealthChange() {
 	}
 }
 
+// isHealthyEnough reports that the node's health lets it be a candidate. One that has recovered and only holds its
+// verdict may follow an owner that has resigned, because that owner may be worse.
+func (l *Log) isHealthyEnough() bool {
+	return !l.host.Health.IsUnhealthy() || !l.host.Health.HasFault && l.resignation.Number >= l.header.Epoch.Number
+}
+
 // ListPartners implements health.Options.ListPartners. It prefers the nodes that share, or have shared, a tile with this one.
 func (h *Host) ListPartners(count int) (partners []topology.NodeID) {
 	contacts := slices.DeleteFunc(slices.Clone(h.contacts), (*contact).isSilent)

@@ -153,13 +153,18 @@ func (r *run) degradeNetwork() {
 	r.cluster.Tracef("network", "degrades to %+v", *conditions)
 }
 
-// degradeMachine lasts long enough for a verdict on its nodes' health in about half of the cases.
+// degradeMachine lasts long enough for a verdict on its nodes' health in about half of the cases. One in five
+// degrades every machine.
 func (r *run) degradeMachine() {
 	degradation := pick(r.random,
 		sim.Degradation{ExtraDiskLatency: sim.Latency{Min: 60 * time.Millisecond, Max: 800 * time.Millisecond}},
 		sim.Degradation{LossProbability: 0.3}, sim.Degradation{IsClientPortBlocked: true})
 	duration := r.drawFaultDuration() + sim.Latency{Max: 3 * time.Second}.Draw(r.random)
-	for _, n := range r.pickVictim().Machine.Nodes {
+	nodes := r.pickVictim().Machine.Nodes
+	if r.random.IntN(5) == 0 {
+		nodes = r.cluster.Nodes
+	}
+	for _, n := range nodes {
 		r.cluster.Tracef(n.Name, "degrades to %+v for %v", degradation, duration)
 		n.Degradation = degradation
 		r.scheduleWhileActive(duration, func() { n.Degradation = sim.Degradation{} })
@@ -196,4 +201,11 @@ func (r *run) setDiskFull(machine *sim.Machine, isFull bool) {
 	}
 }
 
-func (r *run) stallDisk() { r.pickVictim().StallDisk(r.drawFaultDuration()) }
+// stallDisk causes one stall, or a series of short ones.
+func (r *run) stallDisk() {
+	n, duration := r.pickVictim(), sim.Latency{Min: 150 * time.Millisecond, Max: 700 * time.Millisecond}.Draw(r.random)
+	n.StallDisk(r.drawFaultDuration())
+	for index := range time.Duration(pick(r.random, 0, 12)) {
+		r.scheduleWhileActive(index*duration*3/2, func() { n.StallDisk(duration) })
+	}
+}

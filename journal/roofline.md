@@ -2,7 +2,7 @@
 
 ## What the machine can do
 
-An otherwise idle 32-core AMD EPYC VM; `peerbench/run.sh -d 1s -r 1 fdatasync udp`, one run.
+An otherwise idle 32-core AMD EPYC VM; `peerbench/run.sh -d 1s -r 1 fdatasync udp`, one run. Those two configurations were last in commit e8af78c.
 
 | resource | cost |
 |---|---|

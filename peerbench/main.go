@@ -1,5 +1,4 @@
-// Command peerbench measures replicated durable writes on Sheafstore, etcd, NATS JetStream KV and
-// Valkey, and the fdatasync and UDP loopback costs of the host.
+// Command peerbench measures replicated durable writes on Sheafstore, etcd, NATS JetStream KV and Valkey.
 package main
 
 import (
@@ -48,7 +47,7 @@ type writeFunc func(workerIndex int, batch []record) error
 
 func main() {
 	var opts options
-	flag.StringVar(&opts.peerName, "peer", "", "sheafstore, etcd, nats, valkey, fdatasync or udp")
+	flag.StringVar(&opts.peerName, "peer", "", "sheafstore, etcd, nats or valkey")
 	flag.StringVar(&opts.serverBinary, "server", "", "path of the server executable")
 	flag.StringVar(&opts.dataDirectory, "data", "", "parent of the temporary data directories")
 	flag.StringVar(&opts.scenarios, "scenarios", "5000,60000,saturation", "comma-separated list of (RATE|saturation)[:pause-leader|:pause-follower|:kill-leader|:freeze-leader|:slow-leader|:loss][@WORKERS]")
@@ -78,12 +77,6 @@ func main() {
 }
 
 func runBenchmark(opts options) error {
-	switch opts.peerName {
-	case "udp":
-		return measureUDP(opts)
-	case "udp-echo":
-		return serveUDPEcho()
-	}
 	if opts.dataDirectory == "" {
 		return fmt.Errorf("-data is required for -peer=%q", opts.peerName)
 	}
@@ -99,8 +92,6 @@ func runBenchmark(opts options) error {
 
 	var target peer
 	switch opts.peerName {
-	case "fdatasync":
-		return measureFdatasync(opts, directory)
 	case "sheafstore":
 		target = &sheafstorePeer{opts: opts}
 	case "etcd":
@@ -166,7 +157,9 @@ func measurePeer(opts options, target peer, directory string) error {
 			if err != nil {
 				return fmt.Errorf("scenario %+v, run %d: %w", s, runIndex, err)
 			}
-			printResult(result)
+			if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -192,12 +185,6 @@ func prepareCluster(opts options, target peer, servers *serverGroup) error {
 // listServerFlags returns the value of -node-flags for the server at index.
 func (o options) listServerFlags(index int) []string {
 	return strings.Fields(strings.ReplaceAll(o.nodeFlags, "{index}", strconv.Itoa(index)))
-}
-
-func printResult(result any) {
-	if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
-		log.Print(err)
-	}
 }
 
 // retryUntil calls operation every 100 ms until it returns nil or timeout expires.

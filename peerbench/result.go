@@ -85,8 +85,8 @@ func (l *load) summarizeWindow(used cpuTimes) *runResult {
 	slices.Sort(acknowledgementLatencies)
 	slices.Sort(watchLatencies)
 	result.LongestStall, result.LongestWatcherStall = findLongestGap(acknowledgementTimes), findLongestGap(observationTimes)
-	result.AcknowledgementP50, result.AcknowledgementP99 = getQuantile(acknowledgementLatencies, 0.5, 1e6), getQuantile(acknowledgementLatencies, 0.99, 1e6)
-	result.WatchP50, result.WatchP99 = getQuantile(watchLatencies, 0.5, 1e6), getQuantile(watchLatencies, 0.99, 1e6)
+	result.AcknowledgementP50, result.AcknowledgementP99 = getQuantile(acknowledgementLatencies, 0.5), getQuantile(acknowledgementLatencies, 0.99)
+	result.WatchP50, result.WatchP99 = getQuantile(watchLatencies, 0.5), getQuantile(watchLatencies, 0.99)
 
 	writeCount, windowMicroseconds := float64(len(acknowledgementTimes)-2), float64(l.windowEnd-l.windowStart)/1e3
 	result.WritesPerSecond = math.Round(1e6 * writeCount / windowMicroseconds)
@@ -106,12 +106,12 @@ func findLongestGap(times []int64) (gap float64) {
 	return gap
 }
 
-// getQuantile returns the quantile of sorted divided by unit. With no samples it is infiniteMilliseconds.
-func getQuantile(sorted []int64, quantile, unit float64) float64 {
+// getQuantile returns the quantile of sorted nanoseconds, in milliseconds. With no samples it is infiniteMilliseconds.
+func getQuantile(sorted []int64, quantile float64) float64 {
 	if len(sorted) == 0 {
 		return infiniteMilliseconds
 	}
-	return roundValue(float64(sorted[int(quantile*float64(len(sorted)-1))]) / unit)
+	return roundValue(float64(sorted[int(quantile*float64(len(sorted)-1))]) / 1e6)
 }
 
 func roundValue(value float64) float64 { return math.Round(value*100) / 100 }

@@ -16,7 +16,7 @@ Usage: run.sh [-d DURATION] [-r RUNS] [-w WORK_DIRECTORY] [-s] [CONFIGURATION...
   -r  runs of each scenario (default 3)
   -w  keeps servers, data and results; must be on the disk under test (default \$TMPDIR/peerbench)
   -s  set up only
-Configurations: ${default_configurations[*]} (the default), fdatasync, udp,
+Configurations: ${default_configurations[*]} (the default),
 for the loss of a leader ${failover_configurations[*]}, or all five as failover,
 and for a leader's slow disk ${slow_disk_configurations[*]}, or both as slow-disk.
 \$NODE_FLAGS is added to each 'sheaf node'.
@@ -40,7 +40,7 @@ configurations=("$@")
 [[ ${configurations[*]} != failover ]] || configurations=("${failover_configurations[@]}")
 [[ ${configurations[*]} != slow-disk ]] || configurations=("${slow_disk_configurations[@]}")
 for name in "${configurations[@]}"; do
-  [[ " ${default_configurations[*]} ${failover_configurations[*]} ${slow_disk_configurations[*]} fdatasync udp " == *" $name "* ]] || print_usage
+  [[ " ${default_configurations[*]} ${failover_configurations[*]} ${slow_disk_configurations[*]} " == *" $name "* ]] || print_usage
 done
 mkdir -p "$work_directory"/{bin,data,results}
 work_directory=$(realpath "$work_directory")
@@ -109,7 +109,6 @@ slow_disk=(-preload 0 -workers 10240 -scenarios 2000:slow-leader -duration 10s)
 
 exit_status=0 result_paths=()
 for name in "${configurations[@]}"; do
-  driver_procs=8
   case $name in
     sheafstore) flags=("${sheafstore[@]}" -node-flags "${NODE_FLAGS:-}" -workers 4096 -scenarios 5000:loss,60000,saturation) ;;
     sheafstore-batch64) flags=("${sheafstore[@]}" -node-flags "${NODE_FLAGS:-}" -workers 128 -batch 64 -scenarios 60000@32,60000,saturation) ;;
@@ -126,20 +125,15 @@ for name in "${configurations[@]}"; do
     nats-failover) flags=("${nats[@]}" "${leader_loss[@]}" -duration 12s) ;; # An election takes up to 9 s.
     sheafstore-slow-disk) flags=("${sheafstore[@]}" "${slow_disk[@]}" -node-flags "${NODE_FLAGS:-}") ;;
     etcd-slow-disk) flags=("${etcd[@]}" "${slow_disk[@]}") ;;
-    fdatasync) flags=(-peer fdatasync) driver_procs=300 ;;
-    udp) flags=(-peer udp) driver_procs=2 ;;
   esac
   echo "${SECONDS}s: $name" >&2
   result_path=$work_directory/results/$name.jsonl
-  if ! GOMAXPROCS=$driver_procs GOGC=400 ip netns exec "$namespace" "$binary_directory/peerbench" -data "$work_directory/data" \
+  if ! GOMAXPROCS=8 GOGC=400 ip netns exec "$namespace" "$binary_directory/peerbench" -data "$work_directory/data" \
     -netns "$namespace" -duration "$duration" -runs "$run_count" "${flags[@]}" >"$result_path"; then
     echo "configuration $name failed" >&2
     exit_status=1
   fi
-  case $name in
-    fdatasync | udp) cat "$result_path" ;;
-    *) result_paths+=("$result_path") ;;
-  esac
+  result_paths+=("$result_path")
 done
 "$binary_directory/peerbench" -summarize "${result_paths[@]}"
 exit $exit_status

@@ -131,5 +131,7 @@ func (i *injector) applyBranch(ctx context.Context, step *injection, omitted bra
 	clients.IsChanging.Store(true)
 	defer clients.IsChanging.Store(false)
 	defer clients.Model.Store(next)
-	return i.applyTopology(ctx, nil)
+	err = i.applyTopology(ctx, nil)
+	step.IsUnconfirmed = err != nil
+	return err
 }

@@ -64,10 +64,14 @@ func (b *branchState) listMaps(w *branchWrite, tile string, span interval) (maps
 }
 
 func (c *checker) indexBranchGeneration(record *history.Record) {
+	change := interval{record.Start, record.End}
+	if record.Event.Fault.IsUnconfirmed {
+		change.to = forever
+	}
 	if generation, err := model.New(record.Event.Fault.Branch); err != nil {
 		c.addViolation(RuleSufficientHistory, record, "the branch is invalid: %v", err)
 	} else {
-		c.branch.generations = append(c.branch.generations, branchGeneration{generation, interval{record.Start, record.End}})
+		c.branch.generations = append(c.branch.generations, branchGeneration{generation, change})
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -130,7 +129,7 @@ func readBatch(input *bufio.Reader, kinds []Kind) ([][]byte, error) {
 		if err != nil {
 			return frames, err
 		}
-		if len(kinds) == 0 || slices.Contains(kinds, Kind(frame[kindOffset])) {
+		if len(kinds) == 0 || slices.Contains(kinds, Kind(frame[0])) {
 			frames = append(frames, frame)
 			size += len(frame)
 		}
@@ -151,15 +150,11 @@ func decodeBatch(frames [][]byte) batch {
 }
 
 func decodeFrame(frame []byte) (*Record, error) {
-	record := &Record{
-		Kind:         Kind(frame[kindOffset]),
-		Start:        time.Duration(binary.LittleEndian.Uint64(frame[startOffset:])),
-		End:          time.Duration(binary.LittleEndian.Uint64(frame[endOffset:])),
-		Stream:       binary.LittleEndian.Uint64(frame[streamOffset:]),
-		WrittenAfter: time.Duration(binary.LittleEndian.Uint64(frame[writtenAfterOffset:])),
-		Epoch:        binary.LittleEndian.Uint64(frame[epochOffset:]),
-		NeverForward: frame[neverForwardOffset] != 0,
+	var h frameHeader
+	if _, err := binary.Decode(frame, binary.LittleEndian, &h); err != nil {
+		return nil, err
 	}
+	record := &Record{Kind: h.Kind, Start: h.Start, End: h.End, Stream: h.Stream, WrittenAfter: h.WrittenAfter, Epoch: h.Epoch, NeverForward: h.NeverForward}
 	var parts [5][]byte
 	rest := frame[frameHeaderSize:]
 	for index := range parts {

@@ -159,6 +159,8 @@ type Fault struct {
 	Topology *model.File `json:"topology,omitempty"`
 	// Branch is a new generation of the tiles, overlaps and fields that faults also remove.
 	Branch *model.File `json:"branch,omitempty"`
+	// IsUnconfirmed means that the command which applied Branch failed, so that it may take effect later or never.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 // Cut drops every peer message from Senders to Receivers.

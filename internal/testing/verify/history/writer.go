@@ -24,21 +24,24 @@ import (
 // Integers are little-endian. The last five parts each begin with their length as a varint. The JSON is the
 // Event of an event record, the Failure of a failed attempt, and otherwise empty.
 const (
-	magic              = "sheaf-history-3\n"
-	lengthSize         = 4
-	kindOffset         = 0
-	endOffset          = 1
-	startOffset        = 9
-	streamOffset       = 17
-	writtenAfterOffset = 25
-	epochOffset        = 33
-	neverForwardOffset = 41
-	frameHeaderSize    = 42
+	magic      = "sheaf-history-3\n"
+	lengthSize = 4
+	// endOffset locates frameHeader.End, and frameHeaderSize is the size of that struct.
+	endOffset, frameHeaderSize = 1, 42
 	// maxFrameSize bounds what a damaged file can make the reader allocate. It is above the largest response.
 	maxFrameSize = 1 << 30
 	// bufferSize makes calls into the compressor rare.
 	bufferSize = 1 << 20
 )
+
+type frameHeader struct {
+	Kind         Kind
+	End, Start   time.Duration
+	Stream       uint64
+	WrittenAfter time.Duration
+	Epoch        uint64
+	NeverForward bool
+}
 
 // Writer appends records to a history. It is safe for concurrent use.
 type Writer struct {
@@ -109,26 +112,11 @@ func encodeFrame(record *Record) ([]byte, error) {
 	} else if record.Failure != nil {
 		extra, extraErr = json.Marshal(record.Failure)
 	}
-	if err := errors.Join(requestErr, responseErr, extraErr); err != nil {
-		return nil, err
-	}
-	parts := [][]byte{[]byte(record.Node), []byte(record.Owner), request, response, extra}
-	size := frameHeaderSize
-	for _, part := range parts {
-		size += protowire.SizeBytes(len(part))
-	}
-	frame := make([]byte, lengthSize+frameHeaderSize, lengthSize+size)
-	binary.LittleEndian.PutUint32(frame, uint32(size))
-	frame[lengthSize+kindOffset] = byte(record.Kind)
-	binary.LittleEndian.PutUint64(frame[lengthSize+startOffset:], uint64(record.Start))
-	binary.LittleEndian.PutUint64(frame[lengthSize+streamOffset:], record.Stream)
-	binary.LittleEndian.PutUint64(frame[lengthSize+writtenAfterOffset:], uint64(record.WrittenAfter))
-	binary.LittleEndian.PutUint64(frame[lengthSize+epochOffset:], record.Epoch)
-	if record.NeverForward {
-		frame[lengthSize+neverForwardOffset] = 1
-	}
-	for _, part := range parts {
+	frame, err := binary.Append(make([]byte, lengthSize), binary.LittleEndian,
+		frameHeader{record.Kind, 0, record.Start, record.Stream, record.WrittenAfter, record.Epoch, record.NeverForward})
+	for _, part := range [][]byte{[]byte(record.Node), []byte(record.Owner), request, response, extra} {
 		frame = protowire.AppendBytes(frame, part)
 	}
-	return frame, nil
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-lengthSize))
+	return frame, errors.Join(requestErr, responseErr, extraErr, err)
 }

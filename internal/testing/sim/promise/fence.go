@@ -14,8 +14,6 @@ type replicaState struct {
 	header stored.Header
 	// awaitsEpoch is set from a higher fence until an epoch with its number.
 	awaitsEpoch bool
-	// servedTenure is the highest tenure that had served the tile when the fence was stored.
-	servedTenure uint64
 }
 
 // checkFence requires that a fenced replica takes nothing from an earlier epoch. A write would be lost
@@ -31,7 +29,10 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 	case stored.EntryFence:
 		isBroken = entry.Fence.Number < state.fence.Number
 		state.fence, state.awaitsEpoch = entry.Fence, entry.Fence.Number > state.header.Epoch.Number
-		state.servedTenure = c.getTileHistory(entry.Tile).findTenureBefore(c.cluster.Now()).number
+		history := c.getTileHistory(entry.Tile)
+		if _, isKnown := history.tenuresAtFence[entry.Fence]; !isKnown {
+			history.tenuresAtFence[entry.Fence] = history.findTenureBefore(c.cluster.Now()).number
+		}
 	case stored.EntryInstall:
 		c.checkAdoption(n, entry, state)
 		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
@@ -56,9 +57,10 @@ func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replica
 		!state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
 		return
 	}
-	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedTenure {
+	servedTenure := c.getTileHistory(entry.Tile).tenuresAtFence[state.fence]
+	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < servedTenure {
 		c.cluster.Failf("P9: %s wins an election of %s with the log of epoch %d, but tenure %d had already served",
-			n, c.cluster.DescribeTile(entry.Tile), adopted, state.servedTenure)
+			n, c.cluster.DescribeTile(entry.Tile), adopted, servedTenure)
 	}
 }
 

@@ -136,6 +136,8 @@ const minPauseDuration = 20 * time.Millisecond
 func (l *eventLoop) run() {
 	defer close(l.exited)
 	var busySince time.Time
+	var others yielder
+	defer others.close()
 	for {
 		l.now = time.Now()
 		beganAt := l.Now()
@@ -154,6 +156,10 @@ func (l *eventLoop) run() {
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
 		l.prefaulter.Advance(l.now)
 		if l.runCount == len(l.running) && l.pacer.waitForNextIteration(l.now) {
+			busySince = time.Time{}
+		} else if time.Since(l.now) > maxBusyDuration && runtime.GOMAXPROCS(0) == 1 {
+			wakeRuntimeMonitor()
+			others.yield()
 			busySince = time.Time{}
 		}
 		switch hasParked := l.transport.Wait(deadline); {

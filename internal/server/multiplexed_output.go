@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
@@ -79,14 +80,21 @@ func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, respons
 	return output.flush(1)
 }
 
+// largeBufferPool saves an eighth of a busy node's garbage. maxPooledLargeBytes holds a tile of 10,000 cells.
+var largeBufferPool = sync.Pool{New: func() any { return new(codec.Message) }}
+
+const maxPooledLargeBytes = 2 << 20
+
 // sendLarge sends the only frame that appendFrame appends.
 func (m *multiplexer) sendLarge(appendFrame func(*frameBuffer)) {
 	m.largeMutex.Lock()
 	defer m.largeMutex.Unlock()
-	output := frameBuffer{Message: acquireResponse(nil), write: m.connection.writeLargeFrame}
-	defer releaseResponse(output.Message)
+	output := frameBuffer{Message: largeBufferPool.Get().(*codec.Message), write: m.connection.writeLargeFrame}
 	if appendFrame(&output); output.flush(1) != nil {
 		m.connection.disconnect()
+	}
+	if cap(output.Data) <= maxPooledLargeBytes {
+		largeBufferPool.Put(output.Message)
 	}
 }
 

@@ -86,13 +86,16 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			http.Error(writer, err.Error(), http.StatusUnsupportedMediaType)
 			return
 		}
+		connection := getConnection(request.Context())
+		if request.ProtoMajor > 1 {
+			connection.isEnabled.Store(true)
+		}
 		if kind >= serverStreamCall {
-			connection := getConnection(request.Context())
-			if err := connection.BeginStream(); err != nil {
+			if err := connection.quota.BeginStream(); err != nil {
 				s.refuseRequest(writer, request, err)
 				return
 			}
-			defer connection.EndStream()
+			defer connection.quota.EndStream()
 			// nginx otherwise holds a response back until it fills a buffer.
 			writer.Header().Set("X-Accel-Buffering", "no")
 		}

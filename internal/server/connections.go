@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"io"
 	"math"
 	"net"
 	"sync"
@@ -16,24 +17,33 @@ import (
 // socketBufferBytes takes about 40 frames of one write each in one system call.
 const socketBufferBytes = 4 << 10
 
-// bufferedListener buffers the reads of its connections. Without TLS, net/http reads each HTTP/2
-// frame with two system calls, and generated clients send each message in a frame of its own.
-type bufferedListener struct{ net.Listener }
+// clientListener accepts clientConnections.
+type clientListener struct {
+	*quota.Listener
+	hasTLS bool
+}
 
-func (l bufferedListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
+func (l clientListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedConnection{connection, bufio.NewReaderSize(connection, socketBufferBytes)}, nil
+	connection := &clientConnection{newBatchingConnection(accepted, false), accepted.(*quota.Connection), accepted}
+	if !l.hasTLS {
+		connection.reader = bufio.NewReaderSize(accepted, socketBufferBytes)
+	}
+	return connection, nil
 }
 
-type bufferedConnection struct {
-	net.Conn
-	reader *bufio.Reader
+type clientConnection struct {
+	*batchingConnection
+	quota *quota.Connection
+	// reader has a buffer unless TLS has one. net/http reads each HTTP/2 frame with two system calls, and generated
+	// clients send each message in a frame of its own.
+	reader io.Reader
 }
 
-func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *clientConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 const (
 	// reservedDescriptorCount is left to the storage, the peer socket, name resolution and the runtime.
@@ -62,18 +72,15 @@ type connectionContextKey struct{}
 
 // withConnection is the server's http.Server.ConnContext.
 func withConnection(ctx context.Context, connection net.Conn) context.Context {
-	switch wrapper := connection.(type) {
-	case *tls.Conn:
-		connection = wrapper.NetConn()
-	case *bufferedConnection:
-		connection = wrapper.Conn
+	if secured, hasTLS := connection.(*tls.Conn); hasTLS {
+		connection = secured.NetConn()
 	}
 	return context.WithValue(ctx, connectionContextKey{}, connection)
 }
 
 // getConnection returns the connection of the request that has the context ctx.
-func getConnection(ctx context.Context) *quota.Connection {
-	connection, _ := ctx.Value(connectionContextKey{}).(*quota.Connection)
+func getConnection(ctx context.Context) *clientConnection {
+	connection, _ := ctx.Value(connectionContextKey{}).(*clientConnection)
 	return connection
 }
 
@@ -88,7 +95,7 @@ func (s *Server) dialNode(ctx context.Context, network, address string) (net.Con
 		release()
 		return nil, err
 	}
-	return &dialedConnection{connection, release}, nil
+	return &dialedConnection{newBatchingConnection(connection, true), release}, nil
 }
 
 type dialedConnection struct {

@@ -60,7 +60,7 @@ func (m *multiplexer) reserveStream() error {
 	if err := m.server.limits.streams.Reserve(1); err != nil {
 		return err
 	}
-	err := getConnection(m.connection.request.Context()).BeginStream()
+	err := getConnection(m.connection.request.Context()).quota.BeginStream()
 	if err != nil {
 		m.server.limits.streams.Release(1)
 	}
@@ -68,7 +68,7 @@ func (m *multiplexer) reserveStream() error {
 }
 
 func (m *multiplexer) releaseStream() {
-	getConnection(m.connection.request.Context()).EndStream()
+	getConnection(m.connection.request.Context()).quota.EndStream()
 	m.server.limits.streams.Release(1)
 }
 

@@ -167,12 +167,12 @@ func New(config Config) *Server {
 
 // Serve serves a plain TCP listener, adding TLS itself, and returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = quota.NewListener(listener, s.limits.connections, s.limits.streamConnections)
+	listener = clientListener{quota.NewListener(listener, s.limits.connections, s.limits.streamConnections), s.security != nil}
 	var err error
 	if s.security != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
-		err = s.httpServer.Serve(bufferedListener{listener})
+		err = s.httpServer.Serve(listener)
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

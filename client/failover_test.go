@@ -203,3 +203,31 @@ func TestClientThatReachesOnlyAGatewayUsesIt(t *testing.T) {
 		})
 	}
 }
+
+// After a power loss, a node answers before it has been elected again.
+func TestClientLeavesAGatewayForAnOwnerThatIsElectedAgain(t *testing.T) {
+	nodes := startReadableCluster(t)
+	store := nodes[2].connect(t, client.Config{})
+	checkWriteSucceeds(t, store, 1)
+	_, _ = nodes[0].server.Close(), nodes[1].server.Close()
+	checkWriteSucceeds(t, store, 2)
+	checkAddress(t, store, nodes[2].address)
+
+	nodes[2].update(func() { nodes[2].owner = &sheafv1.TileOwner{Epoch: nodes[2].owner.Epoch} })
+	restarted := nodes[2].startNodeAt(t, "n0", nodes[0].address)
+	waitUntil(t, "the client follows the restarted node", func() bool { return store.IsConnected(restarted.address) })
+	restarted.takeOwnership()
+	waitUntil(t, "the client calls the owner", func() bool {
+		address, _ := store.GetAddress(t.Context(), tileName)
+		return address == restarted.address
+	})
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}

@@ -94,8 +94,12 @@ func startFakeCluster(t *testing.T, nodeCount int) (nodes []*fakeNode) {
 }
 
 func (c *fakeCluster) startNode(t *testing.T, name string) *fakeNode {
+	return c.startNodeAt(t, name, "127.0.0.1:0")
+}
+
+func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}

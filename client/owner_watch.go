@@ -57,13 +57,13 @@ func (r *router) receiveOwners(address string, watch *ownerWatch) {
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		isFirst, table, response := !watch.isConnected.Swap(true), r.table.Load(), stream.Msg()
+		watch.isConnected.Store(true)
+		table, response := r.table.Load(), stream.Msg()
 		r.offerPlacements(address, response.Generation, response.Routes)
 		for _, owner := range response.Owners {
 			if route := table.routesByTile[owner.Tile]; route != nil {
-				if route.offerOwner(owner.ClientAddress, owner.Epoch); isFirst {
-					route.handleConnected(address)
-				}
+				route.offerOwner(owner.ClientAddress, owner.Epoch)
+				route.handleConnected(address)
 			}
 		}
 	}

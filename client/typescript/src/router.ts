@@ -39,6 +39,8 @@ const locateNodeCount = 2;
 /** A LocateTile call waits this long for an election, which covers the nodes' default failure timeout. */
 const locateTimeoutMs = 250;
 const maxLocateRoundTripMs = 1_000;
+/** The owner of a forwarded watch is probed at this interval, which doubles up to failurePenaltyMs while it does not answer. */
+const minProbeIntervalMs = 1_000;
 
 export class Router {
   readonly retryTimeoutMs: number;
@@ -50,6 +52,7 @@ export class Router {
   /** When a tile last changed its owner while a call to the URL was overdue. The node's other tiles fail over with it. */
   readonly #failoverTimesByUrl = new Map<string, number>();
   readonly #suspicionsByUrl = new Map<string, Suspicion>();
+  readonly #probesByUrl = new Map<string, { dueTime: number; intervalMs: number; answerTime: number }>();
   #locateCount = 0;
 
   constructor(options: ClientOptions) {
@@ -71,6 +74,28 @@ export class Router {
     const getRank = (url: string) => Math.max(this.#failureTimesByUrl.get(url) ?? -Infinity, penaltyStart);
     const owner = this.#options.followsOwner !== false && this.#ownersByTile.get(tile)?.url;
     return (owner ? [owner, ...this.#seeds] : this.#seeds).reduce((best, url) => (getRank(url) < getRank(best) ? url : best));
+  }
+
+  /** Reports whether a call that url has forwarded since startTime can move to the tile's owner. It probes that owner meanwhile. */
+  canReachOwner(tile: string, url: string, startTime: number): boolean {
+    const owner = this.#ownersByTile.get(tile)?.url;
+    if (!owner || owner === url || this.#options.followsOwner === false) {
+      return false;
+    }
+    const probe = this.#probesByUrl.get(owner) ?? { dueTime: 0, intervalMs: minProbeIntervalMs, answerTime: -Infinity };
+    this.#probesByUrl.set(owner, probe);
+    if (probe.answerTime > startTime && this.chooseUrl(tile) === owner) {
+      return true;
+    }
+    if (performance.now() >= probe.dueTime) {
+      [probe.dueTime, probe.intervalMs] = [performance.now() + probe.intervalMs, Math.min(2 * probe.intervalMs, failurePenaltyMs)];
+      const recordAnswer = () => {
+        [probe.answerTime, probe.intervalMs] = [performance.now(), minProbeIntervalMs];
+        this.#failureTimesByUrl.delete(owner);
+      };
+      createService(owner, this.#options).locateTile({ tile }, { timeoutMs: maxLocateRoundTripMs }).then(recordAnswer, () => {});
+    }
+    return false;
   }
 
   /** Returns the service for one attempt at url. It fails a call whose node is silent, and records the owner that a response names. */

@@ -74,7 +74,7 @@ export class Watch {
     }
   }
 
-  /** Runs one stream until it fails. It returns if the stream must be replaced because its responses are late or the tile has another owner. */
+  /** Runs one stream until it fails. It returns if the stream must be replaced because its responses are late or another node should serve it. */
   async *#receiveEvents(url: string): AsyncGenerator<WatchEvent, void> {
     const { router, request, signal } = this;
     const resumeDigests = Object.fromEntries([...this.#overlaps].flatMap(([overlap, { digest }]) => (digest ? [[overlap, digest]] : [])));
@@ -86,6 +86,7 @@ export class Watch {
     // The node started the stream no earlier than startTime, so a response left at or after startTime + elapsedMs.
     let startTime = readClockMs();
     let lateSince = Infinity;
+    const openTime = performance.now();
     try {
       const service = router.createAttempt(request.tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
       const responses = service.watch({ ...request, resumeDigests, resumeWithChanges }, { signal: controller.signal })[Symbol.asyncIterator]();
@@ -114,6 +115,9 @@ export class Watch {
           this.#overlaps.set(event.overlap, { digest: event.partial ? 0n : event.digest, isUnreachable: event.reason === UnsettledReason.NODE_UNREACHABLE });
           const isStale = event.status === OverlapStatus.AGREED && getAgeMs() > this.#maxAgeMs;
           yield isStale ? { ...event, status: OverlapStatus.UNSETTLED, reason: UnsettledReason.TIMEOUT, version: 0n } : event;
+        }
+        if (!events.some((event) => event.partial) && router.canReachOwner(request.tile, url, openTime)) {
+          return;
         }
       }
     } catch (cause) {

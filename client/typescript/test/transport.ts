@@ -53,6 +53,28 @@ test("an event that waited during a suspension is not agreed", async (t) => {
   assert.equal((await events.next()).value?.status, OverlapStatus.UNSETTLED);
 });
 
+test("a forwarded watch moves to the owner once that answers, and stays agreed", { timeout: hangTimeoutMs }, async (t) => {
+  const ownerMethods: string[] = [];
+  const ownerUrl = await startNode(t, (response, method) => {
+    // The first probe fails.
+    if (ownerMethods.push(method) === 1) {
+      return response.destroy();
+    }
+    return method === "Watch" ? response.write(encodeAgreedEvent({ cells })) : response.end();
+  });
+  const forwarderUrl = await startNode(t, (response) => {
+    const timer = setInterval(() => response.write(encodeAgreedEvent()), 20);
+    response.setHeader("Sheaf-Owner", new URL(ownerUrl).host).on("close", () => clearInterval(timer));
+  });
+  for await (const event of new Client({ seeds: [forwarderUrl] }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs }, { signal: t.signal })) {
+    assert.equal(event.status, OverlapStatus.AGREED);
+    if (event.cells.length > 0) {
+      break;
+    }
+  }
+  assert.ok(ownerMethods.indexOf("Watch") >= 2, `the owner received ${ownerMethods}, expected the watch after a second probe`);
+});
+
 for (const ending of ["break", "abort"]) {
   test(`${ending} closes a watch's stream after a garbage collection`, async (t) => {
     let isClosed = false;

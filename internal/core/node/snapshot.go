@@ -16,17 +16,17 @@ const (
 	// minSnapshotStep and maxSnapshotStep bound the bytes of one step. Between them a step is twice
 	// what clients wrote since the previous one, so a snapshot outruns any write rate and delays a
 	// commit only in proportion to the load.
-	minSnapshotStep = 2 << 10
+	minSnapshotStep = 640
 	maxSnapshotStep = 1 << 20
 	// maxSnapshotPause is how long a step waits for the clients to write half of minSnapshotStep. Steps
 	// without a pause would fill a slow link in the class of the commits.
 	maxSnapshotPause = 50 * time.Millisecond
 	// A log with no other record for snapshotIdleDuration takes steps of idleSnapshotStep without a pause.
 	snapshotIdleDuration = time.Second
-	idleSnapshotStep     = 6 << 10
+	idleSnapshotStep     = 2 << 10
 	// After a mass deletion the snapshot takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
 	shrinkStepCount = 200
-	maxShrinkStep   = 32 << 10
+	maxShrinkStep = 12 << 10
 	// stripSnapshotBytes bounds the records of a strip other than its cells.
 	stripSnapshotBytes = 64
 )

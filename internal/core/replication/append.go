@@ -18,18 +18,18 @@ const (
 	silenceMissCount = 3
 	// The secondary gets its records at once when maxLazyBytes have gathered. That is what a hedge must
 	// send first, so it is a few datagrams.
-	maxLazyBytes = 8 << 10
+	maxLazyBytes = 2 << 10
 	// A busy log fills maxLazyBytes in a millisecond, which would keep the secondary's disk as busy as the
 	// primary's. Its batches are therefore minLazyInterval apart, unless they reach maxBusyLazyBytes.
 	minLazyInterval  = 8 * time.Millisecond
-	maxBusyLazyBytes = 64 << 10
+	maxBusyLazyBytes = 32 << 10
 	// maxHedgeDelay bounds what a paused or lossy primary adds to a typical commit.
 	maxHedgeDelay = 6 * time.Millisecond
 	// maxAppendsInFlight and maxAppendSize bound the bytes that one loss makes the owner send again.
 	maxAppendsInFlight = 2
 	maxAppendSize      = 256 << 10
 	// minCatchUpBytes is the lag from which a returning replica is fed within the gossip budget.
-	minCatchUpBytes = 2 * maxLazyBytes
+	minCatchUpBytes = 3 * maxLazyBytes
 )
 
 type backupState uint8

@@ -21,9 +21,9 @@ import (
 const (
 	// maxPacingDuration bounds the time for which pacing leaves the owner with one current backup.
 	maxPacingDuration = time.Minute
-	// pacedAppendBytes is about one datagram after compression. The lag falls by at least this much
+	// pacedAppendBytes is about one datagram. The lag falls by at least this much
 	// each second, and a lag below it is not paced.
-	pacedAppendBytes = 3 << 10
+	pacedAppendBytes = 1 << 10
 	// minPacedTimeout allows for a link that queues the gossip class, which the round trip measured in
 	// the commit class does not show. No commit waits for a paced append.
 	minPacedTimeout = 250 * time.Millisecond

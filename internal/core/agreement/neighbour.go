@@ -127,8 +127,10 @@ func (n *neighbour) locate() {
 		n.locateTimer.Set(dueAt)
 		return
 	}
-	g.Directory.Locate(n.entry, delay)
-	n.locateTimer.SetAfter(min(delay<<min(n.locateCount, 8), maxLocateInterval))
+	// While the node's link queues, every edge is late, and a repeat before the last answer could only lengthen the queue.
+	interval := min(max(delay, 2*n.peer.RoundTrip.GetExpected()), maxLocateInterval)
+	g.Directory.Locate(n.entry, interval)
+	n.locateTimer.SetAfter(min(interval<<min(n.locateCount, 8), maxLocateInterval))
 	n.locateCount++
 }
 

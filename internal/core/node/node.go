@@ -190,7 +190,13 @@ func (n *Node) CompleteDiskWrite() {
 }
 
 // Flush runs the timers that are due and returns the actions that the inputs caused.
-func (n *Node) Flush() Output {
+func (n *Node) Flush() Output { return n.flush(false) }
+
+// FlushDisk is Flush, except that an Output with a DiskWrite has no datagrams. The driver must then call Flush soon,
+// which returns them. If it completes the write first, the acknowledgements share those datagrams.
+func (n *Node) FlushDisk() Output { return n.flush(true) }
+
+func (n *Node) flush(defersDatagrams bool) Output {
 	if n.err == nil {
 		n.clock.RunDueTimers()
 	}
@@ -201,7 +207,11 @@ func (n *Node) Flush() Output {
 	if n.err != nil {
 		return Output{Deadline: timer.Never, Err: n.err}
 	}
-	output := Output{Datagrams: n.link.TakeDatagrams(), DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks, Deadline: n.clock.NextDeadline()}
+	output := Output{DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks}
+	if output.DiskWrite == nil || !defersDatagrams {
+		output.Datagrams = n.link.TakeDatagrams()
+	}
+	output.Deadline = n.clock.NextDeadline()
 	n.tasks = nil
 	if output.DiskWrite != nil {
 		n.health.BeginDiskWrite()

@@ -49,6 +49,8 @@ type Edge struct {
 	snapshots [snapshotCount]snapshot
 	// hasUnsentCells and hasUnsentDemand report an eager cell and a read that the last message did not include.
 	hasUnsentCells, hasUnsentDemand bool
+	// sentClass is that of the last message.
+	sentClass wire.Class
 	// busyAt is the last time at which cells were sent or acknowledged.
 	busyAt time.Duration
 	// incoming is the neighbour's unanswered request. outgoing is that of this side, and awaitedID its message or 0.

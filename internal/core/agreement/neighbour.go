@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
@@ -112,10 +113,10 @@ func (n *neighbour) beginLocating() {
 }
 
 func (n *neighbour) locate() {
-	g, failingSince := n.engine, time.Duration(math.MaxInt64)
+	g, failingSince, class := n.engine, time.Duration(math.MaxInt64), wire.ClassGossip
 	for _, e := range n.edges {
 		if e.isFailing {
-			failingSince = min(failingSince, e.failingSince)
+			failingSince, class = min(failingSince, e.failingSince), min(class, e.sentClass)
 		}
 	}
 	if failingSince == math.MaxInt64 {
@@ -129,7 +130,7 @@ func (n *neighbour) locate() {
 	}
 	// While the node's link queues, every edge is late, and a repeat before the last answer could only lengthen the queue.
 	interval := min(max(delay, 2*n.peer.RoundTrip.GetExpected()), maxLocateInterval)
-	g.Directory.Locate(n.entry, interval)
+	g.Directory.Locate(n.entry, class, interval)
 	n.locateTimer.SetAfter(min(interval<<min(n.locateCount, 8), maxLocateInterval))
 	n.locateCount++
 }

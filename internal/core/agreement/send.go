@@ -140,7 +140,7 @@ func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
 	} else {
 		e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
 	}
-	e.nextID++
+	e.nextID, e.sentClass = e.nextID+1, class
 	e.MessageCount++
 	e.incoming, e.outgoing = requestNone, getRequestState(message)
 	e.isReplyDelayed, e.hasUnsentCells, e.hasUnsentDemand = false, false, false

@@ -98,9 +98,13 @@ func (d *Directory) Observe(tile cell.TileID, node topology.NodeID, tenure uint6
 	}
 }
 
-func (d *Directory) send(peer *link.Peer, entry *Entry, messageType wire.MessageType) {
+func (d *Directory) encode(entry *Entry, messageType wire.MessageType) []byte {
 	d.message = (&wire.Owner{Tile: entry.Route.ID, Node: entry.Node.ID, Tenure: entry.Epoch}).Append(d.message[:0], messageType)
-	d.link.Send(peer, wire.ClassCommit, d.message)
+	return d.message
+}
+
+func (d *Directory) sendOwner(peer *link.Peer, entry *Entry) {
+	d.link.Send(peer, wire.ClassCommit, d.encode(entry, wire.TypeOwner))
 }
 
 // Correct tells peer the owner of a tile, and reports true, if that is later than the tenure which peer assumes.
@@ -109,13 +113,13 @@ func (d *Directory) Correct(peer *link.Peer, tile cell.TileID, assumedTenure uin
 	if entry == nil || entry.Epoch <= assumedTenure {
 		return false
 	}
-	d.send(peer, entry, wire.TypeOwner)
+	d.sendOwner(peer, entry)
 	return true
 }
 
 // Retire tells peer that the tenure after that of entry is used, so that it leaves its own for a higher one.
 func (d *Directory) Retire(peer *link.Peer, entry *Entry) {
-	d.send(peer, &Entry{Route: entry.Route, Ownership: Ownership{entry.Node, entry.Epoch + 1}}, wire.TypeOwner)
+	d.sendOwner(peer, &Entry{Route: entry.Route, Ownership: Ownership{entry.Node, entry.Epoch + 1}})
 }
 
 // Announce records that this node now serves tile, and tells every replica of its neighbours.
@@ -126,14 +130,15 @@ func (d *Directory) Announce(tile *topology.LocalTile, tenure uint64) {
 		for _, node := range d.GetOrDetach(overlap.NeighbourID).Route.Replicas {
 			if !isTold[node] {
 				isTold[node] = true
-				d.send(d.link.GetPeer(node.ID), d.Get(tile.ID), wire.TypeOwner)
+				d.sendOwner(d.link.GetPeer(node.ID), d.Get(tile.ID))
 			}
 		}
 	}
 }
 
-// Locate asks a tile's replicas for a later owner, unless it has done so within minInterval.
-func (d *Directory) Locate(entry *Entry, minInterval time.Duration) {
+// Locate asks a tile's replicas for a later owner, unless it has done so within minInterval. The queries travel in the class of
+// the message that got no answer, if its budget allows: a higher one would lengthen the queue that may have delayed that message.
+func (d *Directory) Locate(entry *Entry, class wire.Class, minInterval time.Duration) {
 	if entry.locatedAt != 0 && d.clock.Now-entry.locatedAt < minInterval {
 		return
 	}
@@ -142,7 +147,10 @@ func (d *Directory) Locate(entry *Entry, minInterval time.Duration) {
 		if node == d.local.Self {
 			d.handler.HandleSuspicion(entry.Route.ID)
 		} else {
-			d.send(d.link.GetPeer(node.ID), entry, wire.TypeLocate)
+			if !d.link.Budgets[class].IsAvailable() {
+				class = wire.ClassCommit
+			}
+			d.link.Send(d.link.GetPeer(node.ID), class, d.encode(entry, wire.TypeLocate))
 		}
 	}
 }

@@ -90,7 +90,7 @@ type delivery struct {
 	message      wire.Broadcast
 	updates      []section.Update
 	attemptCount int
-	beganAt time.Duration
+	beganAt      time.Duration
 	retryTimer   timer.Timer
 }
 
@@ -185,7 +185,7 @@ func (b *Broadcaster) send(d *delivery) {
 		b.relay.FallBack(d.updates)
 	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):
 		b.bypassedAt[peer.ID] = b.clock.Now
-		b.directory.Locate(entry, locateInterval)
+		b.directory.Locate(entry, wire.ClassGossip, locateInterval)
 		if d.message.Kind == wire.BroadcastReport {
 			b.bypassCollector(d)
 			return

@@ -113,7 +113,7 @@ func (n *eventHandler) NewStateMachine(tile cell.TileID) replication.StateMachin
 }
 
 func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
-	n.directory.Locate(n.directory.Get(tile), 0)
+	n.directory.Locate(n.directory.Get(tile), wire.ClassCommit, 0)
 }
 
 func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -60,7 +61,7 @@ func (n *Node) claimTenure(tile cell.TileID, tenure uint64) bool {
 // SuspectOwner asks a tile's replicas to check its owner, and to name a later one.
 func (n *Node) SuspectOwner(route *topology.Route) {
 	if entry := n.directory.Get(route.ID); entry != nil && n.err == nil {
-		n.directory.Locate(entry, suspectInterval)
+		n.directory.Locate(entry, wire.ClassCommit, suspectInterval)
 	}
 }
 

@@ -84,7 +84,9 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 		e.acknowledge(sent)
 		// In a repair, a reply with cells may have waited for the neighbour's congestion window.
 		if sent.requestsReply && !message.IsDelayed && (!e.repair.isActive || len(updates) == 0) {
-			e.neighbour.peer.RecordReply(sent.sentAt)
+			if e.neighbour.peer.RecordReply(sent.sentAt); e.sentClass == wire.ClassGossip {
+				e.engine.Link.GossipRoundTrip.AddSample(e.engine.Clock.Now - sent.sentAt)
+			}
 		}
 	}
 	view, isVerified := e.verify(message, sent, updates)

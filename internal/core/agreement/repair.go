@@ -75,6 +75,9 @@ func (e *Edge) consumeGrant(class wire.Class, cellBytes int) int {
 func (e *Edge) getReplyTimeout() time.Duration {
 	roundTrip := &e.neighbour.peer.RoundTrip
 	timeout := roundTrip.GetTimeout(e.missCount)
+	if e.sentClass == wire.ClassGossip {
+		timeout = max(timeout, e.engine.Link.GossipRoundTrip.GetTimeout(0))
+	}
 	if e.snapshots[e.awaitedID%snapshotCount].mayWait {
 		timeout += roundTrip.GetTimeout(0)
 	}

@@ -68,8 +68,6 @@ type Broadcaster struct {
 	unsentStrips     []*section.Strip
 	deliveries       map[wire.BroadcastID]*delivery
 	maxDeliveryCount int
-	// roundTrip times the deliveries to all other nodes. Their class may have a queue that the exchanges with each do not show.
-	roundTrip link.RoundTrip
 	// bypassedAt holds the time at which each node was last bypassed. The link's own
 	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
 	bypassedAt map[topology.NodeID]time.Duration
@@ -97,7 +95,7 @@ type delivery struct {
 // NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
 func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
 	return &Broadcaster{
-		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial, roundTrip: l.NewRoundTrip(),
+		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial,
 		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
 		bypassedAt: map[topology.NodeID]time.Duration{}, contention: contention{merges: map[mergeKey]*merge{}},
@@ -202,7 +200,7 @@ func (b *Broadcaster) send(d *delivery) {
 		}
 		// Only the origin has joined the cells already, so only its round leaves now.
 		b.sendMessage(peer, b.scratch, startsRound && d.message.HopCount == 1)
-		timeout := max(peer.RoundTrip.GetTimeout(d.attemptCount), b.roundTrip.GetTimeout(d.attemptCount))
+		timeout := max(peer.RoundTrip.GetTimeout(d.attemptCount), b.link.GossipRoundTrip.GetTimeout(d.attemptCount))
 		if delaysAck {
 			timeout += max(timeout, minAckDelayAllowance)
 		}
@@ -298,7 +296,7 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 	}
 	if d := b.deliveries[ack.BroadcastID]; d != nil {
 		if !received.Peer.IsSelf() {
-			b.roundTrip.AddSample(b.clock.Now - d.beganAt)
+			b.link.GossipRoundTrip.AddSample(b.clock.Now - d.beganAt)
 		}
 		d.retryTimer.Stop()
 		delete(b.deliveries, ack.BroadcastID)

@@ -39,6 +39,9 @@ type Handler interface {
 type Link struct {
 	Budgets [wire.ClassCount]Budget
 	Window  Window
+	// GossipRoundTrip times the requests of the gossip class to all other nodes. On a link with priorities, that class may
+	// have a queue which the round trip to each does not show.
+	GossipRoundTrip RoundTrip
 	// Revision is that of the cluster state which the node has installed. Every datagram shows it.
 	Revision uint64
 	// MixesClasses lets a message leave in a datagram of a class with a higher priority.
@@ -72,7 +75,7 @@ func New(self topology.NodeID, clock *timer.Clock, handler Handler, nonce uint64
 	for class := range l.Budgets {
 		l.Budgets[class].clock = clock
 	}
-	l.catchUp.clock = clock
+	l.catchUp.clock, l.GossipRoundTrip = clock, l.NewRoundTrip()
 	l.Window.init(l)
 	clock.Init(&l.transferTimer, func() {})
 	return l

@@ -265,7 +265,8 @@ func TestKeyThatManyTilesHaveWrittenShrinksToOneWrite(t *testing.T) {
 		l.write(tile, "line", written, "train")
 		l.RunFor(20 * time.Millisecond)
 	}
-	l.require(l.inspect(0, "line", "train").Summarize().EntryCount >= tileCount, "an entry for each writer")
+	// Nine writers in 200 ms can make the key contended, and its collector then holds a write for up to 500 ms.
+	l.require(l.RunUntil(500*time.Millisecond, func() bool { return l.inspect(0, "line", "train").Summarize().EntryCount >= tileCount }), "an entry for each writer")
 	for range 3 {
 		l.RunFor(purgeDelay)
 		l.write(tileCount-1, "line", written, "train")

@@ -30,6 +30,11 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 		isBroken = entry.Fence.Number < state.fence.Number
 		state.fence, state.awaitsEpoch = entry.Fence, entry.Fence.Number > state.header.Epoch.Number
 		history := c.getTileHistory(entry.Tile)
+		// The electee accepts the number again, so its block was lost, and it never sent that header.
+		if index := slices.Index(history.interrupted, entry.Fence.Number); index >= 0 && history.electees[entry.Fence.Number] == n {
+			history.interrupted = slices.Delete(history.interrupted, index, index+1)
+			delete(history.electees, entry.Fence.Number)
+		}
 		if _, isKnown := history.tenuresAtFence[entry.Fence]; !isKnown {
 			history.tenuresAtFence[entry.Fence] = history.findTenureBefore(c.cluster.Now()).number
 		}
@@ -70,7 +75,9 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 		return
 	}
 	if history.electees[entry.Header.Tenure] == nil {
-		history.electees[entry.Header.Tenure] = n
+		if history.electees[entry.Header.Tenure] = n; n.IsCrashing {
+			history.interrupted = append(history.interrupted, entry.Header.Tenure)
+		}
 	}
 	for _, member := range append([]stored.Member{{Process: stored.Process{Node: n.ID}}}, entry.Header.Members...) {
 		if holder := c.cluster.GetNodeByID(member.Node); !slices.Contains(history.holders, holder) {

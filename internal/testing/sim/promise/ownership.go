@@ -19,6 +19,8 @@ type tileHistory struct {
 	tenures []tenure
 	// electees holds the node that first wrote a header of each tenure, whether or not that ever served.
 	electees map[uint64]*sim.Node
+	// interrupted lists the tenures whose first header was in a block that a crash interrupted.
+	interrupted []uint64
 	// holders lists the nodes that have ever stored a header, or that one has listed.
 	holders []*sim.Node
 	// lastHeld is what the latest owner held when its process ended, by the topology.Member.StoredID of each strip.

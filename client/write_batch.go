@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +16,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 )
 
 // sendBatches is run for an address that does not upgrade connections. A proxy may buffer a request until
@@ -28,7 +28,7 @@ func (c *connection) sendBatches(transport *transport) (isRefused bool, err erro
 		for ; len(frames) > 0; requestCount++ {
 			var frame multiplex.Frame
 			frame, frames = multiplex.CutFrame(frames)
-			body = append(binary.BigEndian.AppendUint32(append(body, 0), uint32(len(frame.Payload))), frame.Payload...)
+			body = append(envelope.AppendPrefix(body, 0, len(frame.Payload)), frame.Payload...)
 		}
 		if isRefused, err := c.sendBatch(transport, body, requestCount); err != nil {
 			return isRefused, err
@@ -66,19 +66,17 @@ func (c *connection) sendBatch(transport *transport, body []byte, requestCount i
 }
 
 // receiveBatch completes a write for each gRPC message of body, and returns io.EOF at its end.
-//
-//	| is compressed: 1 byte | length: 4 bytes, big-endian | protobuf message |
 func (c *connection) receiveBatch(body io.Reader) (responseCount int, err error) {
-	var prefix [5]byte
+	var prefix [envelope.PrefixBytes]byte
 	var data []byte
 	var response sheafv1.WriteResponse
 	for reader := bufio.NewReader(body); ; responseCount++ {
 		if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 			return responseCount, err
 		}
-		length := binary.BigEndian.Uint32(prefix[1:])
-		if prefix[0] != 0 || length > maxResponseBytes {
-			return responseCount, fmt.Errorf("response frame has flags %#x and length %d, expected 0 and at most %d", prefix[0], length, maxResponseBytes)
+		flags, length := envelope.ParsePrefix(prefix[:])
+		if flags != 0 || length > maxResponseBytes {
+			return responseCount, fmt.Errorf("response frame has flags %#x and length %d, expected 0 and at most %d", flags, length, maxResponseBytes)
 		}
 		data = slices.Grow(data[:0], int(length))[:length]
 		if _, err = io.ReadFull(reader, data); err == nil {

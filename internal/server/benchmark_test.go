@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
@@ -70,11 +71,11 @@ func BenchmarkWriteStream(b *testing.B) {
 }
 
 func skipCommittedResponse(b *testing.B, responses *bufio.Reader) {
-	data, err := responses.Peek(envelopeBytes)
+	data, err := responses.Peek(envelope.PrefixBytes)
 	if err == nil {
-		data, err = responses.Peek(envelopeBytes + int(binary.BigEndian.Uint32(data[1:])))
+		data, err = responses.Peek(envelope.PrefixBytes + int(binary.BigEndian.Uint32(data[1:])))
 	}
-	if failure, _ := codec.DecodeWriteError(data[min(envelopeBytes, len(data)):]); err != nil || failure != nil {
+	if failure, _ := codec.DecodeWriteError(data[min(envelope.PrefixBytes, len(data)):]); err != nil || failure != nil {
 		b.Fatalf("response %q and error %v, expected a commit", data, err)
 	}
 	_, _ = responses.Discard(len(data))

@@ -15,6 +15,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -32,12 +33,8 @@ const (
 	bidiStreamCall
 )
 
-const (
-	// envelopeBytes is the prefix of each message in gRPC and in Connect's streams.
-	envelopeBytes = 5
-	// maxDecodingDelay is about the time in which one core commits the largest request.
-	maxDecodingDelay = 50 * time.Millisecond
-)
+// maxDecodingDelay is about the time in which one core commits the largest request.
+const maxDecodingDelay = 50 * time.Millisecond
 
 // call is the HTTP exchange below one RPC. Connect does not expose it, so it travels in the context.
 type call struct {
@@ -180,9 +177,9 @@ func (c *call) bufferBody() (size int, _ error) {
 		errTooLarge = errTopologyTooLarge
 	}
 	if isEnveloped(c.request) {
-		limit += envelopeBytes
+		limit += envelope.PrefixBytes
 	} else if c.request.URL.Path == sheafv1connect.ForwardServiceForwardWritesProcedure {
-		limit += envelopeBytes // The tag and the length of the batch's only request take as much.
+		limit += envelope.PrefixBytes // The tag and the length of the batch's only request take as much.
 	}
 	if c.request.ContentLength > limit {
 		return 0, errTooLarge
@@ -218,7 +215,7 @@ func (s *Server) reserveResponse(ctx context.Context, size int) error {
 	return nil
 }
 
-// isEnveloped reports whether each message of the request has a prefix of envelopeBytes.
+// isEnveloped reports whether each message of the request has a prefix of envelope.PrefixBytes.
 func isEnveloped(request *http.Request) bool {
 	return isGRPC(request) || strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
 }

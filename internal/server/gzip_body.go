@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/flate"
 	"compress/gzip"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,12 +13,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
-
-// compressedFlag marks a compressed message in the first byte of its envelope.
-const compressedFlag = 1
 
 var errExpandsTooFar = &node.Error{
 	Code: node.CodeResourceExhausted, IsRefused: true, Message: fmt.Sprintf("the request expands past the limit of %d bytes", codec.MaxRequestBytes),
@@ -72,12 +69,13 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 	if !b.isEnveloped {
 		return gzip.NewReader(b.ReadCloser)
 	}
-	prefix := make([]byte, envelopeBytes)
+	prefix := make([]byte, envelope.PrefixBytes)
 	if _, err := io.ReadFull(b.ReadCloser, prefix); err != nil {
 		return nil, err
 	}
-	payload := io.LimitReader(b.ReadCloser, int64(binary.BigEndian.Uint32(prefix[1:])))
-	if prefix[0]&compressedFlag == 0 {
+	flags, compressedLength := envelope.ParsePrefix(prefix)
+	payload := io.LimitReader(b.ReadCloser, compressedLength)
+	if flags&envelope.FlagCompressed == 0 {
 		return io.MultiReader(bytes.NewReader(prefix), payload), nil
 	}
 	// The envelope needs the length first. One byte past the limit makes Connect refuse the message.
@@ -90,8 +88,7 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 	if err == nil || errors.Is(err, io.EOF) {
 		_, err = io.Copy(io.Discard, payload)
 	}
-	prefix[0] &^= compressedFlag
-	binary.BigEndian.PutUint32(prefix[1:], uint32(length))
+	prefix = envelope.AppendPrefix(prefix[:0], flags&^envelope.FlagCompressed, length)
 	return io.MultiReader(bytes.NewReader(prefix), &parts), err
 }
 

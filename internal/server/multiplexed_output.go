@@ -62,7 +62,7 @@ func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, respons
 		if queued.responseBytes == 0 {
 			m.appendReply(&output, queued)
 		} else {
-			go m.sendLarge(func(output *frameBuffer) { m.appendReply(output, queued) })
+			go m.sendLarge(&m.largeReadMutex, func(output *frameBuffer) { m.appendReply(output, queued) })
 		}
 	}
 	for len(responses) > 0 {
@@ -71,7 +71,7 @@ func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, respons
 			output.err = m.sendWatchResponses(&output, responses[:count])
 		} else {
 			large := responses[0]
-			go m.sendLarge(func(output *frameBuffer) {
+			go m.sendLarge(&m.largeEventMutex, func(output *frameBuffer) {
 				output.err = large.sendWithinLimit(m.server.lifetime, func() error { return m.sendWatchResponses(output, []watchResponse{large}) })
 			})
 		}
@@ -86,9 +86,9 @@ var largeBufferPool = sync.Pool{New: func() any { return new(codec.Message) }}
 const maxPooledLargeBytes = 2 << 20
 
 // sendLarge sends the only frame that appendFrame appends.
-func (m *multiplexer) sendLarge(appendFrame func(*frameBuffer)) {
-	m.largeMutex.Lock()
-	defer m.largeMutex.Unlock()
+func (m *multiplexer) sendLarge(mutex *sync.Mutex, appendFrame func(*frameBuffer)) {
+	mutex.Lock()
+	defer mutex.Unlock()
 	output := frameBuffer{Message: largeBufferPool.Get().(*codec.Message), write: m.connection.writeLargeFrame}
 	if appendFrame(&output); output.flush(1) != nil {
 		m.connection.disconnect()

@@ -39,8 +39,8 @@ type multiplexer struct {
 	responseMemory *quota.Holder
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
-	// largeMutex admits one large response at a time to encoding and sending.
-	largeMutex sync.Mutex
+	// Each of these admits one large response at a time to encoding and sending.
+	largeReadMutex, largeEventMutex sync.Mutex
 
 	mutex   sync.Mutex
 	replies []reply

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
@@ -20,8 +21,7 @@ type meteredBody struct {
 	maxBytes int
 	quota    *quota.Limit
 	writer   *corkedWriter
-	// beforeWait, unless nil, makes the body read ahead into buffer. It runs when that is used up.
-	beforeWait        func()
+	// readAhead is the unread end of buffer. Only receiveMessage reads ahead.
 	buffer, readAhead []byte
 
 	messageBytes, reservedBytes int
@@ -35,25 +35,39 @@ type meteredBody struct {
 const readAheadBytes = 32 << 10
 
 func (b *meteredBody) Read(destination []byte) (int, error) {
-	if b.beforeWait == nil {
-		return b.readSource(destination)
-	}
 	if len(b.readAhead) == 0 {
-		b.beforeWait()
-		// Most streams are quiet, so the buffer grows only when a read fills it.
-		if len(b.buffer) == cap(b.buffer) && cap(b.buffer) < readAheadBytes {
-			b.buffer = make([]byte, max(2*cap(b.buffer), 1<<10))
-		}
-		size, err := b.readSource(b.buffer[:cap(b.buffer)])
-		if size == 0 {
-			return 0, err
-		}
-		b.buffer = b.buffer[:size]
-		b.readAhead = b.buffer
+		return b.readSource(destination)
 	}
 	size := copy(destination, b.readAhead)
 	b.readAhead = b.readAhead[size:]
 	return size, nil
+}
+
+// hasMessage reports whether the next message of a stream has been read ahead in full.
+func (b *meteredBody) hasMessage() bool {
+	if len(b.readAhead) < envelope.PrefixBytes {
+		return false
+	}
+	_, length := envelope.ParsePrefix(b.readAhead)
+	return envelope.PrefixBytes+length <= int64(len(b.readAhead))
+}
+
+// receiveMessage is Receive for the stream whose body is b. It waits for input first, since Connect would hold one of its
+// pooled buffers meanwhile, which may have megabytes.
+func (b *meteredBody) receiveMessage(connection connect.StreamingHandlerConn, message any) error {
+	if len(b.readAhead) == 0 {
+		// Most streams are quiet, so the buffer grows only when a read fills it.
+		if len(b.buffer) == cap(b.buffer) && cap(b.buffer) < readAheadBytes {
+			b.buffer = make([]byte, max(2*cap(b.buffer), 1<<10))
+		}
+		size, _ := b.readSource(b.buffer[:cap(b.buffer)]) // The next read returns the same error.
+		b.buffer = b.buffer[:size]
+		b.readAhead = b.buffer
+	}
+	err := connection.Receive(message)
+	b.endMessage()
+	b.stopDeadline()
+	return err
 }
 
 func (b *meteredBody) readSource(destination []byte) (int, error) {

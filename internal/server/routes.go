@@ -12,6 +12,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/web"
 )
@@ -69,7 +70,7 @@ func (s *Server) newHandler() http.Handler {
 	path = sheafv1connect.SurveyServiceSurveySubtreeProcedure
 	handle(path, surveyCall, permissionRead, connect.NewServerStreamHandlerSimple(path, s.handleSurveySubtree, options))
 	path = sheafv1connect.ForwardServiceForwardWritesProcedure
-	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelopeBytes)))
+	handle(path, unaryCall, permissionWrite, connect.NewUnaryHandlerSimple(path, s.handleForwardWrites, options, connect.WithReadMaxBytes(codec.MaxRequestBytes+envelope.PrefixBytes)))
 	path = sheafv1connect.ForwardServiceForwardWatchProcedure
 	handle(path, bidiStreamCall, permissionRead, connect.NewBidiStreamHandler(path, s.handleForwardWatch, options))
 	path = sheafv1connect.ForwardServiceTryAddressesProcedure

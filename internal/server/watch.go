@@ -118,9 +118,8 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	current := getCall(ctx)
 	output := &watchOutput{server: s, call: current, connection: stream.Conn(), startTime: s.backend.Now(), cancel: cancel}
 	receive := func() (*sheafv1.ForwardWatchRequest, error) {
-		message, err := stream.Receive()
-		current.body.endMessage()
-		current.body.stopDeadline()
+		message := new(sheafv1.ForwardWatchRequest)
+		err := current.body.receiveMessage(stream.Conn(), message)
 		output.clock.Store(&forward.ClockPairing{Remote: time.Duration(message.GetClockNs()), Local: s.backend.Now()})
 		return message, err
 	}

@@ -72,7 +72,6 @@ func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStre
 	pipeline := s.newWritePipeline(ctx, current.mayForward())
 	current.clearRefused()
 	current.body.stopDeadline()
-	current.body.beforeWait = pipeline.submitReceived
 	if err := connection.Send(nil); err != nil { // only the response headers
 		return err
 	}
@@ -102,9 +101,10 @@ func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn,
 				return err
 			}
 		}
-		err := connection.Receive(&message)
-		body.endMessage()
-		body.stopDeadline()
+		if !body.hasMessage() {
+			pipeline.submitReceived()
+		}
+		err := body.receiveMessage(connection, &message)
 		var refusal error
 		switch {
 		case err == nil:

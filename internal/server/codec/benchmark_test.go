@@ -1,10 +1,12 @@
 package codec
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -56,5 +58,31 @@ func BenchmarkEncodeCells(b *testing.B) {
 	runBenchmark(b, "generated", func() (err error) {
 		buffer, err = proto.MarshalOptions{}.MarshalAppend(buffer[:0], response)
 		return err
+	})
+}
+
+// BenchmarkJSON compares each transcoder with the path through the generated structs.
+func BenchmarkJSON(b *testing.B) {
+	const content = `"strip": "west-tunnel", "field": "position", "key": "train-7", "value": {"integer": "2000"}`
+	repeat := func(element string) string { return strings.Repeat(element+",", benchmarkCellCount-1) + element }
+	request := []byte(`{"tile": "central", "writes": [` + repeat("{"+content+"}") + `]}`)
+	runBenchmark(b, "request/direct", func() error { return JSON{}.Unmarshal(request, new(WriteRequest)) })
+	runBenchmark(b, "request/generated", func() error {
+		encodeWriteRequest(b, string(request))
+		return nil
+	})
+	response := new(sheafv1.ReadTileResponse)
+	if err := protojson.Unmarshal([]byte(`{"cells": [`+repeat(`{"version": {"timestamp": "1", "origin": "west"}, `+content+"}")+`]}`), response); err != nil {
+		b.Fatal(err)
+	}
+	data := marshalResponse(b, response)
+	runBenchmark(b, "response/direct", func() error {
+		_, err := AppendJSON(nil, response, data)
+		return err
+	})
+	runBenchmark(b, "response/generated", func() error {
+		decodeError := proto.Unmarshal(data, response)
+		_, err := protojson.Marshal(response)
+		return errors.Join(decodeError, err)
 	})
 }

@@ -12,7 +12,7 @@ const minLimitedBytes = 256 << 10
 
 // MaxConversionCount limits the large messages that are converted at once. Each runnable goroutine may delay the event loop
 // by a time slice of 10 ms, so a few dozen would cause a failover.
-var MaxConversionCount = min(max(runtime.GOMAXPROCS(0)/4, 1), 4)
+var MaxConversionCount = min(max(runtime.GOMAXPROCS(0)-1, 1), 8)
 
 var conversionSlots = make(chan struct{}, MaxConversionCount)
 

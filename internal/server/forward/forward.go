@@ -24,8 +24,9 @@ import (
 
 const (
 	// MinOwnerTimeout is how long requests wait for a tile's next owner, counted from the first that found
-	// none. A long failure timeout raises it to OwnerTimeoutFactor times its value.
-	MinOwnerTimeout    = time.Second
+	// none.
+	MinOwnerTimeout = time.Second
+	// OwnerTimeoutFactor times the failure timeout applies if that is longer.
 	OwnerTimeoutFactor = 3
 	// BriefOwnerTimeout is how long a request waits after that, or after its owner has failed it as
 	// unavailable. It leaves half of the 100 ms in which a refusal is promised.

@@ -52,8 +52,6 @@ type watchRelay struct {
 	downgrades chan []*sheafv1.DowngradedEvent
 	// owner has no node until the first response.
 	owner node.Ownership
-	// receivedBytes is what has arrived of the next response.
-	receivedBytes int
 
 	// mutex guards the Watch and the following fields.
 	mutex sync.Mutex
@@ -66,7 +64,10 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 	w.Requests.WithLabelValues("watch").Inc()
 	ctx, cancel := context.WithCancelCause(ctx)
 	r := &watchRelay{Watch: w, attempt: w.newAttempt(target), downgrades: make(chan []*sheafv1.DowngradedEvent), heardAt: w.Now()}
-	r.attempt.OnBytes = func(byteCount int) error { return r.waitForMemory(ctx, byteCount) }
+	r.attempt.OnBytes = func(int) error {
+		w.Memory.RecordProgress()
+		return nil
+	}
 	r.stream = w.watch.CallBidiStream(r.attempt.Attach(ctx))
 	// The first Send creates the request, which only one goroutine may do.
 	_ = r.stream.Send(nil) // Receive reports why a call failed.
@@ -79,7 +80,6 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 	group.Go(func() { cancel(r.monitorOwner(ctx)) })
 	for err == nil {
 		err = r.relayResponse(ctx)
-		w.Memory.Resize(0)
 	}
 	cancel(nil)
 	group.Wait()
@@ -87,19 +87,17 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 	return err
 }
 
-// waitForMemory follows each read of a response, while flow control keeps the rest at the owner. Its size is not
-// known yet, so it takes the share of the largest.
-func (r *watchRelay) waitForMemory(ctx context.Context, byteCount int) error {
-	r.Memory.RecordProgress()
-	if r.receivedBytes += byteCount; r.receivedBytes < quota.MinEvictedBytes || r.Memory.HeldBytes() > 0 {
-		return nil
-	}
-	return r.Memory.WaitAndAdd(ctx, relayCopyCount*codec.MaxEventBytes)
-}
-
 // relayResponse passes on the next response, and reports to the owner which of its events expired on the way.
 func (r *watchRelay) relayResponse(ctx context.Context) error {
-	r.receivedBytes = 0
+	// Flow control keeps a large response at the owner until it has its memory. Waiting in Receive would also hold
+	// one of Connect's pooled buffers, which may have megabytes.
+	r.stream.ResponseHeader()
+	if size := r.attempt.PeekMessageSize(); size >= quota.MinEvictedBytes {
+		if err := r.Memory.WaitAndAdd(ctx, relayCopyCount*size); err != nil {
+			return r.attempt.convertError(ctx, err)
+		}
+		defer r.Memory.Add(-relayCopyCount * size)
+	}
 	message, err := r.stream.Receive()
 	var events []codec.WatchEvent
 	if err = cmp.Or(err, ctx.Err()); err == nil {
@@ -108,7 +106,6 @@ func (r *watchRelay) relayResponse(ctx context.Context) error {
 	if err != nil {
 		return r.attempt.convertError(ctx, err)
 	}
-	r.Memory.Resize(relayCopyCount * len(message.Data))
 	if err := r.sendEvents(events, len(message.Data)); err != nil {
 		return err
 	}

@@ -14,9 +14,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
+// These limit one call of ForwardWrites, which holds the owner's event loop for about a millisecond. A larger request goes alone.
 const (
-	// MaxBatchCount and MaxBatchBytes limit one call of ForwardWrites, which holds the owner's event loop for
-	// about a millisecond. A larger request goes alone.
 	MaxBatchCount = 1024
 	MaxBatchBytes = 256 << 10
 )

@@ -2,6 +2,7 @@
 package peer
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -15,6 +16,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
 )
 
 const (
@@ -78,6 +80,8 @@ type Call struct {
 	OnHandshake func()
 
 	hasConnection atomic.Bool
+	// body is nil until the response's headers have arrived.
+	body *responseBody
 }
 
 type callKey struct{}
@@ -111,21 +115,34 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		request.Header.Set("Authorization", call.Authorization)
 	}
 	response, err := c.transport.RoundTrip(request)
-	if err == nil && call.OnBytes != nil {
-		response.Body = &progressReader{response.Body, call.OnBytes}
+	if err == nil {
+		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call.OnBytes}
+		response.Body = call.body
 	}
 	return response, err
 }
 
-type progressReader struct {
-	io.ReadCloser
-	onProgress func(byteCount int) error
+// PeekMessageSize waits for the next message of a stream whose headers have been awaited. It returns 0 after a failure.
+func (c *Call) PeekMessageSize() int {
+	if c.body != nil {
+		if prefix, err := c.body.reader.Peek(envelope.PrefixBytes); err == nil {
+			_, length := envelope.ParsePrefix(prefix)
+			return int(length)
+		}
+	}
+	return 0
 }
 
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	size, err := r.ReadCloser.Read(buffer)
-	if size > 0 {
-		err = cmp.Or(r.onProgress(size), err)
+type responseBody struct {
+	io.Closer
+	reader  *bufio.Reader
+	onBytes func(byteCount int) error
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	size, err := b.reader.Read(buffer)
+	if size > 0 && b.onBytes != nil {
+		err = cmp.Or(b.onBytes(size), err)
 	}
 	return size, err
 }

@@ -90,9 +90,6 @@ func (h *Holder) Add(size int) {
 	}
 }
 
-// Resize is Add for the difference between size and the share. Only one goroutine may change that meanwhile.
-func (h *Holder) Resize(size int) { h.Add(size - h.HeldBytes()) }
-
 // RecordProgress postpones an eviction, as the client's reading does.
 func (h *Holder) RecordProgress() { h.ownProgress.Add(1) }
 

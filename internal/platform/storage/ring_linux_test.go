@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"syscall"
@@ -51,5 +52,42 @@ func TestRingReportsWriteErrors(t *testing.T) {
 	defer full.Close()
 	if _, err := r.writeDurably(full.Fd(), []byte("block"), 0); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EOPNOTSUPP) {
 		t.Errorf("writing to /dev/full returned %v, expected ENOSPC or EOPNOTSUPP", err)
+	}
+}
+
+// A direct write repeats the end of the records before it, whichever way those were written.
+func TestDirectAndCachedAppendsAlternateAcrossRestarts(t *testing.T) {
+	path, identity, random := t.TempDir(), Identity{ClusterID: "cluster", NodeName: "n0"}, rand.New(rand.NewPCG(1, 1))
+	var expected [][]byte
+	directCount := 0
+	for range 4 {
+		var actual [][]byte
+		store, recovery, err := Open(path, identity, Options{}, func(block []byte) error { actual = append(actual, bytes.Clone(block)); return nil })
+		if err != nil || recovery != (Recovery{}) || !slices.EqualFunc(actual, expected, bytes.Equal) {
+			t.Fatalf("Open replayed %d blocks with %+v and error %v, expected the %d appended", len(actual), recovery, err, len(expected))
+		}
+		if err := store.EnableRing(); err != nil {
+			t.Skip(err, store.Close())
+		}
+		for range 60 {
+			size := 1 + random.IntN(1<<random.IntN(14))
+			if remainder := directAlignment - int(store.end.offset+recordHeaderSize)%directAlignment; random.IntN(8) == 0 {
+				size = remainder
+			}
+			block := bytes.Repeat([]byte{byte(1 + random.IntN(255))}, size)
+			store.SetRingBypassed(random.IntN(4) == 0)
+			if err := store.Append(block); err != nil {
+				t.Fatal(err)
+			}
+			if expected = append(expected, block); store.direct.end == int64(store.end.offset) {
+				directCount++
+			}
+		}
+		if err := store.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if directCount == 0 {
+		t.Skip("the file system refuses O_DIRECT, so only the fallback was tested")
 	}
 }

@@ -54,6 +54,7 @@ type Store struct {
 	buffer            []byte
 	// ring is nil until EnableRing succeeds.
 	ring           *ring
+	direct         *directWriter
 	isRingBypassed bool
 
 	// spares holds the allocated segments after current, in order.
@@ -120,6 +121,9 @@ func (s *Store) EnableRing() (err error) {
 	if _, isReal := s.directory.(osDirectory); !isReal {
 		return errors.ErrUnsupported
 	}
+	if s.direct, err = newDirectWriter(); err != nil {
+		return err
+	}
 	if s.ring, err = openRing(); err == nil {
 		s.bulkRing, err = openRing()
 	}
@@ -135,9 +139,14 @@ func (s *Store) writeThroughRing() (isDone bool, err error) {
 	if s.ring == nil || s.isRingBypassed {
 		return false, nil
 	}
-	count, err := s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
+	isDone, err = s.direct.writeDurably(s.ring, s.current.file, s.buffer, int64(s.end.offset))
+	if errors.Is(err, errDirectRefused) {
+		var count int
+		count, err = s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
+		isDone = count == len(s.buffer)
+	}
 	if err == nil {
-		return count == len(s.buffer), nil
+		return isDone, nil
 	}
 	return !errors.Is(classifyError(err), ErrDiskFull) && !isInterrupted(err), err
 }
@@ -173,6 +182,9 @@ func (s *Store) releaseFiles() error {
 		if r != nil {
 			err = errors.Join(err, r.close())
 		}
+	}
+	if s.direct != nil {
+		err = errors.Join(err, s.direct.close())
 	}
 	for len(s.spares) > 0 {
 		err = errors.Join(err, (<-s.spares).file.Close())

@@ -111,6 +111,10 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		}
 		defer profiler.Close()
 	}
+	if d.loop.yielder, err = newYielder(); err != nil {
+		return err
+	}
+	defer d.loop.yielder.close()
 	d.loop.prefaulter = reserveHeap(d.config.File.Local.PreferredTileCount)
 	memoryLimit := applyMemoryLimit()
 	// The data directory is locked first, so that a second process reports it and not a busy port.

@@ -28,7 +28,10 @@ type diskWriter struct {
 	loop   *eventLoop
 	logger *slog.Logger
 	// writes never blocks the loop, because the node has at most one write in progress.
-	writes     chan diskWrite
+	writes chan diskWrite
+	// writeEnds receives a value after the completion of a write has been submitted.
+	writeEnds  chan struct{}
+	waitTimer  *time.Timer
 	closing    chan struct{}
 	goroutines sync.WaitGroup
 }
@@ -61,7 +64,10 @@ func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (
 	if recovery.TornBytes > 0 {
 		logger.Info("dropped an incomplete block from the end of the log", "byte_count", recovery.TornBytes)
 	}
-	w := &diskWriter{store: store, loop: loop, logger: logger, writes: make(chan diskWrite, 1), closing: make(chan struct{})}
+	w := &diskWriter{
+		store: store, loop: loop, logger: logger, writes: make(chan diskWrite, 1), closing: make(chan struct{}),
+		writeEnds: make(chan struct{}, 1), waitTimer: time.NewTimer(0),
+	}
 	w.goroutines.Go(w.run)
 	return w, nil
 }
@@ -75,7 +81,20 @@ func (w *diskWriter) close() error {
 }
 
 func (w *diskWriter) startWrite(output *node.Output) {
+	select {
+	case <-w.writeEnds:
+	default:
+	}
 	w.writes <- diskWrite{block: output.DiskWrite, checkpoint: output.Checkpoint, shrinksSegments: output.ShrinksSegments}
+}
+
+// waitForWrite returns when the write of startWrite is durable, or after timeout.
+func (w *diskWriter) waitForWrite(timeout time.Duration) {
+	w.waitTimer.Reset(timeout)
+	select {
+	case <-w.writeEnds:
+	case <-w.waitTimer.C:
+	}
 }
 
 func (w *diskWriter) run() {
@@ -87,6 +106,10 @@ func (w *diskWriter) run() {
 			return
 		}
 		w.loop.submitCompletion(completeWrite)
+		select {
+		case w.writeEnds <- struct{}{}:
+		default:
+		}
 		if write.shrinksSegments {
 			// On a full disk the segments keep their size.
 			if err := w.store.ShrinkSegments(); err != nil && !storage.IsRetryable(err) {

@@ -41,6 +41,7 @@ type eventLoop struct {
 	releaser   memoryReleaser
 	prefaulter *hugepage.Prefaulter
 	tasks      taskRunner
+	yielder    *yielder
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
@@ -58,6 +59,8 @@ type eventLoop struct {
 	running, spareCompletions []func(*node.Node)
 	runCount                  int
 	now                       time.Time
+	// busySince is the start of the first iteration since the loop has parked or yielded.
+	busySince time.Time
 	// receivedAt is the node time of the last datagram.
 	receivedAt time.Duration
 	// tuner is nil until the loop runs.
@@ -135,17 +138,11 @@ const minPauseDuration = 20 * time.Millisecond
 
 func (l *eventLoop) run() {
 	defer close(l.exited)
-	var busySince time.Time
-	var others yielder
-	defer others.close()
 	for {
 		l.now = time.Now()
-		beganAt := l.Now()
-		l.node.SetTime(beganAt, l.now)
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
-		if l.transport.Receive(l.now, l.deliverDatagram); l.receivedAt-beganAt > minPauseDuration {
-			l.transport.Receive(l.now, l.deliverDatagram)
-		}
+		l.receiveDatagrams()
+		l.runCompletions()
 		l.runSubmitted()
 		if l.isClosed {
 			return
@@ -155,25 +152,37 @@ func (l *eventLoop) run() {
 		l.tuner.tune(l.now)
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
 		l.prefaulter.Advance(l.now)
-		if l.runCount == len(l.running) && l.pacer.waitForNextIteration(l.now) {
-			busySince = time.Time{}
-		} else if time.Since(l.now) > maxBusyDuration && runtime.GOMAXPROCS(0) == 1 {
-			wakeRuntimeMonitor()
-			others.yield()
-			busySince = time.Time{}
+		l.waitForInput(deadline)
+	}
+}
+
+// waitForInput also shares the processor with the other goroutines.
+func (l *eventLoop) waitForInput(deadline time.Time) {
+	if l.busySince.IsZero() {
+		l.busySince = l.now
+	}
+	if l.pacer.isActive() && l.runCount == len(l.running) {
+		l.pacer.waitForNextIteration(l.now)
+	}
+	if l.pacer.isActive() || time.Since(l.busySince) > maxBusyDuration {
+		wakeRuntimeMonitor()
+		if count := runtime.GOMAXPROCS(0); count == 1 {
+			l.yielder.yield()
+		} else if count <= maxYieldingProcessorCount {
+			runtime.Gosched()
 		}
-		switch hasParked := l.transport.Wait(deadline); {
-		case hasParked:
-			busySince = time.Time{}
-		case busySince.IsZero():
-			busySince = l.now
-		case l.now.Sub(busySince) > maxBusyDuration:
-			wakeRuntimeMonitor()
-			if runtime.GOMAXPROCS(0) <= maxYieldingProcessorCount {
-				runtime.Gosched()
-			}
-			busySince = time.Time{}
-		}
+		l.busySince = time.Time{}
+	}
+	if hasParked := l.transport.Wait(deadline); hasParked {
+		l.busySince = time.Time{}
+	}
+}
+
+func (l *eventLoop) receiveDatagrams() {
+	beganAt := l.Now()
+	l.node.SetTime(beganAt, l.now)
+	if l.transport.Receive(l.now, l.deliverDatagram); l.receivedAt-beganAt > minPauseDuration {
+		l.transport.Receive(l.now, l.deliverDatagram)
 	}
 }
 
@@ -186,20 +195,24 @@ func (l *eventLoop) deliverDatagram(peer topology.NodeID, payload []byte) {
 	}
 }
 
-func (l *eventLoop) runSubmitted() {
+func (l *eventLoop) runCompletions() {
 	l.mutex.Lock()
 	completions := l.completions
 	l.completions, l.spareCompletions = l.spareCompletions[:0], completions
-	if l.runCount == len(l.running) {
-		l.running, l.submitted, l.runCount = l.submitted, l.running[:0], 0
-	}
-	hasMore := len(l.submitted) > 0
 	l.mutex.Unlock()
 	for _, function := range completions {
 		function(l.node)
 	}
 	clear(completions)
+}
 
+func (l *eventLoop) runSubmitted() {
+	l.mutex.Lock()
+	if l.runCount == len(l.running) {
+		l.running, l.submitted, l.runCount = l.submitted, l.running[:0], 0
+	}
+	hasMore := len(l.submitted) > 0
+	l.mutex.Unlock()
 	for deadline := l.Now() + max(maxRequestDuration, l.pacer.interval); l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
 		l.running[l.runCount](l.node)
 		l.running[l.runCount] = nil
@@ -221,7 +234,23 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 		l.pacer.adjustInterval(busyShare, l.usage.usedCores, usage.CoreCount)
 		l.node.SetPressure(busyShare)
 	}
-	output := l.node.Flush()
+	if !l.pacer.isActive() {
+		return l.performOutput(l.node.Flush())
+	}
+	output := l.node.FlushDisk()
+	if deadline = l.performOutput(output); len(output.DiskWrite) == 0 {
+		return deadline
+	}
+	l.disk.waitForWrite(min(l.pacer.interval, maxDiskWait))
+	// The timers that have become due must see the answers that have arrived.
+	l.receiveDatagrams()
+	if l.runCompletions(); l.disk == nil {
+		return l.now
+	}
+	return l.performOutput(l.node.Flush())
+}
+
+func (l *eventLoop) performOutput(output node.Output) (deadline time.Time) {
 	if output.Err != nil {
 		l.stopNode(output.Err)
 		return l.now

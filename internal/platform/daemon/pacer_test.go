@@ -11,7 +11,7 @@ func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
 		coreCount            int
 		expected             time.Duration
 	}{
-		{1, 0.4, 1, maxIterationInterval}, {(1 + minPacedBusyShare) / 2, 0.3, 1, maxIterationInterval / 2},
+		{1, 0.4, 1, maxIterationInterval}, {(fullyPacedBusyShare + minPacedBusyShare) / 2, 0.3, 1, maxIterationInterval / 2},
 		{minPacedBusyShare, 0.2, 1, 0}, {1, 0.05, 1, 0}, {1, 0.95, 1, 0}, {1, 0.4, 2, 0},
 	} {
 		pacer := loopPacer{interval: time.Millisecond}

@@ -33,7 +33,7 @@ above 70% use. The machines differ twofold in speed, so with the same load their
 | | A, and it waits for the disk before it sends | 26, 49, 89 | 33% |
 | | all three at an interval of 9 ms | 38, 60, 97 | 47% |
 | | the same with direct I/O and paced large files | 37, 58, 92 | 48% |
-| 2 | [compressed records](record-compression.md), paced files, and both changes of the loop at 4 ms | 22, 37, 63 | 38% |
+| 2 | compressed log records, paced files, and both changes of the loop at 4 ms | 22, 37, 63 | 38% |
 | | without keeping the processor | 23, 38, 64 | 39% |
 | | without waiting for the disk | 25, 39, 63 | 39% |
 | | sending both before and after the disk write | 22, 37, 68 | 34% |

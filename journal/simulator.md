@@ -123,6 +123,7 @@ Each seed below was replayed at its own commit. None lost a write or reported a 
 | 7000079414, 02c9ff6 | Delayed health queries kept starting checks. | 7570596. With that patch alone the seed passes, with 2,565 datagrams with a query instead of 5,570. | |
 | 7000132789, dbea34e | The other backup's answer was late, so the candidate fenced only the old owner, whose disk had stalled. | Begin again when that backup asks. | `TestCandidateThatFencedOnlyTheStalledOwnerBeginsAgain` |
 | 6100874705, 04bf26b | After `declare-lost`, the last voter's new partner was a node of its own machine. | Choose another machine. | `TestDeclarationFindsAPartnerOnAnotherMachine` |
+| 8800024713, adf0c28 | Two replicas named different nodes of the lost machine, so the declaration never counted. | Compare the machines. | `TestDeclarationCoversAMoveWithinTheLostMachine` |
 
 The repeated notifications changed the random delays of a scenario with round trips of up to 90 ms, in which a watch then had one unsettled event. Only probes
 carried the round trip that lengthens a lease, and a busy link sent none. It now sends one when its lease is too short: 1 of 60 runs failed before, and none after.
@@ -131,3 +132,4 @@ Once a candidate sent its fence before syncing it, 32 of 36,000 seeds reported a
 when the *candidate* synced, which a stalled disk delays beyond a later election. It now takes it at the first sync on any node. All 32 pass, and
 on the planted bugs `adopt-own-log` and `adopt-longest-log` the old and the new check both fire 3 and 8 times.
 For the same reason, seed 8800012606 counted a tenure as used whose fence and header were both lost in an interrupted block. That header was never sent.
+Seed 8800040800 required service of a two-machine cluster that had lost one, because the simulator also counted the machines of a file that was never applied.

@@ -249,6 +249,7 @@ func (e *election) planEpoch() []stored.Member {
 	l := e.log
 	e.addOwnVote()
 	greatest, header := e.findGreatest()
+	e.resolveDeclarations(&header)
 	e.obstacle = ""
 	switch {
 	case header.Epoch.Number == 0:
@@ -270,6 +271,20 @@ func (e *election) planEpoch() []stored.Member {
 		return e.planMembers(&header, voterChange{}, l.listPartners(&header))
 	}
 	return nil
+}
+
+// resolveDeclarations makes each vote name the member of header that is on its lost machine. A replica that has missed
+// a move within that machine names the other node.
+func (e *election) resolveDeclarations(header *stored.Header) {
+	nodes := e.log.host.Topology.NodesByID
+	for _, v := range e.votes {
+		for _, member := range header.Members {
+			lost, node := nodes[v.Lost], nodes[member.Node]
+			if lost != nil && node != nil && lost.Machine == node.Machine && header.GetMember(v.Lost).Node == 0 {
+				v.Lost = member.Node
+			}
+		}
+	}
 }
 
 // approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too.

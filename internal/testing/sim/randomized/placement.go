@@ -43,7 +43,7 @@ func (r *run) countMoves(previous *clusterstate.State) {
 func (r *run) hasThreeReplicas() bool {
 	state := r.cluster.State
 	if state == nil {
-		return len(r.cluster.Machines) >= 3
+		return topology.CountMachines(r.cluster.Topology.Nodes) >= 3
 	}
 	remaining := slices.DeleteFunc(slices.Clone(r.cluster.Topology.Nodes), func(peer *topology.Peer) bool { return slices.Contains(state.Retiring, peer.ID) })
 	return topology.CountMachines(remaining) >= 3 && !slices.ContainsFunc(r.operations, func(o *operation) bool { return o.leavesTwoMachines }) &&

@@ -101,10 +101,7 @@ func TestDeclarationDoesNotCompleteExclusion(t *testing.T) {
 // The tile moves from b to b2 on the same machine while c is excluded. Those two can never commit together.
 func TestDeclarationFindsAPartnerOnAnotherMachine(t *testing.T) {
 	for _, isB2Voter := range []bool{false, true} {
-		file := makePlacementFile(1, "abcxyz")
-		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "b2", Machine: "b", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"})
-		s := newScenario(t, file, 1, nil)
-		s.startAll()
+		s := startWithSecondNodeOnB(t)
 		a, b, b2, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("b2"), s.GetNode("c")
 		committed, copying := s.commit(a, privateKey), hold[wire.Append](s, a, b2)
 		s.Control(controller.Command{MoveTile: s.GetTileID(soleTile), ToNode: b2.ID})
@@ -142,4 +139,35 @@ func TestDeclarationOutlastsAnEpochThatStillNeedsTheLostVoter(t *testing.T) {
 	s.RunFor(settleTime)
 	s.requireLive(s.a, privateKey, committed)
 	s.commit(s.a, privateKey)
+}
+
+// The header of c has b where that of a has b2.
+func TestDeclarationCoversAMoveWithinTheLostMachine(t *testing.T) {
+	s := startWithSecondNodeOnB(t)
+	a, b, b2, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("b2"), s.GetNode("c")
+	committed := s.commit(a, privateKey)
+	hold(s, nil, c, func(m *wire.Append) bool { return m.Header.GetMember(b2.ID).IsVoter })
+	s.Control(controller.Command{MoveTile: s.GetTileID(soleTile), ToNode: b2.ID})
+	s.waitUntil("b2 to replace b", observe(s, nil, nil, func(m *wire.Append) bool { return m.HasHeader && m.Header.GetMember(b.ID).Node == 0 }).hasMatched)
+	s.RunFor(10 * time.Millisecond)
+	b.Machine.Wipe()
+	for _, n := range []*sim.Node{a, c} {
+		n.Crash()
+		n.Start()
+	}
+	s.rules = nil
+	s.RunFor(settleTime)
+	declareLost(b, a, c)
+	s.RunFor(settleTime)
+	s.requireLive(a, privateKey, committed)
+	s.commit(a, privateKey)
+}
+
+func startWithSecondNodeOnB(t *testing.T) *scenario {
+	t.Helper()
+	file := makePlacementFile(1, "abcxyz")
+	file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "b2", Machine: "b", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"})
+	s := newScenario(t, file, 1, nil)
+	s.startAll()
+	return s
 }

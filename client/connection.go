@@ -55,6 +55,8 @@ type connection struct {
 	silentSince time.Time
 	// isAwaitingInput is set from the start of a call until the next input, even if the call ends first.
 	isAwaitingInput bool
+	// inputCount counts the reads of the socket.
+	inputCount uint64
 }
 
 // getConnection returns the connection to destination that is open or opening, or opens one.
@@ -174,6 +176,7 @@ func (r activityReader) Read(buffer []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.silentSince, r.isAwaitingInput = time.Now(), false
+	r.inputCount++
 	return size, err
 }
 

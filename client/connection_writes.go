@@ -178,10 +178,10 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 func (c *connection) monitorWrites() {
 	q := &c.writes
 	q.isMonitored = true
-	previousCount := q.answerCount
+	previousCount, previousInputCount := q.answerCount, c.inputCount
 	time.AfterFunc(c.responseTimeout, func() {
 		c.mutex.Lock()
-		isStalled, isSilent := q.answerCount == previousCount, c.isAwaitingInput || time.Since(c.silentSince) >= c.responseTimeout
+		isStalled, isSilent := q.answerCount == previousCount, c.inputCount == previousInputCount
 		if q.isMonitored = false; q.attempts.len() > 0 && c.ctx.Err() == nil {
 			c.monitorWrites()
 		}

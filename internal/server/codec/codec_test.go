@@ -320,3 +320,32 @@ func TestCellsFromSeveralTopologiesAreSortedByKey(t *testing.T) {
 		t.Errorf("keys are %q, expected %q", actual, expected)
 	}
 }
+
+func TestForwardedEventsAreSentOnUnchangedUntilTheyExpire(t *testing.T) {
+	cells := []*sheafv1.Cell{{Key: "a"}, {Key: "b", Deleted: true}}
+	expected := &sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{
+		{Overlap: "agreed", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED, Version: 7, Cells: cells, Snapshot: true, Digest: 9, Residual: new(1.5), ResidualAgeMs: 3},
+		{Overlap: "partial", Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_BACKLOG, Cells: cells, Partial: true},
+	}}
+	if fieldCount := expected.Events[0].ProtoReflect().Descriptor().Fields().Len(); fieldCount != 10 {
+		t.Fatalf("WatchEvent has %d fields, expected the 10 that decodeWatchEvent and this test know", fieldCount)
+	}
+	data := AppendWatchExpiry(marshalResponse(t, expected), time.Second)
+	events, err := DecodeForwardedEvents(data)
+	for _, now := range []time.Duration{time.Second, time.Second + 1} {
+		var encoded []byte
+		for index := range events {
+			events[index].Expire(now)
+			encoded = events[index].Append(encoded)
+		}
+		actual := new(sheafv1.WatchResponse)
+		if err := errors.Join(err, proto.Unmarshal(encoded, actual)); err != nil || !proto.Equal(actual, expected) {
+			t.Errorf("at %v the response is %v with error %v, expected %v", now, actual, err, expected)
+		}
+		first := expected.Events[0]
+		first.Status, first.Version, first.Reason = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0, sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
+	}
+	if _, err := DecodeForwardedEvents(data[:10]); err == nil {
+		t.Error("a truncated response was accepted")
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -92,10 +93,8 @@ func (f *statusFlags) run(command *cobra.Command) error {
 			reason, _, _ := strings.Cut(err.Error(), "\n")
 			fmt.Fprintln(command.ErrOrStderr(), "waiting:", escapeText(reason))
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, surveyInterval) != nil {
 			return ctx.Err()
-		case <-time.After(surveyInterval):
 		}
 		status, err = survey.run(ctx)
 	}

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -68,10 +70,8 @@ func (s *Supervisor) keepRunning(ctx context.Context, node *Node) {
 			delay = minRestartDelay
 		}
 		s.logger.Warn("restarting node", "node", node.name, "delay", delay, "cause", err)
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 	}
 }

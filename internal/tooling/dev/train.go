@@ -14,6 +14,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -65,13 +66,11 @@ func (t *train) run(ctx context.Context) {
 	current := t.chooseCrossing(tiles[t.random.IntN(len(tiles))], "")
 	delay := time.Duration(t.random.Int64N(int64(stepInterval)))
 	for step := t.random.IntN(stepsPerCrossing); ; {
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			t.leaveCrossing(context.WithoutCancel(ctx), current)
 			return
-		case <-time.After(delay):
-			delay = stepInterval
 		}
+		delay = stepInterval
 		if isStopTime(time.Now()) {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
 )
 
@@ -85,12 +86,10 @@ type processRun struct {
 }
 
 func (r *processRun) readCountersAt(ctx context.Context, at time.Time) (reading, error) {
-	select {
-	case <-time.After(time.Until(at)):
-		return r.network.readCounters(ctx)
-	case <-ctx.Done():
-		return reading{}, ctx.Err()
+	if err := wait.Sleep(ctx, time.Until(at)); err != nil {
+		return reading{}, err
 	}
+	return r.network.readCounters(ctx)
 }
 
 func (r *processRun) capLinks(ctx context.Context, startAt time.Time) error {

@@ -31,3 +31,8 @@ consecutive runs of each:
 The guess was a factor of five. The generated structs are large, about 450 bytes for a cell with its values, and the bytes allocated did
 not fall, so clearing and collecting them now dominates. No end-to-end gain was measured: the owner's event loop is the limit in peerbench.
 A direct encoder for requests was left out, because encoding is 10% of the driver's CPU.
+
+## Judged again
+
+The decoder was a candidate for removal, and is kept. A cell takes 613 to 681 ns against 1,167 to 1,208. In three alternating runs of the packed layout at 1ddf59e, the saturated generator used
+5.7 to 6.0 cores with it and 6.3 to 6.4 without; latency and throughput did not differ. The deciding case is one busy watch, whose single goroutine would spend all of its time on decoding at 850,000 cells a second.

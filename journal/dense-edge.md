@@ -48,7 +48,7 @@ Compare rows only within a series, because the core changed between them.
   gained 4 ms at the p50, one nothing, and the third was disturbed.
 - Not kept, for lack of a clear gain: delayed ACKs (5% fewer segments received), any change to the segments, profile-guided optimisation (255 µs of CPU for each write with and without), `SCHED_BATCH`, a higher
   priority, and flushing all client connections on one tick of 5 ms. The last three left the machines 84 to 88% busy.
-- Not built: writes and reads on one connection. The write stream's backpressure would then stop reads, and the tick above suggests little gain.
+- Not built: writes and reads on one connection. The write stream's backpressure would then stop reads, and the tick above suggests little gain. It was [built later](one-connection.md).
 
 ## Wrong guesses
 

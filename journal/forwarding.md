@@ -72,6 +72,34 @@ A relay counted a response only after it had received and decoded it, at its enc
 took the forwarding node to 3,347 MB. A response beyond 16 KiB now waits for the share of the largest one, at 24 times its encoded size, and the next is not received
 until it has left. The peak is 526 to 541 MB in three runs; a factor of 12 gave 440 to 818.
 
-Only partly fixed: 64 unary JSON requests of 10,000 writes each took a one-core owner to 405 MB, against 300 by the sizing rule. Dropping a request's body once it
-has been read gives 330 to 340 MB. About 70 MB of JSON responses remain in Connect's buffer pool, which no limit counts. A `MarshalAppend` that reuses them gave 282 and 338 MB
-for one more copy of every response, and was not kept.
+[memory-limit.md](memory-limit.md) has the later changes, which replaced that factor.
+
+## A frozen owner
+
+A write without a sequence cannot be repeated, so it waited 500 ms for a former owner, which after a handover does answer. Such a write now sends that owner a `LocateTile`
+after a third of the failure timeout, and waits only if that was answered. Simply shortening the wait would have failed writes during handovers on a busy machine.
+
+`go test ./test -run '^$' -bench FrozenOwner -benchtime 3x` on a shared host, as the median and the worst in ms: Go 187 (188), forwarded gRPC 188 (193), forwarded JSON 192 (192),
+the command line 208 (229), TypeScript 230 (375). JSON took 700 ms at c8d0076.
+
+## Socket writes
+
+Forwarded calls were the largest gap between the [interfaces](measurements/performance-operations.md#interfaces) that lay in this project's code. net/http flushes each header, message and trailer by itself.
+Below TLS, HTTP/2 connections now append to a buffer, which a goroutine writes after one `Gosched`. Forwarding over the multiplexed protocol would save more, but needs a connection for each token, and was not built.
+
+Stock gRPC on loopback with one processor for each node, two alternating runs on a shared host. The counts are reliable, and the CPU times only roughly.
+
+| socket writes for each call or event | owner, before | after | forwarding node, before | after | its CPU in µs, before | after |
+|---|---|---|---|---|---|---|
+| one read at a time, direct | 3.0 | 1.0 | | | | |
+| one read at a time, forwarded | 2.0 | 1.0 | 5.3 | 2.3 | 1,047, 963 | 622, 725 |
+| 32 reads at a time, forwarded | 1.8 | 0.18 | 4.9 | 0.40 | 340, 316 | 240, 213 |
+| 100 forwarded watches of one overlap | 1.0 | 0.02 | 1.55 | 0.33 | 94, 99 | 93, 86 |
+
+## After a power loss
+
+Every client goes to the first node that answers. The Go client left that gateway only if the owner's *first* answer listed the tile, but a restarted node answers before it is elected, so the client
+stayed for good. A TypeScript watch never left. Both now move once the owner answers.
+
+The watches that stayed unsettled for 26 s in [a run on 20 machines](measurements/verification.md) were those of the checker, a stock client, which does not move. They now cost the forwarding node
+less, but that run was not repeated.

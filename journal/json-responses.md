@@ -28,4 +28,14 @@ average 34), in ms. Nothing else differs between the columns.
 | `Write` | 1,000 | 12.6, 13.9, 13.3 | 10.2, 9.2, 9.0 |
 | | 10,000 | 101, 99, 84 | 68, 64, 52 |
 
-Requests still go through protojson. They are untrusted input, and its errors name the misspelt property.
+## Requests
+
+protojson took half of a node's CPU under large JSON writes. A write request in the usual spelling is now transcoded with the same descriptors, from the tokens of `jsontext`. Anything else, and every
+invalid text, still goes to protojson, whose errors name the misspelt property. A fuzz test compares the two; 575,000 inputs found no difference.
+
+`go test ./internal/server/codec -run '^$' -bench JSON -count 3 -cpu 2` on a shared host, in µs for 64 cells. Both transcoders stay.
+
+| | through the structs | transcoded |
+|---|---|---|
+| request | 222, 261, 299 | 45, 43, 45 |
+| response | 451, 417, 448 | 36, 35, 34 |

@@ -142,6 +142,9 @@ export class Router {
         const { owner } = await createService(url, this.#options).locateTile(request, { timeoutMs: locateTimeoutMs + maxLocateRoundTripMs });
         if (owner?.clientAddress && owner.epoch > getEpoch()) {
           this.#setOwner(tile, url, owner.clientAddress, owner.epoch);
+        }
+        // A node that knows a later epoch answers at once and checks nothing, even if this client has learned that epoch meanwhile.
+        if (owner?.clientAddress && owner.epoch > request.suspectedEpoch) {
           resolve();
         }
       };

@@ -9,18 +9,53 @@ var contentMutations = []mutation{
 	},
 	{
 		"show-uncommitted-wide-cell", "A third tile's cell is shown before its commit", nodeDirectory + "learn.go",
-		"state != stripOpen || isWide(strip)", "state != stripOpen && !isWide(strip)",
+		"needsCommit || !mayShow,", "needsCommit || !mayShow && (source == nil || !isWide(strip)),",
 		"TestCellOfWideStripIsNotShownBeforeItsCommit",
 	},
 	{
-		"show-before-open", "A learned cell is shown before the record that opens its strip commits", nodeDirectory + "learn.go",
+		"show-before-open", "A learned cell is shown before the record that opens its strip commits", nodeDirectory + "open_strips.go",
 		"state != stripOpen ||", "state == stripSealed ||",
 		"TestCellIsNotShownBeforeItsStripIsOpen",
 	},
 	{
 		"no-stale-strips", "A new owner accepts writes to an open strip before its first round", nodeDirectory + "stale_strips.go",
-		" && len(strip.Overlaps) > 0 {", " && len(strip.Overlaps) < 0 {",
+		"!t.hasSynchronized(strip.LocalStrip)", "false",
 		"TestWriteSupersedesWhatEarlierOwnerReturned",
+	},
+	{
+		"open-towards-all", "A strip that is open towards one neighbour shows the cells of any", nodeDirectory + "open_strips.go",
+		" && t.isMarkedOpen(strip.LocalStrip, source.Overlap)", "",
+		"TestWideStripIsOpenTowardsOneNeighbour",
+	},
+	{
+		"forward-uncommitted-cell", "A snapshot leaves before its cells from other neighbours commit", nodeDirectory + "shown_cells.go",
+		"t.shown.barriers[overlap.Index] > t.shown.committedCount", "false",
+		"TestCellIsForwardedOnlyAfterItsCommit",
+	},
+	{
+		"forward-aborted-cell", "An aborted record of shown cells counts as committed", nodeDirectory + "shown_cells.go",
+		"if err == nil {", "if true {",
+		"TestCellIsForwardedOnlyAfterItsCommit",
+	},
+	{
+		"show-uncommitted-broadcast", "An open strip shows a broadcast before its commit", nodeDirectory + "learn.go",
+		"return t.learn(nil,", "if t.strips[updates[0].Cell.Strip.Index].state == stripOpen { t.edges.Join(updates[0], true) }\nreturn t.learn(nil,",
+		"TestBroadcastWaitsForItsCommitOnAnOpenStrip",
+	},
+	{
+		"synchronize-one-neighbour", "A new owner waits only for the first open neighbour", nodeDirectory + "open_strips.go",
+		"c.addOpenNeighbour(strip, marker.Neighbour)", "if len(c.openNeighbours) == 0 { c.addOpenNeighbour(strip, marker.Neighbour) }",
+		"TestSuccessorSynchronizesWithEveryOpenNeighbour",
+	},
+	{
+		"agree-while-suspended", "A new owner agrees without a cell that its predecessor has shown", agreementDirectory + "edge.go",
+		" && !e.isSuspended", "",
+		"TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed",
+	},
+	{
+		"number-while-suspended", "A neighbour agrees with a new owner that lacks a cell which its predecessor has shown", agreementDirectory + "send.go",
+		"message.Version = 0", "",
+		"TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed",
 	},
 	{
 		"seal-without-cells", "A seal omits the learned cells", nodeDirectory + "learned_log.go",

@@ -105,7 +105,7 @@ var lineageMutations = []mutation{
 		"TestAgreedVersionHasOneValueWhileMergeRuleChanges",
 	},
 	{
-		"wait-for-added-neighbour", "A new owner waits for a neighbour towards which its strip was never open", nodeDirectory + "stale_strips.go",
+		"wait-for-added-neighbour", "A new owner waits for a neighbour towards which its strip was never open", nodeDirectory + "open_strips.go",
 		"getJoinRevision(overlap) == getJoinRevision(first)", "first != nil",
 		"TestAddedTileDoesNotBlockBorderAfterFailover",
 	},

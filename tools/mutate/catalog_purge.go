@@ -14,7 +14,7 @@ var purgeMutations = []mutation{
 	},
 	{
 		"watermark-before-cells", "A watermark enters the log before the learned cells that it covers", purgeDirectory + "watermark.go",
-		"len(strip.Members) == 2 &&", "len(strip.Members) < 0 &&",
+		"p.owner.MayShowUnloggedCells(strip) &&", "false &&",
 		"purge/TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers",
 	},
 	{

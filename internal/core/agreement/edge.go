@@ -23,7 +23,9 @@ type snapshot struct {
 	cells       []*section.Cell
 	sentAt      time.Duration
 	// isInconclusive is set if the message was partial or part of a search, so that digests may still differ.
-	isInconclusive, requestsReply, isEchoed bool
+	isInconclusive, isEchoed bool
+	// timesLink is set if the message requested a reply and left at sentAt.
+	timesLink bool
 	// mayWait is set if the reply may wait for a confirmation or a commit.
 	mayWait bool
 }
@@ -59,6 +61,11 @@ type Edge struct {
 	missCount          int
 	retryTimer         timer.Timer
 	transfer           *link.Transfer
+	// blocked, unless nil, is the last message, which waits for a commit.
+	blocked *blockedMessage
+	// answeredAt is the time of the last echo, or of the edge's creation.
+	answeredAt  time.Duration
+	isSuspended bool
 	// search is the next step of the search for differing cells, until the neighbour has echoed it.
 	search   *wire.Ranges
 	searchID uint64
@@ -111,7 +118,7 @@ func (e *Edge) reset() {
 	e.snapshots, e.missCount, e.search, e.confirmation = [snapshotCount]snapshot{}, 0, nil, confirmation{isPairing: e.isPairing}
 	e.incoming, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = requestNone, true, false, false, false
 	e.resetCount++
-	e.step, e.arrivingWaves = nil, nil
+	e.step, e.arrivingWaves, e.blocked = nil, nil, nil
 	e.versions.forgetNeighbour()
 	e.repeatJoinRequests()
 	e.resume()
@@ -160,6 +167,19 @@ func (e *Edge) CountBacklogCells() int { return e.backlog.CountCells() }
 // IsSynchronized reports that the tile has, in this tenure, received all that the neighbour held at some moment.
 func (e *Edge) IsSynchronized() bool { return e.wasEverVerified }
 
+// AnsweredAt returns the time at which the neighbour last echoed a message, or at which the tenure began.
+func (e *Edge) AnsweredAt() time.Duration { return e.answeredAt }
+
+// SetSuspended keeps both sides from agreeing, or lets them again. The edge exchanges cells meanwhile.
+func (e *Edge) SetSuspended(isSuspended bool) {
+	if e.isSuspended != isSuspended {
+		e.isSuspended, e.hasUnsentDemand = isSuspended, true
+		e.probe()
+	}
+}
+
+func (e *Edge) mayAgree() bool { return e.joinCount == 0 && !e.isSuspended }
+
 // GetEnergy returns the estimated squared residual: what the neighbour has not acknowledged, and
 // what it reports that this side lacks.
 func (e *Edge) GetEnergy() float64 { return e.backlog.GetEnergy() + e.received.Energy }
@@ -194,11 +214,11 @@ func (e *Edge) findReason(beganAt time.Duration) Reason {
 	switch {
 	case e.isMismatched:
 		return ReasonTopologyMismatch
-	case isHeard && !peer.IsSilent() && (e.isNeighbourRecovering || e.neighbour.entry.Epoch == 0):
+	case isHeard && !peer.IsSilent() && (e.isNeighbourRecovering || e.received.IsSuspended || e.neighbour.entry.Epoch == 0):
 		return ReasonNeighbourRecovering
 	case !e.neighbour.isReachable():
 		return ReasonNeighbourUnreachable
-	case e.joinCount > 0 || e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
+	case !e.mayAgree() || e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
 		return ReasonBacklog
 	case e.isOffering || e.isPairing:
 		return ReasonOwnerUnconfirmed

@@ -74,7 +74,7 @@ func (e *Edge) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.e
 // the watches whose last event preceded its snapshot.
 func (e *Edge) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchange) {
 	confirmedID, isLeased := message.ConfirmedID, message.IsLeased
-	if !e.HasReaders() || e.joinCount > 0 {
+	if !e.HasReaders() || !e.mayAgree() {
 		return
 	}
 	outcome.Estimate.IsKnown = true

@@ -40,7 +40,7 @@ func (e *Edge) learnCells(message wire.Exchange) error {
 	message.Cells = nil
 	e.MessageCount++
 	resetCount, receivedAt := e.resetCount, e.engine.Clock.Now
-	e.tile.owner.Learn(updates, func() {
+	e.tile.owner.Learn(e, updates, func() {
 		e.isReplyDelayed = e.isReplyDelayed || e.engine.Clock.Now > receivedAt
 		source := e
 		if resetCount != e.resetCount {
@@ -83,7 +83,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	if isFirstEcho {
 		e.acknowledge(sent)
 		// In a repair, a reply with cells may have waited for the neighbour's congestion window.
-		if sent.requestsReply && !message.IsDelayed && (!e.repair.isActive || len(updates) == 0) {
+		if sent.timesLink && !message.IsDelayed && (!e.repair.isActive || len(updates) == 0) {
 			if e.neighbour.peer.RecordReply(sent.sentAt); e.sentClass == wire.ClassGossip {
 				e.engine.Link.GossipRoundTrip.AddSample(e.engine.Clock.Now - sent.sentAt)
 			}
@@ -136,7 +136,7 @@ func (e *Edge) continueStep() {
 
 // acknowledge records that the neighbour holds the cells of a message.
 func (e *Edge) acknowledge(sent *snapshot) {
-	if sent.isEchoed, e.missCount = true, 0; len(sent.cells) > 0 {
+	if sent.isEchoed, e.missCount, e.answeredAt = true, 0, e.engine.Clock.Now; len(sent.cells) > 0 {
 		e.busyAt = e.engine.Clock.Now
 	}
 	for index := range sent.cells {

@@ -36,6 +36,8 @@ func (e *Edge) plan() {
 	}
 	e.isTouched = false
 	switch {
+	case e.blocked != nil:
+		e.sendBlockedMessage()
 	case !e.isReachable() && e.hasMessage():
 		e.noteFailure(e.engine.Clock.Now)
 	case !e.shouldSend():
@@ -111,6 +113,9 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	if message.Version == 0 && e.Overlap.IsCoordinator {
 		e.tile.owner.HandleExhaustion()
 	}
+	if message.IsSuspended = e.isSuspended; e.isSuspended {
+		message.Version = 0
+	}
 	if message.IsPartial {
 		message.Energy = e.backlog.GetEnergyWithout(cells)
 	} else if message.Stamp = g.Clock.Now; e.received.HasReaders {
@@ -122,7 +127,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	}
 	*s = snapshot{
 		id: message.ID, version: message.Version, view: view, cells: cells, sentAt: g.Clock.Now,
-		isInconclusive: message.IsPartial || e.search != nil, requestsReply: message.RequestsReply,
+		isInconclusive: message.IsPartial || e.search != nil, timesLink: message.RequestsReply,
 		mayWait: message.IsRound || e.received.ID == 0 || len(cells) > 0 && len(cells[0].Strip.Members) > 2,
 	}
 	if e.search != nil && e.searchID == 0 {
@@ -134,12 +139,9 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 // transmit hands message to the link, and waits for its answer if it needs one.
 func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
 	g, isLate := e.engine, e.incoming == requestDeferrable && !message.RequestsReply && message.Bounds == nil
-	message.IsDelayed = message.IsDelayed || isLate
-	if g.message, e.transfer = message.Append(g.message[:0]), nil; isLate {
-		g.Link.Defer(e.neighbour.peer, class, g.message, gossip.MaxAckDelay)
-	} else {
-		e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
-	}
+	isBlocked := e.tile.owner.HasUncommittedCells(e.Overlap)
+	message.IsDelayed = message.IsDelayed || isLate || isBlocked
+	g.message, e.transfer = message.Append(g.message[:0]), nil
 	e.nextID, e.sentClass = e.nextID+1, class
 	e.MessageCount++
 	e.incoming, e.outgoing = requestNone, getRequestState(message)
@@ -149,6 +151,14 @@ func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
 		e.setRetryTimer()
 	} else {
 		e.stopWaiting()
+	}
+	switch {
+	case isBlocked:
+		e.blockMessage(class, g.message)
+	case isLate:
+		g.Link.Defer(e.neighbour.peer, class, g.message, gossip.MaxAckDelay)
+	default:
+		e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
 	}
 }
 
@@ -164,7 +174,7 @@ func (e *Edge) handleTimeout() {
 			e.transfer = nil
 		}
 		e.setRetryTimer()
-	} else if e.awaitedID != 0 {
+	} else if e.awaitedID != 0 && e.blocked == nil {
 		sentAt := e.snapshots[e.awaitedID%snapshotCount].sentAt
 		e.neighbour.peer.RecordTimeout(sentAt)
 		e.noteFailure(sentAt)

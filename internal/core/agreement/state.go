@@ -38,20 +38,20 @@ func getRequestState(message *wire.Exchange) requestState {
 func (e *Edge) isReplyOwed() bool { return e.incoming != requestNone }
 
 func (e *Edge) hasDemand() bool {
-	return e.joinCount == 0 && (len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering)
+	return e.mayAgree() && (len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering)
 }
 
 // needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a held
 // reply, since two sides that both wait for a confirmation would otherwise answer each other's rounds in a loop.
 func (e *Edge) needsRound() bool {
-	return e.hasDemand() && (e.hasUnsentDemand || !e.isReplyOwed() || e.isReplyDue())
+	return e.hasDemand() && (e.hasUnsentDemand || !e.received.IsSuspended && (!e.isReplyOwed() || e.isReplyDue()))
 }
 
 func (e *Edge) hasMessage() bool {
 	// Of two requests that cross, the more urgent is answered, and of two equal ones the coordinator's.
 	mustAnswer := e.isReplyDue() && (e.incoming > e.outgoing || e.incoming == e.outgoing && !e.Overlap.IsCoordinator)
 	switch {
-	case e.tile.isRemoved || e.isMismatched || e.transfer.IsActive():
+	case e.tile.isRemoved || e.isMismatched || e.transfer.IsActive() || e.blocked != nil:
 		return false
 	case e.outgoing == requestUrgent:
 		return mustAnswer

@@ -20,7 +20,11 @@ type Owner interface {
 	IsConfirmedSince(stamp uint64) bool
 	IsLeasedAt(moment time.Duration) bool
 	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
-	Learn(updates []section.Update, done func())
+	Learn(source *Edge, updates []section.Update, done func())
+	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.
+	// CommitShownCells calls done once all such cells have committed, or have failed to.
+	HasUncommittedCells(*topology.LocalOverlap) bool
+	CommitShownCells(done func(isCommitted bool))
 	// HandleSynchronized reports that the tile holds all that an overlap's neighbour held at some time in this tenure.
 	HandleSynchronized(*topology.LocalOverlap)
 	// GetWave returns a strip's wave, and HandleWave reports that a neighbour may have changed it.
@@ -59,7 +63,7 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourID), side: getSide(overlap),
 		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure+overlap.TenureOffset),
 	}
-	e.ticket.Flow = e
+	e.ticket.Flow, e.answeredAt = e, g.Clock.Now
 	g.Clock.Init(&e.retryTimer, e.handleTimeout)
 	g.Clock.Init(&e.lazyTimer, e.probe)
 	g.Clock.Init(&e.stepTimer, e.continueStep)

@@ -21,14 +21,17 @@ type tileContent struct {
 	producers *producer.Table
 	purger    *purge.Purger
 	// strips is parallel to the section's strips.
-	strips       []stripLogging
-	decompressor stored.Decompressor
+	strips []stripLogging
+	// openNeighbours holds, by strip index, the neighbours towards which the log may mark a wide strip as open.
+	openNeighbours map[int][]cell.TileID
+	decompressor   stored.Decompressor
 }
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	cells, limits := n.store.NewTile(tile), producer.Limits{Retention: n.config.ProducerRetention, MaxCount: n.config.MaxProducerCount, ReceiptBytes: n.config.ReceiptBytes}
 	return tileContent{
 		node: n, id: n.random.Uint64()>>16 + 1, section: cells, producers: producer.NewTable(limits), purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
+		openNeighbours: map[int][]cell.TileID{},
 	}
 }
 
@@ -92,10 +95,8 @@ func (c *tileContent) loadRecord(record *stored.Record) {
 	case strip == nil:
 	case record.Type == stored.RecordWatermark || record.Type == stored.RecordJoin:
 		c.purger.ApplyRecord(strip, record)
-	case record.Type == stored.RecordOpen:
-		c.strips[strip.Index].state = stripOpen
 	default:
-		c.strips[strip.Index].state = stripSealed
+		c.loadMarker(strip, record)
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -10,33 +11,39 @@ import (
 )
 
 // Learn implements agreement.Owner.
-func (t *ownedTile) Learn(updates []section.Update, done func()) { t.learn(updates, false, done) }
+func (t *ownedTile) Learn(source *agreement.Edge, updates []section.Update, done func()) {
+	t.learn(source, updates, done)
+}
 
-// learn reports whether it has accepted the updates. It waits for a cell that is already on its way instead
-// of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
-func (t *ownedTile) learn(updates []section.Update, isBroadcast bool, done func()) bool {
+// learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
+// way instead of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
+func (t *ownedTile) learn(source *agreement.Edge, updates []section.Update, done func()) bool {
 	var awaited *cellCommit
 	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
-		awaited = t.findCellCommit(updates[index])
+		if !t.mayShow(updates[index].Cell.Strip, source) {
+			awaited = t.findCellCommit(updates[index])
+		}
 	}
 	switch {
 	case awaited == nil || t.CheckWritable() != nil:
-		return t.admitUpdates(updates, done)
-	case isBroadcast && !slices.ContainsFunc(updates, func(update section.Update) bool { return t.findCellCommit(update) != awaited }):
+		return t.admitUpdates(source, updates, done)
+	case source == nil && !slices.ContainsFunc(updates, func(update section.Update) bool { return t.findCellCommit(update) != awaited }):
 		// The broadcast joins first, because a round's join would push the cells over every other overlap.
 		awaited.actions = slices.Insert(awaited.actions, 0, done)
 	default:
-		awaited.actions = append(awaited.actions, func() { t.admitUpdates(updates, done) })
+		for _, update := range updates {
+			t.openStrip(update.Cell.Strip, source)
+		}
+		awaited.actions = append(awaited.actions, func() { t.admitUpdates(source, updates, done) })
 	}
 	return true
 }
 
 func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
 
-// admitUpdates calls done at once if every change is to an open strip, and otherwise after their commit. A
-// third tile's cell is in neither side's log, so a failover of both could otherwise undo an agreed version.
-func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
-	n, needsCommit := t.node, false
+// admitUpdates calls done at once if the tile may show every change, and otherwise after their commit.
+func (t *ownedTile) admitUpdates(source *agreement.Edge, updates []section.Update, done func()) bool {
+	n, needsCommit, hasWideChange := t.node, false, false
 	changed := n.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
 		update.Resolve()
@@ -45,31 +52,38 @@ func (t *ownedTile) admitUpdates(updates []section.Update, done func()) bool {
 			if joined.GetFloor() != 0 {
 				update.Register = joined
 			}
-			if isWide(strip) {
+			if isWide(strip) && !update.Cell.IsUnlogged {
 				update.Register = update.Register.OmitKnown(update.Cell.Register())
 			}
-			changed, t.strips[strip.Index].learnedAt = append(changed, update), n.clock.Now
-			needsCommit = needsCommit || t.strips[strip.Index].state != stripOpen || isWide(strip)
+			mayShow := t.mayShow(strip, source)
+			if mayShow || !isWide(strip) {
+				t.strips[strip.Index].learnedAt = n.clock.Now
+			}
+			changed, needsCommit, hasWideChange = append(changed, update), needsCommit || !mayShow, hasWideChange || isWide(strip)
 		}
 	}
-	if n.changedUpdates = changed; !needsCommit {
+	n.changedUpdates = changed
+	defer clear(changed)
+	// The sender repeats an update that is dropped here.
+	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) {
+		return false
+	}
+	if !needsCommit {
 		for _, update := range changed {
-			t.markUnlogged(update.Cell)
+			if !isWide(update.Cell.Strip) {
+				t.markUnlogged(update.Cell)
+			}
 		}
-		clear(changed)
+		if hasWideChange {
+			t.appendShownCells(changed, source.Overlap.NeighbourID)
+		}
 		done()
 		return true
 	}
-	defer clear(changed)
-	// The sender repeats an update that is dropped here.
-	if t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead) {
-		return false
-	}
 	n.record = append(n.record[:0], byte(stored.RecordCells))
 	for _, update := range changed {
-		if n.record = section.AppendStoredCell(n.record, update.Cell, update.Register); !isWide(update.Cell.Strip) {
-			t.openStrip(update.Cell.Strip)
-		}
+		n.record = section.AppendStoredCell(n.record, update.Cell, update.Register)
+		t.openStrip(update.Cell.Strip, source)
 	}
 	t.Append(n.record, t.beginCellCommit(updates, done))
 	return true
@@ -95,7 +109,7 @@ func (n *relay) GetStrip(strip *topology.LocalStrip) *section.Strip {
 
 func (n *relay) LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool {
 	t := n.getTile(strip)
-	return t.learn(updates, true, func() {
+	return t.learn(nil, updates, func() {
 		for _, update := range updates {
 			t.edges.Join(update, true)
 		}

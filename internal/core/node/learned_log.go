@@ -15,7 +15,7 @@ import (
 // the strip. The next owner then needs no neighbour before it accepts writes; see stale_strips.go.
 //
 // The rejected alternative commits each learned cell before showing it. That adds a round trip and two
-// fsyncs to every write (journal/learned-cells.md). Sealed strips and wide strips work that way.
+// fsyncs to every write (journal/learned-cells.md). Sealed strips and broadcasts work that way.
 
 const (
 	// minLogInterval lets a busy key enter the log once for many writes.
@@ -36,27 +36,6 @@ const (
 	sealIdleDuration    = 30 * time.Second
 	sealFailureDuration = time.Second
 )
-
-type stripState uint8
-
-const (
-	// stripSealed has all of its cells in the log, or in records before a pending RecordSeal.
-	stripSealed stripState = iota
-	// stripOpening waits for the commit of a RecordOpen.
-	stripOpening
-	stripOpen
-	// stripUncertain has lost a marker to an abort. Another owner may still adopt that marker.
-	stripUncertain
-)
-
-// stripLogging says how the learned cells of a strip enter the log.
-type stripLogging struct {
-	stripDeparture
-	state       stripState
-	isStale     bool
-	markerCount uint32
-	learnedAt   time.Duration
-}
 
 type learnedLog struct {
 	// unlogged lists the cells with IsUnlogged.
@@ -146,11 +125,15 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 		return false
 	}
 	return t.isClosing() || logging.isSealing || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
-		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool { return t.edges.Edges[index].HasFailedFor(sealFailureDuration) })
+		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool {
+			edge := t.edges.Edges[index]
+			return edge.HasFailedFor(sealFailureDuration) && t.isMarkedOpen(strip.LocalStrip, edge.Overlap)
+		})
 }
 
 // sealStrips logs the learned cells, and seals the strips that should not stay open.
 func (t *ownedTile) sealStrips() {
+	t.appendAbortedCells()
 	if t.sealedAt = t.node.clock.Now; t.isClosing() || t.departure.isPending() {
 		t.logLearnedCells(maxSealBytes, true)
 	} else if !t.node.config.HasColdBackups || slices.ContainsFunc(t.section.Strips, t.shouldSeal) {
@@ -158,44 +141,10 @@ func (t *ownedTile) sealStrips() {
 	}
 	for _, strip := range t.section.Strips {
 		if len(t.unlogged) == 0 && t.shouldSeal(strip) && t.CheckWritable() == nil {
-			t.appendMarker(strip, stored.RecordSeal, stripSealed)
+			t.sealStrip(strip)
 		}
 		if t.strips[strip.Index].state != stripSealed {
 			t.logTimer.SetAfter(logInterval)
 		}
-	}
-}
-
-// openStrip lets the following cells of a two-tile strip be shown at once.
-func (t *ownedTile) openStrip(strip *section.Strip) {
-	if logging := &t.strips[strip.Index]; (logging.state == stripSealed || logging.state == stripUncertain) && !t.isClosing() && !logging.isSealing {
-		t.appendMarker(strip, stored.RecordOpen, stripOpening)
-	}
-}
-
-// stripMarker is a pending RecordOpen or RecordSeal.
-type stripMarker struct {
-	tile    *ownedTile
-	logging *stripLogging
-	// count is the strip's markerCount after this marker.
-	count uint32
-}
-
-func (t *ownedTile) appendMarker(strip *section.Strip, recordType stored.RecordType, state stripState) {
-	logging := &t.strips[strip.Index]
-	logging.state, logging.markerCount = state, logging.markerCount+1
-	t.Append((&stored.Record{Type: recordType, Strip: strip.StoredID}).Append(nil), &stripMarker{t, logging, logging.markerCount})
-}
-
-// Finish implements replication.Pending.
-func (m *stripMarker) Finish(err error) {
-	switch {
-	case err != nil:
-		m.logging.state = stripUncertain
-	case m.logging.state == stripOpening && m.logging.markerCount == m.count:
-		m.logging.state = stripOpen
-	}
-	if t := m.tile; t.isActive && m.logging.state != stripSealed {
-		t.logTimer.SetNoLaterThan(t.node.clock.Now + logInterval)
 	}
 }

@@ -24,6 +24,10 @@ func (t purgeOwner) CountLearnedCells() (shownCount, loggedCount uint64) {
 	return t.loggedCount + uint64(len(t.unlogged)), t.loggedCount
 }
 
+func (t purgeOwner) MayShowUnloggedCells(strip *section.Strip) bool {
+	return !isWide(strip) || t.strips[strip.Index].state != stripSealed || len(t.openNeighbours[strip.Index]) > 0
+}
+
 func (t purgeOwner) LogLearnedCells() { t.logLearnedCells(maxLogStepBytes, true) }
 
 func (t purgeOwner) InspectBacklog(overlapIndex int) (cellCount int, isFailing bool) {
@@ -33,7 +37,7 @@ func (t purgeOwner) InspectBacklog(overlapIndex int) (cellCount int, isFailing b
 
 // IsInUse also keeps a cell whose floor may be in a record of learned cells that has not committed.
 func (t purgeOwner) IsInUse(c *section.Cell) bool {
-	return t.edges.IsInBacklog(c) || t.pendingCount > 0 && !isWide(c.Strip)
+	return t.edges.IsInBacklog(c) || (t.pendingCount > 0 || t.shown.hasUncommittedCells()) && t.MayShowUnloggedCells(c.Strip)
 }
 
 func (t purgeOwner) PublishPurge(update section.Update) {

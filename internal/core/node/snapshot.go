@@ -180,7 +180,7 @@ func (s *snapshotter) appendCells(maxBytes int) {
 			}
 		}
 		if t.strips[cursor.strip].state != stripSealed {
-			s.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
+			t.restateMarkers(strip)
 		}
 		if record, exists := t.purger.MakeSnapshotRecord(strip); exists {
 			s.logMarker(record)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -38,11 +37,13 @@ type staleStrips struct {
 	heldProducers         map[string]bool
 	heldStrips            map[*topology.LocalStrip]bool
 	holdTimer, blockTimer timer.Timer
+	// suspensionTimer is armed while an overlap is suspended; see suspension.go.
+	suspensionTimer timer.Timer
 }
 
 func (t *ownedTile) markStaleStrips() {
 	for index, strip := range t.section.Strips {
-		if t.strips[index].state == stripOpen && len(strip.Overlaps) > 0 {
+		if !t.hasSynchronized(strip.LocalStrip) {
 			t.strips[index].isStale = true
 			t.staleCount++
 		}
@@ -55,16 +56,14 @@ func (t *ownedTile) markStaleStrips() {
 	t.holdTimer.SetAfter(maxHoldDuration)
 }
 
-// hasSynchronized reports that the tile has the cells of the neighbour towards which strip was open. The strip had
-// two members then, and is sealed before they part, so that is the neighbour which joined it first.
+// hasSynchronized reports that the tile has the cells of each neighbour towards which strip is open.
 func (t *ownedTile) hasSynchronized(strip *topology.LocalStrip) bool {
-	getJoinRevision := func(overlap *topology.LocalOverlap) uint64 {
-		return strip.Members[strip.MemberIndexes[overlap.NeighbourID]].JoinRevision
-	}
-	first := slices.MinFunc(strip.Overlaps, func(a, b *topology.LocalOverlap) int { return cmp.Compare(getJoinRevision(a), getJoinRevision(b)) })
-	return !slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
-		return getJoinRevision(overlap) == getJoinRevision(first) && !t.edges.Edges[overlap.Index].IsSynchronized()
-	})
+	return !slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool { return t.mayLackCells(strip, overlap) })
+}
+
+// mayLackCells reports that an earlier owner may have shown cells of strip which only the neighbour of overlap has now.
+func (t *ownedTile) mayLackCells(strip *topology.LocalStrip, overlap *topology.LocalOverlap) bool {
+	return t.isMarkedOpen(strip, overlap) && !t.edges.Edges[overlap.Index].IsSynchronized()
 }
 
 // HandleSynchronized implements agreement.Owner.
@@ -77,6 +76,9 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 			logging.isStale = false
 			t.staleCount--
 		}
+	}
+	if t.suspensionTimer.IsArmed() {
+		t.updateSuspensions()
 	}
 	t.releaseWrites()
 }

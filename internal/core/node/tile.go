@@ -20,6 +20,7 @@ type ownedTile struct {
 
 	learnedLog
 	staleStrips
+	shown     shownCells
 	departure departure
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
@@ -46,10 +47,13 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	n.clock.Init(&t.resignTimer, t.Resign)
 	n.clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
 	t.resumptionTimer.SetAfter(resumptionDuration)
+	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.edges = n.engine.AddTile(t.section, t)
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
+	n.clock.Init(&t.suspensionTimer, t.updateSuspensions)
+	t.updateSuspensions()
 	t.purger.Start(purgeOwner{t}, &n.clock, n.config.PurgeDelay)
 	n.clock.Init(&t.departure.timer, t.advanceDeparture)
 	t.followDeparture()
@@ -98,6 +102,7 @@ func (t *ownedTile) Deactivate() {
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
 	t.blockTimer.Stop()
+	t.suspensionTimer.Stop()
 	t.purger.Stop()
 	t.departure.timer.Stop()
 }

@@ -42,7 +42,9 @@ type Owner interface {
 	NewWave(strip *section.Strip, promise uint64, lacksCells bool) *agreement.Wave
 	// CountLearnedCells returns how many cells the tile has shown ahead of its log, and how many of those it has appended since.
 	CountLearnedCells() (shownCount, loggedCount uint64)
-	// LogLearnedCells appends some of the others.
+	// MayShowUnloggedCells reports that some of those cells may belong to a strip.
+	MayShowUnloggedCells(*section.Strip) bool
+	// LogLearnedCells appends some of the shown cells that the log lacks.
 	LogLearnedCells()
 	// InspectBacklog returns the number of cells that an overlap's neighbour has not acknowledged, and whether it fails to answer.
 	InspectBacklog(overlapIndex int) (cellCount int, isFailing bool)

@@ -142,3 +142,5 @@ func TestAbortedPurgeIsRepeated(t *testing.T) {
 	o.finishRecords(errors.New("aborted"))
 	o.require(!o.isPurged() && o.runUntil(delay, o.isPurged), "only the second attempt to take effect")
 }
+
+func (o *fakeOwner) MayShowUnloggedCells(strip *section.Strip) bool { return len(strip.Members) == 2 }

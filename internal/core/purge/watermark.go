@@ -138,8 +138,7 @@ func (p *Purger) advanceWave(strip *section.Strip, s *stripState) {
 		s.barrier, _ = p.owner.CountLearnedCells()
 		s.nextWatermark, s.endsJoin = s.wave.GetWatermark(), isJoining && promise != 0 && !s.wave.LacksCells()
 	}
-	// Only a two-tile strip has cells that are joined before they are in the log.
-	if hasLearnedCells := len(strip.Members) == 2 && (s.nextWatermark > watermark || s.endsJoin); !hasLearnedCells || p.reachBarrier(s.barrier) {
+	if hasLearnedCells := len(strip.Members) > 1 && p.owner.MayShowUnloggedCells(strip) && (s.nextWatermark > watermark || s.endsJoin); !hasLearnedCells || p.reachBarrier(s.barrier) {
 		watermark, isJoining = max(watermark, s.nextWatermark), isJoining && !s.endsJoin
 	}
 	if promise > s.promise || watermark > strip.Watermark || isJoining != p.IsJoining(strip) {

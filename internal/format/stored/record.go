@@ -2,6 +2,7 @@ package stored
 
 import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -27,6 +28,8 @@ const (
 	RecordForget
 	// RecordJoin takes the place of RecordWatermark while the tile has joined Strip, and the log lacks the strip's earlier cells.
 	RecordJoin
+	// RecordOpenTowards is RecordOpen for a wide strip: the owner may show cells that are only in the log of Neighbour.
+	RecordOpenTowards
 )
 
 // Receipt is the outcome of one committed request of a producer.
@@ -46,6 +49,7 @@ type Receipt struct {
 //	| RecordCells: 1    | Cells ...
 //	| RecordReceipts: 1 | Time: v | Writer: bytes | Producer: bytes | count: v | Receipts |
 //	| RecordOpen: 1     | Strip: 8 |
+//	| RecordOpenTowards: 1 | Strip: 8 | Neighbour: 8 |
 //	| RecordSeal: 1     | Strip: 8 |
 //	| RecordWatermark: 1 | Strip: 8 | Revision: v | Promise: v | Watermark: v |
 //	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
@@ -59,6 +63,7 @@ type Record struct {
 	Producer                     string
 	Receipts                     []Receipt
 	Strip                        topology.StripID
+	Neighbour                    cell.TileID
 	Revision, Promise, Watermark uint64
 	Forgotten                    []string
 	// Cells is a sequence of section.AppendCell encodings.
@@ -80,6 +85,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		for _, name := range r.Forgotten {
 			buffer = codec.AppendBytes(buffer, name)
 		}
+	case RecordOpenTowards:
+		buffer = codec.AppendFixed(codec.AppendFixed(buffer, r.Strip), r.Neighbour)
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
 	case RecordWatermark, RecordJoin:
@@ -103,6 +110,8 @@ func (r *Record) Decode(frame []byte) error {
 		for range d.ReadCount(1) {
 			r.Forgotten = append(r.Forgotten, string(d.ReadBytes()))
 		}
+	case RecordOpenTowards:
+		r.Strip, r.Neighbour = topology.StripID(d.ReadFixed()), cell.TileID(d.ReadFixed())
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())
 	case RecordWatermark, RecordJoin:

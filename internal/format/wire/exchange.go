@@ -77,6 +77,8 @@ type Exchange struct {
 	IsLeased bool
 	// IsDelayed means that the message waited for the sender's replicas, so it does not time the link.
 	IsDelayed bool
+	// IsSuspended means that the sender is a new owner which numbers no snapshot yet. It sends a message once it does.
+	IsSuspended bool
 	// ID counts the sender's messages on this overlap, from 1.
 	ID uint64
 	// Echo is the ID of the receiver's last message that the snapshot includes, or 0.
@@ -105,7 +107,7 @@ type Exchange struct {
 func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = m.append(append(buffer, byte(TypeExchange)))
 	buffer = codec.AppendFlags(buffer, m.RequestsReply, m.IsRound, m.HasReaders, m.IsPartial, m.IsLeased, m.IsDelayed, m.Ranges != nil, m.Bounds != nil)
-	buffer = codec.AppendFlags(buffer, m.AllowsLateReply)
+	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
 	buffer = appendTime(appendTime(buffer, m.Stamp), m.TakenAfter)
@@ -126,7 +128,7 @@ func (m *Exchange) Decode(body []byte) error {
 	d, hasRanges, hasBounds := codec.Decoder{Input: body}, false, false
 	*m = Exchange{Envelope: readEnvelope(&d)}
 	d.ReadFlags(&m.RequestsReply, &m.IsRound, &m.HasReaders, &m.IsPartial, &m.IsLeased, &m.IsDelayed, &hasRanges, &hasBounds)
-	d.ReadFlags(&m.AllowsLateReply)
+	d.ReadFlags(&m.AllowsLateReply, &m.IsSuspended)
 	m.ID, m.Echo, m.Version = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	m.Digest = cell.Digest{High: d.ReadFixed(), Low: d.ReadFixed()}
 	m.ConfirmID, m.ConfirmedID = d.ReadVarint(), d.ReadVarint()

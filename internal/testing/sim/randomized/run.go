@@ -150,6 +150,10 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups
+		// Few runs have commits that are slow enough to open a wide strip, so a fifth of the seeds treat every commit as slow.
+		if options.Seed%5 == 0 {
+			config.SlowCommitDuration = 0
+		}
 		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
 		// The checker needs the cluster to begin with the first file.
 		config.Bootstrap = (config.Bootstrap || alwaysBootstraps) && (config.Topology.Generation == 1 || r.cluster.IsCreated())

@@ -61,16 +61,13 @@ func (s line) requireSteadyAgreement(watcher string, key promise.Key, latency si
 // An overloaded machine stretches the round trip to most of the watch's timeout. The watch must then
 // not discard each round in flight by reporting a timeout just before its reply arrives.
 func TestWatchKeepsAgreeingWhenTheRoundTripNearsItsTimeout(t *testing.T) {
-	for seed, watcher := range slices.Repeat([]string{"c", "f"}, 3) {
-		s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) { config.DisableShortcuts = true }))
-		s.startAll()
-		s.requireSteadyAgreement(watcher, borderKey, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond})
-	}
-}
-
-// A round on a wide strip also waits for a commit on each side, so it needs a shorter round trip.
-func TestWatchOfAWideStripKeepsAgreeingOnASlowNetwork(t *testing.T) {
-	for _, watcher := range []string{"c", "f"} {
-		startLine(t, "m-f", noSnapshots).requireSteadyAgreement(watcher, lineKey, sim.Latency{Min: 5 * time.Millisecond, Max: 10 * time.Millisecond})
+	for _, key := range []promise.Key{borderKey, lineKey} {
+		t.Run(key.Strip, func(t *testing.T) {
+			for seed, watcher := range slices.Repeat([]string{"c", "f"}, 3) {
+				s := newLine(newScenario(t, makeLineFile("m-f"), uint64(seed), func(config *node.Config) { config.DisableShortcuts = true }))
+				s.startAll()
+				s.requireSteadyAgreement(watcher, key, sim.Latency{Min: 20 * time.Millisecond, Max: 45 * time.Millisecond})
+			}
+		})
 	}
 }

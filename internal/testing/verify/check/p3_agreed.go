@@ -156,15 +156,33 @@ func (c *checker) checkBothTilesHeld(r *read, overlap *model.Overlap) {
 }
 
 // checkHeld requires a tile's own state to include all that the tile was shown or reported to hold. A new
-// owner may have to learn the cells of a two-tile strip again, but those of a wide strip commit before they are shown.
+// owner may have to learn the cells of a two-tile strip again, but those of a wide strip commit before they are shown,
+// unless commits are slow.
 func (c *checker) checkHeld(r *read) {
 	c.countCase(RuleHeld)
 	wide := *r
-	wide.keys = slices.DeleteFunc(slices.Clone(r.keys), func(k *key) bool { return len(k.strip.Tiles) <= 2 })
+	wide.keys = slices.DeleteFunc(slices.Clone(r.keys), func(k *key) bool { return len(k.strip.Tiles) <= 2 || c.lacksOnlyUncommittedWrites(r, k) })
 	if missing := cmp.Or(c.findUnseenHeldIn(scopeEpoch, r, r.tile), c.findUnseenHeldIn(scopeDisks, &wide, r.tile)); missing != nil {
 		c.addViolation(RuleHeld, r.record, "tile %q has %v for %s, which lacks %s: an earlier read showed it there or reported it as agreed",
 			r.tile.Name, r.view[missing.key], missing.key, missing)
 	} else if c.findUnseenHeldIn(scopeDisks, r, r.tile) != nil {
 		c.report.RegressedReads++
+	}
+}
+
+// lacksOnlyUncommittedWrites reports that r has all that its tile held of k, except other tiles' writes that arrived during a
+// fault which may have slowed the commits.
+func (c *checker) lacksOnlyUncommittedWrites(r *read, k *key) bool {
+	span, _ := c.environment.tiles[r.tile].findSpan(scopeDisks, r.start, r.record.End)
+	held := k.findTimelines(r.tile).held[scopeDisks]
+	for before := r.start; ; {
+		missing := r.view[k].findMissing(held.findBefore(before, span), r.record.End)
+		if missing == nil {
+			return true
+		}
+		before = held[slices.IndexFunc(held, func(entry timelineEntry) bool { return slices.Contains(entry.frontier, missing) })].at
+		if missing.origin == r.tile.Name || !c.environment.possibleSlowCommits.intersects(missing.sentAt, before) {
+			return false
+		}
 	}
 }

@@ -130,6 +130,18 @@ func TestAgreed(t *testing.T) {
 			s.changeOwner(central, east, func() {})
 			s.readLocal(central)
 		}},
+		{"a new epoch may lack a cell of a wide strip that arrived while commits were slow", nil, func(s *scenario) {
+			s.injectFault(history.Fault{Lossy: true}, func() { s.readLocal(central, newCell(s.write(east, lineKey, 1))) })
+			s.changeOwner(central, east, func() {})
+			s.readLocal(central)
+		}},
+		{"a new epoch lacks a cell of a wide strip that arrived before commits were slow", []Rule{RuleHeld}, func(s *scenario) {
+			first := s.write(east, lineKey, 1)
+			s.readLocal(central, newCell(first))
+			s.injectFault(history.Fault{Lossy: true}, func() { s.readLocal(central, newCell(s.write(east, lineKey, 2, first))) })
+			s.changeOwner(central, east, func() {})
+			s.readLocal(central)
+		}},
 		{"a new epoch agrees without a cell that the tile showed", []Rule{RuleHeld}, func(s *scenario) {
 			s.readLocal(central, newCell(s.write(east, lineKey, 1)))
 			s.changeOwner(central, east, func() {})

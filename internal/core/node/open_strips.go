@@ -1,0 +1,136 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A tile shows a neighbour's cell before it has committed it only if its log marks the strip as open towards that
+// neighbour, so that its next owner knows whom to ask. A two-tile strip opens with its first learned cell. A wide strip
+// opens towards each neighbour separately, and only while commits are so slow that rounds would time out.
+
+type stripState uint8
+
+const (
+	// stripSealed has all of its cells in the log, or in records before a pending RecordSeal.
+	stripSealed stripState = iota
+	// stripOpening waits for the commit of the marker that opens it, or that adds a neighbour.
+	stripOpening
+	stripOpen
+	// stripUncertain has lost a marker to an abort. Another owner may still adopt that marker.
+	stripUncertain
+)
+
+// stripLogging says how the learned cells of a strip enter the log.
+type stripLogging struct {
+	stripDeparture
+	state       stripState
+	isStale     bool
+	markerCount uint32
+	learnedAt   time.Duration
+}
+
+// isMarkedOpen reports that the log may mark strip as open towards the neighbour of overlap.
+func (c *tileContent) isMarkedOpen(strip *topology.LocalStrip, overlap *topology.LocalOverlap) bool {
+	return c.strips[strip.Index].state != stripSealed &&
+		(len(strip.Members) < gossip.MinWideStripSize || slices.Contains(c.openNeighbours[strip.Index], overlap.NeighbourID))
+}
+
+// mayShow reports that a change of strip from source need not wait for its commit. A broadcast, whose source is nil,
+// always waits, because it also reaches a deposed owner.
+func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Edge) bool {
+	if t.strips[strip.Index].state != stripOpen || source == nil {
+		return false
+	}
+	return !isWide(strip) || t.node.host.HasSlowCommits() && t.isMarkedOpen(strip.LocalStrip, source.Overlap)
+}
+
+// openStrip lets the following cells of strip from source be shown at once, if that is worth a marker.
+func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Edge) {
+	switch logging := &t.strips[strip.Index]; {
+	case source == nil || t.isClosing() || logging.isSealing:
+	case !isWide(strip):
+		if logging.state == stripSealed || logging.state == stripUncertain {
+			t.appendMarker(strip, stored.Record{Type: stored.RecordOpen}, stripOpening)
+		}
+	// A wide strip must be sealed after an abort, since the log may then lack any of its neighbours.
+	case logging.state != stripUncertain && t.node.host.HasSlowCommits() && !t.isMarkedOpen(strip.LocalStrip, source.Overlap):
+		if isSealPending := logging.state == stripSealed && len(t.openNeighbours[strip.Index]) > 0; !isSealPending {
+			logging.learnedAt = t.node.clock.Now
+			t.addOpenNeighbour(strip, source.Overlap.NeighbourID)
+			t.appendMarker(strip, stored.Record{Type: stored.RecordOpenTowards, Neighbour: source.Overlap.NeighbourID}, stripOpening)
+		}
+	}
+}
+
+func (t *ownedTile) sealStrip(strip *section.Strip) {
+	t.appendMarker(strip, stored.Record{Type: stored.RecordSeal}, stripSealed)
+}
+
+func (t *ownedTile) appendMarker(strip *section.Strip, marker stored.Record, state stripState) {
+	logging := &t.strips[strip.Index]
+	logging.state, logging.markerCount, marker.Strip = state, logging.markerCount+1, strip.StoredID
+	markerCount := logging.markerCount
+	t.Append(marker.Append(nil), finishFunc(func(err error) {
+		switch {
+		case err != nil:
+			logging.state = stripUncertain
+		case logging.markerCount != markerCount:
+		case logging.state == stripOpening:
+			logging.state = stripOpen
+		default:
+			delete(t.openNeighbours, strip.Index)
+		}
+		if t.isActive && logging.state != stripSealed {
+			t.logTimer.SetNoLaterThan(t.node.clock.Now + logInterval)
+		}
+	}))
+}
+
+func (c *tileContent) addOpenNeighbour(strip *section.Strip, neighbour cell.TileID) {
+	if !slices.Contains(c.openNeighbours[strip.Index], neighbour) {
+		c.openNeighbours[strip.Index] = append(c.openNeighbours[strip.Index], neighbour)
+	}
+}
+
+// loadMarker applies a stored.RecordOpen, stored.RecordOpenTowards or stored.RecordSeal.
+func (c *tileContent) loadMarker(strip *section.Strip, marker *stored.Record) {
+	c.strips[strip.Index].state = stripOpen
+	switch {
+	case marker.Type == stored.RecordOpenTowards:
+		c.addOpenNeighbour(strip, marker.Neighbour)
+	case marker.Type != stored.RecordOpen:
+		c.strips[strip.Index].state = stripSealed
+		delete(c.openNeighbours, strip.Index)
+	case isWide(strip):
+		// The strip had two members then, and is sealed before they part, so the marker means the neighbour which joined first.
+		getJoinRevision := func(overlap *topology.LocalOverlap) uint64 {
+			return strip.Members[strip.MemberIndexes[overlap.NeighbourID]].JoinRevision
+		}
+		first := slices.MinFunc(strip.Overlaps, func(a, b *topology.LocalOverlap) int { return cmp.Compare(getJoinRevision(a), getJoinRevision(b)) })
+		for _, overlap := range strip.Overlaps {
+			if getJoinRevision(overlap) == getJoinRevision(first) {
+				c.addOpenNeighbour(strip, overlap.NeighbourID)
+			}
+		}
+	}
+}
+
+// restateMarkers appends the markers of an open strip for a snapshot.
+func (t *ownedTile) restateMarkers(strip *section.Strip) {
+	if !isWide(strip) {
+		t.snapshotter.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
+		return
+	}
+	for _, neighbour := range t.openNeighbours[strip.Index] {
+		t.snapshotter.logMarker(stored.Record{Type: stored.RecordOpenTowards, Strip: strip.StoredID, Neighbour: neighbour})
+	}
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// Each cell of an exchange must be in its sender's or its receiver's log, or a failover of both could undo an agreed
+// version. A tile that shows one neighbour's cell of a wide strip at once therefore commits it before a snapshot leaves for
+// another. For a strip over X - Y - Z that is open at Y towards X, with Y' a backup of Y:
+//
+//	X -> Y    Exchange(cell)    Y shows the cell, and takes a snapshot for each neighbour
+//	Y -> X    Exchange          X - Y is agreed
+//	Y -> Y'   Append(cell)
+//	Y' -> Y   AppendAck
+//	Y -> Z    Exchange(cell)    the snapshot that has waited
+
+// shownCells tracks the cells of wide strips that the tile shows before their commit.
+type shownCells struct {
+	// appendedCount numbers the records of those cells, and the first committedCount have committed.
+	appendedCount, committedCount uint64
+	// barriers holds, by overlap index, the number of the last record that the overlap's snapshots wait for.
+	barriers []uint64
+	// aborted lists the cells that an abort has removed from the log. The next record includes them.
+	aborted []*section.Cell
+}
+
+// appendShownCells logs those of updates that belong to wide strips. The tile is about to show them, and has them from neighbour.
+func (t *ownedTile) appendShownCells(updates []section.Update, neighbour cell.TileID) {
+	n, s := t.node, &t.shown
+	cells, number := s.aborted, s.appendedCount+1
+	s.aborted, s.appendedCount, n.record = nil, number, append(n.record[:0], byte(stored.RecordCells))
+	for _, c := range cells {
+		n.record = section.AppendStoredCell(n.record, c, c.Register())
+	}
+	for _, update := range updates {
+		if !isWide(update.Cell.Strip) {
+			continue
+		}
+		if cells = append(cells, update.Cell); t.findCellCommit(update) == nil {
+			n.record = section.AppendStoredCell(n.record, update.Cell, update.Register)
+		}
+		for _, overlap := range update.Cell.Strip.Overlaps {
+			if overlap.NeighbourID != neighbour {
+				s.barriers[overlap.Index] = number
+			}
+		}
+	}
+	t.Append(n.record, finishFunc(func(err error) {
+		if err == nil {
+			s.committedCount = number
+			return
+		}
+		for _, c := range cells {
+			t.markUnlogged(c)
+		}
+		s.aborted = append(s.aborted, cells...)
+		t.purger.HandleAbortedCells()
+	}))
+}
+
+func (s *shownCells) hasUncommittedCells() bool { return s.appendedCount > s.committedCount }
+
+// appendAbortedCells logs the shown cells that an abort has removed, if the tile is writable.
+func (t *ownedTile) appendAbortedCells() {
+	if len(t.shown.aborted) > 0 && t.CheckWritable() == nil {
+		t.appendShownCells(nil, 0)
+	}
+}
+
+// HasUncommittedCells implements agreement.Owner.
+func (t *ownedTile) HasUncommittedCells(overlap *topology.LocalOverlap) bool {
+	return t.shown.hasUncommittedCells() && t.shown.barriers[overlap.Index] > t.shown.committedCount
+}
+
+// CommitShownCells implements agreement.Owner.
+func (t *ownedTile) CommitShownCells(done func(isCommitted bool)) {
+	t.appendAbortedCells()
+	count := t.shown.appendedCount
+	t.AfterCommit(finishFunc(func(error) { done(t.shown.committedCount >= count) }))
+}

@@ -1,0 +1,123 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// openLineAtF opens the wide strip at f towards each writer, by writing it on a network that is slow for a while.
+func (s line) openLineAtF(writers ...*sim.Node) {
+	s.t.Helper()
+	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 10 * time.Millisecond}
+	for _, writer := range slices.Repeat(writers, 12) {
+		s.awaitWrite(s.f, s.commit(writer, lineKey))
+	}
+	s.RunFor(200 * time.Millisecond)
+	s.Network.Intercept = s.applyRules
+}
+
+// isShown reports whether the tile of n has write 100 ms from now.
+func (s line) isShown(n *sim.Node, write *promise.Write) bool {
+	s.RunFor(100 * time.Millisecond)
+	cells, _ := s.checker.Inspect(n.Name, write.Strip)
+	return slices.Contains(listLiveVersions(cells[write.Key]), write.Version)
+}
+
+func TestWideStripIsOpenTowardsOneNeighbour(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.openLineAtF(s.c)
+	appends := hold(s.scenario, s.f, nil, hasData)
+	s.require(s.isShown(s.f, s.commit(s.c, lineKey)), "f to show a cell of c without a commit")
+	s.require(!s.isShown(s.f, s.commit(s.third, lineKey)), "a cell of the third tile to wait for its commit")
+	s.remove(appends)
+	s.requireConvergence()
+}
+
+func TestCellIsForwardedOnlyAfterItsCommit(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.openLineAtF(s.c)
+	appends, forwarded := hold(s.scenario, s.f, nil, hasData), observe(s.scenario, s.f, s.third, hasCells)
+	written := s.commit(s.c, lineKey)
+	s.require(s.isShown(s.f, written) && !forwarded.hasMatched(), "f to show the cell, and not to forward it")
+	s.RunFor(settleTime)
+	s.require(!forwarded.hasMatched(), "f not to forward the cell after the abort of its record")
+	s.remove(appends)
+	s.awaitWrite(s.third, written)
+	s.requireConvergence()
+}
+
+func TestBroadcastWaitsForItsCommitOnAnOpenStrip(t *testing.T) {
+	s := newLine(newScenario(t, makeLineFile("m-f"), 1, nil))
+	s.startAll()
+	s.checker.StartWatch("c")
+	s.openLineAtF(s.c)
+	appends, exchanges := hold(s.scenario, s.f, nil, hasData), hold[wire.Exchange](s.scenario, nil, s.f)
+	written := s.commit(s.c, lineKey)
+	s.require(!s.isShown(s.f, written) && appends.hasMatched(), "f to append the broadcast, and not to show it")
+	s.deliver(exchanges)
+	s.require(s.isShown(s.f, written), "f to show the same cell from an exchange")
+	s.remove(appends, exchanges)
+	s.requireConvergence()
+}
+
+func TestSuccessorSynchronizesWithEveryOpenNeighbour(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	shown, fromThird := s.failOverWithoutShownCell()
+	s.requireOutcome(s.checker.SubmitWrite(makeRequest(s.f, lineKey), nil), promise.OutcomeRefused)
+
+	s.remove(fromThird)
+	s.awaitWrite(s.f, shown)
+	s.require(slices.Contains(s.commit(s.f, lineKey).Supersedes, shown.Version), "the successor's write to supersede the shown cell")
+	s.requireConvergence()
+}
+
+func TestSealedWideStripShowsNoUncommittedCell(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.openLineAtF(s.c)
+	s.RunFor(35 * time.Second)
+	appends := hold(s.scenario, s.f, nil, hasData)
+	s.require(!s.isShown(s.f, s.commit(s.c, lineKey)), "a cell to wait for its commit once the idle strip is sealed")
+	s.remove(appends)
+	s.requireConvergence()
+}
+
+// failOverWithoutShownCell gives f a successor that lacks a cell of the third tile, which its predecessor has shown.
+func (s line) failOverWithoutShownCell() (shown *promise.Write, fromThird *rule) {
+	s.openLineAtF(s.c)
+	s.openLineAtF(s.third)
+	hold(s.scenario, s.f, nil, hasData)
+	shown = s.commit(s.third, lineKey)
+	s.require(s.isShown(s.f, shown), "f to show the cell without a commit")
+	fromThird = hold[wire.Exchange](s.scenario, s.third, nil)
+	s.f.Machine.Wipe()
+	s.electFor("f", s.b1)
+	return shown, fromThird
+}
+
+func TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed(t *testing.T) {
+	for _, reader := range []string{"c", "f"} {
+		s := startLine(t, "m-f", noSnapshots)
+		shown, fromThird := s.failOverWithoutShownCell()
+		s.require(s.awaitRead(s.beginRead(s.GetNode(reader), 200*time.Millisecond)).Status == node.StatusUnsettled, "an unsettled read before the third tile answers")
+		read := s.beginRead(s.GetNode(reader), time.Second)
+		s.RunFor(10 * time.Millisecond)
+		s.deliver(fromThird)
+		s.remove(fromThird)
+		s.requireAgreed(read, shown)
+		s.requireConvergence()
+	}
+}
+
+func TestSuccessorAgreesWithoutAnUnreachableOpenNeighbour(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	_, fromThird := s.failOverWithoutShownCell()
+	s.require(s.awaitRead(s.beginRead(s.c, time.Second)).Status == node.StatusAgreed, "an agreed read within 1 s")
+	s.remove(fromThird)
+	s.requireConvergence()
+}

@@ -155,7 +155,7 @@ func (b *balancer) balance(p *plan) {
 func (b *balancer) measureLoads(usable []*machineModel) {
 	var work, ownedWork, capacity float64
 	for _, m := range usable {
-		work, ownedWork, capacity = work+m.load*m.speed, ownedWork+m.sumOwnedLoad()*m.speed, capacity+m.coreCount*m.speed
+		work, ownedWork, capacity = work+m.load*m.speed, ownedWork+m.sumOwnedLoad()*m.speed, capacity+m.capacity*m.speed
 	}
 	b.mean, b.ownedShare, b.backupCost = work/capacity, ownedWork/work, min((work-ownedWork)/max(ownedWork, 1e-6), maxBackupCost)
 }
@@ -172,7 +172,7 @@ func (b *balancer) updateHistories(p *plan, usable []*machineModel) {
 		}
 	}
 	for _, machine := range usable {
-		history, share := b.getHistory(machine), b.mean*machine.coreCount
+		history, share := b.getHistory(machine), b.mean*machine.capacity
 		low, high := min(fillRatio*share, share-minDeviation), max(startRatio*share, share+minDeviation)
 		if now < history.refinesUntil {
 			low, high = refinedFillRatio*share, (1+refinedDeviation)*share
@@ -189,7 +189,7 @@ func (b *balancer) evenLoads(p *plan, rested []*machineModel) {
 	// Tiles are the largest loads, so their machines choose targets before backups have filled those.
 	byOwnedLoad := slices.Clone(rested)
 	slices.SortStableFunc(byOwnedLoad, func(a, b *machineModel) int {
-		return cmp.Compare(b.sumOwnedLoad()/b.coreCount, a.sumOwnedLoad()/a.coreCount)
+		return cmp.Compare(b.sumOwnedLoad()/b.capacity, a.sumOwnedLoad()/a.capacity)
 	})
 	for _, machine := range byOwnedLoad {
 		if b.moveCounts[machine] > 0 {

@@ -74,7 +74,7 @@ func (b *balancer) shedLoad(p *plan, donor *machineModel, targets []*machineMode
 			return
 		}
 		// A tile that is more than the share of its target would only make that the busiest machine, unless it is faster.
-		if load*donor.speed > b.mean*best.coreCount*best.speed && load > donor.load/2 && best.coreCount*best.speed < startRatio*donor.coreCount*donor.speed {
+		if load*donor.speed > b.mean*best.capacity*best.speed && load > donor.load/2 && best.capacity*best.speed < startRatio*donor.capacity*donor.speed {
 			continue
 		}
 		movedLoad := b.getMovedLoad(p, tile, best)
@@ -102,7 +102,7 @@ func (b *balancer) chooseExchanged(p *plan, load float64, donor, target *machine
 		if b.hasLeft(tile, donor) || exchangedLoad > load/2 || movedLoad < refinedDeviation*target.load/2 {
 			continue
 		}
-		if predicted-movedLoad/target.coreCount >= b.mean/stopRatio {
+		if predicted-movedLoad/target.capacity >= b.mean/stopRatio {
 			return tile, exchangedLoad
 		}
 	}
@@ -149,7 +149,7 @@ func (b *balancer) chooseTarget(p *plan, tile tileModel, load float64, donor *ma
 
 // lowersPeak reports that moving load is worth while.
 func lowersPeak(load float64, donor, target *machineModel) bool {
-	return target.predictUtilization(load, donor) <= max((donor.load-load)/donor.coreCount, (1-minGain)*donor.getUtilization())
+	return target.predictUtilization(load, donor) <= max((donor.load-load)/donor.capacity, (1-minGain)*donor.getUtilization())
 }
 
 // getMovedLoad returns what the owner's machine loses with tile. If its first backup takes it, the two exchange their roles.
@@ -190,7 +190,7 @@ func (b *balancer) shedBackups(p *plan, donor *machineModel, targets []*machineM
 			continue
 		}
 		slices.Reverse(p.edit(tile.Tile).Replicas[1:])
-		donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.coreCount
+		donor.load, best.load = donor.load-load, best.predictUtilization(load, donor)*best.capacity
 		b.countMove(p, donor, best)
 		b.addLink(p, owner, best)
 		p.Logger.Info("moving a backup to balance the load", "tile", p.local.RoutesByID[tile.Tile].Tile, "from", donor.name, "to", first.Name, "load_cores", load)
@@ -226,7 +226,7 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 			tiles := b.listMovable(p, donor)
 			index := slices.IndexFunc(tiles, func(tile tileModel) bool {
 				load := float64(tile.report.Load) / 1e6
-				return load >= donor.getMinTileLoad() && !b.hasLeft(tile, target) && target.predictUtilization(load, donor) <= min(b.mean, (donor.load-load)/donor.coreCount)
+				return load >= donor.getMinTileLoad() && !b.hasLeft(tile, target) && target.predictUtilization(load, donor) <= min(b.mean, (donor.load-load)/donor.capacity)
 			})
 			if index >= 0 {
 				b.move(p, tiles[index], donor, target)
@@ -249,7 +249,7 @@ func (m *machineModel) getMinTileLoad() float64 { return minTileShare * m.load /
 
 // predictUtilization adds a load that was measured on donor.
 func (m *machineModel) predictUtilization(load float64, donor *machineModel) float64 {
-	return (m.load + load*donor.speed/m.speed) / m.coreCount
+	return (m.load + load*donor.speed/m.speed) / m.capacity
 }
 
 // chooseNode returns the eligible node of machine that is among replicas, or else has the least load and replicas.

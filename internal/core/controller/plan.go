@@ -25,6 +25,8 @@ const (
 	massFailureCount        = 2
 	massFailureFraction     = 0.05
 	maxMassFailureCopyCount = 16
+	// minCapacity bounds the part of a busy share that is attributed to the nodes.
+	minCapacity = 0.25
 )
 
 // machineModel and nodeModel hold what one plan knows and predicts. Loads are in cores of that machine.
@@ -32,13 +34,23 @@ type machineModel struct {
 	name  string
 	nodes []*nodeModel
 	// speed is 1 if it is unknown.
-	load, coreCount, speed   float64
+	load, coreCount, speed float64
+	// busyShare is the highest that its nodes report. capacity is the load at which it would be full.
+	busyShare, capacity      float64
 	ownedCount, replicaCount int
 	// isSilent reports that one of its nodes is silent or unhealthy. isChanging reports that a tile is moving to or from it.
 	isSilent, isChanging bool
 }
 
-func (m *machineModel) getUtilization() float64 { return m.load / m.coreCount }
+func (m *machineModel) getUtilization() float64 { return m.load / m.capacity }
+
+// setCapacity allows for what the nodes' packets and fsyncs cost outside their processes, which differs more between
+// machines than their own CPU time. A machine with more cores may also run other programs, so only its cores count.
+func (m *machineModel) setCapacity() {
+	if m.capacity = m.coreCount; m.coreCount == 1 && m.busyShare > m.load {
+		m.capacity = max(m.load/m.busyShare, minCapacity)
+	}
+}
 
 type nodeModel struct {
 	*topology.Peer
@@ -137,6 +149,8 @@ func (p *plan) addNodes() {
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
 		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
+		machine.busyShare = max(machine.busyShare, float64(record.BusyShare)/1e6)
+		machine.setCapacity()
 	}
 }
 

@@ -68,6 +68,7 @@ type Reporter struct {
 
 	usage       Usage
 	sampledAt   time.Duration
+	busyShare   average
 	backupUsage activity
 	tileUsage   map[cell.TileID]*activity
 
@@ -127,6 +128,9 @@ func (r *Reporter) SetHealth(health wire.Health) {
 	r.CheckSoon()
 }
 
+// SetBusyShare takes a sample of the share of time in which the machine's cores are busy.
+func (r *Reporter) SetBusyShare(share float64) { r.busyShare.add(1e6 * share) }
+
 // SetUsage divides the CPU time since the previous sample among the tiles, by their requests and messages. Each has
 // its own average and the node's load is their sum, so that a tile which moves takes its load along at once.
 func (r *Reporter) SetUsage(usage Usage) {
@@ -164,7 +168,7 @@ func (r *Reporter) SetUsage(usage Usage) {
 func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
-		StateFloor: r.stateFloor, Health: r.health, Tiles: r.source.ListOwnedTiles(),
+		BusyShare: uint64(r.busyShare.value), StateFloor: r.stateFloor, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -181,7 +185,8 @@ func hasLoadChanged(previous, current uint64) bool {
 }
 
 func hasChanged(previous, current *wire.Report) bool {
-	return hasLoadChanged(previous.Load, current.Load) || previous.StateFloor != current.StateFloor || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
+	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) ||
+		previous.StateFloor != current.StateFloor || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.Floor == b.Floor &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
 	})

@@ -100,6 +100,7 @@ func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
 // SetPressure passes the busy share of the machine's cores, from 0 to 1, whichever processes use them.
 // Above a half, a packet costs more than the priority of its class gains.
 func (n *Node) SetPressure(busyShare float64) {
+	n.reporter.SetBusyShare(busyShare)
 	if n.link.MixesClasses = busyShare > 0.5; n.link.MixesClasses {
 		n.host.SetBusy()
 	}

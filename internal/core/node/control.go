@@ -97,11 +97,15 @@ func (n *Node) handleReport(message link.Message) error {
 // SetUsage passes a sample of the process's CPU use, from which the controller balances the load.
 func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
 
+// MinBusyShare is the busy share above which a machine is short of CPU time.
+const MinBusyShare = 0.5
+
 // SetPressure passes the busy share of the machine's cores, from 0 to 1, whichever processes use them.
-// Above a half, a packet costs more than the priority of its class gains.
+// Above MinBusyShare a packet costs more than the priority of its class gains, and one core cannot load a failed
+// node's tiles in time.
 func (n *Node) SetPressure(busyShare float64) {
 	n.reporter.SetBusyShare(busyShare)
-	if n.link.MixesClasses = busyShare > 0.5; n.link.MixesClasses {
+	if n.link.MixesClasses = busyShare > MinBusyShare; n.link.MixesClasses && n.reporter.CoreCount() <= 1 {
 		n.host.SetBusy()
 	}
 }

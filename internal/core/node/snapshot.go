@@ -26,7 +26,7 @@ const (
 	idleSnapshotStep     = 2 << 10
 	// After a mass deletion the snapshot takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
 	shrinkStepCount = 200
-	maxShrinkStep = 12 << 10
+	maxShrinkStep   = 12 << 10
 	// stripSnapshotBytes bounds the records of a strip other than its cells.
 	stripSnapshotBytes = 64
 )

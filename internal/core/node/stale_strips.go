@@ -17,12 +17,8 @@ import (
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
 const maxHoldDuration = 700 * time.Millisecond
 
-// maxBlockDuration replaces it once a request that needs no stale strip waits behind one that does. blockExtension is
-// added if the neighbour answers, since a refusal would then cost the client more than the rest of the wait.
-const (
-	maxBlockDuration = 50 * time.Millisecond
-	blockExtension   = 150 * time.Millisecond
-)
+// maxBlockDuration replaces it once a request that needs no stale strip waits behind one that does.
+const maxBlockDuration = 50 * time.Millisecond
 
 // maxJoinDuration is how long after a change of owner each write to a joined strip may wait so. The neighbours may
 // still be compiling the topology that added the tile.
@@ -33,10 +29,10 @@ type staleStrips struct {
 	staleCount   int
 	// heldWrites lists, in order, the requests that met a stale strip, and the later ones that share a producer or a
 	// strip with a held one. holdTimer is armed while requests may be held. The server bounds their memory.
-	heldWrites            []*WriteRequest
-	heldProducers         map[string]bool
-	heldStrips            map[*topology.LocalStrip]bool
-	holdTimer, blockTimer timer.Timer
+	heldWrites    []*WriteRequest
+	heldProducers map[string]bool
+	heldStrips    map[*topology.LocalStrip]bool
+	holdTimer     timer.Timer
 	// suspensionTimer is armed while an overlap is suspended; see suspension.go.
 	suspensionTimer timer.Timer
 }
@@ -52,7 +48,6 @@ func (t *ownedTile) markStaleStrips() {
 		}
 	}
 	t.node.clock.Init(&t.holdTimer, t.releaseWrites)
-	t.node.clock.Init(&t.blockTimer, t.checkBlockedWrites)
 	t.holdTimer.SetAfter(maxHoldDuration)
 }
 
@@ -109,7 +104,7 @@ func (t *ownedTile) holdOrWrite(request *WriteRequest) {
 	switch {
 	case t.waitsForStrip(request):
 	case t.followsHeldWrite(request):
-		t.blockTimer.SetNoLaterThan(t.node.clock.Now + maxBlockDuration)
+		t.holdTimer.SetNoLaterThan(t.node.clock.Now + maxBlockDuration)
 	default:
 		t.write(request)
 		return
@@ -129,21 +124,6 @@ func (t *ownedTile) followsHeldWrite(request *WriteRequest) bool {
 
 func (t *ownedTile) waitsForStrip(request *WriteRequest) bool {
 	return t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
-}
-
-// checkBlockedWrites refuses the held requests if one of them waits for a neighbour that does not answer.
-func (t *ownedTile) checkBlockedWrites() {
-	if len(t.heldWrites) > 0 {
-		t.holdTimer.SetNoLaterThan(t.node.clock.Now + blockExtension)
-	}
-	for _, request := range t.heldWrites {
-		if strip := t.findStaleStrip(request); strip != nil && slices.ContainsFunc(strip.Overlaps, func(overlap *topology.LocalOverlap) bool {
-			return t.edges.Edges[overlap.Index].HasFailedFor(0)
-		}) {
-			t.holdTimer.Stop()
-		}
-	}
-	t.releaseWrites()
 }
 
 func (t *ownedTile) releaseWrites() {

@@ -101,7 +101,6 @@ func (t *ownedTile) Deactivate() {
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
-	t.blockTimer.Stop()
 	t.suspensionTimer.Stop()
 	t.purger.Stop()
 	t.departure.timer.Stop()

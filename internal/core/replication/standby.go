@@ -8,12 +8,14 @@ import (
 )
 
 // The backup that would win a tile's election loads the log before that: on an idle machine during the failure
-// timeout, and on a busy one, which has no time to spare then, continually (journal/dense-failover.md).
+// timeout, and on a busy single core, which has no time to spare then, continually (journal/dense-failover.md).
 
 const (
 	// Standbys read at most standbyStepBytes each standbyInterval, which is about 2% of a core.
-	standbyInterval  = 100 * time.Millisecond
-	standbyStepBytes = 48 << 10
+	standbyInterval  = 25 * time.Millisecond
+	standbyStepBytes = 8 << 10
+	// Logs of less than minStandbyFactor times Options.MinPreloadBytes in all are not worth a timer of their own.
+	minStandbyFactor = 32
 	// maxStandbyLogBytes bounds the logs of a node's standbys, and so their memory to about 100,000 cells.
 	maxStandbyLogBytes = 8 << 20
 	// maxTrimmedFactor bounds what a standby has read of the trimmed part of its log, as a multiple of the rest.
@@ -41,7 +43,7 @@ func (h *Host) advanceStandbys() {
 		logBytes += size
 		budget -= l.keepPreload(h.Topology.TilesByID[l.tile], l.newStateMachine).advance(l, budget)
 	}
-	if h.Clock.Now < h.standbyUntil {
+	if h.Clock.Now < h.standbyUntil && logBytes >= minStandbyFactor*h.MinPreloadBytes {
 		h.standbyTimer.SetAfter(standbyInterval)
 	}
 }

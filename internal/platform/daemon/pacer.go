@@ -1,11 +1,15 @@
 package daemon
 
-import "time"
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+)
 
 const (
 	// The least time between two iterations grows from 0 at minPacedBusyShare to maxIterationInterval at
 	// fullyPacedBusyShare. A write waits for about four iterations, so a longer interval delays it more than a full core does.
-	minPacedBusyShare    = 0.5
+	minPacedBusyShare    = node.MinBusyShare
 	fullyPacedBusyShare  = 0.67
 	maxIterationInterval = 6 * time.Millisecond
 	// A node is paced only if it uses minPacedCores and as much is used outside its process. A smaller node has

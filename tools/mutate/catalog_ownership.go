@@ -25,7 +25,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"adopt-own-log", "A candidate that has a log serves it without catching up", replicationDirectory + "quorum.go",
-		"greatest.Log.End)) > 0 {", "greatest.Log.End)) > 0 && b.votes[0].Log.End == 0 {",
+		"if order > 0 || order == 0", "if order > 0 && b.votes[0].Log.End == 0 || order == 0",
 		"TestLaggingCandidateAdoptsGreatestLog",
 	},
 	{

@@ -80,7 +80,8 @@ func (e *election) continueFetch() {
 	}
 	source := l.host.getContact(e.source.Node)
 	e.sendFetch(source, e.plan.getEnd())
-	e.retryTimer.SetAfter(source.roundTrip.GetTimeout(e.attemptCount + 1))
+	// The timeout doubles only at every third attempt, because the source may be an owner that resigned for its lossy links.
+	e.retryTimer.SetAfter(source.roundTrip.GetTimeout(e.attemptCount/3 + 1))
 }
 
 func (h *Host) handleFetchReply(from sender, body []byte) error {

@@ -15,7 +15,7 @@ const (
 	// roundAttemptCount is the number of timeouts after which a round starts again, since its answers are old.
 	roundAttemptCount = 4
 	// maxFetchAttemptCount is the number of unanswered fetches after which the election starts again.
-	maxFetchAttemptCount = 8
+	maxFetchAttemptCount = 16
 	// maxBlockedMissCount bounds the backoff while a node answers that it has a leader, which may fail at any time.
 	maxBlockedMissCount = 4
 	// minTurnTimeoutCount is the least wait for a better candidate, in round trip timeouts. It covers its two

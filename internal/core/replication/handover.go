@@ -154,7 +154,8 @@ func (o *Owner) continueHandover() {
 		o.resign(o.successor.node)
 	case o.host.Clock.Now < deadline:
 		o.reviewTimer.Set(deadline)
-	case o.successor != nil && o.successor.isReliable():
+	case o.successor != nil && (o.successor.isReliable() || o.host.Health.HasFault && o.successor.canSucceed()):
+		// An unhealthy owner's timeouts say nothing about its successor.
 		o.resign(o.successor.node)
 	default:
 		// The others would wait one failure timeout for a successor that has failed. They pass over a leaving node.

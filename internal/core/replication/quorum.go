@@ -48,7 +48,9 @@ func (b *ballot) findGreatest() (greatest *vote, header stored.Header) {
 	greatest = &b.votes[0]
 	for index := range b.votes {
 		v := &b.votes[index]
-		if cmp.Or(v.Log.Header.Epoch.Compare(greatest.Log.Header.Epoch), cmp.Compare(v.Log.End, greatest.Log.End)) > 0 {
+		order := cmp.Or(v.Log.Header.Epoch.Compare(greatest.Log.Header.Epoch), cmp.Compare(v.Log.End, greatest.Log.End))
+		// Of two other nodes with equal logs, one that cannot own may be unhealthy, and so is the worse source of a fetch.
+		if order > 0 || order == 0 && greatest != &b.votes[0] && !greatest.CanOwn && v.CanOwn {
 			greatest = v
 		}
 	}

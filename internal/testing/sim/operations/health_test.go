@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -80,6 +81,21 @@ func TestUnhealthyNodeLosesItsTilesAndThenItsReplicasUntilItRecovers(t *testing.
 			degraded.Disk.SetFull(false)
 			r.waitUntil("the node to get a tile again", func() bool { return r.countOwned(degraded) > 0 })
 			r.requireConvergence()
+		})
+	}
+}
+
+func TestHandoverFromALossyOwnerStopsNoTileForASecond(t *testing.T) {
+	for _, offset := range []uint64{2, 7, 20} {
+		t.Run(strconv.FormatUint(offset, 10), func(t *testing.T) {
+			t.Parallel()
+			r := startRing(t, makeRingFile(1, 4, 60), func(options *sim.Options) {
+				options.Seed, options.Network.Latency = options.Seed+offset, sim.Latency{Min: 2 * time.Millisecond, Max: 8 * time.Millisecond}
+			})
+			r.Nodes[1].LossProbability = 0.3
+			r.RunFor(3 * time.Second)
+			r.require(r.countOwned(r.Nodes[1]) == 0, "the tiles to have left")
+			r.requireAvailable(time.Second)
 		})
 	}
 }

@@ -92,3 +92,39 @@ func BenchmarkController(b *testing.B) {
 		}
 	}
 }
+
+func TestMachineWhosePacketsCostMoreShedsLoad(t *testing.T) {
+	f := newEvenFleet(t)
+	f.getBusyShare = func(node topology.NodeID, load float64) float64 {
+		if node == topology.NewNodeID("n7") {
+			return 2.5 * load
+		}
+		return 1.5 * load
+	}
+	f.runFor(time.Minute)
+	f.buildReports()
+	if actual, mean := 2.5*float64(f.reports[topology.NewNodeID("n7")].Load)/1e6, 1.5*0.36; actual > startRatio*mean {
+		t.Errorf("machine m7 has a busy share of %.2f, expected at most %v times the mean of %.2f", actual, startRatio, mean)
+	}
+}
+
+func TestMovesThatGainNothingBackOff(t *testing.T) {
+	f := newEvenFleet(t)
+	// A node that batches less as it loses tiles stays as busy.
+	f.getBusyShare = func(node topology.NodeID, _ float64) float64 {
+		if node == topology.NewNodeID("n7") {
+			return 0.66
+		}
+		return 0.5
+	}
+	roundCount := 0
+	for f.Clock.Now < 6*time.Minute {
+		moveCount := f.moveCount
+		if f.runFor(15 * time.Second); f.moveCount > moveCount {
+			roundCount++
+		}
+	}
+	if roundCount == 0 || roundCount > 4 {
+		t.Errorf("tiles moved in %d of 24 intervals, expected 1 to 4", roundCount)
+	}
+}

@@ -36,6 +36,8 @@ type fleet struct {
 	// loads is in cores. noise is the relative standard deviation of a reported load.
 	loads map[cell.TileID]float64
 	noise float64
+	// getBusyShare, unless nil, returns that of a machine whose node has load.
+	getBusyShare func(node topology.NodeID, load float64) float64
 	// silentSince is by machine.
 	silentSince map[string]time.Duration
 	// reports holds each node's next report, and is nil after a change.
@@ -75,6 +77,15 @@ func newFleet(tb testing.TB, machineCount, nodeCount, tileCount int, utilization
 	}
 	for tile := range f.loads {
 		f.loads[tile] *= utilization * float64(machineCount) / total
+	}
+	return f
+}
+
+// newEvenFleet returns 20 machines with a load of 0.36 cores each.
+func newEvenFleet(tb testing.TB) *fleet {
+	f := newFleet(tb, 20, 20, 800, 0)
+	for tile := range f.loads {
+		f.loads[tile] = 0.0075
 	}
 	return f
 }
@@ -134,6 +145,9 @@ func (f *fleet) buildReports() {
 func (f *fleet) encodeReport(node topology.NodeID) []byte {
 	report, factor := *f.reports[node], 1+f.noise*f.random.NormFloat64()
 	report.Stamp, report.Load, report.Tiles = uint64(f.stepCount), uint64(float64(report.Load)*factor), slices.Clone(report.Tiles)
+	if f.getBusyShare != nil {
+		report.BusyShare = uint64(1e6 * f.getBusyShare(node, float64(report.Load)/1e6))
+	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
 		if tile.Load = uint64(float64(tile.Load) * factor); tile.Silent != 0 {

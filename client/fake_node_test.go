@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/client"
 )
@@ -59,6 +62,8 @@ type fakeCluster struct {
 	ownerChanged chan struct{}
 	// handleLocate, unless nil, runs at the start of each LocateTile call.
 	handleLocate func(*fakeNode)
+	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
+	acceptsUpgrades atomic.Bool
 	// The requests that the nodes have received.
 	readRequests  []*sheafv1.ReadOverlapRequest
 	watchRequests []*sheafv1.WatchRequest
@@ -106,6 +111,10 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 	node := &fakeNode{fakeCluster: c, name: name, address: listener.Addr().String()}
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
 	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == multiplex.Path && c.acceptsUpgrades.Load() {
+			node.serveMultiplexedWrites(writer)
+			return
+		}
 		// Like a real node, it accepts a write stream over HTTP/1.1.
 		_ = http.NewResponseController(writer).EnableFullDuplex()
 		request.ProtoMajor = 2
@@ -158,6 +167,10 @@ func (n *fakeNode) checkOwnership(ctx context.Context) *sheafv1.WriteError {
 	if ctx.Err() == nil && (owner.Node == n.name || call.RequestHeader().Get(sheafv1.ForwardHeader) != sheafv1.ForwardNever) {
 		return nil
 	}
+	return newNotOwnerError(owner)
+}
+
+func newNotOwnerError(owner *sheafv1.TileOwner) *sheafv1.WriteError {
 	return &sheafv1.WriteError{Code: connect.CodeFailedPrecondition.String(), NotOwner: true, OwnerAddress: owner.ClientAddress, OwnerEpoch: owner.Epoch}
 }
 
@@ -272,6 +285,32 @@ func (n *fakeNode) WriteStream(ctx context.Context, stream *connect.BidiStream[s
 		if err := stream.Send(response); err != nil {
 			return err
 		}
+	}
+}
+
+// serveMultiplexedWrites returns once the connection fails. It answers no other call.
+func (n *fakeNode) serveMultiplexedWrites(writer http.ResponseWriter) {
+	connection, buffers, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", multiplex.Protocol)
+	for frames, writeCount := multiplex.NewReader(buffers, multiplex.MaxRequestBytes), uint64(0); err == nil; {
+		var frame multiplex.Frame
+		var request sheafv1.WriteRequest
+		if frame, err = frames.ReadFrame(); frame.Kind != multiplex.KindWrite || proto.Unmarshal(frame.Payload, &request) != nil {
+			continue
+		}
+		response, injected := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED}, faultNone
+		if owner, _ := n.getOwner(); owner.Node != n.name {
+			response.Error = newNotOwnerError(owner)
+		} else if response, injected = n.handleWrite(&request); injected == faultDisconnectAfterApply {
+			return
+		}
+		frame.CallID, writeCount = writeCount, writeCount+1
+		frame.Payload, err = proto.Marshal(response)
+		time.AfterFunc(rand.N(time.Millisecond), func() { _, _ = connection.Write(multiplex.AppendFrame(nil, frame)) })
 	}
 }
 

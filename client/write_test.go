@@ -31,11 +31,13 @@ func checkWriteError(t *testing.T, err, expectedOutcome error, expectedCode conn
 // Every key's history must equal its requests in call order: nothing refused, lost, duplicated or reordered.
 func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 	const requestCount = 4000
-	for seed, keyCount := range []int{3, 200, 100_000} {
-		t.Run(fmt.Sprintf("%d keys", keyCount), func(t *testing.T) {
+	for seed, keyCount := range []int{3, 200, 100_000, 3, 200, 100_000} {
+		isMultiplexed := seed >= 3
+		t.Run(fmt.Sprintf("%d keys, multiplexed %t", keyCount, isMultiplexed), func(t *testing.T) {
 			t.Parallel()
 			nodes := startFakeCluster(t, 3)
 			node := nodes[0]
+			node.acceptsUpgrades.Store(isMultiplexed)
 			faults, keys := rand.New(rand.NewPCG(uint64(seed), 1)), rand.New(rand.NewPCG(uint64(seed), 2))
 			node.update(func() {
 				node.chooseFault = func(*sheafv1.WriteRequest) fault {

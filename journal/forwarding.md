@@ -80,7 +80,7 @@ A write without a sequence cannot be repeated, so it waited 500 ms for a former 
 after a third of the failure timeout, and waits only if that was answered. Simply shortening the wait would have failed writes during handovers on a busy machine.
 
 `go test ./test -run '^$' -bench FrozenOwner -benchtime 3x` on a shared host, as the median and the worst in ms: Go 187 (188), forwarded gRPC 188 (193), forwarded JSON 192 (192),
-the command line 208 (229), TypeScript 230 (375). JSON took 700 ms at c8d0076.
+the command line 208 (229), TypeScript 230 (375). JSON took 700 ms at c8d0076. TypeScript's worst case was a round of 250 ms in which it waited after an immediate answer; nine runs without that gave 224 (240).
 
 ## Socket writes
 

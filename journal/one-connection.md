@@ -36,6 +36,8 @@ Packed layout on an idle 32-core VM, three alternating runs of 5 s (3 s for satu
 
 ## Wrong guesses
 
+- *Smaller batches would now pay.* With eight batches in each round trip instead of three, two alternating dense runs of seed 72 gave a p99 of 71 and 63 ms against 57 and 62, as seen by six of the ten generators.
+- *The server's pool of requests gains nothing.* Without it, `BenchmarkWriteStream` allocates 1,100 bytes for each write instead of 650. It stays.
 - *Merging would remove most client packets.* It removed a seventh. The benchmark's watchers are another client than its writers, as dispatchers
   and gateways are, and a third of a node's segments continue large responses.
 - *The server has much CPU to give.* It takes 22% of a dense node and 16% of a packed one: system calls 5%, encoding cells 4%, and 2% each for sorting them,

@@ -22,6 +22,25 @@ go test ./test -run '^$' -bench Calls -benchtime 20x -count 3
 | `Write` of that many keys | 1.8 (1.9) | 2.5 (2.8) | 4.9 (5.2) | 30 (35) |
 | `Write` as JSON | 2.5 (2.7) | 4.7 (4.8) | 9.5 (10) | 64 (64) |
 
+## Interfaces
+
+`BenchmarkInterfaces` has since replaced `BenchmarkCalls`. It times a write, two reads and a watch's snapshot of 1 to 10,000 cells through the Go client, gRPC and JSON (each direct
+and forwarded), the command line and the TypeScript client.
+
+```sh
+go test ./test -run '^$' -bench Interfaces -benchtime 20x
+```
+
+Its first runs, at 6fef7fd on a shared host, served only to rank the gaps to the Go client:
+
+| interface | small calls | 10,000 cells | cause |
+|---|---|---|---|
+| gRPC | 1.6 times as long | 1 to 1.3 | HTTP/2; [reduced](../forwarding.md#socket-writes) |
+| forwarded gRPC | 2.6 to 3.5 | 1 to 1.3 | the same, twice, and all of it on the nodes |
+| JSON | 1.7 to 2 | 3 to 5 | mostly protojson in the caller |
+| TypeScript | 6 to 7 | 2.5 to 3.3 | once warm, a call takes as long as a bare `fetch` of Node.js 20 |
+| command line | 20 to 30 ms | 9 to 10 | starting the process takes about 15 ms |
+
 ## Start-up
 
 Every node reads and validates the whole topology file before it listens. That time adds to the recovery below, and the

@@ -73,10 +73,14 @@ func (n *neighbour) removeEdge(e *Edge) {
 	}
 }
 
-// setProbeTimer gives all tiles of one node the same phase, so that their probes share datagrams.
+// setProbeTimer gives all tiles of one node the same phase, so that their probes share datagrams. The tiles of this
+// node need none, and probing thousands of its overlaps at once would stall it for 20 ms.
 func (n *neighbour) setProbeTimer() {
-	g := n.engine
-	phase := time.Duration((uint64(n.peer.ID) ^ g.probeOffset) % uint64(g.ProbeInterval))
+	g, group := n.engine, uint64(n.peer.ID)
+	if n.peer.IsSelf() {
+		group = uint64(n.entry.Route.ID)
+	}
+	phase := time.Duration((group ^ g.probeOffset) % uint64(g.ProbeInterval))
 	n.probeTimer.SetAfter(g.ProbeInterval - (g.Clock.Now+phase)%g.ProbeInterval)
 }
 

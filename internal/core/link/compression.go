@@ -12,6 +12,11 @@ const (
 	maxRetainedBytes = 512 << 10
 	// minCompressedRepairBytes is the smallest repair message that holds enough cells to shrink.
 	minCompressedRepairBytes = 256
+	// appendSampleInterval is how often an append is tried while they shrink by less than a third. Log records are
+	// already compressed, except for their text values (journal/log-compression.md).
+	appendSampleInterval = 32
+	// maxSkippedBytes is the largest append that is ever left untried. Larger ones are rare, and may meet a slow link.
+	maxSkippedBytes = 48 << 10
 )
 
 // retainBuffer returns buffer if it is small enough to keep.
@@ -22,8 +27,8 @@ func retainBuffer(buffer []byte) []byte {
 	return buffer
 }
 
-// compress returns a shorter form of a message that would need fragments, or else the message. Records
-// and cells repeat their tile, strip and field, so a batch shrinks to about a third, and a packet costs
+// compress returns a shorter form of a message that would need fragments, or else the message. Cells
+// repeat their strip, field and origin, so a batch shrinks to less than half, and a packet costs
 // far more than compressing it. A repair is short of bytes too, so its smaller messages are compressed
 // as well. The result is valid until the next call.
 func (l *Link) compress(peer *Peer, message []byte) []byte {
@@ -31,20 +36,29 @@ func (l *Link) compress(peer *Peer, message []byte) []byte {
 	if len(message) <= wire.MaxMessageSize && !isRepair || len(message) > maxTransferSize {
 		return message
 	}
-	if compressed := l.encodeBlock(wire.TypeCompressed, message); len(compressed) < len(message) {
+	isAppend := wire.MessageType(message[0]) == wire.TypeAppend
+	if isAppend && l.skippedAppendCount > 0 && len(message) <= maxSkippedBytes {
+		l.skippedAppendCount--
+		return message
+	}
+	compressed := l.encodeBlock(message)
+	if isAppend && 3*len(compressed) > 2*len(message) {
+		l.skippedAppendCount = appendSampleInterval - 1
+	}
+	if len(compressed) < len(message) {
 		return compressed
 	}
 	return message
 }
 
-// encodeBlock returns a message of messageType with a Snappy block of data. It is valid until the next call.
-func (l *Link) encodeBlock(messageType wire.MessageType, data []byte) []byte {
+// encodeBlock returns a wire.TypeCompressed with a Snappy block of data. It is valid until the next call.
+func (l *Link) encodeBlock(data []byte) []byte {
 	buffer := l.compressed
 	if size := 1 + s2.MaxEncodedLen(len(data)); len(buffer) < size {
 		buffer = make([]byte, size)
 		l.compressed = retainBuffer(buffer)
 	}
-	buffer[0] = byte(messageType)
+	buffer[0] = byte(wire.TypeCompressed)
 	return buffer[:1+len(s2.EncodeSnappy(buffer[1:], data))]
 }
 

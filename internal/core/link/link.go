@@ -66,7 +66,8 @@ type Link struct {
 	queueDelay     queueDelay
 
 	scratch, compressed, decompressed []byte
-	unbundled                         [maxBundleBytes]byte
+	// skippedAppendCount is the number of further appends that compress does not try.
+	skippedAppendCount int
 }
 
 // New returns a link with unlimited budgets. nonce must be random.
@@ -137,7 +138,7 @@ func (l *Link) pack(peer *Peer, class wire.Class, message []byte) {
 
 func (l *Link) closeDatagrams() {
 	for _, peer := range l.openPeers {
-		peer.open, peer.bundle.position = [wire.ClassCount]int{}, 0
+		peer.open, peer.mergePosition = [wire.ClassCount]int{}, 0
 	}
 	l.openPeers = l.openPeers[:0]
 }
@@ -154,8 +155,8 @@ func (l *Link) TakeDatagrams() []wire.Datagram {
 		}
 		l.outbox[class] = outbox[:0]
 	}
-	if len(l.taken) > 1 {
-		l.taken = l.bundleDatagrams(l.taken)
+	if len(l.taken) > 1 && l.MixesClasses {
+		l.taken = l.mergeDatagrams(l.taken)
 	}
 	l.closeDatagrams()
 	return l.taken
@@ -169,7 +170,7 @@ func (l *Link) Receive(from topology.NodeID, payload []byte) error {
 	}
 	peer := l.GetPeer(from)
 	peer.observeHeader(header)
-	return VisitMessages(frames, l.unbundled[:], func(frame []byte) error { return l.dispatch(peer, frame, header) })
+	return codec.VisitFrames(frames, func(frame []byte) error { return l.dispatch(peer, frame, header) })
 }
 
 // HasLoopback reports whether messages wait for DeliverLoopback.

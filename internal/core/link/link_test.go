@@ -195,22 +195,37 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestBatchOfSimilarMessagesSharesADatagram(t *testing.T) {
+func TestAppendsAreCompressedOnlyWhileThatPays(t *testing.T) {
+	sender, random := New(0, &timer.Clock{}, &recorder{}, 0), make([]byte, 4000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random) // It never fails.
+	repetitive := bytes.Repeat([]byte{byte(wire.TypeAppend)}, len(random))
+	random[0] = repetitive[0]
+	sender.compress(sender.GetPeer(1), random)
+	for count := 1; count <= 2*appendSampleInterval; count++ {
+		if isCompressed := len(sender.compress(sender.GetPeer(1), repetitive)) < len(repetitive); isCompressed != (count >= appendSampleInterval) {
+			t.Fatalf("append %d after an incompressible one is compressed: %t", count, isCompressed)
+		}
+	}
+}
+
+func TestMixedClassesShareADatagram(t *testing.T) {
 	p := newPair(t)
-	sender, message := p.links[0], append([]byte{byte(wire.TypeAppend)}, bytes.Repeat([]byte("record"), 30)...)
-	budget := &sender.Budgets[wire.ClassCommit]
-	before := *budget
+	sender := p.links[0]
+	sender.MixesClasses = true
 	var expected [][]byte
-	for index := range byte(30) {
-		message[1] = index
-		sender.Send(sender.GetPeer(1), wire.ClassCommit, message)
-		expected = append(expected, bytes.Clone(message[1:]))
+	for class := range wire.ClassCount {
+		sender.Budgets[class].SentPackets, sender.Budgets[class].SentBytes = 0, 0
+		expected = append(expected, p.send(class, 100), p.send(class, 200))
 	}
 	p.runFor(time.Millisecond)
 	if !slices.EqualFunc(p.recorders[1].bodies, expected, bytes.Equal) {
 		t.Errorf("received %d messages, expected the %d that were sent, in order", len(p.recorders[1].bodies), len(expected))
 	}
-	if packetCount, byteCount := budget.SentPackets-before.SentPackets, budget.SentBytes-before.SentBytes; packetCount != 1 || byteCount != uint64(p.sentBytes) {
+	var packetCount, byteCount uint64
+	for _, budget := range sender.Budgets {
+		packetCount, byteCount = packetCount+budget.SentPackets, byteCount+budget.SentBytes
+	}
+	if packetCount != 1 || byteCount != uint64(p.sentBytes) {
 		t.Errorf("counted %d packets and %d bytes, expected 1 and %d", packetCount, byteCount, p.sentBytes)
 	}
 }

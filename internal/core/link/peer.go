@@ -39,7 +39,8 @@ type Peer struct {
 	deferred      []byte
 	deferredClass wire.Class
 	deferTimer    timer.Timer
-	bundle        bundle
+	// mergePosition is the position plus one of its last datagram in the result of mergeDatagrams.
+	mergePosition int
 }
 
 // IsSelf reports whether messages to the peer stay inside the node.

@@ -46,8 +46,6 @@ const (
 	TypeCreationAnswer
 	TypeRenewal
 	TypeRenewalReply
-	// TypeBundle is followed by a Snappy block that holds the frames of other messages.
-	TypeBundle
 )
 
 // Header begins every datagram. One frame for each message follows it.

@@ -3,7 +3,6 @@ package sim
 import (
 	"strings"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -21,7 +20,7 @@ type Packet struct {
 // Split returns one packet for each message of p.
 func (p *Packet) Split() (packets []*Packet) {
 	header, frames, _ := wire.DecodeHeader(p.Payload)
-	_ = link.VisitMessages(frames, nil, func(frame []byte) error {
+	_ = codec.VisitFrames(frames, func(frame []byte) error {
 		packets = append(packets, &Packet{p.From, p.To, p.Class, codec.AppendBytes(header.Append(nil), frame), p.Version})
 		return nil
 	})

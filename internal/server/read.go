@@ -16,7 +16,7 @@ import (
 // preparedRead starts a validated read. It runs in the event loop, and so does done.
 type preparedRead func(n *node.Node, done func(readResult, error))
 
-// readResult is the result of a read, not yet encoded.
+// readResult is the result of a read, not yet encoded. appendResponse releases cells, so it may be called only once.
 type readResult struct {
 	cells          []node.Cell
 	appendResponse func([]byte) ([]byte, error)
@@ -30,6 +30,7 @@ func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isRepli
 	return func(n *node.Node, done func(readResult, error)) {
 		request.IsReplicaRead, request.Done = isReplicaRead, func(result node.OverlapResult, err error) {
 			done(readResult{result.Cells, func(buffer []byte) ([]byte, error) {
+				defer result.Release()
 				return codec.AppendReadOverlapResponse(buffer, &result)
 			}}, err)
 		}
@@ -45,6 +46,7 @@ func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead
 	return func(n *node.Node, done func(readResult, error)) {
 		request.IsReplicaRead, request.Done = isReplicaRead, func(result node.TileResult, err error) {
 			done(readResult{result.Cells, func(buffer []byte) ([]byte, error) {
+				defer result.Release()
 				return codec.AppendReadTileResponse(buffer, request, &result)
 			}}, err)
 		}

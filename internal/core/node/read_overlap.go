@@ -27,7 +27,7 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 				return
 			}
 			content.listCells(overlap, n.store.TakeView(content.section.ListStrips(overlap)), func(cells []Cell, _ *section.View) {
-				request.Done(OverlapResult{describeUnconfirmed(overlap), cells}, nil)
+				request.Done(OverlapResult{OverlapState: describeUnconfirmed(overlap), Cells: cells}, nil)
 			})
 		})
 	case request.AtVersion != 0:
@@ -52,6 +52,16 @@ func (r *overlapRead) finish() {
 }
 
 func (t *ownedTile) answerOverlap(request *ReadOverlapRequest, state OverlapState, view section.View) {
+	cellCount := view.CountCells()
+	if cellCount >= min(minSharedCellCount, t.node.store.ScanCellCount) {
+		t.answerLargeOverlap(request, state, view)
+		return
+	}
+	buffer := takeCellBuffer(&overlapBuffers, cellCount)
+	request.Done(OverlapResult{state, appendChanges(buffer.cells, &view, &section.View{}), buffer}, nil)
+}
+
+func (t *ownedTile) answerLargeOverlap(request *ReadOverlapRequest, state OverlapState, view section.View) {
 	t.listCells(request.Overlap, view, func(cells []Cell, replacement *section.View) {
 		switch {
 		case !t.isActive:
@@ -62,7 +72,7 @@ func (t *ownedTile) answerOverlap(request *ReadOverlapRequest, state OverlapStat
 			state.withdrawAgreement()
 			fallthrough
 		default:
-			request.Done(OverlapResult{state, cells}, nil)
+			request.Done(OverlapResult{OverlapState: state, Cells: cells}, nil)
 		}
 	})
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -115,6 +113,8 @@ func (r *tileRead) finish() (cellCount int) {
 		}
 	}
 	r.chooseSource(result.Overlaps)
+	result.buffer = takeCellBuffer(&pageBuffers, len(r.request.Keys)+min(r.countListedCells(), maxPageCells))
+	result.Cells = result.buffer.cells
 	if r.request.Page == (Page{}) {
 		r.addKeys(&result)
 	}
@@ -169,15 +169,17 @@ func (r *tileRead) addKeys(result *TileResult) {
 	}
 }
 
-func (r *tileRead) addPage(result *TileResult) {
-	strips, page, byteCount := r.content.section.Strips, r.request.Page, 0
-	cellCount := 0
-	for index, strip := range strips {
+func (r *tileRead) countListedCells() (cellCount int) {
+	for index, strip := range r.content.section.Strips {
 		if r.isListed[index] {
 			cellCount += len(strip.Cells)
 		}
 	}
-	result.Cells = slices.Grow(result.Cells, min(cellCount, maxPageCells))
+	return cellCount
+}
+
+func (r *tileRead) addPage(result *TileResult) {
+	strips, page, byteCount := r.content.section.Strips, r.request.Page, 0
 	for ; int(page.StripIndex) < len(strips); page.StripIndex, page.CellIndex = page.StripIndex+1, 0 {
 		for cells, index := strips[page.StripIndex].ListCellsFrom(page.CellIndex), 0; r.isListed[page.StripIndex] && index < len(cells); index++ {
 			c := section.GetPrefetched(cells, index)

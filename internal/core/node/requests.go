@@ -88,6 +88,8 @@ type OverlapState struct {
 type OverlapResult struct {
 	OverlapState
 	Cells []Cell
+	// buffer is nil unless it backs Cells.
+	buffer *cellBuffer
 }
 
 // Consistency says what a read accepts if the node cannot confirm that it owns the tile. Such an answer is
@@ -136,6 +138,8 @@ type TileResult struct {
 	Overlaps []OverlapState
 	// NextPage is the zero value on the last page.
 	NextPage Page
+	// buffer is nil unless it backs Cells.
+	buffer *cellBuffer
 }
 
 // WatchEvent reports one overlap. Cells holds what changed since its previous event.

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/dev"
 )
 
@@ -56,20 +59,31 @@ func newDevCommand() *cobra.Command {
 		return dev.Run(ctx, options, command.OutOrStdout())
 	}
 	command.AddCommand(
-		newMachineFaultCommand("kill", "Kill every node of one machine of a running 'sheaf dev', and keep it down"),
-		newMachineFaultCommand("start", "Start a machine that 'sheaf dev kill' has killed"),
+		newFaultCommand("kill MACHINE", "Kill every node of one machine of a running 'sheaf dev', and keep it down"),
+		newFaultCommand("start MACHINE", "Start a machine that 'sheaf dev kill' has killed"),
+		newFaultCommand("degrade MACHINE KIND", fmt.Sprintf("Give a machine of a running 'sheaf dev' one of the faults %v", dev.Degradations)),
+		newFaultCommand("heal", "End every fault of a running 'sheaf dev'"),
 	)
 	return command
 }
 
-func newMachineFaultCommand(action, description string) *cobra.Command {
-	command := &cobra.Command{Use: action + " MACHINE", Short: description, Args: cobra.ExactArgs(1)}
+// newFaultCommand sends the action that KIND names, or else the first word of usage.
+func newFaultCommand(usage, description string) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: description, Args: cobra.ExactArgs(strings.Count(usage, " "))}
 	address := command.Flags().String("dashboard-address", dev.DefaultDashboardAddress, "`address` of the dashboard of 'sheaf dev'")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if arguments[0] == "" {
-			return errors.New("MACHINE is empty, expected the name of a machine")
+		fault := dev.Fault{Action: command.Name()}
+		if len(arguments) > 0 {
+			if fault.Machine = arguments[0]; fault.Machine == "" {
+				return errors.New("MACHINE is empty, expected the name of a machine")
+			}
 		}
-		message, err := dev.SendFault(command.Context(), *address, credentialsDirectory, dev.Fault{Action: action, Machine: arguments[0]})
+		if len(arguments) > 1 {
+			if fault.Action = arguments[1]; !slices.Contains(dev.Degradations, localcluster.FaultKind(fault.Action)) {
+				return fmt.Errorf("KIND is %q, expected one of %q", fault.Action, dev.Degradations)
+			}
+		}
+		message, err := dev.SendFault(command.Context(), *address, credentialsDirectory, fault)
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), message)
 		}

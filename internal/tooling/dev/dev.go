@@ -78,6 +78,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		CredentialsDirectory: options.CredentialsDirectory,
 		Bootstrap:            true,
 		NodeFlags:            options.NodeFlags,
+		Faults:               listSupportedDegradations(),
 		RelayNetwork:         canRelay(compiled),
 	})
 	if err != nil {

@@ -163,6 +163,48 @@ func TestPrintedCommandsKillAndStartAMachine(t *testing.T) {
 	waitUntilMoved(0)
 }
 
+func TestStatusAndMetricsNameADegradedNode(t *testing.T) {
+	t.Parallel()
+	for kind, reason := range map[localcluster.FaultKind]string{
+		localcluster.FaultSlowDisk: "slow_disk", localcluster.FaultFullDisk: "full_disk",
+		localcluster.FaultPacketLoss: "packet_loss", localcluster.FaultClientPort: "unreachable_client_port",
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			if err := kind.CheckSupport(); err != nil {
+				t.Skipf("this host does not permit the fault: %v", err)
+			}
+			options := newExampleOptions(t)
+			options.TrainCount = new(20)
+			run, binary := startDev(t, options), clustertest.BuildBinary(t)
+			dashboardFlag := " --dashboard-address " + strings.TrimSuffix(strings.TrimPrefix(run.dashboardURL, "http://"), "/")
+			compiled, err := topology.LoadTopology(options.TopologyPath)
+			requireNoError(t, err)
+			degraded := compiled.Nodes[1]
+			runShellCommand(t, fmt.Sprintf("%s dev degrade %s %s%s", binary, degraded.Machine, kind, dashboardFlag))
+			clustertest.WaitUntil(t, "the status names the node and the reason", func() bool {
+				output, _ := exec.Command(binary, "status", "--address", run.apiAddress).Output() // A failure prints no verdict.
+				return strings.Contains(string(output), fmt.Sprintf("%s (%s)", degraded.Name, reason))
+			})
+			waitForMetric := func(value int) {
+				line := fmt.Sprintf("sheaf_node_unhealthy{reason=%q} %d", reason, value)
+				clustertest.WaitUntil(t, "the metrics have "+line, func() bool {
+					response, err := clustertest.HTTPClient.Get("http://" + degraded.ClientAddress + "/metrics")
+					requireNoError(t, err)
+					defer response.Body.Close()
+					body, err := io.ReadAll(response.Body)
+					return err == nil && strings.Contains(string(body), line)
+				})
+			}
+			// The metrics are served on the client port.
+			if kind != localcluster.FaultClientPort {
+				waitForMetric(1)
+			}
+			runShellCommand(t, binary+" dev heal"+dashboardFlag)
+			waitForMetric(0)
+		})
+	}
+}
+
 func TestDefaultCityReportsATakenPort(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -27,12 +27,21 @@ const (
 
 var errNoObserver = errors.New("every node is paused or killed")
 
+// Degradations lists the faults under which a machine keeps running.
+var Degradations = []localcluster.FaultKind{
+	localcluster.FaultSlowDisk, localcluster.FaultStallingDisk, localcluster.FaultFullDisk, localcluster.FaultPacketLoss, localcluster.FaultClientPort,
+}
+
+func listSupportedDegradations() []localcluster.FaultKind {
+	return slices.DeleteFunc(slices.Clone(Degradations), func(kind localcluster.FaultKind) bool { return kind.CheckSupport() != nil })
+}
+
 // Fault is the body of a POST to faultsPath.
 type Fault struct {
-	// Action is "kill", "start", "cut", "pause", "wipe" or "heal".
+	// Action is "kill", "start", "cut", "pause", "wipe", "heal" or one of Degradations.
 	Action string `json:"action"`
 	// The first of Machine, Node and Tile that is set selects the node: the machine's first, or the tile's
-	// preferred one. With none, it is a random one. Kill and start act on the node's whole machine.
+	// preferred one. With none, it is a random one. Kill, start and the degradations act on the node's whole machine.
 	Machine string `json:"machine,omitempty"`
 	Node    string `json:"node,omitempty"`
 	Tile    string `json:"tile,omitempty"`
@@ -55,6 +64,8 @@ type faultInjector struct {
 
 	// faultMutex admits one fault at a time, so that two wipes cannot both pass the redundancy check.
 	faultMutex sync.Mutex
+	// endFaults holds what a heal must call.
+	endFaults []func(context.Context) error
 
 	mutex                    sync.Mutex
 	observer                 *localcluster.Node
@@ -93,7 +104,7 @@ func (f *faultInjector) applyFault(ctx context.Context, fault Fault) (string, er
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	if fault.Action == "heal" {
-		return f.healCluster(), nil
+		return "Ended every fault, and started every node.", f.healCluster(ctx)
 	}
 	node, err := f.resolveTarget(ctx, fault)
 	if err != nil {
@@ -116,13 +127,27 @@ func (f *faultInjector) applyFault(ctx context.Context, fault Fault) (string, er
 			return "", fmt.Errorf("node %s is not running", node.Name())
 		}
 		f.selectObserver(node)
-		localcluster.Group{node}.Pause()
-		return fmt.Sprintf("Paused node %s.", node.Name()), nil
+		return fmt.Sprintf("Paused node %s.", node.Name()), f.beginFault(localcluster.FaultFreeze, localcluster.Group{node})
 	case "wipe":
 		return f.wipeNode(ctx, node)
-	default:
-		return "", fmt.Errorf(`action is %q, expected "kill", "start", "cut", "pause", "wipe" or "heal"`, fault.Action)
 	}
+	kind, machine := localcluster.FaultKind(fault.Action), f.cluster.Machine(node.Machine())
+	if !slices.Contains(Degradations, kind) {
+		return "", fmt.Errorf(`action is %q, expected "kill", "start", "cut", "pause", "wipe", "heal" or one of %q`, fault.Action, Degradations)
+	}
+	f.selectObserver(machine...)
+	return fmt.Sprintf("Machine %s has the fault %s until a heal.", node.Machine(), kind), f.beginFault(kind, machine)
+}
+
+func (f *faultInjector) beginFault(kind localcluster.FaultKind, nodes localcluster.Group) error {
+	if err := kind.CheckSupport(); err != nil {
+		return fmt.Errorf("this host does not permit the fault %s: %w", kind, err)
+	}
+	end, err := f.cluster.BeginFault(kind, nodes)
+	if end != nil {
+		f.endFaults = append(f.endFaults, end)
+	}
+	return err
 }
 
 func (f *faultInjector) resolveTarget(ctx context.Context, fault Fault) (*localcluster.Node, error) {
@@ -202,7 +227,10 @@ func (f *faultInjector) cutOffDistrict(node, tile string) (string, error) {
 		tile = f.network.Routes[index].Tile
 	}
 	names := f.network.listNearestNodes(node, tile, len(f.network.Nodes)/nodesPerDistrictNode)
-	f.cluster.Network().Isolate(names)
+	district := slices.DeleteFunc(f.cluster.Nodes(), func(node *localcluster.Node) bool { return !slices.Contains(names, node.Name()) })
+	if err := f.beginFault(localcluster.FaultCut, district); err != nil {
+		return "", err
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.cutNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.cutNodes, names))))
@@ -231,16 +259,16 @@ func (f *faultInjector) wipeNode(ctx context.Context, node *localcluster.Node) (
 	return fmt.Sprintf("Killed node %s and deleted its data. It restarts and recovers from the other replicas.", node.Name()), nil
 }
 
-func (f *faultInjector) healCluster() string {
-	if network := f.cluster.Network(); network != nil {
-		network.Heal()
+func (f *faultInjector) healCluster(ctx context.Context) (err error) {
+	for _, end := range f.endFaults {
+		err = errors.Join(err, end(ctx))
 	}
-	f.cluster.Nodes().Resume()
+	f.endFaults = nil
 	for _, machine := range f.listActiveFaults().KilledMachines {
 		f.setKilled(machine, false)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.cutNodes = nil
-	return "Reconnected, resumed and started every node."
+	return err
 }

@@ -147,3 +147,10 @@ test("a drain that waits for another machine is not shown as drained", async (co
   await waitForText("#controller", "Drained: m2");
   assert.deepEqual(problems, []);
 });
+
+test("a node with a slow disk is shown as unhealthy", async () => {
+  await postFault({ action: "slow-disk", machine: "m1" });
+  runSheaf("cluster", "undrain", "m2");
+  await waitForText("#controller", "unhealthy n1: slow disk");
+  await page.click("button[value=heal]");
+});

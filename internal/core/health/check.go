@@ -24,6 +24,7 @@ const (
 	minDiskRound       = 14
 
 	// Links are lossy if each loses minLossPercent of its round trips, and lossFactor times as many as a partner's best.
+	// Half of that keeps the verdict, so that the noise of a measurement does not end it.
 	minLossPercent = 15
 	lossFactor     = 4
 	// A link's loss is known from minAnswerCount answers on, and can end the suspicion from minLossRound on.
@@ -140,7 +141,7 @@ func (m *Monitor) findFault() (verdict wire.Health, detail string) {
 		return wire.HealthSlowDisk, fmt.Sprintf("a write to its local disk takes %v, over %d times as long as on other machines", latency.Round(time.Millisecond), diskFactor)
 	case m.hasRepeatedStalls && m.query.Round >= minDiskRound && m.isMajority(func(a *wire.HealthAnswer) bool { return a.StallScore < suspectTickCount }):
 		return wire.HealthSlowDisk, "its local disk stalls repeatedly, and those of other machines do not"
-	case m.query.Round == maxRoundCount && linkCount >= 2 && lossPercent >= minLossPercent &&
+	case m.query.Round == maxRoundCount && linkCount >= 2 && (lossPercent >= minLossPercent || m.Verdict == wire.HealthPacketLoss && lossPercent >= minLossPercent/2) &&
 		m.isMajority(func(a *wire.HealthAnswer) bool { return a.LossPercent <= lossPercent/lossFactor }):
 		return wire.HealthPacketLoss, fmt.Sprintf("it loses %d%% of its round trips, over %d times as many as other machines", lossPercent, lossFactor)
 	case m.isMajority(func(a *wire.HealthAnswer) bool { return a.IsPortUnreachable }):

@@ -70,6 +70,9 @@ type Config struct {
 	AgreementBytesPerSecond int64
 	// DefaultBudgets marks the budgets that follow the default as the controller changes the node's tiles.
 	DefaultBudgets struct{ GossipBytes, GossipPackets, AgreementBytes bool }
+	// CoreCount is the number of cores that the node may use, or 0. The default agreement budget grows with it, because
+	// one overlap on a large machine takes more writes than the budget of a few tiles can agree (journal/peer-comparison.md).
+	CoreCount int
 	// GossipPolicy shares the gossip budget among the overlaps.
 	GossipPolicy gossip.Policy
 	// ProbeInterval is the floor rate: the longest time between two digest comparisons of an overlap.
@@ -112,15 +115,22 @@ type Config struct {
 	MinCheckpointBytes int
 }
 
+const (
+	// baseBytesPerSecond is each byte budget of a one-core node with a few tiles.
+	baseBytesPerSecond = 10_000_000
+	// maxBudgetCoreCount cores give a budget that exceeds what one event loop can write.
+	maxBudgetCoreCount = 8
+)
+
 // NewConfig returns the default settings. The budgets grow with the number of tiles that prefer the node.
 func NewConfig(local *topology.Local) Config {
 	scale := int64(min(1+local.PreferredTileCount/4, 16))
 	return Config{
 		Topology:                local,
 		Logger:                  slog.New(slog.DiscardHandler),
-		GossipBytesPerSecond:    scale * 10_000_000,
+		GossipBytesPerSecond:    scale * baseBytesPerSecond,
 		GossipPacketsPerSecond:  scale * 10_000,
-		AgreementBytesPerSecond: scale * 10_000_000,
+		AgreementBytesPerSecond: scale * baseBytesPerSecond,
 		RepairDelay:             time.Minute,
 		FailureTimeout:          150 * time.Millisecond,
 		HeartbeatInterval:       400 * time.Millisecond,
@@ -152,7 +162,7 @@ func (n *Node) setBudgets() {
 		config.GossipPacketsPerSecond = defaults.GossipPacketsPerSecond
 	}
 	if config.DefaultBudgets.AgreementBytes {
-		config.AgreementBytesPerSecond = defaults.AgreementBytesPerSecond
+		config.AgreementBytesPerSecond = max(defaults.AgreementBytesPerSecond, int64(min(config.CoreCount, maxBudgetCoreCount))*baseBytesPerSecond)
 	}
 	n.link.Budgets[wire.ClassGossip].Bytes.Rate = config.GossipBytesPerSecond
 	n.link.Budgets[wire.ClassGossip].Packets.Rate = config.GossipPacketsPerSecond

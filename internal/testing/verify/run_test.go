@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -82,9 +83,13 @@ func TestControllerKeepsPromises(t *testing.T) {
 }
 
 func runEachFault(t *testing.T, faults ...string) {
+	// A run's nodes, clients and relay need a core, and its load does not slow down without one. Other packages' tests share the cores.
+	slots := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
 	for _, fault := range faults {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
 			options := newTestOptions(t)
 			options.BinaryPath, options.Faults = clustertest.BuildBinary(t), []string{fault}
 			options.MachineCount, options.RepairDelay = 4, time.Second

@@ -276,7 +276,7 @@ func TestPagedReadListsEachKeyOnceWhileKeysAreAdded(t *testing.T) {
 }
 
 func TestAnotherNodesTileIsAnsweredWithItsOwner(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
+	f := startFixture(t, localcluster.Options{NodeFlags: withoutFailover})
 	response, err := clustertest.HTTPClient.Post(f.Node("n0").URL()+"/sheaf.v1.SheafService/ReadTile", "application/json", strings.NewReader(`{"tile": "east"}`))
 	checkNoError(t, err)
 	checkNoError(t, response.Body.Close())

@@ -268,7 +268,10 @@ func (e *election) planEpoch() []stored.Member {
 		if !header.GetMember(l.host.self.Node).IsVoter {
 			e.obstacle = "this node is not a voter"
 		}
-		return e.planMembers(&header, voterChange{}, l.listPartners(&header))
+		if e.phase == phaseQuery {
+			e.change = e.chooseLeavingVoter(&header, greatest)
+		}
+		return e.planMembers(&header, e.change, l.listPartners(&header))
 	}
 	return nil
 }
@@ -361,7 +364,7 @@ func (e *election) defersToOthers() bool {
 		c := l.host.getContact(v.Node)
 		v.CanOwn = v.CanOwn && c.leavingNonce != v.Nonce && !c.isSilent()
 	}
-	rank := e.rankCandidate(l.tile, successor, l.route.Node.ID)
+	rank := e.rankCandidate(l.scoreCandidate, successor, l.route.Node.ID)
 	if c := l.host.getContact(successor); c != nil && e.findVote(successor) == nil && !c.isSilent() {
 		c.suspect()
 		rank++

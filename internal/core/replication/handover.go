@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -38,7 +39,7 @@ func (b *backup) canSucceed() bool {
 // spreads the node's tiles over its backups.
 func (o *Owner) chooseSuccessor() (successor *backup) {
 	getScore := func(b *backup) uint64 {
-		return scoreCandidate(b.node.ID, o.log.tile, b.node == o.log.route.Node, !b.isUnhealthy(), !b.grant.HasFault)
+		return o.log.scoreCandidate(b.node.ID, b.node == o.log.route.Node, !b.isUnhealthy(), !b.grant.HasFault)
 	}
 	for _, b := range o.backups {
 		if b.canSucceed() && (successor == nil || getScore(b) > getScore(successor)) {
@@ -218,4 +219,24 @@ func (o *Owner) updateMayLeave() {
 			b.markDue()
 		}
 	}
+}
+
+// chooseLeavingVoter lets a successor's first epoch exclude a predecessor that is shutting down. A second epoch for
+// that would stop the commits again just as the tile's clients and neighbours arrive.
+func (e *election) chooseLeavingVoter(header *stored.Header, greatest *vote) (change voterChange) {
+	partnerCount := 0
+	for _, v := range e.votes[1:] {
+		switch c, member := e.log.host.getContact(v.Node), header.GetMember(v.Node); {
+		case c == nil || !member.IsVoter || member.Process != v.Process:
+		case c.leavingNonce == v.Nonce:
+			change.removed = v.Node
+		case v.CanOwn && v.Log.Header.Epoch == header.Epoch && v.Log.End+minCatchUpBytes >= greatest.Log.End &&
+			c.node.Machine != e.log.host.Topology.Self.Machine:
+			partnerCount++
+		}
+	}
+	if partnerCount == 0 {
+		return voterChange{}
+	}
+	return change
 }

@@ -105,6 +105,9 @@ type Host struct {
 	contacts       []*contact
 	contactsByNode map[topology.NodeID]*contact
 
+	// designatedBackups caches the results of getDesignatedBackup for the present topology.
+	designatedBackups map[cell.TileID]topology.NodeID
+
 	// dirtyLogs and dirtyContacts have something to do in the next Flush.
 	dirtyLogs                  []*Log
 	dirtyContacts              []*contact
@@ -132,7 +135,7 @@ type Host struct {
 func NewHost(options Options) *Host {
 	h := &Host{
 		Options: options, self: stored.Process{Node: options.Topology.Self.ID, Nonce: options.Nonce},
-		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{},
+		logsByTile: map[cell.TileID]*Log{}, contactsByNode: map[topology.NodeID]*contact{}, designatedBackups: map[cell.TileID]topology.NodeID{},
 	}
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)

@@ -50,6 +50,10 @@ func (o *Owner) review() {
 		return
 	}
 	o.updateMayLeave()
+	// An unhealthy owner might never complete a change of voters, so it leaves that to its successor.
+	if o.host.Health.HasFault && l.election == nil && o.beginHandoverIfDue() {
+		return
+	}
 	if _, isDue := o.chooseChange(); l.election == nil && isDue {
 		l.beginElection()
 	} else if l.election == nil && o.beginHandoverIfDue() {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
-	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -201,29 +200,17 @@ func beginChange(members []stored.Member, change voterChange) []stored.Member {
 	return members
 }
 
-// scoreCandidate orders nodes by up to three criteria, of which the last weighs most, and then differently for each tile.
-func scoreCandidate(node topology.NodeID, tile cell.TileID, criteria ...bool) uint64 {
-	score := (uint64(node) ^ uint64(tile)) % (1 << 61)
-	for bit, isMet := range criteria {
-		if isMet {
-			score |= 1 << (61 + bit)
-		}
-	}
-	return score
-}
-
 // maxCandidateLag is the part of the greatest log that a candidate may lack and still be as good as any. It
 // is about one fetch.
 const maxCandidateLag = 128 << 10
 
 // rankCandidate returns the number of answering voters that are better candidates. The order avoids duels:
-// a nearly complete log, the named successor, the preferred node, and then one that differs by tile, which
-// spreads a failed node's tiles over both of its backups.
-func (b *ballot) rankCandidate(tile cell.TileID, successor, preferred topology.NodeID) (rank int) {
+// a nearly complete log, the named successor, the preferred node, and then that of scoreCandidate.
+func (b *ballot) rankCandidate(scoreCandidate func(topology.NodeID, ...bool) uint64, successor, preferred topology.NodeID) (rank int) {
 	greatest, header := b.findGreatest()
 	getScore := func(v *vote) uint64 {
 		isNear := getCommonLength(&header, v.Log.Header.Epoch, v.Log.End)+maxCandidateLag >= greatest.Log.End
-		return scoreCandidate(v.Node, tile, v.Node == preferred, v.Node == successor, isNear)
+		return scoreCandidate(v.Node, v.Node == preferred, v.Node == successor, isNear)
 	}
 	isEligible := func(v *vote) bool { return v.CanOwn && header.GetMember(v.Node).IsVoter }
 	for index := range b.votes {

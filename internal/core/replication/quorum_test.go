@@ -173,16 +173,39 @@ func TestIncompleteChangeOfFormat2StaysIncomplete(t *testing.T) {
 
 func TestCandidatesAgreeOnTheirOrder(t *testing.T) {
 	header := parseHeader(5, "A B C")
+	getScorer := func(tile cell.TileID) func(topology.NodeID, ...bool) uint64 {
+		host := &Host{designatedBackups: map[cell.TileID]topology.NodeID{tile: topology.NodeID("BCD"[tile%3])}}
+		return (&Log{host: host, tile: tile, route: &topology.Route{ID: tile}}).scoreCandidate
+	}
 	for tile := range cell.TileID(64) {
-		if first, second := makeBallot(header, "B C", 0).rankCandidate(tile, 0, 'A'), makeBallot(header, "C B", 0).rankCandidate(tile, 0, 'A'); first+second != 1 {
+		if first, second := makeBallot(header, "B C", 0).rankCandidate(getScorer(tile), 0, 'A'), makeBallot(header, "C B", 0).rankCandidate(getScorer(tile), 0, 'A'); first+second != 1 {
 			t.Fatalf("tile %d: ranks are %d and %d, expected 0 and 1 in either order", tile, first, second)
 		}
 	}
 	b := makeBallot(header, "A B C", 0)
-	if preferred, superseded := b.rankCandidate(1, 0, 'A'), b.rankCandidate(1, 'B', 'A'); preferred != 0 || superseded != 1 {
+	if preferred, superseded := b.rankCandidate(getScorer(1), 0, 'A'), b.rankCandidate(getScorer(1), 'B', 'A'); preferred != 0 || superseded != 1 {
 		t.Errorf("the preferred node has rank %d, and %d beside a successor; expected 0 and 1", preferred, superseded)
 	}
-	if b.votes[1].Log.End, b.votes[2].Log.End = 1<<20, 1<<20; b.rankCandidate(1, 0, 'A') != 2 {
+	if b.votes[1].Log.End, b.votes[2].Log.End = 1<<20, 1<<20; b.rankCandidate(getScorer(1), 0, 'A') != 2 {
 		t.Error("a preferred node that lags by 1 MiB does not rank last")
+	}
+}
+
+func TestTilesOfANodeAreDividedEvenlyAmongItsBackups(t *testing.T) {
+	for _, seconds := range []string{"C", "CD", "CDE"} {
+		owner, routes := &topology.Peer{ID: 'A'}, make([]topology.Route, 48)
+		for index := range routes {
+			routes[index] = topology.Route{ID: cell.TileID(index), Node: owner, Replicas: []*topology.Peer{owner, {ID: 'B'}, {ID: topology.NodeID(seconds[index%len(seconds)])}}}
+		}
+		designated, counts := map[cell.TileID]topology.NodeID{}, map[topology.NodeID]int{}
+		designateBackups(routes, owner, designated)
+		for _, node := range designated {
+			counts[node]++
+		}
+		for _, node := range "B" + seconds {
+			if actual, expected := counts[topology.NodeID(node)], len(routes)/(len(seconds)+1); actual != expected {
+				t.Errorf("second backups %s: node %c takes %d tiles, expected %d", seconds, node, actual, expected)
+			}
+		}
 	}
 }

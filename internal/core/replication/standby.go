@@ -65,7 +65,7 @@ func (l *Log) isFirstCandidate() bool {
 		return false
 	}
 	getScore := func(node *topology.Peer) uint64 {
-		return scoreCandidate(node.ID, l.tile, node == l.route.Node, !l.host.Topology.IsDrained(node), node != l.leader.node)
+		return l.scoreCandidate(node.ID, node == l.route.Node, !l.host.Topology.IsDrained(node), node != l.leader.node)
 	}
 	return !slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return getScore(node) > getScore(l.host.Topology.Self) })
 }

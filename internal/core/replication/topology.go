@@ -12,6 +12,7 @@ import (
 func (h *Host) SetTopology(local *topology.Local) {
 	previous := h.Topology
 	h.Topology = local
+	clear(h.designatedBackups)
 	h.contacts = slices.DeleteFunc(h.contacts, func(c *contact) bool {
 		if node := local.NodesByID[c.node.ID]; node != nil {
 			c.node = node

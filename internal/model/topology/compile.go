@@ -131,10 +131,10 @@ func (t *Topology) buildNodes() {
 	placed := *t.File
 	if slices.ContainsFunc(placed.Nodes, func(spec NodeSpec) bool { return len(spec.Backups) < BackupCount }) {
 		placed.Nodes = slices.Clone(placed.Nodes)
-		fillBackups(&placed)
+		fillBackups(&placed, nil)
 	}
 	for index, spec := range placed.Nodes {
-		for _, name := range spec.Backups {
+		for _, name := range spec.Backups[:min(len(spec.Backups), BackupCount)] {
 			t.Nodes[index].Backups = append(t.Nodes[index].Backups, t.NodesByName[name])
 		}
 	}
@@ -152,6 +152,9 @@ func (t *Topology) buildRoutes() {
 		if tile.Pinned {
 			t.Routes[index].PinnedNode = node.ID
 		}
+	}
+	for index, name := range listSecondBackups(t.File) {
+		t.Routes[index].Replicas[BackupCount] = t.NodesByName[name]
 	}
 	slices.SortFunc(t.Routes, func(a, b Route) int { return cmp.Compare(a.Tile, b.Tile) })
 	t.RoutesByTile, t.RoutesByID = make(map[string]*Route, len(t.Routes)), make(map[cell.TileID]*Route, len(t.Routes))

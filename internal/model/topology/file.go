@@ -29,7 +29,7 @@ type NodeSpec struct {
 	Machine       string   `json:"machine" jsonschema:"The failure domain that the node runs in."`
 	PeerAddress   string   `json:"peer_address" jsonschema:"host:port for traffic between nodes."`
 	ClientAddress string   `json:"client_address" jsonschema:"host:port of the client API."`
-	Backups       []string `json:"backups,omitempty" jsonschema:"The first backups of its tiles: nodes on other machines. Default nearby ones."`
+	Backups       []string `json:"backups,omitempty" jsonschema:"The first backups of its tiles: nodes on other machines. All tiles use the first, and each uses one of the others. Default nearby ones."`
 }
 
 // FieldSpec declares a kind of track state.

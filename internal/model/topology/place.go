@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -11,6 +12,10 @@ import (
 // backupSteps lists where a machine's backups may go, as steps along the ring of machines. Near
 // steps keep a region writable when it is cut off; four of them spread one machine's recovery.
 var backupSteps = [...]int{1, -1, 2, -2}
+
+// minSpreadTileCount is the number of tiles from which Place gives a node maxNodeBackupCount backups. Two successors
+// that each take over more than eight tiles at once have no CPU time to spare for that (journal/dense-failover.md).
+const minSpreadTileCount = 17
 
 type machine struct {
 	// nodes is in name order.
@@ -22,12 +27,44 @@ type machine struct {
 // Place fills in the missing backups of every node of file, on nearby machines and evenly spread,
 // and then validates the file. It keeps the backups that are already listed.
 func Place(file *File) error {
-	fillBackups(file)
+	tileCounts, isSpread := countTiles(file), map[string]bool{}
+	for _, node := range file.Nodes {
+		isSpread[node.Name] = len(node.Backups) == 0 && tileCounts[node.Name] >= minSpreadTileCount
+	}
+	fillBackups(file, isSpread)
 	_, err := Compile(file)
 	return err
 }
 
-func fillBackups(file *File) {
+func countTiles(file *File) (countsByNode map[string]int) {
+	countsByNode = map[string]int{}
+	for _, tile := range file.Tiles {
+		countsByNode[tile.Node]++
+	}
+	return countsByNode
+}
+
+// listSecondBackups yields the index and the second backup of each tile whose node lists several. It divides the
+// node's tiles into runs in the order of the file, which usually keeps neighbours together.
+func listSecondBackups(file *File) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		choices, tileCounts, ranks := map[string][]string{}, countTiles(file), map[string]int{}
+		for _, node := range file.Nodes {
+			if len(node.Backups) > BackupCount {
+				choices[node.Name] = node.Backups[1:]
+			}
+		}
+		for index, tile := range file.Tiles {
+			if names := choices[tile.Node]; names != nil && !yield(index, names[ranks[tile.Node]*len(names)/tileCounts[tile.Node]]) {
+				return
+			}
+			ranks[tile.Node]++
+		}
+	}
+}
+
+// fillBackups gives each node BackupCount backups, and those in isSpread more if there are enough machines.
+func fillBackups(file *File, isSpread map[string]bool) {
 	machines := orderMachines(file)
 	machinesByNode, backupCounts := map[string]*machine{}, map[string]int{}
 	maxNodeCount := 0
@@ -51,10 +88,14 @@ func fillBackups(file *File) {
 
 	// In one pass over the ring every machine prefers the same step, so machines of equal size end
 	// up with exactly equal loads. Otherwise the least loaded candidate wins.
-	for slot := range getBackupCount(len(machines)) {
+	slotCount := getBackupCount(len(machines))
+	if len(machines) > maxNodeBackupCount {
+		slotCount = maxNodeBackupCount
+	}
+	for slot := range slotCount {
 		for rank := range maxNodeCount {
 			for position, host := range machines {
-				if rank >= len(host.nodes) || len(host.nodes[rank].Backups) > slot {
+				if rank >= len(host.nodes) || len(host.nodes[rank].Backups) > slot || slot >= BackupCount && !isSpread[host.nodes[rank].Name] {
 					continue
 				}
 				node := host.nodes[rank]

@@ -39,7 +39,7 @@ func BuildSchema() ([]byte, error) {
 	root.Properties["nodes"].MinItems = new(2)
 	node.Properties["peer_address"].Pattern = `^.+:[0-9]+$`
 	node.Properties["client_address"].Pattern = node.Properties["peer_address"].Pattern
-	node.Properties["backups"].MaxItems, node.Properties["backups"].UniqueItems = new(BackupCount), true
+	node.Properties["backups"].MaxItems, node.Properties["backups"].UniqueItems = new(maxNodeBackupCount), true
 	field.Properties["type"].Enum = []any{"integer", "number", "text"}
 	field.Properties["merge"].Enum = []any{"latest", "min", "max"}
 	field.Properties["modulus"].Minimum, field.Properties["modulus"].Maximum = new(2.0), new(float64(MaxOffset))

@@ -47,7 +47,7 @@ func TestPublishedSchemaIsCurrentAndAgreesWithCompile(t *testing.T) {
 		{`, "backups": ["n1", "n2"]`, ``},
 		{`["n1", "n2"]`, `["n1"]`},
 		{`["n1", "n2"]`, `[]`},
-		{`["n1", "n2"]`, `["n1", "n2", "n0"]`},
+		{`["n1", "n2"]`, `["n1", "n2", "n3", "n4", "n5"]`},
 		{`["west", "central"]`, `["west"]`},
 		{`"machine": "m0", `, ``},
 		{`127.0.0.1:7000`, `127.0.0.1`},

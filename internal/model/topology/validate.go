@@ -14,8 +14,10 @@ const (
 	// MaxOffset limits the magnitude of an offset and of a modulus. It equals the limit on integer
 	// values, and tools that hold JSON numbers as doubles keep such numbers exact.
 	MaxOffset = 1 << 53
-	// BackupCount is the number of backups of a node in a cluster of three or more machines.
+	// BackupCount is the number of backups of a tile in a cluster of three or more machines.
 	BackupCount = 2
+	// maxNodeBackupCount bounds the backups that a node lists. Its tiles share the first, and are divided among the others.
+	maxNodeBackupCount = 4
 	// MinResidualUnit keeps the square of a difference of 2^63, in residual units, finite.
 	MinResidualUnit = 1e-100
 	// A generation must always have a successor. It may jump as far as maxGenerationJump, which admits timestamps
@@ -68,7 +70,7 @@ func (v *validator) checkNodes() {
 		return
 	}
 	for index := range v.File.Nodes {
-		v.checkBackups(index, getBackupCount(len(machines)))
+		v.checkBackups(index, min(maxNodeBackupCount, len(machines)-1))
 	}
 }
 

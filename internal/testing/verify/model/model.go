@@ -53,11 +53,20 @@ func New(file *File) (*Model, error) {
 	for index, field := range file.Fields {
 		m.Fields[field.Name] = &file.Fields[index]
 	}
+	tileCounts, ranks := map[string]int{}, map[string]int{}
+	for _, declared := range file.Tiles {
+		tileCounts[declared.Node]++
+	}
 	for _, declared := range file.Tiles {
 		if m.Nodes[declared.Node] == nil {
 			return nil, fmt.Errorf("tile %q: unknown node %q", declared.Name, declared.Node)
 		}
 		tile := &Tile{Name: declared.Name, Replicas: append([]string{declared.Node}, m.Nodes[declared.Node].Backups...)}
+		// A node's tiles are divided into equal runs, one for each of its backups after the first.
+		if len(tile.Replicas) > 3 {
+			tile.Replicas = append(tile.Replicas[:2], tile.Replicas[2+ranks[declared.Node]*(len(tile.Replicas)-2)/tileCounts[declared.Node]])
+		}
+		ranks[declared.Node]++
 		m.Tiles[tile.Name] = tile
 		for _, name := range declared.PrivateStrips {
 			m.addStrip(name, tile)

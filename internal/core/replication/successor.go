@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"math"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// The owner that hands a tile over, the candidates of its election and the backups that keep a standby all use one
+// order of the replicas, and so choose the same successor without a message.
+
+// scoreCandidate orders nodes by up to three criteria, of which the last weighs most. Then comes the tile's designated
+// backup, and then an order that differs for each tile.
+func (l *Log) scoreCandidate(node topology.NodeID, criteria ...bool) uint64 {
+	score := (uint64(node) ^ uint64(l.tile)) % (1 << 60)
+	if node == l.host.getDesignatedBackup(l.route) {
+		score |= 1 << 60
+	}
+	for bit, isMet := range criteria {
+		if isMet {
+			score |= 1 << (61 + bit)
+		}
+	}
+	return score
+}
+
+// getDesignatedBackup returns the backup that takes a tile if its preferred node fails, or 0.
+func (h *Host) getDesignatedBackup(route *topology.Route) topology.NodeID {
+	if _, isKnown := h.designatedBackups[route.ID]; !isKnown {
+		h.designatedBackups[route.ID] = 0
+		designateBackups(h.Topology.Routes, route.Node, h.designatedBackups)
+	}
+	return h.designatedBackups[route.ID]
+}
+
+// designateBackups divides the tiles that prefer node about evenly among their backups. Of the tiles with the same two
+// backups, each takes one run, since consecutive tiles are often neighbours. The one that backs up more takes fewer.
+func designateBackups(routes []topology.Route, node *topology.Peer, designated map[cell.TileID]topology.NodeID) {
+	groups, counts := map[[2]topology.NodeID][]cell.TileID{}, map[topology.NodeID]int{}
+	for index := range routes {
+		if route := &routes[index]; route.Node == node && len(route.Replicas) > topology.BackupCount {
+			pair := [2]topology.NodeID{route.Replicas[1].ID, route.Replicas[2].ID}
+			groups[pair] = append(groups[pair], route.ID)
+			counts[pair[0]]++
+			counts[pair[1]]++
+		}
+	}
+	for pair, tiles := range groups {
+		firstShare := float64(counts[pair[1]]) / float64(counts[pair[0]]+counts[pair[1]])
+		for index, tile := range tiles {
+			if designated[tile] = pair[1]; float64(index) < math.Round(firstShare*float64(len(tiles))) {
+				designated[tile] = pair[0]
+			}
+		}
+	}
+}

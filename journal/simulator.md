@@ -128,8 +128,4 @@ Each seed below was replayed at its own commit. None lost a write or reported a 
 The repeated notifications changed the random delays of a scenario with round trips of up to 90 ms, in which a watch then had one unsettled event. Only probes
 carried the round trip that lengthens a lease, and a busy link sent none. It now sends one when its lease is too short: 1 of 60 runs failed before, and none after.
 
-Once a candidate sent its fence before syncing it, 32 of 36,000 seeds reported an election that was won with an old log. The check took the served tenure
-when the *candidate* synced, which a stalled disk delays beyond a later election. It now takes it at the first sync on any node. All 32 pass, and
-on the planted bugs `adopt-own-log` and `adopt-longest-log` the old and the new check both fire 3 and 8 times.
-For the same reason, seed 8800012606 counted a tenure as used whose fence and header were both lost in an interrupted block. That header was never sent.
 Seed 8800040800 required service of a two-machine cluster that had lost one, because the simulator also counted the machines of a file that was never applied.

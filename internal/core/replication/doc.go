@@ -15,7 +15,7 @@
 // and B and C have both probed it in vain:
 //
 //	B -> C  Query                 collects nonces, and asks whether C still follows an owner
-//	C -> B  Answer                B and C are a verified majority; B fences itself for number n
+//	C -> B  Answer                B and C are a verified majority; B durably fences itself for number n
 //	B -> C  Query(n), Fetch       C durably fences itself, and so stops acknowledging A
 //	C -> B  FetchReply            the part of C's log that B lacks
 //	C -> B  Answer(fence n, log)  B adopts the greater log by (epoch, length), and fetches what it still lacks

@@ -32,6 +32,7 @@ const (
 	phaseQuery electionPhase = iota
 	// phaseFloor is skipped unless the quorum needs a wiped voter.
 	phaseFloor
+	phasePersistFence
 	phaseFence
 	phaseFetch
 	phaseLoad
@@ -381,8 +382,6 @@ func (e *election) defersToOthers() bool {
 	return true
 }
 
-// beginFencing does not wait for the candidate's own fence to be durable. Nobody learns of a victory before its header
-// is durable, which follows the fence on the same disk (invariant 5).
 func (e *election) beginFencing() {
 	l, h := e.log, e.log.host
 	e.number = max(e.getNextNumber(), l.minNumber, e.seed.MinNumber)
@@ -390,12 +389,18 @@ func (e *election) beginFencing() {
 		h.Application.Fail(fmt.Errorf("tile %q has used all of its %d epochs; one more would lower the versions of its overlaps", l.getName(), stored.MaxEpochNumber))
 		return
 	}
-	e.phase, e.queried, e.ballot, e.attemptCount, e.quorumSeenAt = phaseFence, e.ballot, ballot{}, 0, 0
+	e.phase, e.queried, e.ballot, e.attemptCount, e.quorumSeenAt = phasePersistFence, e.ballot, ballot{}, 0, 0
 	// The answer to a delayed query of phaseQuery can name the fence before that is durable (invariant 4).
 	e.round = h.drawRound()
 	e.targets = slices.DeleteFunc(e.targets, func(c *contact) bool { return e.queried.findVote(c.node.ID) == nil })
+	e.retryTimer.Stop()
 	l.raiseFence(stored.Fence{Number: e.number, Candidate: h.self})
 	e.addOwnVote()
-	e.sendQueries()
-	e.prefetch()
+	h.Disk.AfterDurable(func() {
+		if e.phase == phasePersistFence {
+			e.phase = phaseFence
+			e.sendQueries()
+			e.prefetch()
+		}
+	})
 }

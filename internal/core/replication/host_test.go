@@ -124,6 +124,9 @@ func TestLeavingOwnerHandsOverAndIsExcluded(t *testing.T) {
 	if header := &owner.getLog().header; len(header.Members) != 2 || duration > failureTimeout/3 {
 		t.Errorf("leaving took %v and left %d members, expected no wait for a timeout and 2", duration, len(header.Members))
 	}
+	if epoch := owner.getLog().header.Epoch.Number; epoch != owner.owner.Tenure() {
+		t.Errorf("the exclusion has epoch %d, expected the successor's first, %d", epoch, owner.owner.Tenure())
+	}
 }
 
 func TestWholeClusterLeavesWithoutWaiting(t *testing.T) {

@@ -45,3 +45,30 @@ func TestOrderByLocationVisitsAGridInUnitSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaceSpreadsTheSecondBackupsOfANodeWithManyTiles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodeCounts, tileCount := rapid.SliceOfN(rapid.IntRange(1, 3), 3, 9).Draw(t, "nodeCounts"), 3*rapid.IntRange(1, 10).Draw(t, "runLength")
+		file, expected := newFileOfNodes(nodeCounts), 1
+		if len(nodeCounts) > maxNodeBackupCount && tileCount >= minSpreadTileCount {
+			expected = maxNodeBackupCount - 1
+		}
+		for index := range tileCount * len(file.Nodes) {
+			file.Tiles = append(file.Tiles, TileSpec{Name: fmt.Sprint("t", index), Node: file.Nodes[index%len(file.Nodes)].Name})
+		}
+		if err := Place(file); err != nil {
+			t.Fatal(err)
+		}
+		compiled, _ := Compile(file) // Place has compiled it.
+		counts := map[[BackupCount + 1]*Peer]int{}
+		for _, route := range compiled.Routes {
+			counts[[BackupCount + 1]*Peer(route.Replicas)]++
+		}
+		for replicas, count := range counts {
+			if count != tileCount/expected || replicas[1] != replicas[0].Backups[0] || CountMachines(replicas[:]) != len(replicas) {
+				t.Fatalf("%d tiles of node %s have the backups %s and %s, expected %d with its first backup and three machines",
+					count, replicas[0].Name, replicas[1].Name, replicas[2].Name, tileCount/expected)
+			}
+		}
+	})
+}

@@ -67,8 +67,6 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
-	// IsCrashing is set while Hooks.OnDurable gets a block that a crash interrupts, and that may not survive.
-	IsCrashing bool
 }
 
 func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {

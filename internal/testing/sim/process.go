@@ -359,9 +359,7 @@ func (p *process) interruptDiskOperation() {
 	if p.pendingBlock != nil {
 		// The block may survive whatever Append returns.
 		if p.cluster.OnDurable != nil {
-			p.node.IsCrashing = true
 			p.cluster.OnDurable(p.node, p.pendingBlock)
-			p.node.IsCrashing = false
 		}
 		_ = p.store.Append(p.pendingBlock)
 	}

@@ -14,6 +14,8 @@ type replicaState struct {
 	header stored.Header
 	// awaitsEpoch is set from a higher fence until an epoch with its number.
 	awaitsEpoch bool
+	// servedTenure is the highest tenure that had served the tile when the fence was stored.
+	servedTenure uint64
 }
 
 // checkFence requires that a fenced replica takes nothing from an earlier epoch. A write would be lost
@@ -29,15 +31,7 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 	case stored.EntryFence:
 		isBroken = entry.Fence.Number < state.fence.Number
 		state.fence, state.awaitsEpoch = entry.Fence, entry.Fence.Number > state.header.Epoch.Number
-		history := c.getTileHistory(entry.Tile)
-		// The electee accepts the number again, so its block was lost, and it never sent that header.
-		if index := slices.Index(history.interrupted, entry.Fence.Number); index >= 0 && history.electees[entry.Fence.Number] == n {
-			history.interrupted = slices.Delete(history.interrupted, index, index+1)
-			delete(history.electees, entry.Fence.Number)
-		}
-		if _, isKnown := history.tenuresAtFence[entry.Fence]; !isKnown {
-			history.tenuresAtFence[entry.Fence] = history.findTenureBefore(c.cluster.Now()).number
-		}
+		state.servedTenure = c.getTileHistory(entry.Tile).findTenureBefore(c.cluster.Now()).number
 	case stored.EntryInstall:
 		c.checkAdoption(n, entry, state)
 		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
@@ -62,10 +56,9 @@ func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replica
 		!state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
 		return
 	}
-	servedTenure := c.getTileHistory(entry.Tile).tenuresAtFence[state.fence]
-	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < servedTenure {
+	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedTenure {
 		c.cluster.Failf("P9: %s wins an election of %s with the log of epoch %d, but tenure %d had already served",
-			n, c.cluster.DescribeTile(entry.Tile), adopted, servedTenure)
+			n, c.cluster.DescribeTile(entry.Tile), adopted, state.servedTenure)
 	}
 }
 
@@ -75,9 +68,7 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 		return
 	}
 	if history.electees[entry.Header.Tenure] == nil {
-		if history.electees[entry.Header.Tenure] = n; n.IsCrashing {
-			history.interrupted = append(history.interrupted, entry.Header.Tenure)
-		}
+		history.electees[entry.Header.Tenure] = n
 	}
 	for _, member := range append([]stored.Member{{Process: stored.Process{Node: n.ID}}}, entry.Header.Members...) {
 		if holder := c.cluster.GetNodeByID(member.Node); !slices.Contains(history.holders, holder) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -12,15 +11,10 @@ import (
 
 // tileHistory holds what is known about the owners of one tile.
 type tileHistory struct {
-	// tenuresAtFence holds the highest tenure that had served when the first node synced each fence. The candidate
-	// may sync its own long after the answers that it has won with.
-	tenuresAtFence map[stored.Fence]uint64
 	// tenures lists each tenure that was the highest so far when it began to serve.
 	tenures []tenure
 	// electees holds the node that first wrote a header of each tenure, whether or not that ever served.
 	electees map[uint64]*sim.Node
-	// interrupted lists the tenures whose first header was in a block that a crash interrupted.
-	interrupted []uint64
 	// holders lists the nodes that have ever stored a header, or that one has listed.
 	holders []*sim.Node
 	// lastHeld is what the latest owner held when its process ended, by the topology.Member.StoredID of each strip.
@@ -35,7 +29,7 @@ type tenure struct {
 
 func (c *Checker) getTileHistory(id cell.TileID) *tileHistory {
 	if c.tiles[id] == nil {
-		c.tiles[id] = &tileHistory{tenuresAtFence: map[stored.Fence]uint64{}, electees: map[uint64]*sim.Node{}}
+		c.tiles[id] = &tileHistory{electees: map[uint64]*sim.Node{}}
 	}
 	return c.tiles[id]
 }

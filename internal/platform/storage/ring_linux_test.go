@@ -91,3 +91,23 @@ func TestDirectAndCachedAppendsAlternateAcrossRestarts(t *testing.T) {
 		t.Skip("the file system refuses O_DIRECT, so only the fallback was tested")
 	}
 }
+
+// An open descriptor would keep the space of a segment that a checkpoint has removed.
+func TestSegmentSwitchClosesTheDirectDescriptor(t *testing.T) {
+	store, _, err := Open(t.TempDir(), Identity{ClusterID: "cluster", NodeName: "n0"}, Options{IsSynchronous: true}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	if err := store.EnableRing(); err != nil {
+		t.Skip(err)
+	}
+	for firstSegment := store.end.segment; store.end.segment == firstSegment; store.SetRingBypassed(true) {
+		if err := store.Append(make([]byte, 16<<10)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if store.direct.file != nil {
+		t.Error("the first segment is still open for direct I/O, expected it to be closed")
+	}
+}

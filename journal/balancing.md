@@ -54,3 +54,30 @@ equal machines. The controller now moves tiles in the running cluster; see [cont
 
 Three runs reported 18,000 lost writes each. The script rounded its start time on each machine, 30 of the 50 rounded the other way, and
 they were wiped for the next run in the middle of the current one. Their logs showed the two start times, 10 s apart. The check was right.
+
+## A balancer that leaves a dense cluster alone
+
+Ten healthy dense minutes had 662 handovers, and peer packets rose from 0.97 to 1.18 for each write. In a traced run of 115 s on 20 machines, the nodes used 0.23 to 0.38 cores,
+and noise alone crossed both thresholds. One round scattered 19 backups of 0.002 cores each over three machines. Two nodes exchange a datagram for each batch however few tiles share it,
+so each new pair cost more than the move saved. A large deviation anywhere also tightened the thresholds of every machine.
+
+| Change | Reason |
+|---|---|
+| A one-core machine's capacity is its load over its busy share | A paced node uses about 0.3 cores whatever its tiles. The machines were 35 to 84% busy. |
+| Moves prefer pairs that replicate already, and a backup below 3% of its machine's load creates no pair | The packets above. |
+| Only the machines of a large deviation's moves refine, and a machine is filled from 30% below the mean, not 15% | A deficit delays no write. |
+| A machine whose moves removed less than a quarter of its deviation waits 1 to 16 minutes | A node batches less as it loses tiles. |
+| A tile does not return to a machine for 10 minutes | The former owner is a backup, and so was the preferred target. |
+| A node's load is the sum of its tiles' averages | One average, divided by the present shares, made a remaining tile look three times as heavy just after two had left. |
+| A busy tile is exchanged for a light one if it would overfill its target | With the full load of the test of three busy tiles, no single move lowered the peak. |
+
+That test failed at its full load on all of four seeds without the last two rows, and passed on 12 of 12 with them.
+
+Two runs of 65 s on 50 machines isolate the first row. The other rows were not timed alone.
+
+| Balanced by | Handovers | p99 in the first 15 s; in the last 25 s, ms | Peer packets a second, likewise |
+|---|---|---|---|
+| The processes' CPU time | 27 | 64.5; 63.2 | 45,300; 48,800 |
+| The busy share | 7 | 63.2; 57.3 | 46,200; 48,100 |
+
+The controller still does not know which tiles are neighbours, so a move may separate a busy overlap.

@@ -47,7 +47,6 @@ Other thresholds for the receiving side failed: 13% kept tiles moving, and 18% l
 
 Known limits:
 
-- For about a third of the seeds, three busy tiles of one simulated node need a third round, and more than 15 s, to spread.
 - Replacing a healthy replica leaves the tile with two voters until the copy ends. Moves of backups make that more frequent: 66 of the 98 moves of one run on 50 machines.
 - When the load ends, tiles are evened by count, which undoes part of the placement for the next peak.
 - A packed node batches more as its core fills, so its CPU use understates differences in load.
@@ -73,3 +72,4 @@ used, and any hedge could change that. A primary costs about 0.4 of its tile's l
 
 After 3 s the averages showed only 60% of a new load, so the first round moved one busy tile too few. The second test requires three owners within 15 s, balance within
 30 s and then no move for 70 s. Three of its four failing seeds move one or two tiles late.
+[Balancing](balancing.md) describes the later changes.

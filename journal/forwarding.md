@@ -101,5 +101,13 @@ Stock gRPC on loopback with one processor for each node, two alternating runs on
 Every client goes to the first node that answers. The Go client left that gateway only if the owner's *first* answer listed the tile, but a restarted node answers before it is elected, so the client
 stayed for good. A TypeScript watch never left. Both now move once the owner answers.
 
-The watches that stayed unsettled for 26 s in [a run on 20 machines](measurements/verification.md) were those of the checker, a stock client, which does not move. They now cost the forwarding node
-less, but that run was not repeated.
+The watches that stayed unsettled for 26 s in [a run on 20 machines](measurements/verification.md) were those of the checker, a stock client, which does not move. To reproduce that, 200 tiles ran on
+50 one-core machines under `sheaf verify --tiles 96 --write-rate 300 --read-rate 250 --duration 32s`. All nodes were killed after 10 s, and one restarted 3 s before the others. Two alternating runs:
+
+| | the first machine's busy share, in steps of 4 s | watch events agreed |
+|---|---|---|
+| e8af78c | 67, 50, 44, 36%; and 100% throughout | 97.3%; 72.1% |
+| 77848bd | 44, 33, 32, 33%; and 59, 58, 58, 57% | 99.7%; 99.6% |
+
+The commits differ in the core too, and enough stock watches can still fill one node. These runs checked no promise: the script removed the cluster before the checker's final reads, which then
+reported violations against the next run's empty cluster.

@@ -62,9 +62,7 @@ type Edge struct {
 	retryTimer         timer.Timer
 	transfer           *link.Transfer
 	// blocked, unless nil, is the last message, which waits for a commit.
-	blocked *blockedMessage
-	// answeredAt is the time of the last echo, or of the edge's creation.
-	answeredAt  time.Duration
+	blocked     *blockedMessage
 	isSuspended bool
 	// search is the next step of the search for differing cells, until the neighbour has echoed it.
 	search   *wire.Ranges
@@ -166,9 +164,6 @@ func (e *Edge) CountBacklogCells() int { return e.backlog.CountCells() }
 
 // IsSynchronized reports that the tile has, in this tenure, received all that the neighbour held at some moment.
 func (e *Edge) IsSynchronized() bool { return e.wasEverVerified }
-
-// AnsweredAt returns the time at which the neighbour last echoed a message, or at which the tenure began.
-func (e *Edge) AnsweredAt() time.Duration { return e.answeredAt }
 
 // SetSuspended keeps both sides from agreeing, or lets them again. The edge exchanges cells meanwhile.
 func (e *Edge) SetSuspended(isSuspended bool) {

@@ -136,7 +136,7 @@ func (e *Edge) continueStep() {
 
 // acknowledge records that the neighbour holds the cells of a message.
 func (e *Edge) acknowledge(sent *snapshot) {
-	if sent.isEchoed, e.missCount, e.answeredAt = true, 0, e.engine.Clock.Now; len(sent.cells) > 0 {
+	if sent.isEchoed, e.missCount = true, 0; len(sent.cells) > 0 {
 		e.busyAt = e.engine.Clock.Now
 	}
 	for index := range sent.cells {

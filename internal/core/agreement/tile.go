@@ -63,7 +63,7 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourID), side: getSide(overlap),
 		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure+overlap.TenureOffset),
 	}
-	e.ticket.Flow, e.answeredAt = e, g.Clock.Now
+	e.ticket.Flow = e
 	g.Clock.Init(&e.retryTimer, e.handleTimeout)
 	g.Clock.Init(&e.lazyTimer, e.probe)
 	g.Clock.Init(&e.stepTimer, e.continueStep)

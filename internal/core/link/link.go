@@ -5,6 +5,7 @@ package link
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -42,6 +43,8 @@ type Link struct {
 	// GossipRoundTrip times the requests of the gossip class to all other nodes. On a link with priorities, that class may
 	// have a queue which the round trip to each does not show.
 	GossipRoundTrip RoundTrip
+	// SlowRoundTrip is the threshold of IsSlow.
+	SlowRoundTrip time.Duration
 	// Revision is that of the cluster state which the node has installed. Every datagram shows it.
 	Revision uint64
 	// MixesClasses lets a message leave in a datagram of a class with a higher priority.
@@ -64,6 +67,7 @@ type Link struct {
 	transferTimer  timer.Timer
 	catchUp        Budget
 	queueDelay     queueDelay
+	slowReplies    slowReplies
 
 	scratch, compressed, decompressed []byte
 	// skippedAppendCount is the number of further appends that compress does not try.

@@ -68,6 +68,9 @@ func (p *Peer) RecordTimeout(sentAt time.Duration) {
 // timeout, and the next loss would then outlast a read (journal/false-calm.md).
 func (p *Peer) RecordReply(sentAt time.Duration) {
 	now := p.link.clock.Now
+	if !p.IsSelf() {
+		p.link.RecordRoundTrip(sentAt)
+	}
 	if sentAt < p.lateReplyAt {
 		return
 	}

@@ -58,9 +58,9 @@ type Config struct {
 	// makes a new owner fetch those cells from its neighbours, which is why it is off (journal/learned-cells.md).
 	// Turn it on if links to the backups are scarcer than the time of a failover.
 	HasColdBackups bool
-	// SlowCommitDuration is the commit time from which a tile shows a neighbour's cells of a wide strip before it has committed
+	// SlowRoundTrip is the round trip from which a tile shows a neighbour's cells of a wide strip before it has committed
 	// them. A shorter time speeds up more rounds, and makes more new owners wait for neighbours (journal/open-wide-strips.md).
-	SlowCommitDuration time.Duration
+	SlowRoundTrip time.Duration
 
 	// GossipBytesPerSecond and GossipPacketsPerSecond limit gossip and catch-up. A higher limit
 	// shortens the repair after a partition and takes more of the link from other traffic.
@@ -134,7 +134,7 @@ func NewConfig(local *topology.Local) Config {
 		RepairDelay:             time.Minute,
 		FailureTimeout:          150 * time.Millisecond,
 		HeartbeatInterval:       400 * time.Millisecond,
-		SlowCommitDuration:      15 * time.Millisecond,
+		SlowRoundTrip:           20 * time.Millisecond,
 		ProbeInterval:           10 * time.Second,
 		ProducerRetention:       10 * time.Minute,
 		MaxProducerCount:        1 << 14,

@@ -103,13 +103,14 @@ func New(config Config) *Node {
 	nonce := n.random.Uint64() | 1
 	n.checkOffset = time.Duration(nonce % uint64(agreement.MaxCheckInterval))
 	n.link = link.New(local.Self.ID, &n.clock, (*eventHandler)(n), nonce)
+	n.link.SlowRoundTrip = config.SlowRoundTrip
 	n.setBudgets()
 	n.disk = groupcommit.NewWriter(&n.clock)
 	n.health = n.newHealthMonitor()
 	n.host = replication.NewHost(replication.Options{
 		Topology: local, Logger: config.Logger, Application: (*eventHandler)(n), Clock: &n.clock, Link: n.link, Disk: n.disk, Random: n.random, Nonce: nonce,
 		Health: n.health, MinPreloadBytes: config.MinPreloadBytes, FailureTimeout: config.FailureTimeout, HeartbeatInterval: config.HeartbeatInterval,
-		SlowCommitDuration: config.SlowCommitDuration, RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
+		RecreateLostLogs: config.RecreateLostLogs, TrustLocalDisk: config.TrustLocalDisk, SendToBothBackups: config.SendToBothBackups,
 	})
 	n.migrator = migration.New(migration.Options{Host: (*eventHandler)(n), Topology: local, Link: n.link, Clock: &n.clock, Disk: n.disk, Logger: config.Logger})
 	n.directory = directory.New(local, n.link, &n.clock, (*eventHandler)(n))

@@ -15,7 +15,7 @@ import (
 
 // A tile shows a neighbour's cell before it has committed it only if its log marks the strip as open towards that
 // neighbour, so that its next owner knows whom to ask. A two-tile strip opens with its first learned cell. A wide strip
-// opens towards each neighbour separately, and only while commits are so slow that rounds would time out.
+// opens towards each neighbour separately, and only while the network is so slow that rounds would time out.
 
 type stripState uint8
 
@@ -50,7 +50,7 @@ func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Edge) bool {
 	if t.strips[strip.Index].state != stripOpen || source == nil {
 		return false
 	}
-	return !isWide(strip) || t.node.host.HasSlowCommits() && t.isMarkedOpen(strip.LocalStrip, source.Overlap)
+	return !isWide(strip) || t.node.link.IsSlow() && t.isMarkedOpen(strip.LocalStrip, source.Overlap)
 }
 
 // openStrip lets the following cells of strip from source be shown at once, if that is worth a marker.
@@ -62,7 +62,7 @@ func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Edge) {
 			t.appendMarker(strip, stored.Record{Type: stored.RecordOpen}, stripOpening)
 		}
 	// A wide strip must be sealed after an abort, since the log may then lack any of its neighbours.
-	case logging.state != stripUncertain && t.node.host.HasSlowCommits() && !t.isMarkedOpen(strip.LocalStrip, source.Overlap):
+	case logging.state != stripUncertain && t.node.link.IsSlow() && !t.isMarkedOpen(strip.LocalStrip, source.Overlap):
 		if isSealPending := logging.state == stripSealed && len(t.openNeighbours[strip.Index]) > 0; !isSealPending {
 			logging.learnedAt = t.node.clock.Now
 			t.addOpenNeighbour(strip, source.Overlap.NeighbourID)

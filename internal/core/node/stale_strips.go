@@ -33,8 +33,6 @@ type staleStrips struct {
 	heldProducers map[string]bool
 	heldStrips    map[*topology.LocalStrip]bool
 	holdTimer     timer.Timer
-	// suspensionTimer is armed while an overlap is suspended; see suspension.go.
-	suspensionTimer timer.Timer
 }
 
 func (t *ownedTile) markStaleStrips() {
@@ -72,7 +70,7 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 			t.staleCount--
 		}
 	}
-	if t.suspensionTimer.IsArmed() {
+	if len(t.openNeighbours) > 0 {
 		t.updateSuspensions()
 	}
 	t.releaseWrites()

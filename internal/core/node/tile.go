@@ -52,7 +52,6 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
-	n.clock.Init(&t.suspensionTimer, t.updateSuspensions)
 	t.updateSuspensions()
 	t.purger.Start(purgeOwner{t}, &n.clock, n.config.PurgeDelay)
 	n.clock.Init(&t.departure.timer, t.advanceDeparture)
@@ -101,7 +100,6 @@ func (t *ownedTile) Deactivate() {
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
-	t.suspensionTimer.Stop()
 	t.purger.Stop()
 	t.departure.timer.Stop()
 }

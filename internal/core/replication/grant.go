@@ -73,6 +73,7 @@ func (s sender) observeGrant(grant wire.Grant) {
 	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
 	c.grant, c.grantNonce = grant, s.nonce
 	c.host.Health.NoteAnswer()
+	c.host.Link.RecordRoundTrip(time.Duration(grant.Stamp))
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {
 		return
 	}

@@ -77,9 +77,9 @@ type Options struct {
 	Random      *rand.Rand
 	Nonce       uint64
 
-	MinPreloadBytes                                       uint64
-	FailureTimeout, HeartbeatInterval, SlowCommitDuration time.Duration
-	RecreateLostLogs, TrustLocalDisk, SendToBothBackups   bool
+	MinPreloadBytes                                     uint64
+	FailureTimeout, HeartbeatInterval                   time.Duration
+	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool
 }
 
 // Counters counts events since the node started.
@@ -121,8 +121,6 @@ type Host struct {
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
 	pendingBytes                    uint64
 	isStarted, isLeaving, isFounder bool
-
-	commitSpeed commitSpeed
 
 	ownerWrites *groupcommit.Waiters[ownerWrite]
 	pendingAcks *groupcommit.Waiters[pendingAck]

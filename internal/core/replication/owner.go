@@ -279,9 +279,6 @@ func (o *Owner) advanceCommit() {
 	}
 	for o.pending.Len() > 0 && o.pending.Oldest().end <= min(backedEnd, o.durableEnd) {
 		record := o.pending.Pop()
-		if record.end > o.commitEnd {
-			o.host.recordCommit(record.appendedAt)
-		}
 		o.host.pendingBytes -= record.end - o.commitEnd
 		o.commitEnd, o.log.commitEnd, o.hasUsedGrace = record.end, record.end, false
 		record.Finish(nil)

@@ -101,7 +101,23 @@ func (c *Checker) checkAgreed(seen observation) {
 			}
 		}
 	}
+	c.checkIncludesReturned(seen)
 	c.checkVersionContent(seen)
+}
+
+// checkIncludesReturned requires a version to include the latest writes that any owner of either tile returned before the read began.
+func (c *Checker) checkIncludesReturned(seen observation) {
+	const maxCheckedCount = 16
+	tile := seen.Overlap.Tile
+	for _, history := range listKeysWithField(seen.keys) {
+		origins := []cell.TileID{history.getOrigin(tile, tile.ID), history.getOrigin(tile, seen.Overlap.NeighbourID)}
+		for _, returned := range history.firstReturns[max(len(history.firstReturns)-maxCheckedCount, 0):] {
+			if returned.time < seen.start && slices.Contains(origins, returned.origin) && !history.covers(seen.cells[history.Key], returned.version) {
+				c.cluster.Failf("P3(a): version %d of %s has %s = %s, but one of its tiles returned %s at %v, before the read began at %v", seen.Version,
+					seen.Overlap.Name, history.Key, c.formatRegister(seen.cells[history.Key]), c.formatVersion(returned.version), returned.time, seen.start)
+			}
+		}
+	}
 }
 
 // checkVersionContent requires that a version has one content, which lies between those of the

@@ -48,7 +48,8 @@ type keyHistory struct {
 	// verified holds the registers that checkProvenance has accepted.
 	verified map[cell.Register]bool
 	// returned holds, for the origin of each member, the latest live version of each origin that a client has received from it.
-	returned map[cell.TileID][]cell.Version
+	returned     map[cell.TileID][]cell.Version
+	firstReturns []firstReturn
 	// purgedTimestamp is the highest floor of a purge that any replica has synced.
 	purgedTimestamp uint64
 	// isFieldRemoved reports that a generation has removed its field, after which each tile may drop it at any time.

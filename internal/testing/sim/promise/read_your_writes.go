@@ -45,10 +45,22 @@ func (c *Checker) checkReturnedCells(tile *topology.LocalTile, cells Cells) {
 		for entry := range register.Entries() {
 			if history := c.keys[key]; history != nil && entry.IsLive() {
 				origin := key.getOrigin(tile, tile.ID)
+				if !slices.ContainsFunc(history.returned[origin], func(other cell.Version) bool {
+					return other.Origin == entry.Origin && other.Timestamp >= entry.Timestamp
+				}) {
+					history.firstReturns = append(history.firstReturns, firstReturn{origin, entry.Version, c.cluster.Now()})
+				}
 				history.returned[origin] = raiseVersion(history.returned[origin], entry.Version)
 			}
 		}
 	}
+}
+
+// firstReturn is the time at which a client first received a version from the tile with origin.
+type firstReturn struct {
+	origin  cell.TileID
+	version cell.Version
+	time    time.Duration
 }
 
 func raiseVersion(versions []cell.Version, version cell.Version) []cell.Version {

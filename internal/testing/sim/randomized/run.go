@@ -150,9 +150,9 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups
-		// Few runs have commits that are slow enough to open a wide strip, so a fifth of the seeds treat every commit as slow.
+		// Few runs have a network that is slow enough to open a wide strip, so a fifth of the seeds treat every round trip as slow.
 		if options.Seed%5 == 0 {
-			config.SlowCommitDuration = 0
+			config.SlowRoundTrip = 0
 		}
 		config.RepairDelay, config.DisableBalancing = r.repairDelay, disablesBalancing
 		// The checker needs the cluster to begin with the first file.

@@ -15,7 +15,7 @@ import (
 func (s line) openLineAtF(writers ...*sim.Node) {
 	s.t.Helper()
 	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 10 * time.Millisecond}
-	for _, writer := range slices.Repeat(writers, 12) {
+	for _, writer := range slices.Repeat(writers, 20) {
 		s.awaitWrite(s.f, s.commit(writer, lineKey))
 	}
 	s.RunFor(200 * time.Millisecond)
@@ -114,10 +114,39 @@ func TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed(t *testing.T) {
 	}
 }
 
-func TestSuccessorAgreesWithoutAnUnreachableOpenNeighbour(t *testing.T) {
+func TestOverlapStaysUnsettledWhileAnOpenNeighbourIsUnreachable(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
-	_, fromThird := s.failOverWithoutShownCell()
-	s.require(s.awaitRead(s.beginRead(s.c, time.Second)).Status == node.StatusAgreed, "an agreed read within 1 s")
+	shown, fromThird := s.failOverWithoutShownCell()
+	for _, reader := range []*sim.Node{s.c, s.f} {
+		s.require(s.awaitRead(s.beginRead(reader, 2*time.Second)).Status == node.StatusUnsettled, "an unsettled read")
+	}
 	s.remove(fromThird)
+	s.awaitWrite(s.c, shown)
+	s.requireAgreed(s.beginRead(s.c, time.Second), shown)
 	s.requireConvergence()
+}
+
+func TestFailureOfOneMachineSuspendsAgreementOnlyForItsFailovers(t *testing.T) {
+	s := startLine(t, "m-c", noSnapshots)
+	s.openLineAtF(s.c)
+	s.openLineAtF(s.third)
+	hold(s.scenario, s.f, nil, hasData)
+	shown := s.commit(s.c, lineKey)
+	s.require(s.isShown(s.f, shown), "f to show the cell without a commit")
+	s.f.Machine.LosePower()
+	s.requireAgreed(s.checker.ReadOverlap(promise.OverlapQuery{Tile: "third", Overlap: "f-third", Timeout: time.Second}, nil), shown)
+	s.requireConvergence()
+}
+
+func TestAgreedReadDoesNotGoBackAfterAFailover(t *testing.T) {
+	s := startLine(t, "m-f", noSnapshots)
+	s.openLineAtF(s.third)
+	hold(s.scenario, s.f, nil, hasData)
+	shown := s.commit(s.third, lineKey)
+	s.requireAgreed(s.checker.ReadOverlap(promise.OverlapQuery{Tile: "f", Overlap: "f-third", Timeout: time.Second}, nil), shown)
+	hold[wire.Exchange](s.scenario, s.third, nil)
+	s.f.Crash()
+	s.electFor("f", s.b1)
+	read := s.awaitRead(s.beginRead(s.f, 2*time.Second))
+	s.require(read.Status == node.StatusUnsettled, "an unsettled read while the third tile is unreachable")
 }

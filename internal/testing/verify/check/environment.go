@@ -57,8 +57,6 @@ type environment struct {
 	cuts  []cut
 	// possibleCuts: some link may have been cut. possibleLoss: every link may have lost or delayed messages.
 	possibleCuts, possibleLoss intervals
-	// possibleSlowCommits: the links may have delayed messages, or some node was unhealthy.
-	possibleSlowCommits intervals
 	// onlyFailures lists the faults with IsOnlyFailure.
 	onlyFailures []*history.Fault
 	degradations []*degradation
@@ -149,9 +147,6 @@ func (e *environment) addFault(record *history.Record) {
 	for _, faultCut := range fault.Cuts {
 		e.cuts, e.possibleCuts = append(e.cuts, cut{faultCut, certain, possible}), append(e.possibleCuts, possible)
 	}
-	if fault.Lossy || len(fault.Unhealthy) > 0 {
-		e.possibleSlowCommits = append(e.possibleSlowCommits, possible)
-	}
 	if fault.Lossy {
 		e.possibleCuts, e.possibleLoss = append(e.possibleCuts, possible), append(e.possibleLoss, possible)
 	}
@@ -174,7 +169,6 @@ func (e *environment) mergeIntervals() {
 		}
 	}
 	e.possibleCuts, e.possibleLoss, e.otherFaults = e.possibleCuts.merge(), e.possibleLoss.merge(), e.otherFaults.merge()
-	e.possibleSlowCommits = e.possibleSlowCommits.merge()
 	for _, tile := range e.tiles {
 		if e.externalFaults {
 			// A large cluster is polled too rarely to tell when its placements changed.

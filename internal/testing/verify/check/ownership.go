@@ -44,6 +44,9 @@ type tileFacts struct {
 	scopeEnds [scopeCount]intervals
 	// ownerChanges holds the times at which another node may have become the owner.
 	ownerChanges intervals
+	// slowWrites holds the times at which the owner may have found its network slow. fastWriteAt is the start of the last fast write.
+	slowWrites  intervals
+	fastWriteAt time.Duration
 	// availability caches findAvailability.
 	availability *availability
 }
@@ -117,4 +120,18 @@ func (t *tileFacts) listServingNodes(record *history.Record, from, to time.Durat
 		return []string{record.Node}
 	}
 	return t.listOwners(from, to)
+}
+
+// addWriteLatency follows the rule of docs/reference/promises.md for showing a wide strip's cells before their commit.
+func (t *tileFacts) addWriteLatency(start, end time.Duration) {
+	const slowRoundTrip, slowPeriod = 20 * time.Millisecond, 600 * time.Millisecond
+	last := len(t.slowWrites) - 1
+	wasSlow := last >= 0 && t.slowWrites[last].to == forever
+	if end-start < slowRoundTrip {
+		if t.fastWriteAt = max(t.fastWriteAt, start); wasSlow {
+			t.slowWrites[last].to = end
+		}
+	} else if !wasSlow && end > t.fastWriteAt+slowPeriod {
+		t.slowWrites = append(t.slowWrites, interval{t.fastWriteAt + slowPeriod, forever})
+	}
 }

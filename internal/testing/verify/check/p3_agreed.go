@@ -157,7 +157,7 @@ func (c *checker) checkBothTilesHeld(r *read, overlap *model.Overlap) {
 
 // checkHeld requires a tile's own state to include all that the tile was shown or reported to hold. A new
 // owner may have to learn the cells of a two-tile strip again, but those of a wide strip commit before they are shown,
-// unless commits are slow.
+// unless the network is slow.
 func (c *checker) checkHeld(r *read) {
 	c.countCase(RuleHeld)
 	wide := *r
@@ -170,8 +170,8 @@ func (c *checker) checkHeld(r *read) {
 	}
 }
 
-// lacksOnlyUncommittedWrites reports that r has all that its tile held of k, except other tiles' writes that arrived during a
-// fault which may have slowed the commits.
+// lacksOnlyUncommittedWrites reports that r has all that its tile held of k, except other tiles' writes that arrived while
+// a fault delayed messages, or while all of the tile's own writes were slow.
 func (c *checker) lacksOnlyUncommittedWrites(r *read, k *key) bool {
 	span, _ := c.environment.tiles[r.tile].findSpan(scopeDisks, r.start, r.record.End)
 	held := k.findTimelines(r.tile).held[scopeDisks]
@@ -181,7 +181,8 @@ func (c *checker) lacksOnlyUncommittedWrites(r *read, k *key) bool {
 			return true
 		}
 		before = held[slices.IndexFunc(held, func(entry timelineEntry) bool { return slices.Contains(entry.frontier, missing) })].at
-		if missing.origin == r.tile.Name || !c.environment.possibleSlowCommits.intersects(missing.sentAt, before) {
+		wasSlow := c.environment.possibleLoss.intersects(missing.sentAt, before) || c.environment.tiles[r.tile].slowWrites.intersects(missing.sentAt, before)
+		if missing.origin == r.tile.Name || !wasSlow {
 			return false
 		}
 	}

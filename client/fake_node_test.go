@@ -305,7 +305,10 @@ func (n *fakeNode) serveMultiplexedWrites(writer http.ResponseWriter) {
 		response, injected := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED}, faultNone
 		if owner, _ := n.getOwner(); owner.Node != n.name {
 			response.Error = newNotOwnerError(owner)
-		} else if response, injected = n.handleWrite(&request); injected == faultDisconnectAfterApply {
+		} else {
+			response, injected = n.handleWrite(&request)
+		}
+		if injected == faultDisconnectAfterApply {
 			return
 		}
 		frame.CallID, writeCount = writeCount, writeCount+1

@@ -47,14 +47,17 @@ func (i *injector) getRemainingVerdictTime() time.Duration {
 	return max(0, time.Duration(i.verdictsEndAt.Load())-i.history.Now())
 }
 
-// injectAtOwner degrades the machine of a tile's owner. A full disk lasts until its replicas have been replaced.
-func (f healthFault) injectAtOwner(i *injector, ctx context.Context, current *injection) error {
-	defer i.pauseNetworkFaults(ctx, current)()
-	if err := i.waitForRedundancy(ctx, current); err != nil {
-		return err
+// newFaultType returns the fault that degrades the machine of a tile's owner. A full disk lasts until its replicas have been replaced.
+func (f healthFault) newFaultType() faultType {
+	inject := func(i *injector, ctx context.Context, current *injection) error {
+		defer i.pauseNetworkFaults(ctx, current)()
+		if err := i.waitForRedundancy(ctx, current); err != nil {
+			return err
+		}
+		owner, _ := i.workload.FindOwner(i.chooseTile(current))
+		return i.degradeMachine(ctx, current, f, owner, f == fullDisk)
 	}
-	owner, _ := i.workload.FindOwner(i.chooseTile(current))
-	return i.degradeMachine(ctx, current, f, owner, f == fullDisk)
+	return faultType{string(f.kind), inject, replicaCount, f.kind}
 }
 
 // slowDownBackup gives a backup's machine a slow disk until its replicas have been replaced.

@@ -1,5 +1,7 @@
 # The dense layout outside the core
 
+The pacing and the interval between collections have since changed; see [dense-tail.md](dense-tail.md).
+
 ## Problem
 
 With the whole city on 50 one-core machines, the p99 write-to-agreed was about 200 ms against a target of 50. The node had a third of its core. The rest of

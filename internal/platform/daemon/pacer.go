@@ -1,16 +1,12 @@
 package daemon
 
-import (
-	"time"
-
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-)
+import "time"
 
 const (
 	// The least time between two iterations grows from 0 at minPacedBusyShare to maxIterationInterval at
-	// fullyPacedBusyShare. A write waits for about four iterations, so a longer interval delays it more than a full core does.
-	minPacedBusyShare    = node.MinBusyShare
-	fullyPacedBusyShare  = 0.67
+	// fullyPacedBusyShare. A write waits for about four iterations, so an earlier start or a longer interval costs more than it saves.
+	minPacedBusyShare    = 0.65
+	fullyPacedBusyShare  = 0.8
 	maxIterationInterval = 6 * time.Millisecond
 	// A node is paced only if it uses minPacedCores and as much is used outside its process. A smaller node has
 	// nothing to batch. One that fills the core by itself batches anyway, and sleeping would lower its throughput.

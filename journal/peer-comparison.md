@@ -88,3 +88,32 @@ the case that had given 1.80 and 1.06 above, and its single-write ratios were 4.
 Three changes to the driver apply to every system. It collects its own garbage before each run, and it and the servers avoid the core
 that takes the disk's interrupts, as a node does by itself. Valkey also runs 60,000 writes/s with 8 workers: in a sweep of two runs each, its
 p99 acknowledgement was 6.3 and 5.5 ms with 8, 6.1 and 5.2 with 32, 7.6 with 128, and 24 to 28 with 512.
+
+## Default budgets, and why dc5f4d6 looked better
+
+The ratios had fallen between dc5f4d6 and c8d0076. The guess was a slower write path. Alternating on one 32-core VM, both with default budgets, three runs of 2 s:
+
+| | dc5f4d6 | 6a3080a | Valkey, just after 6a3080a |
+|---|---|---|---|
+| saturation, one write per request, thousand writes/s | 110, 193, 185 | 143, 161, 215 | 52, 50, 74 |
+| saturation, 64 per request | 271, 326, 500 | 294, 321, 370 | 132, 139, 231 |
+| its watcher's p99, s | 2.3, 2.4, infinite | 2.2, 2.4, 2.3 | 0.08, 0.08, 0.06 |
+| p99 acknowledgement at 60,000/s in batches, ms | 16.1, 4.2, 4.3 | 9.7, 4.6, 3.2 | 8.2, 7.2, 5.8 |
+| p99 watcher, ms | 21.6, 7.1, 7.3 | 11.6, 5.7, 3.8 | 7.7, 6.9, 5.5 |
+
+These runs show no regression: the VM's speed changed by more within five minutes than the commits differ. The published batched figure of dc5f4d6 had ten times the default budgets. With the defaults, both
+commits' watchers fell seconds behind, because 10 MB/s of agreement carries only part of one event loop's writes. peerbench now always uses the defaults.
+
+| Batched saturation, three runs of 5 s | thousand writes/s | watcher's p99, ms |
+|---|---|---|
+| All budgets at 10 MB/s | 382, 306, 324 | infinite, 1,644, 1,466 |
+| Agreement at 80 MB/s | 479, 318, 349 | 477, 80, 77 |
+| Gossip at 80 MB/s too | 567, 315, 342 | 52, 88, 90 |
+
+So the default agreement budget now grows with the cores, up to eight. Agreement follows the write rate, which the unbudgeted commit traffic already exceeds. The gossip budget bounds a storm, and stays.
+
+Two changes for single writes were tried and not kept. Against 258, 130 and 141 thousand writes/s, ending the search for completed requests at the last one gave 255, 150 and 140; prefetching the cells of
+consecutive single writes at their commit gave 202, 137 and 138; both gave 139, 158 and 151.
+
+The limit is still the owner's event loop, which is 95% busy at about 2.8 µs for each batched write. Appending takes 32% of that, publishing the commit 20%, compressing messages 13%, the neighbour's
+acknowledgements 10% and prefetching 9%. Four times Valkey's batched rate needs about half that time, and so a second thread for one tile.

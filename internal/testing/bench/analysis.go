@@ -174,7 +174,7 @@ func (a *analyzer) visitPredecessors(visit func(successor, predecessor version))
 	}
 }
 
-// addUncertainVertices adds each surfaced version that a write with an unknown outcome can explain.
+// addUncertainVertices adds each surfaced version that a write with an unknown outcome may have created.
 func (a *analyzer) addUncertainVertices() {
 	addVertex := func(candidate vertex) {
 		index, exists := a.findVertex(candidate.version)
@@ -195,7 +195,7 @@ func (a *analyzer) addUncertainVertices() {
 func (a *analyzer) checkObservation(sibling *observation, source string) *vertex {
 	index, exists := a.findVertex(sibling.version)
 	if !exists {
-		a.reportViolation("%s lists %s, which no write explains", source, a.describeVersion(sibling.version))
+		a.reportViolation("%s lists %s, which no write matches", source, a.describeVersion(sibling.version))
 		return nil
 	}
 	known := &a.vertices[index]

@@ -104,7 +104,7 @@ func TestAnalysisTimesAndChecksWrites(t *testing.T) {
 			final:  listSiblings(0, b2, a1), expectedViolation: "which a later write superseded",
 		},
 		"a refused write that took effect": {
-			writes: []writeRecord{failWrite(b4, outcomeRefused)}, final: listSiblings(0, b4), expectedViolation: "no write explains",
+			writes: []writeRecord{failWrite(b4, outcomeRefused)}, final: listSiblings(0, b4), expectedViolation: "no write matches",
 		},
 		"a wrong value in an agreed event": {
 			writes: []writeRecord{commitWrite(a1, version{})}, events: []observation{{version: a1, value: 99}},

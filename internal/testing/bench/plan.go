@@ -35,10 +35,10 @@ func (s side) getTile() *tile { return s.overlap.tiles[s.index] }
 type route struct {
 	strip  *strip
 	member *member
-	// rate counts the writes that the schedule starts here, and not those of their rivals.
+	// rate counts the writes that the schedule starts here, and not those that race with them.
 	rate float64
-	// rival is the route of the write that races with this one, or nil for a private strip.
-	rival *route
+	// racingRoute is the route of the write that races with this one, or nil for a private strip.
+	racingRoute *route
 	// watched is where the write is timed. Its overlap is nil if the write is not timed.
 	watched          side
 	isBusiestOverlap bool
@@ -56,7 +56,7 @@ type route struct {
 type plan struct {
 	Workload
 	model *model
-	// raceProbability is the chance that a scheduled write to a shared strip brings a rival.
+	// raceProbability is the chance that a scheduled write to a shared strip brings a racing write.
 	raceProbability float64
 
 	// Key k is number k % KeysPerStrip of strips[k / KeysPerStrip].
@@ -282,7 +282,7 @@ func (c *cityPlan) getAnchor(s *strip) *tile {
 func (c *cityPlan) addRoutes(routes []*route) {
 	if len(routes) > 1 {
 		for index, r := range routes {
-			r.rival = routes[(index+1)%len(routes)]
+			r.racingRoute = routes[(index+1)%len(routes)]
 			r.rate /= 1 + c.getRaceProbability()
 		}
 	}

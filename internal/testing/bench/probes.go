@@ -75,8 +75,8 @@ func (f *floorProbes) sendProbes(ctx context.Context) {
 			return
 		}
 		f.sendProbe(r, scheduledAt)
-		if r.rival != nil && random.Float64() < f.raceProbability {
-			f.sendProbe(r.rival, scheduledAt)
+		if r.racingRoute != nil && random.Float64() < f.raceProbability {
+			f.sendProbe(r.racingRoute, scheduledAt)
 		}
 	}, func() {})
 }

@@ -66,7 +66,7 @@ func (s *Source) ListWatches() (sides []Side) {
 	return sides
 }
 
-// DrawWrites passes a write, and sometimes its rival, to send. It returns the time to the next draw.
+// DrawWrites passes a write, and sometimes its racing write, to send. It returns the time to the next draw.
 // Like the other draws, it requires a positive rate in the workload.
 func (s *Source) DrawWrites(send func(Write)) time.Duration {
 	s.writes.drawWrites(0)

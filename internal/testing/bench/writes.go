@@ -48,7 +48,7 @@ func newWriteSource(p *plan, index int) *writeSource {
 	return &writeSource{plan: p, random: p.newRandom(streamWrites, index), batches: make([][]plannedWrite, len(p.model.tiles))}
 }
 
-// drawWrites adds one write, and sometimes a rival that writes the same key at another tile.
+// drawWrites adds one write, and sometimes a racing write to the same key at another tile.
 func (s *writeSource) drawWrites(scheduledAt time.Duration) {
 	r := s.routes[s.routeSampler.drawIndex(s.random)]
 	if s.isIdle(r.border, scheduledAt) {
@@ -56,8 +56,8 @@ func (s *writeSource) drawWrites(scheduledAt time.Duration) {
 	}
 	key := r.firstKey + uint32(s.keyRanks.drawIndex(s.random))
 	s.addWrite(r, key, scheduledAt)
-	if r.rival != nil && s.random.Float64() < s.raceProbability {
-		s.addWrite(r.rival, key, scheduledAt)
+	if r.racingRoute != nil && s.random.Float64() < s.raceProbability {
+		s.addWrite(r.racingRoute, key, scheduledAt)
 	}
 }
 

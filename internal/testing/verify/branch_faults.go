@@ -14,8 +14,8 @@ import (
 //
 //	branch-a ---- line, siding ---- branch-b ---- line, spur ---- branch-c (depot)
 
-// maxBranchHoldDuration is how long the branch may keep one shape within a fault.
-const maxBranchHoldDuration = time.Second
+// maxBranchStepDuration is how long the branch may keep one shape within a fault.
+const maxBranchStepDuration = time.Second
 
 // branchParts is a set of the parts of the branch that a generation can omit.
 type branchParts uint8
@@ -107,7 +107,7 @@ func (i *injector) changeBranch(ctx context.Context, current *injection, steps .
 		}
 		// Names that return at once find their old cells still stored.
 		if omitted == 0 || current.random.IntN(2) == 0 {
-			workload.Sleep(ctx, chooseDuration(current.random, 0, maxBranchHoldDuration))
+			workload.Sleep(ctx, chooseDuration(current.random, 0, maxBranchStepDuration))
 		}
 	}
 	return nil

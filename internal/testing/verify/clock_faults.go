@@ -59,7 +59,7 @@ func (i *injector) freezeClock(ctx context.Context, current *injection) error {
 	if current.random.IntN(2) == 0 {
 		err = i.failNodesFor(ctx, current, localcluster.FaultFreeze, machine, minFailoverDuration, maxFailoverDuration)
 	} else {
-		i.holdCuts(ctx, current, addReverseCut(i.separateNodes(machine.Names())), minFailoverDuration)
+		i.applyCutsFor(ctx, current, addReverseCut(i.separateNodes(machine.Names())), minFailoverDuration)
 	}
 	return errors.Join(err, adjustClocks(machine, clock.Adjustment{Rate: 1}))
 }

@@ -77,7 +77,7 @@ func (i *injector) failOwners(ctx context.Context, current *injection, nodes loc
 	case 1:
 		return i.failNodesFor(ctx, current, localcluster.FaultFreeze, nodes, minFailoverDuration, maxFailoverDuration)
 	default:
-		i.holdCuts(ctx, current, chooseDirections(current, i.separateNodes(nodes.Names())), minFailoverDuration)
+		i.applyCutsFor(ctx, current, chooseDirections(current, i.separateNodes(nodes.Names())), minFailoverDuration)
 	}
 	return nil
 }
@@ -100,7 +100,7 @@ func (i *injector) failOverBorder(ctx context.Context, current *injection) error
 func (i *injector) deposeOwner(ctx context.Context, current *injection) error {
 	defer i.pauseNetworkFaults(ctx, current)()
 	owner, backups := i.workload.FindOwner(i.chooseTile(current))
-	i.holdCuts(ctx, current, chooseDirections(current, history.Cut{Senders: []string{owner}, Receivers: backups}), minFailoverDuration)
+	i.applyCutsFor(ctx, current, chooseDirections(current, history.Cut{Senders: []string{owner}, Receivers: backups}), minFailoverDuration)
 	return nil
 }
 

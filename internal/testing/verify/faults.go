@@ -28,7 +28,7 @@ type faultType struct {
 	kind            localcluster.FaultKind
 }
 
-// Process faults and network faults follow two independent schedules, so that they also strike together.
+// Process faults and network faults follow two independent schedules, so that they also coincide.
 var (
 	processFaults = []faultType{
 		{name: "kill", inject: (*injector).killNodes},
@@ -152,9 +152,9 @@ type injector struct {
 	wallClockSteps    []wallClockStep
 
 	// networkMutex is held during a network fault.
-	networkMutex  sync.Mutex
-	injectedNames sync.Map
-	isStuck       atomic.Bool
+	networkMutex      sync.Mutex
+	injectedNames     sync.Map
+	hasRecoveryFailed atomic.Bool
 	// verdictsEndAt is when the last node that a fault has made unhealthy must be healthy again.
 	verdictsEndAt atomic.Int64
 }
@@ -214,7 +214,7 @@ func (i *injector) run(ctx context.Context) {
 	group.Wait()
 	<-ctx.Done()
 	if err := i.undoWallClockSteps(); err != nil {
-		i.history.AppendEvent(history.Event{Stuck: err.Error()})
+		i.history.AppendEvent(history.Event{RecoveryFailure: err.Error()})
 	}
 }
 
@@ -244,8 +244,8 @@ func (i *injector) runSchedule(ctx context.Context, random *rand.Rand, faults []
 func (i *injector) injectOrReport(ctx context.Context, random *rand.Rand, fault faultType) bool {
 	err := i.injectFault(ctx, random, fault)
 	if err != nil {
-		i.isStuck.Store(true)
-		i.history.AppendEvent(history.Event{Stuck: fmt.Sprintf("fault %s: %v", fault.name, err)})
+		i.hasRecoveryFailed.Store(true)
+		i.history.AppendEvent(history.Event{RecoveryFailure: fmt.Sprintf("fault %s: %v", fault.name, err)})
 	}
 	return err == nil
 }

@@ -46,17 +46,17 @@ func addReverseCut(cut history.Cut) []history.Cut {
 }
 
 func (i *injector) partitionNetwork(ctx context.Context, current *injection) error {
-	i.holdCuts(ctx, current, addReverseCut(i.splitNodes(current, 0)), minCutDuration)
+	i.applyCutsFor(ctx, current, addReverseCut(i.splitNodes(current, 0)), minCutDuration)
 	return nil
 }
 
 func (i *injector) cutOneWay(ctx context.Context, current *injection) error {
-	i.holdCuts(ctx, current, []history.Cut{i.splitNodes(current, 0)}, minCutDuration)
+	i.applyCutsFor(ctx, current, []history.Cut{i.splitNodes(current, 0)}, minCutDuration)
 	return nil
 }
 
 func (i *injector) isolateNode(ctx context.Context, current *injection) error {
-	i.holdCuts(ctx, current, addReverseCut(i.splitNodes(current, 1)), minIsolationDuration)
+	i.applyCutsFor(ctx, current, addReverseCut(i.splitNodes(current, 1)), minIsolationDuration)
 	return nil
 }
 
@@ -69,7 +69,7 @@ func (i *injector) applyCuts(current *injection, cuts []history.Cut) (heal func(
 	return i.cluster.Network().Heal
 }
 
-func (i *injector) holdCuts(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
+func (i *injector) applyCutsFor(ctx context.Context, current *injection, cuts []history.Cut, minDuration time.Duration) {
 	defer i.applyCuts(current, cuts)()
 	if current.random.Float64() < longCutShare {
 		minDuration = longCutDuration

@@ -23,7 +23,7 @@ const (
 	// above the time that the checker allows for that.
 	minOutageDuration = 4500 * time.Millisecond
 	maxOutageDuration = 8500 * time.Millisecond
-	// interruptedRecoveryShare of the restarts are not waited for, so that the next fault strikes a recovery.
+	// interruptedRecoveryShare of the restarts are not waited for, so that the next fault interrupts a recovery.
 	interruptedRecoveryShare = 0.3
 
 	degradedLossProbability = 0.02

@@ -275,7 +275,7 @@ func (r *run) applyFaults(ctx context.Context, output *history.Writer) {
 		r.load.stopReaders()
 		r.injector.endWritesInPartition(ctx, r.load.stopWriters)
 	}
-	if r.injector.isEnabled(faultDeadMachine) && !r.injector.isStuck.Load() {
+	if r.injector.isEnabled(faultDeadMachine) && !r.injector.hasRecoveryFailed.Load() {
 		r.injector.injectOrReport(ctx, newRandom(r.options.Seed, streamDeadMachine), faultType{name: faultDeadMachine,
 			inject: func(i *injector, ctx context.Context, current *injection) error {
 				return i.keepMachineDead(ctx, current, func() {
@@ -300,7 +300,7 @@ func (r *run) readFinalState(ctx context.Context, output *history.Writer, areAll
 			return
 		}
 		if err := step(stepContext); err != nil && ctx.Err() == nil {
-			output.AppendEvent(history.Event{Stuck: fmt.Sprintf("after the faults ended: %v", err)})
+			output.AppendEvent(history.Event{RecoveryFailure: fmt.Sprintf("after the faults ended: %v", err)})
 		}
 	}
 	runPhase := func(phase history.Phase, steps ...func(context.Context)) {

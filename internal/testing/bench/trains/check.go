@@ -7,7 +7,7 @@ import (
 )
 
 // checkCell returns the number of t's steps that an agreed cell shows to have happened, at least. It returns
-// an error unless a step that was sent explains the cell. A cell without a version stands for a purge.
+// an error unless a step that was sent matches the cell. A cell without a version stands for a purge.
 func (l *line) checkCell(t *trip, border, tile int, cell *sheafv1.Cell) (stepCount int, err error) {
 	step, isExpectedValue := l.getLastStep(), true
 	switch {

@@ -133,8 +133,8 @@ func (c *checker) indexRecord(record *history.Record) {
 			}
 		case event.Skipped != nil:
 			c.report.SkippedFaults = append(c.report.SkippedFaults, *event.Skipped)
-		case event.Stuck != "":
-			c.addViolation(RuleRecovery, record, "%s", event.Stuck)
+		case event.RecoveryFailure != "":
+			c.addViolation(RuleRecovery, record, "%s", event.RecoveryFailure)
 		}
 	}
 }

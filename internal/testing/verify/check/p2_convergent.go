@@ -111,7 +111,7 @@ func (c *checker) checkFinalAgreement(side overlapSide, strip *model.Strip, conv
 	}
 }
 
-// checkOpaqueWrite explains a version that a read lists and no acknowledgement named: it must be a write
+// checkOpaqueWrite validates a version that a read lists and no acknowledgement named: it must be a write
 // with an unknown outcome, with that origin and value, that has not appeared under another version.
 func (c *checker) checkOpaqueWrite(record *history.Record, w *write) {
 	if w.key.foreign {
@@ -119,7 +119,7 @@ func (c *checker) checkOpaqueWrite(record *history.Record, w *write) {
 	}
 	c.countCase(RuleKnownWrite)
 	var ineffective *proposal
-	explained, sentAt := false, forever
+	isMatched, sentAt := false, forever
 	for _, proposed := range w.key.proposals {
 		if proposed.request.tile.Name != w.origin || proposed.value != w.value {
 			continue
@@ -128,11 +128,11 @@ func (c *checker) checkOpaqueWrite(record *history.Record, w *write) {
 		sentAt = min(sentAt, proposed.request.start)
 		if !c.mayTakeEffect(proposed.request, record.End) {
 			ineffective = proposed
-		} else if !explained && proposed.observed == nil {
-			proposed.observed, explained = w, true
+		} else if !isMatched && proposed.observed == nil {
+			proposed.observed, isMatched = w, true
 		}
 	}
-	if explained {
+	if isMatched {
 		w.sentAt = sentAt
 		return
 	}
@@ -140,10 +140,10 @@ func (c *checker) checkOpaqueWrite(record *history.Record, w *write) {
 		c.addViolation(RuleNoEffect, record, "%s lists %s (%s), whose request %s", w.key, w, w.value, ineffective.request.describeFailure())
 		return
 	}
-	c.addViolation(RuleKnownWrite, record, "%s lists %s (%s), which no request explains or which repeats a write under a second version", w.key, w, w.value)
+	c.addViolation(RuleKnownWrite, record, "%s lists %s (%s), which no request matches or which repeats a write under a second version", w.key, w, w.value)
 }
 
-// checkOpaqueCount explains the versions that appear in `supersedes` and that no acknowledgement named.
+// checkOpaqueCount validates the versions that appear in `supersedes` and that no acknowledgement named.
 func (c *checker) checkOpaqueCount(key *key, opaque siblings) {
 	if key.foreign || len(opaque) == 0 {
 		return
@@ -166,7 +166,7 @@ func (c *checker) checkOpaqueCount(key *key, opaque siblings) {
 	for _, w := range opaque {
 		c.countCase(RuleKnownWrite)
 		if available[w.origin]--; available[w.origin] < 0 {
-			c.addViolation(RuleKnownWrite, nil, "%s: a write supersedes %s, which no request explains", key, w)
+			c.addViolation(RuleKnownWrite, nil, "%s: a write supersedes %s, which no request matches", key, w)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func TestConvergent(t *testing.T) {
 			w.version = &sheafv1.Version{Timestamp: 9, Origin: west}
 			s.readLocal(west, newCell(w))
 		}},
-		{"the cluster does not recover", []Rule{RuleRecovery}, func(s *scenario) { s.addEvent(history.Event{Stuck: "not ready"}) }},
+		{"the cluster does not recover", []Rule{RuleRecovery}, func(s *scenario) { s.addEvent(history.Event{RecoveryFailure: "not ready"}) }},
 	})
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 )
 
-// rememberedSequences is the number of committed results that a tile keeps for each producer.
-const rememberedSequences = 128
+// retainedSequenceCount is the number of committed results that a tile keeps for each producer.
+const retainedSequenceCount = 128
 
 // checkRepeatedResult requires the retry of a committed request to return the first result.
 func (c *checker) checkRepeatedResult(record *history.Record, request *request, results []*sheafv1.WriteResult) {
@@ -86,9 +86,9 @@ func (c *checker) checkRefusedSequence(refusal *history.Record, refused *request
 	}
 	c.countCase(RuleSequence)
 	if refusal.Failure.Code == connect.CodeOutOfRange {
-		if !hasHigherCommits(rememberedSequences) {
+		if !hasHigherCommits(retainedSequenceCount) {
 			c.addViolation(RuleSequence, refusal, "sequence %d is out of range, but fewer than %d higher sequences can have committed",
-				refused.sequence, rememberedSequences)
+				refused.sequence, retainedSequenceCount)
 		}
 	} else if committed := findAcknowledged(groups[0]); committed != nil {
 		c.addViolation(RuleSequence, refusal, "sequence %d is reported as aborted, and was acknowledged at %v", refused.sequence, committed.acknowledgedAt)

@@ -121,8 +121,8 @@ type Event struct {
 	Phase   Phase         `json:"phase,omitempty"`
 	Fault   *Fault        `json:"fault,omitempty"`
 	Skipped *SkippedFault `json:"skipped,omitempty"`
-	// Stuck describes a cluster that did not recover from a fault, or a node that exited by itself.
-	Stuck string `json:"stuck,omitempty"`
+	// RecoveryFailure describes a cluster that did not recover from a fault, or a node that exited by itself.
+	RecoveryFailure string `json:"stuck,omitempty"`
 }
 
 // Fault is an injected fault. It had no effect outside its record's Start and End, and was certainly in

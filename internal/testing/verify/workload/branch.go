@@ -34,7 +34,7 @@ func (b *Branch) Run(ctx context.Context) {
 	w := b.Workload.Load()
 	group.Go(func() {
 		startAtRate(ctx, w.newRandom(), branchWritesPerSecond, func(random *rand.Rand) {
-			if current := b.Model.Load(); current != nil && (b.IsChanging.Load() || w.findQuietTime() == 0 && random.Float64() < idleWriteShare) {
+			if current := b.Model.Load(); current != nil && (b.IsChanging.Load() || w.findIdleTime() == 0 && random.Float64() < idleWriteShare) {
 				b.writeKey(ctx, random, current)
 			}
 		})

@@ -52,7 +52,7 @@ func (w *Workload) startBusiestWriters(ctx context.Context, group *sync.WaitGrou
 	}
 }
 
-// writeOnSchedule sends single anonymous writes. Unlike run, it never rests and makes up for lost time.
+// writeOnSchedule sends single anonymous writes. Unlike run, it is never idle and makes up for lost time.
 func (p *producer) writeOnSchedule(ctx context.Context, writesPerSecond float64) {
 	defer p.closeStream()
 	w := p.workload

@@ -47,7 +47,7 @@ func (w *Workload) extendKeys(next *model.Model, strip *model.Strip, firstField 
 	return keys
 }
 
-// chooseKey prefers low indexes, so that some keys are raced for and others rest long enough to be missed.
+// chooseKey prefers low indexes, so that some keys are raced for and others stay unchanged long enough to be missed.
 func (w *Workload) chooseKey(random *rand.Rand, target *target) *sheafv1.CellKey {
 	keys := w.keys[Choose(random, target.strips).Name]
 	return proto.CloneOf(keys[int(math.Pow(random.Float64(), 3)*float64(len(keys)))])

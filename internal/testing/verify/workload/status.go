@@ -77,10 +77,10 @@ func (w *Workload) surveyCluster(ctx context.Context, random *rand.Rand, passive
 }
 
 // runSurveys follows each report of a settled cluster with local reads, which expose a false one. A survey
-// brings every replica up to date, so there is none in the first half of each quietPeriod.
+// brings every replica up to date, so there is none in the first half of each idlePeriod.
 func (w *Workload) runSurveys(ctx context.Context, random *rand.Rand) {
 	for Sleep(ctx, surveyInterval) {
-		if w.history.Now()%quietPeriod < quietPeriod/2 {
+		if w.history.Now()%idlePeriod < idlePeriod/2 {
 			continue
 		}
 		client := w.chooseLiveNode(random)

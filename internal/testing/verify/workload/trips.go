@@ -13,7 +13,7 @@ import (
 )
 
 // A trip is a key that is created, handed from tile to tile along a strip, and deleted. Trips reuse their keys
-// after random rests, so that some begin during a purge and others long after it.
+// after random delays, so that some begin during a purge and others long after it.
 const (
 	// tripsPerWrite is the rate of trips relative to Options.WritesPerSecond.
 	tripsPerWrite   = 0.08
@@ -48,7 +48,7 @@ func (w *Workload) runTrip(ctx context.Context, random *rand.Rand, target *targe
 	keys := w.tripKeys[strip.Name]
 	key := keys[int(math.Pow(random.Float64(), 2)*float64(len(keys)))]
 	stepCount := 2 + random.IntN(maxTripSteps-1)
-	for step := 0; step < stepCount && w.findQuietTime() == 0; step++ {
+	for step := 0; step < stepCount && w.findIdleTime() == 0; step++ {
 		write := &sheafv1.Write{Strip: key.GetStrip(), Field: key.GetField(), Key: key.GetKey()}
 		if write.Delete = step == stepCount-1 && random.Float64() >= abandonedShare; !write.GetDelete() {
 			write.Value = w.createValue(random, w.model.Fields[key.GetField()], false)

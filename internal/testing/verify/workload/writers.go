@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// Writers rest for quietDuration in every quietPeriod, so that the cluster can be reported as settled.
-	quietPeriod   = 5 * time.Second
-	quietDuration = 700 * time.Millisecond
+	// Writers are idle for idleDuration in every idlePeriod, so that the cluster can be reported as settled.
+	idlePeriod   = 5 * time.Second
+	idleDuration = 700 * time.Millisecond
 	// maxPipelined is the most requests that a stream has in flight.
 	maxPipelined = 12
-	// maxRemembered exceeds the 128 results that a tile keeps, so that some late retries are out of range.
-	maxRemembered = 200
+	// maxRetainedCount exceeds the 128 results that a tile keeps, so that some late retries are out of range.
+	maxRetainedCount = 200
 	// maxUnresolved stops new requests while this many have an unknown outcome, so that each retry stays
 	// among the 128 results that a tile keeps.
 	maxUnresolved = 48
@@ -50,17 +50,17 @@ type producer struct {
 	random   *rand.Rand
 	id       string
 	sequence uint64
-	// remembered holds recent requests for late retries, acknowledged those of them that committed, and
+	// retained holds recent requests for late retries, acknowledged those of them that committed, and
 	// unresolved those with an unknown outcome.
-	remembered, acknowledged, unresolved []*sheafv1.WriteRequest
-	stream                               *writeStream
+	retained, acknowledged, unresolved []*sheafv1.WriteRequest
+	stream                             *writeStream
 }
 
 func (p *producer) run(ctx, readContext context.Context) {
 	writesPerSecond := p.workload.options.WritesPerSecond / float64(len(p.workload.producers))
 	if p.style == styleAnonymous {
 		startAtRate(ctx, p.random, writesPerSecond, func(random *rand.Rand) {
-			if p.workload.findQuietTime() == 0 {
+			if p.workload.findIdleTime() == 0 {
 				(&producer{workload: p.workload, target: p.target, random: random}).sendRequests(ctx, readContext)
 			}
 		})
@@ -68,14 +68,14 @@ func (p *producer) run(ctx, readContext context.Context) {
 	}
 	defer p.closeStream()
 	repeatAtRate(ctx, p.random, writesPerSecond, func() int {
-		Sleep(ctx, p.workload.findQuietTime())
+		Sleep(ctx, p.workload.findIdleTime())
 		return p.sendRequests(ctx, readContext)
 	})
 }
 
-// findQuietTime returns how long the writers must still rest.
-func (w *Workload) findQuietTime() time.Duration {
-	if remaining := quietPeriod - w.history.Now()%quietPeriod; remaining < quietDuration {
+// findIdleTime returns how long the writers must still be idle.
+func (w *Workload) findIdleTime() time.Duration {
+	if remaining := idlePeriod - w.history.Now()%idlePeriod; remaining < idleDuration {
 		return remaining
 	}
 	return 0
@@ -111,8 +111,8 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 	if len(p.unresolved) >= maxUnresolved || len(p.unresolved) > 0 && p.random.IntN(2) == 0 {
 		return Choose(p.random, p.unresolved)
 	}
-	if len(p.remembered) > 0 && p.random.Float64() < lateRetryShare {
-		return Choose(p.random, p.remembered)
+	if len(p.retained) > 0 && p.random.Float64() < lateRetryShare {
+		return Choose(p.random, p.retained)
 	}
 	request := &sheafv1.WriteRequest{Tile: p.target.Name, Writes: p.workload.createWrites(p.random, p.target)}
 	if len(p.acknowledged) > 0 && p.random.Float64() < reusedSequenceShare {
@@ -130,13 +130,13 @@ func (p *producer) chooseRequest(ctx context.Context) *sheafv1.WriteRequest {
 	if p.style != styleAnonymous {
 		p.sequence += 1 + p.random.Uint64N(2)
 		request.ProducerId, request.Sequence = p.id, new(p.sequence)
-		p.remembered = appendRemembered(p.remembered, request)
+		p.retained = appendRetained(p.retained, request)
 	}
 	return request
 }
 
-func appendRemembered(requests []*sheafv1.WriteRequest, request *sheafv1.WriteRequest) []*sheafv1.WriteRequest {
-	return append(requests[max(0, len(requests)+1-maxRemembered):], request)
+func appendRetained(requests []*sheafv1.WriteRequest, request *sheafv1.WriteRequest) []*sheafv1.WriteRequest {
+	return append(requests[max(0, len(requests)+1-maxRetainedCount):], request)
 }
 
 // reuseSequence gives request the sequence of an earlier one, as a gateway does that has lost its counter. If
@@ -145,10 +145,10 @@ func (p *producer) reuseSequence(request *sheafv1.WriteRequest) {
 	var earlier *sheafv1.WriteRequest
 	switch choice := p.random.IntN(4); choice {
 	case 0:
-		earlier = Choose(p.random, p.remembered)
+		earlier = Choose(p.random, p.retained)
 	case 1:
 		// This request may still be in flight.
-		earlier = p.remembered[len(p.remembered)-1]
+		earlier = p.retained[len(p.retained)-1]
 	default:
 		earlier = Choose(p.random, p.acknowledged)
 		request.Writes = proto.CloneOf(earlier).GetWrites()
@@ -183,7 +183,7 @@ func (p *producer) send(ctx context.Context, request *sheafv1.WriteRequest) *his
 
 func (p *producer) noteOutcome(request *sheafv1.WriteRequest, failure *history.Failure) {
 	if failure == nil && request.GetProducerId() != "" {
-		p.acknowledged = appendRemembered(p.acknowledged, request)
+		p.acknowledged = appendRetained(p.acknowledged, request)
 	}
 	index := slices.Index(p.unresolved, request)
 	isUnknown := failure != nil && !failure.Refused

@@ -8,8 +8,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// lazyTimeout is how long a cell may wait for its broadcast before the overlap compares digests. It bounds
-// the time for which a tile that missed the broadcast differs. The follower waits half as long again, so
+// lazyTimeout is how long a contended cell may wait for its collector before the overlap compares digests. It bounds
+// the time for which a tile that the collector has missed differs. The follower waits half as long again, so
 // that one exchange serves both sides.
 const lazyTimeout = 400 * time.Millisecond
 
@@ -92,14 +92,15 @@ func (t *Tile) Remove() {
 
 // Join joins a durable update into its cell, and adds a change to the backlog of each overlap that
 // carries the cell. isLazy says that a broadcast is delivering it, so that it waits for the overlap's
-// next message or lazyTimeout. An earlier comparison would double the cost of a write (journal/mixing.md).
+// next message or probe. An earlier comparison would double the cost of a write (journal/mixing.md).
 func (t *Tile) Join(update section.Update, isLazy bool) { t.join(update, nil, isLazy) }
 
 func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
-	isLazy = isLazy || c.Strip.IsContended(c, now)
+	isContended := c.Strip.IsContended(c, now)
+	isLazy = isLazy || isContended
 	for _, index := range c.Strip.OverlapIndexes {
 		switch e := t.Edges[index]; {
 		case e == source && c.Register() == update.Register:
@@ -111,9 +112,9 @@ func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 			e.backlog.Add(c, previous, isLazy, now)
 			e.hasUnsentCells = e.hasUnsentCells || !isLazy
 			e.touch()
-			if isLazy && e.Overlap.IsCoordinator {
+			if isContended && e.Overlap.IsCoordinator {
 				e.lazyTimer.SetNoLaterThan(now + lazyTimeout)
-			} else if isLazy {
+			} else if isContended {
 				e.lazyTimer.SetNoLaterThan(now + lazyTimeout*3/2)
 			}
 		}

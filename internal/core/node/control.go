@@ -61,6 +61,9 @@ func (s *ownedState) Deactivate() {
 func (s *ownedState) PrepareSend(bool) {}
 func (s *ownedState) PrepareHandover() {}
 
+// PrepareHeartbeat implements replication.StateMachine.
+func (s *ownedState) PrepareHeartbeat() {}
+
 // Control submits a command.
 func (n *Node) Control(request *ControlRequest) {
 	if n.controller == nil {

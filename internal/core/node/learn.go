@@ -109,6 +109,14 @@ func (n *relay) GetStrip(strip *topology.LocalStrip) *section.Strip {
 
 func (n *relay) LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool {
 	t := n.getTile(strip)
+	if t.deferBroadcast(strip, updates) {
+		done()
+		return true
+	}
+	return t.learnBroadcast(updates, done)
+}
+
+func (t *ownedTile) learnBroadcast(updates []section.Update, done func()) bool {
 	return t.learn(nil, updates, func() {
 		for _, update := range updates {
 			t.edges.Join(update, true)
@@ -134,6 +142,7 @@ func (n *relay) FallBack(updates []section.Update) {
 		if t == nil {
 			return
 		}
+		t.commitDeferredBroadcasts()
 		if commit := t.findCellCommit(update); commit != nil {
 			commit.actions = append(commit.actions, func() { t.edges.Promote(update.Cell) })
 		} else {

@@ -17,6 +17,9 @@ type pendingRead struct {
 	isDecided, isConfirmed bool
 	timer                  timer.Timer
 	done                   func()
+	// delayTimer is armed while the rounds, which delayedRounds begins, wait for the commit of deferred broadcasts.
+	delayTimer    timer.Timer
+	delayedRounds []func()
 }
 
 func (c Consistency) accepts(position uint64) bool {
@@ -28,10 +31,28 @@ func (r *pendingRead) begin(t *ownedTile, consistency Consistency, timeout time.
 	r.tile, r.consistency, r.pendingCount, r.done = t, consistency, 2, done
 	t.requestCount++
 	t.Confirm(r.decide)
+	if t.markRead(); t.deferred.pendingCount > 0 {
+		r.pendingCount++
+		t.node.clock.Init(&r.delayTimer, r.beginDelayedRounds)
+		r.delayTimer.SetAfter(timeout / 2)
+		t.AfterCommit(finishFunc(func(error) {
+			if r.delayTimer.IsArmed() {
+				r.beginDelayedRounds()
+			}
+		}))
+	}
 	if consistency.accepts(t.CommitEnd()) {
 		t.node.clock.Init(&r.timer, func() { r.decide(false) })
 		r.timer.SetAfter(timeout)
 	}
+}
+
+func (r *pendingRead) beginDelayedRounds() {
+	r.delayTimer.Stop()
+	for index := 0; r.tile.isActive && index < len(r.delayedRounds); index++ {
+		r.delayedRounds[index]()
+	}
+	r.completeOne()
 }
 
 func (r *pendingRead) decide(isConfirmed bool) {
@@ -43,6 +64,11 @@ func (r *pendingRead) decide(isConfirmed bool) {
 }
 
 func (r *pendingRead) readEdge(edge *agreement.Edge, timeout time.Duration, result *agreement.Outcome) {
+	if clock := &r.tile.node.clock; r.delayTimer.IsArmed() {
+		deadline := clock.Now + timeout
+		r.delayedRounds = append(r.delayedRounds, func() { r.readEdge(edge, max(deadline-clock.Now, 0), result) })
+		return
+	}
 	r.pendingCount++
 	edge.Read(timeout, func(outcome *agreement.Outcome) {
 		*result = *outcome

@@ -21,6 +21,7 @@ type ownedTile struct {
 	learnedLog
 	staleStrips
 	shown     shownCells
+	deferred  deferredBroadcasts
 	departure departure
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
@@ -49,6 +50,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.resumptionTimer.SetAfter(resumptionDuration)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.edges = n.engine.AddTile(t.section, t)
+	n.clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
@@ -67,6 +69,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 // PrepareSend implements replication.StateMachine.
 func (t *ownedTile) PrepareSend(hasRecords bool) {
 	if hasRecords {
+		t.commitDeferredBroadcasts()
 		t.addLearnedCells()
 	}
 	t.snapshotter.advance()
@@ -75,6 +78,7 @@ func (t *ownedTile) PrepareSend(hasRecords bool) {
 // PrepareHandover implements replication.StateMachine.
 func (t *ownedTile) PrepareHandover() {
 	t.isHandingOver = true
+	t.commitDeferredBroadcasts()
 	t.sealStrips()
 }
 
@@ -100,6 +104,7 @@ func (t *ownedTile) Deactivate() {
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
 	t.holdTimer.Stop()
+	t.deferred.timer.Stop()
 	t.purger.Stop()
 	t.departure.timer.Stop()
 }

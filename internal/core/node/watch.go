@@ -56,6 +56,7 @@ func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
 	if t == nil {
 		return nil, n.newNotOwnerError(request.Tile)
 	}
+	t.markRead()
 	heartbeatInterval := max(request.HeartbeatInterval, time.Millisecond)
 	w := &Watch{node: n, tile: t, request: request, checksPerHeartbeat: int((heartbeatInterval-1)/agreement.MaxCheckInterval) + 1}
 	w.checkInterval = heartbeatInterval / time.Duration(w.checksPerHeartbeat)

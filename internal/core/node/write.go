@@ -53,6 +53,7 @@ func (n *Node) Write(request *WriteRequest) {
 
 func (t *ownedTile) write(request *WriteRequest) {
 	t.requestCount++
+	t.commitDeferredBroadcasts()
 	if t.answerRetry(request) {
 		return
 	}
@@ -97,7 +98,7 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.HasPrecondition {
-			if register := getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(write.Strip, register, write.Precondition) {
+			if register := t.getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(write.Strip, register, write.Precondition) {
 				return newRefusal(CodeFailedPrecondition, "writes[%d]: key %q has the versions %v, which the precondition does not name exactly",
 					index, write.Name, describeSiblings(write.Key, register))
 			}
@@ -119,11 +120,14 @@ func (t *ownedTile) checkDefined(request *WriteRequest) *Error {
 	return nil
 }
 
-// getAcceptedRegister returns what a new write to c supersedes: its committed and pending writes.
-func getAcceptedRegister(c *section.Cell) cell.Register {
+// getAcceptedRegister returns what a new write to c supersedes: its committed and pending writes, and the broadcasts
+// that it would show if they had not been deferred. Their records precede that of the write.
+func (t *ownedTile) getAcceptedRegister(c *section.Cell) cell.Register {
 	switch {
 	case c == nil:
 		return ""
+	case t.deferred.pendingCount > 0:
+		return cell.Join(cell.Join(c.Pending, t.pendingCells[c].register), c.Register())
 	case c.PendingCount == 0:
 		return c.Register()
 	}
@@ -162,7 +166,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 		if c == nil {
 			c = t.section.Strips[write.Strip.Index].CreateCell(t.findField(write.Key), n.key)
 		}
-		previous := getAcceptedRegister(c)
+		previous := t.getAcceptedRegister(c)
 		delta, version := previous.Write(c.Strip.Origin, max(n.clock.Wall, t.purger.GetMinTimestamp(c.Strip)), write.Value)
 		if c.IsUnlogged && c.Strip.CountOrigins() > 2 {
 			// The log may list a third origin's write as live, which only the unlogged write has superseded.

@@ -72,3 +72,18 @@ func (c *contact) sendLazyRecords() {
 	clear(c.lazy)
 	c.lazy = c.lazy[:0]
 }
+
+// replaceHeartbeat makes the next Flush send the appends that can wait, and reports whether there are any.
+func (c *contact) replaceHeartbeat() (hasAppends bool) {
+	for _, b := range c.backups {
+		o := b.owner
+		if b == o.primary && o.phase == ownerServing {
+			o.machine.PrepareHeartbeat()
+		}
+		if b.isCurrent() && len(b.inFlight) == 0 && (b.next < o.log.log.end || b.sentCommitEnd < o.log.commitEnd) {
+			b.markDue()
+			hasAppends = true
+		}
+	}
+	return hasAppends
+}

@@ -52,6 +52,14 @@ func (c *contact) suspect() {
 }
 
 func (c *contact) beginProbing() {
+	c.awaitAnswer()
+	if c.missCount == 0 && c.probeStamp <= c.grant.Stamp || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.probeStamp) {
+		c.sendProbe()
+	}
+}
+
+// awaitAnswer makes the node suspected until it answers a request.
+func (c *contact) awaitAnswer() {
 	c.probeUntil = c.host.Clock.Now + interestDuration
 	if c.state == contactAlive {
 		c.state = contactSuspected
@@ -59,9 +67,6 @@ func (c *contact) beginProbing() {
 	}
 	if c.state == contactSuspected {
 		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getProbeInterval())
-	}
-	if c.missCount == 0 && c.probeStamp <= c.grant.Stamp || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.probeStamp) {
-		c.sendProbe()
 	}
 }
 
@@ -217,7 +222,12 @@ func (c *contact) checkIdle() {
 	// The margin lets the heartbeats to several nodes share a wake-up.
 	if dueAt <= now+interval/8 {
 		isHeartbeat := c.state == contactAlive && len(c.backups) > 0
-		if c.beginProbing(); isHeartbeat {
+		if isHeartbeat && c.replaceHeartbeat() {
+			c.awaitAnswer()
+		} else {
+			c.beginProbing()
+		}
+		if isHeartbeat {
 			// Nothing waits for the reply, so a round trip above the probe interval costs no second probe.
 			c.probeTimer.SetAfter(max(c.getProbeInterval(), 2*c.roundTrip.GetTimeout(0)))
 		}

@@ -218,4 +218,5 @@ func (n *testNode) Load(records []byte) error {
 func (n *testNode) Activate(owner *Owner) { n.owner = owner }
 func (n *testNode) Deactivate()           { n.owner = nil }
 func (n *testNode) PrepareSend(bool)      {}
+func (n *testNode) PrepareHeartbeat()     {}
 func (n *testNode) PrepareHandover()      {}

@@ -32,6 +32,8 @@ type StateMachine interface {
 	// PrepareSend may call Append. It runs after each change of the log or its replicas. hasRecords reports
 	// that records are about to leave anyway.
 	PrepareSend(hasRecords bool)
+	// PrepareHeartbeat may call Append. The records then leave in place of a heartbeat.
+	PrepareHeartbeat()
 	// PrepareHandover may call Append for the last time.
 	PrepareHandover()
 	// Deactivate follows Activate. Every pending record and confirmation then fails.

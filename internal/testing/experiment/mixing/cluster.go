@@ -9,7 +9,7 @@ type cluster interface {
 	waitUntil(deadline time.Duration) error
 	// startWrite sends a position to a tile. A failure is returned by a later waitUntil.
 	startWrite(tile int, key string, position int64)
-	// observe reports to tracker the writes that reach the live tiles from now on.
+	// observe watches the live tiles, and reports to tracker the writes that reach them from now on.
 	observe(tracker *tracker) error
 	// readCell returns the tile's local state of a key.
 	readCell(tile int, key string) (cellState, error)

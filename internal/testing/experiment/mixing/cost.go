@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
@@ -136,12 +135,7 @@ func (c *watchedCity) startWatches(file *topology.File) {
 		overlapsByTile[tile] = append(overlapsByTile[tile], c.cluster.GetOwner(tile).Local.TilesByName[tile].OverlapsByName[overlap.Name])
 	}
 	for _, tile := range slices.Sorted(maps.Keys(overlapsByTile)) {
-		request := &node.WatchRequest{Tile: overlapsByTile[tile][0].Tile, Overlaps: overlapsByTile[tile], Timeout: watchTimeout, HeartbeatInterval: agreement.MaxCheckInterval, Sink: c}
-		c.cluster.GetOwner(tile).Submit(func(machine *node.Node) {
-			if _, err := machine.StartWatch(request); err != nil {
-				c.cluster.Failf("watching tile %q: %w", tile, err)
-			}
-		})
+		submitWatch(c.cluster, c.cluster.GetOwner(tile), overlapsByTile[tile], c)
 	}
 }
 

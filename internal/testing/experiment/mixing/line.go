@@ -134,3 +134,8 @@ func (l *line) listLinks(edges []sheaf.Edge) map[nodePair]bool {
 	}
 	return links
 }
+
+// getWatchedOverlap returns the name of the overlap through which a tile is watched.
+func (l *line) getWatchedOverlap(tile int) string {
+	return l.file.Overlaps[min(tile&^1, len(l.file.Overlaps)-1)].Name
+}

@@ -29,23 +29,18 @@ func runScenario(t *testing.T, name string, options Options) *Result {
 	return result
 }
 
-// isWithinMessageLimits allows each tile a broadcast, a commit, and the acknowledgements of both. An isolated
-// write shares nothing with others, so it also costs a digest comparison, and one late append to each backup.
-func isWithinMessageLimits(r *Result) bool {
-	maxOverlap, maxReplication := 0.3, 2.0
-	if r.Scenario == "isolated" {
-		maxOverlap, maxReplication = 2, 5.1
-	}
-	actual := r.MessagesPerTile
-	return actual.Broadcast > 1.9 && actual.Broadcast <= 2 && actual.Overlap <= maxOverlap && actual.Replication+actual.Ping <= maxReplication
-}
-
 // The times in this test are simulated, so they do not depend on the machine.
 func TestSimulatedTargets(t *testing.T) {
 	const tileCount, expectedHopCount = 64, 3
+	isWithinMessageLimit := func(r *Result) bool { return r.MessagesPerTile.Broadcast > 1.9 && r.MessagesPerTile.GetTotal() <= 3 }
 	checks := map[string]func(*Result) bool{
-		"isolated":  isWithinMessageLimits,
-		"sustained": isWithinMessageLimits,
+		"isolated":  isWithinMessageLimit,
+		"sustained": isWithinMessageLimit,
+		// A watched tile adds a commit to its broadcast. Two tiles share one watched overlap, and both need a round on it.
+		"watched": func(r *Result) bool {
+			actual := r.MessagesPerTile
+			return actual.Broadcast > 1.9 && actual.GetTotal()-actual.Overlap <= 4 && actual.Overlap <= 2
+		},
 		"healthy": func(r *Result) bool {
 			return r.MaxHopCount == expectedHopCount && r.GetLatency(1) < 15*time.Millisecond
 		},
@@ -72,8 +67,8 @@ func TestSimulatedTargets(t *testing.T) {
 func TestSharedMachinesAddNoMessages(t *testing.T) {
 	options := Options{Layout: Layout{Shape: generate.ShapeCorridor, TileCount: 64, TilesPerMachine: 4, Seed: 1}, WriteCount: 40, WritesPerSecond: 20}
 	for _, name := range []string{"isolated", "sustained"} {
-		if result := runScenario(t, name, options); !isWithinMessageLimits(result) {
-			t.Errorf("the result is %v, expected the limits of a machine for each tile", result)
+		if result := runScenario(t, name, options); result.MessagesPerTile.GetTotal() > 2.3 {
+			t.Errorf("the result is %v, expected learned cells to leave with the heartbeats", result)
 		}
 	}
 }

@@ -102,8 +102,7 @@ func (c *processCluster) observe(tracker *tracker) error {
 			continue
 		}
 		watchCount++
-		overlap := file.Overlaps[min(tile&^1, len(file.Overlaps)-1)].Name
-		request := &sheafv1.WatchRequest{Tile: file.Tiles[tile].Name, Overlaps: []string{overlap}, TimeoutMs: uint32(watchTimeout.Milliseconds())}
+		request := &sheafv1.WatchRequest{Tile: file.Tiles[tile].Name, Overlaps: []string{c.line.getWatchedOverlap(tile)}, TimeoutMs: uint32(watchTimeout.Milliseconds())}
 		reportSnapshot := sync.OnceFunc(func() { snapshots <- struct{}{} })
 		c.watches.Go(func() {
 			c.fail(c.client.Watch(c.ctx, request, func(event *sheafv1.WatchEvent) error {

@@ -1,6 +1,7 @@
 package mixing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -36,6 +37,12 @@ type Scenario struct {
 var scenarios = []Scenario{
 	{Name: "isolated", run: func(r *run) error { return r.measureMessages(isolatedWriteCount, isolatedSpacing) }},
 	{Name: "sustained", run: func(r *run) error { return r.measureMessages(r.options.WriteCount, r.options.getSpacing()) }},
+	{Name: "watched", run: func(r *run) error {
+		if err := r.watchTiles(); err != nil {
+			return err
+		}
+		return r.measureMessages(r.options.WriteCount, r.options.getSpacing())
+	}},
 	{Name: "healthy", run: func(r *run) error { return r.timeWrites(r.options.WriteCount) }},
 	{Name: "dead-relays", run: (*run).timeWritesWithDeadRelays},
 	{Name: "no-shortcuts", restrictsLinks: true, run: func(r *run) error {
@@ -63,6 +70,11 @@ func FindScenario(name string) (Scenario, error) {
 		return Scenario{}, fmt.Errorf("scenario is %q, expected one of %q", name, ListScenarioNames())
 	}
 	return scenarios[index], nil
+}
+
+// watchTiles makes every tile commit each broadcast at once.
+func (r *run) watchTiles() error {
+	return cmp.Or(r.observe(newTracker(r.line, r.isDead)), r.wait(warmUpDuration))
 }
 
 // measureMessages counts what the writes add to the traffic of an idle line. The window is a whole
@@ -104,6 +116,9 @@ func (r *run) timeWritesWithDeadRelays() error {
 func (r *run) resolveConflicts() error {
 	const key = "contested"
 	writers, outcome := r.origins[:min(conflictingTileCount, len(r.origins))], new(ConflictOutcome)
+	if err := r.watchTiles(); err != nil {
+		return err
+	}
 	r.restrictLinks(r.line.listLinks(nil))
 	for _, tile := range writers {
 		r.startWrite(tile, key, r.random.Int64N(maxPosition))

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -55,6 +56,22 @@ func submitWrite(cluster *sim.Cluster, owner *sim.Node, key node.Key, value cell
 	})
 }
 
+func submitWatch(cluster *sim.Cluster, owner *sim.Node, overlaps []*topology.LocalOverlap, sink node.WatchSink) {
+	request := &node.WatchRequest{Tile: overlaps[0].Tile, Overlaps: overlaps, Timeout: watchTimeout, HeartbeatInterval: agreement.MaxCheckInterval, Sink: sink}
+	owner.Submit(func(machine *node.Node) {
+		if _, err := machine.StartWatch(request); err != nil {
+			cluster.Failf("watching tile %q: %w", request.Tile.Name, err)
+		}
+	})
+}
+
+// discardingSink is a node.WatchSink that ignores its events.
+type discardingSink struct{}
+
+func (discardingSink) IsFull() bool            { return false }
+func (discardingSink) End(error)               {}
+func (discardingSink) Deliver(node.WatchEvent) {}
+
 func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, disablesShortcuts bool) (*simulatedCluster, error) {
 	options.Configure = func(config *node.Config) { config.DisableShortcuts = disablesShortcuts }
 	cluster, err := startSimulation(l.file, options)
@@ -75,7 +92,7 @@ func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, di
 // countDatagram counts each message of a datagram.
 func (c *simulatedCluster) countDatagram(_ *sim.Node, datagram wire.Datagram) {
 	_, frames, _ := wire.DecodeHeader(datagram.Payload)
-	_ = codec.VisitFrames(frames, func(frame []byte) error {
+	_ = link.VisitMessages(frames, nil, func(frame []byte) error {
 		switch messageType := wire.MessageType(frame[0]); {
 		case messageType == wire.TypeBroadcast || messageType == wire.TypeBroadcastAck:
 			c.counts.Broadcast++
@@ -111,8 +128,14 @@ func (c *simulatedCluster) startWrite(tile int, name string, position int64) {
 	submitWrite(c.cluster, c.getOwner(tile), c.resolveKey(tile, name), cell.NewInteger(position))
 }
 
-// observe reads a node's tiles after each datagram and each fsync, which are what can change them.
+// observe watches every live tile, and reads a node's tiles after each datagram and each fsync, which are what can change them.
 func (c *simulatedCluster) observe(tracker *tracker) error {
+	for tile, spec := range c.line.file.Tiles {
+		if owner := c.getOwner(tile); !tracker.isDead[tile] {
+			overlap := owner.Local.TilesByName[spec.Name].OverlapsByName[c.line.getWatchedOverlap(tile)]
+			submitWatch(c.cluster, owner, []*topology.LocalOverlap{overlap}, discardingSink{})
+		}
+	}
 	inspectNode := func(n *sim.Node) {
 		c.cluster.Schedule(0, func() {
 			for _, tile := range c.tilesByOwner[n] {

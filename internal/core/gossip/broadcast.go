@@ -42,6 +42,8 @@ type Relay interface {
 	GetStrip(*topology.LocalStrip) *section.Strip
 	// LearnBroadcast joins updates once they have committed and then calls done. It reports whether it accepted them.
 	LearnBroadcast(strip *section.Strip, updates []section.Update, done func()) bool
+	// LearnHint joins updates from the neighbour source once they have committed.
+	LearnHint(strip *section.Strip, updates []section.Update, source cell.TileID)
 	// FindReaders reports whether an overlap of strip with a tile of peer is read or watched on this
 	// node's side, and whether on either side. A change of the strip then starts a round on it.
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
@@ -263,6 +265,10 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	_, delaysAck := b.relay.FindReaders(strip, sender.ID)
 	if err != nil {
 		return err
+	}
+	if message.Kind == wire.BroadcastHint {
+		b.relay.LearnHint(strip, updates, strip.Members[message.Root].Tile)
+		return nil
 	}
 	if updates = b.withholdContended(&message, updates); len(updates) == 0 {
 		b.acknowledge(sender, id, false)

@@ -7,12 +7,27 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Learn implements agreement.Owner.
 func (t *ownedTile) Learn(source *agreement.Edge, updates []section.Update, done func()) {
+	t.learnFromNeighbour(source.Overlap.NeighbourID, source, updates, done)
+}
+
+// maxHintCount is the size of the largest message whose cells are passed on as hints. A larger one belongs to a repair.
+const maxHintCount = 16
+
+// learnFromNeighbour is learn, and sends hints of the cells whose commit it begins if the node uses no shortcuts.
+func (t *ownedTile) learnFromNeighbour(neighbour cell.TileID, source *agreement.Edge, updates []section.Update, done func()) {
+	if !t.node.config.DisableShortcuts || len(updates) > maxHintCount {
+		t.learn(source, updates, done)
+		return
+	}
+	hints := slices.DeleteFunc(slices.Clone(updates), func(update section.Update) bool { return t.findCellCommit(update) != nil })
 	t.learn(source, updates, done)
+	t.node.broadcaster.SendHints(slices.DeleteFunc(hints, func(update section.Update) bool { return t.findCellCommit(update) == nil }), neighbour)
 }
 
 // learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
@@ -122,6 +137,15 @@ func (t *ownedTile) learnBroadcast(updates []section.Update, done func()) bool {
 			t.edges.Join(update, true)
 		}
 		done()
+	})
+}
+
+func (n *relay) LearnHint(strip *section.Strip, updates []section.Update, source cell.TileID) {
+	t := n.getTile(strip)
+	t.learnFromNeighbour(source, nil, updates, func() {
+		for _, update := range updates {
+			t.edges.Join(update, false)
+		}
 	})
 }
 

@@ -73,17 +73,17 @@ func (c *contact) sendLazyRecords() {
 	c.lazy = c.lazy[:0]
 }
 
-// replaceHeartbeat makes the next Flush send the appends that can wait, and reports whether there are any.
+// replaceHeartbeat makes the next Flush send the appends that would leave before the next heartbeat, and reports whether there are any.
 func (c *contact) replaceHeartbeat() (hasAppends bool) {
+	if c.lazyTimer.IsArmed() && -c.lazyTimer.Lateness() <= c.host.HeartbeatInterval {
+		c.lazyTimer.Stop()
+		c.sendLazyRecords()
+	}
 	for _, b := range c.backups {
-		o := b.owner
-		if b == o.primary && o.phase == ownerServing {
+		if o := b.owner; b == o.primary && o.phase == ownerServing {
 			o.machine.PrepareHeartbeat()
 		}
-		if b.isCurrent() && len(b.inFlight) == 0 && (b.next < o.log.log.end || b.sentCommitEnd < o.log.commitEnd) {
-			b.markDue()
-			hasAppends = true
-		}
+		hasAppends = hasAppends || b.isCurrent() && len(b.inFlight) == 0 && (b.isDue || b.isEager() && b.next < b.owner.log.log.end)
 	}
 	return hasAppends
 }

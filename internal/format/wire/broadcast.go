@@ -25,6 +25,8 @@ const (
 	BroadcastReport
 	// BroadcastMerged is the join of reports. It is always learned and forwarded.
 	BroadcastMerged
+	// BroadcastHint brings cells that Root, a neighbour, has yet to commit. It is not acknowledged.
+	BroadcastHint
 )
 
 // Broadcast carries committed writes of a wide strip down its tree. The same encoding without Cells
@@ -50,7 +52,7 @@ func (m *Broadcast) Append(buffer []byte, messageType MessageType) []byte {
 func (m *Broadcast) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.BroadcastID = BroadcastID{d.ReadFixed(), d.ReadFixed(), uint32(d.ReadVarint()), uint32(d.ReadVarint())}
-	if m.Kind, m.HopCount, m.Cells = BroadcastKind(d.ReadUint8()), d.ReadUint8(), d.ReadRest(); m.Kind > BroadcastMerged {
+	if m.Kind, m.HopCount, m.Cells = BroadcastKind(d.ReadUint8()), d.ReadUint8(), d.ReadRest(); m.Kind > BroadcastHint {
 		d.Fail()
 	}
 	return d.Err

@@ -70,6 +70,7 @@ func TestBypassesChainOfDeadRelays(t *testing.T) {
 
 func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 	r, c, relays := startBypassRun(t, 16)
+	requireSuccess(t, r.watchTiles())
 	relay := c.getOwner(relays[0])
 	c.cluster.Network.Isolate(relay)
 	r.isDead[relays[0]] = true
@@ -87,6 +88,8 @@ func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 
 func TestOverlapsRepairAfterRelayAcknowledgesAndDies(t *testing.T) {
 	r, c, relays := startBypassRun(t, 16)
+	// A watch would hasten the repair.
+	c.needsWatches = false
 	relay, droppedCount := c.getOwner(relays[0]), 0
 	c.cluster.Network.Intercept = func(packet *sim.Packet) bool {
 		if packet.From != relay || packet.To == c.getOwner(0) || c.counts.Broadcast == 0 {

@@ -44,9 +44,11 @@ func TestSimulatedTargets(t *testing.T) {
 		"healthy": func(r *Result) bool {
 			return r.MaxHopCount == expectedHopCount && r.GetLatency(1) < 15*time.Millisecond
 		},
-		"dead-relays":     func(r *Result) bool { return r.GetLatency(1) > 50*time.Millisecond && r.GetLatency(1) < time.Second },
-		"no-shortcuts":    func(r *Result) bool { return r.GetLatency(1) < 15*time.Second },
-		"neighbours-only": func(r *Result) bool { return r.MaxHopCount == 0 && r.GetLatency(0.5) > 40*time.Millisecond },
+		"dead-relays":  func(r *Result) bool { return r.GetLatency(1) > 50*time.Millisecond && r.GetLatency(1) < time.Second },
+		"no-shortcuts": func(r *Result) bool { return r.GetLatency(1) < 15*time.Second },
+		"neighbours-only": func(r *Result) bool {
+			return r.MaxHopCount == 0 && r.GetLatency(0.5) > 30*time.Millisecond && r.GetLatency(1) < 75*time.Millisecond
+		},
 		"conflicts": func(r *Result) bool {
 			return r.Conflicts.SiblingCount == tileCount && r.Conflicts.ClearanceTime < 50*time.Millisecond
 		},
@@ -112,8 +114,8 @@ func TestRoundsMatchClosedForms(t *testing.T) {
 		gap := 2 - 2*math.Cos(angle)
 		diffusion := 3 * math.Log(2/diffusionTolerance) / gap
 		if math.Abs(actual.SpectralGap/gap-1) > 1e-6 || math.Abs(float64(actual.Diffusion)/diffusion-1) > 0.01 ||
-			actual.NeighbourJoins != eccentricity*(1+commitRoundCount) || actual.Broadcast != sheaf.ComputeBroadcastDepth(tileCount)+commitRoundCount {
-			t.Errorf("rounds are %+v, expected gap %g, diffusion %.0f, %d neighbour joins with a commit each, and the tree's depth with one", actual, gap, diffusion, eccentricity)
+			actual.NeighbourJoins != eccentricity+commitRoundCount || actual.Broadcast != sheaf.ComputeBroadcastDepth(tileCount)+commitRoundCount {
+			t.Errorf("rounds are %+v, expected gap %g, diffusion %.0f, %d neighbour joins and the tree's depth, both with one commit", actual, gap, diffusion, eccentricity)
 		}
 	}
 }

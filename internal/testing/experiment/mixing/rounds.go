@@ -83,7 +83,7 @@ func countJoinRounds(ctx context.Context, l *line, layout Layout, disablesShortc
 	}
 	r := newRun(c, l, Options{Layout: layout, WritesPerSecond: 1})
 	r.origins = []int{0}
-	if err := r.wait(warmUpDuration); err != nil {
+	if err := r.watchTiles(); err != nil {
 		return 0, err
 	}
 	if err := r.timeWrites(1); err != nil {

@@ -25,6 +25,8 @@ type simulatedCluster struct {
 	tilesByOwner map[*sim.Node][]int
 	counts       MessageCounts
 	links        map[nodePair]bool
+	// needsWatches makes the next observe start the watches.
+	needsWatches bool
 }
 
 // startSimulation returns a cluster whose nodes are ready. Their disks store nothing.
@@ -78,7 +80,7 @@ func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, di
 	if err != nil {
 		return nil, err
 	}
-	c := &simulatedCluster{ctx: ctx, cluster: cluster, line: l, tilesByOwner: map[*sim.Node][]int{}}
+	c := &simulatedCluster{ctx: ctx, cluster: cluster, line: l, needsWatches: true, tilesByOwner: map[*sim.Node][]int{}}
 	for tile := range l.countTiles() {
 		c.tilesByOwner[c.getOwner(tile)] = append(c.tilesByOwner[c.getOwner(tile)], tile)
 	}
@@ -131,11 +133,12 @@ func (c *simulatedCluster) startWrite(tile int, name string, position int64) {
 // observe watches every live tile, and reads a node's tiles after each datagram and each fsync, which are what can change them.
 func (c *simulatedCluster) observe(tracker *tracker) error {
 	for tile, spec := range c.line.file.Tiles {
-		if owner := c.getOwner(tile); !tracker.isDead[tile] {
+		if owner := c.getOwner(tile); !tracker.isDead[tile] && c.needsWatches {
 			overlap := owner.Local.TilesByName[spec.Name].OverlapsByName[c.line.getWatchedOverlap(tile)]
 			submitWatch(c.cluster, owner, []*topology.LocalOverlap{overlap}, discardingSink{})
 		}
 	}
+	c.needsWatches = false
 	inspectNode := func(n *sim.Node) {
 		c.cluster.Schedule(0, func() {
 			for _, tile := range c.tilesByOwner[n] {

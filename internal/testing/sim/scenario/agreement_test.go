@@ -46,6 +46,8 @@ func startLineFile(t *testing.T, file *topology.File, minSnapshotBytes int) line
 	s := newScenario(t, file, 1, func(config *node.Config) {
 		config.DisableShortcuts, config.MinSnapshotBytes = true, minSnapshotBytes
 	})
+	// Without hints, a cell has one path to each tile.
+	hold[wire.Broadcast](s, nil, nil)
 	s.startAll()
 	return newLine(s)
 }

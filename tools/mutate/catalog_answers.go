@@ -34,7 +34,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"ignore-neighbours-confirmation", "A read does not wait for the neighbour's confirmation", agreementDirectory + "read.go",
-		"min(sentID, confirmedID)", "sentID",
+		"r.minID <= confirmedID", "true",
 		"TestReadIsNotAgreedWithDeposedNeighbour",
 	},
 	{

@@ -39,7 +39,7 @@ var contentMutations = []mutation{
 	},
 	{
 		"show-uncommitted-broadcast", "An open strip shows a broadcast before its commit", nodeDirectory + "learn.go",
-		"return t.learn(nil,", "if t.strips[updates[0].Cell.Strip.Index].state == stripOpen { t.edges.Join(updates[0], true) }\nreturn t.learn(nil,",
+		"return t.learn(nil,", "if t.strips[updates[0].Cell.Strip.Index].state == stripOpen { t.edges.Join(updates[0], agreement.DeliveryByRelayedBroadcast) }\nreturn t.learn(nil,",
 		"TestBroadcastWaitsForItsCommitOnAnOpenStrip",
 	},
 	{

@@ -1,6 +1,8 @@
 package agreement
 
 import (
+	"slices"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
@@ -59,8 +61,10 @@ func (e *Edge) isReplyDue() bool {
 
 // getConfirmID returns the message after which the neighbour must confirm its ownership for the open reads.
 func (e *Edge) getConfirmID() uint64 {
-	if len(e.reads) == 0 {
-		return 0
+	for _, r := range slices.Backward(e.reads) {
+		if r.state == readUnconfirmed {
+			return r.minID
+		}
 	}
-	return e.reads[len(e.reads)-1].minID
+	return 0
 }

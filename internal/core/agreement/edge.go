@@ -28,6 +28,8 @@ type snapshot struct {
 	timesLink bool
 	// mayWait is set if the reply may wait for a confirmation or a commit.
 	mayWait bool
+	// awaitsConfirmation is set for a round without cells whose reply waits for the neighbour's backups. New cells do not wait for it.
+	awaitsConfirmation bool
 }
 
 // Edge is one side of one overlap.
@@ -117,6 +119,9 @@ func (e *Edge) reset() {
 	e.incoming, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = requestNone, true, false, false, false
 	e.resetCount++
 	e.step, e.arrivingWaves, e.blocked = nil, nil, nil
+	for _, r := range e.reads {
+		r.state = readUnconfirmed
+	}
 	e.versions.forgetNeighbour()
 	e.repeatJoinRequests()
 	e.resume()

@@ -21,7 +21,20 @@ type Outcome struct {
 	Estimate Estimate
 }
 
+// readState tells how a read learns that the neighbour's owner has been confirmed since the read began.
+type readState uint8
+
+const (
+	// readUnconfirmed asks for that in its round.
+	readUnconfirmed readState = iota
+	// readConfirming has asked the owner directly, because it is on this node. Its round begins afterwards and takes no
+	// time, so the edge is not blocked while the backups answer.
+	readConfirming
+	readConfirmed
+)
+
 type read struct {
+	state readState
 	// minID is the first message sent after the read began.
 	minID uint64
 	done  func(*Outcome)
@@ -43,8 +56,30 @@ func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 		done(e.describeUnsettled(beganAt))
 	})
 	r.timer.SetAfter(timeout)
-	e.reads, e.hasUnsentDemand = append(e.reads, r), true
-	e.touch()
+	if e.reads = append(e.reads, r); !e.isWithinNode() {
+		e.hasUnsentDemand = true
+		e.touch()
+		return
+	}
+	resetCount := e.resetCount
+	r.state = readConfirming
+	e.opposite.tile.owner.Confirm(func(isConfirmed bool) {
+		if r.state = readUnconfirmed; isConfirmed && resetCount == e.resetCount {
+			r.state = readConfirmed
+		}
+		e.hasUnsentDemand = true
+		e.touch()
+	})
+}
+
+// isWithinNode reports that the owner with which the edge exchanges messages is on this node.
+func (e *Edge) isWithinNode() bool {
+	return e.opposite != nil && e.neighbour.peer.IsSelf() && e.opposite.tile.tenure == e.neighbour.entry.Epoch
+}
+
+// isServedBy reports that r may report the reply to message sentID, whose sender was confirmed after message confirmedID.
+func (r *read) isServedBy(sentID, confirmedID uint64) bool {
+	return r.minID <= sentID && (r.state == readConfirmed || r.minID <= confirmedID)
 }
 
 // HasReaders reports that a read or a watch is open on this side.
@@ -80,7 +115,7 @@ func (e *Edge) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchan
 	outcome.Estimate.IsKnown = true
 	e.history.record(outcome.Version, outcome.View, e.engine.Clock.Now)
 	count := 0
-	for count < len(e.reads) && e.reads[count].minID <= min(sentID, confirmedID) {
+	for count < len(e.reads) && e.reads[count].isServedBy(sentID, confirmedID) {
 		count++
 	}
 	if count > 0 {

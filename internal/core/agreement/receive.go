@@ -47,7 +47,7 @@ func (e *Edge) learnCells(message wire.Exchange) error {
 			source = nil
 		}
 		for update := range section.PrefetchUpdates(updates) {
-			e.tile.join(update, source, false)
+			e.tile.join(update, source, DeliveryByOverlap)
 		}
 		e.touch()
 		if source != nil && message.ID > e.received.ID {

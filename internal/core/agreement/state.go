@@ -38,7 +38,7 @@ func getRequestState(message *wire.Exchange) requestState {
 func (e *Edge) isReplyOwed() bool { return e.incoming != requestNone }
 
 func (e *Edge) hasDemand() bool {
-	return e.mayAgree() && (len(e.reads) > 0 || e.waitingCount > 0 && !e.isOffering)
+	return e.mayAgree() && (len(e.reads) > 0 && e.reads[0].state != readConfirming || e.waitingCount > 0 && !e.isOffering)
 }
 
 // needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a held
@@ -54,7 +54,7 @@ func (e *Edge) hasMessage() bool {
 	case e.tile.isRemoved || e.isMismatched || e.transfer.IsActive() || e.blocked != nil:
 		return false
 	case e.outgoing == requestUrgent:
-		return mustAnswer
+		return mustAnswer || e.hasUnsentCells && e.snapshots[e.awaitedID%snapshotCount].awaitsConfirmation && e.missCount == 0
 	}
 	hasCells := e.backlog.HasEagerCells() && (e.outgoing == requestNone || e.hasUnsentCells)
 	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound()

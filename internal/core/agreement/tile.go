@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -90,17 +91,25 @@ func (t *Tile) Remove() {
 	}
 }
 
-// Join joins a durable update into its cell, and adds a change to the backlog of each overlap that
-// carries the cell. isLazy says that a broadcast is delivering it, so that it waits for the overlap's
-// next message or probe. An earlier comparison would double the cost of a write (journal/mixing.md).
-func (t *Tile) Join(update section.Update, isLazy bool) { t.join(update, nil, isLazy) }
+// Delivery tells how an update reaches the other tiles of its strip.
+type Delivery uint8
 
-func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
+const (
+	// DeliveryByOverlap leaves the update to the overlaps.
+	DeliveryByOverlap Delivery = iota
+	// DeliveryByOwnBroadcast follows a write of this tile, and DeliveryByRelayedBroadcast one of another. Unless an overlap is watched, the
+	// cell then waits for its next message or probe. An earlier comparison would double the cost of a write (journal/mixing.md).
+	DeliveryByOwnBroadcast
+	DeliveryByRelayedBroadcast
+)
+
+// Join joins a durable update into its cell, and adds a change to the backlog of each overlap that carries the cell.
+func (t *Tile) Join(update section.Update, delivery Delivery) { t.join(update, nil, delivery) }
+
+func (t *Tile) join(update section.Update, source *Edge, delivery Delivery) {
 	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
-	isContended := c.Strip.IsContended(c, now)
-	isLazy = isLazy || isContended
 	for _, index := range c.Strip.OverlapIndexes {
 		switch e := t.Edges[index]; {
 		case e == source && c.Register() == update.Register:
@@ -109,16 +118,33 @@ func (t *Tile) join(update section.Update, source *Edge, isLazy bool) {
 			e.backlog.Add(c, update.Register, false, now)
 			e.hasUnsentCells = true
 		case isChanged:
-			e.backlog.Add(c, previous, isLazy, now)
-			e.hasUnsentCells = e.hasUnsentCells || !isLazy
-			e.touch()
-			if isContended && e.Overlap.IsCoordinator {
-				e.lazyTimer.SetNoLaterThan(now + lazyTimeout)
-			} else if isContended {
-				e.lazyTimer.SetNoLaterThan(now + lazyTimeout*3/2)
-			}
+			e.addChange(c, previous, delivery)
 		}
 	}
+}
+
+// addChange adds c to the backlog. A broadcast reaches both sides of an overlap, so if one is watched from another node, the
+// other pushes its digest. That takes one message less than the watcher's round, which follows only if the push is late.
+func (e *Edge) addChange(c *section.Cell, previous cell.Register, delivery Delivery) {
+	now, isLazy, isWatched := e.engine.Clock.Now, delivery != DeliveryByOverlap, len(e.subscriptions) > 0
+	switch {
+	case c.Strip.IsContended(c, now):
+		timeout := lazyTimeout
+		if isLazy = true; !e.Overlap.IsCoordinator {
+			timeout += lazyTimeout / 2
+		}
+		e.lazyTimer.SetNoLaterThan(now + timeout)
+	case !isLazy || e.opposite != nil || isWatched == e.received.HasReaders:
+	case !isWatched:
+		isLazy = false
+	case delivery == DeliveryByRelayedBroadcast:
+		e.backlog.Add(c, previous, true, now)
+		e.lazyTimer.SetNoLaterThan(now + e.neighbour.peer.RoundTrip.GetTimeout(0))
+		return
+	}
+	e.backlog.Add(c, previous, isLazy, now)
+	e.hasUnsentCells = e.hasUnsentCells || !isLazy
+	e.touch()
 }
 
 // Promote makes the overlaps deliver a cell that a broadcast could not.

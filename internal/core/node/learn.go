@@ -134,7 +134,7 @@ func (n *relay) LearnBroadcast(strip *section.Strip, updates []section.Update, d
 func (t *ownedTile) learnBroadcast(updates []section.Update, done func()) bool {
 	return t.learn(nil, updates, func() {
 		for _, update := range updates {
-			t.edges.Join(update, true)
+			t.edges.Join(update, agreement.DeliveryByRelayedBroadcast)
 		}
 		done()
 	})
@@ -144,7 +144,7 @@ func (n *relay) LearnHint(strip *section.Strip, updates []section.Update, source
 	t := n.getTile(strip)
 	t.learnFromNeighbour(source, nil, updates, func() {
 		for _, update := range updates {
-			t.edges.Join(update, false)
+			t.edges.Join(update, agreement.DeliveryByOverlap)
 		}
 	})
 }

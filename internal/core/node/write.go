@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
@@ -235,8 +236,10 @@ func (w *pendingWrite) notifyWaiters(failure error) {
 // publish joins a committed change of this tile, and sends it to the other tiles of its strip.
 func (t *ownedTile) publish(update section.Update) {
 	update.Resolve()
-	isBroadcast := isWide(update.Cell.Strip) && !t.node.config.DisableShortcuts
-	if t.edges.Join(update, isBroadcast); isBroadcast {
-		t.node.broadcaster.Add(update)
+	if !isWide(update.Cell.Strip) || t.node.config.DisableShortcuts {
+		t.edges.Join(update, agreement.DeliveryByOverlap)
+		return
 	}
+	t.edges.Join(update, agreement.DeliveryByOwnBroadcast)
+	t.node.broadcaster.Add(update)
 }

@@ -58,6 +58,16 @@ var contentMutations = []mutation{
 		"TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed",
 	},
 	{
+		"read-before-deferred-cells", "The first read of a tile misses the broadcasts that it has deferred", nodeDirectory + "pending_read.go",
+		"t.deferred.pendingCount > 0", "false",
+		"TestFirstReadWaitsForDeferredBroadcasts",
+	},
+	{
+		"conflict-with-deferred-cells", "A write conflicts with a broadcast that its tile has deferred", nodeDirectory + "write.go",
+		"t.deferred.pendingCount > 0", "false",
+		"TestWriteSupersedesDeferredBroadcast",
+	},
+	{
 		"seal-without-cells", "A seal omits the learned cells", nodeDirectory + "learned_log.go",
 		"c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)", "c.IsUnlogged = true",
 		"TestSealedStripNeedsNoNeighbourAfterChangeOfOwner",

@@ -9,9 +9,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// lazyTimeout is how long a contended cell may wait for its collector before the overlap compares digests. It bounds
-// the time for which a tile that the collector has missed differs. The follower waits half as long again, so
-// that one exchange serves both sides.
+// lazyTimeout is how long a contended or purged cell may wait for its broadcast before the overlap compares digests.
+// The follower waits half as long again, so that one exchange serves both sides.
 const lazyTimeout = 400 * time.Millisecond
 
 // Owner is one tenure of a tile, as its edges see it. replication.Owner documents the first four methods.
@@ -129,11 +128,11 @@ func (e *Edge) addChange(c *section.Cell, previous cell.Register, delivery Deliv
 	now, isLazy, isWatched := e.engine.Clock.Now, delivery != DeliveryByOverlap, len(e.subscriptions) > 0
 	switch {
 	case c.Strip.IsContended(c, now):
-		timeout := lazyTimeout
-		if isLazy = true; !e.Overlap.IsCoordinator {
-			timeout += lazyTimeout / 2
-		}
-		e.lazyTimer.SetNoLaterThan(now + timeout)
+		isLazy = true
+		e.scheduleComparison()
+	case isLazy && c.Register().IsEmpty():
+		// A purged cell is removed only once it has left the backlog.
+		e.scheduleComparison()
 	case !isLazy || e.opposite != nil || isWatched == e.received.HasReaders:
 	case !isWatched:
 		isLazy = false
@@ -145,6 +144,14 @@ func (e *Edge) addChange(c *section.Cell, previous cell.Register, delivery Deliv
 	e.backlog.Add(c, previous, isLazy, now)
 	e.hasUnsentCells = e.hasUnsentCells || !isLazy
 	e.touch()
+}
+
+func (e *Edge) scheduleComparison() {
+	timeout := lazyTimeout
+	if !e.Overlap.IsCoordinator {
+		timeout += lazyTimeout / 2
+	}
+	e.lazyTimer.SetNoLaterThan(e.engine.Clock.Now + timeout)
 }
 
 // Promote makes the overlaps deliver a cell that a broadcast could not.

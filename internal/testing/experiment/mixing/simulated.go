@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
-	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -94,7 +94,7 @@ func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, di
 // countDatagram counts each message of a datagram.
 func (c *simulatedCluster) countDatagram(_ *sim.Node, datagram wire.Datagram) {
 	_, frames, _ := wire.DecodeHeader(datagram.Payload)
-	_ = link.VisitMessages(frames, nil, func(frame []byte) error {
+	_ = codec.VisitFrames(frames, func(frame []byte) error {
 		switch messageType := wire.MessageType(frame[0]); {
 		case messageType == wire.TypeBroadcast || messageType == wire.TypeBroadcastAck:
 			c.counts.Broadcast++

@@ -61,6 +61,13 @@ func (l line) createFixture() (content fixtureContent) {
 	l.require(l.inspect(1, "line", "conflict").Summarize().LiveCount == 2, "a conflict")
 	l.requireLive(3, "line", "of-removed-tile")
 	l.write(2, "line", cell.Deleted, "deleted")
+	for tile := range 4 {
+		// A tile that nobody reads would defer the broadcast.
+		n, key := l.getKey(tile, "line", "deleted")
+		n.Submit(func(machine *node.Node) {
+			machine.ReadTile(&node.ReadTileRequest{Tile: key.Strip.Tile, Timeout: time.Second, IsLocal: true, Done: func(node.TileResult, error) {}})
+		})
+	}
 	l.RunFor(100 * time.Millisecond)
 	content.Cells = l.describeCells(4)
 

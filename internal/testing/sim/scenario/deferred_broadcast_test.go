@@ -1,0 +1,42 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
+)
+
+// startLineWithDeferredWrite returns a write of the third tile that c and f have received, and have not committed.
+func startLineWithDeferredWrite(t *testing.T) (line, *promise.Write) {
+	t.Helper()
+	s := newLine(newScenario(t, makeLineFile("m-f"), 1, nil))
+	s.startAll()
+	deferred := s.commit(s.third, lineKey)
+	s.RunFor(10 * time.Millisecond)
+	for _, tile := range []string{"c", "f"} {
+		cells, _ := s.checker.Inspect(tile, lineKey.Strip)
+		s.require(cells[lineKey] == "", "an unread tile to defer the broadcast")
+	}
+	return s, deferred
+}
+
+func TestFirstReadWaitsForDeferredBroadcasts(t *testing.T) {
+	s, deferred := startLineWithDeferredWrite(t)
+	s.c.StallDisk(20 * time.Millisecond)
+	s.requireAgreed(s.beginRead(s.c, 100*time.Millisecond), deferred)
+	s.requireConvergence()
+}
+
+func TestWriteSupersedesDeferredBroadcast(t *testing.T) {
+	s, deferred := startLineWithDeferredWrite(t)
+	s.require(slices.Contains(s.commit(s.c, lineKey).Supersedes, deferred.Version), "the write to supersede the deferred one")
+	s.requireConvergence()
+}
+
+func TestDeferredBroadcastIsShownWithinAHeartbeatInterval(t *testing.T) {
+	s, deferred := startLineWithDeferredWrite(t)
+	s.RunFor(s.c.Config.HeartbeatInterval - 100*time.Millisecond)
+	s.require(s.isShown(s.c, deferred), "c to show the write")
+}

@@ -39,7 +39,7 @@ func (e *Edge) sendBlockedMessage() {
 	case !budget.IsAvailable() && !e.neighbour.peer.IsSelf():
 		e.retryTimer.Set(budget.ReadyAt())
 	default:
-		e.blocked, e.transfer = nil, e.engine.Link.Send(e.neighbour.peer, blocked.class, blocked.encoding)
+		e.blocked, e.transfer = nil, e.engine.Sender.Send(e.neighbour.peer, blocked.class, blocked.encoding)
 		e.setRetryTimer()
 		e.touch()
 	}

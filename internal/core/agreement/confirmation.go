@@ -6,10 +6,18 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
+// pairingState tells whether this owner has been confirmed since it learned of the neighbour's tenure.
+type pairingState uint8
+
+const (
+	pairingNone pairingState = iota
+	pairingConfirming
+	pairingComplete
+)
+
 // confirmation is an edge's part in proving that both of its tiles still have the owners that exchange messages.
 type confirmation struct {
-	// isPaired reports that this owner has been confirmed since it learned of the neighbour's tenure.
-	isPaired, isPairing bool
+	pairing pairingState
 	// confirmedID is the neighbour's last message after which this owner has been confirmed, and
 	// requestedID the last for which a confirmation has begun.
 	confirmedID, requestedID uint64
@@ -21,15 +29,20 @@ type confirmation struct {
 
 // pair reports whether the edge may send to the neighbour's present owner. If not, it touches the edge once it may.
 func (e *Edge) pair() bool {
-	owner := e.tile.owner
-	if e.isPaired = e.isPaired || owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp); !e.isPaired && !e.isPairing {
-		e.isPairing, e.isReplyDelayed = true, true
+	switch owner, resetCount := e.tile.owner, e.resetCount; {
+	case e.pairing == pairingComplete:
+	case owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp):
+		e.pairing = pairingComplete
+	case e.pairing == pairingNone:
+		e.pairing, e.isReplyDelayed = pairingConfirming, true
 		owner.Confirm(func(bool) {
-			e.isPairing = false
+			if e.pairing == pairingConfirming && e.resetCount == resetCount {
+				e.pairing = pairingNone
+			}
 			e.touch()
 		})
 	}
-	return e.isPaired
+	return e.pairing == pairingComplete
 }
 
 // confirmFor starts the confirmation that a read or a watch of the neighbour needs.

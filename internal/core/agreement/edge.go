@@ -86,16 +86,15 @@ type Edge struct {
 	resetCount uint32
 
 	confirmation
-	// isFailing is set from an unanswered message, sent at failingSince, until the neighbour's next one.
-	isFailing, isMismatched, isNeighbourRecovering bool
-	failingSince                                   time.Duration
-	isProbeDue                                     bool
-	lazyTimer                                      timer.Timer
-	// isVerified reports that the last conclusive comparison of digests found no unknown difference.
-	isVerified, wasEverVerified bool
-	isTouched, isInRounds       bool
-	ticket                      gossip.Ticket
-	repair                      repair
+	contact contactState
+	// failingSince is when the first unanswered message was sent, unless contact is contactAnswering.
+	failingSince          time.Duration
+	digests               digestState
+	isProbeDue            bool
+	lazyTimer             timer.Timer
+	isTouched, isInRounds bool
+	ticket                gossip.Ticket
+	repair                repair
 
 	reads         []*read
 	subscriptions []*Subscription
@@ -115,8 +114,9 @@ func (e *Edge) reset() {
 	e.stopWaiting()
 	e.transfer.Cancel()
 	e.setReceived(wire.Exchange{})
-	e.snapshots, e.missCount, e.search, e.confirmation = [snapshotCount]snapshot{}, 0, nil, confirmation{isPairing: e.isPairing}
-	e.incoming, e.isProbeDue, e.isMismatched, e.isNeighbourRecovering, e.isVerified = requestNone, true, false, false, false
+	e.snapshots, e.missCount, e.search, e.incoming, e.isProbeDue = [snapshotCount]snapshot{}, 0, nil, requestNone, true
+	e.confirmation, e.contact = confirmation{}, min(e.contact, contactFailing)
+	e.forgetDigestMatch()
 	e.resetCount++
 	e.step, e.arrivingWaves, e.blocked = nil, nil, nil
 	for _, r := range e.reads {
@@ -133,15 +133,15 @@ func (e *Edge) getEnvelope() wire.Envelope {
 
 // noteFailure records that the neighbour has not been of use since a time, and looks for another owner.
 func (e *Edge) noteFailure(since time.Duration) {
-	if !e.isFailing {
-		e.isFailing, e.failingSince = true, since
+	if e.contact == contactAnswering {
+		e.contact, e.failingSince = contactFailing, since
 	}
 	e.neighbour.beginLocating()
 }
 
 // HasFailedFor reports that the neighbour has left messages unanswered for at least duration.
 func (e *Edge) HasFailedFor(duration time.Duration) bool {
-	return e.isFailing && e.engine.Clock.Now-e.failingSince >= duration
+	return e.contact != contactAnswering && e.engine.Clock.Now-e.failingSince >= duration
 }
 
 func (e *Edge) probe() {
@@ -168,7 +168,7 @@ func (e *Edge) TakeView() section.View { return e.engine.Store.TakeView(e.backlo
 func (e *Edge) CountBacklogCells() int { return e.backlog.CountCells() }
 
 // IsSynchronized reports that the tile has, in this tenure, received all that the neighbour held at some moment.
-func (e *Edge) IsSynchronized() bool { return e.wasEverVerified }
+func (e *Edge) IsSynchronized() bool { return e.digests != digestsNeverMatched }
 
 // SetSuspended keeps both sides from agreeing, or lets them again. The edge exchanges cells meanwhile.
 func (e *Edge) SetSuspended(isSuspended bool) {
@@ -195,8 +195,8 @@ type Estimate struct {
 // with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
 func (e *Edge) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
-	isCurrent := e.isVerified && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
-	if e.isMismatched || residual == 0 && !isCurrent {
+	isCurrent := e.digests == digestsMatched && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
+	if e.contact == contactMismatched || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
 	return Estimate{true, residual, age}
@@ -212,15 +212,15 @@ func (e *Edge) findReason(beganAt time.Duration) Reason {
 	peer := e.neighbour.peer
 	isHeard := peer.LastHeardAt != 0 && e.engine.Clock.Now-peer.LastHeardAt < time.Second
 	switch {
-	case e.isMismatched:
+	case e.contact == contactMismatched:
 		return ReasonTopologyMismatch
-	case isHeard && !peer.IsSilent() && (e.isNeighbourRecovering || e.received.IsSuspended || e.neighbour.entry.Epoch == 0):
+	case isHeard && !peer.IsSilent() && (e.contact == contactRecovering || e.received.IsSuspended || e.neighbour.entry.Epoch == 0):
 		return ReasonNeighbourRecovering
 	case !e.neighbour.isReachable():
 		return ReasonNeighbourUnreachable
 	case !e.mayAgree() || e.isBacklogged() || e.received.IsPartial || e.received.Ranges != nil || e.transfer.IsActive() || e.repair.flow.IsQueued():
 		return ReasonBacklog
-	case e.isOffering || e.isPairing:
+	case e.isOffering || e.pairing == pairingConfirming:
 		return ReasonOwnerUnconfirmed
 	case peer.LastHeardAt < beganAt && !peer.IsSelf():
 		return ReasonNeighbourUnreachable

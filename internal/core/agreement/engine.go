@@ -23,6 +23,7 @@ const maxRoundBytes = 4 << 20
 type Options struct {
 	Store         *section.Store
 	Link          *link.Link
+	Sender        link.Sender
 	Clock         *timer.Clock
 	Directory     *directory.Directory
 	Scheduler     *gossip.Scheduler
@@ -102,7 +103,7 @@ func (g *Engine) findEdge(from *link.Peer, envelope wire.Envelope) *Edge {
 		g.Directory.Correct(from, overlap.Tile.ID, envelope.ReceiverTenure)
 	}
 	if e = g.bySide[envelope.Receiver]; e == nil {
-		g.Link.Send(from, wire.ClassCommit, (&wire.Mismatch{Envelope: envelope.Reverse(), IsNotOwner: overlap != nil}).Append(nil))
+		g.Sender.Send(from, wire.ClassCommit, (&wire.Mismatch{Envelope: envelope.Reverse(), IsNotOwner: overlap != nil}).Append(nil))
 	} else if e.getEnvelope() == envelope.Reverse() && e.neighbour.peer == from {
 		return e
 	}
@@ -120,8 +121,8 @@ func (g *Engine) HandleMismatch(message link.Message) error {
 		return nil
 	}
 	e.noteFailure(e.engine.Clock.Now)
-	if e.isNeighbourRecovering = mismatch.IsNotOwner; !mismatch.IsNotOwner {
-		e.isMismatched = true
+	if e.contact = contactRecovering; !mismatch.IsNotOwner {
+		e.contact = contactMismatched
 		e.stopWaiting()
 		e.failReads()
 	}

@@ -119,7 +119,7 @@ func (n *neighbour) beginLocating() {
 func (n *neighbour) locate() {
 	g, failingSince, class := n.engine, time.Duration(math.MaxInt64), wire.ClassGossip
 	for _, e := range n.edges {
-		if e.isFailing {
+		if e.contact != contactAnswering {
 			failingSince, class = min(failingSince, e.failingSince), min(class, e.sentClass)
 		}
 	}

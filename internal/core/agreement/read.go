@@ -45,7 +45,7 @@ type read struct {
 // Concurrent reads share rounds. The caller must also confirm the ownership of its own tile.
 func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 	beganAt := e.engine.Clock.Now
-	if e.isMismatched {
+	if e.contact == contactMismatched {
 		done(e.describeUnsettled(beganAt))
 		return
 	}

@@ -71,7 +71,7 @@ func (e *Edge) setReceived(message wire.Exchange) {
 func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	e.setReceived(*message)
 	e.incoming = max(e.incoming, getRequestState(message))
-	e.isFailing, e.isNeighbourRecovering = false, false
+	e.contact = contactAnswering
 	e.confirmFor(message, len(updates) > 0)
 	e.versions.observe(message.Version, message.Digest)
 
@@ -93,7 +93,8 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	defer e.applyBounds(message.Bounds, isVerified)
 	switch {
 	case isVerified:
-		e.isVerified, e.isProbeDue, e.search, e.step = true, len(e.dueLinks) > 0, nil, nil
+		wasSynchronized := e.IsSynchronized()
+		e.digests, e.isProbeDue, e.search, e.step = digestsMatched, len(e.dueLinks) > 0, nil, nil
 		// The late reply of a paused neighbour says nothing about the backlog that has gathered since.
 		e.repair.isActive = e.repair.isActive && e.backlog.CountCells() > 0 && isFirstEcho && sent.sentAt < e.repair.beganAt
 		if e.backlog.CountCells() == 0 {
@@ -102,8 +103,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) {
 			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message)
 		}
-		if !e.wasEverVerified {
-			e.wasEverVerified = true
+		if !wasSynchronized {
 			e.tile.owner.HandleSynchronized(e.Overlap)
 		}
 	case message.Ranges != nil:
@@ -118,7 +118,8 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 }
 
 func (e *Edge) beginStep(step *reconcile.Step) {
-	e.step, e.search, e.searchID, e.isVerified = step, nil, 0, false
+	e.step, e.search, e.searchID = step, nil, 0
+	e.forgetDigestMatch()
 	e.continueStep()
 }
 

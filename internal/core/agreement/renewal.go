@@ -41,21 +41,20 @@ type renewal struct {
 	peer  *link.Peer
 	edges []*Edge
 	// unchangedMask is from the reply. The renewal also waits for the leases of this node's tiles.
-	unchangedMask       uint64
-	hasReply, hasLeases bool
-	sendCount           int
-	// deadline is armed until the renewal has finished.
-	deadline timer.Timer
+	unchangedMask                   uint64
+	hasReply, hasLeases, isFinished bool
+	sendCount                       int
+	deadline                        timer.Timer
 }
 
 // Renew is Check, but uses a renewal if nothing has changed. The outcome waits at most maxHold for those of other nodes.
 func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
 	e, g := s.edge, s.edge.engine
-	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || s.timeout < renewalTimeout || e.isMismatched || !e.isReachable() {
+	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || s.timeout < renewalTimeout || e.contact == contactMismatched || !e.isReachable() {
 		s.Check(false)
 		return
 	}
-	if s.isRenewing = true; e.isRenewing {
+	if s.state = subscriptionAwaitsRenewal; e.isRenewing {
 		return
 	}
 	if g.renewalBatch == nil {
@@ -72,7 +71,7 @@ func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
 // isAtLatestVersion reports that the subscription waits for no round, and has reported the cells of the edge's last version.
 func (s *Subscription) isAtLatestVersion() bool {
 	latest := &s.edge.versions.latest
-	return !s.deadline.IsArmed() && s.hasReported && latest.version != 0 && latest.digest == s.last.Digest
+	return s.state != subscriptionAwaitsRound && s.hasReported && latest.version != 0 && latest.digest == s.last.Digest
 }
 
 // getRenewal returns a renewal for peer that can take another entry.
@@ -121,7 +120,7 @@ func (r *renewal) send() {
 	r.deadline.Set(min(g.Clock.Now+r.peer.RoundTrip.GetTimeout(r.sendCount), r.batch.beganAt+renewalTimeout))
 	if !r.hasReply && g.canSendRenewal(r.peer) {
 		g.message = r.Append(g.message[:0])
-		g.Link.Send(r.peer, wire.ClassAgreement, g.message)
+		g.Sender.Send(r.peer, wire.ClassAgreement, g.message)
 	}
 }
 
@@ -177,7 +176,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Edge, len(request.Entries))
 	for index, entry := range request.Entries {
 		e := g.bySide[entry.Receiver]
-		if e != nil && e.isPaired && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope() && e.retainVersion(entry.Version) {
+		if e != nil && e.pairing == pairingComplete && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope() && e.retainVersion(entry.Version) {
 			unchanged[index] = e
 		}
 	}
@@ -190,7 +189,7 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 		}
 		if g.canSendRenewal(peer) {
 			g.message = reply.Append(g.message[:0])
-			g.Link.Send(peer, wire.ClassAgreement, g.message)
+			g.Sender.Send(peer, wire.ClassAgreement, g.message)
 		}
 	})
 	return nil
@@ -225,13 +224,14 @@ func (g *Engine) HandleRenewalReply(received link.Message) error {
 }
 
 func (r *renewal) finishIfComplete() {
-	if r.hasReply && r.hasLeases && r.deadline.IsArmed() {
+	if r.hasReply && r.hasLeases && !r.isFinished {
 		r.finish()
 	}
 }
 
 func (r *renewal) finish() {
 	b := r.batch
+	r.isFinished = true
 	r.deadline.Stop()
 	delete(b.engine.renewals, r.ID)
 	b.finished = append(b.finished, r)
@@ -256,20 +256,22 @@ func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, hasReply, is
 		return
 	}
 	isAgreed := isUnchanged && e.isLeasedAt(beganAt) && e.retainVersion(version)
-	e.isFailing = e.isFailing && !isAgreed
+	if isAgreed {
+		e.contact = contactAnswering
+	}
 	outcome, age := &e.engine.renewedOutcome, e.engine.Clock.Now-beganAt
 	*outcome = Outcome{Version: version, View: e.TakeView(), BeganAt: beganAt, Estimate: Estimate{IsKnown: true}}
 	for _, s := range e.subscriptions {
 		switch {
-		case !s.isRenewing:
+		case s.state != subscriptionAwaitsRenewal:
 		case isAgreed && s.isAtLatestVersion() && beganAt > s.reportedAt && age < s.timeout:
 			s.report(outcome)
-		case !hasReply && !s.deadline.IsArmed() && age >= s.timeout:
+		case !hasReply && age >= s.timeout:
 			s.report(e.describeUnsettled(beganAt))
 		default:
 			s.Check(false)
 		}
-		s.isRenewing = false
+		s.stopRenewing()
 	}
 	*outcome = Outcome{}
 }

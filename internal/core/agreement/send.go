@@ -35,6 +35,7 @@ func (e *Edge) plan() {
 		s.checkForChange()
 	}
 	e.isTouched = false
+	e.checkInvariants()
 	switch {
 	case e.blocked != nil:
 		e.sendBlockedMessage()
@@ -80,6 +81,7 @@ func (e *Edge) SendGossip(quota reconcile.Quota) {
 
 func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	g, s := e.engine, &e.snapshots[e.nextID%snapshotCount]
+	assert(e.pairing == pairingComplete && e.blocked == nil, "a snapshot is taken only by a paired owner whose last message has left")
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	var cells []*section.Cell
@@ -157,9 +159,9 @@ func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
 	case isBlocked:
 		e.blockMessage(class, g.message)
 	case isLate:
-		g.Link.Defer(e.neighbour.peer, class, g.message, gossip.MaxAckDelay)
+		g.Sender.Defer(e.neighbour.peer, class, g.message, gossip.MaxAckDelay)
 	default:
-		e.transfer = g.Link.Send(e.neighbour.peer, class, g.message)
+		e.transfer = g.Sender.Send(e.neighbour.peer, class, g.message)
 	}
 }
 

@@ -13,6 +13,37 @@ const (
 	maxPushBytes = gossip.MinCellBytes / 2
 )
 
+// contactState describes the neighbour's response to the last messages.
+type contactState uint8
+
+const (
+	contactAnswering contactState = iota
+	// contactFailing has left a message unanswered, and has sent none since.
+	contactFailing
+	// contactRecovering has answered that its node does not own the tile.
+	contactRecovering
+	// contactMismatched has answered that it defines the overlap differently. It gets no further message.
+	contactMismatched
+)
+
+// digestState is the result of the last conclusive comparison of digests.
+type digestState uint8
+
+const (
+	// digestsNeverMatched means that the tile has held no snapshot of the neighbour in this tenure.
+	digestsNeverMatched digestState = iota
+	// digestsMatched means that the backlogs have every difference.
+	digestsMatched
+	// digestsUnknown follows a match once the digests differ unexpectedly, or the neighbour has a new owner.
+	digestsUnknown
+)
+
+func (e *Edge) forgetDigestMatch() {
+	if e.digests == digestsMatched {
+		e.digests = digestsUnknown
+	}
+}
+
 // requestState describes the last message in one direction of an edge, until it is answered.
 type requestState uint8
 
@@ -51,7 +82,7 @@ func (e *Edge) hasMessage() bool {
 	// Of two requests that cross, the more urgent is answered, and of two equal ones the coordinator's.
 	mustAnswer := e.isReplyDue() && (e.incoming > e.outgoing || e.incoming == e.outgoing && !e.Overlap.IsCoordinator)
 	switch {
-	case e.tile.isRemoved || e.isMismatched || e.transfer.IsActive() || e.blocked != nil:
+	case e.tile.isRemoved || e.contact == contactMismatched || e.transfer.IsActive() || e.blocked != nil:
 		return false
 	case e.outgoing == requestUrgent:
 		return mustAnswer || e.hasUnsentCells && e.snapshots[e.awaitedID%snapshotCount].awaitsConfirmation && e.missCount == 0
@@ -63,6 +94,21 @@ func (e *Edge) hasMessage() bool {
 // allowsLateReply reports that message asks for nothing but the acknowledgement of a few cells, on a healthy and quiet edge.
 func (e *Edge) allowsLateReply(message *wire.Exchange) bool {
 	isPush := len(message.Cells) > 0 && len(message.Cells) <= maxPushBytes && !message.IsRound && !message.IsPartial && message.Bounds == nil
-	isHealthy := e.isVerified && !e.isProbeDue && e.search == nil && e.missCount == 0 && !e.repair.isActive
+	isHealthy := e.digests == digestsMatched && !e.isProbeDue && e.search == nil && e.missCount == 0 && !e.repair.isActive
 	return isPush && isHealthy && e.engine.Clock.Now-e.busyAt >= minQuietInterval
+}
+
+func (e *Edge) checkInvariants() {
+	assert((e.outgoing == requestNone) == (e.awaitedID == 0), "a request is outstanding exactly while a reply is awaited")
+	assert(e.awaitedID == 0 || e.awaitedID == e.nextID-1, "only the last message is awaited")
+	assert(e.search == nil || e.step == nil, "a step of the search is either computed or sent")
+	assert(0 <= e.waitingCount && e.waitingCount <= len(e.subscriptions), "waitingCount counts subscriptions")
+	assert(e.confirmedID <= e.received.ID, "only a received message is confirmed")
+}
+
+// assert stops the node if an invariant is broken.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("agreement: broken invariant: " + invariant)
+	}
 }

@@ -26,6 +26,15 @@ type Subscriber interface {
 	Notify(e *Edge, outcome *Outcome, previous *section.View) (isAccepted bool)
 }
 
+// subscriptionState tells what a subscription waits for.
+type subscriptionState uint8
+
+const (
+	subscriptionIdle subscriptionState = iota
+	subscriptionAwaitsRenewal
+	subscriptionAwaitsRound
+)
+
 // Subscription reads one overlap over and over, and reports each change of its cells or status.
 //
 // Its next read begins as soon as the previous one is reported, and every message of the edge serves
@@ -48,9 +57,8 @@ type Subscription struct {
 	hasReported bool
 	// isReportDue asks for a report even if nothing has changed.
 	isReportDue bool
-	// isRenewing is set while the subscription waits for the edge's renewal.
-	isRenewing bool
-	// deadline is armed while the subscription waits for a round, which it has done since waitingSince.
+	state       subscriptionState
+	// deadline ends the wait for a round, which began at waitingSince.
 	deadline     timer.Timer
 	waitingSince time.Duration
 }
@@ -79,14 +87,15 @@ func (s *Subscription) RequestReport() { s.isReportDue = true }
 // Check asks for a round. Its outcome is reported if it differs from the last, or if isReportDue is set.
 func (s *Subscription) Check(isReportDue bool) {
 	s.isReportDue = s.isReportDue || isReportDue
-	if s.deadline.IsArmed() || s.subscriber.IsFull(s.edge) {
+	if s.state == subscriptionAwaitsRound || s.subscriber.IsFull(s.edge) {
 		return
 	}
-	if s.waitingSince = s.edge.engine.Clock.Now; s.isRenewing {
+	if s.waitingSince = s.edge.engine.Clock.Now; s.state == subscriptionAwaitsRenewal {
 		// The round replaces the renewal, and inherits its timeout.
 		s.waitingSince = max(s.edge.renewalBeganAt, s.reportedAt)
 	}
 	s.deadline.Set(s.getDeadline())
+	s.state = subscriptionAwaitsRound
 	s.edge.waitingCount++
 	s.edge.hasUnsentDemand = true
 	s.edge.touch()
@@ -104,13 +113,14 @@ func (s *Subscription) getDeadline() time.Duration {
 }
 
 func (s *Subscription) checkForChange() {
-	if !s.deadline.IsArmed() && s.edge.TakeView().Digest != s.last.Digest {
+	if s.state != subscriptionAwaitsRound && s.edge.TakeView().Digest != s.last.Digest {
 		s.Check(false)
 	}
 }
 
 func (s *Subscription) stopWaiting() {
-	if s.deadline.IsArmed() {
+	if s.state == subscriptionAwaitsRound {
+		s.state = subscriptionIdle
 		s.deadline.Stop()
 		s.edge.waitingCount--
 	}
@@ -121,7 +131,7 @@ func (s *Subscription) handleDeadline() {
 		s.deadline.Set(deadline)
 		return
 	}
-	s.edge.waitingCount--
+	s.stopWaiting()
 	s.report(s.edge.describeUnsettled(s.waitingSince))
 }
 
@@ -159,5 +169,12 @@ func (s *Subscription) report(outcome *Outcome) {
 // RecordReport notes that the subscriber has outcome as of now. A subscriber that delivers an outcome late calls it again then.
 func (s *Subscription) RecordReport(outcome *Outcome) {
 	s.minID, s.last, s.lastVersion, s.hasReported = s.edge.nextID, outcome.View, outcome.Version, true
-	s.reportedAt, s.isRenewing = s.edge.engine.Clock.Now, false
+	s.reportedAt = s.edge.engine.Clock.Now
+	s.stopRenewing()
+}
+
+func (s *Subscription) stopRenewing() {
+	if s.state == subscriptionAwaitsRenewal {
+		s.state = subscriptionIdle
+	}
 }

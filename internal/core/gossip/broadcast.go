@@ -62,6 +62,7 @@ type Broadcaster struct {
 
 	directory *directory.Directory
 	link      *link.Link
+	sender    link.Sender
 	clock     *timer.Clock
 	relay     Relay
 	strips    map[stripAddress]*topology.LocalStrip
@@ -99,7 +100,7 @@ type delivery struct {
 // NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
 func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Clock, relay Relay, firstSerial uint64) *Broadcaster {
 	return &Broadcaster{
-		directory: owners, link: l, clock: clock, relay: relay, serial: firstSerial,
+		directory: owners, link: l, sender: l, clock: clock, relay: relay, serial: firstSerial,
 		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
 		bypassedAt: map[topology.NodeID]time.Duration{}, contention: contention{merges: map[mergeKey]*merge{}},
@@ -228,9 +229,9 @@ func (b *Broadcaster) send(d *delivery) {
 // sendMessage sends a message in the gossip class or, with sharesRound, in the datagram of a round.
 func (b *Broadcaster) sendMessage(peer *link.Peer, message []byte, sharesRound bool) {
 	if sharesRound && len(message) <= maxSharedBytes && b.link.Budgets[wire.ClassAgreement].IsAvailable() {
-		b.link.Send(peer, wire.ClassAgreement, message)
+		b.sender.Send(peer, wire.ClassAgreement, message)
 	} else if b.link.Budgets[wire.ClassGossip].IsAvailable() {
-		b.link.Send(peer, wire.ClassGossip, message)
+		b.sender.Send(peer, wire.ClassGossip, message)
 	}
 }
 

@@ -9,10 +9,22 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
+// incomingMessage is an exchange with its cells decoded, until its edge has applied it.
+type incomingMessage struct {
+	wire.Exchange
+	edge    *Edge
+	updates []section.Update
+	// resetCount was that of edge at receivedAt.
+	resetCount uint32
+	receivedAt time.Duration
+	// applyFunc is the method value of apply, which is allocated once for all uses.
+	applyFunc func()
+}
+
 // HandleExchange applies a neighbour's message, once the tile may join its cells.
-func (g *Engine) HandleExchange(received link.Message) error {
+func (g *Engine) HandleExchange(received link.Message) (err error) {
 	var message wire.Exchange
-	if err := message.Decode(received.Body); err != nil {
+	if err = message.Decode(received.Body); err != nil {
 		return err
 	}
 	g.observeStamp(received, message.Stamp)
@@ -20,41 +32,40 @@ func (g *Engine) HandleExchange(received link.Message) error {
 	if e == nil || !e.neighbour.checkProcess(received.Nonce) || message.ID <= e.received.ID {
 		return nil
 	}
-	if len(message.Cells) > 0 {
-		return e.learnCells(message)
+	if g.spareMessage == nil {
+		g.spareMessage = new(incomingMessage)
+		g.spareMessage.applyFunc = g.spareMessage.apply
 	}
-	// Most messages are heartbeats and acknowledgements, which need no allocation.
-	message.Cells = nil
-	e.MessageCount++
-	e.touch()
-	e.apply(&message, nil)
+	m := g.spareMessage
+	if m.updates, err = section.DecodeCells(m.updates[:0], e.tile.section, message.Cells); err != nil {
+		return err
+	}
+	m.Exchange, m.edge, m.resetCount, m.receivedAt = message, e, e.resetCount, g.Clock.Now
+	if m.Cells, e.MessageCount = nil, e.MessageCount+1; len(m.updates) == 0 {
+		m.apply()
+	} else {
+		e.tile.owner.Learn(e, m.updates, m.applyFunc)
+	}
+	if isApplied := m.edge == nil; !isApplied || cap(m.updates) > maxRetainedCells {
+		g.spareMessage = nil
+	}
 	return nil
 }
 
-// learnCells applies a message after it has joined its cells.
-func (e *Edge) learnCells(message wire.Exchange) error {
-	updates, err := section.DecodeCells(nil, e.tile.section, message.Cells)
-	if err != nil {
-		return err
+// apply joins the cells. It applies the rest unless a later message or another owner has overtaken it.
+func (m *incomingMessage) apply() {
+	e, source := m.edge, m.edge
+	m.edge, e.isReplyDelayed = nil, e.isReplyDelayed || e.engine.Clock.Now > m.receivedAt
+	if m.resetCount != e.resetCount {
+		source = nil
 	}
-	message.Cells = nil
-	e.MessageCount++
-	resetCount, receivedAt := e.resetCount, e.engine.Clock.Now
-	e.tile.owner.Learn(e, updates, func() {
-		e.isReplyDelayed = e.isReplyDelayed || e.engine.Clock.Now > receivedAt
-		source := e
-		if resetCount != e.resetCount {
-			source = nil
-		}
-		for update := range section.PrefetchUpdates(updates) {
-			e.tile.join(update, source, DeliveryByOverlap)
-		}
-		e.touch()
-		if source != nil && message.ID > e.received.ID {
-			e.apply(&message, updates)
-		}
-	})
-	return nil
+	for update := range section.PrefetchUpdates(m.updates) {
+		e.tile.join(update, source, DeliveryByOverlap)
+	}
+	e.touch()
+	if source != nil && m.ID > e.received.ID {
+		e.apply(&m.Exchange, m.updates)
+	}
 }
 
 func (e *Edge) setReceived(message wire.Exchange) {

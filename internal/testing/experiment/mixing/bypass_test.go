@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -24,6 +25,12 @@ func startBypassRun(t *testing.T, ranks ...int) (*run, *simulatedCluster, []int)
 	r := newRun(c, l, Options{Layout: layout, WritesPerSecond: 20})
 	r.origins = []int{0}
 	requireSuccess(t, r.wait(warmUpDuration))
+	// A read makes a tile commit each broadcast at once. A watch would too, but its rounds would hide a failed bypass.
+	c.needsWatches = false
+	for tile := range layout.TileCount {
+		request := &node.ReadTileRequest{Tile: c.resolveKey(tile, "").Strip.Tile, Timeout: time.Second, IsLocal: true, Done: func(node.TileResult, error) {}}
+		c.getOwner(tile).Submit(func(machine *node.Node) { machine.ReadTile(request) })
+	}
 	root := c.resolveKey(0, "").Strip.MemberIndex
 	tiles := make([]int, len(ranks))
 	for tile := range layout.TileCount {
@@ -70,7 +77,6 @@ func TestBypassesChainOfDeadRelays(t *testing.T) {
 
 func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 	r, c, relays := startBypassRun(t, 16)
-	requireSuccess(t, r.watchTiles())
 	relay := c.getOwner(relays[0])
 	c.cluster.Network.Isolate(relay)
 	r.isDead[relays[0]] = true
@@ -88,8 +94,6 @@ func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 
 func TestOverlapsRepairAfterRelayAcknowledgesAndDies(t *testing.T) {
 	r, c, relays := startBypassRun(t, 16)
-	// A watch would hasten the repair.
-	c.needsWatches = false
 	relay, droppedCount := c.getOwner(relays[0]), 0
 	c.cluster.Network.Intercept = func(packet *sim.Packet) bool {
 		if packet.From != relay || packet.To == c.getOwner(0) || c.counts.Broadcast == 0 {

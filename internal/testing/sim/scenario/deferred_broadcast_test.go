@@ -13,6 +13,11 @@ func startLineWithDeferredWrite(t *testing.T) (line, *promise.Write) {
 	t.Helper()
 	s := newLine(newScenario(t, makeLineFile("m-f"), 1, nil))
 	s.startAll()
+	// The start reads every tile. The writes postpone the next heartbeats.
+	s.RunFor(2 * s.c.Config.ProbeInterval)
+	s.commit(s.c, borderKey)
+	s.commit(s.f, borderKey)
+	s.RunFor(20 * time.Millisecond)
 	deferred := s.commit(s.third, lineKey)
 	s.RunFor(10 * time.Millisecond)
 	for _, tile := range []string{"c", "f"} {

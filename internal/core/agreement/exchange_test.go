@@ -1,0 +1,274 @@
+package agreement
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// testNode runs one engine with one tile. It is the engine's link.Sender and the tile's Owner.
+type testNode struct {
+	*sectiontest.Side
+	t      *testing.T
+	engine *Engine
+	edge   *Edge
+	other  *testNode
+	outbox [][]byte
+	// confirmations and commits hold the callbacks that wait for the tile's backups.
+	confirmations, commits []func(bool)
+	hasUncommittedCells    bool
+	outcomes               []Outcome
+}
+
+func newTestNode(t *testing.T, name string) *testNode {
+	n := &testNode{Side: sectiontest.NewSide(t, name), t: t}
+	n.Clock.Now = time.Second
+	network := link.New(n.Tile.Local.Self.ID, &n.Clock, nil, 1)
+	n.engine = NewEngine(Options{
+		Store: n.Store, Link: network, Sender: n, Clock: &n.Clock, Directory: directory.New(n.Tile.Local, network, &n.Clock, n),
+		Scheduler: gossip.NewScheduler(gossip.PolicyResidual, &network.Budgets[wire.ClassGossip], &n.Clock),
+		Random:    rand.New(rand.NewPCG(1, 2)), ProbeInterval: time.Hour, FailureTimeout: time.Second,
+	})
+	n.edge = n.engine.AddTile(n.Tile, n).Edges[0]
+	return n
+}
+
+// runOnBothSides gives test a node of a synchronized pair, once the coordinator's and once the other.
+func runOnBothSides(t *testing.T, test func(t *testing.T, n, other *testNode)) {
+	for name, otherName := range map[string]string{"west": "central", "central": "west"} {
+		t.Run(name, func(t *testing.T) {
+			n, other := newTestNode(t, name), newTestNode(t, otherName)
+			n.other, other.other = other, n
+			n.observeTenure(1)
+			other.observeTenure(1)
+			n.exchangeUntilIdle()
+			test(t, n, other)
+		})
+	}
+}
+
+func (n *testNode) Send(_ *link.Peer, _ wire.Class, message []byte) *link.Transfer {
+	n.outbox = append(n.outbox, bytes.Clone(message))
+	return nil
+}
+
+func (n *testNode) Defer(peer *link.Peer, class wire.Class, message []byte, _ time.Duration) {
+	n.Send(peer, class, message)
+}
+
+func (n *testNode) HandleOwnerChange(entry *directory.Entry)        { n.engine.HandleOwnerChange(entry) }
+func (n *testNode) HandleSuspicion(cell.TileID)                     {}
+func (n *testNode) Tenure() uint64                                  { return 1 }
+func (n *testNode) Confirm(done func(bool))                         { n.confirmations = append(n.confirmations, done) }
+func (n *testNode) IsConfirmedSince(uint64) bool                    { return true }
+func (n *testNode) IsLeasedAt(time.Duration) bool                   { return true }
+func (n *testNode) Learn(_ *Edge, _ []section.Update, done func())  { done() }
+func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool { return n.hasUncommittedCells }
+func (n *testNode) CommitShownCells(done func(bool))                { n.commits = append(n.commits, done) }
+func (n *testNode) HandleSynchronized(*topology.LocalOverlap)       {}
+func (n *testNode) GetWave(*section.Strip) *Wave                    { return nil }
+func (n *testNode) HandleWave(*section.Strip)                       {}
+func (n *testNode) HandleExhaustion()                               {}
+func (n *testNode) IsFull(*Edge) bool                               { return false }
+
+func (n *testNode) Notify(_ *Edge, outcome *Outcome, _ *section.View) bool {
+	n.outcomes = append(n.outcomes, *outcome)
+	return true
+}
+
+func (n *testNode) observeTenure(tenure uint64) {
+	n.engine.Directory.Observe(n.other.Tile.ID, n.other.Tile.Local.Self.ID, tenure)
+}
+
+func (n *testNode) writeKey(name string, delivery Delivery) section.Update {
+	c := n.GetCell(name)
+	delta, _ := c.Register().Write(n.Tile.ID, 1, cell.NewInteger(1))
+	update := section.Update{Cell: c, Register: delta}
+	n.edge.tile.Join(update, delivery)
+	return update
+}
+
+func (n *testNode) beginRead() {
+	n.edge.Read(time.Second, func(outcome *Outcome) { n.Notify(n.edge, outcome, nil) })
+}
+
+func finishCallbacks(callbacks *[]func(bool), isSuccessful bool) {
+	for _, done := range *callbacks {
+		done(isSuccessful)
+	}
+	*callbacks = nil
+}
+
+func (n *testNode) advanceClocks(duration time.Duration) {
+	for _, each := range []*testNode{n, n.other} {
+		each.Clock.Now += duration
+		each.Clock.RunDueTimers()
+	}
+}
+
+func (n *testNode) takeMessages() (messages [][]byte) {
+	n.engine.Flush()
+	messages, n.outbox = n.outbox, nil
+	return messages
+}
+
+// deliverMessages passes what n has to send to the other node, and returns the number of messages.
+func (n *testNode) deliverMessages() int {
+	messages, receiver := n.takeMessages(), n.other.engine
+	for _, message := range messages {
+		received := link.Message{Peer: receiver.Link.GetPeer(n.Tile.Local.Self.ID), Body: message[1:], Header: wire.Header{Nonce: 1}}
+		if err := receiver.HandleExchange(received); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	return len(messages)
+}
+
+func (n *testNode) exchangeUntilIdle() (messageCount int) {
+	n.t.Helper()
+	for range 20 {
+		count := n.deliverMessages() + n.other.deliverMessages()
+		if messageCount += count; count == 0 {
+			return messageCount
+		}
+	}
+	n.t.Fatalf("the nodes are not idle after %d messages", messageCount)
+	return messageCount
+}
+
+// requireAgreedCount requires that many outcomes since the previous call, each agreed with the node's current cells.
+func (n *testNode) requireAgreedCount(expected int) {
+	n.t.Helper()
+	if len(n.outcomes) != expected {
+		n.t.Fatalf("the outcomes are %+v, expected %d", n.outcomes, expected)
+	}
+	for _, outcome := range n.outcomes {
+		if outcome.Version == 0 || outcome.View.Digest != n.TakeView().Digest {
+			n.t.Fatalf("the outcome is %+v, expected an agreed one with digest %v", outcome, n.TakeView().Digest)
+		}
+	}
+	n.outcomes = nil
+}
+
+func (n *testNode) requireEqualCells(expected bool) {
+	n.t.Helper()
+	if actual := n.TakeView().Digest == n.other.TakeView().Digest; actual != expected {
+		n.t.Fatalf("equality of the tiles' digests is %t, expected %t", actual, expected)
+	}
+}
+
+func TestReadWaitsForTheNeighboursConfirmation(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
+		other.writeKey("other", DeliveryByOverlap)
+		n.beginRead()
+		n.exchangeUntilIdle()
+		n.requireAgreedCount(0)
+		finishCallbacks(&other.confirmations, true)
+		n.exchangeUntilIdle()
+		n.requireAgreedCount(1)
+		n.requireEqualCells(true)
+	})
+}
+
+func TestWriteDoesNotWaitForTheConfirmationOfARead(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, _ *testNode) {
+		n.beginRead()
+		n.exchangeUntilIdle()
+		n.writeKey("key", DeliveryByOverlap)
+		n.deliverMessages()
+		n.requireEqualCells(true)
+	})
+}
+
+func TestLostPushIsRepeatedAfterItsTimeout(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, _ *testNode) {
+		n.writeKey("key", DeliveryByOverlap)
+		n.takeMessages()
+		n.exchangeUntilIdle()
+		n.requireEqualCells(false)
+		n.advanceClocks(100 * time.Millisecond)
+		n.exchangeUntilIdle()
+		n.requireEqualCells(true)
+	})
+}
+
+func TestSearchFindsACellThatNoBacklogHas(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
+		other.Write("forgotten", 1)
+		n.edge.probe()
+		n.exchangeUntilIdle()
+		n.requireEqualCells(true)
+	})
+}
+
+func TestMessageOfAnEarlierTenureIsIgnored(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
+		other.observeTenure(2)
+		n.writeKey("key", DeliveryByOverlap)
+		n.deliverMessages()
+		n.requireEqualCells(false)
+	})
+}
+
+func TestBroadcastCellCausesOnePushOnlyOnAWatchedOverlap(t *testing.T) {
+	runOnBothSides(t, func(t *testing.T, n, other *testNode) {
+		broadcastKey := func(name string) {
+			n.advanceClocks(50 * time.Millisecond)
+			n.edge.tile.Join(n.Import(other.writeKey(name, DeliveryByOwnBroadcast)), DeliveryByRelayedBroadcast)
+		}
+		broadcastKey("unwatched")
+		if actual := n.exchangeUntilIdle(); actual != 0 {
+			t.Fatalf("an unwatched overlap sent %d messages, expected 0", actual)
+		}
+		n.edge.Subscribe(n, time.Second)
+		n.exchangeUntilIdle()
+		n.requireAgreedCount(1)
+		broadcastKey("watched")
+		if roundCount, pushCount := n.deliverMessages(), other.deliverMessages(); roundCount != 0 || pushCount != 1 {
+			t.Fatalf("the watcher sent %d messages and its neighbour %d, expected 0 and 1", roundCount, pushCount)
+		}
+		n.requireAgreedCount(1)
+	})
+}
+
+func TestSnapshotLeavesOnlyAfterItsCellsHaveCommitted(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, _ *testNode) {
+		n.hasUncommittedCells = true
+		n.writeKey("key", DeliveryByOverlap)
+		for _, isCommitted := range []bool{false, true} {
+			n.advanceClocks(100 * time.Millisecond)
+			n.exchangeUntilIdle()
+			n.requireEqualCells(false)
+			finishCallbacks(&n.commits, isCommitted)
+			n.deliverMessages()
+			n.requireEqualCells(isCommitted)
+		}
+	})
+}
+
+func TestSuspendedOverlapExchangesCellsAndAgreesOnNeitherSide(t *testing.T) {
+	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
+		n.edge.SetSuspended(true)
+		for _, each := range []*testNode{n, other} {
+			each.writeKey(each.Tile.Name, DeliveryByOverlap)
+			each.edge.Subscribe(each, time.Second)
+		}
+		for agreedCount := range 2 {
+			n.exchangeUntilIdle()
+			n.requireEqualCells(true)
+			n.requireAgreedCount(agreedCount)
+			other.requireAgreedCount(agreedCount)
+			n.edge.SetSuspended(false)
+		}
+	})
+}

@@ -1,0 +1,179 @@
+package gossip
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
+)
+
+// testLine is one strip whose tiles have a node each. Its members are in the strip's order.
+type testLine struct {
+	t       *testing.T
+	clock   timer.Clock
+	members []*testMember
+	// queue holds the deliveries of the messages in flight.
+	queue        []func()
+	messageCount int
+	copyCount    int
+}
+
+// testMember is the link.Sender and the Relay of one broadcaster.
+type testMember struct {
+	*Broadcaster
+	line                        *testLine
+	nodeID                      topology.NodeID
+	strip                       *section.Strip
+	isDead                      bool
+	learnedCount, fallBackCount int
+}
+
+func newTestLine(t *testing.T, tileCount int) *testLine {
+	file, getName := generate.NewFile("line"), func(index int) string { return fmt.Sprint("t", index%tileCount) }
+	for index := range tileCount {
+		name := getName(index)
+		file.Nodes = append(file.Nodes, topology.NodeSpec{
+			Name: name, Machine: name, Backups: []string{getName(index + 1), getName(index + 2)},
+			PeerAddress: fmt.Sprint("127.0.0.1:", 7000+index), ClientAddress: fmt.Sprint("127.0.0.1:", 8000+index),
+		})
+		file.Tiles = append(file.Tiles, topology.TileSpec{Name: name, Node: name})
+		file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: name, Tiles: []string{name, getName(index + 1)}, Strips: []topology.StripSpec{{Name: "line"}}})
+	}
+	compiled, err := topology.Compile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &testLine{t: t, members: make([]*testMember, tileCount), copyCount: 1}
+	for index := range tileCount {
+		local, err := compiled.Localize(getName(index))
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := &testMember{line: l, nodeID: local.Self.ID, strip: section.NewStore(local, &l.clock).NewTile(local.TilesByName[getName(index)]).Strips[0]}
+		network := link.New(m.nodeID, &l.clock, nil, 1)
+		m.Broadcaster = NewBroadcaster(directory.New(local, network, &l.clock, nil), network, &l.clock, m, 0)
+		m.sender, l.members[m.strip.MemberIndex] = m, m
+		m.SetTiles(local.Tiles)
+	}
+	return l
+}
+
+func (m *testMember) Send(peer *link.Peer, _ wire.Class, message []byte) *link.Transfer {
+	l := m.line
+	receiver := l.members[slices.IndexFunc(l.members, func(other *testMember) bool { return other.nodeID == peer.ID })]
+	handle, received := receiver.HandleAck, link.Message{Peer: receiver.link.GetPeer(m.nodeID), Body: bytes.Clone(message[1:])}
+	if wire.MessageType(message[0]) == wire.TypeBroadcast {
+		handle = receiver.HandleBroadcast
+	}
+	l.messageCount++
+	for copyIndex := 0; copyIndex < l.copyCount && !receiver.isDead; copyIndex++ {
+		l.queue = append(l.queue, func() {
+			if err := handle(received); err != nil {
+				l.t.Fatal(err)
+			}
+		})
+	}
+	return nil
+}
+
+func (m *testMember) Defer(peer *link.Peer, class wire.Class, message []byte, _ time.Duration) {
+	m.Send(peer, class, message)
+}
+
+func (m *testMember) GetStrip(*topology.LocalStrip) *section.Strip             { return m.strip }
+func (m *testMember) LearnHint(*section.Strip, []section.Update, cell.TileID)  { m.learnedCount++ }
+func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) { return false, false }
+func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
+
+func (m *testMember) LearnBroadcast(_ *section.Strip, _ []section.Update, done func()) bool {
+	m.learnedCount++
+	done()
+	return true
+}
+
+func (m *testMember) makeUpdate() section.Update {
+	field := m.strip.Section.Local.FieldsByName[generate.FieldPosition]
+	register, _ := cell.Register("").Write(m.strip.Origin, 1, cell.NewInteger(1))
+	return section.Update{Cell: m.strip.CreateCell(field, section.AppendKey(nil, field, "key")), Register: register}
+}
+
+// broadcastWrite writes at member 0.
+func (l *testLine) broadcastWrite() {
+	root := l.members[0]
+	update := root.makeUpdate()
+	section.NewStore(root.strip.Section.Local, &l.clock).Join(update)
+	root.Add(update)
+	root.Flush()
+	l.runUntilIdle()
+}
+
+// runUntilIdle delivers the messages and runs the timers of ten seconds.
+func (l *testLine) runUntilIdle() {
+	for range 1000 {
+		for ; len(l.queue) > 0; l.queue = l.queue[1:] {
+			l.queue[0]()
+		}
+		l.clock.Now += 10 * time.Millisecond
+		l.clock.RunDueTimers()
+	}
+}
+
+func (l *testLine) requireOneDeliveryToEachLiveMember() {
+	l.t.Helper()
+	for _, m := range l.members[1:] {
+		if !m.isDead && m.learnedCount != 1 {
+			l.t.Errorf("member %d learned the write %d times, expected once", m.strip.MemberIndex, m.learnedCount)
+		}
+	}
+}
+
+func TestBroadcastTakesTwoMessagesForEachMember(t *testing.T) {
+	for tileCount, expectedHopCount := range map[int]uint8{maxDirectStripSize: 1, 16: 2, 64: 3} {
+		l, hopCount := newTestLine(t, tileCount), uint8(0)
+		l.broadcastWrite()
+		l.requireOneDeliveryToEachLiveMember()
+		for _, m := range l.members {
+			hopCount = max(hopCount, m.MaxHopCount)
+		}
+		if expected := 2 * (tileCount - 1); l.messageCount != expected || hopCount != expectedHopCount {
+			t.Errorf("%d tiles took %d messages and %d hops, expected %d and %d", tileCount, l.messageCount, hopCount, expected, expectedHopCount)
+		}
+	}
+}
+
+func TestDuplicatedBroadcastIsLearnedOnce(t *testing.T) {
+	l := newTestLine(t, 16)
+	l.copyCount = 2
+	l.broadcastWrite()
+	l.requireOneDeliveryToEachLiveMember()
+}
+
+func TestDeadRelayIsBypassedAndLeftToTheOverlaps(t *testing.T) {
+	l := newTestLine(t, 16)
+	l.members[4].isDead = true
+	l.broadcastWrite()
+	l.requireOneDeliveryToEachLiveMember()
+	if root := l.members[0]; root.fallBackCount != 1 || len(root.deliveries) != 0 {
+		t.Errorf("the root fell back %d times and has %d deliveries, expected 1 and 0", root.fallBackCount, len(root.deliveries))
+	}
+}
+
+func TestHintReachesOnlyTheOtherNeighbourAndIsNotAcknowledged(t *testing.T) {
+	l := newTestLine(t, 5)
+	m := l.members[0]
+	m.SendHints([]section.Update{m.makeUpdate()}, m.strip.Overlaps[0].NeighbourID)
+	l.runUntilIdle()
+	if next := l.members[m.strip.MemberIndexes[m.strip.Overlaps[1].NeighbourID]]; next.learnedCount != 1 || l.messageCount != 1 {
+		t.Errorf("the other neighbour learned %d hints from %d messages, expected 1 and 1", next.learnedCount, l.messageCount)
+	}
+}

@@ -1,0 +1,48 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+)
+
+// endlessFlow always has another datagram to send.
+type endlessFlow struct {
+	energy     float64
+	sendGossip func()
+}
+
+func (f *endlessFlow) GetEnergy() float64         { return f.energy }
+func (f *endlessFlow) GetExpectedEnergy() float64 { return f.energy }
+func (f *endlessFlow) SendGossip(reconcile.Quota) { f.sendGossip() }
+
+func TestScarceBudgetGoesToTheHighestEnergyWithAFloorForTheOldest(t *testing.T) {
+	const messageCount = 10 * floorPeriod
+	for policy, expected := range map[Policy][2]int{PolicyResidual: {10, messageCount - 10}, PolicyUniform: {messageCount / 2, messageCount / 2}} {
+		var clock timer.Clock
+		var actual [2]int
+		budget := &link.New(1, &clock, nil, 1).Budgets[wire.ClassGossip]
+		budget.Packets.Rate = 1000
+		scheduler := NewScheduler(policy, budget, &clock)
+		for index, energy := range []float64{1, 100} {
+			ticket := new(Ticket)
+			ticket.Flow = &endlessFlow{energy, func() {
+				actual[index]++
+				budget.Packets.Charge(clock.Now, 1)
+				scheduler.Add(ticket)
+			}}
+			scheduler.Add(ticket)
+		}
+		for range messageCount {
+			scheduler.Run()
+			clock.Now += time.Millisecond
+		}
+		if actual != expected {
+			t.Errorf("policy %s sent %v messages of the two flows, expected %v", policy, actual, expected)
+		}
+	}
+}

@@ -68,6 +68,11 @@ var contentMutations = []mutation{
 		"TestWriteSupersedesDeferredBroadcast",
 	},
 	{
+		"agree-on-incomplete-snapshot", "A round that began during a suspension or a join is agreed after it", agreementDirectory + "receive.go",
+		" && sent.mayAgree", "",
+		"TestRoundThatBeganDuringASuspensionIsNotAgreed",
+	},
+	{
 		"seal-without-cells", "A seal omits the learned cells", nodeDirectory + "learned_log.go",
 		"c.IsUnlogged, t.unlogged = true, append(t.unlogged, c)", "c.IsUnlogged = true",
 		"TestSealedStripNeedsNoNeighbourAfterChangeOfOwner",

@@ -30,6 +30,8 @@ type snapshot struct {
 	mayWait bool
 	// awaitsConfirmation is set for a round without cells whose reply waits for the neighbour's backups. New cells do not wait for it.
 	awaitsConfirmation bool
+	// mayAgree is unset if the tile may have lacked cells that every agreed version must have.
+	mayAgree bool
 }
 
 // Edge is one side of one overlap.

@@ -111,7 +111,7 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 		if e.backlog.CountCells() == 0 {
 			e.lazyTimer.Stop()
 		}
-		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) {
+		if sent != nil && e.versions.accept(sent.version, message.Version, message.Digest) && sent.mayAgree {
 			e.reportAgreed(Outcome{Version: message.Version, View: view, BeganAt: sent.sentAt}, sent.id, message)
 		}
 		if !wasSynchronized {

@@ -129,7 +129,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	}
 	*s = snapshot{
 		id: message.ID, version: message.Version, view: view, cells: cells, sentAt: g.Clock.Now,
-		isInconclusive: message.IsPartial || e.search != nil, timesLink: message.RequestsReply,
+		isInconclusive: message.IsPartial || e.search != nil, timesLink: message.RequestsReply, mayAgree: e.mayAgree(),
 		awaitsConfirmation: len(cells) == 0 && message.ConfirmID > e.received.ConfirmedID && e.received.ID != 0,
 		mayWait:            message.IsRound || e.received.ID == 0 || len(cells) > 0 && len(cells[0].Strip.Members) > 2,
 	}

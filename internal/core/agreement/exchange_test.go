@@ -32,7 +32,7 @@ type testNode struct {
 
 func newTestNode(t *testing.T, name string) *testNode {
 	n := &testNode{Side: sectiontest.NewSide(t, name), t: t}
-	n.Clock.Now = time.Second
+	n.Clock.Now, n.Store.ScanCellCount = time.Second, 1000
 	network := link.New(n.Tile.Local.Self.ID, &n.Clock, nil, 1)
 	n.engine = NewEngine(Options{
 		Store: n.Store, Link: network, Sender: n, Clock: &n.Clock, Directory: directory.New(n.Tile.Local, network, &n.Clock, n),

@@ -37,6 +37,7 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 		g.spareMessage.applyFunc = g.spareMessage.apply
 	}
 	m := g.spareMessage
+	g.spareMessage = nil
 	if m.updates, err = section.DecodeCells(m.updates[:0], e.tile.section, message.Cells); err != nil {
 		return err
 	}
@@ -46,8 +47,9 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	} else {
 		e.tile.owner.Learn(e, m.updates, m.applyFunc)
 	}
-	if isApplied := m.edge == nil; !isApplied || cap(m.updates) > maxRetainedCells {
-		g.spareMessage = nil
+	if isApplied := m.edge == nil; isApplied && cap(m.updates) <= maxRetainedCells {
+		clear(m.updates)
+		g.spareMessage = m
 	}
 	return nil
 }

@@ -179,3 +179,26 @@ I did not find out why.
 With 5% of 1,000 processes dead, the maximum is now 557 to 840 ms on a busy machine, where one earlier run had 404 ms.
 I did not compare the two commits side by side. The longer timeout of a delayed acknowledgement may be part of it,
 since it also delays the bypass of a dead neighbour.
+
+## Commits made a write cost 4 to 9 messages per tile
+
+With a log for each tile, every tile commits each broadcast. At 64 tiles:
+
+| Messages per tile and write | Isolated | Sustained |
+|---|---|---|
+| Commit at once, compare digests after 400 ms, send late appends after 800 ms | 8.93 | 4.08 |
+| An unread tile appends in place of its next heartbeat, late appends replace heartbeats too, and the regular probe compares | 1.93 | 2.00 |
+
+A watched tile takes 1.97 for the broadcast and 1.69 for its commit, and the watch's own exchanges 1.55 more.
+
+The delay of up to 400 ms must not show. A tile's first read therefore waits for that commit, and a write supersedes the deferred cells, whose record precedes its own.
+Otherwise a train that is handed over 100 ms after the last write would cause a conflict.
+
+Two things failed. Sending the second backup's records with *every* heartbeat raised a junction's fsyncs by over 10%, so they take only the last one before they are due. And without
+the comparison, purged cells stayed in the backlogs until the probe, so those and contended cells keep it.
+
+## A hop between neighbours took three rounds
+
+An exchange may carry a third tile's cell only after its sender has committed it, and the last tile must commit it before it shows it, or a write at a successor could fail to supersede it.
+One round for each hop *and no commit* is therefore impossible on a sealed strip. But the commits need not follow each other. Without shortcuts, a tile now passes the cell on at once as a hint, which its
+receiver treats like a broadcast. The corridor takes 63 rounds and one commit instead of 189, and the p50 of `neighbours-only` fell from 145 to 38 ms; it was 75 ms with one fsync for each hop.

@@ -2,24 +2,31 @@
 
 ## Problem
 
-A tile commits each cell of a wide strip before it shows it, so a round takes up to three round trips. At a round trip of 40 to 90 ms, a watch of a busy wide strip never agrees.
+A tile commits each cell of a wide strip before it shows it, so a round takes up to three round trips. At a round trip of 40 to 90 ms, a watch of a busy wide strip never agreed.
+No reordering helps: a write needs half a round trip to arrive and one to commit, which is up to 135 ms against a timeout of 100.
 
-## What was built, and is not adopted
+## The rule
 
-The log marked a strip as open towards each neighbour separately. A cell from such a neighbour was shown at once, and a snapshot for another neighbour waited for its commit.
-A broadcast still waited for its commit, and a successor synchronized with each open neighbour before it wrote.
+The log marks a strip as open towards each neighbour separately. A cell from such a neighbour is appended as before, but shown at once, and a snapshot for another neighbour waits for its commit.
+A broadcast still waits for its commit. A successor synchronizes with each open neighbour before it writes the strip, and before it agrees on the strip's other overlaps.
+Six watches of 10 s at 40 to 90 ms now have 143 to 151 agreed events each, and no other.
 
-| A wide strip is opened | Slow network: six watches of 10 s | Cost |
-|---|---|---|
-| On each overlap with readers | 137 to 145 agreed events each; five have 1 to 3 unsettled ones while the strip opens | 3% more packets and 4 to 5% more bytes for each write of the city load. A watched junction exceeds its test's limits. |
-| After two consecutive commits of over 15 ms | 142 to 151 agreed events each, and no other | None on a fast network, which opens nothing |
+| A wide strip is opened | Verdict |
+|---|---|
+| On each overlap with readers | 3% more packets and 4 to 5% more bytes for each write of the city load, and unsettled events while it opens |
+| After two commits of over 15 ms, or after 300 ms of them | A busy processor or a slow disk opens it, and failovers on a fast network then depend on third tiles |
+| After 600 ms in which every reply to the node took 20 ms (chosen) | Probes involve no disk, and one fast reply resets the period |
 
-## Why not
+## What failed
 
-A successor may lack a cell that its predecessor has shown, and agrees with its *other* neighbours meanwhile. A client then sees a third tile's value, and afterwards an
-`AGREED` version with the older one. P3 permits that, but the simulator and `sheaf verify` both forbid it, and one of 2,500 seeds showed it.
-Withholding that agreement would instead make one overlap depend on a third tile, against P8.
+- The first version let a successor agree with its *other* neighbours meanwhile. A client then saw a third tile's value, and afterwards an `AGREED` version with the older one. One of 2,500 seeds showed it.
+- The second suspended those overlaps, but gave up on a neighbour that was silent for 700 ms, to keep P8. That is the same wrong answer, later. The simulator missed it, because it
+  exempted every stale strip. It now requires each agreed version to include what any owner of its tiles has returned.
+- A round that began during the suspension, and was answered just after it, was agreed without the cell. The same held for a tile that joins a strip. The condition now belongs to the snapshot.
 
-Opening would not restore one round for each hop without shortcuts either, since a forwarded cell still waits for a commit at every tile.
+## The price
 
-The rejected implementation is [open-wide-strips.diff](prototypes/open-wide-strips.diff), which applies to commit d43d35f.
+On a slow network, an overlap of a new owner depends on a third tile: it is unsettled, with all of its strips, until the open neighbour has an owner in reach. One failure delays that only by a failover.
+
+Opening a strip towards *all* its members would also spare the farthest watcher its commit ([agreement-latency.md](agreement-latency.md)). But then the loss of one machine, with two tiles on it, would make their
+overlap depend on any member that has written recently, on every network. It was not built.

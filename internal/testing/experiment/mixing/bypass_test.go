@@ -67,9 +67,12 @@ func timeOneWrite(t *testing.T, r *run) time.Duration {
 func TestBypassesChainOfDeadRelays(t *testing.T) {
 	r, _, relays := startBypassRun(t, 16, 20, 24)
 	r.killTiles(relays)
+	// A failover can deliver the first write before its broadcast has made three attempts, of 140 ms together, at each level.
+	suspectedAt := r.getTime() + 285*time.Millisecond
 	if latency := timeOneWrite(t, r); latency > time.Second {
 		t.Errorf("the first write took %v, expected at most 1 s", latency)
 	}
+	requireSuccess(t, r.waitUntil(suspectedAt))
 	if latency := timeOneWrite(t, r); latency > 60*time.Millisecond {
 		t.Errorf("the second write took %v, expected one timeout for each of two suspected relays", latency)
 	}

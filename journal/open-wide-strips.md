@@ -15,7 +15,7 @@ Six watches of 10 s at 40 to 90 ms now have 143 to 151 agreed events each, and n
 |---|---|
 | On each overlap with readers | 3% more packets and 4 to 5% more bytes for each write of the city load, and unsettled events while it opens |
 | After two commits of over 15 ms, or after 300 ms of them | A busy processor or a slow disk opens it, and failovers on a fast network then depend on third tiles |
-| After 600 ms in which every reply to the node took 20 ms (chosen) | Probes involve no disk, and one fast reply resets the period |
+| After 400 ms in which every reply to the node took 20 ms (chosen) | Probes involve no disk, and one fast reply resets the period. With 600 ms, 2 of 30 watches that began after 1 s had an unsettled event |
 
 ## What failed
 

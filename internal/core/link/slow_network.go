@@ -4,7 +4,7 @@ import "time"
 
 // slowPeriodFactor is the time for which all replies must be slow, in units of SlowRoundTrip. A slow disk delays only some
 // kinds of reply, and a busy processor lets some through quickly, so only distance or a standing queue lasts that long.
-const slowPeriodFactor = 30
+const slowPeriodFactor = 20
 
 // slowReplies describes the consecutive slow replies that the node has received last, from any peers.
 type slowReplies struct{ firstReceivedAt, lastSentAt time.Duration }

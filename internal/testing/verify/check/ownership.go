@@ -124,7 +124,7 @@ func (t *tileFacts) listServingNodes(record *history.Record, from, to time.Durat
 
 // addWriteLatency follows the rule of docs/reference/promises.md for showing a wide strip's cells before their commit.
 func (t *tileFacts) addWriteLatency(start, end time.Duration) {
-	const slowRoundTrip, slowPeriod = 20 * time.Millisecond, 600 * time.Millisecond
+	const slowRoundTrip, slowPeriod = 20 * time.Millisecond, 400 * time.Millisecond
 	last := len(t.slowWrites) - 1
 	wasSlow := last >= 0 && t.slowWrites[last].to == forever
 	if end-start < slowRoundTrip {

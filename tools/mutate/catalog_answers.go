@@ -84,7 +84,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"unpaired-owners", "A deposed owner answers the neighbour's successor", agreementDirectory + "confirmation.go",
-		"e.isPaired || owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp)", "true",
+		"owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp)", "true",
 		"TestDeposedOwnerDoesNotPairWithNeighboursSuccessor",
 	},
 	{

@@ -35,7 +35,8 @@ func (t *ownedTile) beginCellCommit(updates []section.Update, done func()) *cell
 			if t.pendingCells == nil {
 				t.pendingCells = map[*section.Cell]pendingCell{}
 			}
-			t.pendingCells[update.Cell] = pendingCell{joined, commit}
+			// An earlier pending state commits first, so this one includes it.
+			t.pendingCells[update.Cell] = pendingCell{cell.Join(t.pendingCells[update.Cell].register, joined), commit}
 		}
 	}
 	return commit

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
@@ -44,4 +46,16 @@ func TestDeferredBroadcastIsShownWithinAHeartbeatInterval(t *testing.T) {
 	s, deferred := startLineWithDeferredWrite(t)
 	s.RunFor(s.c.Config.HeartbeatInterval - 100*time.Millisecond)
 	s.require(s.isShown(s.c, deferred), "c to show the write")
+}
+
+func TestWriteSupersedesTwoConcurrentDeferredBroadcasts(t *testing.T) {
+	s := newLine(newScenario(t, makeLineFile("m-f"), 1, nil))
+	s.startAll()
+	s.RunFor(15 * time.Second)
+	for _, writer := range []*sim.Node{s.c, s.third} {
+		s.checker.SubmitWrite(makeRequest(writer, lineKey), nil)
+	}
+	s.RunFor(30 * time.Millisecond)
+	s.require(len(s.commit(s.f, lineKey).Supersedes) == 2, "the write to supersede both broadcasts")
+	s.requireConvergence()
 }

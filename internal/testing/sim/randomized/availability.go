@@ -159,13 +159,21 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 	})
 }
 
+// awaitsCreation reports that tile was added, and that no running node knows the controller to have confirmed its log.
+// A confirmed log may have taken writes, so it needs a verified majority like any other, and no controller.
+func (r *run) awaitsCreation(tile *topology.LocalTile) bool {
+	return r.checker.GetLatestTenure(tile.Name) == 0 && r.files[0].RoutesByID[tile.ID] == nil &&
+		!slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
+			return n.IsRunning() && n.Local.Revision != 0 && n.Local.RoutesByID[tile.ID] != nil && !n.Local.RoutesByID[tile.ID].IsNew
+		})
+}
+
 // describeServiceWithoutDeclaration exempts only what needs a log that lacks a verified majority, which takes a
 // second failure beside that of the lost machine.
 func (r *run) describeServiceWithoutDeclaration() service {
 	hasController, isExempt, leaving := r.checker.HasVerifiedMajority(topology.StateTile), map[string]bool{}, map[topology.Membership]bool{}
 	for _, tile := range r.tiles {
-		// An added tile is created by the controller.
-		if r.checker.GetLatestTenure(tile.Name) == 0 && r.files[0].RoutesByID[tile.ID] == nil {
+		if r.awaitsCreation(tile) {
 			isExempt[tile.Name] = !hasController
 		} else {
 			isExempt[tile.Name] = !r.checker.HasVerifiedMajority(tile.ID)

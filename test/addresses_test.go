@@ -75,7 +75,7 @@ func TestPeerAddressThatLosesDatagramsIsRefused(t *testing.T) {
 
 // Started together, each node holds the address that the other needs. Started later, n3 finds its stored one taken.
 func TestStoppedNodesExchangeTheirAddresses(t *testing.T) {
-	f := startFixture(t, withoutBalancing)
+	f := startFixture(t, localcluster.Options{})
 	f.applyGeneration(func(file *topology.File) {
 		f.appendNode(file, "n3", "m3")
 		f.appendNode(file, "n4", "m4")

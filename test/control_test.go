@@ -143,7 +143,7 @@ func addSouthLine(file *topology.File, node string) {
 }
 
 func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
-	f := startControlledFixture(t, 1, localcluster.Options{CredentialsDirectory: filepath.Join(t.TempDir(), "credentials")})
+	f := startFixtureWithSpares(t, 1, localcluster.Options{CredentialsDirectory: filepath.Join(t.TempDir(), "credentials")})
 	f.write("west", client.Put("line-a", "signal-offset", "s1", client.Integer(1000)), newPositionWrite("west-tunnel", "train-7", 2000))
 	f.readAgreed("central", "west-central")
 	stopAndCheck, load := f.startLoad(), f.startCounterLoad(f.store)
@@ -287,7 +287,7 @@ func TestApplyRemovesDataOnlyWithTheFlag(t *testing.T) {
 
 func TestControlCommandsRefuseBadInput(t *testing.T) {
 	credentials := filepath.Join(t.TempDir(), "credentials")
-	f := startControlledFixture(t, 0, localcluster.Options{CredentialsDirectory: credentials})
+	f := startFixtureWithSpares(t, 0, localcluster.Options{CredentialsDirectory: credentials})
 	f.runControlCommand("cluster", "move-tile", "north", "n1").checkFailure("not_found", "north")
 	f.runControlCommand("cluster", "move-tile", "west", "n9").checkFailure("not_found", "n9")
 	f.runControlCommand("cluster", "drain", "m9").checkFailure("not_found", "m9")

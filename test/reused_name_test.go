@@ -25,7 +25,7 @@ func (f *fixture) replaceEast() {
 
 // n2 still has the removed tile, whose log is longer than that of its successor.
 func TestSessionOfATileIsNotAnsweredFromItsRemovedPredecessor(t *testing.T) {
-	f := startControlledFixture(t, 0, localcluster.Options{RelayNetwork: true})
+	f := startFixtureWithSpares(t, 0, localcluster.Options{RelayNetwork: true})
 	f.writeKeys("east", "east-bridge", 100)
 	f.waitUntilRedundant()
 	f.Network().Isolate([]string{"n2"})

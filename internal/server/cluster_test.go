@@ -186,7 +186,8 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
 		config.Bootstrap, config.TopologyDigest, config.OnOwnerChange = true, file.ComputeDigest(), member.owners.Update
-		config.OnTopologyChange, config.DisableBalancing = member.owners.SetTopology, !options.failsOver
+		// The balancer would give the spare node replicas, and its tests require that it has none.
+		config.OnTopologyChange, config.DisableBalancing = member.owners.SetTopology, options.hasSpare && !options.failsOver
 		config.LoadTopology = func() (*topology.Topology, error) { return compiled, nil }
 		if !options.failsOver {
 			config.FailureTimeout = time.Minute

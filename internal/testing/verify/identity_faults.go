@@ -114,7 +114,7 @@ func (i *injector) startOnForeignDirectories(ctx context.Context, current *injec
 // runTrial creates another cluster from the same file, writes to each of its tiles and kills it. The history lacks those
 // writes, so the checker reports any that the real cluster shows.
 func runTrial(ctx context.Context, options localcluster.Options, file *model.File, keyPrefix string) (*localcluster.Cluster, error) {
-	options.DataDirectory, options.NodeFlags = filepath.Join(options.DataDirectory, "trial"), []string{"--disable-balancing"}
+	options.DataDirectory, options.NodeFlags = filepath.Join(options.DataDirectory, "trial"), nil
 	trial, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return nil, err

@@ -116,6 +116,24 @@ func (c *Checker) listStaleStrips(n *sim.Node, tileName string) (names []string)
 	return names
 }
 
+// AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's
+// strips, and that it shares that strip with a further neighbour which isAbsent selects. P8 then lets the overlap be unsettled.
+func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
+	for _, name := range []string{overlap.Tile.Name, overlap.Neighbour} {
+		if c.cluster.Topology.RoutesByTile[name] == nil {
+			continue
+		}
+		owner, tile := c.getTile(nil, name)
+		for _, strip := range c.listStaleStrips(owner, name) {
+			if slices.Contains(listStripNames(overlap.Strips), strip) &&
+				slices.ContainsFunc(tile.StripsByName[strip].Overlaps, func(other *topology.LocalOverlap) bool { return isAbsent(other.Neighbour) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // recordHeldCells notes what the ending process of n could show, whether or not a client has read it.
 func (c *Checker) recordHeldCells(n *sim.Node) {
 	for _, tile := range n.Local.Tiles {

@@ -134,9 +134,8 @@ func (p *process) flush() {
 			}
 		})
 	}
-	if state, detail := p.machine.State(); state != p.lastState {
-		p.lastState = state
-		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
+	if p.cluster.IsTracing() {
+		p.traceState()
 	}
 	if len(output.DiskWrite) > 0 {
 		if p.pendingBlock != nil {
@@ -150,6 +149,13 @@ func (p *process) flush() {
 	p.scheduleTimer()
 	if p.isLeaving && p.machine.HasLeft() {
 		p.node.Stop()
+	}
+}
+
+func (p *process) traceState() {
+	if state, detail := p.machine.State(); state != p.lastState {
+		p.lastState = state
+		p.cluster.Tracef(p.node.Name, "is %s %s", [...]string{"recovering", "ready", "read-only"}[state-node.StateRecovering], detail)
 	}
 }
 

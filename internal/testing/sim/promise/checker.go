@@ -45,6 +45,8 @@ type keyHistory struct {
 	Key
 	// writes is in order of submission, and acknowledged in order of acknowledgement.
 	writes, acknowledged []*Write
+	// writesByVersion indexes the writes whose version is known. Several with one version violate P1.
+	writesByVersion map[cell.Version][]*Write
 	// verified holds the registers that checkProvenance has accepted.
 	verified map[cell.Register]bool
 	// returned holds, for the origin of each member, the latest live version of each origin that a client has received from it.
@@ -143,7 +145,10 @@ func (c *Checker) getRecord(n *sim.Node) *nodeRecord {
 
 func (c *Checker) getKey(key Key) *keyHistory {
 	if c.keys[key] == nil {
-		c.keys[key] = &keyHistory{Key: key, verified: map[cell.Register]bool{}, returned: map[cell.TileID][]cell.Version{}, isFieldRemoved: !c.hasField(key.Field)}
+		c.keys[key] = &keyHistory{
+			Key: key, writesByVersion: map[cell.Version][]*Write{}, verified: map[cell.Register]bool{},
+			returned: map[cell.TileID][]cell.Version{}, isFieldRemoved: !c.hasField(key.Field),
+		}
 		c.keysByStrip[key.Strip] = append(c.keysByStrip[key.Strip], c.keys[key])
 	}
 	return c.keys[key]

@@ -23,8 +23,8 @@ func (c *Checker) checkResult(write *Write, version cell.Version, supersedes []c
 	case write.HasPrecondition && !isSameSet(supersedes, write.Precondition):
 		c.cluster.Failf("P2: %v supersedes %v, expected its precondition %v", write, supersedes, write.Precondition)
 	}
-	for _, other := range write.history.writes {
-		if other != write && other.Version == version {
+	for _, other := range write.history.writesByVersion[version] {
+		if other != write {
 			c.cluster.Failf("P1: %v and %v share version %s", write, other, c.formatVersion(version))
 		}
 	}
@@ -54,7 +54,8 @@ func (c *Checker) checkProvenance(tile string, history *keyHistory, register cel
 		case write.Version != cell.Version{} && write.Version != entry.Version:
 			c.cluster.Failf("P2: %v was applied twice, as %s and %s", write, c.formatVersion(write.Version), c.formatVersion(entry.Version))
 		default:
-			write.Version, write.request.isObserved = entry.Version, true
+			write.setVersion(entry.Version)
+			write.request.isObserved = true
 			c.checkFailedRequest(write.request)
 		}
 	}

@@ -21,9 +21,9 @@ func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
 		c.checkFence(n, entry)
 		c.followLog(n, entry)
 		id := replicaID{n, entry.Tile}
-		data := slices.Concat(c.logTails[id], entry.Data)
+		data := append(c.logTails[id], entry.Data...)
 		c.recordValues(n, entry.Tile, data)
-		c.logTails[id] = data[max(len(data)-serialSize-len(marker), 0):]
+		c.logTails[id] = data[:copy(data, data[max(len(data)-serialSize-len(marker), 0):])]
 	})
 }
 

@@ -16,6 +16,9 @@ type storedLog struct {
 	data         []byte
 	readLength   int
 	decompressor stored.Decompressor
+	// record is the one that was read last, and refers to decompressed.
+	record       stored.Record
+	decompressed []byte
 }
 
 // apply performs an entry. After a trim or a truncation the log is read again from its start, as a new owner would read it.
@@ -37,20 +40,19 @@ func (l *storedLog) apply(entry *stored.Entry) error {
 
 // readRecords calls visit with each further whole record.
 func (l *storedLog) readRecords(visit func(*stored.Record)) error {
-	var record stored.Record
 	for {
 		frame, rest, err := codec.SplitFrame(l.data[l.readLength:])
 		if err != nil {
 			return nil //nolint:nilerr // The rest of the record comes with a later entry.
 		}
-		if frame, err = l.decompressor.Append(nil, frame); err == nil {
-			err = record.Decode(frame)
+		if l.decompressed, err = l.decompressor.Append(l.decompressed[:0], frame); err == nil {
+			err = l.record.Decode(l.decompressed)
 		}
 		if err != nil {
 			return fmt.Errorf("the record at offset %d: %w", l.start+uint64(l.readLength), err)
 		}
 		l.readLength = len(l.data) - len(rest)
-		visit(&record)
+		visit(&l.record)
 	}
 }
 

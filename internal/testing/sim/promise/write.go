@@ -47,6 +47,12 @@ func (w *Write) String() string {
 	return fmt.Sprintf("w%d (%s of %s at %s)", w.serial, verb, w.Key, w.request.Tile)
 }
 
+func (w *Write) setVersion(version cell.Version) {
+	if w.Version != version {
+		w.Version, w.history.writesByVersion[version] = version, append(w.history.writesByVersion[version], w)
+	}
+}
+
 // Request is an atomic group of writes. One with a Producer may be submitted several times.
 type Request struct {
 	Tile     string
@@ -236,7 +242,8 @@ func (c *Checker) recordAcknowledgement(request *Request, results node.WriteResu
 			version.Origin = write.origin
 		}
 		c.checkResult(write, version, supersedes)
-		write.Version, write.Supersedes = version, slices.Clone(supersedes)
+		write.setVersion(version)
+		write.Supersedes = slices.Clone(supersedes)
 		if !isDuplicate {
 			write.history.acknowledged = append(write.history.acknowledged, write)
 		}

@@ -103,9 +103,9 @@ var answerMutations = []mutation{
 		"TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit",
 	},
 	{
-		"reuse-followers-version", "Two owners of the follower propose the same version", agreementDirectory + "versions.go",
+		"reuse-participants-version", "Two owners of the participant propose the same version", agreementDirectory + "versions.go",
 		"v.latest.version += 2", "",
-		"TestCoordinatorSkipsVersionWhenFollowerChanges",
+		"TestCoordinatorSkipsVersionWhenParticipantChanges",
 	},
 	{
 		"reuse-tenure", "A log that was created again keeps a tenure that its neighbour has seen", agreementDirectory + "receive.go",

@@ -39,7 +39,7 @@ var contentMutations = []mutation{
 	},
 	{
 		"show-uncommitted-broadcast", "An open strip shows a broadcast before its commit", nodeDirectory + "learn.go",
-		"return t.learn(nil,", "if t.strips[updates[0].Cell.Strip.Index].state == stripOpen { t.edges.Join(updates[0], agreement.DeliveryByRelayedBroadcast) }\nreturn t.learn(nil,",
+		"return t.learn(nil,", "if t.strips[updates[0].Cell.Strip.Index].state == stripOpen { t.endpoints.Join(updates[0], agreement.DeliveryByRelayedBroadcast) }\nreturn t.learn(nil,",
 		"TestBroadcastWaitsForItsCommitOnAnOpenStrip",
 	},
 	{
@@ -48,7 +48,7 @@ var contentMutations = []mutation{
 		"TestSuccessorSynchronizesWithEveryOpenNeighbour",
 	},
 	{
-		"agree-while-suspended", "A new owner agrees without a cell that its predecessor has shown", agreementDirectory + "edge.go",
+		"agree-while-suspended", "A new owner agrees without a cell that its predecessor has shown", agreementDirectory + "endpoint.go",
 		" && !e.isSuspended", "",
 		"TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed",
 	},

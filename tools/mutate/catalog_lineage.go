@@ -20,9 +20,9 @@ var lineageMutations = []mutation{
 		"TestNameThatIsAddedAgainHasNoOldCells",
 	},
 	{
-		"inherit-void-promise", "An earlier membership of a tile passes its promise to a tile that joins", topologyDirectory + "strip.go",
+		"inherit-void-cutoff", "An earlier membership of a tile passes its cutoff to a tile that joins", topologyDirectory + "strip.go",
 		"t.applyLineage(strip)\n\tstrip.Definition = hashStrip(strip)", "strip.Definition = hashStrip(strip)\nt.applyLineage(strip)",
-		"TestJoiningTileDoesNotInheritVoidPromise",
+		"TestJoiningTileDoesNotInheritVoidCutoff",
 	},
 	{
 		"agree-before-join", "A tile that has joined a strip agrees before it has the strip's cells", "internal/core/agreement/join.go",
@@ -30,7 +30,7 @@ var lineageMutations = []mutation{
 		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
 	},
 	{
-		"end-join-with-promise", "A new owner takes an inherited promise for the end of a join", purgeDirectory + "watermark.go",
+		"end-join-with-cutoff", "A new owner takes an inherited cutoff for the end of a join", purgeDirectory + "watermark.go",
 		"record.Type = stored.RecordJoin", "record.Type = stored.RecordWatermark",
 		"TestJoinedNeighboursAreUnsettledUntilTheyHaveTheCells",
 	},
@@ -76,7 +76,7 @@ var lineageMutations = []mutation{
 	},
 	{
 		"leave-before-final-cells", "A departure does not wait for the cells of the leaving tiles", nodeDirectory + "departure.go",
-		" || !t.purger.FindWave(strip.Index).HasFinalCells()", "",
+		" || !t.purger.FindTree(strip.Index).HasFinalCells()", "",
 		"TestRemovedTilesLeaveTheirWrites",
 	},
 	{

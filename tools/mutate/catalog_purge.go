@@ -8,7 +8,7 @@ var purgeMutations = []mutation{
 		"purge/TestBoundDoesNotOvertakeTheBacklogOfItsSender",
 	},
 	{
-		"watermark-ignores-neighbours", "A watermark is the tile's own promise", agreementDirectory + "watermark.go",
+		"watermark-ignores-neighbours", "A watermark is the tile's own cutoff", agreementDirectory + "watermark.go",
 		"bound = min(bound, link.received)", "continue",
 		"purge/TestNothingIsPurgedWhileATileOfTheStripIsCutOff",
 	},
@@ -18,19 +18,19 @@ var purgeMutations = []mutation{
 		"purge/TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers",
 	},
 	{
-		"write-below-promise", "A write's timestamp ignores the promise", nodeDirectory + "write.go",
+		"write-below-cutoff", "A write's timestamp ignores the cutoff", nodeDirectory + "write.go",
 		"max(n.clock.Wall, t.purger.GetMinTimestamp(c.Strip))", "n.clock.Wall",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
-		"join-without-promise", "A tile that joins a strip writes before it inherits a promise", purgeDirectory + "watermark.go",
-		"promise == 0 && !strip.GetMember().IsFounder", "promise == 0 && false",
+		"join-without-cutoff", "A tile that joins a strip writes before it inherits a cutoff", purgeDirectory + "watermark.go",
+		"cutoff == 0 && !strip.GetMember().IsFounder", "cutoff == 0 && false",
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
-		"snapshot-omits-promise", "A snapshot omits the promise and the watermark", nodeDirectory + "snapshot.go",
+		"snapshot-omits-cutoff", "A snapshot omits the cutoff and the watermark", nodeDirectory + "snapshot.go",
 		"; exists {", "; exists && false {",
-		"purge/TestSnapshotKeepsThePromise",
+		"purge/TestSnapshotKeepsTheCutoff",
 	},
 	{
 		"accept-below-watermark", "A tile accepts an unknown write below its watermark", sectionDirectory + "garbage.go",
@@ -43,7 +43,7 @@ var purgeMutations = []mutation{
 		"purge/TestDeleteWithAConcurrentValueIsNotPurged",
 	},
 	{
-		"unchecked-clock", "A promise follows the owner's clock alone", replicationDirectory + "confirmation.go",
+		"unchecked-clock", "A cutoff follows the owner's clock alone", replicationDirectory + "confirmation.go",
 		"return min(wallClock, o.host.Clock.Wall)", "return o.host.Clock.Wall",
 		"purge/TestFarFutureClockAffectsOnlyTheKeysThatItWrote",
 	},

@@ -14,8 +14,8 @@ type blockedMessage struct {
 	isCommitted bool
 }
 
-// blockMessage stops the edge until the message has left. If the commit fails, the message counts as lost.
-func (e *Edge) blockMessage(class wire.Class, encoding []byte) {
+// blockMessage stops the endpoint until the message has left. If the commit fails, the message counts as lost.
+func (e *Endpoint) blockMessage(class wire.Class, encoding []byte) {
 	blocked := &blockedMessage{encoding: bytes.Clone(encoding), class: class}
 	e.blocked, e.snapshots[(e.nextID-1)%snapshotCount].timesLink = blocked, false
 	e.retryTimer.Stop()
@@ -24,7 +24,7 @@ func (e *Edge) blockMessage(class wire.Class, encoding []byte) {
 		case e.blocked != blocked:
 		case isCommitted:
 			blocked.isCommitted = true
-			e.touch()
+			e.markDirty()
 		default:
 			e.blocked = nil
 			e.setRetryTimer()
@@ -33,7 +33,7 @@ func (e *Edge) blockMessage(class wire.Class, encoding []byte) {
 }
 
 // sendBlockedMessage sends the message once its cells have committed and its budget allows.
-func (e *Edge) sendBlockedMessage() {
+func (e *Endpoint) sendBlockedMessage() {
 	switch blocked, budget := e.blocked, &e.engine.Link.Budgets[e.blocked.class]; {
 	case !blocked.isCommitted:
 	case !budget.IsAvailable() && !e.neighbour.peer.IsSelf():
@@ -41,6 +41,6 @@ func (e *Edge) sendBlockedMessage() {
 	default:
 		e.blocked, e.transfer = nil, e.engine.Sender.Send(e.neighbour.peer, blocked.class, blocked.encoding)
 		e.setRetryTimer()
-		e.touch()
+		e.markDirty()
 	}
 }

@@ -15,20 +15,20 @@ const (
 	pairingComplete
 )
 
-// confirmation is an edge's part in proving that both of its tiles still have the owners that exchange messages.
+// confirmation is an endpoint's part in proving that both of its tiles still have the owners that exchange messages.
 type confirmation struct {
 	pairing pairingState
 	// confirmedID is the neighbour's last message after which this owner has been confirmed, and
 	// requestedID the last for which a confirmation has begun.
 	confirmedID, requestedID uint64
-	// mayHoldReply reports that the neighbour's last message waits for nothing but the confirmation.
-	mayHoldReply bool
+	// mayDelayReply reports that the neighbour's last message waits for nothing but the confirmation.
+	mayDelayReply bool
 	// isReplyDelayed reports that the next message has waited for a confirmation or a commit.
 	isReplyDelayed bool
 }
 
-// pair reports whether the edge may send to the neighbour's present owner. If not, it touches the edge once it may.
-func (e *Edge) pair() bool {
+// pair reports whether the endpoint may send to the neighbour's present owner. If not, it marks the endpoint dirty once it may.
+func (e *Endpoint) pair() bool {
 	switch owner, resetCount := e.tile.owner, e.resetCount; {
 	case e.pairing == pairingComplete:
 	case owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp):
@@ -39,15 +39,15 @@ func (e *Edge) pair() bool {
 			if e.pairing == pairingConfirming && e.resetCount == resetCount {
 				e.pairing = pairingNone
 			}
-			e.touch()
+			e.markDirty()
 		})
 	}
 	return e.pairing == pairingComplete
 }
 
 // confirmFor starts the confirmation that a read or a watch of the neighbour needs.
-func (e *Edge) confirmFor(message *wire.Exchange, hasCells bool) {
-	e.mayHoldReply = message.IsRound && !hasCells && message.Ranges == nil
+func (e *Endpoint) confirmFor(message *wire.Exchange, hasCells bool) {
+	e.mayDelayReply = message.IsRound && !hasCells && message.Ranges == nil
 	if message.ConfirmID <= e.requestedID && (!message.IsRound || e.tile.isLeased()) {
 		return
 	}
@@ -63,17 +63,17 @@ func (e *Edge) confirmFor(message *wire.Exchange, hasCells bool) {
 			e.requestedID = e.confirmedID
 		}
 		e.isReplyDelayed = e.isReplyDelayed || e.isReplyOwed()
-		e.touch()
+		e.markDirty()
 	})
 }
 
 // isReplyDue reports that the neighbour waits for a message that would be of use to it now.
-func (e *Edge) isReplyDue() bool {
-	return e.isReplyOwed() && (!e.mayHoldReply || e.confirmedID >= e.requestedID)
+func (e *Endpoint) isReplyDue() bool {
+	return e.isReplyOwed() && (!e.mayDelayReply || e.confirmedID >= e.requestedID)
 }
 
 // getConfirmID returns the message after which the neighbour must confirm its ownership for the open reads.
-func (e *Edge) getConfirmID() uint64 {
+func (e *Endpoint) getConfirmID() uint64 {
 	for _, r := range slices.Backward(e.reads) {
 		if r.state == readUnconfirmed {
 			return r.minID

@@ -25,7 +25,7 @@ const (
 
 // computeCredit returns an equal share of the budget among the neighbours with a backlog. A neighbour
 // that has not shown one gets the share that would hold if all overlaps had one.
-func (e *Edge) computeCredit() uint64 {
+func (e *Endpoint) computeCredit() uint64 {
 	g, shareCount := e.engine, len(e.engine.bySide)
 	if e.received.IsPartial {
 		shareCount = g.backloggedCount
@@ -39,7 +39,7 @@ func (e *Edge) computeCredit() uint64 {
 
 // getAllowance returns the cell bytes that the neighbour's credit permits in the next message, and the
 // time from which that message may leave.
-func (e *Edge) getAllowance() (cellBytes int, readyAt time.Duration) {
+func (e *Endpoint) getAllowance() (cellBytes int, readyAt time.Duration) {
 	credit, previous := float64(e.received.Credit), &e.snapshots[(e.nextID-1)%snapshotCount]
 	elapsed := min(e.engine.Clock.Now-previous.sentAt, link.BurstDuration)
 	if credit > 0 && e.backlog.CountBytes() >= minWaitingBacklogBytes {

@@ -18,7 +18,7 @@ import (
 //	A -> controller   Report(DepartureRevision R)
 //	controller        commits the generation          B and C are former members
 
-// departure is a wave's part of the cluster state's topology.Departure.
+// departure is a tree's part of the cluster state's topology.Departure.
 type departure struct {
 	revision uint64
 	leaving  []topology.Membership
@@ -27,30 +27,30 @@ type departure struct {
 }
 
 // SetDeparture follows the departure of local, which may have none.
-func (w *Wave) SetDeparture(local *topology.Local, hasStopped bool) {
-	w.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped}
-	w.Poll()
-	w.sendFinalCells()
+func (tree *StripTree) SetDeparture(local *topology.Local, hasStopped bool) {
+	tree.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped}
+	tree.Poll()
+	tree.sendFinalCells()
 }
 
 // HasFinalCells reports that the tile holds all cells of its leaving neighbours in the tree.
-func (w *Wave) HasFinalCells() bool {
-	return !slices.ContainsFunc(w.links, (*treeLink).lacksFinalCells)
+func (tree *StripTree) HasFinalCells() bool {
+	return !slices.ContainsFunc(tree.links, (*treeLink).lacksFinalCells)
 }
 
 func (l *treeLink) lacksFinalCells() bool {
-	if l.finalRevision >= l.wave.departure.revision {
+	if l.finalRevision >= l.tree.departure.revision {
 		return false
 	}
-	return topology.Membership{Tile: l.edge.Overlap.NeighbourID, Strip: l.wave.strip.ID}.IsIn(l.wave.departure.leaving)
+	return topology.Membership{Tile: l.endpoint.Overlap.NeighbourID, Strip: l.tree.strip.ID}.IsIn(l.tree.departure.leaving)
 }
 
 func (l *treeLink) hasFinalCellsToSend() bool {
-	return l.wave.departure.hasStopped && !slices.ContainsFunc(l.wave.links, func(other *treeLink) bool { return other != l && other.lacksFinalCells() })
+	return l.tree.departure.hasStopped && !slices.ContainsFunc(l.tree.links, func(other *treeLink) bool { return other != l && other.lacksFinalCells() })
 }
 
-func (w *Wave) sendFinalCells() {
-	for _, link := range w.links {
+func (tree *StripTree) sendFinalCells() {
+	for _, link := range tree.links {
 		if link.hasFinalCellsToSend() {
 			link.send()
 		}

@@ -19,21 +19,21 @@
 //	B' -> B   ProbeReply
 //	B -> A    Exchange(Echo 7, ConfirmedID 7)    the read is agreed
 //
-// Versions. The coordinator numbers its snapshots (tenure, count) in steps of two. The follower
+// Versions. The coordinator numbers its snapshots (tenure, count) in steps of two. The participant
 // gives the first changed snapshot that it takes after receiving version n the number n+1. The
 // coordinator accepts n+1 only if it has issued no later number, and every later number includes it.
 // Agreed versions therefore form a chain, and a read takes one round trip on either side. The
 // alternative, versions that are always states of the coordinator, costs a read at the coordinator
-// two round trips whenever the follower is written (journal/agreement.md).
+// two round trips whenever the participant is written (journal/agreement.md).
 //
-// One exchange at a time. A side has at most one unanswered message. If two cross, the follower
+// One exchange at a time. A side has at most one unanswered message. If two cross, the participant
 // answers and the coordinator waits for that answer, which merges the two exchanges. A push on a quiet overlap
-// is the exception: it blocks nothing, and its acknowledgement waits for another datagram (state.go).
+// is the exception: it blocks nothing, and its acknowledgement waits for another datagram (state.go). Nor does a
+// round whose reply waits for a confirmation block a push.
 //
 // Changes of owner. A message counts only between the two tenures that it names, and a later tenure of the
 // neighbour discards every snapshot. A side sends nothing until it has been confirmed after learning of the
 // other's tenure, and no cells until it has heard from it. Two pairs of owners therefore never cross, with
 // an old A talking to a new B while a new A talks to an old B. The pairs form a sequence, and each holds all
-// that an earlier one could agree: a cell of a two-tile strip is in the log of the tile that wrote it, and
-// any other cell is in the log of the tile that holds it.
+// that an earlier one could agree: each cell of an exchange is in its sender's or its receiver's log.
 package agreement

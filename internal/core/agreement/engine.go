@@ -37,7 +37,7 @@ type Options struct {
 type Engine struct {
 	Options
 
-	bySide map[wire.Side]*Edge
+	bySide map[wire.Side]*Endpoint
 	// hostedSides also has the sides of the tiles for which the node is only a backup.
 	hostedSides map[wire.Side]*topology.LocalOverlap
 	// neighbours is in order of creation, which keeps the node deterministic.
@@ -46,10 +46,10 @@ type Engine struct {
 	peerClocks       map[*link.Peer]peerClock
 	// probeOffset is random. With a node's ID it gives the phase of the probes to that node.
 	probeOffset uint64
-	// touched lists the edges that the next Flush examines, and rounds those that wait for the agreement budget.
-	touched, rounds []*Edge
-	roundTimer      timer.Timer
-	// backloggedCount is the number of edges whose neighbour's last message was partial.
+	// dirty lists the endpoints that the next Flush examines, and rounds those that wait for the agreement budget.
+	dirty, rounds []*Endpoint
+	roundTimer    timer.Timer
+	// backloggedCount is the number of endpoints whose neighbour's last message was partial.
 	backloggedCount int
 
 	// renewalBatch is nil unless the next Flush has renewals to send. renewals holds the unfinished ones by ID. The
@@ -68,7 +68,7 @@ type Engine struct {
 // NewEngine returns an engine without tiles.
 func NewEngine(options Options) *Engine {
 	g := &Engine{
-		Options: options, bySide: map[wire.Side]*Edge{}, peerClocks: map[*link.Peer]peerClock{},
+		Options: options, bySide: map[wire.Side]*Endpoint{}, peerClocks: map[*link.Peer]peerClock{},
 		neighboursByTile: map[cell.TileID]*neighbour{}, probeOffset: options.Random.Uint64(),
 	}
 	g.renewals, g.lastRenewalID = map[uint64]*renewal{}, g.probeOffset
@@ -91,8 +91,8 @@ func getSide(overlap *topology.LocalOverlap) wire.Side {
 	return wire.Side{Overlap: uint64(overlap.ID) ^ overlap.Definition, IsCoordinator: overlap.IsCoordinator}
 }
 
-// findEdge returns the edge for which a message was composed, or nil. It tells a sender that is out of date.
-func (g *Engine) findEdge(from *link.Peer, envelope wire.Envelope) *Edge {
+// findEndpoint returns the endpoint for which a message was composed, or nil. It tells a sender that is out of date.
+func (g *Engine) findEndpoint(from *link.Peer, envelope wire.Envelope) *Endpoint {
 	e := g.bySide[envelope.Receiver]
 	if e != nil && e.getEnvelope() == envelope.Reverse() && e.neighbour.peer == from {
 		return e
@@ -131,17 +131,17 @@ func (g *Engine) HandleMismatch(message link.Message) error {
 }
 
 // HasWork reports that Flush must run again.
-func (g *Engine) HasWork() bool { return len(g.touched) > 0 }
+func (g *Engine) HasWork() bool { return len(g.dirty) > 0 }
 
-// Flush sends what the edges have to say, rounds first, as far as the budgets allow.
+// Flush sends what the endpoints have to say, rounds first, as far as the budgets allow.
 func (g *Engine) Flush() {
 	g.sendRenewals()
-	// Examining an edge may touch it again.
-	for index := 0; index < len(g.touched); index++ {
-		g.touched[index].plan()
+	// Examining an endpoint may mark it dirty again.
+	for index := 0; index < len(g.dirty); index++ {
+		g.dirty[index].plan()
 	}
-	clear(g.touched)
-	g.touched = g.touched[:0]
+	clear(g.dirty)
+	g.dirty = g.dirty[:0]
 	budget, sentCount := &g.Link.Budgets[wire.ClassAgreement], 0
 	for ; sentCount < len(g.rounds) && budget.IsAvailable(); sentCount++ {
 		g.rounds[sentCount].sendRound()

@@ -19,11 +19,11 @@ import (
 // testNode runs one engine with one tile. It is the engine's link.Sender and the tile's Owner.
 type testNode struct {
 	*sectiontest.Side
-	t      *testing.T
-	engine *Engine
-	edge   *Edge
-	other  *testNode
-	outbox [][]byte
+	t        *testing.T
+	engine   *Engine
+	endpoint *Endpoint
+	other    *testNode
+	outbox   [][]byte
 	// confirmations and commits hold the callbacks that wait for the tile's backups.
 	confirmations, commits []func(bool)
 	hasUncommittedCells    bool
@@ -39,7 +39,7 @@ func newTestNode(t *testing.T, name string) *testNode {
 		Scheduler: gossip.NewScheduler(gossip.PolicyResidual, &network.Budgets[wire.ClassGossip], &n.Clock),
 		Random:    rand.New(rand.NewPCG(1, 2)), ProbeInterval: time.Hour, FailureTimeout: time.Second,
 	})
-	n.edge = n.engine.AddTile(n.Tile, n).Edges[0]
+	n.endpoint = n.engine.AddTile(n.Tile, n).Endpoints[0]
 	return n
 }
 
@@ -66,22 +66,22 @@ func (n *testNode) Defer(peer *link.Peer, class wire.Class, message []byte, _ ti
 	n.Send(peer, class, message)
 }
 
-func (n *testNode) HandleOwnerChange(entry *directory.Entry)        { n.engine.HandleOwnerChange(entry) }
-func (n *testNode) HandleSuspicion(cell.TileID)                     {}
-func (n *testNode) Tenure() uint64                                  { return 1 }
-func (n *testNode) Confirm(done func(bool))                         { n.confirmations = append(n.confirmations, done) }
-func (n *testNode) IsConfirmedSince(uint64) bool                    { return true }
-func (n *testNode) IsLeasedAt(time.Duration) bool                   { return true }
-func (n *testNode) Learn(_ *Edge, _ []section.Update, done func())  { done() }
-func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool { return n.hasUncommittedCells }
-func (n *testNode) CommitShownCells(done func(bool))                { n.commits = append(n.commits, done) }
-func (n *testNode) HandleSynchronized(*topology.LocalOverlap)       {}
-func (n *testNode) GetWave(*section.Strip) *Wave                    { return nil }
-func (n *testNode) HandleWave(*section.Strip)                       {}
-func (n *testNode) HandleExhaustion()                               {}
-func (n *testNode) IsFull(*Edge) bool                               { return false }
+func (n *testNode) HandleOwnerChange(entry *directory.Entry)           { n.engine.HandleOwnerChange(entry) }
+func (n *testNode) HandleSuspicion(cell.TileID)                        {}
+func (n *testNode) Tenure() uint64                                     { return 1 }
+func (n *testNode) Confirm(done func(bool))                            { n.confirmations = append(n.confirmations, done) }
+func (n *testNode) IsConfirmedSince(uint64) bool                       { return true }
+func (n *testNode) IsLeasedAt(time.Duration) bool                      { return true }
+func (n *testNode) Learn(_ *Endpoint, _ []section.Update, done func()) { done() }
+func (n *testNode) HasUncommittedCells(*topology.LocalOverlap) bool    { return n.hasUncommittedCells }
+func (n *testNode) CommitShownCells(done func(bool))                   { n.commits = append(n.commits, done) }
+func (n *testNode) HandleSynchronized(*topology.LocalOverlap)          {}
+func (n *testNode) GetTree(*section.Strip) *StripTree                  { return nil }
+func (n *testNode) HandleTree(*section.Strip)                          {}
+func (n *testNode) HandleExhaustion()                                  {}
+func (n *testNode) IsFull(*Endpoint) bool                              { return false }
 
-func (n *testNode) Notify(_ *Edge, outcome *Outcome, _ *section.View) bool {
+func (n *testNode) Notify(_ *Endpoint, outcome *Outcome, _ *section.View) bool {
 	n.outcomes = append(n.outcomes, *outcome)
 	return true
 }
@@ -94,12 +94,12 @@ func (n *testNode) writeKey(name string, delivery Delivery) section.Update {
 	c := n.GetCell(name)
 	delta, _ := c.Register().Write(n.Tile.ID, 1, cell.NewInteger(1))
 	update := section.Update{Cell: c, Register: delta}
-	n.edge.tile.Join(update, delivery)
+	n.endpoint.tile.Join(update, delivery)
 	return update
 }
 
 func (n *testNode) beginRead() {
-	n.edge.Read(time.Second, func(outcome *Outcome) { n.Notify(n.edge, outcome, nil) })
+	n.endpoint.Read(time.Second, func(outcome *Outcome) { n.Notify(n.endpoint, outcome, nil) })
 }
 
 func finishCallbacks(callbacks *[]func(bool), isSuccessful bool) {
@@ -205,7 +205,7 @@ func TestLostPushIsRepeatedAfterItsTimeout(t *testing.T) {
 func TestSearchFindsACellThatNoBacklogHas(t *testing.T) {
 	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
 		other.Write("forgotten", 1)
-		n.edge.probe()
+		n.endpoint.probe()
 		n.exchangeUntilIdle()
 		n.requireEqualCells(true)
 	})
@@ -224,13 +224,13 @@ func TestBroadcastCellCausesOnePushOnlyOnAWatchedOverlap(t *testing.T) {
 	runOnBothSides(t, func(t *testing.T, n, other *testNode) {
 		broadcastKey := func(name string) {
 			n.advanceClocks(50 * time.Millisecond)
-			n.edge.tile.Join(n.Import(other.writeKey(name, DeliveryByOwnBroadcast)), DeliveryByRelayedBroadcast)
+			n.endpoint.tile.Join(n.Import(other.writeKey(name, DeliveryByOwnBroadcast)), DeliveryByRelayedBroadcast)
 		}
 		broadcastKey("unwatched")
 		if actual := n.exchangeUntilIdle(); actual != 0 {
 			t.Fatalf("an unwatched overlap sent %d messages, expected 0", actual)
 		}
-		n.edge.Subscribe(n, time.Second)
+		n.endpoint.Subscribe(n, time.Second)
 		n.exchangeUntilIdle()
 		n.requireAgreedCount(1)
 		broadcastKey("watched")
@@ -258,17 +258,17 @@ func TestSnapshotLeavesOnlyAfterItsCellsHaveCommitted(t *testing.T) {
 
 func TestSuspendedOverlapExchangesCellsAndAgreesOnNeitherSide(t *testing.T) {
 	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
-		n.edge.SetSuspended(true)
+		n.endpoint.SetSuspended(true)
 		for _, each := range []*testNode{n, other} {
 			each.writeKey(each.Tile.Name, DeliveryByOverlap)
-			each.edge.Subscribe(each, time.Second)
+			each.endpoint.Subscribe(each, time.Second)
 		}
 		for agreedCount := range 2 {
 			n.exchangeUntilIdle()
 			n.requireEqualCells(true)
 			n.requireAgreedCount(agreedCount)
 			other.requireAgreedCount(agreedCount)
-			n.edge.SetSuspended(false)
+			n.endpoint.SetSuspended(false)
 		}
 	})
 }

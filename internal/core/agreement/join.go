@@ -4,53 +4,53 @@ import "github.com/sarnhold-transit/sheafstore/internal/core/section"
 
 // A tile that joins an existing strip begins with none of its cells, so two such neighbours have equal digests although
 // the strip is not empty. The tile therefore reports no agreement on the strip's overlaps until it holds a snapshot of a
-// neighbour that has the cells. It accepts writes sooner, once it has inherited a neighbour's promise. For the line
+// neighbour that has the cells. It accepts writes sooner, once it has inherited a neighbour's cutoff. For the line
 // A - B - C, which B and C join:
 //
 //	B -> A, C -> B   Bound(request)              B and C are unsettled, with ReasonBacklog
-//	A -> B           Bound(Promise, HasCells)    B commits the promise, and passes it to C
+//	A -> B           Bound(Cutoff, HasCells)     B commits the cutoff, and passes it to C
 //	A -> B           cells, until the digests match
 //	B -> C           Bound(HasCells)             B agrees with A, and logs the end of its join
 //	B -> C           cells, until the digests match
 
 // LacksCells reports that the tile has joined the strip, and has not received its cells.
-func (w *Wave) LacksCells() bool { return w.lacksCells }
+func (tree *StripTree) LacksCells() bool { return tree.lacksCells }
 
-func (w *Wave) isJoining() bool { return w.NeedsPromise || w.lacksCells }
+func (tree *StripTree) isJoining() bool { return tree.NeedsCutoff || tree.lacksCells }
 
 func (t *Tile) addJoinCount(strip *section.Strip, delta int) {
 	for _, overlap := range strip.Overlaps {
-		e := t.Edges[overlap.Index]
+		e := t.Endpoints[overlap.Index]
 		e.joinCount, e.hasUnsentDemand = e.joinCount+delta, true
-		e.touch()
+		e.markDirty()
 	}
 }
 
 // repeatJoinRequests runs when a message may have been lost. Requests wait for the join, and so cannot wait for a Poll.
-func (e *Edge) repeatJoinRequests() {
+func (e *Endpoint) repeatJoinRequests() {
 	for _, link := range e.links {
-		if link.wave.isJoining() {
+		if link.tree.isJoining() {
 			link.attach()
 		}
 	}
 }
 
-// advanceJoins compares digests again until isVerified reports that the tile holds a snapshot with the cells of arrivingWaves.
-func (e *Edge) advanceJoins(isVerified bool) {
+// advanceJoins compares digests again until isVerified reports that the tile holds a snapshot with the cells of arrivingTrees.
+func (e *Endpoint) advanceJoins(isVerified bool) {
 	if !isVerified {
 		e.probe()
 		return
 	}
-	for _, w := range e.arrivingWaves {
-		if !w.lacksCells {
+	for _, tree := range e.arrivingTrees {
+		if !tree.lacksCells {
 			continue
 		}
-		w.lacksCells = false
-		e.tile.addJoinCount(w.strip, -1)
-		for _, link := range w.links {
+		tree.lacksCells = false
+		e.tile.addJoinCount(tree.strip, -1)
+		for _, link := range tree.links {
 			link.send()
 		}
-		e.tile.owner.HandleWave(w.strip)
+		e.tile.owner.HandleTree(tree.strip)
 	}
-	e.arrivingWaves = nil
+	e.arrivingTrees = nil
 }

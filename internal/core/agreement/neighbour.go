@@ -23,15 +23,15 @@ const (
 	maxLocateInterval = 500 * time.Millisecond
 )
 
-// neighbour groups the edges that lead to one tile.
+// neighbour groups the endpoints that lead to one tile.
 type neighbour struct {
 	engine *Engine
 	entry  *directory.Entry
 	// peer is the node of entry.
 	peer *link.Peer
 	// nonce is that of the process which has sent exchanges in the tenure of entry, or 0.
-	nonce uint64
-	edges []*Edge
+	nonce     uint64
+	endpoints []*Endpoint
 
 	locateCount             int
 	locateTimer, probeTimer timer.Timer
@@ -43,16 +43,16 @@ func (g *Engine) getNeighbour(tile cell.TileID) *neighbour {
 		n = &neighbour{engine: g, entry: g.Directory.GetOrDetach(tile)}
 		n.peer = g.Link.GetPeer(n.entry.Node.ID)
 		g.neighbours, g.neighboursByTile[tile] = append(g.neighbours, n), n
-		g.Clock.Init(&n.probeTimer, n.probeEdges)
+		g.Clock.Init(&n.probeTimer, n.probeEndpoints)
 		g.Clock.Init(&n.locateTimer, n.locate)
 	}
 	return n
 }
 
-// forgetRemovedNeighbours frees the neighbours that the topology no longer has, once no edge leads to them.
+// forgetRemovedNeighbours frees the neighbours that the topology no longer has, once no endpoint leads to them.
 func (g *Engine) forgetRemovedNeighbours() {
 	g.neighbours = slices.DeleteFunc(g.neighbours, func(n *neighbour) bool {
-		isRemoved := len(n.edges) == 0 && g.Directory.Get(n.entry.Route.ID) == nil
+		isRemoved := len(n.endpoints) == 0 && g.Directory.Get(n.entry.Route.ID) == nil
 		if isRemoved {
 			delete(g.neighboursByTile, n.entry.Route.ID)
 		}
@@ -60,14 +60,14 @@ func (g *Engine) forgetRemovedNeighbours() {
 	})
 }
 
-func (n *neighbour) addEdge(e *Edge) {
-	if n.edges = append(n.edges, e); len(n.edges) == 1 {
+func (n *neighbour) addEndpoint(e *Endpoint) {
+	if n.endpoints = append(n.endpoints, e); len(n.endpoints) == 1 {
 		n.setProbeTimer()
 	}
 }
 
-func (n *neighbour) removeEdge(e *Edge) {
-	if n.edges = slices.DeleteFunc(n.edges, func(other *Edge) bool { return other == e }); len(n.edges) == 0 {
+func (n *neighbour) removeEndpoint(e *Endpoint) {
+	if n.endpoints = slices.DeleteFunc(n.endpoints, func(other *Endpoint) bool { return other == e }); len(n.endpoints) == 0 {
 		n.probeTimer.Stop()
 		n.locateTimer.Stop()
 	}
@@ -84,9 +84,9 @@ func (n *neighbour) setProbeTimer() {
 	n.probeTimer.SetAfter(g.ProbeInterval - (g.Clock.Now+phase)%g.ProbeInterval)
 }
 
-func (n *neighbour) probeEdges() {
-	for _, e := range n.edges {
-		// The coordinator's probe serves both sides, so the follower probes only if that is overdue.
+func (n *neighbour) probeEndpoints() {
+	for _, e := range n.endpoints {
+		// The coordinator's probe serves both sides, so the participant probes only if that is overdue.
 		if e.Overlap.IsCoordinator || e.backlog.CountCells() > 0 && n.engine.Clock.Now-e.receivedAt > n.engine.ProbeInterval {
 			e.probe()
 		}
@@ -108,7 +108,7 @@ func (n *neighbour) checkProcess(nonce uint64) bool {
 // isReachable reports that the tile's owner is known and believed to answer.
 func (n *neighbour) isReachable() bool { return n.entry.Epoch != 0 && !n.peer.IsSilent() }
 
-// beginLocating reports a suspicion if an edge still fails after one more round trip, so that one lost packet does not.
+// beginLocating reports a suspicion if an endpoint still fails after one more round trip, so that one lost packet does not.
 func (n *neighbour) beginLocating() {
 	if !n.locateTimer.IsArmed() {
 		n.locateCount = 0
@@ -118,7 +118,7 @@ func (n *neighbour) beginLocating() {
 
 func (n *neighbour) locate() {
 	g, failingSince, class := n.engine, time.Duration(math.MaxInt64), wire.ClassGossip
-	for _, e := range n.edges {
+	for _, e := range n.endpoints {
 		if e.contact != contactAnswering {
 			failingSince, class = min(failingSince, e.failingSince), min(class, e.sentClass)
 		}
@@ -132,7 +132,7 @@ func (n *neighbour) locate() {
 		n.locateTimer.Set(dueAt)
 		return
 	}
-	// While the node's link queues, every edge is late, and a repeat before the last answer could only lengthen the queue.
+	// While the node's link queues, every endpoint is late, and a repeat before the last answer could only lengthen the queue.
 	interval := min(max(delay, 2*n.peer.RoundTrip.GetExpected()), maxLocateInterval)
 	g.Directory.Locate(n.entry, class, interval)
 	n.locateTimer.SetAfter(min(interval<<min(n.locateCount, 8), maxLocateInterval))
@@ -147,17 +147,17 @@ func (g *Engine) HandleOwnerChange(entry *directory.Entry) {
 	}
 	n.peer, n.nonce = g.Link.GetPeer(entry.Node.ID), 0
 	n.locateTimer.Stop()
-	for _, e := range n.edges {
+	for _, e := range n.endpoints {
 		e.reset()
 		e.backlog.AddRecentWrites(g.Clock)
 	}
 }
 
-// HandleReturn resumes the edges that lead to a node which was silent.
+// HandleReturn resumes the endpoints that lead to a node which was silent.
 func (g *Engine) HandleReturn(peer *link.Peer) {
 	for _, n := range g.neighbours {
-		for index := 0; n.peer == peer && index < len(n.edges); index++ {
-			n.edges[index].resume()
+		for index := 0; n.peer == peer && index < len(n.endpoints); index++ {
+			n.endpoints[index].resume()
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // only on a busy overlap. Every message therefore carries its sender's time, and a push says after which time of its
 // receiver it was taken. For a watch at A:
 //
-//	A -> B   any message(Stamp 1000 ms)          on any overlap of the two nodes
+//	A -> B   any message(SenderTime 1000 ms)          on any overlap of the two nodes
 //	B        commits a write, 50 ms later
 //	B -> A   Exchange(cells, TakenAfter 1040 ms)  agreed, as a read that began at 1040 ms
 //
@@ -20,32 +20,32 @@ import (
 const (
 	// elapsedPercent is the part of an interval that has certainly elapsed at the peer, if each clock is wrong by 10%.
 	elapsedPercent = 80
-	// maxStampAge bounds the time for which a clock beyond that tolerance has an effect.
-	maxStampAge = MaxCheckInterval + 50*time.Millisecond
+	// maxReadingAge bounds the time for which a clock beyond that tolerance has an effect.
+	maxReadingAge = MaxCheckInterval + 50*time.Millisecond
 )
 
 // peerClock is a reading of the clock of the process with nonce, which arrived at receivedAt.
 type peerClock struct {
-	nonce             uint64
-	stamp, receivedAt time.Duration
+	nonce                  uint64
+	senderTime, receivedAt time.Duration
 }
 
 // getLowerBound returns a time that the clock of the process with nonce has passed, or 0.
 func (c peerClock) getLowerBound(nonce uint64, now time.Duration) time.Duration {
-	if c.nonce != nonce || nonce == 0 || now-c.receivedAt > maxStampAge {
+	if c.nonce != nonce || nonce == 0 || now-c.receivedAt > maxReadingAge {
 		return 0
 	}
-	return c.stamp + (now-c.receivedAt)*elapsedPercent/100
+	return c.senderTime + (now-c.receivedAt)*elapsedPercent/100
 }
 
-func (g *Engine) observeStamp(received link.Message, stamp time.Duration) {
-	if stamp > g.peerClocks[received.Peer].getLowerBound(received.Nonce, g.Clock.Now) {
-		g.peerClocks[received.Peer] = peerClock{received.Nonce, stamp, g.Clock.Now}
+func (g *Engine) observeSenderTime(received link.Message, senderTime time.Duration) {
+	if senderTime > g.peerClocks[received.Peer].getLowerBound(received.Nonce, g.Clock.Now) {
+		g.peerClocks[received.Peer] = peerClock{received.Nonce, senderTime, g.Clock.Now}
 	}
 }
 
 // getNeighbourTime returns a time that the clock of the neighbour's owner has passed, or 0.
-func (e *Edge) getNeighbourTime() time.Duration {
+func (e *Endpoint) getNeighbourTime() time.Duration {
 	g, n := e.engine, e.neighbour
 	if n.peer.IsSelf() {
 		return g.Clock.Now

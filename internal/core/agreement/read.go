@@ -28,7 +28,7 @@ const (
 	// readUnconfirmed asks for that in its round.
 	readUnconfirmed readState = iota
 	// readConfirming has asked the owner directly, because it is on this node. Its round begins afterwards and takes no
-	// time, so the edge is not blocked while the backups answer.
+	// time, so the endpoint is not blocked while the backups answer.
 	readConfirming
 	readConfirmed
 )
@@ -43,7 +43,7 @@ type read struct {
 
 // Read calls done with the outcome of a round that begins after this call, or after timeout.
 // Concurrent reads share rounds. The caller must also confirm the ownership of its own tile.
-func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
+func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 	beganAt := e.engine.Clock.Now
 	if e.contact == contactMismatched {
 		done(e.describeUnsettled(beganAt))
@@ -58,7 +58,7 @@ func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 	r.timer.SetAfter(timeout)
 	if e.reads = append(e.reads, r); !e.isWithinNode() {
 		e.hasUnsentDemand = true
-		e.touch()
+		e.markDirty()
 		return
 	}
 	resetCount := e.resetCount
@@ -68,12 +68,12 @@ func (e *Edge) Read(timeout time.Duration, done func(*Outcome)) {
 			r.state = readConfirmed
 		}
 		e.hasUnsentDemand = true
-		e.touch()
+		e.markDirty()
 	})
 }
 
-// isWithinNode reports that the owner with which the edge exchanges messages is on this node.
-func (e *Edge) isWithinNode() bool {
+// isWithinNode reports that the owner with which the endpoint exchanges messages is on this node.
+func (e *Endpoint) isWithinNode() bool {
 	return e.opposite != nil && e.neighbour.peer.IsSelf() && e.opposite.tile.tenure == e.neighbour.entry.Epoch
 }
 
@@ -83,9 +83,9 @@ func (r *read) isServedBy(sentID, confirmedID uint64) bool {
 }
 
 // HasReaders reports that a read or a watch is open on this side.
-func (e *Edge) HasReaders() bool { return len(e.reads)+len(e.subscriptions) > 0 }
+func (e *Endpoint) HasReaders() bool { return len(e.reads)+len(e.subscriptions) > 0 }
 
-func (e *Edge) describeUnsettled(beganAt time.Duration) *Outcome {
+func (e *Endpoint) describeUnsettled(beganAt time.Duration) *Outcome {
 	outcome := &Outcome{Reason: e.findReason(beganAt), View: e.TakeView()}
 	// The failed round is newer evidence than the comparison behind a residual of zero.
 	if estimate := e.EstimateResidual(); estimate.Residual > 0 {
@@ -95,7 +95,7 @@ func (e *Edge) describeUnsettled(beganAt time.Duration) *Outcome {
 }
 
 // finishReads ends the first count reads.
-func (e *Edge) finishReads(count int, outcome *Outcome) {
+func (e *Endpoint) finishReads(count int, outcome *Outcome) {
 	for _, r := range e.reads[:count] {
 		r.timer.Stop()
 		r.done(outcome)
@@ -103,11 +103,11 @@ func (e *Edge) finishReads(count int, outcome *Outcome) {
 	e.reads = slices.Delete(e.reads, 0, count)
 }
 
-func (e *Edge) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.engine.Clock.Now)) }
+func (e *Endpoint) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.engine.Clock.Now)) }
 
 // reportAgreed gives the agreed version of message to the reads and watches that began before message sentID, and to
 // the watches whose last event preceded its snapshot.
-func (e *Edge) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchange) {
+func (e *Endpoint) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchange) {
 	confirmedID, isLeased := message.ConfirmedID, message.IsLeased
 	if !e.HasReaders() || !e.mayAgree() {
 		return
@@ -131,7 +131,7 @@ func (e *Edge) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchan
 }
 
 // offerAgreed gives the last agreement to the watches, once this tile's lease covers its round.
-func (e *Edge) offerAgreed() {
+func (e *Endpoint) offerAgreed() {
 	switch {
 	case len(e.subscriptions) == 0 || !e.lastAgreed.View.IsReadable():
 	case e.tile.owner.IsLeasedAt(e.lastAgreed.BeganAt):
@@ -145,7 +145,7 @@ func (e *Edge) offerAgreed() {
 }
 
 // IsInUse reports that a read or a watch is open on either side.
-func (e *Edge) IsInUse() bool { return e.HasReaders() || e.received.HasReaders }
+func (e *Endpoint) IsInUse() bool { return e.HasReaders() || e.received.HasReaders }
 
 // LeadsTo reports that node is believed to own the neighbour.
-func (e *Edge) LeadsTo(node topology.NodeID) bool { return e.neighbour.peer.ID == node }
+func (e *Endpoint) LeadsTo(node topology.NodeID) bool { return e.neighbour.peer.ID == node }

@@ -9,12 +9,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// incomingMessage is an exchange with its cells decoded, until its edge has applied it.
+// incomingMessage is an exchange with its cells decoded, until its endpoint has applied it.
 type incomingMessage struct {
 	wire.Exchange
-	edge    *Edge
-	updates []section.Update
-	// resetCount was that of edge at receivedAt.
+	endpoint *Endpoint
+	updates  []section.Update
+	// resetCount was that of endpoint at receivedAt.
 	resetCount uint32
 	receivedAt time.Duration
 	// applyFunc is the method value of apply, which is allocated once for all uses.
@@ -27,8 +27,8 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	if err = message.Decode(received.Body); err != nil {
 		return err
 	}
-	g.observeStamp(received, message.Stamp)
-	e := g.findEdge(received.Peer, message.Envelope)
+	g.observeSenderTime(received, message.SenderTime)
+	e := g.findEndpoint(received.Peer, message.Envelope)
 	if e == nil || !e.neighbour.checkProcess(received.Nonce) || message.ID <= e.received.ID {
 		return nil
 	}
@@ -41,13 +41,13 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 	if m.updates, err = section.DecodeCells(m.updates[:0], e.tile.section, message.Cells); err != nil {
 		return err
 	}
-	m.Exchange, m.edge, m.resetCount, m.receivedAt = message, e, e.resetCount, g.Clock.Now
+	m.Exchange, m.endpoint, m.resetCount, m.receivedAt = message, e, e.resetCount, g.Clock.Now
 	if m.Cells, e.MessageCount = nil, e.MessageCount+1; len(m.updates) == 0 {
 		m.apply()
 	} else {
 		e.tile.owner.Learn(e, m.updates, m.applyFunc)
 	}
-	if isApplied := m.edge == nil; isApplied && cap(m.updates) <= maxRetainedCells {
+	if isApplied := m.endpoint == nil; isApplied && cap(m.updates) <= maxRetainedCells {
 		clear(m.updates)
 		g.spareMessage = m
 	}
@@ -56,21 +56,21 @@ func (g *Engine) HandleExchange(received link.Message) (err error) {
 
 // apply joins the cells. It applies the rest unless a later message or another owner has overtaken it.
 func (m *incomingMessage) apply() {
-	e, source := m.edge, m.edge
-	m.edge, e.isReplyDelayed = nil, e.isReplyDelayed || e.engine.Clock.Now > m.receivedAt
+	e, source := m.endpoint, m.endpoint
+	m.endpoint, e.isReplyDelayed = nil, e.isReplyDelayed || e.engine.Clock.Now > m.receivedAt
 	if m.resetCount != e.resetCount {
 		source = nil
 	}
 	for update := range section.PrefetchUpdates(m.updates) {
 		e.tile.join(update, source, DeliveryByOverlap)
 	}
-	e.touch()
+	e.markDirty()
 	if source != nil && m.ID > e.received.ID {
 		e.apply(&m.Exchange, m.updates)
 	}
 }
 
-func (e *Edge) setReceived(message wire.Exchange) {
+func (e *Endpoint) setReceived(message wire.Exchange) {
 	if e.received.IsPartial {
 		e.engine.backloggedCount--
 	}
@@ -81,7 +81,7 @@ func (e *Edge) setReceived(message wire.Exchange) {
 }
 
 // apply handles a message whose cells the section has just joined.
-func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
+func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update) {
 	e.setReceived(*message)
 	e.incoming = max(e.incoming, getRequestState(message))
 	e.contact = contactAnswering
@@ -130,26 +130,26 @@ func (e *Edge) apply(message *wire.Exchange, updates []section.Update) {
 	}
 }
 
-func (e *Edge) beginStep(step *reconcile.Step) {
+func (e *Endpoint) beginStep(step *reconcile.Step) {
 	e.step, e.search, e.searchID = step, nil, 0
 	e.forgetDigestMatch()
 	e.continueStep()
 }
 
-func (e *Edge) continueStep() {
+func (e *Endpoint) continueStep() {
 	if e.step == nil {
 		return
 	}
 	if next, isDone := e.step.Continue(e.engine.Store.ScanCellCount, e.engine.Clock.Now); isDone {
 		e.step, e.search = nil, next
-		e.touch()
+		e.markDirty()
 	} else {
 		e.stepTimer.SetAfter(time.Microsecond)
 	}
 }
 
 // acknowledge records that the neighbour holds the cells of a message.
-func (e *Edge) acknowledge(sent *snapshot) {
+func (e *Endpoint) acknowledge(sent *snapshot) {
 	if sent.isEchoed, e.missCount = true, 0; len(sent.cells) > 0 {
 		e.busyAt = e.engine.Clock.Now
 	}
@@ -167,7 +167,7 @@ func (e *Edge) acknowledge(sent *snapshot) {
 
 // verify returns the neighbour's snapshot as a view of this section, if the digests prove that the
 // section holds it and that it includes the echoed snapshot.
-func (e *Edge) verify(message *wire.Exchange, sent *snapshot, updates []section.Update) (section.View, bool) {
+func (e *Endpoint) verify(message *wire.Exchange, sent *snapshot, updates []section.Update) (section.View, bool) {
 	view := e.TakeView()
 	if view.Digest == message.Digest {
 		e.backlog.AcknowledgeAll(&view)

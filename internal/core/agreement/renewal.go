@@ -30,16 +30,16 @@ type renewalBatch struct {
 	// unsent holds the renewals until Flush, and finished those whose heartbeats wait.
 	unsent, finished []*renewal
 	pendingCount     int
-	// holdTimer is armed while finished renewals wait for the others.
-	holdTimer timer.Timer
+	// reportTimer is armed while finished renewals wait for the others.
+	reportTimer timer.Timer
 }
 
-// renewal is one wire.Renewal. edges is parallel to its entries.
+// renewal is one wire.Renewal. endpoints is parallel to its entries.
 type renewal struct {
 	wire.Renewal
-	batch *renewalBatch
-	peer  *link.Peer
-	edges []*Edge
+	batch     *renewalBatch
+	peer      *link.Peer
+	endpoints []*Endpoint
 	// unchangedMask is from the reply. The renewal also waits for the leases of this node's tiles.
 	unchangedMask                   uint64
 	hasReply, hasLeases, isFinished bool
@@ -47,9 +47,9 @@ type renewal struct {
 	deadline                        timer.Timer
 }
 
-// Renew is Check, but uses a renewal if nothing has changed. The outcome waits at most maxHold for those of other nodes.
-func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
-	e, g := s.edge, s.edge.engine
+// Renew is Check, but uses a renewal if nothing has changed. The outcome waits at most maxDelay for those of other nodes.
+func (s *Subscription) Renew(isReportDue bool, maxDelay time.Duration) {
+	e, g := s.endpoint, s.endpoint.engine
 	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || s.timeout < renewalTimeout || e.contact == contactMismatched || !e.isReachable() {
 		s.Check(false)
 		return
@@ -59,33 +59,33 @@ func (s *Subscription) Renew(isReportDue bool, maxHold time.Duration) {
 	}
 	if g.renewalBatch == nil {
 		g.renewalBatch = &renewalBatch{engine: g, beganAt: g.Clock.Now}
-		g.Clock.Init(&g.renewalBatch.holdTimer, g.renewalBatch.report)
+		g.Clock.Init(&g.renewalBatch.reportTimer, g.renewalBatch.report)
 	}
 	b := g.renewalBatch
-	b.holdTimer.SetNoLaterThan(b.beganAt + maxHold)
+	b.reportTimer.SetNoLaterThan(b.beganAt + maxDelay)
 	r := b.getRenewal(e.neighbour.peer)
-	e.isRenewing, e.renewalBeganAt, r.edges = true, b.beganAt, append(r.edges, e)
+	e.isRenewing, e.renewalBeganAt, r.endpoints = true, b.beganAt, append(r.endpoints, e)
 	r.Entries = append(r.Entries, wire.RenewalEntry{Envelope: e.getEnvelope(), Version: s.lastVersion})
 }
 
-// isAtLatestVersion reports that the subscription waits for no round, and has reported the cells of the edge's last version.
+// isAtLatestVersion reports that the subscription waits for no round, and has reported the cells of the endpoint's last version.
 func (s *Subscription) isAtLatestVersion() bool {
-	latest := &s.edge.versions.latest
+	latest := &s.endpoint.versions.latest
 	return s.state != subscriptionAwaitsRound && s.hasReported && latest.version != 0 && latest.digest == s.last.Digest
 }
 
 // getRenewal returns a renewal for peer that can take another entry.
 func (b *renewalBatch) getRenewal(peer *link.Peer) *renewal {
 	for _, r := range slices.Backward(b.unsent) {
-		if r.peer == peer && len(r.edges) < wire.MaxRenewalEntries {
+		if r.peer == peer && len(r.endpoints) < wire.MaxRenewalEntries {
 			return r
 		}
 	}
 	b.engine.lastRenewalID++
-	r := &renewal{Renewal: wire.Renewal{Stamp: b.beganAt, ID: b.engine.lastRenewalID}, batch: b, peer: peer}
+	r := &renewal{Renewal: wire.Renewal{SenderTime: b.beganAt, ID: b.engine.lastRenewalID}, batch: b, peer: peer}
 	if peer.IsSelf() {
 		// Most overlaps of a node with many tiles lie within it.
-		r.Entries, r.edges = make([]wire.RenewalEntry, 0, wire.MaxRenewalEntries), make([]*Edge, 0, wire.MaxRenewalEntries)
+		r.Entries, r.endpoints = make([]wire.RenewalEntry, 0, wire.MaxRenewalEntries), make([]*Endpoint, 0, wire.MaxRenewalEntries)
 	}
 	b.engine.Clock.Init(&r.deadline, r.handleTimeout)
 	b.unsent = append(b.unsent, r)
@@ -106,7 +106,7 @@ func (g *Engine) sendRenewals() {
 		}
 		g.renewals[r.ID] = r
 		r.send()
-		renewLeases(r.edges, func() {
+		renewLeases(r.endpoints, func() {
 			r.hasLeases = true
 			r.finishIfComplete()
 		})
@@ -128,7 +128,7 @@ func (r *renewal) handleTimeout() {
 	b := r.batch
 	if r.peer.LastHeardAt < b.beganAt {
 		// One exchange times the link, and finds out whether the node is silent.
-		r.edges[0].probe()
+		r.endpoints[0].probe()
 	}
 	if b.engine.Clock.Now-b.beganAt >= renewalTimeout || r.peer.IsSilent() {
 		r.finish()
@@ -141,14 +141,14 @@ func (g *Engine) canSendRenewal(peer *link.Peer) bool {
 	return peer.IsSelf() || g.Link.Budgets[wire.ClassAgreement].IsAvailable()
 }
 
-func (e *Edge) isLeasedAt(moment time.Duration) bool {
+func (e *Endpoint) isLeasedAt(moment time.Duration) bool {
 	return !e.tile.isRemoved && e.tile.owner.IsLeasedAt(moment)
 }
 
-// renewLeases confirms each tile of edges that lacks its lease. It calls done when those have succeeded or failed.
-func renewLeases(edges []*Edge, done func()) {
+// renewLeases confirms each tile of endpoints that lacks its lease. It calls done when those have succeeded or failed.
+func renewLeases(endpoints []*Endpoint, done func()) {
 	var tiles []*Tile
-	for _, e := range edges {
+	for _, e := range endpoints {
 		if e != nil && !slices.Contains(tiles, e.tile) && !e.tile.isRemoved && !e.isLeasedAt(e.engine.Clock.Now) {
 			tiles = append(tiles, e.tile)
 		}
@@ -172,8 +172,8 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	if err := request.Decode(received.Body); err != nil {
 		return err
 	}
-	g.observeStamp(received, request.Stamp)
-	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Edge, len(request.Entries))
+	g.observeSenderTime(received, request.SenderTime)
+	id, peer, receivedAt, unchanged := request.ID, received.Peer, g.Clock.Now, make([]*Endpoint, len(request.Entries))
 	for index, entry := range request.Entries {
 		e := g.bySide[entry.Receiver]
 		if e != nil && e.pairing == pairingComplete && e.neighbour.nonce == received.Nonce && entry.Reverse() == e.getEnvelope() && e.retainVersion(entry.Version) {
@@ -195,9 +195,9 @@ func (g *Engine) HandleRenewal(received link.Message) error {
 	return nil
 }
 
-// retainVersion reports whether version is the edge's latest and the tile's current state. If so, it stays readable as
+// retainVersion reports whether version is the endpoint's latest and the tile's current state. If so, it stays readable as
 // if it were agreed now.
-func (e *Edge) retainVersion(version uint64) bool {
+func (e *Endpoint) retainVersion(version uint64) bool {
 	view := e.TakeView()
 	if version != e.versions.latest.version || view.Digest != e.versions.latest.digest {
 		return false
@@ -235,15 +235,15 @@ func (r *renewal) finish() {
 	r.deadline.Stop()
 	delete(b.engine.renewals, r.ID)
 	b.finished = append(b.finished, r)
-	if b.pendingCount--; b.pendingCount == 0 || !b.holdTimer.IsArmed() {
+	if b.pendingCount--; b.pendingCount == 0 || !b.reportTimer.IsArmed() {
 		// The timer keeps the events out of the callbacks of an owner that is stopping.
-		b.holdTimer.SetAfter(0)
+		b.reportTimer.SetAfter(0)
 	}
 }
 
 func (b *renewalBatch) report() {
 	for _, r := range b.finished {
-		for index, e := range r.edges {
+		for index, e := range r.endpoints {
 			e.reportRenewal(r.Entries[index].Version, b.beganAt, r.hasReply, r.unchangedMask&(1<<index) != 0)
 		}
 	}
@@ -251,7 +251,7 @@ func (b *renewalBatch) report() {
 }
 
 // reportRenewal serves the subscriptions that wait for a renewal of version, or starts a round for them.
-func (e *Edge) reportRenewal(version uint64, beganAt time.Duration, hasReply, isUnchanged bool) {
+func (e *Endpoint) reportRenewal(version uint64, beganAt time.Duration, hasReply, isUnchanged bool) {
 	if e.isRenewing = false; len(e.subscriptions) == 0 {
 		return
 	}

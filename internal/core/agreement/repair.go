@@ -9,7 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// An edge is in repair from its neighbour's return after an outage until the digests agree again. Its backlog then waits
+// An endpoint is in repair from its neighbour's return after an outage until the digests agree again. Its backlog then waits
 // for the node's congestion window, whether gossip, a round or a reply would carry it. No other message
 // waits for the window, so it adds nothing to the latency or the packets of the steady state.
 
@@ -23,7 +23,7 @@ const (
 	minDeferredReplyTimeout = MaxCheckInterval
 )
 
-// repair is an edge's state of the repair.
+// repair is an endpoint's state of the repair.
 type repair struct {
 	isActive bool
 	beganAt  time.Duration
@@ -33,30 +33,30 @@ type repair struct {
 }
 
 // resume runs when the neighbour has a new owner, or its node answers again.
-func (e *Edge) resume() {
+func (e *Endpoint) resume() {
 	if r := &e.repair; e.HasFailedFor(minOutageDuration) && e.engine.Link.IsBudgeted() {
-		r.isActive, r.beganAt, r.unsentBytes, r.flow.HandleGrant = true, e.engine.Clock.Now, 0, e.touch
+		r.isActive, r.beganAt, r.unsentBytes, r.flow.HandleGrant = true, e.engine.Clock.Now, 0, e.markDirty
 	}
-	e.touch()
+	e.markDirty()
 }
 
-func (e *Edge) needsGrant() bool {
+func (e *Endpoint) needsGrant() bool {
 	return e.repair.isActive && e.backlog.CountBytes() > minDeferredBytes
 }
 
-// requestGrant reports whether the congestion window permits the next message. If not, it touches the
-// edge once it does.
-func (e *Edge) requestGrant() bool {
+// requestGrant reports whether the congestion window permits the next message. If not, it marks the
+// endpoint dirty once it does.
+func (e *Endpoint) requestGrant() bool {
 	return !e.needsGrant() || e.engine.Link.Window.Request(&e.repair.flow, e.getSendableBytes())
 }
 
-func (e *Edge) getSendableBytes() int {
+func (e *Endpoint) getSendableBytes() int {
 	backlogBytes := e.backlog.CountBytes()
 	return min(e.engine.Scheduler.AdjustQuota(reconcile.Quota{Bytes: backlogBytes}, e.missCount).Bytes, backlogBytes)
 }
 
 // consumeGrant returns the part of cellBytes that the congestion window permits in a message of class.
-func (e *Edge) consumeGrant(class wire.Class, cellBytes int) int {
+func (e *Endpoint) consumeGrant(class wire.Class, cellBytes int) int {
 	if !e.needsGrant() {
 		return cellBytes
 	}
@@ -72,7 +72,7 @@ func (e *Edge) consumeGrant(class wire.Class, cellBytes int) int {
 }
 
 // getReplyTimeout allows for a reply that waits for the neighbour's backups or its window.
-func (e *Edge) getReplyTimeout() time.Duration {
+func (e *Endpoint) getReplyTimeout() time.Duration {
 	roundTrip := &e.neighbour.peer.RoundTrip
 	timeout := roundTrip.GetTimeout(e.missCount)
 	if e.sentClass == wire.ClassGossip {

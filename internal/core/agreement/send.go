@@ -13,28 +13,28 @@ import (
 const maxRetainedCells = 256
 
 // GetExpectedEnergy returns the energy that sending the backlog is expected to remove.
-func (e *Edge) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
+func (e *Endpoint) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
 
-// shouldSend reports whether the edge has something to say and may say it now.
-func (e *Edge) shouldSend() bool { return e.hasMessage() && e.isReachable() && e.pair() }
+// shouldSend reports whether the endpoint has something to say and may say it now.
+func (e *Endpoint) shouldSend() bool { return e.hasMessage() && e.isReachable() && e.pair() }
 
-func (e *Edge) isReachable() bool {
+func (e *Endpoint) isReachable() bool {
 	return e.neighbour.isReachable() && (!e.neighbour.peer.IsSelf() || e.opposite != nil)
 }
 
 // isRound reports that a reader waits for the next message. In the gossip class, a push to a watcher could starve on a
 // full link, and the reply to the watcher's own round would wait for its acknowledgement.
-func (e *Edge) isRound() bool {
+func (e *Endpoint) isRound() bool {
 	servesNeighbour := e.isReplyOwed() && e.received.IsRound || e.received.HasReaders && e.backlog.HasEagerCells() && !e.repair.isActive
 	return (e.hasDemand() || servesNeighbour) && !e.isBacklogged()
 }
 
-// plan queues the edge's next message under the budget that pays for it.
-func (e *Edge) plan() {
+// plan queues the endpoint's next message under the budget that pays for it.
+func (e *Endpoint) plan() {
 	for _, s := range e.subscriptions {
 		s.checkForChange()
 	}
-	e.isTouched = false
+	e.isDirty = false
 	e.checkInvariants()
 	switch {
 	case e.blocked != nil:
@@ -56,7 +56,7 @@ func (e *Edge) plan() {
 	}
 }
 
-func (e *Edge) sendRound() {
+func (e *Endpoint) sendRound() {
 	e.isInRounds = false
 	switch {
 	case !e.shouldSend():
@@ -68,7 +68,7 @@ func (e *Edge) sendRound() {
 }
 
 // SendGossip sends one message within the scheduler's share and the neighbour's credit.
-func (e *Edge) SendGossip(quota reconcile.Quota) {
+func (e *Endpoint) SendGossip(quota reconcile.Quota) {
 	switch cellBytes, readyAt := e.getAllowance(); {
 	case !e.shouldSend():
 	case readyAt > e.engine.Clock.Now && e.awaitedID == 0:
@@ -79,7 +79,7 @@ func (e *Edge) SendGossip(quota reconcile.Quota) {
 	}
 }
 
-func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
+func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 	g, s := e.engine, &e.snapshots[e.nextID%snapshotCount]
 	assert(e.pairing == pairingComplete && e.blocked == nil, "a snapshot is taken only by a paired owner whose last message has left")
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
@@ -120,7 +120,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 	}
 	if message.IsPartial {
 		message.Energy = e.backlog.GetEnergyWithout(cells)
-	} else if message.Stamp = g.Clock.Now; e.received.HasReaders {
+	} else if message.SenderTime = g.Clock.Now; e.received.HasReaders {
 		message.TakenAfter = e.getNeighbourTime()
 	}
 	if e.received.HasReaders && message.Version != 0 {
@@ -140,7 +140,7 @@ func (e *Edge) send(class wire.Class, quota reconcile.Quota) {
 }
 
 // transmit hands message to the link, and waits for its answer if it needs one.
-func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
+func (e *Endpoint) transmit(class wire.Class, message *wire.Exchange) {
 	g, isLate := e.engine, e.incoming == requestDeferrable && !message.RequestsReply && message.Bounds == nil
 	isBlocked := e.tile.owner.HasUncommittedCells(e.Overlap)
 	message.IsDelayed = message.IsDelayed || isLate || isBlocked
@@ -165,12 +165,12 @@ func (e *Edge) transmit(class wire.Class, message *wire.Exchange) {
 	}
 }
 
-func (e *Edge) setRetryTimer() {
+func (e *Endpoint) setRetryTimer() {
 	e.retryTimer.SetAfter(e.engine.Scheduler.ComputeRetryInterval(e, e.getReplyTimeout()))
 }
 
 // handleTimeout repeats nothing: the next message is a new snapshot, so it serves later reads too.
-func (e *Edge) handleTimeout() {
+func (e *Endpoint) handleTimeout() {
 	if e.transfer != nil {
 		// The reply's timeout begins only when the last fragment has left.
 		if !e.transfer.IsActive() {
@@ -185,5 +185,5 @@ func (e *Edge) handleTimeout() {
 		e.missCount++
 		e.repeatJoinRequests()
 	}
-	e.touch()
+	e.markDirty()
 }

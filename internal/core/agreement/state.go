@@ -38,13 +38,13 @@ const (
 	digestsUnknown
 )
 
-func (e *Edge) forgetDigestMatch() {
+func (e *Endpoint) forgetDigestMatch() {
 	if e.digests == digestsMatched {
 		e.digests = digestsUnknown
 	}
 }
 
-// requestState describes the last message in one direction of an edge, until it is answered.
+// requestState describes the last message in one direction of an endpoint, until it is answered.
 type requestState uint8
 
 const (
@@ -66,19 +66,19 @@ func getRequestState(message *wire.Exchange) requestState {
 	return requestUrgent
 }
 
-func (e *Edge) isReplyOwed() bool { return e.incoming != requestNone }
+func (e *Endpoint) isReplyOwed() bool { return e.incoming != requestNone }
 
-func (e *Edge) hasDemand() bool {
+func (e *Endpoint) hasDemand() bool {
 	return e.mayAgree() && (len(e.reads) > 0 && e.reads[0].state != readConfirming || e.waitingCount > 0 && !e.isOffering)
 }
 
-// needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a held
+// needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a delayed
 // reply, since two sides that both wait for a confirmation would otherwise answer each other's rounds in a loop.
-func (e *Edge) needsRound() bool {
+func (e *Endpoint) needsRound() bool {
 	return e.hasDemand() && (e.hasUnsentDemand || !e.received.IsSuspended && (!e.isReplyOwed() || e.isReplyDue()))
 }
 
-func (e *Edge) hasMessage() bool {
+func (e *Endpoint) hasMessage() bool {
 	// Of two requests that cross, the more urgent is answered, and of two equal ones the coordinator's.
 	mustAnswer := e.isReplyDue() && (e.incoming > e.outgoing || e.incoming == e.outgoing && !e.Overlap.IsCoordinator)
 	switch {
@@ -91,14 +91,14 @@ func (e *Edge) hasMessage() bool {
 	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound()
 }
 
-// allowsLateReply reports that message asks for nothing but the acknowledgement of a few cells, on a healthy and quiet edge.
-func (e *Edge) allowsLateReply(message *wire.Exchange) bool {
+// allowsLateReply reports that message asks for nothing but the acknowledgement of a few cells, on a healthy and quiet endpoint.
+func (e *Endpoint) allowsLateReply(message *wire.Exchange) bool {
 	isPush := len(message.Cells) > 0 && len(message.Cells) <= maxPushBytes && !message.IsRound && !message.IsPartial && message.Bounds == nil
 	isHealthy := e.digests == digestsMatched && !e.isProbeDue && e.search == nil && e.missCount == 0 && !e.repair.isActive
 	return isPush && isHealthy && e.engine.Clock.Now-e.busyAt >= minQuietInterval
 }
 
-func (e *Edge) checkInvariants() {
+func (e *Endpoint) checkInvariants() {
 	assert((e.outgoing == requestNone) == (e.awaitedID == 0), "a request is outstanding exactly while a reply is awaited")
 	assert(e.awaitedID == 0 || e.awaitedID == e.nextID-1, "only the last message is awaited")
 	assert(e.search == nil || e.step == nil, "a step of the search is either computed or sent")

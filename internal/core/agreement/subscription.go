@@ -20,10 +20,10 @@ const (
 // Subscriber receives the outcomes of a Subscription.
 type Subscriber interface {
 	// IsFull makes the subscription wait, which coalesces the changes meanwhile.
-	IsFull(e *Edge) bool
+	IsFull(e *Endpoint) bool
 	// Notify delivers an outcome. previous is the view of the one before, or nil. A subscriber that declines
 	// the outcome must then be full.
-	Notify(e *Edge, outcome *Outcome, previous *section.View) (isAccepted bool)
+	Notify(e *Endpoint, outcome *Outcome, previous *section.View) (isAccepted bool)
 }
 
 // subscriptionState tells what a subscription waits for.
@@ -37,14 +37,14 @@ const (
 
 // Subscription reads one overlap over and over, and reports each change of its cells or status.
 //
-// Its next read begins as soon as the previous one is reported, and every message of the edge serves
+// Its next read begins as soon as the previous one is reported, and every message of the endpoint serves
 // it. On a busy overlap the acknowledgement of one push has therefore already begun the round that
 // the next push completes, and the watch adds no message and no round trip. On a quiet overlap a push
 // serves it too; see peer_clock.go.
 type Subscription struct {
-	// index is the position in edge.subscriptions.
+	// index is the position in endpoint.subscriptions.
 	index      int
-	edge       *Edge
+	endpoint   *Endpoint
 	subscriber Subscriber
 	timeout    time.Duration
 
@@ -64,8 +64,8 @@ type Subscription struct {
 }
 
 // Subscribe starts a subscription whose reads have the given timeout.
-func (e *Edge) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscription {
-	s := &Subscription{edge: e, subscriber: subscriber, timeout: timeout, reportedAt: e.engine.Clock.Now, minID: e.nextID, index: len(e.subscriptions)}
+func (e *Endpoint) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscription {
+	s := &Subscription{endpoint: e, subscriber: subscriber, timeout: timeout, reportedAt: e.engine.Clock.Now, minID: e.nextID, index: len(e.subscriptions)}
 	e.engine.Clock.Init(&s.deadline, s.handleDeadline)
 	e.subscriptions = append(e.subscriptions, s)
 	s.Check(true)
@@ -75,10 +75,10 @@ func (e *Edge) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscrip
 // Cancel ends the subscription in constant time. It must be called only once.
 func (s *Subscription) Cancel() {
 	s.stopWaiting()
-	subscriptions := s.edge.subscriptions
+	subscriptions := s.endpoint.subscriptions
 	last := subscriptions[len(subscriptions)-1]
 	subscriptions[s.index], last.index = last, s.index
-	subscriptions[len(subscriptions)-1], s.edge.subscriptions = nil, subscriptions[:len(subscriptions)-1]
+	subscriptions[len(subscriptions)-1], s.endpoint.subscriptions = nil, subscriptions[:len(subscriptions)-1]
 }
 
 // RequestReport makes the next outcome be reported, even if it equals the last.
@@ -87,24 +87,24 @@ func (s *Subscription) RequestReport() { s.isReportDue = true }
 // Check asks for a round. Its outcome is reported if it differs from the last, or if isReportDue is set.
 func (s *Subscription) Check(isReportDue bool) {
 	s.isReportDue = s.isReportDue || isReportDue
-	if s.state == subscriptionAwaitsRound || s.subscriber.IsFull(s.edge) {
+	if s.state == subscriptionAwaitsRound || s.subscriber.IsFull(s.endpoint) {
 		return
 	}
-	if s.waitingSince = s.edge.engine.Clock.Now; s.state == subscriptionAwaitsRenewal {
+	if s.waitingSince = s.endpoint.engine.Clock.Now; s.state == subscriptionAwaitsRenewal {
 		// The round replaces the renewal, and inherits its timeout.
-		s.waitingSince = max(s.edge.renewalBeganAt, s.reportedAt)
+		s.waitingSince = max(s.endpoint.renewalBeganAt, s.reportedAt)
 	}
 	s.deadline.Set(s.getDeadline())
 	s.state = subscriptionAwaitsRound
-	s.edge.waitingCount++
-	s.edge.hasUnsentDemand = true
-	s.edge.touch()
+	s.endpoint.waitingCount++
+	s.endpoint.hasUnsentDemand = true
+	s.endpoint.markDirty()
 }
 
 // getDeadline gives a round that had to wait for the previous exchange its own whole timeout. Reporting
 // a timeout sooner would void that round, and with a round trip above half the timeout the next one too.
 func (s *Subscription) getDeadline() time.Duration {
-	e, beganAt := s.edge, s.waitingSince
+	e, beganAt := s.endpoint, s.waitingSince
 	if sent := &e.snapshots[e.awaitedID%snapshotCount]; e.awaitedID != 0 && e.missCount == 0 {
 		beganAt = min(max(beganAt, sent.sentAt), beganAt+s.timeout)
 	}
@@ -113,7 +113,7 @@ func (s *Subscription) getDeadline() time.Duration {
 }
 
 func (s *Subscription) checkForChange() {
-	if s.state != subscriptionAwaitsRound && s.edge.TakeView().Digest != s.last.Digest {
+	if s.state != subscriptionAwaitsRound && s.endpoint.TakeView().Digest != s.last.Digest {
 		s.Check(false)
 	}
 }
@@ -122,23 +122,23 @@ func (s *Subscription) stopWaiting() {
 	if s.state == subscriptionAwaitsRound {
 		s.state = subscriptionIdle
 		s.deadline.Stop()
-		s.edge.waitingCount--
+		s.endpoint.waitingCount--
 	}
 }
 
 func (s *Subscription) handleDeadline() {
-	if deadline := s.getDeadline(); deadline > s.edge.engine.Clock.Now {
+	if deadline := s.getDeadline(); deadline > s.endpoint.engine.Clock.Now {
 		s.deadline.Set(deadline)
 		return
 	}
 	s.stopWaiting()
-	s.report(s.edge.describeUnsettled(s.waitingSince))
+	s.report(s.endpoint.describeUnsettled(s.waitingSince))
 }
 
 // offer considers an agreed version whose round began with message sentID.
 func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 	// A round that the subscription did not wait for must leave time to send its event.
-	age, maxAge := s.edge.engine.Clock.Now-outcome.BeganAt, s.timeout/2
+	age, maxAge := s.endpoint.engine.Clock.Now-outcome.BeganAt, s.timeout/2
 	if s.deadline.IsArmed() && outcome.BeganAt >= s.waitingSince {
 		maxAge = s.timeout
 	}
@@ -153,14 +153,14 @@ func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 
 func (s *Subscription) report(outcome *Outcome) {
 	isChanged := outcome.Version != s.lastVersion || outcome.View.Digest != s.last.Digest
-	if !isChanged && !s.isReportDue || s.subscriber.IsFull(s.edge) {
+	if !isChanged && !s.isReportDue || s.subscriber.IsFull(s.endpoint) {
 		return
 	}
 	previous := &s.last
 	if !s.hasReported || !outcome.View.HasChangesSince(previous) {
 		previous = nil
 	}
-	if s.subscriber.Notify(s.edge, outcome, previous) {
+	if s.subscriber.Notify(s.endpoint, outcome, previous) {
 		s.isReportDue = false
 		s.RecordReport(outcome)
 	}
@@ -168,8 +168,8 @@ func (s *Subscription) report(outcome *Outcome) {
 
 // RecordReport notes that the subscriber has outcome as of now. A subscriber that delivers an outcome late calls it again then.
 func (s *Subscription) RecordReport(outcome *Outcome) {
-	s.minID, s.last, s.lastVersion, s.hasReported = s.edge.nextID, outcome.View, outcome.Version, true
-	s.reportedAt = s.edge.engine.Clock.Now
+	s.minID, s.last, s.lastVersion, s.hasReported = s.endpoint.nextID, outcome.View, outcome.Version, true
+	s.reportedAt = s.endpoint.engine.Clock.Now
 	s.stopRenewing()
 }
 

@@ -10,56 +10,56 @@ import (
 )
 
 // lazyTimeout is how long a contended or purged cell may wait for its broadcast before the overlap compares digests.
-// The follower waits half as long again, so that one exchange serves both sides.
+// The participant waits half as long again, so that one exchange serves both sides.
 const lazyTimeout = 400 * time.Millisecond
 
-// Owner is one tenure of a tile, as its edges see it. replication.Owner documents the first four methods.
+// Owner is one tenure of a tile, as its endpoints see it. replication.Owner documents the first four methods.
 type Owner interface {
 	Tenure() uint64
 	Confirm(done func(isConfirmed bool))
 	IsConfirmedSince(stamp uint64) bool
 	IsLeasedAt(moment time.Duration) bool
 	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
-	Learn(source *Edge, updates []section.Update, done func())
+	Learn(source *Endpoint, updates []section.Update, done func())
 	// HasUncommittedCells reports that an overlap has a cell which is only in the log of another neighbour.
 	// CommitShownCells calls done once all such cells have committed, or have failed to.
 	HasUncommittedCells(*topology.LocalOverlap) bool
 	CommitShownCells(done func(isCommitted bool))
 	// HandleSynchronized reports that the tile holds all that an overlap's neighbour held at some time in this tenure.
 	HandleSynchronized(*topology.LocalOverlap)
-	// GetWave returns a strip's wave, and HandleWave reports that a neighbour may have changed it.
-	GetWave(*section.Strip) *Wave
-	HandleWave(*section.Strip)
+	// GetTree returns a strip's tree, and HandleTree reports that a neighbour may have changed it.
+	GetTree(*section.Strip) *StripTree
+	HandleTree(*section.Strip)
 	// HandleExhaustion reports that an overlap has used all versions of this tenure.
 	HandleExhaustion()
 }
 
-// Tile holds the edges of one tenure of a tile.
+// Tile holds the endpoints of one tenure of a tile.
 type Tile struct {
-	// Edges is parallel to the tile's overlaps.
-	Edges []*Edge
+	// Endpoints is parallel to the tile's overlaps.
+	Endpoints []*Endpoint
 
 	engine  *Engine
 	section *section.Tile
 	owner   Owner
 	tenure  uint64
-	// isRenewing is set while a confirmation runs for the lease. offering lists the edges that wait for it.
+	// isRenewing is set while a confirmation runs for the lease. offering lists the endpoints that wait for it.
 	isRenewing, isRemoved bool
-	offering              []*Edge
+	offering              []*Endpoint
 }
 
 // AddTile starts the exchanges of a tile that the node now serves.
 func (g *Engine) AddTile(content *section.Tile, owner Owner) *Tile {
 	t := &Tile{engine: g, section: content, owner: owner, tenure: owner.Tenure()}
 	for _, overlap := range content.Overlaps {
-		t.Edges = append(t.Edges, t.newEdge(overlap))
+		t.Endpoints = append(t.Endpoints, t.newEndpoint(overlap))
 	}
 	return t
 }
 
-func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
+func (t *Tile) newEndpoint(overlap *topology.LocalOverlap) *Endpoint {
 	g := t.engine
-	e := &Edge{
+	e := &Endpoint{
 		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourID), side: getSide(overlap),
 		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure+overlap.TenureOffset),
 	}
@@ -70,7 +70,7 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 	if g.bySide[e.side], e.opposite = e, g.bySide[e.side.Opposite()]; e.opposite != nil {
 		e.opposite.opposite = e
 	}
-	e.neighbour.addEdge(e)
+	e.neighbour.addEndpoint(e)
 	e.reset()
 	e.backlog.AddRecentWrites(g.Clock)
 	return e
@@ -79,11 +79,11 @@ func (t *Tile) newEdge(overlap *topology.LocalOverlap) *Edge {
 // Remove ends the tile's exchanges, and its open reads as unsettled. Its subscriptions must be cancelled.
 func (t *Tile) Remove() {
 	t.isRemoved = true
-	for _, e := range t.Edges {
+	for _, e := range t.Endpoints {
 		e.failReads()
 		e.reset()
 		e.lazyTimer.Stop()
-		e.neighbour.removeEdge(e)
+		e.neighbour.removeEndpoint(e)
 		if delete(t.engine.bySide, e.side); e.opposite != nil {
 			e.opposite.opposite, e.opposite = nil, nil
 		}
@@ -105,12 +105,12 @@ const (
 // Join joins a durable update into its cell, and adds a change to the backlog of each overlap that carries the cell.
 func (t *Tile) Join(update section.Update, delivery Delivery) { t.join(update, nil, delivery) }
 
-func (t *Tile) join(update section.Update, source *Edge, delivery Delivery) {
+func (t *Tile) join(update section.Update, source *Endpoint, delivery Delivery) {
 	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
 	for _, index := range c.Strip.OverlapIndexes {
-		switch e := t.Edges[index]; {
+		switch e := t.Endpoints[index]; {
 		case e == source && c.Register() == update.Register:
 			e.backlog.Remove(c)
 		case e == source:
@@ -124,7 +124,7 @@ func (t *Tile) join(update section.Update, source *Edge, delivery Delivery) {
 
 // addChange adds c to the backlog. A broadcast reaches both sides of an overlap, so if one is watched from another node, the
 // other pushes its digest. That takes one message less than the watcher's round, which follows only if the push is late.
-func (e *Edge) addChange(c *section.Cell, previous cell.Register, delivery Delivery) {
+func (e *Endpoint) addChange(c *section.Cell, previous cell.Register, delivery Delivery) {
 	now, isLazy, isWatched := e.engine.Clock.Now, delivery != DeliveryByOverlap, len(e.subscriptions) > 0
 	switch {
 	case c.Strip.IsContended(c, now):
@@ -143,10 +143,10 @@ func (e *Edge) addChange(c *section.Cell, previous cell.Register, delivery Deliv
 	}
 	e.backlog.Add(c, previous, isLazy, now)
 	e.hasUnsentCells = e.hasUnsentCells || !isLazy
-	e.touch()
+	e.markDirty()
 }
 
-func (e *Edge) scheduleComparison() {
+func (e *Endpoint) scheduleComparison() {
 	timeout := lazyTimeout
 	if !e.Overlap.IsCoordinator {
 		timeout += lazyTimeout / 2
@@ -157,9 +157,9 @@ func (e *Edge) scheduleComparison() {
 // Promote makes the overlaps deliver a cell that a broadcast could not.
 func (t *Tile) Promote(c *section.Cell) {
 	for _, overlap := range c.Strip.Overlaps {
-		e := t.Edges[overlap.Index]
+		e := t.Endpoints[overlap.Index]
 		e.backlog.Promote(c)
-		e.touch()
+		e.markDirty()
 	}
 }
 
@@ -172,11 +172,11 @@ func (t *Tile) renewLease() {
 	}
 	t.isRenewing = true
 	t.owner.Confirm(func(isConfirmed bool) {
-		edges := t.offering
+		endpoints := t.offering
 		t.isRenewing, t.offering = false, nil
-		for _, e := range edges {
+		for _, e := range endpoints {
 			e.isOffering = false
-			if e.touch(); isConfirmed && !t.isRemoved {
+			if e.markDirty(); isConfirmed && !t.isRemoved {
 				e.offerAgreed()
 			}
 		}

@@ -15,7 +15,7 @@ const (
 	// countBits is the width of a version's count. The coordinator's tenure takes the other bits. At 10,000
 	// versions a second an overlap's count lasts 10 days, and the tile then gets a new tenure.
 	countBits = 64 - stored.EpochBits
-	// maxCount leaves room for the follower's proposal after the coordinator's last number.
+	// maxCount leaves room for the participant's proposal after the coordinator's last number.
 	maxCount = 1<<countBits - 2
 	// historyDuration is how long an agreed version stays readable. It exceeds the promised 5 s by the
 	// time that the neighbour may take to report the version.
@@ -32,7 +32,7 @@ type versions struct {
 	isCoordinator bool
 	// latest is the highest version that the coordinator has issued or accepted, as this side knows it.
 	latest numberedState
-	// proposal is the follower's last use of a number of its own.
+	// proposal is the participant's last use of a number of its own.
 	proposal numberedState
 }
 
@@ -48,7 +48,7 @@ func newVersions(isCoordinator bool, tenure uint64) versions {
 	return versions{isCoordinator: true, latest: numberedState{version: tenure << countBits}}
 }
 
-// forgetNeighbour skips a number, so that no two owners of the follower's tile can propose the same one.
+// forgetNeighbour skips a number, so that no two owners of the participant's tile can propose the same one.
 func (v *versions) forgetNeighbour() {
 	if !v.isCoordinator {
 		*v = versions{}
@@ -133,7 +133,7 @@ func (h *history) record(version uint64, view section.View, now time.Duration) {
 }
 
 // FindVersion returns the view of a recently agreed version.
-func (e *Edge) FindVersion(version uint64) (section.View, bool) {
+func (e *Endpoint) FindVersion(version uint64) (section.View, bool) {
 	for _, entries := range [][]historyEntry{{e.history.latest}, e.history.earlier.Items()} {
 		for _, entry := range slices.Backward(entries) {
 			if entry.version == version && !entry.isExpired(e.engine.Clock.Now) && entry.view.IsReadable() {

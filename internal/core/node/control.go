@@ -126,8 +126,8 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 		report.DepartureRevision = t.departure.getCompletedRevision()
 		// A request and its response, and an append or a probe and its answer.
 		report.Load = 4 * t.requestCount
-		for _, edge := range t.edges.Edges {
-			report.Load += edge.MessageCount
+		for _, endpoint := range t.endpoints.Endpoints {
+			report.Load += endpoint.MessageCount
 		}
 		reports = append(reports, report)
 	}

@@ -35,7 +35,7 @@ type deferredBroadcasts struct {
 func (t *ownedTile) deferBroadcast(strip *section.Strip, updates []section.Update) bool {
 	d, n := &t.deferred, t.node
 	if len(t.watches) > 0 || n.clock.Now < d.unreadAt || t.CheckWritable() != nil ||
-		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool { return t.edges.Edges[index].IsInUse() }) {
+		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool { return t.endpoints.Endpoints[index].IsInUse() }) {
 		return false
 	}
 	for _, update := range updates {

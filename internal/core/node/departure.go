@@ -65,11 +65,11 @@ func (t *ownedTile) followDeparture() {
 		if t.strips[index].stripDeparture = role; role.isLeaving || role.isSealing {
 			d.phase = departureFencing
 			d.timer.SetAfter(0)
-			t.GetWave(strip)
+			t.GetTree(strip)
 			t.purger.Schedule()
 		}
-		if wave := t.purger.FindWave(index); wave != nil {
-			wave.SetDeparture(local, false)
+		if tree := t.purger.FindTree(index); tree != nil {
+			tree.SetDeparture(local, false)
 		}
 	}
 }
@@ -91,10 +91,10 @@ func (t *ownedTile) advanceDeparture() {
 	}
 }
 
-// isAwaitingSeal also waits for the end of a join, so that the strip keeps a member that can give later ones a promise and the cells.
+// isAwaitingSeal also waits for the end of a join, so that the strip keeps a member that can give later ones a cutoff and the cells.
 func (t *ownedTile) isAwaitingSeal(strip *section.Strip) bool {
 	logging := &t.strips[strip.Index]
-	return logging.isSealing && (logging.state != stripSealed || !t.purger.FindWave(strip.Index).HasFinalCells() || t.purger.IsJoining(strip))
+	return logging.isSealing && (logging.state != stripSealed || !t.purger.FindTree(strip.Index).HasFinalCells() || t.purger.IsJoining(strip))
 }
 
 // departureRecord is the pending record that ends a phase.
@@ -115,7 +115,7 @@ func (r *departureRecord) Finish(err error) {
 	}
 	for index := range t.strips {
 		if t.strips[index].isLeaving {
-			t.purger.FindWave(index).SetDeparture(t.section.Local, true)
+			t.purger.FindTree(index).SetDeparture(t.section.Local, true)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Learn implements agreement.Owner.
-func (t *ownedTile) Learn(source *agreement.Edge, updates []section.Update, done func()) {
+func (t *ownedTile) Learn(source *agreement.Endpoint, updates []section.Update, done func()) {
 	t.learnFromNeighbour(source.Overlap.NeighbourID, source, updates, done)
 }
 
@@ -20,7 +20,7 @@ func (t *ownedTile) Learn(source *agreement.Edge, updates []section.Update, done
 const maxHintCount = 16
 
 // learnFromNeighbour is learn, and sends hints of the cells whose commit it begins if the node uses no shortcuts.
-func (t *ownedTile) learnFromNeighbour(neighbour cell.TileID, source *agreement.Edge, updates []section.Update, done func()) {
+func (t *ownedTile) learnFromNeighbour(neighbour cell.TileID, source *agreement.Endpoint, updates []section.Update, done func()) {
 	if !t.node.config.DisableShortcuts || len(updates) > maxHintCount {
 		t.learn(source, updates, done)
 		return
@@ -32,7 +32,7 @@ func (t *ownedTile) learnFromNeighbour(neighbour cell.TileID, source *agreement.
 
 // learn reports whether it has accepted the updates. source is nil for a broadcast. It waits for a cell that is already on its
 // way instead of logging it again: on a watched wide strip, the broadcast and each overlap's round deliver the same cell.
-func (t *ownedTile) learn(source *agreement.Edge, updates []section.Update, done func()) bool {
+func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, done func()) bool {
 	var awaited *cellCommit
 	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
 		if !t.mayShow(updates[index].Cell.Strip, source) {
@@ -57,7 +57,7 @@ func (t *ownedTile) learn(source *agreement.Edge, updates []section.Update, done
 func isWide(strip *section.Strip) bool { return len(strip.Members) >= gossip.MinWideStripSize }
 
 // admitUpdates calls done at once if the tile may show every change, and otherwise after their commit.
-func (t *ownedTile) admitUpdates(source *agreement.Edge, updates []section.Update, done func()) bool {
+func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.Update, done func()) bool {
 	n, needsCommit, hasWideChange := t.node, false, false
 	changed := n.changedUpdates[:0]
 	for update := range section.PrefetchUpdates(updates) {
@@ -134,7 +134,7 @@ func (n *relay) LearnBroadcast(strip *section.Strip, updates []section.Update, d
 func (t *ownedTile) learnBroadcast(updates []section.Update, done func()) bool {
 	return t.learn(nil, updates, func() {
 		for _, update := range updates {
-			t.edges.Join(update, agreement.DeliveryByRelayedBroadcast)
+			t.endpoints.Join(update, agreement.DeliveryByRelayedBroadcast)
 		}
 		done()
 	})
@@ -144,7 +144,7 @@ func (n *relay) LearnHint(strip *section.Strip, updates []section.Update, source
 	t := n.getTile(strip)
 	t.learnFromNeighbour(source, nil, updates, func() {
 		for _, update := range updates {
-			t.edges.Join(update, agreement.DeliveryByOverlap)
+			t.endpoints.Join(update, agreement.DeliveryByOverlap)
 		}
 	})
 }
@@ -152,8 +152,8 @@ func (n *relay) LearnHint(strip *section.Strip, updates []section.Update, source
 func (n *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool) {
 	t := n.getTile(strip)
 	for index := 0; t != nil && index < len(strip.Overlaps); index++ {
-		if edge := t.edges.Edges[strip.Overlaps[index].Index]; edge.LeadsTo(peer) {
-			onThisSide, onEitherSide = onThisSide || edge.HasReaders(), onEitherSide || edge.IsInUse()
+		if endpoint := t.endpoints.Endpoints[strip.Overlaps[index].Index]; endpoint.LeadsTo(peer) {
+			onThisSide, onEitherSide = onThisSide || endpoint.HasReaders(), onEitherSide || endpoint.IsInUse()
 		}
 	}
 	return onThisSide, onEitherSide
@@ -168,9 +168,9 @@ func (n *relay) FallBack(updates []section.Update) {
 		}
 		t.commitDeferredBroadcasts()
 		if commit := t.findCellCommit(update); commit != nil {
-			commit.actions = append(commit.actions, func() { t.edges.Promote(update.Cell) })
+			commit.actions = append(commit.actions, func() { t.endpoints.Promote(update.Cell) })
 		} else {
-			t.edges.Promote(update.Cell)
+			t.endpoints.Promote(update.Cell)
 		}
 	}
 }

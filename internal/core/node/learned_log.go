@@ -126,8 +126,8 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 	}
 	return t.isClosing() || logging.isSealing || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
 		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool {
-			edge := t.edges.Edges[index]
-			return edge.HasFailedFor(sealFailureDuration) && t.isMarkedOpen(strip.LocalStrip, edge.Overlap)
+			endpoint := t.endpoints.Endpoints[index]
+			return endpoint.HasFailedFor(sealFailureDuration) && t.isMarkedOpen(strip.LocalStrip, endpoint.Overlap)
 		})
 }
 

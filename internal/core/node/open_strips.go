@@ -46,7 +46,7 @@ func (c *tileContent) isMarkedOpen(strip *topology.LocalStrip, overlap *topology
 
 // mayShow reports that a change of strip from source need not wait for its commit. A broadcast, whose source is nil,
 // always waits, because it also reaches a deposed owner.
-func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Edge) bool {
+func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Endpoint) bool {
 	if t.strips[strip.Index].state != stripOpen || source == nil {
 		return false
 	}
@@ -54,7 +54,7 @@ func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Edge) bool {
 }
 
 // openStrip lets the following cells of strip from source be shown at once, if that is worth a marker.
-func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Edge) {
+func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Endpoint) {
 	switch logging := &t.strips[strip.Index]; {
 	case source == nil || t.isClosing() || logging.isSealing:
 	case !isWide(strip):

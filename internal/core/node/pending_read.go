@@ -63,14 +63,14 @@ func (r *pendingRead) decide(isConfirmed bool) {
 	}
 }
 
-func (r *pendingRead) readEdge(edge *agreement.Edge, timeout time.Duration, result *agreement.Outcome) {
+func (r *pendingRead) readEndpoint(endpoint *agreement.Endpoint, timeout time.Duration, result *agreement.Outcome) {
 	if clock := &r.tile.node.clock; r.delayTimer.IsArmed() {
 		deadline := clock.Now + timeout
-		r.delayedRounds = append(r.delayedRounds, func() { r.readEdge(edge, max(deadline-clock.Now, 0), result) })
+		r.delayedRounds = append(r.delayedRounds, func() { r.readEndpoint(endpoint, max(deadline-clock.Now, 0), result) })
 		return
 	}
 	r.pendingCount++
-	edge.Read(timeout, func(outcome *agreement.Outcome) {
+	endpoint.Read(timeout, func(outcome *agreement.Outcome) {
 		*result = *outcome
 		r.completeOne()
 	})
@@ -91,7 +91,7 @@ func (r *pendingRead) checkAnswerable() error {
 }
 
 // describeRound withdraws an agreement that cannot be reported, and gives an unsettled outcome the present cells.
-func (r *pendingRead) describeRound(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {
+func (r *pendingRead) describeRound(endpoint *agreement.Endpoint, outcome *agreement.Outcome) OverlapState {
 	switch {
 	case !r.isConfirmed:
 		*outcome = agreement.Outcome{Reason: agreement.ReasonOwnerUnconfirmed}
@@ -99,9 +99,9 @@ func (r *pendingRead) describeRound(edge *agreement.Edge, outcome *agreement.Out
 		*outcome = agreement.Outcome{Reason: agreement.ReasonTimeout}
 	}
 	if outcome.Version == 0 {
-		outcome.View = edge.TakeView()
+		outcome.View = endpoint.TakeView()
 	}
-	return describeOutcome(edge, outcome)
+	return describeOutcome(endpoint, outcome)
 }
 
 func (n *Node) countRead(state *OverlapState) {

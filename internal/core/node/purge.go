@@ -5,19 +5,21 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 )
 
-// GetWave implements agreement.Owner.
-func (t *ownedTile) GetWave(strip *section.Strip) *agreement.Wave { return t.purger.GetWave(strip) }
+// GetTree implements agreement.Owner.
+func (t *ownedTile) GetTree(strip *section.Strip) *agreement.StripTree {
+	return t.purger.GetTree(strip)
+}
 
-// HandleWave implements agreement.Owner.
-func (t *ownedTile) HandleWave(strip *section.Strip) { t.purger.HandleWave(strip) }
+// HandleTree implements agreement.Owner.
+func (t *ownedTile) HandleTree(strip *section.Strip) { t.purger.HandleTree(strip) }
 
 // purgeOwner implements purge.Owner.
 type purgeOwner struct{ *ownedTile }
 
 func (t purgeOwner) AppendRecord(record []byte, done func(error)) { t.Append(record, finishFunc(done)) }
 
-func (t purgeOwner) NewWave(strip *section.Strip, promise uint64, lacksCells bool) *agreement.Wave {
-	return t.edges.NewWave(strip, promise, lacksCells)
+func (t purgeOwner) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *agreement.StripTree {
+	return t.endpoints.NewTree(strip, cutoff, lacksCells)
 }
 
 func (t purgeOwner) CountLearnedCells() (shownCount, loggedCount uint64) {
@@ -31,13 +33,13 @@ func (t purgeOwner) MayShowUnloggedCells(strip *section.Strip) bool {
 func (t purgeOwner) LogLearnedCells() { t.logLearnedCells(maxLogStepBytes, true) }
 
 func (t purgeOwner) InspectBacklog(overlapIndex int) (cellCount int, isFailing bool) {
-	edge := t.edges.Edges[overlapIndex]
-	return edge.CountBacklogCells(), edge.HasFailedFor(0)
+	endpoint := t.endpoints.Endpoints[overlapIndex]
+	return endpoint.CountBacklogCells(), endpoint.HasFailedFor(0)
 }
 
 // IsInUse also keeps a cell whose floor may be in a record of learned cells that has not committed.
 func (t purgeOwner) IsInUse(c *section.Cell) bool {
-	return t.edges.IsInBacklog(c) || (t.pendingCount > 0 || t.shown.hasUncommittedCells()) && t.MayShowUnloggedCells(c.Strip)
+	return t.endpoints.IsInBacklog(c) || (t.pendingCount > 0 || t.shown.hasUncommittedCells()) && t.MayShowUnloggedCells(c.Strip)
 }
 
 func (t purgeOwner) PublishPurge(update section.Update) {
@@ -45,4 +47,4 @@ func (t purgeOwner) PublishPurge(update section.Update) {
 	t.node.counters.PurgedKeyCount++
 }
 
-func (t purgeOwner) HandlePromise() { t.releaseWrites() }
+func (t purgeOwner) HandleCutoff() { t.releaseWrites() }

@@ -35,7 +35,7 @@ func (n *Node) ReadOverlap(request *ReadOverlapRequest) {
 	default:
 		r := &overlapRead{request: request}
 		r.begin(t, request.Consistency, request.Timeout, r.finish)
-		r.readEdge(t.edges.Edges[overlap.Index], request.Timeout, &r.outcome)
+		r.readEndpoint(t.endpoints.Endpoints[overlap.Index], request.Timeout, &r.outcome)
 		r.completeOne()
 	}
 }
@@ -45,8 +45,8 @@ func (r *overlapRead) finish() {
 		r.request.Done(OverlapResult{}, err)
 		return
 	}
-	edge := r.tile.edges.Edges[r.request.Overlap.Index]
-	state := r.describeRound(edge, &r.outcome)
+	endpoint := r.tile.endpoints.Endpoints[r.request.Overlap.Index]
+	state := r.describeRound(endpoint, &r.outcome)
 	r.tile.node.countRead(&state)
 	r.tile.answerOverlap(r.request, state, r.outcome.View)
 }
@@ -82,7 +82,7 @@ func newMissingVersionError(request *ReadOverlapRequest) *Error {
 }
 
 func (t *ownedTile) readVersion(request *ReadOverlapRequest) {
-	view, isFound := t.edges.Edges[request.Overlap.Index].FindVersion(request.AtVersion)
+	view, isFound := t.endpoints.Endpoints[request.Overlap.Index].FindVersion(request.AtVersion)
 	if !isFound {
 		t.refuseIfConfirmed(newMissingVersionError(request), func(err error) { request.Done(OverlapResult{}, err) })
 		return
@@ -91,9 +91,9 @@ func (t *ownedTile) readVersion(request *ReadOverlapRequest) {
 	t.answerOverlap(request, state, view)
 }
 
-func describeOutcome(edge *agreement.Edge, outcome *agreement.Outcome) OverlapState {
+func describeOutcome(endpoint *agreement.Endpoint, outcome *agreement.Outcome) OverlapState {
 	state := OverlapState{
-		Overlap: edge.Overlap, Status: StatusAgreed, Version: outcome.Version, Reason: outcome.Reason, MessageCount: edge.MessageCount,
+		Overlap: endpoint.Overlap, Status: StatusAgreed, Version: outcome.Version, Reason: outcome.Reason, MessageCount: endpoint.MessageCount,
 		HasResidual: outcome.Estimate.IsKnown, Residual: outcome.Estimate.Residual, ResidualAge: outcome.Estimate.Age,
 	}
 	if outcome.Version == 0 {

@@ -45,10 +45,10 @@ func (n *Node) ReadTile(request *ReadTileRequest) {
 	}
 	r.begin(t, request.Consistency, request.Timeout, func() { n.pages.addRead(r) })
 	for index, outcome := range r.outcomes {
-		if edge := t.edges.Edges[index]; outcome != nil && request.IsLocal {
-			*outcome = agreement.Outcome{Reason: agreement.ReasonLocalRead, Estimate: edge.EstimateResidual()}
+		if endpoint := t.endpoints.Endpoints[index]; outcome != nil && request.IsLocal {
+			*outcome = agreement.Outcome{Reason: agreement.ReasonLocalRead, Estimate: endpoint.EstimateResidual()}
 		} else if outcome != nil {
-			r.readEdge(edge, request.Timeout, outcome)
+			r.readEndpoint(endpoint, request.Timeout, outcome)
 		}
 	}
 	r.completeOne()
@@ -108,7 +108,7 @@ func (r *tileRead) finish() (cellCount int) {
 		if outcome != nil && r.tile == nil {
 			result.Overlaps = append(result.Overlaps, describeUnconfirmed(r.request.Tile.Overlaps[index]))
 		} else if outcome != nil {
-			result.Overlaps = append(result.Overlaps, r.describeRound(r.tile.edges.Edges[index], outcome))
+			result.Overlaps = append(result.Overlaps, r.describeRound(r.tile.endpoints.Endpoints[index], outcome))
 			r.node.countRead(&result.Overlaps[len(result.Overlaps)-1])
 		}
 	}

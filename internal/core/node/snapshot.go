@@ -40,7 +40,7 @@ func (c *tileContent) estimateSnapshotBytes() uint64 {
 // so that the log before the first step can be trimmed. The state may change meanwhile: cells and
 // receipts are joined, so the order and repetition of records do not matter.
 //
-// It copies every cell that is not removed, and each strip's promise and watermark, which keep timestamps rising and old writes dead.
+// It copies every cell that is not removed, and each strip's cutoff and watermark, which keep timestamps rising and old writes dead.
 type snapshotter struct {
 	tile                     *ownedTile
 	isRunning, isStepPending bool

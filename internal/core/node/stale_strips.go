@@ -11,7 +11,7 @@ import (
 // A write must supersede everything that its tile has shown for the key. On a strip that the log marks as
 // open, an earlier owner may have shown cells that only the neighbour's log has. Such a strip is stale until
 // the new owner has synchronized with that neighbour, which takes a few round trips. So is a strip that the tile
-// has joined, until it has inherited a promise; see package purge.
+// has joined, until it has inherited a cutoff; see package purge.
 
 // maxHoldDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
@@ -41,7 +41,7 @@ func (t *ownedTile) markStaleStrips() {
 			t.strips[index].isStale = true
 			t.staleCount++
 		}
-		if t.purger.NeedsPromise(strip) {
+		if t.purger.NeedsCutoff(strip) {
 			t.joinDeadline = t.node.clock.Now + maxJoinDuration
 		}
 	}
@@ -56,14 +56,14 @@ func (t *ownedTile) hasSynchronized(strip *topology.LocalStrip) bool {
 
 // mayLackCells reports that an earlier owner may have shown cells of strip which only the neighbour of overlap has now.
 func (t *ownedTile) mayLackCells(strip *topology.LocalStrip, overlap *topology.LocalOverlap) bool {
-	return t.isMarkedOpen(strip, overlap) && !t.edges.Edges[overlap.Index].IsSynchronized()
+	return t.isMarkedOpen(strip, overlap) && !t.endpoints.Endpoints[overlap.Index].IsSynchronized()
 }
 
 // HandleSynchronized implements agreement.Owner.
 func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 	for _, strip := range overlap.Strips {
-		if wave := t.purger.FindWave(strip.Index); wave != nil {
-			wave.Poll()
+		if tree := t.purger.FindTree(strip.Index); tree != nil {
+			tree.Poll()
 		}
 		if logging := &t.strips[strip.Index]; logging.isStale && t.hasSynchronized(strip) {
 			logging.isStale = false
@@ -78,7 +78,7 @@ func (t *ownedTile) HandleSynchronized(overlap *topology.LocalOverlap) {
 
 func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 	for index := 0; (t.staleCount > 0 || t.joinDeadline != 0) && index < len(request.Writes); index++ {
-		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.purger.NeedsPromise(t.section.Strips[strip.Index]) {
+		if strip := request.Writes[index].Strip; t.strips[strip.Index].isStale || t.purger.NeedsCutoff(t.section.Strips[strip.Index]) {
 			return strip
 		}
 	}
@@ -87,7 +87,7 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 
 func (t *ownedTile) admitWrite(request *WriteRequest) {
 	if !t.holdTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
-		if strip := t.findStaleStrip(request); strip != nil && t.purger.NeedsPromise(t.section.Strips[strip.Index]) {
+		if strip := t.findStaleStrip(request); strip != nil && t.purger.NeedsCutoff(t.section.Strips[strip.Index]) {
 			t.holdTimer.SetAfter(maxHoldDuration)
 		}
 	}

@@ -35,16 +35,16 @@ func (n *Node) Survey(request *SurveyRequest) {
 }
 
 func (s *survey) readOverlaps(t *ownedTile) {
-	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(t.edges.Edges))
+	r, outcomes := new(pendingRead), make([]agreement.Outcome, len(t.endpoints.Endpoints))
 	s.pendingCount++
 	r.begin(t, Consistency{AllowsStale: true}, s.request.Timeout, func() {
 		for index := 0; t.isActive && index < len(outcomes); index++ {
-			s.overlaps = append(s.overlaps, r.describeRound(t.edges.Edges[index], &outcomes[index]))
+			s.overlaps = append(s.overlaps, r.describeRound(t.endpoints.Endpoints[index], &outcomes[index]))
 		}
 		s.pendingCount--
 	})
-	for index, edge := range t.edges.Edges {
-		r.readEdge(edge, s.request.Timeout, &outcomes[index])
+	for index, endpoint := range t.endpoints.Endpoints {
+		r.readEndpoint(endpoint, s.request.Timeout, &outcomes[index])
 	}
 	r.completeOne()
 }
@@ -125,19 +125,19 @@ func (n *Node) Summarize() Summary {
 	for t := range n.listOwnedTiles() {
 		summary.OwnedTileCount++
 		summary.CellCount += uint64(t.section.CellCount)
-		for _, edge := range t.edges.Edges {
-			summary.addEdge(edge)
+		for _, endpoint := range t.endpoints.Endpoints {
+			summary.addEndpoint(endpoint)
 		}
 	}
 	return summary
 }
 
-func (s *Summary) addEdge(edge *agreement.Edge) {
-	s.BacklogCellCount += uint64(edge.CountBacklogCells())
-	if !edge.Overlap.IsCoordinator {
+func (s *Summary) addEndpoint(endpoint *agreement.Endpoint) {
+	s.BacklogCellCount += uint64(endpoint.CountBacklogCells())
+	if !endpoint.Overlap.IsCoordinator {
 		return
 	}
-	estimate := edge.EstimateResidual()
+	estimate := endpoint.EstimateResidual()
 	s.Energy += estimate.Residual * estimate.Residual
 	if !estimate.IsKnown {
 		s.UnknownResidualCount++

@@ -6,7 +6,7 @@ package node
 // There is no timeout: the wait ends when X has an owner in reach, which one failure delays only by its failover.
 
 func (t *ownedTile) updateSuspensions() {
-	isSuspended := make([]bool, len(t.edges.Edges))
+	isSuspended := make([]bool, len(t.endpoints.Endpoints))
 	for index, strip := range t.section.Strips {
 		if !t.strips[index].isStale || !isWide(strip) {
 			continue
@@ -20,7 +20,7 @@ func (t *ownedTile) updateSuspensions() {
 			}
 		}
 	}
-	for index, edge := range t.edges.Edges {
-		edge.SetSuspended(isSuspended[index])
+	for index, endpoint := range t.endpoints.Endpoints {
+		endpoint.SetSuspended(isSuspended[index])
 	}
 }

@@ -13,10 +13,10 @@ import (
 // ownedTile is one tenure of a tile at this node. It implements replication.StateMachine and agreement.Owner.
 type ownedTile struct {
 	tileContent
-	// Owner and edges are nil until Activate.
+	// Owner and endpoints are nil until Activate.
 	*replication.Owner
-	edges    *agreement.Tile
-	isActive bool
+	endpoints *agreement.Tile
+	isActive  bool
 
 	learnedLog
 	staleStrips
@@ -49,7 +49,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	n.clock.Init(&t.resumptionTimer, t.section.ForgetChanges)
 	t.resumptionTimer.SetAfter(resumptionDuration)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
-	t.edges = n.engine.AddTile(t.section, t)
+	t.endpoints = n.engine.AddTile(t.section, t)
 	n.clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
 	t.snapshotter.start(t)
 	t.startLearnedLog()
@@ -98,7 +98,7 @@ func (t *ownedTile) Deactivate() {
 		request.Done("", err)
 	}
 	t.heldWrites = nil
-	t.edges.Remove()
+	t.endpoints.Remove()
 	t.resignTimer.Stop()
 	t.resumptionTimer.Stop()
 	t.logTimer.Stop()

@@ -11,9 +11,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// heartbeatHoldDivisor sets how long after a check its heartbeats may wait for each other, as a fraction of
+// heartbeatDelayDivisor sets how long after a check its heartbeats may wait for each other, as a fraction of
 // the timeout or the check interval.
-const heartbeatHoldDivisor = 4
+const heartbeatDelayDivisor = 4
 
 // maxPhaseOverlaps bounds the overlaps of the watches that share a phase, and so the time for which their check holds the event loop.
 const maxPhaseOverlaps = 512
@@ -65,7 +65,7 @@ func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
 		w.overlaps[request.Overlaps[index].Index].resumeDigest = digest
 	}
 	for _, overlap := range request.Overlaps {
-		subscription := t.edges.Edges[overlap.Index].Subscribe((*watchSubscriber)(w), request.Timeout)
+		subscription := t.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), request.Timeout)
 		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
 	}
 	n.clock.Init(&w.checkTimer, w.check)
@@ -97,9 +97,9 @@ func (w *Watch) setCheckTimer() {
 
 func (w *Watch) check() {
 	w.checkCount++
-	isHeartbeat, maxHold := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatHoldDivisor
+	isHeartbeat, maxDelay := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatDelayDivisor
 	for _, subscription := range w.subscriptions {
-		subscription.Renew(isHeartbeat, maxHold)
+		subscription.Renew(isHeartbeat, maxDelay)
 	}
 	w.setCheckTimer()
 }
@@ -144,16 +144,16 @@ func (n *Node) StopWatch(watch *Watch) {
 // watchSubscriber turns the outcomes of a watch's subscriptions into events.
 type watchSubscriber Watch
 
-func (w *watchSubscriber) IsFull(edge *agreement.Edge) bool {
-	watched := &w.overlaps[edge.Overlap.Index]
+func (w *watchSubscriber) IsFull(endpoint *agreement.Endpoint) bool {
+	watched := &w.overlaps[endpoint.Overlap.Index]
 	return w.isListing && watched.needsSnapshot || watched.admission == admissionAwaited || w.request.Sink.IsFull()
 }
 
-func (w *watchSubscriber) Notify(edge *agreement.Edge, outcome *agreement.Outcome, previous *section.View) bool {
+func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreement.Outcome, previous *section.View) bool {
 	// The same cells have other values under other restriction maps.
-	event := WatchEvent{Digest: outcome.View.Digest.Low ^ edge.Overlap.Definition, Expiry: outcome.BeganAt + w.request.Timeout}
-	event.OverlapState = describeOutcome(edge, outcome)
-	watched, hasChanges := &w.overlaps[edge.Overlap.Index], previous != nil
+	event := WatchEvent{Digest: outcome.View.Digest.Low ^ endpoint.Overlap.Definition, Expiry: outcome.BeganAt + w.request.Timeout}
+	event.OverlapState = describeOutcome(endpoint, outcome)
+	watched, hasChanges := &w.overlaps[endpoint.Overlap.Index], previous != nil
 	if hasChanges {
 		event.Cells = appendChanges(nil, &outcome.View, previous)
 	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {

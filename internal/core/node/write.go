@@ -237,9 +237,9 @@ func (w *pendingWrite) notifyWaiters(failure error) {
 func (t *ownedTile) publish(update section.Update) {
 	update.Resolve()
 	if !isWide(update.Cell.Strip) || t.node.config.DisableShortcuts {
-		t.edges.Join(update, agreement.DeliveryByOverlap)
+		t.endpoints.Join(update, agreement.DeliveryByOverlap)
 		return
 	}
-	t.edges.Join(update, agreement.DeliveryByOwnBroadcast)
+	t.endpoints.Join(update, agreement.DeliveryByOwnBroadcast)
 	t.node.broadcaster.Add(update)
 }

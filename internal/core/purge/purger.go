@@ -1,15 +1,15 @@
-// Package purge frees a tile's deleted keys. It commits the promises and watermarks that package agreement passes between
+// Package purge frees a tile's deleted keys. It commits the cutoffs and watermarks that package agreement passes between
 // tiles, purges the keys that the tile has deleted, and lets package section remove purged cells. For a delete at
 // timestamp 100 by tile A, on a strip that it shares with B:
 //
-//	A        the delete is older than the delay, so A raises the wave's target to 120
-//	A, B     each commits RecordWatermark(promise 120), and from then on writes only above 120
+//	A        the delete is older than the delay, so A raises the tree's target to 120
+//	A, B     each commits RecordWatermark(cutoff 120), and from then on writes only above 120
 //	B -> A   Bound(120), with a snapshot whose digest matches; A now holds every write up to 120
 //	A        logs the cells that it has learned so far, and then RecordWatermark(watermark 120)
 //	A        commits a floor in place of the register, which spreads like a write
 //	A, B     each removes the cell once its own watermark covers the floor
 //
-// Invariants: no write gets a timestamp at or below a promise that is in the log, and a watermark enters the log after
+// Invariants: no write gets a timestamp at or below a cutoff that is in the log, and a watermark enters the log after
 // every cell that it covers.
 package purge
 
@@ -38,8 +38,8 @@ type Owner interface {
 	Reload()
 	// AppendRecord adds a record to the log. done receives nil if it has committed.
 	AppendRecord(record []byte, done func(error))
-	// NewWave is agreement.Tile.NewWave.
-	NewWave(strip *section.Strip, promise uint64, lacksCells bool) *agreement.Wave
+	// NewTree is agreement.Tile.NewTree.
+	NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *agreement.StripTree
 	// CountLearnedCells returns how many cells the tile has shown ahead of its log, and how many of those it has appended since.
 	CountLearnedCells() (shownCount, loggedCount uint64)
 	// MayShowUnloggedCells reports that some of those cells may belong to a strip.
@@ -52,11 +52,11 @@ type Owner interface {
 	IsInUse(*section.Cell) bool
 	// PublishPurge joins a committed purge, and sends it to the other tiles.
 	PublishPurge(section.Update)
-	// HandlePromise reports that Purger.NeedsPromise has become false for some strip.
-	HandlePromise()
+	// HandleCutoff reports that Purger.NeedsCutoff has become false for some strip.
+	HandleCutoff()
 }
 
-// Purger holds the promises of one tile. Between Start and Stop it also purges.
+// Purger holds the cutoffs of one tile. Between Start and Stop it also purges.
 type Purger struct {
 	// strips is parallel to the tile's.
 	strips []stripState
@@ -82,8 +82,8 @@ func (p *Purger) Start(owner Owner, clock *timer.Clock, delay time.Duration) {
 	clock.Init(&p.timer, p.advance)
 	for _, strip := range p.tile.Strips {
 		if p.IsJoining(strip) {
-			p.GetWave(strip).Poll()
-			p.HandleWave(strip)
+			p.GetTree(strip).Poll()
+			p.HandleTree(strip)
 		}
 		if strip.HasGarbage() {
 			p.Schedule()
@@ -127,11 +127,11 @@ func (p *Purger) advance() {
 		if strip.NeedsWatermark() || s.hasLongRegister {
 			p.raiseTarget(strip, s)
 		}
-		if s.wave != nil {
-			if p.advanceWave(strip, s); isPollDue {
-				s.wave.Poll()
+		if s.tree != nil {
+			if p.advanceTree(strip, s); isPollDue {
+				s.tree.Poll()
 			}
-			isBusy = isBusy || s.wave.IsPending() || s.wave.GetWatermark() > strip.Watermark
+			isBusy = isBusy || s.tree.IsPending() || s.tree.GetWatermark() > strip.Watermark
 		}
 		isBusy = isBusy || strip.HasGarbage() || s.hasLongRegister || p.IsJoining(strip)
 		if strip.NextSerial > maxCellSerial {

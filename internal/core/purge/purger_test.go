@@ -17,7 +17,7 @@ const (
 	startTime = 1_800_000_000_000_000
 )
 
-// fakeOwner has a two-tile strip without its overlap, so the tile's own promise is the strip's watermark.
+// fakeOwner has a two-tile strip without its overlap, so the tile's own cutoff is the strip's watermark.
 type fakeOwner struct {
 	*sectiontest.Side
 	t       *testing.T
@@ -47,14 +47,14 @@ func (o *fakeOwner) LogLearnedCells()                        {}
 func (o *fakeOwner) InspectBacklog(int) (int, bool)          { return 0, false }
 func (o *fakeOwner) IsInUse(*section.Cell) bool              { return o.isInUse }
 func (o *fakeOwner) PublishPurge(update section.Update)      { o.Store.Join(update) }
-func (o *fakeOwner) HandlePromise()                          {}
+func (o *fakeOwner) HandleCutoff()                           {}
 
 func (o *fakeOwner) GetCheckedWallClock(time.Duration) uint64 {
 	return startTime + uint64(o.Clock.Now.Microseconds())
 }
 
-func (o *fakeOwner) NewWave(strip *section.Strip, promise uint64, lacksCells bool) *agreement.Wave {
-	return new(agreement.Tile).NewWave(strip, promise, lacksCells)
+func (o *fakeOwner) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *agreement.StripTree {
+	return new(agreement.Tile).NewTree(strip, cutoff, lacksCells)
 }
 
 func (o *fakeOwner) finishRecords(err error) {
@@ -97,13 +97,13 @@ func TestDeleteIsPurgedAfterTheDelayAndRemovedOnceUnused(t *testing.T) {
 	o.require(o.runUntil(delay, func() bool { return !o.purger.timer.IsArmed() }), "a purger without garbage to stop its timer")
 }
 
-func TestPromiseBindsWritesFromItsAppendAndIsRestatedOnlyAfterItsCommit(t *testing.T) {
+func TestCutoffBindsWritesFromItsAppendAndIsRestatedOnlyAfterItsCommit(t *testing.T) {
 	o := newFakeOwner(t)
-	o.require(o.runUntil(delay, o.hasPendingRecord), "a promise to be appended")
+	o.require(o.runUntil(delay, o.hasPendingRecord), "a cutoff to be appended")
 	minTimestamp := o.purger.GetMinTimestamp(o.Strip)
 	o.finishRecords(errors.New("aborted"))
 	_, exists := o.purger.MakeSnapshotRecord(o.Strip)
-	o.require(minTimestamp > 1 && o.purger.GetMinTimestamp(o.Strip) == minTimestamp && !exists, "an aborted promise to bind writes, since a successor may adopt it")
+	o.require(minTimestamp > 1 && o.purger.GetMinTimestamp(o.Strip) == minTimestamp && !exists, "an aborted cutoff to bind writes, since a successor may adopt it")
 
 	o.require(o.runUntil(3*delay, o.isPurged), "a purge")
 	record, _ := o.purger.MakeSnapshotRecord(o.Strip)

@@ -11,10 +11,10 @@ import (
 
 // stripState is a strip's state of purging.
 type stripState struct {
-	// promise has committed. minTimestamp is above every promise that has been appended.
-	promise, minTimestamp uint64
-	// wave is nil until a tile of the strip wants a watermark.
-	wave *agreement.Wave
+	// cutoff has committed. minTimestamp is above every cutoff that has been appended.
+	cutoff, minTimestamp uint64
+	// tree is nil until a tile of the strip wants a watermark.
+	tree *agreement.StripTree
 	// nextWatermark may be logged once the owner's count of logged cells has reached barrier. So may the end of a join, if endsJoin is set.
 	nextWatermark, barrier uint64
 	// hasJoined reports that a stored.RecordWatermark of the present membership has committed.
@@ -27,20 +27,20 @@ type stripState struct {
 // record of an earlier membership, which stored format 2 wrote under the same ID.
 func (p *Purger) ApplyRecord(strip *section.Strip, record *stored.Record) {
 	s := &p.strips[strip.Index]
-	if s.minTimestamp = max(s.minTimestamp, record.Promise+1); record.Revision >= strip.GetMember().JoinRevision {
-		s.promise, s.hasJoined = max(s.promise, record.Promise), s.hasJoined || record.Type == stored.RecordWatermark
+	if s.minTimestamp = max(s.minTimestamp, record.Cutoff+1); record.Revision >= strip.GetMember().JoinRevision {
+		s.cutoff, s.hasJoined = max(s.cutoff, record.Cutoff), s.hasJoined || record.Type == stored.RecordWatermark
 		strip.RaiseWatermark(record.Watermark)
 	}
 }
 
-// MakeSnapshotRecord returns the record that restates the strip's promise and watermark, and false if it has neither.
+// MakeSnapshotRecord returns the record that restates the strip's cutoff and watermark, and false if it has neither.
 func (p *Purger) MakeSnapshotRecord(strip *section.Strip) (record stored.Record, exists bool) {
-	promise := p.strips[strip.Index].promise
-	return makeRecord(strip, promise, strip.Watermark, p.IsJoining(strip)), promise != 0
+	cutoff := p.strips[strip.Index].cutoff
+	return makeRecord(strip, cutoff, strip.Watermark, p.IsJoining(strip)), cutoff != 0
 }
 
-func makeRecord(strip *section.Strip, promise, watermark uint64, isJoining bool) stored.Record {
-	record := stored.Record{Type: stored.RecordWatermark, Strip: strip.StoredID, Revision: strip.GetMember().JoinRevision, Promise: promise, Watermark: watermark}
+func makeRecord(strip *section.Strip, cutoff, watermark uint64, isJoining bool) stored.Record {
+	record := stored.Record{Type: stored.RecordWatermark, Strip: strip.StoredID, Revision: strip.GetMember().JoinRevision, Cutoff: cutoff, Watermark: watermark}
 	if isJoining {
 		record.Type = stored.RecordJoin
 	}
@@ -52,14 +52,14 @@ func (p *Purger) GetMinTimestamp(strip *section.Strip) uint64 {
 	return p.strips[strip.Index].minTimestamp
 }
 
-// IsJoining reports that the tile was added to an existing strip, and that its log lacks a promise or the strip's cells.
+// IsJoining reports that the tile was added to an existing strip, and that its log lacks a cutoff or the strip's cells.
 func (p *Purger) IsJoining(strip *section.Strip) bool {
 	return !p.strips[strip.Index].hasJoined && !strip.GetMember().IsFounder
 }
 
-// NeedsPromise reports that the other tiles of the strip may have watermarks above this tile's clock, so that it must not write.
-func (p *Purger) NeedsPromise(strip *section.Strip) bool {
-	return p.strips[strip.Index].promise == 0 && !strip.GetMember().IsFounder
+// NeedsCutoff reports that the other tiles of the strip may have watermarks above this tile's clock, so that it must not write.
+func (p *Purger) NeedsCutoff(strip *section.Strip) bool {
+	return p.strips[strip.Index].cutoff == 0 && !strip.GetMember().IsFounder
 }
 
 // MayBeDead reports that a watermark which is about to commit could decide that a write of the update is dead. The log
@@ -81,28 +81,28 @@ func (p *Purger) HandleAbortedCells() {
 	}
 }
 
-// FindWave returns the wave of the strip with an index in the tile, or nil if it has none yet.
-func (p *Purger) FindWave(stripIndex int) *agreement.Wave { return p.strips[stripIndex].wave }
+// FindTree returns the tree of the strip with an index in the tile, or nil if it has none yet.
+func (p *Purger) FindTree(stripIndex int) *agreement.StripTree { return p.strips[stripIndex].tree }
 
-// GetWave returns a strip's wave, and creates it on first use.
-func (p *Purger) GetWave(strip *section.Strip) *agreement.Wave {
+// GetTree returns a strip's tree, and creates it on first use.
+func (p *Purger) GetTree(strip *section.Strip) *agreement.StripTree {
 	s := &p.strips[strip.Index]
-	if s.wave == nil {
-		s.wave = p.owner.NewWave(strip, s.promise, p.IsJoining(strip))
-		s.wave.NeedsPromise = p.NeedsPromise(strip)
+	if s.tree == nil {
+		s.tree = p.owner.NewTree(strip, s.cutoff, p.IsJoining(strip))
+		s.tree.NeedsCutoff = p.NeedsCutoff(strip)
 	}
-	return s.wave
+	return s.tree
 }
 
-// HandleWave reports that a strip's wave may have changed. Two-tile strips wait for the tick, so that their records share a commit.
-func (p *Purger) HandleWave(strip *section.Strip) {
+// HandleTree reports that a strip's tree may have changed. Two-tile strips wait for the tick, so that their records share a commit.
+func (p *Purger) HandleTree(strip *section.Strip) {
 	if p.Schedule(); len(strip.Members) > 2 || p.IsJoining(strip) {
 		p.timer.SetNoLaterThan(p.clock.Now + sweepPause)
 	}
 }
 
 // computeTarget returns the latest multiple of the delay that is at least minAge old, or 0. All tiles of the strip thus
-// ask for the same targets. The strip's ID sets the phase, which spreads the waves of a city over time.
+// ask for the same targets. The strip's ID sets the phase, which spreads the watermarks of a city over time.
 func (p *Purger) computeTarget(strip *section.Strip, minAge time.Duration) uint64 {
 	delay, wallClock := uint64(p.delay.Microseconds()), p.owner.GetCheckedWallClock(p.getTick())
 	if wallClock <= 2*delay {
@@ -114,36 +114,36 @@ func (p *Purger) computeTarget(strip *section.Strip, minAge time.Duration) uint6
 
 func (p *Purger) raiseTarget(strip *section.Strip, s *stripState) {
 	if target := p.computeTarget(strip, p.delay); target != 0 {
-		s.hasLongRegister = s.hasLongRegister && target <= p.GetWave(strip).Target
-		p.GetWave(strip).RaiseTarget(target)
+		s.hasLongRegister = s.hasLongRegister && target <= p.GetTree(strip).Target
+		p.GetTree(strip).RaiseTarget(target)
 	}
 }
 
-// advanceWave logs a higher promise or watermark, or the end of a join.
-func (p *Purger) advanceWave(strip *section.Strip, s *stripState) {
+// advanceTree logs a higher cutoff or watermark, or the end of a join.
+func (p *Purger) advanceTree(strip *section.Strip, s *stripState) {
 	if s.isRecordPending || p.owner.CheckWritable() != nil {
 		return
 	}
-	promise, watermark := s.promise, strip.Watermark
+	cutoff, watermark := s.cutoff, strip.Watermark
 	switch {
-	case s.wave.NeedsPromise:
-		promise = s.wave.GetInherited()
-	case s.wave.Target > promise:
-		// A promise near the tile's own clock would raise the timestamps of its writes. A slow clock promises an
+	case s.tree.NeedsCutoff:
+		cutoff = s.tree.GetInherited()
+	case s.tree.Target > cutoff:
+		// A cutoff near the tile's own clock would raise the timestamps of its writes. A slow clock commits an
 		// earlier target, because the present one rises as fast as the clock does.
-		promise = max(promise, min(s.wave.Target, p.computeTarget(strip, p.delay/2)))
+		cutoff = max(cutoff, min(s.tree.Target, p.computeTarget(strip, p.delay/2)))
 	}
 	isJoining := p.IsJoining(strip)
 	if s.endsJoin = s.endsJoin && isJoining; s.nextWatermark <= watermark && !s.endsJoin {
 		s.barrier, _ = p.owner.CountLearnedCells()
-		s.nextWatermark, s.endsJoin = s.wave.GetWatermark(), isJoining && promise != 0 && !s.wave.LacksCells()
+		s.nextWatermark, s.endsJoin = s.tree.GetWatermark(), isJoining && cutoff != 0 && !s.tree.LacksCells()
 	}
 	if hasLearnedCells := len(strip.Members) > 1 && p.owner.MayShowUnloggedCells(strip) && (s.nextWatermark > watermark || s.endsJoin); !hasLearnedCells || p.reachBarrier(s.barrier) {
 		watermark, isJoining = max(watermark, s.nextWatermark), isJoining && !s.endsJoin
 	}
-	if promise > s.promise || watermark > strip.Watermark || isJoining != p.IsJoining(strip) {
-		record := makeRecord(strip, promise, watermark, isJoining)
-		s.minTimestamp, s.isRecordPending = max(s.minTimestamp, promise+1), true
+	if cutoff > s.cutoff || watermark > strip.Watermark || isJoining != p.IsJoining(strip) {
+		record := makeRecord(strip, cutoff, watermark, isJoining)
+		s.minTimestamp, s.isRecordPending = max(s.minTimestamp, cutoff+1), true
 		p.owner.AppendRecord(record.Append(nil), func(err error) { p.finishRecord(strip, &record, err) })
 	}
 }
@@ -162,12 +162,12 @@ func (p *Purger) finishRecord(strip *section.Strip, record *stored.Record, err e
 	if s.isRecordPending = false; p.owner == nil {
 		return
 	}
-	if p.HandleWave(strip); err != nil {
+	if p.HandleTree(strip); err != nil {
 		return
 	}
 	p.ApplyRecord(strip, record)
-	wasWaiting := s.wave.NeedsPromise
-	if s.wave.SetPromise(s.promise); wasWaiting {
-		p.owner.HandlePromise()
+	wasWaiting := s.tree.NeedsCutoff
+	if s.tree.SetCutoff(s.cutoff); wasWaiting {
+		p.owner.HandleCutoff()
 	}
 }

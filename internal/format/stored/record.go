@@ -21,7 +21,7 @@ const (
 	RecordOpen
 	// RecordSeal ends that: the log holds every cell of Strip that an owner has shown.
 	RecordSeal
-	// RecordWatermark states that the tile writes Strip only above Promise from now on, and that the records before it
+	// RecordWatermark states that the tile writes Strip only above Cutoff from now on, and that the records before it
 	// hold every write of Strip up to Watermark that is not dead. Revision is the one at which the tile joined Strip, or 0.
 	RecordWatermark
 	// RecordForget removes the producers in Forgotten. Its Watermark is at least the stamp of every producer that the tile has forgotten.
@@ -51,21 +51,21 @@ type Receipt struct {
 //	| RecordOpen: 1     | Strip: 8 |
 //	| RecordOpenTowards: 1 | Strip: 8 | Neighbour: 8 |
 //	| RecordSeal: 1     | Strip: 8 |
-//	| RecordWatermark: 1 | Strip: 8 | Revision: v | Promise: v | Watermark: v |
+//	| RecordWatermark: 1 | Strip: 8 | Revision: v | Cutoff: v | Watermark: v |
 //	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
-//	| RecordJoin: 1     | Strip: 8 | Revision: v | Promise: v | Watermark: v |
+//	| RecordJoin: 1     | Strip: 8 | Revision: v | Cutoff: v | Watermark: v |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
 	Time uint64
 	// Writer names the credential of the request. It is empty while tokens have no names.
-	Writer                       string
-	Producer                     string
-	Receipts                     []Receipt
-	Strip                        topology.StripID
-	Neighbour                    cell.TileID
-	Revision, Promise, Watermark uint64
-	Forgotten                    []string
+	Writer                      string
+	Producer                    string
+	Receipts                    []Receipt
+	Strip                       topology.StripID
+	Neighbour                   cell.TileID
+	Revision, Cutoff, Watermark uint64
+	Forgotten                   []string
 	// Cells is a sequence of section.AppendCell encodings.
 	Cells []byte
 }
@@ -90,7 +90,7 @@ func (r *Record) Append(buffer []byte) []byte {
 	case RecordOpen, RecordSeal:
 		buffer = codec.AppendFixed(buffer, r.Strip)
 	case RecordWatermark, RecordJoin:
-		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Revision, r.Promise, r.Watermark)
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, r.Strip), r.Revision, r.Cutoff, r.Watermark)
 	}
 	return append(buffer, r.Cells...)
 }
@@ -115,7 +115,7 @@ func (r *Record) Decode(frame []byte) error {
 	case RecordOpen, RecordSeal:
 		r.Strip = topology.StripID(d.ReadFixed())
 	case RecordWatermark, RecordJoin:
-		r.Strip, r.Revision, r.Promise, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
+		r.Strip, r.Revision, r.Cutoff, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 	case RecordCells:
 	default:
 		d.Fail()

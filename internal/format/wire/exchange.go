@@ -59,7 +59,7 @@ func readTime(d *codec.Decoder) time.Duration {
 // sender's side of an overlap.
 //
 //	| type: 1 | Envelope | flags: 2 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
-//	| ConfirmedID: v | Credit: v | Energy: v | Stamp: v | TakenAfter: v | Ranges, if flagged |
+//	| ConfirmedID: v | Credit: v | Energy: v | SenderTime: v | TakenAfter: v | Ranges, if flagged |
 //	| (count: v | Bounds), if flagged | Cells ...
 type Exchange struct {
 	Envelope
@@ -94,11 +94,11 @@ type Exchange struct {
 	Credit uint64
 	// Energy is the squared residual of the cells that a partial message omits.
 	Energy float64
-	// Stamp, unless 0, is the sender's node time. TakenAfter, unless 0, is a node time of the receiver that preceded the
+	// SenderTime, unless 0, is the sender's node time. TakenAfter, unless 0, is a node time of the receiver that preceded the
 	// snapshot. Both are rounded down to microseconds.
-	Stamp, TakenAfter time.Duration
-	Ranges            *Ranges
-	Bounds            []Bound
+	SenderTime, TakenAfter time.Duration
+	Ranges                 *Ranges
+	Bounds                 []Bound
 	// Cells is a sequence of AppendCell encodings.
 	Cells []byte
 }
@@ -110,14 +110,14 @@ func (m *Exchange) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(buffer, m.AllowsLateReply, m.IsSuspended)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendVarints(buffer, m.ID, m.Echo, m.Version), m.Digest.High), m.Digest.Low)
 	buffer = codec.AppendVarints(buffer, m.ConfirmID, m.ConfirmedID, m.Credit, math.Float64bits(m.Energy))
-	buffer = appendTime(appendTime(buffer, m.Stamp), m.TakenAfter)
+	buffer = appendTime(appendTime(buffer, m.SenderTime), m.TakenAfter)
 	if m.Ranges != nil {
 		buffer = m.Ranges.append(buffer)
 	}
 	if m.Bounds != nil {
 		buffer = codec.AppendVarints(buffer, uint64(len(m.Bounds)))
 		for _, b := range m.Bounds {
-			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Promise, b.DepartureRevision), b.IsRequest, b.HasCells)
+			buffer = codec.AppendFlags(codec.AppendVarints(buffer, b.Strip, b.Timestamp, b.Target, b.Cutoff, b.DepartureRevision), b.IsRequest, b.HasCells)
 		}
 	}
 	return append(buffer, m.Cells...)
@@ -136,7 +136,7 @@ func (m *Exchange) Decode(body []byte) error {
 	if m.Energy < 0 || math.IsNaN(m.Energy) {
 		d.Fail()
 	}
-	m.Stamp, m.TakenAfter = readTime(&d), readTime(&d)
+	m.SenderTime, m.TakenAfter = readTime(&d), readTime(&d)
 	if hasRanges {
 		m.Ranges = readRanges(&d)
 	}
@@ -144,7 +144,7 @@ func (m *Exchange) Decode(body []byte) error {
 		m.Bounds = make([]Bound, d.ReadCount(6))
 	}
 	for index := range m.Bounds {
-		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Promise: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
+		m.Bounds[index] = Bound{Strip: d.ReadVarint(), Timestamp: d.ReadVarint(), Target: d.ReadVarint(), Cutoff: d.ReadVarint(), DepartureRevision: d.ReadVarint()}
 		d.ReadFlags(&m.Bounds[index].IsRequest, &m.Bounds[index].HasCells)
 	}
 	m.Cells = d.ReadRest()
@@ -153,7 +153,7 @@ func (m *Exchange) Decode(body []byte) error {
 
 // Bound is the sender's part of the watermark of one strip.
 //
-//	| Strip: v | Timestamp: v | Target: v | Promise: v | DepartureRevision: v | IsRequest, HasCells: 1 |
+//	| Strip: v | Timestamp: v | Target: v | Cutoff: v | DepartureRevision: v | IsRequest, HasCells: 1 |
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
@@ -161,8 +161,8 @@ type Bound struct {
 	Timestamp uint64
 	// Target is the watermark that some tile wants.
 	Target uint64
-	// Promise is at least the sender's, or 0 if it has joined the strip and has not inherited one yet.
-	Promise uint64
+	// Cutoff is at least the sender's, or 0 if it has joined the strip and has not inherited one yet.
+	Cutoff uint64
 	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The snapshot then holds its
 	// last write, and those of the leaving tiles that adjoin it on its side of the tree.
 	DepartureRevision uint64

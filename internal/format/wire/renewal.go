@@ -11,12 +11,12 @@ const MaxRenewalEntries = 60
 
 // Renewal asks a node which of some overlaps it still holds at their agreed versions.
 //
-//	| type: 1 | Stamp: v | ID: v | count: v | (Envelope | Version: v) ... |
+//	| type: 1 | SenderTime: v | ID: v | count: v | (Envelope | Version: v) ... |
 type Renewal struct {
-	// Stamp is as in Exchange.
-	Stamp   time.Duration
-	ID      uint64
-	Entries []RenewalEntry
+	// SenderTime is as in Exchange.
+	SenderTime time.Duration
+	ID         uint64
+	Entries    []RenewalEntry
 }
 
 // RenewalEntry names an overlap, its two owners, and the version that the sender holds.
@@ -27,7 +27,7 @@ type RenewalEntry struct {
 
 // Append appends the encoding of m.
 func (m *Renewal) Append(buffer []byte) []byte {
-	buffer = codec.AppendVarints(appendTime(append(buffer, byte(TypeRenewal)), m.Stamp), m.ID, uint64(len(m.Entries)))
+	buffer = codec.AppendVarints(appendTime(append(buffer, byte(TypeRenewal)), m.SenderTime), m.ID, uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
 		buffer = codec.AppendVarints(entry.append(buffer), entry.Version)
 	}
@@ -37,7 +37,7 @@ func (m *Renewal) Append(buffer []byte) []byte {
 // Decode reads a message without its type byte. It reuses the capacity of m.Entries.
 func (m *Renewal) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.Stamp, m.ID, m.Entries = readTime(&d), d.ReadVarint(), m.Entries[:0]
+	m.SenderTime, m.ID, m.Entries = readTime(&d), d.ReadVarint(), m.Entries[:0]
 	for range d.ReadCount(12) {
 		m.Entries = append(m.Entries, RenewalEntry{readEnvelope(&d), d.ReadVarint()})
 	}

@@ -175,7 +175,7 @@ type Member struct {
 	// joins the strip again therefore neither loads its old cells nor reuses a version.
 	Origin   cell.TileID
 	StoredID StripID
-	// JoinRevision added the tile to the existing strip, or is 0. Unless IsFounder, the tile inherits a promise before it writes.
+	// JoinRevision added the tile to the existing strip, or is 0. Unless IsFounder, the tile inherits a cutoff before it writes.
 	JoinRevision uint64
 	IsFounder    bool
 	// ToRoot maps this tile's coordinates to those of Members[0]. The maps close around every loop,

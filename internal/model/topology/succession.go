@@ -135,7 +135,7 @@ func (s stripStep) deriveLineage(succession Succession) StripLineage {
 		return lineage
 	}
 	if lineage.FormerMembers = s.listFormerMembers(lineage.FormerMembers, anchors); succession.AbandonsWrites {
-		// Every member with a promise may be gone, and the others would wait for one for ever.
+		// Every member with a cutoff may be gone, and the others would wait for one for ever.
 		lineage.FoundersRevision = max(lineage.FoundersRevision, firstJoin)
 	}
 	return lineage

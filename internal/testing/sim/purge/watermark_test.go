@@ -38,7 +38,7 @@ func TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers(t *testing.T) {
 	}
 }
 
-func TestSnapshotKeepsThePromise(t *testing.T) {
+func TestSnapshotKeepsTheCutoff(t *testing.T) {
 	l := startLine(t, 2, 4, func(config *node.Config) { config.MinSnapshotBytes = 1 << 10 })
 	l.write(1, "pair0", deleted, "k")
 	l.RunFor(forgetDuration)

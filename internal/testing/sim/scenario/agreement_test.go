@@ -258,8 +258,8 @@ func TestTopologyMismatchIsReportedAndLosesNoLearnedCell(t *testing.T) {
 	s.requireConvergence()
 }
 
-// The old follower has recorded its proposal for atVersion, so its successor must not reuse the number.
-func TestCoordinatorSkipsVersionWhenFollowerChanges(t *testing.T) {
+// The old participant has recorded its proposal for atVersion, so its successor must not reuse the number.
+func TestCoordinatorSkipsVersionWhenParticipantChanges(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "agreement on the empty overlap")
 	digests := map[uint64]cell.Digest{}

@@ -68,7 +68,7 @@ func TestPushFromBeforeAWatchDoesNotServeIt(t *testing.T) {
 	s.requireConvergence()
 }
 
-// The follower's latest version stays the same until the coordinator has seen its write.
+// The participant's latest version stays the same until the coordinator has seen its write.
 func TestRenewalDoesNotHideALostPush(t *testing.T) {
 	s := startLineWithReaderAtF(t)
 	s.checker.StartWatch("c")

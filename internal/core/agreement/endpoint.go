@@ -13,10 +13,10 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// snapshotCount is the number of recent messages whose echo an edge can still use.
+// snapshotCount is the number of recent messages whose echo an endpoint can still use.
 const snapshotCount = 4
 
-// snapshot is what an edge remembers of a message that it sent.
+// snapshot is what an endpoint remembers of a message that it sent.
 type snapshot struct {
 	id, version uint64
 	view        section.View
@@ -34,8 +34,8 @@ type snapshot struct {
 	mayAgree bool
 }
 
-// Edge is one side of one overlap.
-type Edge struct {
+// Endpoint is one tile's end of an overlap.
+type Endpoint struct {
 	Overlap *topology.LocalOverlap
 	// MessageCount counts the messages sent and received.
 	MessageCount uint64
@@ -45,7 +45,7 @@ type Edge struct {
 	neighbour *neighbour
 	side      wire.Side
 	// opposite is the other side, if this node serves it too.
-	opposite *Edge
+	opposite *Endpoint
 	backlog  reconcile.Backlog
 	versions versions
 	history  history
@@ -74,12 +74,12 @@ type Edge struct {
 	// step is set while the next step of the search is computed.
 	step      *reconcile.Step
 	stepTimer timer.Timer
-	// links lists the waves whose trees have this edge, and dueLinks those whose bounds the next message carries.
+	// links lists the edges of strip trees that this overlap carries, and dueLinks those whose bounds the next message carries.
 	links, dueLinks []*treeLink
-	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingWaves lists those whose
+	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingTrees lists those whose
 	// cells the neighbour's present owner has.
 	joinCount     int
-	arrivingWaves []*Wave
+	arrivingTrees []*StripTree
 
 	// received is the last message applied from the neighbour's present owner, without its cells.
 	received   wire.Exchange
@@ -90,19 +90,19 @@ type Edge struct {
 	confirmation
 	contact contactState
 	// failingSince is when the first unanswered message was sent, unless contact is contactAnswering.
-	failingSince          time.Duration
-	digests               digestState
-	isProbeDue            bool
-	lazyTimer             timer.Timer
-	isTouched, isInRounds bool
-	ticket                gossip.Ticket
-	repair                repair
+	failingSince        time.Duration
+	digests             digestState
+	isProbeDue          bool
+	lazyTimer           timer.Timer
+	isDirty, isInRounds bool
+	ticket              gossip.Ticket
+	repair              repair
 
 	reads         []*read
 	subscriptions []*Subscription
 	// waitingCount is the number of subscriptions that wait for a round.
 	waitingCount int
-	// isRenewing is set while a renewal has the edge, which it has had since renewalBeganAt.
+	// isRenewing is set while a renewal has the endpoint, which it has had since renewalBeganAt.
 	isRenewing     bool
 	renewalBeganAt time.Duration
 	// lastAgreed is the latest agreement that the neighbour has made valid for watches, and lastAgreedID the
@@ -112,7 +112,7 @@ type Edge struct {
 	isOffering   bool
 }
 
-func (e *Edge) reset() {
+func (e *Endpoint) reset() {
 	e.stopWaiting()
 	e.transfer.Cancel()
 	e.setReceived(wire.Exchange{})
@@ -120,7 +120,7 @@ func (e *Edge) reset() {
 	e.confirmation, e.contact = confirmation{}, min(e.contact, contactFailing)
 	e.forgetDigestMatch()
 	e.resetCount++
-	e.step, e.arrivingWaves, e.blocked = nil, nil, nil
+	e.step, e.arrivingTrees, e.blocked = nil, nil, nil
 	for _, r := range e.reads {
 		r.state = readUnconfirmed
 	}
@@ -129,12 +129,12 @@ func (e *Edge) reset() {
 	e.resume()
 }
 
-func (e *Edge) getEnvelope() wire.Envelope {
+func (e *Endpoint) getEnvelope() wire.Envelope {
 	return wire.Envelope{Receiver: e.side.Opposite(), SenderTenure: e.tile.tenure, ReceiverTenure: e.neighbour.entry.Epoch}
 }
 
 // noteFailure records that the neighbour has not been of use since a time, and looks for another owner.
-func (e *Edge) noteFailure(since time.Duration) {
+func (e *Endpoint) noteFailure(since time.Duration) {
 	if e.contact == contactAnswering {
 		e.contact, e.failingSince = contactFailing, since
 	}
@@ -142,49 +142,49 @@ func (e *Edge) noteFailure(since time.Duration) {
 }
 
 // HasFailedFor reports that the neighbour has left messages unanswered for at least duration.
-func (e *Edge) HasFailedFor(duration time.Duration) bool {
+func (e *Endpoint) HasFailedFor(duration time.Duration) bool {
 	return e.contact != contactAnswering && e.engine.Clock.Now-e.failingSince >= duration
 }
 
-func (e *Edge) probe() {
+func (e *Endpoint) probe() {
 	e.isProbeDue = true
-	e.touch()
+	e.markDirty()
 }
 
-func (e *Edge) stopWaiting() {
+func (e *Endpoint) stopWaiting() {
 	e.outgoing, e.awaitedID = requestNone, 0
 	e.retryTimer.Stop()
 }
 
-func (e *Edge) touch() {
-	if !e.isTouched {
-		e.isTouched = true
-		e.engine.touched = append(e.engine.touched, e)
+func (e *Endpoint) markDirty() {
+	if !e.isDirty {
+		e.isDirty = true
+		e.engine.dirty = append(e.engine.dirty, e)
 	}
 }
 
 // TakeView returns the tile's current state of the overlap.
-func (e *Edge) TakeView() section.View { return e.engine.Store.TakeView(e.backlog.Strips) }
+func (e *Endpoint) TakeView() section.View { return e.engine.Store.TakeView(e.backlog.Strips) }
 
 // CountBacklogCells returns the number of cells that the neighbour has not acknowledged.
-func (e *Edge) CountBacklogCells() int { return e.backlog.CountCells() }
+func (e *Endpoint) CountBacklogCells() int { return e.backlog.CountCells() }
 
 // IsSynchronized reports that the tile has, in this tenure, received all that the neighbour held at some moment.
-func (e *Edge) IsSynchronized() bool { return e.digests != digestsNeverMatched }
+func (e *Endpoint) IsSynchronized() bool { return e.digests != digestsNeverMatched }
 
-// SetSuspended keeps both sides from agreeing, or lets them again. The edge exchanges cells meanwhile.
-func (e *Edge) SetSuspended(isSuspended bool) {
+// SetSuspended keeps both sides from agreeing, or lets them again. The endpoint exchanges cells meanwhile.
+func (e *Endpoint) SetSuspended(isSuspended bool) {
 	if e.isSuspended != isSuspended {
 		e.isSuspended, e.hasUnsentDemand = isSuspended, true
 		e.probe()
 	}
 }
 
-func (e *Edge) mayAgree() bool { return e.joinCount == 0 && !e.isSuspended }
+func (e *Endpoint) mayAgree() bool { return e.joinCount == 0 && !e.isSuspended }
 
 // GetEnergy returns the estimated squared residual: what the neighbour has not acknowledged, and
 // what it reports that this side lacks.
-func (e *Edge) GetEnergy() float64 { return e.backlog.GetEnergy() + e.received.Energy }
+func (e *Endpoint) GetEnergy() float64 { return e.backlog.GetEnergy() + e.received.Energy }
 
 // Estimate is a residual with its age. It schedules gossip and informs people; it never proves agreement.
 type Estimate struct {
@@ -195,7 +195,7 @@ type Estimate struct {
 
 // EstimateResidual returns the residual. Zero is claimed only on the evidence of a recent comparison
 // with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
-func (e *Edge) EstimateResidual() Estimate {
+func (e *Endpoint) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
 	isCurrent := e.digests == digestsMatched && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
 	if e.contact == contactMismatched || residual == 0 && !isCurrent {
@@ -205,12 +205,12 @@ func (e *Edge) EstimateResidual() Estimate {
 }
 
 // isBacklogged reports that the overlap needs gossip before a round can succeed.
-func (e *Edge) isBacklogged() bool {
+func (e *Endpoint) isBacklogged() bool {
 	return e.search != nil || e.step != nil || e.backlog.CountBytes() > e.engine.getRoundBytes()
 }
 
 // findReason returns the reason why a read that began at beganAt has not been agreed.
-func (e *Edge) findReason(beganAt time.Duration) Reason {
+func (e *Endpoint) findReason(beganAt time.Duration) Reason {
 	peer := e.neighbour.peer
 	isHeard := peer.LastHeardAt != 0 && e.engine.Clock.Now-peer.LastHeardAt < time.Second
 	switch {

@@ -36,6 +36,9 @@ const (
 	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/dense-tail.md).
 	preferredCollectionInterval = time.Minute
 	maxPreferredHeapBytes       = 200 << 20
+	// packedCollectionInterval applies to a packed node on several cores, within half the limit of the headroom. Its
+	// collections take 70 ms, in which its latency doubles (journal/cell-layout.md).
+	packedCollectionInterval = 10 * time.Second
 	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
 	allocationSmoothing = 0.1
 	// baseHeadroomBytes and tileHeadroomBytes limit that headroom, for the node and for each tile.
@@ -92,7 +95,7 @@ type runtimeTuner struct {
 	maxHeadroomBytes        uint64
 	gcPercent               int
 	allocatedBytesPerSecond float64
-	hasOneCore              bool
+	hasOneCore, isPacked    bool
 
 	sampledAt      time.Time
 	cpuTime        time.Duration
@@ -128,7 +131,7 @@ func (t *runtimeTuner) setTileCount(tileCount int) {
 		t.minProcessorCount = min(packedProcessorCount, t.maxProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" {
-		t.maxHeadroomBytes = baseHeadroomBytes + uint64(tileCount)*tileHeadroomBytes
+		t.maxHeadroomBytes, t.isPacked = baseHeadroomBytes+uint64(tileCount)*tileHeadroomBytes, tileCount >= packedTileCount
 	}
 }
 
@@ -186,6 +189,8 @@ func (t *runtimeTuner) chooseGCPercent(allocatedBytesPerSecond float64, liveByte
 	if t.hasOneCore {
 		spareBytes := float64(min(t.maxHeadroomBytes, maxPreferredHeapBytes)) - heapBytes
 		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*preferredCollectionInterval.Seconds(), spareBytes))
+	} else if t.isPacked {
+		headroomBytes = max(headroomBytes, min(t.allocatedBytesPerSecond*packedCollectionInterval.Seconds(), float64(t.maxHeadroomBytes)/2))
 	}
 	target := max(100*max(headroomBytes, minHeapBytes)/heapBytes, minGCPercent)
 	if ratio := target / float64(t.gcPercent); ratio > gcPercentTolerance || ratio < 1/gcPercentTolerance {

@@ -13,9 +13,9 @@ import (
 // the new owner has synchronized with that neighbour, which takes a few round trips. So is a strip that the tile
 // has joined, until it has inherited a cutoff; see package purge.
 
-// maxHoldDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
+// maxDeferDuration is how long after a change of owner writes wait for stale strips, instead of being refused.
 // It outlasts a failover of the neighbour, and leaves a write time to commit or abort within 2 s.
-const maxHoldDuration = 700 * time.Millisecond
+const maxDeferDuration = 700 * time.Millisecond
 
 // maxBlockDuration replaces it once a request that needs no stale strip waits behind one that does.
 const maxBlockDuration = 50 * time.Millisecond
@@ -27,12 +27,12 @@ const maxJoinDuration = 10 * time.Second
 type staleStrips struct {
 	joinDeadline time.Duration
 	staleCount   int
-	// heldWrites lists, in order, the requests that met a stale strip, and the later ones that share a producer or a
-	// strip with a held one. holdTimer is armed while requests may be held. The server bounds their memory.
-	heldWrites    []*WriteRequest
-	heldProducers map[string]bool
-	heldStrips    map[*topology.LocalStrip]bool
-	holdTimer     timer.Timer
+	// deferredWrites lists, in order, the requests that met a stale strip, and the later ones that share a producer or a
+	// strip with a deferred one. deferTimer is armed while requests may be deferred. The server bounds their memory.
+	deferredWrites    []*WriteRequest
+	deferredProducers map[string]bool
+	deferredStrips    map[*topology.LocalStrip]bool
+	deferTimer        timer.Timer
 }
 
 func (t *ownedTile) markStaleStrips() {
@@ -45,8 +45,8 @@ func (t *ownedTile) markStaleStrips() {
 			t.joinDeadline = t.node.clock.Now + maxJoinDuration
 		}
 	}
-	t.node.clock.Init(&t.holdTimer, t.releaseWrites)
-	t.holdTimer.SetAfter(maxHoldDuration)
+	t.node.clock.Init(&t.deferTimer, t.releaseWrites)
+	t.deferTimer.SetAfter(maxDeferDuration)
 }
 
 // hasSynchronized reports that the tile has the cells of each neighbour towards which strip is open.
@@ -86,48 +86,48 @@ func (t *ownedTile) findStaleStrip(request *WriteRequest) *topology.LocalStrip {
 }
 
 func (t *ownedTile) admitWrite(request *WriteRequest) {
-	if !t.holdTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
+	if !t.deferTimer.IsArmed() && t.node.clock.Now < t.joinDeadline {
 		if strip := t.findStaleStrip(request); strip != nil && t.purger.NeedsCutoff(t.section.Strips[strip.Index]) {
-			t.holdTimer.SetAfter(maxHoldDuration)
+			t.deferTimer.SetAfter(maxDeferDuration)
 		}
 	}
-	// A tile that is no longer writable refuses its held requests first, so that request does not wait behind them (P5).
-	if len(t.heldWrites) > 0 && !t.waitsForStrip(t.heldWrites[0]) {
+	// A tile that is no longer writable refuses its deferred requests first, so that request does not wait behind them (P5).
+	if len(t.deferredWrites) > 0 && !t.waitsForStrip(t.deferredWrites[0]) {
 		t.releaseWrites()
 	}
-	t.holdOrWrite(request)
+	t.deferOrWrite(request)
 }
 
-func (t *ownedTile) holdOrWrite(request *WriteRequest) {
+func (t *ownedTile) deferOrWrite(request *WriteRequest) {
 	switch {
 	case t.waitsForStrip(request):
-	case t.followsHeldWrite(request):
-		t.holdTimer.SetNoLaterThan(t.node.clock.Now + maxBlockDuration)
+	case t.followsDeferredWrite(request):
+		t.deferTimer.SetNoLaterThan(t.node.clock.Now + maxBlockDuration)
 	default:
 		t.write(request)
 		return
 	}
-	if t.heldWrites = append(t.heldWrites, request); len(t.heldWrites) == 1 {
-		t.heldProducers, t.heldStrips = map[string]bool{}, map[*topology.LocalStrip]bool{}
+	if t.deferredWrites = append(t.deferredWrites, request); len(t.deferredWrites) == 1 {
+		t.deferredProducers, t.deferredStrips = map[string]bool{}, map[*topology.LocalStrip]bool{}
 	}
-	t.heldProducers[request.Producer] = request.Producer != ""
+	t.deferredProducers[request.Producer] = request.Producer != ""
 	for index := range request.Writes {
-		t.heldStrips[request.Writes[index].Strip] = true
+		t.deferredStrips[request.Writes[index].Strip] = true
 	}
 }
 
-func (t *ownedTile) followsHeldWrite(request *WriteRequest) bool {
-	return len(t.heldWrites) > 0 && (t.heldProducers[request.Producer] || slices.ContainsFunc(request.Writes, func(write Write) bool { return t.heldStrips[write.Strip] }))
+func (t *ownedTile) followsDeferredWrite(request *WriteRequest) bool {
+	return len(t.deferredWrites) > 0 && (t.deferredProducers[request.Producer] || slices.ContainsFunc(request.Writes, func(write Write) bool { return t.deferredStrips[write.Strip] }))
 }
 
 func (t *ownedTile) waitsForStrip(request *WriteRequest) bool {
-	return t.holdTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
+	return t.deferTimer.IsArmed() && t.findStaleStrip(request) != nil && t.CheckWritable() == nil
 }
 
 func (t *ownedTile) releaseWrites() {
-	requests := t.heldWrites
-	t.heldWrites, t.heldProducers, t.heldStrips = nil, nil, nil
+	requests := t.deferredWrites
+	t.deferredWrites, t.deferredProducers, t.deferredStrips = nil, nil, nil
 	for _, request := range requests {
-		t.holdOrWrite(request)
+		t.deferOrWrite(request)
 	}
 }

@@ -94,16 +94,16 @@ func (t *ownedTile) Deactivate() {
 		n.StopWatch(watch)
 		watch.request.Sink.End(err)
 	}
-	for _, request := range t.heldWrites {
+	for _, request := range t.deferredWrites {
 		request.Done("", err)
 	}
-	t.heldWrites = nil
+	t.deferredWrites = nil
 	t.endpoints.Remove()
 	t.resignTimer.Stop()
 	t.resumptionTimer.Stop()
 	t.logTimer.Stop()
 	t.snapshotter.pauseTimer.Stop()
-	t.holdTimer.Stop()
+	t.deferTimer.Stop()
 	t.deferred.timer.Stop()
 	t.purger.Stop()
 	t.departure.timer.Stop()

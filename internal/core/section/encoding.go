@@ -111,8 +111,8 @@ func (t *Tile) resolveUpdate(strip *Strip, key, encoded []byte) (Update, error) 
 		c = strip.CreateCell(field, key)
 	}
 	for entry := range register.Entries() {
-		if !c.canHold(entry) {
-			return Update{c, register.Filter(c.canHold)}, fmt.Errorf("tile %q strip %q field %q: the type or origin tile of a value of key %q: %w",
+		if !c.isDefined(entry) {
+			return Update{c, register.Filter(c.isDefined)}, fmt.Errorf("tile %q strip %q field %q: the type or origin tile of a value of key %q: %w",
 				t.Name, strip.Name, c.Field.Name, name, ErrUndefined)
 		}
 	}
@@ -130,7 +130,7 @@ func prefetchCells(prefetcher *Prefetcher, strips map[topology.StripID]*Strip, d
 	prefetcher.LoadCells()
 }
 
-func (c *Cell) canHold(entry cell.Entry) bool {
+func (c *Cell) isDefined(entry cell.Entry) bool {
 	return (entry.Value.Kind <= cell.KindDeleted || entry.Value.Kind == c.Field.Type) &&
 		(entry.Origin == c.Strip.Origin || entry.Origin == c.Strip.nextOrigin || entry.IsFloor() || c.Strip.FindOrigin(entry.Origin) != nil)
 }

@@ -32,6 +32,8 @@ The rows add up. These changes were not timed one by one.
 
 ## Kept
 
+[Compressed records](log-compression.md) have since replaced the compression of bundles and pages.
+
 - **Bundles.** The datagrams of one flush to a peer are merged if they fit in one after compression. On a machine that is more than half busy, classes share a datagram too.
   Both budgets pay for a shared one, so P6 holds by either count.
 - **A log page is compressed after it has been sent.** It used to be compressed when full, and decompressed for the disk and for each backup. Its gain was not timed alone.

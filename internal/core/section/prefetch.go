@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// Using a cell reads a slot, the cell with its key, and the state with its register, each through a
-// pointer in the one before. In a large section each is a cache miss. The functions here take one step
+// Using a cell reads a slot, an element of Strip.Cells, the cell and its register, each through
+// the one before. In a large section each is a cache miss. The functions here take one step
 // for many cells before the next, so that the processor waits for those misses together. They change
-// nothing (journal/packed-node.md).
+// nothing (journal/cell-layout.md).
 
 // prefetchCount exceeds the misses that a core can have outstanding, and its cells fit in the L1 cache.
 const prefetchCount = 64

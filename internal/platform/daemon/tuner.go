@@ -36,8 +36,8 @@ const (
 	// whole heap stays within the limit of the headroom and within maxPreferredHeapBytes (journal/dense-tail.md).
 	preferredCollectionInterval = time.Minute
 	maxPreferredHeapBytes       = 200 << 20
-	// packedCollectionInterval applies to a packed node on several cores, within half the limit of the headroom. Its
-	// collections take 70 ms, in which its latency doubles (journal/cell-layout.md).
+	// packedCollectionInterval applies to a packed node on several cores, within half the limit of the headroom. It
+	// doubles the node's memory, for 5% more throughput (journal/cell-layout.md).
 	packedCollectionInterval = 10 * time.Second
 	// allocationSmoothing is the weight of one tuneInterval in the allocation rate.
 	allocationSmoothing = 0.1

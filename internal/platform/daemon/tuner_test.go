@@ -51,3 +51,12 @@ func TestOneCoreCollectsRarelyWithinItsHeapLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestPackedNodeCollectsRarelyWithinHalfItsHeadroom(t *testing.T) {
+	for allocatedBytesPerSecond, expected := range map[float64]int{4 << 20: 250, 32 << 20: 800} {
+		tuner := &runtimeTuner{maxHeadroomBytes: 256 << 20, gcPercent: defaultGCPercent, isPacked: true, allocatedBytesPerSecond: allocatedBytesPerSecond}
+		if percent := tuner.chooseGCPercent(allocatedBytesPerSecond, 16<<20); percent != expected {
+			t.Errorf("at %v bytes/s the GC percentage is %d, expected %d", allocatedBytesPerSecond, percent, expected)
+		}
+	}
+}

@@ -122,9 +122,6 @@ func (r *Reporter) HandleState(state *clusterstate.State) {
 // RequestReport makes the next check send a report even if nothing has changed.
 func (r *Reporter) RequestReport() { r.isRequested = true }
 
-// CoreCount returns that of the latest Usage, or 0.
-func (r *Reporter) CoreCount() int { return r.usage.CoreCount }
-
 // SetHealth reports the node's verdict on itself.
 func (r *Reporter) SetHealth(health wire.Health) {
 	r.health = health

@@ -104,13 +104,10 @@ func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
 const MinBusyShare = 0.5
 
 // SetPressure passes the busy share of the machine's cores, from 0 to 1, whichever processes use them.
-// Above MinBusyShare a packet costs more than the priority of its class gains, and one core cannot load a failed
-// node's tiles in time.
+// Above MinBusyShare a packet costs more than the priority of its class gains.
 func (n *Node) SetPressure(busyShare float64) {
 	n.reporter.SetBusyShare(busyShare)
-	if n.link.MixesClasses = busyShare > MinBusyShare; n.link.MixesClasses && n.reporter.CoreCount() <= 1 {
-		n.host.SetBusy()
-	}
+	n.link.MixesClasses = busyShare > MinBusyShare
 }
 
 // reportSource implements controller.Source.

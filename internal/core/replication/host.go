@@ -111,11 +111,10 @@ type Host struct {
 	designatedBackups map[cell.TileID]topology.NodeID
 
 	// dirtyLogs and dirtyContacts have something to do in the next Flush.
-	dirtyLogs                  []*Log
-	dirtyContacts              []*contact
-	loading                    []*election
-	preloadTimer, standbyTimer timer.Timer
-	standbyUntil               time.Duration
+	dirtyLogs     []*Log
+	dirtyContacts []*contact
+	loading       []*election
+	preloadTimer  timer.Timer
 	// handovers lists the tiles that are between this owner and the next.
 	handovers  []*Log
 	flushCount uint64
@@ -139,7 +138,6 @@ func NewHost(options Options) *Host {
 	}
 	h.ownerWrites, h.pendingAcks = groupcommit.NewWaiters(h.Disk, ownerWrite.complete), groupcommit.NewWaiters(h.Disk, pendingAck.send)
 	h.Clock.Init(&h.preloadTimer, h.advancePreloads)
-	h.Clock.Init(&h.standbyTimer, h.advanceStandbys)
 	return h
 }
 

@@ -62,9 +62,7 @@ type preload struct {
 	// definition and generation are those with which the machine was created.
 	definition *topology.LocalTile
 	generation uint64
-	// start is the offset at which it began.
-	start uint64
-	// It reads at full speed until pausesAt, and is dropped at expiresAt.
+	// It reads until pausesAt, and is dropped at expiresAt.
 	pausesAt, expiresAt time.Duration
 	// isComplete reports that it has once reached the end of the committed records, or has failed.
 	isComplete, hasFailed bool
@@ -73,43 +71,31 @@ type preload struct {
 // Preload begins or prolongs the loading of a state machine for definition. It reports whether a tenure could begin
 // without a long load.
 func (l *Log) Preload(definition *topology.LocalTile, newMachine func() StateMachine) bool {
-	if !l.needsPreload() {
-		return true
-	}
-	p := l.keepPreload(definition, newMachine)
-	l.host.runPreload(p, preloadRetention)
-	end, _ := l.GetCommitEnd()
-	return p.isComplete || p.getReadEnd()+l.host.MinPreloadBytes >= end
+	return !l.needsPreload() || l.runPreload(definition, newMachine, preloadRetention).isComplete
 }
 
 func (l *Log) newStateMachine() StateMachine { return l.host.Application.NewStateMachine(l.tile) }
 
-// keepPreload returns the preload for definition, and delays its expiry.
-func (l *Log) keepPreload(definition *topology.LocalTile, newMachine func() StateMachine) *preload {
+// runPreload lets the preload for definition read for duration.
+func (l *Log) runPreload(definition *topology.LocalTile, newMachine func() StateMachine, duration time.Duration) *preload {
 	h := l.host
 	if p := l.preload; p == nil || p.definition != definition || p.generation != h.Topology.Generation {
-		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, start: l.log.start, definition: definition, generation: h.Topology.Generation}
+		l.preload = &preload{loader: loader{machine: newMachine(), loadedEnd: l.log.start}, definition: definition, generation: h.Topology.Generation}
 	}
-	l.preload.expiresAt = h.Clock.Now + preloadRetention
-	h.preloadTimer.SetNoLaterThan(l.preload.expiresAt)
+	l.preload.pausesAt, l.preload.expiresAt = h.Clock.Now+duration, h.Clock.Now+preloadRetention
+	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
 	return l.preload
 }
 
-// runPreload makes p read at full speed for duration.
-func (h *Host) runPreload(p *preload, duration time.Duration) {
-	p.isComplete, p.pausesAt = p.isComplete && h.Clock.Now < p.pausesAt, h.Clock.Now+duration
-	h.preloadTimer.SetNoLaterThan(h.Clock.Now + preloadStepInterval)
-}
-
-// advance applies up to maxBytes of the committed records of l, and returns the bytes read.
-func (p *preload) advance(l *Log, maxBytes int) int {
-	end, _ := l.GetCommitEnd()
-	if maxBytes == 0 || p.hasFailed || p.getReadEnd() >= end {
-		return 0
+// preloadTiles loads the tiles that this node would take from c, during the rest of the failure timeout. Each
+// unanswered probe prolongs that, so a wrong suspicion costs only the work of a few probe intervals.
+func (c *contact) preloadTiles() {
+	h := c.host
+	for _, l := range h.logs {
+		if l.leader.contact == c && l.isFirstCandidate() {
+			l.runPreload(h.Topology.TilesByID[l.tile], l.newStateMachine, 2*c.getProbeInterval())
+		}
 	}
-	byteCount, err := p.loadStep(&l.log, &splice{offset: end}, maxBytes)
-	p.hasFailed = err != nil
-	return byteCount
 }
 
 func (l *Log) needsPreload() bool {
@@ -124,10 +110,12 @@ func (h *Host) advancePreloads() {
 			l.preload = nil
 			continue
 		}
-		if h.Clock.Now < p.pausesAt {
-			budget -= p.advance(l, budget)
-			p.isComplete = p.isComplete || budget > 0
+		end, _ := l.GetCommitEnd()
+		if budget > 0 && h.Clock.Now < p.pausesAt && !p.hasFailed && p.getReadEnd() < end {
+			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget)
+			budget, p.hasFailed = budget-byteCount, err != nil
 		}
+		p.isComplete = p.isComplete || p.hasFailed || p.getReadEnd() >= end
 		h.preloadTimer.SetNoLaterThan(p.expiresAt)
 	}
 	if budget == 0 {

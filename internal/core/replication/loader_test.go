@@ -44,28 +44,18 @@ func TestPreloadIsDroppedWithTheBytesThatItDependsOn(t *testing.T) {
 	}
 }
 
-func TestFailoverDoesNotWaitForTheLoad(t *testing.T) {
-	for name, test := range map[string]struct {
-		isBusy      bool
-		recordCount int
-	}{"loaded during the failure timeout": {false, 16}, "standby of a busy machine": {true, 128}} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t)
-			for range test.recordCount {
-				c.check(c.a.write(strings.Repeat("x", maxFlushLoadBytes)))
-			}
-			if test.isBusy {
-				c.b.host.SetBusy()
-				c.c.host.SetBusy()
-			}
-			c.runFor(20 * time.Second)
-			expected := slices.Clone(c.a.records)
-			c.a.crash()
-			c.waitUntil("an election begins", func() bool { return c.b.getLog().election != nil && c.c.getLog().election != nil })
-			successor, duration := c.waitForOwner(c.b, c.c)
-			if successor.expectRecords(expected...); duration > 12*stepDuration {
-				t.Errorf("the election took %v, expected at most %v", duration, 12*stepDuration)
-			}
-		})
+func TestSuccessorLoadsTheLogDuringTheFailureTimeout(t *testing.T) {
+	c := newTestCluster(t)
+	// Loading these after the election would take 16 steps.
+	for range 16 {
+		c.check(c.a.write(strings.Repeat("x", maxFlushLoadBytes)))
+	}
+	c.runFor(2 * time.Second)
+	expected := slices.Clone(c.a.records)
+	c.a.crash()
+	c.waitUntil("an election begins", func() bool { return c.b.getLog().election != nil && c.c.getLog().election != nil })
+	successor, duration := c.waitForOwner(c.b, c.c)
+	if successor.expectRecords(expected...); duration > 12*stepDuration {
+		t.Errorf("the election took %v, expected at most %v", duration, 12*stepDuration)
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -54,4 +55,15 @@ func designateBackups(routes []topology.Route, node *topology.Peer, designated m
 			}
 		}
 	}
+}
+
+// isFirstCandidate predicts the result of ballot.rankCandidate after the failure of the leader.
+func (l *Log) isFirstCandidate() bool {
+	if l.leader.contact == nil || l.tile == topology.StateTile || !l.canOwn() {
+		return false
+	}
+	getScore := func(node *topology.Peer) uint64 {
+		return l.scoreCandidate(node.ID, node == l.route.Node, !l.host.Topology.IsDrained(node), node != l.leader.node)
+	}
+	return !slices.ContainsFunc(l.route.Replicas, func(node *topology.Peer) bool { return getScore(node) > getScore(l.host.Topology.Self) })
 }

@@ -20,6 +20,7 @@ A handover or a changed definition stopped a tile of a million cells for 1 to 2 
 records first, with half of a core, and the election applies the rest. No write failed in three runs. A reload holds two copies of the tile for a few seconds.
 
 Loading on a mere suspicion was rejected: busy machines suspect each other often, and each would add load to them. A failover instead loads the shortest log first.
+It now also [loads after half of the failure timeout without a datagram](dense-failover.md), which is rare.
 
 A reload can still delay writes. Timing the event loop showed that the new tenure was not the cause. The growing heap starts collections, and the tuner's change of GOMAXPROCS waited for one to end. That call now runs
 outside the loop. The loop still assists the collector when it allocates.

@@ -78,6 +78,17 @@ These are ordinary runs of 15 s with balancing, at commit e117524 with the recor
 | huge pages | 71 | 21, 37, 99 | 106 | 245 |
 | huge pages, profile-guided optimisation | 73 | 22, 41, 97 | 120 | 254 |
 
+Commit 5b2ca16 has the chosen settings. It ran unmodified on 20 machines, with the same load for each. The floor's p99 rests on only 720 probes.
+
+| Layout | Seed | p50, p99 | Floor | CPU per write, µs |
+|---|---|---|---|---|
+| dense | 71 | 18.9, 63.5 | | 253 |
+| sparse | 72 | 5.8, 16.4 | 5.9, 13.3 | 978 |
+| sparse | 73 | 6.6, 17.7 | 6.4, 14.5 | 996 |
+| sparse, a node for each tile | 72 | 7.5, 43.3 | | 1,533 |
+
+The targets for latency and CPU are all still missed. A sparse node runs eight iterations, two fsyncs and eight sends for each write, and nearly half of its CPU time is in the kernel.
+
 ## Kept
 
 | Change | Gain by itself | Cost |

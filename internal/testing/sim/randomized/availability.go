@@ -262,11 +262,13 @@ func (r *run) runTimedFaults() {
 	r.disableControllers(false)
 }
 
-// disableControllers stops or starts the machines that hold nothing but the cluster state.
+// disableControllers stops or starts the machines that hold nothing but the cluster state. One to which the balancer
+// has given a tile's replica keeps running, since the timed fault would be that tile's second.
 func (r *run) disableControllers(isDisabled bool) {
 	for _, name := range r.layout.controllerNodes {
 		n := r.cluster.GetNode(name)
-		if n.Machine.IsDisabled = isDisabled; isDisabled {
+		hasReplica := slices.ContainsFunc(r.tiles, func(tile *topology.LocalTile) bool { return slices.Contains(r.cluster.ListReplicas(tile.Name), n) })
+		if n.Machine.IsDisabled = isDisabled && (n.Machine.IsDisabled || !hasReplica); n.Machine.IsDisabled {
 			n.Machine.LosePower()
 			r.ControllerOutageCount++
 		}

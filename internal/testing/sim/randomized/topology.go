@@ -40,7 +40,7 @@ type layout struct {
 	fields     []topology.FieldSpec
 	tiles      []tileLayout
 	overlaps   []overlapLayout
-	// controllerNodes lists the nodes that hold nothing but the cluster state, if there are any.
+	// controllerNodes lists the nodes that at first hold nothing but the cluster state, if there are any.
 	controllerNodes []string
 }
 

@@ -100,14 +100,14 @@ func (n *Node) handleReport(message link.Message) error {
 // SetUsage passes a sample of the process's CPU use, from which the controller balances the load.
 func (n *Node) SetUsage(usage controller.Usage) { n.reporter.SetUsage(usage) }
 
-// MinBusyShare is the busy share above which a machine is short of CPU time.
-const MinBusyShare = 0.5
+// minBusyShare is the busy share above which a machine is short of CPU time.
+const minBusyShare = 0.5
 
 // SetPressure passes the busy share of the machine's cores, from 0 to 1, whichever processes use them.
-// Above MinBusyShare a packet costs more than the priority of its class gains.
+// Above minBusyShare a packet costs more than the priority of its class gains.
 func (n *Node) SetPressure(busyShare float64) {
 	n.reporter.SetBusyShare(busyShare)
-	n.link.MixesClasses = busyShare > MinBusyShare
+	n.link.MixesClasses = busyShare > minBusyShare
 }
 
 // reportSource implements controller.Source.

@@ -193,7 +193,7 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 	answer := &wire.Answer{
 		Tile: l.tile, Round: query.Round, Fence: l.fence, Floor: l.getFloor(), Log: l.getState(), DiskID: h.diskID, Lost: l.lost,
 		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseFloor,
-		CanOwn:      l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait:   max(l.leaseEnd-h.Clock.Now, 0),
+		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
 	}
 	if suspect := h.getContact(query.Suspect); suspect != nil {

@@ -17,8 +17,6 @@ const (
 	confirmTimeout = reachTimeout
 	// minProbeInterval lets the confirmations of a busy node share probes, and ride on its appends.
 	minProbeInterval = time.Millisecond
-	// maxAppendWait bounds the time after an append for which a confirmation waits for the next.
-	maxAppendWait = 10 * time.Millisecond
 )
 
 type confirmations struct {
@@ -178,12 +176,7 @@ func (c *contact) markDirty() {
 // flush sends a probe for the confirmations that no append has served. One probe is in flight at a time.
 func (c *contact) flush() {
 	c.isDirty = false
-	readyAt := time.Duration(c.probeStamp) + minProbeInterval
-	if c.requestStamp > c.probeStamp {
-		// The latest request was an append, so the next one is likely to follow soon.
-		readyAt = max(readyAt, time.Duration(c.requestStamp)+min(c.roundTrip.GetExpected(), maxAppendWait))
-	}
-	switch {
+	switch readyAt := time.Duration(c.probeStamp) + minProbeInterval; {
 	case c.neededStamp < c.requestStamp || c.neededStamp == 0 || c.probeStamp > c.grant.Stamp:
 		c.flushTimer.Stop()
 	case c.host.Clock.Now < readyAt && c.primaryCount > 1:

@@ -68,3 +68,9 @@ The rows add up. They cover seeds 1 to 10 at 48 tiles, with targets of 1.5 times
 
 The gossip class had a standing queue of 200 ms that no peer's round trip showed. Its messages timed out and were repeated, and each timeout sent three queries in the commit class.
 Letting two small repairs share a flight of the congestion window also met the targets (2.9 s), but added nothing to the last row, and was not kept.
+
+## Catch-up beside waiting overlaps
+
+A paced catch-up now needs 40% of its former bytes, so its share of a contended gossip budget fell from a quarter to a tenth. At 8,000 bytes/s and over five seeds, that lowers the default policy's
+energy integral by 12%. Its ratio to `uniform` is 0.47, 0.34, 0.37, 0.42 and 0.44, against 0.51, 0.32, 0.42, 0.42 and 0.42 with a quarter. At e8af78c it was 0.34, 0.26, 0.31, 0.40 and 0.42; the generated city's
+placement has changed since, and the difference is not explained.

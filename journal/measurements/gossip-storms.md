@@ -28,10 +28,10 @@ The simulated figures are for 200 tiles and `--seed 1`, at commit fcd5975.
 | A backlog holds each key once | A partition of any length costs an overlap at most its own size. |
 | One unanswered message for each overlap, with backoff | A slow reply does not multiply the traffic. |
 | Paced catch-up | A backup that returns with its disk receives the log at about twice its steady rate. |
-| Paced snapshots | A tile that is being written adds twice the written bytes, or else 2 kB each 50 ms. |
+| Paced snapshots | A tile that is being written adds twice the written bytes, or else 640 bytes each 50 ms. |
 | Congestion window | Backlogs and catch-up yield to a queue on the node's link. |
 | Credit | The backlogged neighbours of a node together gossip to it at about its own budget. |
-| Budgets | They are the ceiling for each node, whatever the disagreement. While overlaps wait for the gossip budget, paced catch-up gets a quarter of it. |
+| Budgets | They are the ceiling for each node, whatever the disagreement. While overlaps wait for the gossip budget, paced catch-up gets a tenth of it. |
 
 Pacing has a cost. A replica catches up in about the length of its outage, at most a minute, and longer at a gossip budget that
 binds. Until then the owner commits with its other replica alone, cannot hedge and reports no redundancy, and the tile does not

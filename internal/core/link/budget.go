@@ -74,7 +74,7 @@ func (l *Link) IsBudgeted() bool { return l.Budgets[wire.ClassGossip].Bytes.Rate
 const catchUpShare = 0.9
 
 // pacedCatchUpShare applies instead while overlaps wait for the budget and no commit waits for the catch-up.
-const pacedCatchUpShare = 0.25
+const pacedCatchUpShare = 0.1
 
 // SendCatchUp sends a message of bulk log bytes within the gossip budget. It leaves after the
 // catch-up messages before it have had their share of that budget.

@@ -9,7 +9,7 @@ On 50 one-core machines, writes to junctions had a p50 and p90 of 35 and 60 ms, 
 | Write | Before | Now |
 |---|---|---|
 | Two tiles | commit, push; behind a read's confirmation on a busy overlap | commit, push |
-| Junction | commit, one or two hops of broadcast, commit, round, reply | commit, broadcast, commit, push |
+| Junction | commit, broadcast, commit, round, reply | commit, broadcast, commit, push |
 
 Two waits remain, and both follow from promises.
 
@@ -25,14 +25,30 @@ Two waits remain, and both follow from promises.
 | Before | 1.257 | 15.9, 24.4, 36.1 | 36.7, 49.7 | 4.90 | 9.9 |
 | A read within a node confirms the neighbour before its round | 1.256 | 15.6, 23.6, 35.6 | 36.2, 50.2 | 4.89 | 10.1 |
 | A push overtakes a round that waits for a confirmation | 1.277 | 15.6, 23.7, 34.4 | 36.4, 49.9 | 4.91 | 10.1 |
-| The writer sends to each of up to 8 tiles itself | 1.250 | 16.1, 24.6, 35.9 | 36.3, 50.2 | 4.87 | 9.8 |
+| Removed: the writer sends to each of up to 8 tiles itself | 1.250 | 16.1, 24.6, 35.9 | 36.3, 50.2 | 4.87 | 9.8 |
 | A broadcast cell is pushed to a watcher, which begins no round | 1.265 | 16.1, 24.6, 35.6 | 33.8, 50.9 | 4.86 | 8.9 |
-| A confirmation waits up to a round trip for the next append | 1.152 | 16.1, 24.5, 35.9 | 36.1, 50.4 | 4.87 | 10.0 |
-| All five | 1.182 | 15.6, 23.6, 34.9 | 33.6, 48.8 | | |
+| Removed: a confirmation waits up to a round trip for the next append | 1.152 | 16.1, 24.5, 35.9 | 36.1, 50.4 | 4.87 | 10.0 |
+| Those five together | 1.182 | 15.6, 23.6, 34.9 | 33.6, 48.8 | | |
 | Removed: every acknowledgement of a broadcast waits 10 ms | 1.256 | 16.0, 24.5, 35.3 | 36.1, 50.5 | 4.88 | 10.1 |
 | Removed: renewals and their replies wait 8 ms | 1.228 | 16.0, 24.4, 35.6 | 36.0, 49.9 | 4.80 | 9.9 |
 
 The last saves 2% of the packets, but takes 16 ms of a heartbeat's 100, which a stalled machine needs.
+
+Sending to all of a junction spends a scarce gossip budget at the writer: the energy integral after a heal rose by 3 and 12% on two seeds.
+
+## On real machines
+
+Four alternating runs of 15 s of the whole city on 50 one-core machines, in ms. The last two lack one of ten generators' results.
+
+| | Acknowledgement p99 | Write-to-agreed p50, p90, p99 | Junction p50, p90 | Overlap read p90 |
+|---|---|---|---|---|
+| Before | 51.2 | 18.3, 33.5, 58.9 | 29.2, 51.2 | 40.4 |
+| Those five | 55.6 | 18.8, 36.4, 62.7 | 28.3, 50.2 | 48.6 |
+| Without the wait for an append | 51.2 | 18.2, 35.1, 61.4 | | |
+| Before | 51.5 | 18.9, 34.8, 59.4 | | |
+
+None of it shows in the p99, of which the acknowledgement alone is 51 ms. The wait for an append saved only 2% of the commit packets there, and slowed the reads.
+The three changes that remain have a gain only in the simulator.
 
 ## Unencoded exchanges within a node
 

@@ -30,3 +30,7 @@ was agreed 6.1 s after the heal, against 1.5 s without failover.
 
 A write to a wide strip costs 4.1 messages per tile, or 8.9 in isolation, against 2.0, because each tile commits it and compares
 digests after 400 ms. Sending the late appends in place of heartbeats might save three of the 8.9; I did not try it.
+
+## Capped links since then
+
+At 48 tiles, seeds 1 to 8 meet every target: traffic is at most 1.30 times steady, the p99 acknowledgement 1.41 times, and the last overlap is agreed after 823 ms. Only seeds 4 and 6 leave overlaps unsettled at the heal.

@@ -18,8 +18,6 @@ import (
 const (
 	// MinWideStripSize is the number of tiles from which a strip's writes are broadcast.
 	MinWideStripSize = 3
-	// maxDirectStripSize is the number of tiles up to which the writer sends to each itself. Those on one node then share a datagram.
-	maxDirectStripSize = 8
 	// maxAttemptCount is the number of unacknowledged sends after which a relay is bypassed.
 	maxAttemptCount = 3
 	// maxBroadcastBytes is the largest batch that is broadcast; the overlaps carry larger ones. It holds a key
@@ -152,20 +150,9 @@ func (b *Broadcaster) Flush() {
 	}
 }
 
-// listChildren returns the members to which member sends a broadcast of root.
-func listChildren(memberCount, root, member int) (children []int) {
-	if memberCount > maxDirectStripSize {
-		return sheaf.AppendBroadcastChildren(nil, memberCount, root, member)
-	}
-	for rank := 1; member == root && rank < memberCount; rank++ {
-		children = append(children, (root+rank)%memberCount)
-	}
-	return children
-}
-
 // forward sends a broadcast to the children of message.Member.
 func (b *Broadcaster) forward(strip *section.Strip, message wire.Broadcast, updates []section.Update) {
-	for _, child := range listChildren(len(strip.Members), int(message.Root), int(message.Member)) {
+	for _, child := range sheaf.AppendBroadcastChildren(nil, len(strip.Members), int(message.Root), int(message.Member)) {
 		next := message
 		next.Member, next.HopCount = uint32(child), message.HopCount+1
 		b.beginDelivery(strip, next, updates)
@@ -330,7 +317,7 @@ func ListShortcuts(strip *topology.LocalStrip) (tiles []cell.TileID) {
 	if memberCount < MinWideStripSize {
 		return nil
 	}
-	for _, span := range listChildren(memberCount, 0, 0) {
+	for _, span := range sheaf.AppendBroadcastChildren(nil, memberCount, 0, 0) {
 		child, parent := (strip.MemberIndex+span)%memberCount, (strip.MemberIndex-span+memberCount)%memberCount
 		tiles = append(tiles, strip.Members[child].Tile, strip.Members[parent].Tile)
 	}

@@ -138,7 +138,7 @@ func (l *testLine) requireOneDeliveryToEachLiveMember() {
 }
 
 func TestBroadcastTakesTwoMessagesForEachMember(t *testing.T) {
-	for tileCount, expectedHopCount := range map[int]uint8{maxDirectStripSize: 1, 16: 2, 64: 3} {
+	for tileCount, expectedHopCount := range map[int]uint8{4: 1, 16: 2, 64: 3} {
 		l, hopCount := newTestLine(t, tileCount), uint8(0)
 		l.broadcastWrite()
 		l.requireOneDeliveryToEachLiveMember()

@@ -10,6 +10,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 )
 
@@ -90,4 +91,15 @@ func TestStatusNamesTilesWithoutOwner(t *testing.T) {
 	checkCode(t, err, connect.CodeUnavailable)
 	stale := must(stock.ReadOverlap(f.ctx, &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "west-central", AllowStale: true}))(t)
 	checkEqual(t, sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED, stale.Reason)
+}
+
+func TestNodeThatIsCutOffWithTheOwnerFindsItsSuccessor(t *testing.T) {
+	file := must(topology.Load(exampleTopologyPath))(t)
+	file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "n3", Machine: file.Nodes[0].Machine, Backups: []string{"n1", "n2"}})
+	f := startFixture(t, localcluster.Options{RelayNetwork: true, TopologyPath: writeTopologyFile(t, file)})
+	f.Network().Isolate([]string{"n0", "n3"})
+	waitUntil(t, func() error {
+		_, err := f.getService("n3").ReadTile(f.ctx, &sheafv1.ReadTileRequest{Tile: "west", Local: true})
+		return err
+	})
 }

@@ -23,7 +23,39 @@ the median of three runs, and the worst in parentheses. The peers' clients are c
 Both targets are met. The default's gaps are at least 5.6 times shorter than those of etcd's default, against a target of 5. With 20 ms they are at most a third of tuned etcd's, at 3% of its idle CPU,
 against targets of a half and a tenth. That setting needs idle cores: [on busy one-core machines](performance-failover.md#healthy) even 150 ms causes a few needless failovers. The peers' clients do not retry a write.
 
-## Throughput and latency
+## A leader's slow disk
+
+```sh
+sudo peerbench/run.sh slow-disk
+```
+
+Commit c11662e, on a VM with 32 AMD EPYC cores, at 2,000 writes/s for 10 s. From the first second on, each fsync of the leader takes 200 to 800 ms. Times are in milliseconds: the median of three runs, and the worst. No write failed.
+
+| | longest gap between acknowledgements | p50 acknowledgement | p99 |
+|---|---|---|---|
+| Sheafstore | 625 (626) | 1.5 (1.5) | 527 (559) |
+| etcd 3.7.5 | 884 (1,018) | 1,068 (1,112) | 1,770 (1,776) |
+
+## Throughput and latency with default budgets
+
+```sh
+sudo peerbench/run.sh -d 2s -r 3
+```
+
+Commit c11662e, Valkey 9.1.0, etcd 3.7.5 and NATS 2.15.3, on that VM. A cell gives the median of three runs, and the worst.
+
+| | Sheafstore | Valkey | etcd | NATS | ratio to the best peer | target |
+|---|---|---|---|---|---|---|
+| saturation, one write per request, writes/s | 211,366 (188,619) | 57,801 (54,140) | 44,236 (42,404) | 28,695 (27,220) | 3.66 | 4: missed |
+| saturation, 64 per request, writes/s | 476,160 (395,072) | 170,432 (164,448) | 95,968 (88,704) | | 2.79 | 4: missed |
+| server CPU per write at saturation, one per request, µs | 15.8 (19.2) | 31.4 (33.6) | 223 (233) | 125 (132) | 0.50 | |
+| p99 acknowledgement at 60,000/s, ms | 4.5 (4.8) | 7.0 (7.0) | 10.8 (20.8) | | 0.65 | 0.5: missed |
+| p99 until the watcher has it at 60,000/s, ms | 5.5 (5.6) | 6.6 (6.7) | 25.9 (32.1) | | 0.83 | 0.5: missed |
+| p99 acknowledgement, 2% loss, 5,000/s, ms | 3.6 (6.4) | 195 (198) | 193 (195) | 143 (194) | 0.02 | |
+
+Sheafstore's watcher stayed within a second at both saturations; etcd's did not with one write per request. The sections below describe an earlier commit.
+
+## Throughput and latency before failover
 
 ```sh
 sudo peerbench/run.sh -d 2s -r 5

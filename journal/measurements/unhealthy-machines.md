@@ -43,4 +43,5 @@ sheaf bench --tiles 20 --overlaps 60 --nodes 5 --machines 5 --duration 14s --war
 | `cut` | 227 | 236 |
 
 `sheaf verify` injected 55 of these faults and slow backups on the same machine, judged the limits of 41, and found no violation.
-A run with all faults and two nodes on each machine found one of P8: during a `cut`, four reads in a row through the former owner's sibling failed, over 2.2 s. That is not diagnosed.
+A run with all faults and two nodes on each machine found one of P8: during a `cut`, four reads in a row through the former owner's sibling failed, over 2.2 s. A node searched for a successor only if it took
+itself for the owner. It now does so after any failed call.

@@ -27,14 +27,15 @@ func (f *Forwarder) claimInterval(lastTime *atomic.Int64, minInterval time.Durat
 	return (previous == 0 || now-time.Duration(previous) >= minInterval) && lastTime.CompareAndSwap(previous, int64(now))
 }
 
-// FindSuccessor follows a failure of the call. If this node takes itself for the tile's owner, it asks the other
-// replicas in the background, at their client ports: a node whose peer datagrams are lost learns of no election otherwise.
+// FindSuccessor follows a failure of the call. It asks the replicas other than the owner in the background, at their
+// client ports: if the peer datagrams of this node and of that owner are lost, neither learns of an election otherwise.
 func (c Call) FindSuccessor() {
-	if !c.Owners.IsSelfNode(c.Owners.SelectTarget(c.Tile, c.Tile.View.Load())) || !c.claimInterval(&c.Tile.SearchedAt, successorSearchInterval) {
+	if !c.claimInterval(&c.Tile.SearchedAt, successorSearchInterval) {
 		return
 	}
+	owner := c.Owners.SelectTarget(c.Tile, c.Tile.View.Load())
 	for _, replica := range c.Tile.Route.Load().Replicas {
-		if c.Owners.IsSelfNode(replica) || c.Calls.Reserve(1) != nil {
+		if replica.ID == owner.ID || c.Owners.IsSelfNode(replica) || c.Calls.Reserve(1) != nil {
 			continue
 		}
 		go func() {

@@ -129,3 +129,18 @@ The repeated notifications changed the random delays of a scenario with round tr
 carried the round trip that lengthens a lease, and a busy link sent none. It now sends one when its lease is too short: 1 of 60 runs failed before, and none after.
 
 Seed 8800040800 required service of a two-machine cluster that had lost one, because the simulator also counted the machines of a file that was never applied.
+
+Later seeds, after wide strips could open and the balancer could move backups:
+
+| Seed, commit | Cause | Change |
+|---|---|---|
+| 7308602503, 928177e | A new owner stopped waiting for an open neighbour after 700 ms, and agreed without a cell that its predecessor had shown. | 9477fba removed the timeout. |
+| 7408502225 and three more of 19,000, 9477fba | That wait now lasts as long as the open neighbour has no majority, which the check of P8 forbade. | The check was **weakened**: an overlap may be unsettled while one of its tiles has a stale strip that it shares with such a neighbour. |
+| 7608611466, 1142ee8 | A broadcast bypassed a live tile, whose neighbours waited for a probe. | See [mixing.md](mixing.md). |
+| 6208617034, fb4b005 | A new tile's log was confirmed, one replica was lost and another restarted, all before it first served. The check expected the controller to create it again, which could lose writes. | A confirmed tile is checked like any other: it needs a verified majority, and no controller. |
+| 6208606394, fb4b005 | The balancer had moved a backup to one of the controller's machines, which the simulator stops before a timed fault. That made two failures. | Such a machine keeps running. Seeds 1 to 600 stop 315 machines, as before. |
+
+## Where the simulator's time went
+
+The operations tests took 227 s of CPU, 45% of it in the check that no two writes share a version, which scanned all writes of the key. With an index, and without
+describing each node's state for a trace that is off, they take 117 s, in one run each on a busy machine. The rest is spread evenly, except for the collector's 21%.

@@ -21,7 +21,8 @@ func (c *Checker) recordDurableValues(n *sim.Node, block []byte) {
 		c.checkFence(n, entry)
 		c.followLog(n, entry)
 		id := replicaID{n, entry.Tile}
-		data := append(c.logTails[id], entry.Data...)
+		data := c.logTails[id]
+		data = append(data, entry.Data...)
 		c.recordValues(n, entry.Tile, data)
 		c.logTails[id] = data[:copy(data, data[max(len(data)-serialSize-len(marker), 0):])]
 	})

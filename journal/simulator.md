@@ -144,3 +144,9 @@ Later seeds, after wide strips could open and the balancer could move backups:
 
 The operations tests took 227 s of CPU, 45% of it in the check that no two writes share a version, which scanned all writes of the key. With an index, and without
 describing each node's state for a trace that is off, they take 117 s, in one run each on a busy machine. The rest is spread evenly, except for the collector's 21%.
+
+## The scenarios with balancing
+
+The scenarios name the nodes of each tile, so they disable balancing. With it, the balancer moves replicas in 15 of them, and one fails:
+`TestLoggingLearnedCellsAbortsNoWriteOnASlowLink`, whose links carry 200 kB/s behind a queue of 200 ms. The copy to a new backup is harmless for 10 s. But 320 ms after that
+backup becomes a voter, its peers find the owner silent, and the tile fails over for 2.3 s. The probable cause is that a needed backup gets the rest of the log unpaced. This is not fixed.

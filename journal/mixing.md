@@ -197,6 +197,10 @@ Otherwise a train that is handed over 100 ms after the last write would cause a 
 Two things failed. Sending the second backup's records with *every* heartbeat raised a junction's fsyncs by over 10%, so they take only the last one before they are due. And without
 the comparison, purged cells stayed in the backlogs until the probe, so those and contended cells keep it.
 
+A third failure showed in one of 15,000 seeds (7608611466 at 1142ee8). A sender that knew only a member's previous owner bypassed it, and no neighbour
+passed the write on before its probe. The sender now repeats a notice to that member, which then compares digests. This costs a healthy line nothing. A write still
+waits for the probe if a relay fails between its acknowledgement and its forwarding, or if only the sender's link to the member is cut, for over 4 s.
+
 ## A hop between neighbours took three rounds
 
 An exchange may carry a third tile's cell only after its sender has committed it, and the last tile must commit it before it shows it, or a write at a successor could fail to supersede it.

@@ -164,6 +164,13 @@ func (t *Tile) Promote(c *section.Cell) {
 	}
 }
 
+// CompareDigests probes each overlap of strip now.
+func (t *Tile) CompareDigests(strip *section.Strip) {
+	for _, index := range strip.OverlapIndexes {
+		t.Endpoints[index].probe()
+	}
+}
+
 func (t *Tile) isLeased() bool { return t.owner.IsLeasedAt(t.engine.Clock.Now) }
 
 // renewLease starts one confirmation for all watches of the tile.

@@ -49,6 +49,8 @@ type Relay interface {
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
 	// FallBack hands the delivery of cells to the tile's overlaps.
 	FallBack(updates []section.Update)
+	// CompareDigests makes the overlaps of strip fetch whatever the tile has missed.
+	CompareDigests(strip *section.Strip)
 }
 
 // Broadcaster sends the committed writes of wide strips down the tree of sheaf.AppendBroadcastChildren.
@@ -74,6 +76,7 @@ type Broadcaster struct {
 	// bypassedAt holds the time at which each node was last bypassed. The link's own
 	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
 	bypassedAt map[topology.NodeID]time.Duration
+	notices    map[stripAddress]*notice
 	// seen and seenBefore are two generations of received broadcasts.
 	seen, seenBefore map[wire.BroadcastID]bool
 	contention
@@ -101,7 +104,8 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 		directory: owners, link: l, sender: l, clock: clock, relay: relay, serial: firstSerial,
 		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
-		bypassedAt: map[topology.NodeID]time.Duration{}, contention: contention{merges: map[mergeKey]*merge{}},
+		bypassedAt: map[topology.NodeID]time.Duration{}, notices: map[stripAddress]*notice{},
+		contention: contention{merges: map[mergeKey]*merge{}},
 	}
 }
 
@@ -192,6 +196,7 @@ func (b *Broadcaster) send(d *delivery) {
 			return
 		}
 		b.relay.FallBack(d.updates)
+		b.scheduleNotice(d)
 		bypassed := d.message
 		bypassed.HopCount -= min(bypassed.HopCount, 1)
 		b.forward(d.strip, bypassed, d.updates)
@@ -258,6 +263,11 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 		return codec.ErrMalformed
 	}
 	id, sender := message.BroadcastID, received.Peer
+	if message.Kind == wire.BroadcastNotice {
+		b.handleNotice(strip)
+		b.acknowledge(sender, id, false)
+		return nil
+	}
 	if b.seen[id] || b.seenBefore[id] {
 		b.acknowledge(sender, id, false)
 		return nil
@@ -301,6 +311,7 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 	if err := ack.Decode(received.Body); err != nil {
 		return err
 	}
+	b.advanceNotice(ack.BroadcastID)
 	if d := b.deliveries[ack.BroadcastID]; d != nil {
 		if !received.Peer.IsSelf() {
 			b.link.GossipRoundTrip.AddSample(b.clock.Now - d.beganAt)

@@ -36,6 +36,7 @@ type testMember struct {
 	strip                       *section.Strip
 	isDead                      bool
 	learnedCount, fallBackCount int
+	comparisonCount             int
 }
 
 func newTestLine(t *testing.T, tileCount int) *testLine {
@@ -94,6 +95,7 @@ func (m *testMember) GetStrip(*topology.LocalStrip) *section.Strip             {
 func (m *testMember) LearnHint(*section.Strip, []section.Update, cell.TileID)  { m.learnedCount++ }
 func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) { return false, false }
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
+func (m *testMember) CompareDigests(*section.Strip)                            { m.comparisonCount++ }
 
 func (m *testMember) LearnBroadcast(_ *section.Strip, _ []section.Update, done func()) bool {
 	m.learnedCount++
@@ -165,6 +167,19 @@ func TestDeadRelayIsBypassedAndLeftToTheOverlaps(t *testing.T) {
 	l.requireOneDeliveryToEachLiveMember()
 	if root := l.members[0]; root.fallBackCount != 1 || len(root.deliveries) != 0 {
 		t.Errorf("the root fell back %d times and has %d deliveries, expected 1 and 0", root.fallBackCount, len(root.deliveries))
+	}
+}
+
+func TestBypassedMemberThatReturnsComparesDigestsTwice(t *testing.T) {
+	l := newTestLine(t, 16)
+	bypassed := l.members[4]
+	bypassed.isDead = true
+	var returnTimer timer.Timer
+	l.clock.Init(&returnTimer, func() { bypassed.isDead = false })
+	returnTimer.SetAfter(3 * time.Second)
+	l.broadcastWrite()
+	if noticeCount := len(l.members[0].notices); bypassed.comparisonCount != 2 || noticeCount != 0 {
+		t.Errorf("the member made %d comparisons and the root has %d notices, expected 2 and 0", bypassed.comparisonCount, noticeCount)
 	}
 }
 

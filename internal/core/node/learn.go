@@ -159,6 +159,12 @@ func (n *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisS
 	return onThisSide, onEitherSide
 }
 
+func (n *relay) CompareDigests(strip *section.Strip) {
+	if t := n.getTile(strip); t != nil {
+		t.endpoints.CompareDigests(strip)
+	}
+}
+
 // FallBack waits for the commit, because a relay forwards cells before they are in its backlogs.
 func (n *relay) FallBack(updates []section.Update) {
 	for _, update := range updates {

@@ -27,6 +27,8 @@ const (
 	BroadcastMerged
 	// BroadcastHint brings cells that Root, a neighbour, has yet to commit. It is not acknowledged.
 	BroadcastHint
+	// BroadcastNotice has no cells, and tells Member that a broadcast has bypassed it.
+	BroadcastNotice
 )
 
 // Broadcast carries committed writes of a wide strip down its tree. The same encoding without Cells
@@ -52,7 +54,7 @@ func (m *Broadcast) Append(buffer []byte, messageType MessageType) []byte {
 func (m *Broadcast) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	m.BroadcastID = BroadcastID{d.ReadFixed(), d.ReadFixed(), uint32(d.ReadVarint()), uint32(d.ReadVarint())}
-	if m.Kind, m.HopCount, m.Cells = BroadcastKind(d.ReadUint8()), d.ReadUint8(), d.ReadRest(); m.Kind > BroadcastHint {
+	if m.Kind, m.HopCount, m.Cells = BroadcastKind(d.ReadUint8()), d.ReadUint8(), d.ReadRest(); m.Kind > BroadcastNotice {
 		d.Fail()
 	}
 	return d.Err

@@ -95,6 +95,17 @@ func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 	}
 }
 
+// The cut outlasts the broadcast's attempts. The relay's neighbours get the write, and assume that the relay has it too.
+func TestBypassedRelayGetsTheWriteBeforeTheProbe(t *testing.T) {
+	const cutDuration = 600 * time.Millisecond
+	r, c, relays := startBypassRun(t, 16)
+	c.cluster.Network.Block([]*sim.Node{c.getOwner(0)}, []*sim.Node{c.getOwner(relays[0])})
+	c.cluster.Schedule(cutDuration, c.cluster.Network.Heal)
+	if latency := timeOneWrite(t, r); latency > cutDuration+time.Second {
+		t.Errorf("the write took %v, expected at most 1 s after the cut of %v", latency, cutDuration)
+	}
+}
+
 func TestOverlapsRepairAfterRelayAcknowledgesAndDies(t *testing.T) {
 	r, c, relays := startBypassRun(t, 16)
 	relay, droppedCount := c.getOwner(relays[0]), 0

@@ -36,6 +36,10 @@ sheaf-experiment plot-trains old.csv new.csv > growth.svg
 The machine was otherwise idle, and the commits alternated. No run had a wrong answer or a failed call. From 20 s on, the samples of ad7e7de range over 2,848 to 3,095 MB of memory,
 860 to 1,653 MB of disk, 461 to 711 KB for a read, and a p99 of 29 to 90 ms. It uses about 30% more CPU.
 
+One run of `sheaf bench trains` at commit 0ca6af8 had all defaults, including the purge delay of 20 s, on a VM with 32 AMD EPYC cores. All 197,100 trips arrived, with no wrong answer. From 50 s to the
+last departure at 240 s, memory ranged over 3,121 to 3,488 MB, the disk over 1,357 to 1,909 MB, and the p99 over 39 to 105 ms. The last four samples average 6% more memory and 14% more disk than the first four of that time.
+A minute after the last trip, the cluster had no cell, 854 MB of memory (451 at the start) and 50 MB of disk.
+
 ## 3,000,000 keys created and deleted
 
 Three one-tile nodes, at the default purge delay. The border keeps 1,000 other keys. Times count from when both tiles have every delete.

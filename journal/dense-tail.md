@@ -127,3 +127,20 @@ The packed city at commit e117524, with one part removed. Each cell is one run o
 
 Six nodes on one core of that machine, offered 150,000 single writes a second without retries, acknowledged 86,600 a second. Without time slices they reached 90,700, and without the pool 93,200.
 The pool thus gains no throughput. It saves 450 of 1,100 allocated bytes for each write, and collections still hold a seventh of the dense tail. That effect was not timed.
+
+## Direct I/O only on one core
+
+Direct appends harm an overloaded host that runs many nodes. Five runs of `sheaf verify --faults loss,partition,isolate`, with one seed and eight
+nodes each, shared 16 cores and one disk at a load of about 100:
+
+| Nodes | Agreed reads | Acknowledged writes | Commit timeouts |
+|---|---|---|---|
+| e8af78c | 26% | 10,787 | 256 |
+| b81430e | 9% | 8,155 | 481 |
+| b81430e without the yielder | 10% | 8,275 | 357 |
+| b81430e without the gossip class's round trip | 13% | 8,696 | 349 |
+| b81430e without direct I/O | 34% | 10,738 | 231 |
+
+Two earlier comparisons of the first two rows gave 46% against 26%, and 39% against 18%. The mechanism in the kernel was not examined.
+The gain was measured only on one-core machines, so only those use direct I/O.
+With that rule, a further comparison gave 73%, against 67% for e8af78c and 54% for b81430e.

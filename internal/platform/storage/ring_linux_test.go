@@ -18,7 +18,7 @@ func TestBlocksAppendedThroughRingAreReplayed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := store.EnableRing(); err != nil {
+	if err := store.EnableRing(false); err != nil {
 		t.Skip(err, store.Close())
 	}
 	for index := range 40 { // spans several segments, and both sides of maxCopiedBlockBytes
@@ -66,7 +66,7 @@ func TestDirectAndCachedAppendsAlternateAcrossRestarts(t *testing.T) {
 		if err != nil || recovery != (Recovery{}) || !slices.EqualFunc(actual, expected, bytes.Equal) {
 			t.Fatalf("Open replayed %d blocks with %+v and error %v, expected the %d appended", len(actual), recovery, err, len(expected))
 		}
-		if err := store.EnableRing(); err != nil {
+		if err := store.EnableRing(true); err != nil {
 			t.Skip(err, store.Close())
 		}
 		for range 60 {
@@ -99,7 +99,7 @@ func TestSegmentSwitchClosesTheDirectDescriptor(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer store.Close()
-	if err := store.EnableRing(); err != nil {
+	if err := store.EnableRing(true); err != nil {
 		t.Skip(err)
 	}
 	for firstSegment := store.end.segment; store.end.segment == firstSegment; store.SetRingBypassed(true) {

@@ -117,12 +117,16 @@ func (s *Store) writeRecordDurably(block []byte) error {
 
 // EnableRing makes Append wait for io_uring instead of blocking a thread. It must directly follow Open.
 // After an error, such as a sandbox that forbids io_uring, the store works as before.
-func (s *Store) EnableRing() (err error) {
+//
+// usesDirectIO saves CPU time, but slows the commits of many nodes that share an overloaded host (journal/dense-tail.md).
+func (s *Store) EnableRing(usesDirectIO bool) (err error) {
 	if _, isReal := s.directory.(osDirectory); !isReal {
 		return errors.ErrUnsupported
 	}
-	if s.direct, err = newDirectWriter(); err != nil {
-		return err
+	if usesDirectIO {
+		if s.direct, err = newDirectWriter(); err != nil {
+			return err
+		}
 	}
 	if s.ring, err = openRing(); err == nil {
 		s.bulkRing, err = openRing()
@@ -139,8 +143,10 @@ func (s *Store) writeThroughRing() (isDone bool, err error) {
 	if s.ring == nil || s.isRingBypassed {
 		return false, nil
 	}
-	isDone, err = s.direct.writeDurably(s.ring, s.current.file, s.buffer, int64(s.end.offset))
-	if errors.Is(err, errDirectRefused) {
+	if s.direct != nil {
+		isDone, err = s.direct.writeDurably(s.ring, s.current.file, s.buffer, int64(s.end.offset))
+	}
+	if s.direct == nil || errors.Is(err, errDirectRefused) {
 		var count int
 		count, err = s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
 		isDone = count == len(s.buffer)

@@ -58,7 +58,7 @@ func (s *Server) applyTopology(ctx context.Context, request *sheafv1.ApplyTopolo
 		return send(&sheafv1.ApplyTopologyResponse{Progress: progress})
 	}
 	if _, err := s.waitForCommand(ctx, controller.Command{Change: change}, sendProgress); err != nil {
-		return s.explainConflict(difference.PreviousGeneration, err)
+		return s.annotateConflictError(difference.PreviousGeneration, err)
 	}
 	r := &rollout{server: s, generation: change.Document.Generation}
 	progress, err := pollProgress(ctx, func() (*sheafv1.CommandProgress, error) { return r.check(ctx) }, sendProgress)

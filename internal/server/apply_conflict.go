@@ -46,9 +46,9 @@ func (s *Server) checkReversals(current *clusterstate.Document, generation uint6
 	difference.Refusals = append([]string{refusal}, difference.Refusals...)
 }
 
-// explainConflict returns err, the failure of a change that was checked against checkedGeneration, with advice if
+// annotateConflictError returns err, the failure of a change that was checked against checkedGeneration, with advice if
 // another change has been applied first.
-func (s *Server) explainConflict(checkedGeneration uint64, err error) error {
+func (s *Server) annotateConflictError(checkedGeneration uint64, err error) error {
 	generation := s.owners.Topology().Generation
 	if code, _ := codec.ClassifyError(err); generation <= checkedGeneration || code != connect.CodeFailedPrecondition || forward.IsNotOwner(err) {
 		return err

@@ -39,7 +39,7 @@ func (p stalledPipeline) submitWrite() *pendingWrite {
 }
 
 // requireFailure requires that exactly the next write fails, between writeTimeout and maxWriteDuration after arrival.
-func (p stalledPipeline) requireFailure(arrival time.Time) {
+func (p stalledPipeline) requireFailure(receivedAt time.Time) {
 	p.t.Helper()
 	var results []*pendingWrite
 	for len(results) == 0 {
@@ -50,7 +50,7 @@ func (p stalledPipeline) requireFailure(arrival time.Time) {
 	if len(results) != 1 || results[0].Err == nil || code != connect.CodeUnavailable || isRefused {
 		p.t.Errorf("%d results, the first with error %v, expected one unknown outcome", len(results), results[0].Err)
 	}
-	if duration := time.Since(arrival); duration < writeTimeout || duration > maxWriteDuration {
+	if duration := time.Since(receivedAt); duration < writeTimeout || duration > maxWriteDuration {
 		p.t.Errorf("the write failed after %v of simulated time, expected %v to %v", duration, writeTimeout, maxWriteDuration)
 	}
 }
@@ -61,14 +61,14 @@ func TestEachWriteThatWaitsForTheEventLoopFailsAtItsOwnDeadline(t *testing.T) {
 			pipeline := newStalledPipeline(t, mayForward)
 			// The second pass begins after the pipeline's timer has stopped.
 			for range 2 {
-				var arrivals []time.Time
+				var receiveTimes []time.Time
 				for range 3 {
 					time.Sleep(400 * time.Millisecond)
-					arrivals = append(arrivals, time.Now())
+					receiveTimes = append(receiveTimes, time.Now())
 					pipeline.submitWrite()
 				}
-				for _, arrival := range arrivals {
-					pipeline.requireFailure(arrival)
+				for _, receivedAt := range receiveTimes {
+					pipeline.requireFailure(receivedAt)
 				}
 			}
 		})
@@ -77,11 +77,11 @@ func TestEachWriteThatWaitsForTheEventLoopFailsAtItsOwnDeadline(t *testing.T) {
 
 func TestDeadlineOfAForwardedWriteIncludesItsLocalAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pipeline, arrival := newStalledPipeline(t, true), time.Now()
+		pipeline, receivedAt := newStalledPipeline(t, true), time.Now()
 		write := pipeline.submitWrite()
 		time.Sleep(700 * time.Millisecond)
 		write.handleLocalResult("", errDeposed)
-		pipeline.requireFailure(arrival)
+		pipeline.requireFailure(receivedAt)
 		if synctest.Wait(); pipeline.relay.queueCount.Load() != 0 {
 			t.Error("the relay still forwards the write, expected that its attempts end at the deadline")
 		}
@@ -90,13 +90,13 @@ func TestDeadlineOfAForwardedWriteIncludesItsLocalAttempt(t *testing.T) {
 
 func TestExpiredWriteIsNotForwardedAndDoesNotFailALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pipeline, arrival := newStalledPipeline(t, true), time.Now()
+		pipeline, receivedAt := newStalledPipeline(t, true), time.Now()
 		expired := pipeline.submitWrite()
-		pipeline.requireFailure(arrival)
-		later, arrival := pipeline.submitWrite(), time.Now()
+		pipeline.requireFailure(receivedAt)
+		later, receivedAt := pipeline.submitWrite(), time.Now()
 		expired.handleLocalResult("", errDeposed)
 		later.handleLocalResult("", errDeposed)
-		pipeline.requireFailure(arrival)
+		pipeline.requireFailure(receivedAt)
 		if _, isRefused := codec.ClassifyError(expired.Err); !isRefused {
 			t.Errorf("the expired write ended with %v, expected that it was not sent", expired.Err)
 		}
@@ -152,13 +152,13 @@ func TestRefusalDoesNotWaitForEarlierWrite(t *testing.T) {
 
 func TestUnorderedResultPassesAnEarlierWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pipeline, arrival := newStalledPipeline(t, false), time.Now()
+		pipeline, receivedAt := newStalledPipeline(t, false), time.Now()
 		pipeline.isUnordered = true
 		pipeline.submitWrite()
 		pipeline.submitWrite().handleLocalResult("", &node.Error{Code: node.CodeUnavailable, IsRefused: true})
-		if pipeline.requireResults(connect.CodeUnavailable); time.Since(arrival) > 0 {
-			t.Errorf("the second result waited for %v of simulated time, expected 0", time.Since(arrival))
+		if pipeline.requireResults(connect.CodeUnavailable); time.Since(receivedAt) > 0 {
+			t.Errorf("the second result waited for %v of simulated time, expected 0", time.Since(receivedAt))
 		}
-		pipeline.requireFailure(arrival)
+		pipeline.requireFailure(receivedAt)
 	})
 }

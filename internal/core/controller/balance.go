@@ -46,10 +46,10 @@ const (
 	// since no write waits for so little.
 	minDonorLoad = 0.12
 	minDeviation = 0.04
-	// machineRestDuration outlasts the smoothing of the reported loads.
-	machineRestDuration = 6 * time.Second
-	tileRestDuration    = time.Minute
-	maxRoundDelay       = 2 * time.Second
+	// machineCooldown outlasts the smoothing of the reported loads.
+	machineCooldown = 6 * time.Second
+	tileCooldown    = time.Minute
+	maxRoundDelay   = 2 * time.Second
 	// minReturnDelay is how long load does not move a tile back to a machine that it has left.
 	minReturnDelay = 10 * time.Minute
 	// maxMachineMoveCount and maxRoundMoveCount bound the moves that one plan starts.
@@ -125,7 +125,7 @@ func (b *balancer) getHistory(machine *machineModel) *machineHistory {
 
 func (b *balancer) balance(p *plan) {
 	now := p.Clock.Now
-	maps.DeleteFunc(b.movedAt, func(_ cell.TileID, movedAt time.Duration) bool { return now-movedAt > tileRestDuration })
+	maps.DeleteFunc(b.movedAt, func(_ cell.TileID, movedAt time.Duration) bool { return now-movedAt > tileCooldown })
 	maps.DeleteFunc(b.leftAt, func(_ residence, leftAt time.Duration) bool { return now-leftAt > minReturnDelay })
 	usable := slices.DeleteFunc(slices.Clone(p.machines), func(m *machineModel) bool {
 		return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isEligible })
@@ -137,18 +137,18 @@ func (b *balancer) balance(p *plan) {
 	}
 	b.moveCounts, b.moveCount, b.isRefining, b.movable, b.links = map[*machineModel]int{}, 0, false, map[*machineModel][]tileModel{}, nil
 	b.evenReplicas(p, usable)
-	getRest := func(m *machineModel) time.Duration { return b.getHistory(m).changedAt + machineRestDuration - now }
-	rested := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return getRest(m) > 0 })
-	if len(rested) < 2 {
+	getRemainingCooldown := func(m *machineModel) time.Duration { return b.getHistory(m).changedAt + machineCooldown - now }
+	eligible := slices.DeleteFunc(slices.Clone(usable), func(m *machineModel) bool { return getRemainingCooldown(m) > 0 })
+	if len(eligible) < 2 {
 		return
 	}
 	// A round waits for the busiest machine if its rest is about to end, since the round would make its targets rest.
-	if rest := getRest(slices.MaxFunc(usable, compareUtilization)); 0 < rest && rest <= maxRoundDelay {
+	if cooldown := getRemainingCooldown(slices.MaxFunc(usable, compareUtilization)); 0 < cooldown && cooldown <= maxRoundDelay {
 		return
 	}
-	b.evenLoads(p, rested)
+	b.evenLoads(p, eligible)
 	if !slices.ContainsFunc(usable, func(m *machineModel) bool { return m.load >= minDonorLoad }) {
-		b.evenCounts(p, rested, usable)
+		b.evenCounts(p, eligible, usable)
 	}
 }
 
@@ -184,10 +184,10 @@ func (b *balancer) updateHistories(p *plan, usable []*machineModel) {
 }
 
 // evenLoads starts the moves of each machine that has been outside the thresholds for long enough.
-func (b *balancer) evenLoads(p *plan, rested []*machineModel) {
-	slices.SortStableFunc(rested, func(a, b *machineModel) int { return compareUtilization(b, a) })
+func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
+	slices.SortStableFunc(eligible, func(a, b *machineModel) int { return compareUtilization(b, a) })
 	// Tiles are the largest loads, so their machines choose targets before backups have filled those.
-	byOwnedLoad := slices.Clone(rested)
+	byOwnedLoad := slices.Clone(eligible)
 	slices.SortStableFunc(byOwnedLoad, func(a, b *machineModel) int {
 		return cmp.Compare(b.sumOwnedLoad()/b.capacity, a.sumOwnedLoad()/a.capacity)
 	})
@@ -200,15 +200,15 @@ func (b *balancer) evenLoads(p *plan, rested []*machineModel) {
 		switch b.isRefining = math.Abs(deviation) >= largeDeviation; {
 		case !history.isDue(deviation, p.Clock.Now):
 		case deviation < 0:
-			b.fillLoad(p, machine, rested)
+			b.fillLoad(p, machine, eligible)
 		case machine.load >= minDonorLoad:
 			// A former owner stays a backup, so moving tiles does little for a machine whose backups
 			// are a larger part of its load than elsewhere.
 			if machine.sumOwnedLoad()/machine.load < b.ownedShare {
-				b.shedBackups(p, machine, rested)
+				b.shedBackups(p, machine, eligible)
 			}
-			b.shedLoad(p, machine, rested)
-			b.shedBackups(p, machine, rested)
+			b.shedLoad(p, machine, eligible)
+			b.shedBackups(p, machine, eligible)
 		}
 		if b.moveCounts[machine] > 0 {
 			history.startDeviation, history.isEvaluated = deviation, false

@@ -93,8 +93,8 @@ type Creator struct {
 	prepared *clusterstate.State
 	// foundedOrigin is that of the latest state which was prepared while this process ran.
 	foundedOrigin uint64
-	// reportedObstacle is that of the creator's latest query.
-	reportedObstacle string
+	// reportedWaitReason is that of the creator's latest query.
+	reportedWaitReason string
 	// finishInit is nil unless Init is in progress.
 	finishInit func(error)
 }
@@ -148,13 +148,13 @@ func (c *Creator) beginRound(delay time.Duration) {
 	c.timer.SetAfter(delay)
 }
 
-// sendQueries now and then includes the nodes that have answered, which tells them the present obstacle.
+// sendQueries now and then includes the nodes that have answered, which tells them the present wait reason.
 func (c *Creator) sendQueries() {
 	if c.finishInit != nil && c.attemptCount >= maxInitAttemptCount {
 		c.endRound()
 		return
 	}
-	nodes, query := c.Topology.Nodes, wire.CreationQuery{Round: c.round, Obstacle: c.describeObstacle()}
+	nodes, query := c.Topology.Nodes, wire.CreationQuery{Round: c.round, WaitReason: c.describeWaitReason()}
 	if c.prepared != nil {
 		query.Origin = c.prepared.Origin
 	}
@@ -188,7 +188,7 @@ func (c *Creator) HandleQuery(message link.Message) error {
 	}
 	c.deferTo(message.Peer.ID)
 	if message.Peer.ID == c.Topology.StateRoute.Node.ID {
-		c.reportedObstacle = query.Obstacle
+		c.reportedWaitReason = query.WaitReason
 	}
 	if query.ReceiverNonce == c.Nonce && query.Origin != 0 {
 		c.foundedOrigin = query.Origin
@@ -217,7 +217,7 @@ func (c *Creator) HandleAnswer(message link.Message) error {
 		return nil
 	}
 	if c.hasOtherFile[sender] = answer.FileDigest != c.Answer.FileDigest; c.hasOtherFile[sender] {
-		c.endInit(errors.New(c.describeObstacle()))
+		c.endInit(errors.New(c.describeWaitReason()))
 		return nil
 	}
 	answer.Round = 0
@@ -289,26 +289,26 @@ func (c *Creator) prepare() {
 
 // DescribeWait says why the node has no cluster state, and what the operator can do.
 func (c *Creator) DescribeWait() string {
-	obstacle := c.reportedObstacle
+	waitReason := c.reportedWaitReason
 	if c.isLast() {
-		obstacle = c.describeObstacle()
-	} else if obstacle == "" {
-		obstacle = describeAbsence(fmt.Sprintf("node %q", c.Topology.StateRoute.Node.Name))
+		waitReason = c.describeWaitReason()
+	} else if waitReason == "" {
+		waitReason = describeAbsence(fmt.Sprintf("node %q", c.Topology.StateRoute.Node.Name))
 	}
 	silence := c.listNames(func(node *topology.Peer) bool {
-		return slices.Contains(c.Topology.Self.Backups, node) && c.Link.GetPeer(node.ID).LastHeardAt == 0 && c.reportedObstacle == ""
+		return slices.Contains(c.Topology.Self.Backups, node) && c.Link.GetPeer(node.ID).LastHeardAt == 0 && c.reportedWaitReason == ""
 	})
 	if silence != "" {
 		silence = ", and no datagram from its backups: " + silence
 	}
-	return fmt.Sprintf("the node has no cluster state%s. To join a cluster, apply a topology that has this node. To create one: %s", silence, obstacle)
+	return fmt.Sprintf("the node has no cluster state%s. To join a cluster, apply a topology that has this node. To create one: %s", silence, waitReason)
 }
 
 func describeAbsence(names string) string {
 	return fmt.Sprintf("waiting for %s; start every node of the file, or run 'sheaf cluster init' to do without", names)
 }
 
-func (c *Creator) describeObstacle() string {
+func (c *Creator) describeWaitReason() string {
 	if names := c.listNames(func(node *topology.Peer) bool { return c.hasOtherFile[node.ID] }); names != "" {
 		return fmt.Sprintf("the topology file of %s differs from that of node %q; restart all with the same file", names, c.Topology.Self.Name)
 	}

@@ -62,9 +62,9 @@ type recovery struct {
 	absenceExpiresAt time.Duration
 }
 
-// GetSeed returns the content of the first epoch of a tile that prefers this node. Until obstacle is
+// GetSeed returns the content of the first epoch of a tile that prefers this node. Until waitReason is
 // empty, the caller must create no epoch. Host.HandleSeeds tells it when to ask again.
-func (m *Migrator) GetSeed(tile cell.TileID) (seed Seed, obstacle string) {
+func (m *Migrator) GetSeed(tile cell.TileID) (seed Seed, waitReason string) {
 	r := m.startRecovery()
 	if r.phase == phaseSplit && (r.tileLogs == nil || m.Clock.Now >= r.absenceExpiresAt) {
 		r.beginQuery()

@@ -13,7 +13,7 @@ import (
 )
 
 // GetSeed implements replication.Application.
-func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, obstacle string) {
+func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReason string) {
 	if id == topology.StateTile {
 		return replication.Seed{Records: codec.AppendBytes(nil, n.state.AppendDelta(nil, 0)), MinNumber: n.state.ControllerTenure + 1}, ""
 	}
@@ -21,9 +21,9 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, obstacle 
 		return seed, ""
 	}
 	tile := n.local.TilesByID[id]
-	migrated, obstacle := n.migrator.GetSeed(tile.ID)
+	migrated, waitReason := n.migrator.GetSeed(tile.ID)
 	if migrated.MinEpochNumber == 0 {
-		return seed, obstacle
+		return seed, waitReason
 	}
 	seed = replication.Seed{Records: migrated.Log, MinNumber: migrated.MinEpochNumber, IsPermitted: true}
 	// Format 1 kept the learned cells of two-tile strips on the owner's disk alone, which may be old or lost.

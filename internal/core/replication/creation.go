@@ -61,14 +61,14 @@ func (e *election) planCreation() []stored.Member {
 	members := e.planFirstMembers(l.listPlacement())
 	isEarly := h.Clock.Now-h.startedAt < founderDelay && slices.ContainsFunc(members, func(member stored.Member) bool { return member.Nonce == 0 })
 	if members == nil || isEarly || l.route.Node != h.Topology.Self && e.findVote(l.route.Node.ID) != nil || !l.canOwn() {
-		e.obstacle = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
+		e.waitReason = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
 		return nil
 	}
-	if e.seed, e.obstacle = h.Application.GetSeed(l.tile); e.obstacle != "" {
+	if e.seed, e.waitReason = h.Application.GetSeed(l.tile); e.waitReason != "" {
 		return nil
 	}
 	if !h.RecreateLostLogs && !l.route.IsNew && !e.seed.IsPermitted {
-		e.obstacle = "neither this node nor its backups have a record of its log; check --data-dir here and on its backups, and if all three copies are lost, start this node with --recreate-lost-logs"
+		e.waitReason = "neither this node nor its backups have a record of its log; check --data-dir here and on its backups, and if all three copies are lost, start this node with --recreate-lost-logs"
 		return nil
 	}
 	return members

@@ -64,8 +64,8 @@ type election struct {
 	quorumSeenAt time.Duration
 	change       voterChange
 	seed         Seed
-	// obstacle says what the election waits for, unless it is an answer.
-	obstacle string
+	// waitReason says what the election waits for, unless it is an answer.
+	waitReason string
 
 	floorCheck
 	adoption
@@ -251,23 +251,23 @@ func (e *election) planEpoch() []stored.Member {
 	e.addOwnVote()
 	greatest, header := e.findGreatest()
 	e.resolveDeclarations(&header)
-	e.obstacle = ""
+	e.waitReason = ""
 	switch {
 	case header.Epoch.Number == 0:
 		return e.planCreation()
 	case e.isBelowFloor(&header):
-		e.obstacle = belowFloorObstacle
+		e.waitReason = belowFloorWaitReason
 	case len(e.listMissing(&header)) > 0:
 	case e.phase == phaseFence && len(e.listWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
 	case l.owner != nil:
 		return e.planMembers(&header, e.approveChange(), l.listPartners(&header))
 	case l.loadError != nil:
-		e.obstacle = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
+		e.waitReason = fmt.Sprintf("the topology would drop stored data: %v", l.loadError)
 	case !l.canOwn() || max(header.Revision, greatest.MinRevision) > l.host.Topology.Revision:
-		e.obstacle = "this node is stopping, has a stalled disk, or is still fetching the cluster state"
+		e.waitReason = "this node is stopping, has a stalled disk, or is still fetching the cluster state"
 	default:
 		if !header.GetMember(l.host.self.Node).IsVoter {
-			e.obstacle = "this node is not a voter"
+			e.waitReason = "this node is not a voter"
 		}
 		if e.phase == phaseQuery {
 			e.change = e.chooseLeavingVoter(&header, greatest)

@@ -26,8 +26,8 @@ const (
 	minReachWait = 400 * time.Millisecond
 	// silentProbeInterval is the time to notice that a silent node has returned.
 	silentProbeInterval = 250 * time.Millisecond
-	// interestDuration is how long a node is probed for the sake of a suspicion alone.
-	interestDuration = 3 * time.Second
+	// suspicionProbeDuration is how long a node is probed for the sake of a suspicion alone.
+	suspicionProbeDuration = 3 * time.Second
 )
 
 type contactState uint8
@@ -60,7 +60,7 @@ func (c *contact) beginProbing() {
 
 // awaitAnswer makes the node suspected until it answers a request.
 func (c *contact) awaitAnswer() {
-	c.probeUntil = c.host.Clock.Now + interestDuration
+	c.probeUntil = c.host.Clock.Now + suspicionProbeDuration
 	if c.state == contactAlive {
 		c.state = contactSuspected
 		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait))

@@ -34,8 +34,8 @@ import (
 
 const (
 	// floorRetryInterval covers the round trip to the controller and the controller's confirmation.
-	floorRetryInterval = 250 * time.Millisecond
-	belowFloorObstacle = "its replicas have moved to nodes that this one cannot reach or does not know yet"
+	floorRetryInterval   = 250 * time.Millisecond
+	belowFloorWaitReason = "its replicas have moved to nodes that this one cannot reach or does not know yet"
 )
 
 // floorCheck is the state of phaseFloor.
@@ -97,9 +97,9 @@ func (e *election) checkFloor() {
 		return
 	}
 	e.phase, e.round, e.attemptCount = phaseFloor, e.log.host.drawRound(), 0
-	e.obstacle = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
+	e.waitReason = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
 	if e.log.tile == topology.StateTile {
-		e.obstacle = "a replica has lost its disk, so most machines must confirm that the cluster state has not moved; start them"
+		e.waitReason = "a replica has lost its disk, so most machines must confirm that the cluster state has not moved; start them"
 		e.selectMachines(&header)
 	}
 	e.sendFloorQueries()
@@ -187,7 +187,7 @@ func (e *election) handleFloorAnswer(from *topology.Peer, floor *wire.Floor) {
 	}
 	_, header := e.findGreatest()
 	if cmp.Or(header.Epoch.Number, e.log.getFloor()) < floor.Number {
-		e.obstacle, e.round, e.attemptCount = belowFloorObstacle, 0, roundAttemptCount
+		e.waitReason, e.round, e.attemptCount = belowFloorWaitReason, 0, roundAttemptCount
 		return
 	}
 	if e.pendingMachines[from.Machine] {
@@ -195,7 +195,7 @@ func (e *election) handleFloorAnswer(from *topology.Peer, floor *wire.Floor) {
 		e.missingMachineCount--
 	}
 	if e.missingMachineCount == 0 {
-		e.checkedNumber, e.obstacle = header.Epoch.Number, ""
+		e.checkedNumber, e.waitReason = header.Epoch.Number, ""
 		e.beginFencing()
 	}
 }

@@ -55,8 +55,8 @@ type Application interface {
 	CanLoad(cell.TileID) bool
 	NewStateMachine(cell.TileID) StateMachine
 	// GetSeed runs at a tile's preferred node while no replica has a log. It is repeated until
-	// obstacle, which says what it waits for, is empty.
-	GetSeed(cell.TileID) (seed Seed, obstacle string)
+	// waitReason, which says what it waits for, is empty.
+	GetSeed(cell.TileID) (seed Seed, waitReason string)
 	// ObserveOwner reports another node that serves a tile.
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
 	// ReportSuspicion makes the other replicas of a tile check its owner.

@@ -204,7 +204,7 @@ func beginChange(members []stored.Member, change voterChange) []stored.Member {
 // is about one fetch.
 const maxCandidateLag = 128 << 10
 
-// rankCandidate returns the number of answering voters that are better candidates. The order avoids duels:
+// rankCandidate returns the number of answering voters that are better candidates. The order avoids concurrent elections:
 // a nearly complete log, the named successor, the preferred node, and then that of scoreCandidate.
 func (b *ballot) rankCandidate(scoreCandidate func(topology.NodeID, ...bool) uint64, successor, preferred topology.NodeID) (rank int) {
 	greatest, header := b.findGreatest()

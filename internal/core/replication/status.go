@@ -165,7 +165,7 @@ func (l *Log) DescribeWait() string {
 	if len(missing) > 0 && !e.isBelowFloor(&header) {
 		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
 	}
-	return cmp.Or(e.obstacle, "an election is in progress")
+	return cmp.Or(e.waitReason, "an election is in progress")
 }
 
 // Describe returns the owner's report to the controller, without its load.

@@ -4,25 +4,25 @@ import "github.com/sarnhold-transit/sheafstore/internal/format/codec"
 
 // CreationQuery asks whether the receiver has no cluster state.
 //
-//	| type: 1 | Round: 8 | Origin: 8 | ReceiverNonce: 8 | Obstacle ...
+//	| type: 1 | Round: 8 | Origin: 8 | ReceiverNonce: 8 | WaitReason ...
 type CreationQuery struct {
 	Round uint64
 	// Origin, unless 0, is that of a state which was prepared after the process with ReceiverNonce had answered.
 	Origin, ReceiverNonce uint64
-	// Obstacle says what the sender waits for, so that the receiver's status can repeat it.
-	Obstacle string
+	// WaitReason says what the sender waits for, so that the receiver's status can repeat it.
+	WaitReason string
 }
 
 // Append appends the encoding of m.
 func (m *CreationQuery) Append(buffer []byte) []byte {
 	buffer = codec.AppendFixed(codec.AppendFixed(append(buffer, byte(TypeCreationQuery)), m.Round), m.Origin)
-	return append(codec.AppendFixed(buffer, m.ReceiverNonce), m.Obstacle...)
+	return append(codec.AppendFixed(buffer, m.ReceiverNonce), m.WaitReason...)
 }
 
 // Decode reads a message without its type byte.
 func (m *CreationQuery) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	m.Round, m.Origin, m.ReceiverNonce, m.Obstacle = d.ReadFixed(), d.ReadFixed(), d.ReadFixed(), string(d.ReadRest())
+	m.Round, m.Origin, m.ReceiverNonce, m.WaitReason = d.ReadFixed(), d.ReadFixed(), d.ReadFixed(), string(d.ReadRest())
 	return d.Err
 }
 

@@ -74,13 +74,13 @@ func Parse(data []byte) (*File, error) {
 	}
 	file := &File{}
 	if err := json.Unmarshal(data, file, json.RejectUnknownMembers(true)); err != nil {
-		return nil, explainParseError(data, err)
+		return nil, listParseErrors(data, err)
 	}
 	return file, nil
 }
 
-// explainParseError reads the document again to list every error, since json.Unmarshal stops at the first.
-func explainParseError(data []byte, first error) *ValidationError {
+// listParseErrors reads the document again to list every error, since json.Unmarshal stops at the first.
+func listParseErrors(data []byte, first error) *ValidationError {
 	checker := &shapeChecker{data: data, decoder: jsontext.NewDecoder(bytes.NewReader(data)), line: 1}
 	if err := checker.checkValue(reflect.TypeFor[File](), ""); err != nil {
 		checker.addSyntaxError(err)

@@ -150,7 +150,7 @@ func (p *Prefaulter) populatePages() {
 	for {
 		select {
 		case address := <-p.pages:
-			touchPage(address)
+			prefaultPage(address)
 			runtime.Gosched()
 		default:
 			return
@@ -158,7 +158,7 @@ func (p *Prefaulter) populatePages() {
 	}
 }
 
-// touchPage writes to a page without changing it. MADV_POPULATE_WRITE is the rejected alternative: it holds
+// prefaultPage writes to a page without changing it. MADV_POPULATE_WRITE is the rejected alternative: it holds
 // the process's mmap lock during the fault, and the allocator calls mmap for its metadata as the heap grows.
 //
 // The collector must not see a pointer to a free page. With no safe point in the function, it never scans
@@ -167,4 +167,4 @@ func (p *Prefaulter) populatePages() {
 //go:noinline
 //go:nosplit
 //go:nocheckptr
-func touchPage(address uintptr) { atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0) }
+func prefaultPage(address uintptr) { atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0) }

@@ -40,8 +40,8 @@ type probe struct {
 	*run
 	service
 	tile *topology.LocalTile
-	// obstacle describes the present step, and is "" after the last.
-	obstacle string
+	// waitReason describes the present step, and is "" after the last.
+	waitReason string
 }
 
 // checkService requires that every tile acknowledges a write, and then agrees each of its overlaps.
@@ -59,10 +59,10 @@ func (r *run) checkService(required service) {
 	}
 	start := r.cluster.Now()
 	if !r.cluster.PollUntil(required.timeout, retryDelay, func() bool {
-		probes = slices.DeleteFunc(probes, func(p *probe) bool { return p.obstacle == "" })
+		probes = slices.DeleteFunc(probes, func(p *probe) bool { return p.waitReason == "" })
 		return len(probes) == 0
 	}) && r.cluster.Err() == nil {
-		r.cluster.Failf("P8: %v after %v, %s %s; %s", required.timeout, start, probes[0].tile.Name, probes[0].obstacle, r.describeNodes())
+		r.cluster.Failf("P8: %v after %v, %s %s; %s", required.timeout, start, probes[0].tile.Name, probes[0].waitReason, r.describeNodes())
 	}
 }
 
@@ -78,7 +78,7 @@ func (r *run) describeNodes() string {
 }
 
 func (p *probe) suspectOwner() {
-	if p.obstacle == "" {
+	if p.waitReason == "" {
 		return
 	}
 	for _, n := range p.cluster.ListReplicas(p.tile.Name) {
@@ -101,10 +101,10 @@ func (p *probe) findOwner() *sim.Node {
 func (p *probe) write() {
 	tile := p.findTile(p.tile.Name)
 	if tile == nil {
-		p.obstacle = ""
+		p.waitReason = ""
 		return
 	}
-	p.tile, p.obstacle = tile, "acknowledges no write"
+	p.tile, p.waitReason = tile, "acknowledges no write"
 	key, owner := p.drawKey(p.tile), p.findOwner()
 	if owner == nil {
 		p.cluster.Schedule(retryDelay, p.write)
@@ -122,7 +122,7 @@ func (p *probe) write() {
 		if request.IsAcknowledged() {
 			p.readOverlaps(p.tile.Overlaps)
 		} else {
-			p.obstacle = fmt.Sprint("acknowledges no write: ", attempt.Err)
+			p.waitReason = fmt.Sprint("acknowledges no write: ", attempt.Err)
 			p.cluster.Schedule(retryDelay+p.timeout/1000, p.write)
 		}
 	})
@@ -136,7 +136,7 @@ func (p *probe) mayAwaitCells(strip *topology.LocalStrip) bool {
 func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 	tile := p.findTile(p.tile.Name)
 	if len(overlaps) == 0 || tile == nil {
-		p.obstacle = ""
+		p.waitReason = ""
 		return
 	}
 	overlap := overlaps[0]
@@ -144,7 +144,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		p.readOverlaps(overlaps[1:])
 		return
 	}
-	p.obstacle = "does not agree " + overlap.Name
+	p.waitReason = "does not agree " + overlap.Name
 	query := promise.OverlapQuery{Target: promise.Target{Node: p.findOwner()}, Tile: tile.Name, Overlap: overlap.Name, Timeout: time.Second}
 	if query.Node == nil {
 		p.cluster.Schedule(retryDelay, func() { p.readOverlaps(overlaps) })

@@ -104,8 +104,8 @@ func (r *run) failBorder() {
 	r.useTiles(first, second)
 }
 
-// provokeDuel makes every replica of a tile a candidate, and then lets their late messages cross.
-func (r *run) provokeDuel() {
+// forceConcurrentElections makes every replica of a tile a candidate, and then lets their late messages cross.
+func (r *run) forceConcurrentElections() {
 	tile := r.pickTile()
 	r.failOwner(tile)
 	for _, n := range r.cluster.ListReplicas(tile.Name) {

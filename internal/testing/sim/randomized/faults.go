@@ -16,7 +16,7 @@ func (r *run) drawFaults() []func() {
 		r.isolateMachine, r.blockLinks, r.degradeNetwork, r.jumpClock,
 		r.holdMessages, r.holdMessages, r.holdMessages, r.replayMessages, r.armTrigger, r.armTrigger,
 		r.failDisk, r.fillDisk, r.stallDisk, r.loseDisk, r.loseDisk, r.loseDisk, r.changeTopology, r.changeTopology, r.trustLocalDisk,
-		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.provokeDuel, r.partitionMachines,
+		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.forceConcurrentElections, r.partitionMachines,
 		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine, r.degradeMachine, r.degradeMachine,
 		r.changeTopology, r.moveRandomTile, r.moveRandomTile, r.changeDrain, r.failController, r.abandonMachine, r.replaceFile,
 	}

@@ -227,8 +227,8 @@ func (r *run) checkTimedRepair() {
 	// Redundancy needs the floor of the cluster state on a quorum of the machines, so the operator must keep one.
 	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineQuorum(func(n *sim.Node) bool { return n.Machine.IsDisabled })
 	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
-		if obstacle := r.findUnrepairedTile(lost); obstacle != "" || r.isRedundant || mustRemove {
-			return obstacle
+		if waitReason := r.findUnrepairedTile(lost); waitReason != "" || r.isRedundant || mustRemove {
+			return waitReason
 		}
 		return fmt.Sprint(r.unconfirmed, " do not report it")
 	})

@@ -17,19 +17,19 @@ const (
 	pollInterval    = 50 * time.Millisecond
 )
 
-// waitUntilNone fails the run unless findObstacle returns "" within progressTimeout.
-func (r *run) waitUntilNone(expectation string, findObstacle func() string) {
-	r.waitFor(progressTimeout, expectation, findObstacle)
+// waitUntilNone fails the run unless findWaitReason returns "" within progressTimeout.
+func (r *run) waitUntilNone(expectation string, findWaitReason func() string) {
+	r.waitFor(progressTimeout, expectation, findWaitReason)
 }
 
-func (r *run) waitFor(timeout time.Duration, expectation string, findObstacle func() string) {
-	var obstacle string
+func (r *run) waitFor(timeout time.Duration, expectation string, findWaitReason func() string) {
+	var waitReason string
 	if !r.cluster.PollUntil(timeout, pollInterval, func() bool {
 		r.correctMistakes()
-		obstacle = findObstacle()
-		return obstacle == ""
+		waitReason = findWaitReason()
+		return waitReason == ""
 	}) {
-		r.cluster.Failf("%s within %v, but %s", expectation, timeout, obstacle)
+		r.cluster.Failf("%s within %v, but %s", expectation, timeout, waitReason)
 	}
 }
 

@@ -173,16 +173,16 @@ func (r *run) submitWrite(tile *topology.LocalTile) {
 }
 
 // submitWithRetries retries for as long as an attempt may have taken effect unseen.
-func (r *run) submitWithRetries(request *promise.Request, isInDoubt bool) {
+func (r *run) submitWithRetries(request *promise.Request, isOutcomeUnknown bool) {
 	r.submitAttempt(request, func(attempt *promise.Attempt) {
-		isInDoubt = isInDoubt || attempt.Outcome != promise.OutcomeRefused
+		isOutcomeUnknown = isOutcomeUnknown || attempt.Outcome != promise.OutcomeRefused
 		isFinal := attempt.Err != nil && attempt.Err.Code != node.CodeUnavailable && attempt.Err.Code != node.CodeResourceExhausted
-		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isInDoubt || !r.checker.IsDefined(request) {
+		if attempt.Outcome == promise.OutcomeAcknowledged || isFinal || !isOutcomeUnknown || !r.checker.IsDefined(request) {
 			r.retryingCount--
 			return
 		}
 		backoff := sim.Latency{Min: time.Millisecond, Max: time.Second}
-		r.cluster.Schedule(backoff.Draw(r.random), func() { r.submitWithRetries(request, isInDoubt) })
+		r.cluster.Schedule(backoff.Draw(r.random), func() { r.submitWithRetries(request, isOutcomeUnknown) })
 	})
 }
 

@@ -225,17 +225,17 @@ func TestShortFailureTimeoutOnSlowLinkStaysQuietAndReturnsTheTile(t *testing.T) 
 	s.RunFor(settleTime)
 	s.a.Start()
 	tenure := s.checker.GetLatestTenure(soleTile)
-	hasDuel := false
+	hasRivalCandidate := false
 	s.waitUntil("b or c to resign", func() bool { return s.GetOwner(soleTile).GetTenure(soleTile) == 0 })
 	resignedNumber := s.disks[s.a].Epoch.Number
 	s.waitUntil("a handover", func() bool {
-		hasDuel = hasDuel || slices.ContainsFunc([]*sim.Node{s.b, s.c}, func(n *sim.Node) bool {
+		hasRivalCandidate = hasRivalCandidate || slices.ContainsFunc([]*sim.Node{s.b, s.c}, func(n *sim.Node) bool {
 			return s.disks[n].fence.Number > resignedNumber && s.disks[n].fence.Candidate.Node == n.ID
 		})
 		return s.checker.GetLatestTenure(soleTile) > tenure
 	})
 	s.require(isOwner(s.a, soleTile), "the first handover to return the tile")
-	s.require(!hasDuel, "no other node to fence itself")
+	s.require(!hasRivalCandidate, "no other node to fence itself")
 
 	s.RunFor(settleTime)
 	// a is also a backup of the cluster state, and answers the heartbeats of its owner.

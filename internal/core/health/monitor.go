@@ -8,7 +8,7 @@
 //	A -> B, C    HealthQuery(TestsDisk)     repeated each roundInterval; B and C each time one write
 //	B, C -> A    HealthAnswer(1 ms)
 //	A            ten ticks: slow_disk       hands its tiles over; its grants and reports now carry the verdict
-//	A            checks again and again     healthy once a check finds nothing and the hold has ended
+//	A            checks again and again     healthy once a check finds nothing and the cooldown has ended
 package health
 
 import (
@@ -25,11 +25,11 @@ import (
 const (
 	// checkInterval is the time from the end of one check to the next, unless the disk has just become slow.
 	checkInterval = time.Second
-	// A verdict outlasts its fault by minHold. A fault that recurs within recurrenceWindow multiplies that by
-	// holdFactor, up to maxHold, so that a node which stalls again and again gets no tiles in between.
-	minHold          = 2 * time.Second
-	maxHold          = time.Minute
-	holdFactor       = 4
+	// A verdict outlasts its fault by minCooldown. A fault that recurs within recurrenceWindow multiplies that by
+	// cooldownFactor, up to maxCooldown, so that a node which stalls again and again gets no tiles in between.
+	minCooldown      = 2 * time.Second
+	maxCooldown      = time.Minute
+	cooldownFactor   = 4
 	recurrenceWindow = 3 * time.Minute
 )
 
@@ -54,14 +54,14 @@ type Monitor struct {
 	Verdict wire.Health
 	// Detail describes the latest fault with its measurements. It is empty while the node is healthy.
 	Detail string
-	// HasFault reports that the latest check has found the fault. Otherwise a verdict is only being held.
+	// HasFault reports that the latest check has found the fault. Otherwise a verdict is in its cooldown.
 	HasFault bool
 	// VerdictCount counts how often the node has become unhealthy.
 	VerdictCount uint64
 
 	// foundAt is when a check last found a fault.
-	foundAt, hold time.Duration
-	holdTimer     timer.Timer
+	foundAt, cooldown time.Duration
+	cooldownTimer     timer.Timer
 
 	symptoms
 	check
@@ -72,7 +72,7 @@ type Monitor struct {
 // New returns the monitor of a healthy node.
 func New(options Options) *Monitor {
 	m := &Monitor{Options: options, askers: map[topology.NodeID]*asker{}}
-	m.Clock.Init(&m.holdTimer, m.endHold)
+	m.Clock.Init(&m.cooldownTimer, m.endCooldown)
 	m.Clock.Init(&m.diskTimer, m.countSlowTick)
 	m.Clock.Init(&m.roundTimer, m.runRound)
 	return m
@@ -85,18 +85,18 @@ func (m *Monitor) recordFault(verdict wire.Health, detail string) {
 	now, isNew := m.Clock.Now, !m.HasFault || verdict != m.Verdict
 	switch {
 	case m.HasFault:
-	case m.hold != 0 && now-m.foundAt < recurrenceWindow:
-		m.hold = min(holdFactor*m.hold, maxHold)
+	case m.cooldown != 0 && now-m.foundAt < recurrenceWindow:
+		m.cooldown = min(cooldownFactor*m.cooldown, maxCooldown)
 	default:
-		m.hold = minHold
+		m.cooldown = minCooldown
 	}
 	if !m.IsUnhealthy() {
 		m.VerdictCount++
 	}
 	m.Verdict, m.Detail, m.HasFault, m.foundAt = verdict, detail, true, now
-	m.holdTimer.Stop()
+	m.cooldownTimer.Stop()
 	if isNew {
-		m.Logger.Warn("node is unhealthy", "reason", verdict.String(), "detail", detail, "hold", m.hold)
+		m.Logger.Warn("node is unhealthy", "reason", verdict.String(), "detail", detail, "cooldown", m.cooldown)
 		m.OnChange()
 	}
 }
@@ -104,12 +104,12 @@ func (m *Monitor) recordFault(verdict wire.Health, detail string) {
 func (m *Monitor) recordNoFault() {
 	if m.HasFault {
 		m.HasFault = false
-		m.holdTimer.Set(m.foundAt + m.hold)
+		m.cooldownTimer.Set(m.foundAt + m.cooldown)
 		m.OnChange()
 	}
 }
 
-func (m *Monitor) endHold() {
+func (m *Monitor) endCooldown() {
 	m.Logger.Info("node is healthy again", "reason", m.Verdict.String())
 	m.Verdict, m.Detail = wire.Healthy, ""
 	m.OnChange()

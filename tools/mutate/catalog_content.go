@@ -28,7 +28,7 @@ var contentMutations = []mutation{
 		"TestWideStripIsOpenTowardsOneNeighbour",
 	},
 	{
-		"forward-uncommitted-cell", "A snapshot leaves before its cells from other neighbours commit", nodeDirectory + "shown_cells.go",
+		"forward-uncommitted-cell", "A view leaves before its cells from other neighbours commit", nodeDirectory + "shown_cells.go",
 		"t.shown.barriers[overlap.Index] > t.shown.committedCount", "false",
 		"TestCellIsForwardedOnlyAfterItsCommit",
 	},
@@ -68,7 +68,7 @@ var contentMutations = []mutation{
 		"TestWriteSupersedesDeferredBroadcast",
 	},
 	{
-		"agree-on-incomplete-snapshot", "A round that began during a suspension or a join is agreed after it", agreementDirectory + "receive.go",
+		"agree-on-incomplete-view", "A round that began during a suspension or a join is agreed after it", agreementDirectory + "receive.go",
 		" && sent.mayAgree", "",
 		"TestRoundThatBeganDuringASuspensionIsNotAgreed",
 	},

@@ -6,7 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// blockedMessage is an encoded message that waits for the commit of its cells from other neighbours. Taking the snapshot
+// blockedMessage is an encoded message that waits for the commit of its cells from other neighbours. Taking the view
 // after that commit instead would never send one on a strip that is written more often than once per commit.
 type blockedMessage struct {
 	encoding    []byte
@@ -17,7 +17,7 @@ type blockedMessage struct {
 // blockMessage stops the endpoint until the message has left. If the commit fails, the message counts as lost.
 func (e *Endpoint) blockMessage(class wire.Class, encoding []byte) {
 	blocked := &blockedMessage{encoding: bytes.Clone(encoding), class: class}
-	e.blocked, e.snapshots[(e.nextID-1)%snapshotCount].timesLink = blocked, false
+	e.blocked, e.sentMessages[(e.nextID-1)%sentMessageCount].timesLink = blocked, false
 	e.retryTimer.Stop()
 	e.tile.owner.CommitShownCells(func(isCommitted bool) {
 		switch {

@@ -40,7 +40,7 @@ func (e *Endpoint) computeCredit() uint64 {
 // getAllowance returns the cell bytes that the neighbour's credit permits in the next message, and the
 // time from which that message may leave.
 func (e *Endpoint) getAllowance() (cellBytes int, readyAt time.Duration) {
-	credit, previous := float64(e.received.Credit), &e.snapshots[(e.nextID-1)%snapshotCount]
+	credit, previous := float64(e.received.Credit), &e.sentMessages[(e.nextID-1)%sentMessageCount]
 	elapsed := min(e.engine.Clock.Now-previous.sentAt, link.BurstDuration)
 	if credit > 0 && e.backlog.CountBytes() >= minWaitingBacklogBytes {
 		readyAt = previous.sentAt + min(time.Duration(gossip.MinCellBytes/credit*float64(time.Second)), maxCreditWait)

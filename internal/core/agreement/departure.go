@@ -8,7 +8,7 @@ import (
 
 // A write outlives its writer: a tile leaves a strip only after a tile that stays has committed its cells. They travel
 // along the strip's spanning tree, in ordinary exchanges. A bound says when the last has arrived, and counts only if
-// the digests prove that the receiver holds the sender's snapshot. For the line A - B - C, which B and C leave:
+// the digests prove that the receiver holds the sender's view. For the line A - B - C, which B and C leave:
 //
 //	controller        commits revision R              B and C are leaving, and A is sealing
 //	B, C              refuse writes, commit a record  no later owner accepts a write

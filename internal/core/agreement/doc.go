@@ -2,11 +2,11 @@
 // they agree. Gossip and agreement use the same message, so a push of new cells is also the first
 // half of a round, and its acknowledgement is the second.
 //
-// Every message describes a snapshot of its sender: a digest, the cells that the receiver
-// may lack, and the ID of the receiver's last message that the snapshot includes (the echo).
+// Every message describes a view of its sender: a digest, the cells that the receiver
+// may lack, and the ID of the receiver's last message that the view includes (the echo).
 //
-// A round. A tile sends snapshot S after a read began. The neighbour joins its cells and answers with its
-// own snapshot M. The tile joins those cells and checks that digest(S ⊔ cells) = digest(M). Both then hold
+// A round. A tile sends view S after a read began. The neighbour joins its cells and answers with its
+// own view M. The tile joins those cells and checks that digest(S ⊔ cells) = digest(M). Both then hold
 // M, and M includes all that either held when the read began. Comparing current states instead would never
 // succeed on an overlap that is written more often than once per round trip.
 //
@@ -19,8 +19,8 @@
 //	B' -> B   ProbeReply
 //	B -> A    Exchange(Echo 7, ConfirmedID 7)    the read is agreed
 //
-// Versions. The coordinator numbers its snapshots (tenure, count) in steps of two. The participant
-// gives the first changed snapshot that it takes after receiving version n the number n+1. The
+// Versions. The coordinator numbers its views (tenure, count) in steps of two. The participant
+// gives the first changed view that it takes after receiving version n the number n+1. The
 // coordinator accepts n+1 only if it has issued no later number, and every later number includes it.
 // Agreed versions therefore form a chain, and a read takes one round trip on either side. The
 // alternative, versions that are always states of the coordinator, costs a read at the coordinator
@@ -32,7 +32,7 @@
 // round whose reply waits for a confirmation block a push.
 //
 // Changes of owner. A message counts only between the two tenures that it names, and a later tenure of the
-// neighbour discards every snapshot. A side sends nothing until it has been confirmed after learning of the
+// neighbour discards every view. A side sends nothing until it has been confirmed after learning of the
 // other's tenure, and no cells until it has heard from it. Two pairs of owners therefore never cross, with
 // an old A talking to a new B while a new A talks to an old B. The pairs form a sequence, and each holds all
 // that an earlier one could agree: each cell of an exchange is in its sender's or its receiver's log.

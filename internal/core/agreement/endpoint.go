@@ -13,11 +13,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// snapshotCount is the number of recent messages whose echo an endpoint can still use.
-const snapshotCount = 4
+// sentMessageCount is the number of recent messages whose echo an endpoint can still use.
+const sentMessageCount = 4
 
-// snapshot is what an endpoint remembers of a message that it sent.
-type snapshot struct {
+// sentMessage is what an endpoint remembers of a message that it sent.
+type sentMessage struct {
 	id, version uint64
 	view        section.View
 	cells       []*section.Cell
@@ -50,9 +50,9 @@ type Endpoint struct {
 	versions versions
 	history  history
 
-	// nextID is never reset, so that a read can require a snapshot taken after it began.
-	nextID    uint64
-	snapshots [snapshotCount]snapshot
+	// nextID is never reset, so that a read can require a view taken after it began.
+	nextID       uint64
+	sentMessages [sentMessageCount]sentMessage
 	// hasUnsentCells and hasUnsentDemand report an eager cell and a read that the last message did not include.
 	hasUnsentCells, hasUnsentDemand bool
 	// sentClass is that of the last message.
@@ -116,7 +116,7 @@ func (e *Endpoint) reset() {
 	e.stopWaiting()
 	e.transfer.Cancel()
 	e.setReceived(wire.Exchange{})
-	e.snapshots, e.missCount, e.search, e.incoming, e.isProbeDue = [snapshotCount]snapshot{}, 0, nil, requestNone, true
+	e.sentMessages, e.missCount, e.search, e.incoming, e.isProbeDue = [sentMessageCount]sentMessage{}, 0, nil, requestNone, true
 	e.confirmation, e.contact = confirmation{}, min(e.contact, contactFailing)
 	e.forgetDigestMatch()
 	e.resetCount++

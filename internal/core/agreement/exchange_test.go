@@ -241,7 +241,7 @@ func TestBroadcastCellCausesOnePushOnlyOnAWatchedOverlap(t *testing.T) {
 	})
 }
 
-func TestSnapshotLeavesOnlyAfterItsCellsHaveCommitted(t *testing.T) {
+func TestViewLeavesOnlyAfterItsCellsHaveCommitted(t *testing.T) {
 	runOnBothSides(t, func(_ *testing.T, n, _ *testNode) {
 		n.hasUncommittedCells = true
 		n.writeKey("key", DeliveryByOverlap)

@@ -3,7 +3,7 @@ package agreement
 import "github.com/sarnhold-transit/sheafstore/internal/core/section"
 
 // A tile that joins an existing strip begins with none of its cells, so two such neighbours have equal digests although
-// the strip is not empty. The tile therefore reports no agreement on the strip's overlaps until it holds a snapshot of a
+// the strip is not empty. The tile therefore reports no agreement on the strip's overlaps until it holds a view of a
 // neighbour that has the cells. It accepts writes sooner, once it has inherited a neighbour's cutoff. For the line
 // A - B - C, which B and C join:
 //
@@ -35,7 +35,7 @@ func (e *Endpoint) repeatJoinRequests() {
 	}
 }
 
-// advanceJoins compares digests again until isVerified reports that the tile holds a snapshot with the cells of arrivingTrees.
+// advanceJoins compares digests again until isVerified reports that the tile holds a view with the cells of arrivingTrees.
 func (e *Endpoint) advanceJoins(isVerified bool) {
 	if !isVerified {
 		e.probe()

@@ -6,7 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 )
 
-// A watch needs a snapshot that the neighbour took after the watch's previous event, and recently. An echo proves that
+// A watch needs a view that the neighbour took after the watch's previous event, and recently. An echo proves that
 // only on a busy overlap. Every message therefore carries its sender's time, and a push says after which time of its
 // receiver it was taken. For a watch at A:
 //

@@ -106,7 +106,7 @@ func (e *Endpoint) finishReads(count int, outcome *Outcome) {
 func (e *Endpoint) failReads() { e.finishReads(len(e.reads), e.describeUnsettled(e.engine.Clock.Now)) }
 
 // reportAgreed gives the agreed version of message to the reads and watches that began before message sentID, and to
-// the watches whose last event preceded its snapshot.
+// the watches whose last event preceded its view.
 func (e *Endpoint) reportAgreed(outcome Outcome, sentID uint64, message *wire.Exchange) {
 	confirmedID, isLeased := message.ConfirmedID, message.IsLeased
 	if !e.HasReaders() || !e.mayAgree() {

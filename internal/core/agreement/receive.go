@@ -88,7 +88,7 @@ func (e *Endpoint) apply(message *wire.Exchange, updates []section.Update) {
 	e.confirmFor(message, len(updates) > 0)
 	e.versions.observe(message.Version, message.Digest)
 
-	sent := &e.snapshots[message.Echo%snapshotCount]
+	sent := &e.sentMessages[message.Echo%sentMessageCount]
 	if sent.id != message.Echo || sent.id == 0 {
 		sent = nil
 	}
@@ -149,7 +149,7 @@ func (e *Endpoint) continueStep() {
 }
 
 // acknowledge records that the neighbour holds the cells of a message.
-func (e *Endpoint) acknowledge(sent *snapshot) {
+func (e *Endpoint) acknowledge(sent *sentMessage) {
 	if sent.isEchoed, e.missCount = true, 0; len(sent.cells) > 0 {
 		e.busyAt = e.engine.Clock.Now
 	}
@@ -165,9 +165,9 @@ func (e *Endpoint) acknowledge(sent *snapshot) {
 	}
 }
 
-// verify returns the neighbour's snapshot as a view of this section, if the digests prove that the
-// section holds it and that it includes the echoed snapshot.
-func (e *Endpoint) verify(message *wire.Exchange, sent *snapshot, updates []section.Update) (section.View, bool) {
+// verify returns the neighbour's view, rebuilt from this section, if the digests prove that the
+// section holds it and that it includes the echoed view.
+func (e *Endpoint) verify(message *wire.Exchange, sent *sentMessage, updates []section.Update) (section.View, bool) {
 	view := e.TakeView()
 	if view.Digest == message.Digest {
 		e.backlog.AcknowledgeAll(&view)

@@ -78,7 +78,7 @@ func (e *Endpoint) getReplyTimeout() time.Duration {
 	if e.sentClass == wire.ClassGossip {
 		timeout = max(timeout, e.engine.Link.GossipRoundTrip.GetTimeout(0))
 	}
-	if e.snapshots[e.awaitedID%snapshotCount].mayWait {
+	if e.sentMessages[e.awaitedID%sentMessageCount].mayWait {
 		timeout += roundTrip.GetTimeout(0)
 	}
 	if e.outgoing == requestDeferrable {

@@ -9,7 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// maxRetainedCells is the largest cell list that a snapshot keeps for reuse.
+// maxRetainedCells is the largest cell list that a view keeps for reuse.
 const maxRetainedCells = 256
 
 // GetExpectedEnergy returns the energy that sending the backlog is expected to remove.
@@ -80,8 +80,8 @@ func (e *Endpoint) SendGossip(quota reconcile.Quota) {
 }
 
 func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
-	g, s := e.engine, &e.snapshots[e.nextID%snapshotCount]
-	assert(e.pairing == pairingComplete && e.blocked == nil, "a snapshot is taken only by a paired owner whose last message has left")
+	g, s := e.engine, &e.sentMessages[e.nextID%sentMessageCount]
+	assert(e.pairing == pairingComplete && e.blocked == nil, "a view is taken only by a paired owner whose last message has left")
 	quota.Bytes = e.consumeGrant(class, quota.Bytes)
 	quota = g.Scheduler.AdjustQuota(quota, e.missCount)
 	var cells []*section.Cell
@@ -127,7 +127,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		// The neighbour may report this version without another message.
 		e.history.record(message.Version, view, g.Clock.Now)
 	}
-	*s = snapshot{
+	*s = sentMessage{
 		id: message.ID, version: message.Version, view: view, cells: cells, sentAt: g.Clock.Now,
 		isInconclusive: message.IsPartial || e.search != nil, timesLink: message.RequestsReply, mayAgree: e.mayAgree(),
 		awaitsConfirmation: len(cells) == 0 && message.ConfirmID > e.received.ConfirmedID && e.received.ID != 0,
@@ -169,7 +169,7 @@ func (e *Endpoint) setRetryTimer() {
 	e.retryTimer.SetAfter(e.engine.Scheduler.ComputeRetryInterval(e, e.getReplyTimeout()))
 }
 
-// handleTimeout repeats nothing: the next message is a new snapshot, so it serves later reads too.
+// handleTimeout repeats nothing: the next message is a new view, so it serves later reads too.
 func (e *Endpoint) handleTimeout() {
 	if e.transfer != nil {
 		// The reply's timeout begins only when the last fragment has left.
@@ -178,7 +178,7 @@ func (e *Endpoint) handleTimeout() {
 		}
 		e.setRetryTimer()
 	} else if e.awaitedID != 0 && e.blocked == nil {
-		sentAt := e.snapshots[e.awaitedID%snapshotCount].sentAt
+		sentAt := e.sentMessages[e.awaitedID%sentMessageCount].sentAt
 		e.neighbour.peer.RecordTimeout(sentAt)
 		e.noteFailure(sentAt)
 		e.stopWaiting()

@@ -30,7 +30,7 @@ const (
 type digestState uint8
 
 const (
-	// digestsNeverMatched means that the tile has held no snapshot of the neighbour in this tenure.
+	// digestsNeverMatched means that the tile has held no view of the neighbour in this tenure.
 	digestsNeverMatched digestState = iota
 	// digestsMatched means that the backlogs have every difference.
 	digestsMatched
@@ -85,7 +85,7 @@ func (e *Endpoint) hasMessage() bool {
 	case e.tile.isRemoved || e.contact == contactMismatched || e.transfer.IsActive() || e.blocked != nil:
 		return false
 	case e.outgoing == requestUrgent:
-		return mustAnswer || e.hasUnsentCells && e.snapshots[e.awaitedID%snapshotCount].awaitsConfirmation && e.missCount == 0
+		return mustAnswer || e.hasUnsentCells && e.sentMessages[e.awaitedID%sentMessageCount].awaitsConfirmation && e.missCount == 0
 	}
 	hasCells := e.backlog.HasEagerCells() && (e.outgoing == requestNone || e.hasUnsentCells)
 	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound()

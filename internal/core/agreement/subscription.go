@@ -105,7 +105,7 @@ func (s *Subscription) Check(isReportDue bool) {
 // a timeout sooner would void that round, and with a round trip above half the timeout the next one too.
 func (s *Subscription) getDeadline() time.Duration {
 	e, beganAt := s.endpoint, s.waitingSince
-	if sent := &e.snapshots[e.awaitedID%snapshotCount]; e.awaitedID != 0 && e.missCount == 0 {
+	if sent := &e.sentMessages[e.awaitedID%sentMessageCount]; e.awaitedID != 0 && e.missCount == 0 {
 		beganAt = min(max(beganAt, sent.sentAt), beganAt+s.timeout)
 	}
 	silentAt := max(e.neighbour.peer.LastHeardAt+silenceTimeout, s.waitingSince+minSilenceWait)

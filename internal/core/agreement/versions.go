@@ -27,7 +27,7 @@ type numberedState struct {
 	digest  cell.Digest
 }
 
-// versions numbers the snapshots of one side, as the package comment describes.
+// versions numbers the views of one side, as the package comment describes.
 type versions struct {
 	isCoordinator bool
 	// latest is the highest version that the coordinator has issued or accepted, as this side knows it.
@@ -59,7 +59,7 @@ func (v *versions) forgetNeighbour() {
 
 func (v *versions) isExhausted() bool { return v.latest.version%(1<<countBits)+2 > maxCount }
 
-// number returns the version under which a snapshot of this side may be agreed, or 0.
+// number returns the version under which a view of this side may be agreed, or 0.
 func (v *versions) number(digest cell.Digest) uint64 {
 	switch {
 	case v.isExhausted():
@@ -80,15 +80,15 @@ func (v *versions) number(digest cell.Digest) uint64 {
 	return v.proposal.version
 }
 
-// observe records the version of the neighbour's latest snapshot.
+// observe records the version of the neighbour's latest view.
 func (v *versions) observe(version uint64, digest cell.Digest) {
 	if !v.isCoordinator {
 		v.latest = numberedState{version, digest}
 	}
 }
 
-// accept reports whether the neighbour's snapshot, which this side holds and which includes this
-// side's snapshot numbered sentVersion, may be reported under its version.
+// accept reports whether the neighbour's view, which this side holds and which includes this
+// side's view numbered sentVersion, may be reported under its version.
 func (v *versions) accept(sentVersion, version uint64, digest cell.Digest) bool {
 	switch {
 	case version == 0:

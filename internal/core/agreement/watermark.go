@@ -13,7 +13,7 @@ import (
 //
 // Each tile commits a cutoff, and writes only above that timestamp. Along each edge of the strip's spanning tree, a tile sends
 // the minimum of its own cutoff and of what it has received on its other edges. The receiver accepts that bound only
-// from a message whose digest proves that it holds the sender's snapshot. For the line A - B - C:
+// from a message whose digest proves that it holds the sender's view. For the line A - B - C:
 //
 //	A -> B   Bound(0, Target T, request)      A has a delete to purge
 //	B -> C   Bound(0, Target T, request)      each tile commits the cutoff T
@@ -48,7 +48,7 @@ type treeLink struct {
 	// stripIndex is the strip's position in the overlap.
 	stripIndex     uint64
 	received, sent uint64
-	// finalRevision is the highest wire.Bound.DepartureRevision of a snapshot that the tile holds.
+	// finalRevision is the highest wire.Bound.DepartureRevision of a view that the tile holds.
 	finalRevision uint64
 	isDue         bool
 }
@@ -138,7 +138,7 @@ func (l *treeLink) attach() {
 	}
 }
 
-// takeBounds returns the bounds for a message whose snapshot is taken now.
+// takeBounds returns the bounds for a message whose view is taken now.
 func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 	for _, link := range e.dueLinks {
 		tree := link.tree
@@ -156,7 +156,7 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 	return bounds
 }
 
-// applyBounds handles those of a message. isVerified reports that the tile holds its snapshot.
+// applyBounds handles those of a message. isVerified reports that the tile holds its view.
 func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 	for _, bound := range bounds {
 		if bound.Strip >= uint64(len(e.backlog.Strips)) {

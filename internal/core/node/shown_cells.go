@@ -8,20 +8,20 @@ import (
 )
 
 // Each cell of an exchange must be in its sender's or its receiver's log, or a failover of both could undo an agreed
-// version. A tile that shows one neighbour's cell of a wide strip at once therefore commits it before a snapshot leaves for
+// version. A tile that shows one neighbour's cell of a wide strip at once therefore commits it before a view leaves for
 // another. For a strip over X - Y - Z that is open at Y towards X, with Y' a backup of Y:
 //
-//	X -> Y    Exchange(cell)    Y shows the cell, and takes a snapshot for each neighbour
+//	X -> Y    Exchange(cell)    Y shows the cell, and takes a view for each neighbour
 //	Y -> X    Exchange          X - Y is agreed
 //	Y -> Y'   Append(cell)
 //	Y' -> Y   AppendAck
-//	Y -> Z    Exchange(cell)    the snapshot that has waited
+//	Y -> Z    Exchange(cell)    the view that has waited
 
 // shownCells tracks the cells of wide strips that the tile shows before their commit.
 type shownCells struct {
 	// appendedCount numbers the records of those cells, and the first committedCount have committed.
 	appendedCount, committedCount uint64
-	// barriers holds, by overlap index, the number of the last record that the overlap's snapshots wait for.
+	// barriers holds, by overlap index, the number of the last record that the overlap's views wait for.
 	barriers []uint64
 	// aborted lists the cells that an abort has removed from the log. The next record includes them.
 	aborted []*section.Cell

@@ -4,7 +4,7 @@
 //
 //	A        the delete is older than the delay, so A raises the tree's target to 120
 //	A, B     each commits RecordWatermark(cutoff 120), and from then on writes only above 120
-//	B -> A   Bound(120), with a snapshot whose digest matches; A now holds every write up to 120
+//	B -> A   Bound(120), with a view whose digest matches; A now holds every write up to 120
 //	A        logs the cells that it has learned so far, and then RecordWatermark(watermark 120)
 //	A        commits a floor in place of the register, which spreads like a write
 //	A, B     each removes the cell once its own watermark covers the floor

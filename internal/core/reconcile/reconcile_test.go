@@ -57,7 +57,7 @@ func TestResidualUsesTheRestrictionMapsAndTheUnit(t *testing.T) {
 	}
 }
 
-func TestCellRewrittenAfterItsSnapshotStaysInTheBacklog(t *testing.T) {
+func TestCellRewrittenAfterItsViewStaysInTheBacklog(t *testing.T) {
 	west := newSide(t, "west")
 	west.change("kept", 1)
 	west.change("acknowledged", 1)

@@ -49,13 +49,13 @@ func TestViewsKeepTheirContentsAndChangesRebuildThem(t *testing.T) {
 func TestJoinedViewHasTheDigestOfTheNeighbourThatHoldsBoth(t *testing.T) {
 	west, central := sectiontest.NewSide(t, "west"), sectiontest.NewSide(t, "central")
 	central.Store.Join(central.Import(west.Write("shared", 1)))
-	snapshot := west.TakeView()
+	sent := west.TakeView()
 	updates := []section.Update{west.Import(central.Write("shared", 2)), west.Import(central.Write("new", 3))}
 	west.Write("shared", 4)
-	if joined := snapshot.Join(updates); joined.Digest != central.TakeView().Digest {
-		t.Error("the snapshot joined with the neighbour's cells does not have the neighbour's digest")
+	if joined := sent.Join(updates); joined.Digest != central.TakeView().Digest {
+		t.Error("the view joined with the neighbour's cells does not have the neighbour's digest")
 	}
-	if joined := snapshot.Join(updates[:1]); joined.Digest == central.TakeView().Digest {
+	if joined := sent.Join(updates[:1]); joined.Digest == central.TakeView().Digest {
 		t.Error("a view that lacks a cell has the neighbour's digest")
 	}
 }

@@ -55,7 +55,7 @@ func readTime(d *codec.Decoder) time.Duration {
 	return time.Duration(d.ReadVarint()%(1<<53)) * time.Microsecond
 }
 
-// Exchange is the one message of gossip and agreement. It describes a durable snapshot of the
+// Exchange is the one message of gossip and agreement. It describes a durable view of the
 // sender's side of an overlap.
 //
 //	| type: 1 | Envelope | flags: 2 | ID: v | Echo: v | Version: v | Digest: 16 | ConfirmID: v |
@@ -73,17 +73,17 @@ type Exchange struct {
 	HasReaders bool
 	// IsPartial means that Cells omits some cells that the receiver may lack.
 	IsPartial bool
-	// IsLeased means that the sender held its tile's lease when it took the snapshot.
+	// IsLeased means that the sender held its tile's lease when it took the view.
 	IsLeased bool
 	// IsDelayed means that the message waited for the sender's replicas, so it does not time the link.
 	IsDelayed bool
-	// IsSuspended means that the sender is a new owner which numbers no snapshot yet. It sends a message once it does.
+	// IsSuspended means that the sender is a new owner which numbers no view yet. It sends a message once it does.
 	IsSuspended bool
 	// ID counts the sender's messages on this overlap, from 1.
 	ID uint64
-	// Echo is the ID of the receiver's last message that the snapshot includes, or 0.
+	// Echo is the ID of the receiver's last message that the view includes, or 0.
 	Echo uint64
-	// Version is the number under which the snapshot may be reported as agreed, or 0.
+	// Version is the number under which the view may be reported as agreed, or 0.
 	Version uint64
 	Digest  cell.Digest
 	// ConfirmID, unless 0, asks the receiver to confirm its ownership after a message with at least this ID.
@@ -95,7 +95,7 @@ type Exchange struct {
 	// Energy is the squared residual of the cells that a partial message omits.
 	Energy float64
 	// SenderTime, unless 0, is the sender's node time. TakenAfter, unless 0, is a node time of the receiver that preceded the
-	// snapshot. Both are rounded down to microseconds.
+	// view. Both are rounded down to microseconds.
 	SenderTime, TakenAfter time.Duration
 	Ranges                 *Ranges
 	Bounds                 []Bound
@@ -157,13 +157,13 @@ func (m *Exchange) Decode(body []byte) error {
 type Bound struct {
 	// Strip is an index in the overlap's strips.
 	Strip uint64
-	// The snapshot holds every write up to Timestamp, unless it is dead, of the tiles on the sender's side of the strip's tree.
+	// The view holds every write up to Timestamp, unless it is dead, of the tiles on the sender's side of the strip's tree.
 	Timestamp uint64
 	// Target is the watermark that some tile wants.
 	Target uint64
 	// Cutoff is at least the sender's, or 0 if it has joined the strip and has not inherited one yet.
 	Cutoff uint64
-	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The snapshot then holds its
+	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The view then holds its
 	// last write, and those of the leaving tiles that adjoin it on its side of the tree.
 	DepartureRevision uint64
 	// IsRequest asks for the receiver's Bound.

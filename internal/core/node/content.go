@@ -116,7 +116,7 @@ func (n *Node) InspectCell(key Key) cell.Register {
 }
 
 // InspectReplicas returns the tiles of which the node holds a log, for the simulator's checks.
-func (n *Node) InspectReplicas() []cell.TileID { return n.host.ListHeldTiles() }
+func (n *Node) InspectReplicas() []cell.TileID { return n.host.ListStoredTiles() }
 
 // InspectStrip returns the cells that an owned tile holds now, for the simulator's measurements.
 func (n *Node) InspectStrip(strip *topology.LocalStrip) []Cell {

@@ -262,8 +262,8 @@ func (h *Host) CountBytes() (total uint64) {
 	return total
 }
 
-// ListHeldTiles returns the tiles whose replica is not empty.
-func (h *Host) ListHeldTiles() (tiles []cell.TileID) {
+// ListStoredTiles returns the tiles whose replica is not empty.
+func (h *Host) ListStoredTiles() (tiles []cell.TileID) {
 	for _, l := range h.logs {
 		if !l.holdsNothing() {
 			tiles = append(tiles, l.tile)

@@ -208,7 +208,7 @@ func (i *injector) destroySequentially(ctx context.Context, parent *injection, n
 		if err := machine.Wipe(); err != nil {
 			return err
 		}
-		i.holdFault(ctx, step, minFailoverDuration, minFailoverDuration)
+		i.sustainFault(ctx, step, minFailoverDuration, minFailoverDuration)
 		if machineCount > replicaCount {
 			if err := i.waitForRepair(ctx, step, machine); err != nil {
 				return err
@@ -257,7 +257,7 @@ func (i *injector) killController(ctx context.Context, current *injection) error
 	dead := i.findNodes(names...)
 	current.Down = dead.Names()
 	dead.Kill()
-	i.holdFault(ctx, current, minFailoverDuration, maxFailoverDuration)
+	i.sustainFault(ctx, current, minFailoverDuration, maxFailoverDuration)
 	if others := excludeNodes(i.cluster.Nodes(), dead); len(others) > 0 {
 		err = i.injectStep(ctx, current, func(crash *injection) error {
 			node := localcluster.Group{workload.Choose(crash.random, others)}

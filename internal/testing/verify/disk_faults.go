@@ -93,7 +93,7 @@ func (i *injector) replaceMachineAfterOutage(ctx context.Context, current *injec
 	machine, other := i.cluster.Machine(names[0]), i.cluster.Machine(names[1])
 	current.Down = machine.Names()
 	machine.Kill()
-	i.holdFault(ctx, current, minOutageDuration, maxOutageDuration)
+	i.sustainFault(ctx, current, minOutageDuration, maxOutageDuration)
 	err := i.injectStep(ctx, current, func(crash *injection) error {
 		crash.Down = other.Names()
 		other.Kill()

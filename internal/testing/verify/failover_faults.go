@@ -120,7 +120,7 @@ func (i *injector) forceConcurrentElections(ctx context.Context, current *inject
 			defer i.applyCuts(round, chooseDirections(round, history.Cut{Senders: []string{owner}, Receivers: backups}))()
 			stop := startTask(ctx, func(ctx context.Context) { i.workload.SuspectOwner(ctx, tile) })
 			defer stop()
-			i.holdFault(ctx, round, minElectionRoundDuration, maxElectionRoundDuration)
+			i.sustainFault(ctx, round, minElectionRoundDuration, maxElectionRoundDuration)
 			return nil
 		})
 	}
@@ -143,7 +143,7 @@ func (i *injector) rollBackDuringFailover(ctx context.Context, current *injectio
 	// A cut cannot fail.
 	_ = i.injectStep(ctx, current, func(lag *injection) error {
 		defer i.applyCuts(lag, addReverseCut(history.Cut{Senders: []string{owner}, Receivers: backups[1:]}))()
-		i.holdFault(ctx, lag, minElectionRoundDuration, time.Second)
+		i.sustainFault(ctx, lag, minElectionRoundDuration, time.Second)
 		return nil
 	})
 	return i.damageBehindCuts(ctx, current, addReverseCut(i.separateNodes([]string{owner})), machine, machine.RollBack)
@@ -190,7 +190,7 @@ func (i *injector) declareLostAfterPowerCut(ctx context.Context, current *inject
 		return err
 	}
 	current.DeclaredLost = current.Down
-	i.holdFault(ctx, current, minFailoverDuration, maxFailoverDuration)
+	i.sustainFault(ctx, current, minFailoverDuration, maxFailoverDuration)
 	return i.startNodes(ctx, machine, true)
 }
 
@@ -208,7 +208,7 @@ func (i *injector) keepMachineDead(ctx context.Context, current *injection, duri
 	if err := machine.Wipe(); err != nil {
 		return err
 	}
-	i.holdFault(ctx, current, minFailoverDuration, maxFailoverDuration)
+	i.sustainFault(ctx, current, minFailoverDuration, maxFailoverDuration)
 	during()
 	current.Until = i.history.Now()
 	return i.startNodes(ctx, machine, true)

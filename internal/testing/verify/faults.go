@@ -267,8 +267,8 @@ func (i *injector) injectStep(ctx context.Context, parent *injection, inject fun
 	return i.injectFault(ctx, parent.random, faultType{name: "", inject: func(_ *injector, _ context.Context, step *injection) error { return inject(step) }})
 }
 
-// holdFault keeps a fault that has just taken effect for a random time, and notes that span as certain.
-func (i *injector) holdFault(ctx context.Context, current *injection, minDuration, maxDuration time.Duration) {
+// sustainFault keeps a fault that has just taken effect for a random time, and notes that span as certain.
+func (i *injector) sustainFault(ctx context.Context, current *injection, minDuration, maxDuration time.Duration) {
 	current.From = i.history.Now()
 	workload.Sleep(ctx, chooseDuration(current.random, minDuration, maxDuration))
 	current.Until = i.history.Now()
@@ -301,7 +301,7 @@ func (i *injector) failNodes(ctx context.Context, current *injection, kind local
 // failNodesFor is failNodes for a random time.
 func (i *injector) failNodesFor(ctx context.Context, current *injection, kind localcluster.FaultKind, nodes localcluster.Group, minDuration, maxDuration time.Duration) error {
 	return i.failNodes(ctx, current, kind, nodes, func() error {
-		i.holdFault(ctx, current, minDuration, maxDuration)
+		i.sustainFault(ctx, current, minDuration, maxDuration)
 		return nil
 	})
 }

@@ -77,7 +77,7 @@ func (i *injector) degradeMachine(ctx context.Context, current *injection, fault
 		duration = stallsDuration
 	}
 	return i.failNodes(ctx, current, fault.kind, machine, func() error {
-		i.holdFault(context.WithoutCancel(ctx), current, duration, duration)
+		i.sustainFault(context.WithoutCancel(ctx), current, duration, duration)
 		waitContext, cancel := i.newHealContext(ctx)
 		defer cancel()
 		err := waitUntil(waitContext, fmt.Sprintf("the status lists node %s as %s", nodeName, fault.reason), func() bool {

@@ -45,7 +45,7 @@ func (i *injector) startStrayMachines(ctx context.Context, current *injection) e
 	}
 	defer startTask(context.WithoutCancel(ctx), func(ctx context.Context) { i.workload.CallNodes(ctx, strays, tiles[:]) })()
 	if current.random.IntN(2) == 0 {
-		i.holdFault(ctx, current, minFailoverDuration, maxFailoverDuration)
+		i.sustainFault(ctx, current, minFailoverDuration, maxFailoverDuration)
 		return nil
 	}
 	return i.replaceDirectories(ctx, current, func(machine localcluster.Group) error {
@@ -106,7 +106,7 @@ func (i *injector) startOnForeignDirectories(ctx context.Context, current *injec
 		if err := i.startNodes(ctx, machine, false); err != nil {
 			i.options.Logger.Info("a node refused the directory of another cluster", "error", err)
 		}
-		i.holdFault(ctx, current, minFailoverDuration, maxFailoverDuration)
+		i.sustainFault(ctx, current, minFailoverDuration, maxFailoverDuration)
 		return machine.Wipe()
 	})
 }

@@ -74,14 +74,14 @@ func (i *injector) applyCutsFor(ctx context.Context, current *injection, cuts []
 	if current.random.Float64() < longCutShare {
 		minDuration = longCutDuration
 	}
-	i.holdFault(ctx, current, minDuration, max(minDuration, maxCutDuration))
+	i.sustainFault(ctx, current, minDuration, max(minDuration, maxCutDuration))
 }
 
 func (i *injector) degradeNetwork(ctx context.Context, current *injection) error {
 	current.Lossy = true
 	i.cluster.Network().SetConditions(severeConditions)
 	defer i.cluster.Network().SetConditions(i.baseConditions)
-	i.holdFault(ctx, current, time.Second, maxCutDuration)
+	i.sustainFault(ctx, current, time.Second, maxCutDuration)
 	return nil
 }
 
@@ -98,7 +98,7 @@ func (i *injector) endWritesInPartition(ctx context.Context, stopWriters func())
 	}
 	i.injectOrReport(ctx, newRandom(i.options.Seed, streamLastPartition), faultType{name: "partition", inject: func(i *injector, ctx context.Context, current *injection) error {
 		defer i.applyCuts(current, addReverseCut(i.splitNodes(current, 0)))()
-		i.holdFault(ctx, current, unreadPartitionDuration, unreadPartitionDuration)
+		i.sustainFault(ctx, current, unreadPartitionDuration, unreadPartitionDuration)
 		stopWriters()
 		current.Until = i.history.Now()
 		return nil

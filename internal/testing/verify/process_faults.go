@@ -85,7 +85,7 @@ func (i *injector) crashNodes(ctx context.Context, current *injection, nodes loc
 			return err
 		}
 	}
-	i.holdFault(ctx, current, minDuration, maxDuration)
+	i.sustainFault(ctx, current, minDuration, maxDuration)
 	var flags []string
 	if current.random.IntN(2) == 0 {
 		// The flag must change nothing once a node has started, even if it has since lost its disk.

@@ -34,7 +34,7 @@ func (r *run) loseDisk() {
 	r.awaitRedundancy()
 	r.scheduleStart(machine.Nodes...)
 	// The recovery then has to do without a node or without some messages.
-	pick(r.random, r.crashNode, r.holdMessages, func() {}, func() {})()
+	pick(r.random, r.crashNode, r.interceptMessages, func() {}, func() {})()
 }
 
 // trustLocalDisk restarts a node with the operator's true declaration that its disk is current, while a
@@ -72,7 +72,7 @@ func (r *run) excludeMachine() {
 			r.applyFilter(&filter{to: r.pickNode(), messageType: wire.TypeAppend, minSize: minHeaderBytes})
 		}
 		for range r.random.IntN(2) {
-			r.holdMessages()
+			r.interceptMessages()
 		}
 		for _, n := range excluded.Nodes {
 			n.Start()

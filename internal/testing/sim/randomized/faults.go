@@ -14,7 +14,7 @@ func (r *run) drawFaults() []func() {
 	all := []func(){
 		r.crashNode, r.crashNode, r.restartNode, r.crashDuringDiskOperation, r.losePower, r.loseAllPower, r.pauseNode,
 		r.isolateMachine, r.blockLinks, r.degradeNetwork, r.jumpClock,
-		r.holdMessages, r.holdMessages, r.holdMessages, r.replayMessages, r.armTrigger, r.armTrigger,
+		r.interceptMessages, r.interceptMessages, r.interceptMessages, r.replayMessages, r.armTrigger, r.armTrigger,
 		r.failDisk, r.fillDisk, r.stallDisk, r.loseDisk, r.loseDisk, r.loseDisk, r.changeTopology, r.changeTopology, r.trustLocalDisk,
 		r.deposeOwner, r.deposeOwner, r.deposeOwner, r.failBorder, r.failBorder, r.forceConcurrentElections, r.partitionMachines,
 		r.leaveNode, r.leaveMachine, r.loseMachine, r.changeClockRate, r.suspendMachine, r.degradeMachine, r.degradeMachine,

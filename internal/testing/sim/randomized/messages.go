@@ -34,8 +34,8 @@ type filter struct {
 	from, to    *sim.Node
 	messageType wire.MessageType
 	// minSize lets heartbeats and other messages without data pass.
-	minSize int
-	held    []*sim.Packet
+	minSize     int
+	intercepted []*sim.Packet
 }
 
 func (r *run) drawMessageType() wire.MessageType {
@@ -75,14 +75,14 @@ func (r *run) intercept(packet *sim.Packet) bool {
 	for _, f := range r.filters {
 		if f.messageType == messageType && len(packet.Payload) >= f.minSize &&
 			(f.from == nil || f.from == packet.From) && (f.to == nil || f.to == packet.To) {
-			f.held = r.keepSample(f.held, packet)
+			f.intercepted = r.keepSample(f.intercepted, packet)
 			return true
 		}
 	}
 	return false
 }
 
-func (r *run) holdMessages() {
+func (r *run) interceptMessages() {
 	f := &filter{messageType: r.drawMessageType(), minSize: pick(r.random, 0, 0, minHeaderBytes, 2*minHeaderBytes)}
 	f.from, f.to = pick(r.random, nil, r.pickNode()), pick(r.random, nil, r.pickNode(), r.pickVictim())
 	r.applyFilter(f)
@@ -94,7 +94,7 @@ func (r *run) applyFilter(f *filter) {
 	r.scheduleWhileActive(max(r.drawFaultDuration(), r.drawFaultDuration()), func() {
 		r.cluster.Tracef("network", "releases messages of type %d from %v to %v", f.messageType, f.from, f.to)
 		r.filters = slices.DeleteFunc(r.filters, func(other *filter) bool { return other == f })
-		r.deliverSome(f.held)
+		r.deliverSome(f.intercepted)
 	})
 }
 

@@ -47,7 +47,7 @@ func startLineFile(t *testing.T, file *topology.File, minSnapshotBytes int) line
 		config.DisableShortcuts, config.MinSnapshotBytes = true, minSnapshotBytes
 	})
 	// Without hints, a cell has one path to each tile.
-	hold[wire.Broadcast](s, nil, nil)
+	intercept[wire.Broadcast](s, nil, nil)
 	s.startAll()
 	return newLine(s)
 }
@@ -93,7 +93,7 @@ func (s line) agreeOnLearnedWrite() *promise.Write {
 	learned := s.commit(s.third, lineKey)
 	s.awaitWrite(s.c, learned)
 	s.requireAgreed(s.beginRead(s.c, time.Second), learned)
-	hold[wire.Exchange](s.scenario, s.third, nil)
+	intercept[wire.Exchange](s.scenario, s.third, nil)
 	return learned
 }
 
@@ -123,9 +123,9 @@ func TestFailoverOfBothSidesKeepsCellOfThirdTile(t *testing.T) {
 // The reply commits at the reader only after the neighbour has restarted on an empty disk.
 func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
-	replies := hold[wire.Exchange](s.scenario, s.f, s.c)
+	replies := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	s.awaitWrite(s.f, s.commit(s.third, lineKey))
-	hold[wire.Exchange](s.scenario, s.third, nil)
+	intercept[wire.Exchange](s.scenario, s.third, nil)
 	read := s.beginRead(s.c, 2*time.Second)
 	s.RunFor(50 * time.Millisecond)
 	s.remove(replies)
@@ -135,7 +135,7 @@ func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s.RunFor(5 * time.Millisecond)
 
 	s.f.Machine.Wipe()
-	hold[wire.Exchange](s.scenario, s.f, s.c)
+	intercept[wire.Exchange](s.scenario, s.f, s.c)
 	s.restart(s.f)
 	s.require(s.readCell(s.c, lineKey) == "" && !read.IsDone, "c to be still committing the reply")
 	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the round with the old tenure of f not to count")
@@ -154,7 +154,7 @@ func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s.RunFor(5 * time.Millisecond)
 
 	s.f.Crash()
-	hold[wire.Exchange](s.scenario, s.f, s.c)
+	intercept[wire.Exchange](s.scenario, s.f, s.c)
 	s.restart(s.f)
 	s.RunFor(50 * time.Millisecond)
 	s.require(s.readCell(s.c, lineKey) == "", "c to be still committing the push")
@@ -175,7 +175,7 @@ func TestReplyForEarlierTenureIsIgnored(t *testing.T) {
 		s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "agreement on the empty overlap")
 	}
 	s.remove(oldReplies)
-	hold[wire.Exchange](s.scenario, s.c, s.f)
+	intercept[wire.Exchange](s.scenario, s.c, s.f)
 	s.commit(s.c, lineKey)
 	s.f.Machine.Wipe()
 	s.restart(s.f)
@@ -190,11 +190,11 @@ func TestReplyForEarlierTenureIsIgnored(t *testing.T) {
 func TestReadDoesNotShareEarlierRound(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	s.RunFor(time.Second)
-	reply := hold[wire.Exchange](s.scenario, s.c, s.f)
+	reply := intercept[wire.Exchange](s.scenario, s.c, s.f)
 	first := s.beginRead(s.f, time.Second)
 	s.waitUntil("the reply to the first round", reply.hasMatched)
 	s.remove(reply)
-	later := hold[wire.Exchange](s.scenario, nil, nil)
+	later := intercept[wire.Exchange](s.scenario, nil, nil)
 	written := s.commit(s.c, lineKey)
 	second := s.beginRead(s.f, time.Second)
 
@@ -208,7 +208,7 @@ func TestReadDoesNotShareEarlierRound(t *testing.T) {
 // After a restart neither side knows what the other lacks, so only the digests show the difference.
 func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
-	gossip := hold[wire.Exchange](s.scenario, s.f, s.c)
+	gossip := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	written := s.commit(s.f, lineKey)
 	s.f.Crash()
 	s.remove(gossip)
@@ -222,7 +222,7 @@ func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
 
 func TestNewOwnerSendsRecentWriteWithoutSearch(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
-	gossip := hold[wire.Exchange](s.scenario, s.f, s.c)
+	gossip := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	written := s.commit(s.f, lineKey)
 	s.f.Crash()
 	s.remove(gossip)
@@ -270,11 +270,11 @@ func TestCoordinatorSkipsVersionWhenParticipantChanges(t *testing.T) {
 		digests[m.Version] = m.Digest
 		return m.Version%2 == 1
 	})
-	lost := hold[wire.Exchange](s.scenario, nil, s.c)
+	lost := intercept[wire.Exchange](s.scenario, nil, s.c)
 	s.commit(s.f, borderKey)
 	s.waitUntil("f to propose a version", proposals.hasMatched)
 	s.f.Crash()
-	unanswered := hold[wire.Exchange](s.scenario, s.c, nil)
+	unanswered := intercept[wire.Exchange](s.scenario, s.c, nil)
 	s.electFor("f", s.b1)
 	written := s.commit(s.f, borderKey)
 	s.remove(lost, unanswered)

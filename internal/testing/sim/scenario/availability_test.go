@@ -118,18 +118,18 @@ func TestInboundCutOfBusyOwnerFailsOverInTime(t *testing.T) {
 func TestDelayedAppendOfDeadProcessDoesNotPreventElection(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		s := startReplicaSet(t)
-		appends := hold(s.scenario, s.a, nil, hasData)
+		appends := intercept(s.scenario, s.a, nil, hasData)
 		s.submitAt(s.a)
 		s.RunFor(50 * time.Millisecond)
 		s.a.Crash()
-		queries := hold[wire.Query](s.scenario, nil, nil)
+		queries := intercept[wire.Query](s.scenario, nil, nil)
 		if restarts {
 			s.a.Start()
 		}
 		s.RunFor(time.Second)
 		s.deliver(appends)
 		s.remove(appends, queries)
-		hold[wire.Query](s.scenario, s.a, nil)
+		intercept[wire.Query](s.scenario, s.a, nil)
 		s.requireWrite(2*time.Second, s.a)
 	}
 }
@@ -203,12 +203,12 @@ func TestCandidateThatFailsAfterItsFenceDoesNotBlockElection(t *testing.T) {
 // The successor needs records that only the previous owner has, and that fails during the fetch.
 func TestElectionRestartsWhenItsSourceFails(t *testing.T) {
 	s := startReplicaSet(t)
-	appends := hold(s.scenario, s.a, nil, hasData)
+	appends := intercept(s.scenario, s.a, nil, hasData)
 	s.submitAt(s.a)
 	s.RunFor(10 * time.Millisecond)
-	fetches := hold[wire.Fetch](s.scenario, nil, s.a)
+	fetches := intercept[wire.Fetch](s.scenario, nil, s.a)
 	// The answers of b and c alone would be a quorum.
-	fromB, fromC := hold(s.scenario, s.b, s.c, isFenced), hold(s.scenario, s.c, s.b, isFenced)
+	fromB, fromC := intercept(s.scenario, s.b, s.c, isFenced), intercept(s.scenario, s.c, s.b, isFenced)
 	s.a.Leave(nil)
 	s.waitUntil("a fetch from a", fetches.hasMatched)
 	s.a.Crash()

@@ -28,7 +28,7 @@ func (s line) failAfterSnapshot(n *sim.Node, fail func(*sim.Machine)) {
 	}
 	s.require(end > 0 && trimmed.hasMatched(), "a snapshot to replace the earlier records")
 	s.startAll()
-	hold[wire.Exchange](s.scenario, nil, n)
+	intercept[wire.Exchange](s.scenario, nil, n)
 	fail(n.Machine)
 	s.restart(n)
 }
@@ -52,7 +52,7 @@ func TestSnapshotKeepsSupersededWrite(t *testing.T) {
 func TestSnapshotKeepsContextOfEarlierDeltas(t *testing.T) {
 	s := startLine(t, "m-f", 1)
 	s.awaitWrite(s.f, s.commit(s.c, lineKey))
-	hold(s.scenario, s.f, nil, hasCells)
+	intercept(s.scenario, s.f, nil, hasCells)
 	s.commit(s.f, lineKey)
 	last := s.commit(s.f, lineKey)
 	s.require(len(last.Supersedes) == 1, "the last delta to name only its direct predecessor")
@@ -72,7 +72,7 @@ func TestSnapshotKeepsContextOfEarlierDeltas(t *testing.T) {
 func TestOwnWriteThatLosesMergeIsListed(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
 	key := promise.Key{Strip: "line", Field: "peak", Name: "k"}
-	hold[wire.Exchange](s.scenario, nil, nil)
+	intercept[wire.Exchange](s.scenario, nil, nil)
 	lower, higher := s.commit(s.f, key), s.commit(s.c, key)
 	s.requireConvergence()
 	s.requireLive(s.f, key, lower, higher)

@@ -38,7 +38,7 @@ func startWithRepairDelay(t *testing.T, delay time.Duration) replicaSet {
 
 func TestLateAcknowledgementDoesNotHideASilentReplica(t *testing.T) {
 	s := startWithRepairDelay(t, settleTime)
-	late := hold[wire.AppendAck](s.scenario, s.c, s.a)
+	late := intercept[wire.AppendAck](s.scenario, s.c, s.a)
 	s.commit(s.a, privateKey)
 	s.waitUntil("c to acknowledge", late.hasMatched)
 	s.RunFor(500 * time.Millisecond)
@@ -69,7 +69,7 @@ func TestDeclarationOutlastsAChangeOfPlacement(t *testing.T) {
 	s.a.Machine.IsDisabled = true
 	s.a.Machine.Wipe()
 	s.c.Start()
-	rivals := hold[wire.Query](s.scenario, nil, nil)
+	rivals := intercept[wire.Query](s.scenario, nil, nil)
 	declareLost(s.a, s.Nodes...)
 	s.awaitReplacement(s.c)
 	s.RunFor(time.Second)
@@ -85,11 +85,11 @@ func TestAbandonedCopyIsDropped(t *testing.T) {
 	// An epoch that begins with a record is installed only together with that.
 	s.c.Crash()
 	s.startAll()
-	hold(s.scenario, nil, d, hasData)
+	intercept(s.scenario, nil, d, hasData)
 	move := s.beginMove(d)
 	s.waitUntil("d to begin its copy", func() bool { return len(d.StateMachine().InspectReplicas()) > 0 })
 	move.Cancel()
-	hold[wire.AppendAck](s.scenario, d, nil)
+	intercept[wire.AppendAck](s.scenario, d, nil)
 	s.awaitReplacement(d)
 	s.waitUntil("d to drop its copy", func() bool { return len(d.StateMachine().InspectReplicas()) == 0 })
 }

@@ -357,8 +357,8 @@ func TestOneFailureDoesNotStopTheCreation(t *testing.T) {
 func TestRestartedReplicaDoesNotProveThatALogIsNew(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"))
 	a, b, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("c")
-	hold[wire.Report](s.scenario, nil, nil)
-	appends, queries := hold[wire.Append](s.scenario, a, c), observe[wire.CreationQuery](s.scenario, nil, b)
+	intercept[wire.Report](s.scenario, nil, nil)
+	appends, queries := intercept[wire.Append](s.scenario, a, c), observe[wire.CreationQuery](s.scenario, nil, b)
 	s.StartAll()
 	s.awaitOwner(a, "first")
 	s.writeValue(firstTilePath, cell.NewText("kept"))
@@ -377,7 +377,7 @@ func TestRestartedReplicaDoesNotProveThatALogIsNew(t *testing.T) {
 func TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"))
 	a, b, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("c")
-	withheld, appends := s.withholdState(c), hold[wire.Append](s.scenario, a, b)
+	withheld, appends := s.withholdState(c), intercept[wire.Append](s.scenario, a, b)
 	s.StartAll()
 	s.waitUntil("a to store an epoch", appends.hasMatched)
 	s.isolate(a)
@@ -396,7 +396,7 @@ func TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog(t *testing.T) {
 // The image of a has no log, and a revision in which the tile is new. The wiped b and c fetch that revision from it.
 func TestImageOfTheFirstRevisionCreatesNoSecondLog(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"))
-	a, former, queries := s.GetNode("a"), s.listNodes("abc"), hold[wire.Query](s.scenario, nil, nil)
+	a, former, queries := s.GetNode("a"), s.listNodes("abc"), intercept[wire.Query](s.scenario, nil, nil)
 	s.startAndSettle("abcdefxyz")
 	image := a.Machine.TakeImage()
 	s.remove(queries)
@@ -440,7 +440,7 @@ func TestEmptyNodesDoNotReviveTheClusterOfAForeignDirectory(t *testing.T) {
 // Every process restarts before a log exists, so none is a founder.
 func TestDeclarationLetsTwoReplicasCreateTheLogs(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
-	queries := s.holdAllQueries(nil)
+	queries := s.interceptAllQueries(nil)
 	s.startAndSettle("abc")
 	s.cutAllPower()
 	s.remove(queries)
@@ -454,9 +454,9 @@ func TestDeclarationLetsTwoReplicasCreateTheLogs(t *testing.T) {
 	s.requireOneCluster()
 }
 
-// holdAllQueries includes those for the cluster state's log. to may be nil.
-func (s uncheckedScenario) holdAllQueries(to *sim.Node) *rule {
-	r := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {
+// interceptAllQueries includes those for the cluster state's log. to may be nil.
+func (s uncheckedScenario) interceptAllQueries(to *sim.Node) *rule {
+	r := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
 		return packet.MessageType() == wire.TypeQuery && (to == nil || packet.To == to)
 	}}
 	s.rules = append(s.rules, r)
@@ -466,7 +466,7 @@ func (s uncheckedScenario) holdAllQueries(to *sim.Node) *rule {
 // The first epoch lists no disk of b, which therefore looks as wiped as c.
 func TestWipeAfterCreationByTwoFoundersLeavesAController(t *testing.T) {
 	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
-	queries := s.holdAllQueries(s.GetNode("b"))
+	queries := s.interceptAllQueries(s.GetNode("b"))
 	s.StartAll()
 	s.RunFor(3 * settleTime)
 	s.requireOneCluster()

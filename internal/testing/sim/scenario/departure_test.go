@@ -39,7 +39,7 @@ func TestRemovedTilesLeaveTheirWrites(t *testing.T) {
 	s := startUnchecked(t, makeLineOfTiles(1, 4, 4), 1)
 	s.writeValue("t1/line/note/signal", cell.NewText("green"))
 	s.RunFor(settleTime)
-	exchanges, broadcasts := hold(s.scenario, s.GetNode("j"), nil, hasCells), hold[wire.Broadcast](s.scenario, nil, nil)
+	exchanges, broadcasts := intercept(s.scenario, s.GetNode("j"), nil, hasCells), intercept[wire.Broadcast](s.scenario, nil, nil)
 	s.writeValue("t4/line/note/signal", cell.NewText("red"))
 	removal := s.beginApply(makeLineOfTiles(2, 2, 2))
 	s.RunFor(time.Minute)
@@ -59,11 +59,11 @@ func TestRemovedTilesLeaveTheirWrites(t *testing.T) {
 func TestRemovalWaitsForTheWholeBacklog(t *testing.T) {
 	const keyCount = 100
 	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
-	hold[wire.Broadcast](s.scenario, nil, nil)
-	exchanges := hold(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool {
+	intercept[wire.Broadcast](s.scenario, nil, nil)
+	exchanges := intercept(s.scenario, s.GetNode("g"), nil, func(m *wire.Exchange) bool {
 		return !m.IsPartial || !slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
 	})
-	fragments := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {
+	fragments := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
 		return packet.MessageType() == wire.TypeFragment && packet.From == s.GetNode("g") && packet.To == s.GetNode("d")
 	}}
 	s.rules = append(s.rules, fragments)
@@ -181,7 +181,7 @@ func TestWriteOfEarlierMembershipDoesNotEraseNewWrite(t *testing.T) {
 	s.writeValue("t3/line/peak/k", cell.NewInteger(1))
 	s.GetNode("g").Machine.SetWallClock(0, false)
 	s.applyFile(makeLineOfTiles(2, 3, 2))
-	delayed := hold(s.scenario, nil, nil, hasCells)
+	delayed := intercept(s.scenario, nil, nil, hasCells)
 	s.applyFile(makeLineOfTiles(3, 3, 3))
 	s.writeValue("t3/line/peak/k", cell.NewInteger(2))
 	s.remove(delayed)
@@ -199,7 +199,7 @@ func TestTileThatJoinsAgainLoadsNoOldCell(t *testing.T) {
 	s.writeValue("t1/line/note/k", cell.Deleted)
 	s.RunFor(time.Minute)
 	s.applyFile(makeLineOfTiles(3, 3, 3))
-	hold[wire.Exchange](s.scenario, nil, nil)
+	intercept[wire.Exchange](s.scenario, nil, nil)
 	s.Network.Heal()
 	s.RunFor(5 * settleTime)
 	s.requireShownValue("t3/line/note/k", "absent")

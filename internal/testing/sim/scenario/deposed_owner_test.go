@@ -13,10 +13,10 @@ import (
 
 // concealSuccessor keeps from n every message that would show it a later owner of its tile.
 func (s *scenario) concealSuccessor(n *sim.Node) {
-	hold[wire.Answer](s, nil, n)
-	hold[wire.Append](s, nil, n)
-	hold[wire.Query](s, nil, n)
-	hold(s, nil, n, func(m *wire.Owner) bool { return m.Tile == topology.NewTileID(n.Name) })
+	intercept[wire.Answer](s, nil, n)
+	intercept[wire.Append](s, nil, n)
+	intercept[wire.Query](s, nil, n)
+	intercept(s, nil, n, func(m *wire.Owner) bool { return m.Tile == topology.NewTileID(n.Name) })
 }
 
 // The backups answer the probes of a, but their replies count that they have stopped following a tile of a.
@@ -54,8 +54,8 @@ func TestDeposedOwnerGivesNoDefinitiveAnswer(t *testing.T) {
 func (s line) deposeF() {
 	s.t.Helper()
 	s.concealSuccessor(s.f)
-	hold[wire.Owner](s.scenario, nil, s.c)
-	hold[wire.Exchange](s.scenario, s.b1, s.c)
+	intercept[wire.Owner](s.scenario, nil, s.c)
+	intercept[wire.Exchange](s.scenario, s.b1, s.c)
 	backups := []*sim.Node{s.b1, s.b2}
 	s.Network.Block(backups, []*sim.Node{s.f})
 	s.Network.Block([]*sim.Node{s.f}, backups)
@@ -76,7 +76,7 @@ func TestReadIsNotAgreedWithDeposedNeighbour(t *testing.T) {
 	s.openBorder()
 	s.deposeF()
 	s.commit(s.f, lineKey)
-	hold[wire.Exchange](s.scenario, s.third, nil)
+	intercept[wire.Exchange](s.scenario, s.third, nil)
 	replies := observe[wire.Exchange](s.scenario, s.f, s.c)
 	read := s.beginRead(s.c, 500*time.Millisecond)
 	s.RunFor(100 * time.Millisecond)
@@ -169,12 +169,12 @@ func TestWatchWithinOneNodeNeedsBothLeases(t *testing.T) {
 	s := startLineOnOneNode(t)
 	log := s.watchAt(s.c, "c")
 	tileF := topology.NewTileID("f")
-	hold[wire.Owner](s.scenario, nil, s.c)
-	hold[wire.Exchange](s.scenario, nil, s.c)
-	hold[wire.Answer](s.scenario, nil, s.c)
-	hold[wire.Query](s.scenario, nil, s.c)
-	hold[wire.Append](s.scenario, nil, s.c)
-	hold(s.scenario, s.c, nil, func(m *wire.Append) bool { return m.Tile == tileF })
+	intercept[wire.Owner](s.scenario, nil, s.c)
+	intercept[wire.Exchange](s.scenario, nil, s.c)
+	intercept[wire.Answer](s.scenario, nil, s.c)
+	intercept[wire.Query](s.scenario, nil, s.c)
+	intercept[wire.Append](s.scenario, nil, s.c)
+	intercept(s.scenario, s.c, nil, func(m *wire.Append) bool { return m.Tile == tileF })
 	s.reserveElection("c", s.c)
 	s.isolate(s.c)
 	s.electFor("f", s.b1)
@@ -214,7 +214,7 @@ func TestSuccessorWaitsUntilExtendedLeaseHasEnded(t *testing.T) {
 func (s replicaSet) requireSuccessorAwaitsLease(minLease time.Duration) {
 	s.reserveElection(soleTile, s.b)
 	s.isolate(s.a)
-	fence := hold(s.scenario, s.b, s.c, isFence)
+	fence := intercept(s.scenario, s.b, s.c, isFence)
 	s.waitUntil("b to request a fence", fence.hasMatched)
 	s.b.Pause()
 	s.remove(fence)
@@ -259,9 +259,9 @@ func TestDeposedOwnerDoesNotPairWithNeighboursSuccessor(t *testing.T) {
 	s.concealSuccessor(s.c)
 	s.concealSuccessor(s.f)
 	// b2 is a replica of c too, so it learns of the new c at once. The new f must first come to know the old c.
-	hold(s.scenario, s.b1, s.b2, func(m *wire.Append) bool { return m.IsCommitted && m.Tile == topology.NewTileID("c") })
-	hold[wire.Owner](s.scenario, s.b1, s.b2)
-	hold[wire.Exchange](s.scenario, s.b1, s.b2)
+	intercept(s.scenario, s.b1, s.b2, func(m *wire.Append) bool { return m.IsCommitted && m.Tile == topology.NewTileID("c") })
+	intercept[wire.Owner](s.scenario, s.b1, s.b2)
+	intercept[wire.Exchange](s.scenario, s.b1, s.b2)
 	s.awaitOwners("c", "f")
 	s.Network.Heal()
 	toNewF, toNewC := observe[wire.Exchange](s.scenario, s.c, s.b2), observe[wire.Exchange](s.scenario, s.f, s.b1)

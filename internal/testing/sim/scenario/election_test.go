@@ -44,7 +44,7 @@ func TestUnverifiedVoterDoesNotConfirmRead(t *testing.T) {
 // Only a and b have the write, so a wiped a and c must wait for b although they are a majority.
 func TestUnverifiedMajorityDoesNotElect(t *testing.T) {
 	s := startReplicaSet(t)
-	records := hold(s.scenario, s.a, s.c, hasData)
+	records := intercept(s.scenario, s.a, s.c, hasData)
 	committed := s.commit(s.a, privateKey)
 	s.a.Machine.Wipe()
 	s.b.Crash()
@@ -61,7 +61,7 @@ func TestLaggingCandidateAdoptsGreatestLog(t *testing.T) {
 	s := startReplicaSet(t)
 	s.commit(s.a, privateKey)
 	s.startAll()
-	hold(s.scenario, s.a, s.c, hasData)
+	intercept(s.scenario, s.a, s.c, hasData)
 	committed := s.commit(s.a, privateKey)
 	s.a.Crash()
 	fetches := observe[wire.Fetch](s.scenario, s.c, s.b)
@@ -79,7 +79,7 @@ func (s replicaSet) beginElectionOfC() (rivals *rule) {
 	s.elect(s.b)
 	s.a.Start()
 	resignation := observe(s.scenario, s.b, s.c, func(m *wire.Query) bool { return m.Resignation.Number != 0 })
-	answers := hold(s.scenario, nil, s.b, func(*wire.Answer) bool { return resignation.hasMatched() })
+	answers := intercept(s.scenario, nil, s.b, func(*wire.Answer) bool { return resignation.hasMatched() })
 	s.waitUntil("b to resign", resignation.hasMatched)
 	rivals = s.reserveElection(soleTile, s.c)
 	s.RunFor(10 * time.Millisecond)
@@ -101,7 +101,7 @@ func (s replicaSet) overtakeC(rules ...*rule) *promise.Write {
 func TestAnswerOfProcessThatStartedDuringElectionIsIgnored(t *testing.T) {
 	s := startPlacement(t, "abcxyz")
 	rivals := s.beginElectionOfC()
-	fence, answer := hold(s.scenario, s.c, s.a, isFence), hold(s.scenario, s.b, s.c, isFenced)
+	fence, answer := intercept(s.scenario, s.c, s.a, isFence), intercept(s.scenario, s.b, s.c, isFenced)
 	s.waitUntil("c to fence b", func() bool { return fence.hasMatched() && answer.hasMatched() })
 	number := s.disks[s.c].fence.Number
 	committed := s.overtakeC(rivals, fence, answer)
@@ -125,7 +125,7 @@ func TestAnswerOfProcessThatStartedDuringElectionIsIgnored(t *testing.T) {
 func TestFenceRefusesEqualNumberOfOtherCandidate(t *testing.T) {
 	s := startReplicaSet(t)
 	rivals := s.beginElectionOfC()
-	toA, toB := hold(s.scenario, s.c, s.a, isFence), hold(s.scenario, s.c, s.b, isFence)
+	toA, toB := intercept(s.scenario, s.c, s.a, isFence), intercept(s.scenario, s.c, s.b, isFence)
 	s.waitUntil("c to fence itself", toA.hasMatched)
 	committed := s.overtakeC(rivals, toA, toB)
 	number := s.disks[s.b].Epoch.Number
@@ -157,10 +157,10 @@ func TestAbortKeepsTheEpochNumber(t *testing.T) {
 // c follows the abort's epoch but lacks its log, and b never hears of it, so b revives the aborted write.
 func TestReadWaitsUntilAbortHasCommitted(t *testing.T) {
 	s := startReplicaSet(t)
-	records := hold(s.scenario, s.a, s.c, hasData)
+	records := intercept(s.scenario, s.a, s.c, hasData)
 	s.commit(s.a, promise.Key{Strip: soleTile, Field: "note", Name: "prefix"})
-	hold[wire.AppendAck](s.scenario, s.b, s.a)
-	hold(s.scenario, s.a, s.b, followsAbort)
+	intercept[wire.AppendAck](s.scenario, s.b, s.a)
+	intercept(s.scenario, s.a, s.b, followsAbort)
 	staged := observe(s.scenario, s.c, s.a, func(m *wire.AppendAck) bool { return m.Epoch.AbortCount > 0 && !m.IsInstalled })
 	s.requireOutcome(s.submitAt(s.a), promise.OutcomeAborted)
 	s.waitUntil("c to follow the abort without its log", staged.hasMatched)
@@ -180,8 +180,8 @@ func TestCandidateMustBeVoterOfGreatestLog(t *testing.T) {
 	committed := s.commit(s.a, privateKey)
 	s.a.Crash()
 	s.b.Crash()
-	hold[wire.Query](s.scenario, s.a, nil)
-	hold[wire.Query](s.scenario, s.b, nil)
+	intercept[wire.Query](s.scenario, s.a, nil)
+	intercept[wire.Query](s.scenario, s.b, nil)
 	answers, fences := observe[wire.Answer](s.scenario, nil, s.c), observe(s.scenario, s.c, nil, isFence)
 	s.requireNoOwner(s.a, s.b, s.c)
 	s.require(answers.hasMatched() && !fences.hasMatched(), "c to get answers and to fence nobody")
@@ -191,13 +191,13 @@ func TestCandidateMustBeVoterOfGreatestLog(t *testing.T) {
 // c has won and fetches the log when a higher fence of a reaches it.
 func TestCandidateStopsWhenItsOwnFenceRises(t *testing.T) {
 	s := startReplicaSet(t)
-	records := hold(s.scenario, s.a, s.c, hasData)
+	records := intercept(s.scenario, s.a, s.c, hasData)
 	committed := s.commit(s.a, privateKey)
 	delayedFence := s.delayHighFence()
 	s.a.Crash()
 	s.remove(records)
 	s.reserveElection(soleTile, s.c)
-	fetched := hold[wire.Fragment](s.scenario, s.b, s.c)
+	fetched := intercept[wire.Fragment](s.scenario, s.b, s.c)
 	s.waitUntil("c to win and to fetch", fetched.hasMatched)
 	number := s.disks[s.c].fence.Number
 
@@ -213,7 +213,7 @@ func TestFenceCountsOnlyOnceDurable(t *testing.T) {
 	s := startReplicaSet(t)
 	committed := s.commit(s.a, privateKey)
 	s.a.Crash()
-	hold[wire.Query](s.scenario, s.c, nil)
+	intercept[wire.Query](s.scenario, s.c, nil)
 	queries, fences := observe(s.scenario, s.b, s.c, func(m *wire.Query) bool { return !isFence(m) }), observe(s.scenario, s.b, s.c, isFence)
 	s.waitUntil("b to request a fence", fences.hasMatched)
 	s.c.StallDisk(500 * time.Millisecond)
@@ -242,7 +242,7 @@ func TestSuspicionOfOneBackupReachesTheOther(t *testing.T) {
 	s.a.Machine.LosePower()
 	s.RunFor(20 * time.Millisecond)
 	lostAt := s.Now()
-	suspicion := hold[wire.Owner](s.scenario, s.b, s.c)
+	suspicion := intercept[wire.Owner](s.scenario, s.b, s.c)
 	s.b.Submit(func(machine *node.Node) { machine.SuspectOwner(s.b.Local.RoutesByTile[soleTile]) })
 	s.RunFor(20 * time.Millisecond)
 	s.remove(suspicion)

@@ -14,7 +14,7 @@ import (
 // beginStalledMove places depot on target, which gets no append until the rule is removed. It returns the backup that stays.
 func (s uncheckedScenario) beginStalledMove(target *sim.Node) (remaining *sim.Node, appends *rule) {
 	s.t.Helper()
-	appends, move := hold[wire.Append](s.scenario, nil, target), s.beginTileMove("depot", target.Name)
+	appends, move := intercept[wire.Append](s.scenario, nil, target), s.beginTileMove("depot", target.Name)
 	s.waitUntil("a placement on "+target.Name, func() bool { return slices.Contains(s.ListReplicas("depot"), target) })
 	move.Cancel()
 	return slices.DeleteFunc(s.ListReplicas("depot"), func(n *sim.Node) bool { return n == target || n == s.GetOwner("depot") })[0], appends

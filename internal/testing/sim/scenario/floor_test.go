@@ -62,7 +62,7 @@ func TestFloorCheckNeedsACurrentRead(t *testing.T) {
 			s.isolate(s.a, s.b, z)
 			s.RunFor(10 * time.Millisecond)
 			query := observe[wire.Floor](s.scenario, s.a, z)
-			query.isHolding = isReplayed
+			query.isIntercepting = isReplayed
 			s.StartAll()
 			if s.waitUntil("a to ask for the floor", query.hasMatched); isReplayed {
 				s.deliver(earlierAnswer)
@@ -77,7 +77,7 @@ func TestFloorCheckNeedsACurrentRead(t *testing.T) {
 func TestFloorIsAnEpochWithTheRevisionOfTheRemoval(t *testing.T) {
 	s := startWithRepairDelay(t, 2*settleTime)
 	s.excludeC()
-	elections := hold[wire.Query](s.scenario, s.a, nil)
+	elections := intercept[wire.Query](s.scenario, s.a, nil)
 	s.awaitReplacement(s.c)
 	tile := s.a.Local.RoutesByTile[soleTile].ID
 	revision := s.State.Find(tile).RemovalRevision
@@ -154,7 +154,7 @@ func TestDeclarationCountsOnlyLaterAnswers(t *testing.T) {
 	}
 	s.reserveElection(soleTile, s.b)
 	s.requireNoOwner(s.b, s.c)
-	answers, fences := hold[wire.Answer](s.scenario, s.c, s.b), observe(s.scenario, s.b, nil, isFence)
+	answers, fences := intercept[wire.Answer](s.scenario, s.c, s.b), observe(s.scenario, s.b, nil, isFence)
 	declareLost(s.a, s.b)
 	s.RunFor(5 * time.Millisecond)
 	declareLost(s.a, s.c)

@@ -120,7 +120,7 @@ func (s *scenario) beginApply(file *topology.File) *sim.Operation {
 }
 
 // withholdState keeps every revision from n, until the rule is removed.
-func (s *scenario) withholdState(n *sim.Node) *rule { return hold[wire.StateRequest](s, n, nil) }
+func (s *scenario) withholdState(n *sim.Node) *rule { return intercept[wire.StateRequest](s, n, nil) }
 
 // isOwner reports whether n believes that it serves tile.
 func isOwner(n *sim.Node, tile string) bool {
@@ -153,7 +153,7 @@ func (s *scenario) start(n *sim.Node) {
 
 // reserveElection keeps all nodes but candidate from campaigning for tile, until the rule is removed.
 func (s *scenario) reserveElection(tile string, candidate *sim.Node) *rule {
-	r := &rule{isHolding: true, matches: func(packet *sim.Packet) bool {
+	r := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
 		query, isQuery := packet.DecodeMessage().(*wire.Query)
 		return isQuery && query.Tile == topology.NewTileID(tile) && packet.From != candidate
 	}}
@@ -193,9 +193,9 @@ func (s *scenario) isRedundant(n *sim.Node) bool {
 // rule matches single messages as they are sent.
 type rule struct {
 	matches func(*sim.Packet) bool
-	// isHolding keeps the matching messages out of the network.
-	isHolding bool
-	packets   []*sim.Packet
+	// isIntercepting keeps the matching messages out of the network.
+	isIntercepting bool
+	packets        []*sim.Packet
 }
 
 // observe records the messages of type M from one node to another that satisfy the conditions. A
@@ -215,10 +215,10 @@ func isOfStateLog(message any) bool {
 	return tile.IsValid() && tile.Uint() == uint64(topology.StateTile)
 }
 
-// hold is observe, but the messages arrive only if the test calls deliver.
-func hold[M any](s *scenario, from, to *sim.Node, conditions ...func(*M) bool) *rule {
+// intercept is observe, but the messages arrive only if the test calls deliver.
+func intercept[M any](s *scenario, from, to *sim.Node, conditions ...func(*M) bool) *rule {
 	r := observe(s, from, to, conditions...)
-	r.isHolding = true
+	r.isIntercepting = true
 	return r
 }
 
@@ -226,13 +226,13 @@ func (r *rule) hasMatched() bool { return len(r.packets) > 0 }
 
 func (s *scenario) applyRules(packet *sim.Packet) bool {
 	for _, part := range packet.Split() {
-		isHeld := false
+		isIntercepted := false
 		for _, r := range s.rules {
 			if r.matches(part) {
-				r.packets, isHeld = append(r.packets, part), isHeld || r.isHolding
+				r.packets, isIntercepted = append(r.packets, part), isIntercepted || r.isIntercepting
 			}
 		}
-		if !isHeld {
+		if !isIntercepted {
 			s.Schedule(time.Millisecond, func() { s.Network.Deliver(part) })
 		} else {
 			s.Tracef("network", "holds from %s to %s: %s", part.From, part.To, part)

@@ -65,7 +65,7 @@ func TestLargeSnapshotDoesNotDelayHeartbeatsOfAnotherOverlap(t *testing.T) {
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	s.RunFor(settleTime)
 	s.Options.BatchLatency = sim.Latency{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}
-	replies, agreedCount := hold[wire.Exchange](s.scenario, s.c, s.f), s.checker.AgreedCount
+	replies, agreedCount := intercept[wire.Exchange](s.scenario, s.c, s.f), s.checker.AgreedCount
 	s.checker.StartWatch("f")
 	s.waitUntil("an agreed event of f-third", func() bool { return s.checker.AgreedCount > agreedCount })
 	s.remove(replies)

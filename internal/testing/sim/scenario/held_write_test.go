@@ -18,7 +18,7 @@ func TestHeldWriteDoesNotDelayTheRefusalOfAnIsolatedOwner(t *testing.T) {
 	s := newScenario(t, makeFile(nodes, overlaps[0]), 1, nil)
 	s.startAll()
 	c := s.GetNode("c")
-	hold[wire.Exchange](s, nil, c)
+	intercept[wire.Exchange](s, nil, c)
 	extended := makeFile(nodes, overlaps...)
 	extended.Generation = 2
 	s.awaitOperation(s.beginApply(extended))

@@ -15,7 +15,7 @@ func isChanging(m *wire.Append) bool { return m.Header.IsChanging() }
 func (s replicaSet) beginReplacementOfB(deprived ...*sim.Node) (headers []*rule) {
 	s.t.Helper()
 	for _, n := range deprived {
-		headers = append(headers, hold(s.scenario, s.a, n, isChanging))
+		headers = append(headers, intercept(s.scenario, s.a, n, isChanging))
 	}
 	s.beginMove(s.GetNode("d"))
 	s.waitUntil("a to send the replacement of b", headers[0].hasMatched)
@@ -86,8 +86,8 @@ func TestHoldersOfDifferentEpochsDoNotCompleteAChange(t *testing.T) {
 	s.a.Crash()
 	s.a.Start()
 	s.reserveElection(soleTile, s.c)
-	hold[wire.Append](s.scenario, s.c, s.a)
-	hold[wire.Append](s.scenario, s.c, s.b)
+	intercept[wire.Append](s.scenario, s.c, s.a)
+	intercept[wire.Append](s.scenario, s.c, s.b)
 	s.requireNoOwner(s.c)
 	s.require(s.disks[d].Epoch.Number > s.disks[s.a].Epoch.Number, "d to hold the epoch of c")
 	s.requireKept(committed)
@@ -110,8 +110,8 @@ func TestDeclaredVoterIsNoHolderOfAReplacement(t *testing.T) {
 func TestReplacedVoterIsReleasedOnlyOnceTwoVotersKnowTheCompletion(t *testing.T) {
 	s, _, _ := startMovableSet(t)
 	s.commit(s.a, privateKey)
-	hold(s.scenario, s.a, s.c, isChanging)
-	completion := hold(s.scenario, s.a, nil, func(m *wire.Append) bool { return m.HasHeader && m.Header.GetMember(s.b.ID).Node == 0 })
+	intercept(s.scenario, s.a, s.c, isChanging)
+	completion := intercept(s.scenario, s.a, nil, func(m *wire.Append) bool { return m.HasHeader && m.Header.GetMember(s.b.ID).Node == 0 })
 	removal := s.beginApply(makePlacementFile(2, "adcexyz"))
 	s.waitUntil("a to send the completed header", completion.hasMatched)
 	s.RunFor(settleTime)

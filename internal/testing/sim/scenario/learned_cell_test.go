@@ -19,10 +19,10 @@ func TestCellOfWideStripIsNotShownBeforeItsCommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newLine(newScenario(t, makeLineFile("m-c"), 1, func(config *node.Config) { config.DisableShortcuts = disablesBroadcast }))
 			s.startAll()
-			appends := hold(s.scenario, s.c, nil, hasData)
+			appends := intercept(s.scenario, s.c, nil, hasData)
 			learned := s.commit(s.third, lineKey)
 			s.awaitWrite(s.f, learned)
-			hold[wire.Exchange](s.scenario, s.third, nil)
+			intercept[wire.Exchange](s.scenario, s.third, nil)
 			s.require(s.awaitRead(s.beginRead(s.f, settleTime)).Status == node.StatusUnsettled, "an unsettled read while no backup of c holds the cell")
 			cells, _ := s.checker.Inspect("c", "line")
 			s.require(appends.hasMatched() && cells[lineKey] == "", "c to have appended the cell, and not to show it")
@@ -49,7 +49,7 @@ func (s line) showUnloggedWrite() (shown *promise.Write, cut *rule) {
 	s.awaitWrite(s.c, shown)
 	s.requireLive(s.c, borderKey, shown)
 	s.require(!appends.hasMatched(), "c to return the write without logging it")
-	return shown, hold[wire.Exchange](s.scenario, nil, nil)
+	return shown, intercept[wire.Exchange](s.scenario, nil, nil)
 }
 
 func (s line) requireSupersedes(shown *promise.Write) {
@@ -120,7 +120,7 @@ func TestSealedStripNeedsNoNeighbourAfterChangeOfOwner(t *testing.T) {
 // Until the record that opens the strip has committed, a successor would take the strip for sealed.
 func TestCellIsNotShownBeforeItsStripIsOpen(t *testing.T) {
 	s := startLine(t, "m-f", noSnapshots)
-	appends := hold(s.scenario, s.c, nil, hasData)
+	appends := intercept(s.scenario, s.c, nil, hasData)
 	s.commit(s.f, borderKey)
 	s.waitUntil("c to open the strip", appends.hasMatched)
 	s.commit(s.f, borderKey)

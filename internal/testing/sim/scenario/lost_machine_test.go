@@ -66,7 +66,7 @@ func TestLostMachineIsAFaultUntilItHoldsTheLog(t *testing.T) {
 	image := s.replaceLostVoter()
 	committed := s.commit(s.a, privateKey)
 	s.a.Machine.Wipe()
-	records := hold(s.scenario, s.b, s.a, hasData)
+	records := intercept(s.scenario, s.b, s.a, hasData)
 	s.a.Start()
 	s.RunFor(settleTime)
 	s.require(records.hasMatched() && !s.isRedundant(s.a) && !s.isRedundant(s.b), "no redundancy while a is empty")
@@ -88,7 +88,7 @@ func TestDeclarationDoesNotCompleteExclusion(t *testing.T) {
 	number := s.disks[s.a].Epoch.Number
 	s.isolate(s.c)
 	s.a.Crash()
-	hold[wire.Query](s.scenario, s.b, nil)
+	intercept[wire.Query](s.scenario, s.b, nil)
 	s.requireNoOwner(s.a, s.b)
 
 	declareLost(s.c, s.a, s.b)
@@ -103,7 +103,7 @@ func TestDeclarationFindsAPartnerOnAnotherMachine(t *testing.T) {
 	for _, isB2Voter := range []bool{false, true} {
 		s := startWithSecondNodeOnB(t)
 		a, b, b2, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("b2"), s.GetNode("c")
-		committed, copying := s.commit(a, privateKey), hold[wire.Append](s, a, b2)
+		committed, copying := s.commit(a, privateKey), intercept[wire.Append](s, a, b2)
 		s.Control(controller.Command{MoveTile: s.GetTileID(soleTile), ToNode: b2.ID})
 		s.RunFor(time.Second)
 		c.Leave(nil)
@@ -146,7 +146,7 @@ func TestDeclarationCoversAMoveWithinTheLostMachine(t *testing.T) {
 	s := startWithSecondNodeOnB(t)
 	a, b, b2, c := s.GetNode("a"), s.GetNode("b"), s.GetNode("b2"), s.GetNode("c")
 	committed := s.commit(a, privateKey)
-	hold(s, nil, c, func(m *wire.Append) bool { return m.Header.GetMember(b2.ID).IsVoter })
+	intercept(s, nil, c, func(m *wire.Append) bool { return m.Header.GetMember(b2.ID).IsVoter })
 	s.Control(controller.Command{MoveTile: s.GetTileID(soleTile), ToNode: b2.ID})
 	s.waitUntil("b2 to replace b", observe(s, nil, nil, func(m *wire.Append) bool { return m.HasHeader && m.Header.GetMember(b.ID).Node == 0 }).hasMatched)
 	s.RunFor(10 * time.Millisecond)

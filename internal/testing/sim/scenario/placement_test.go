@@ -120,7 +120,7 @@ func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
 func TestRedundancyNeedsTheFloor(t *testing.T) {
 	s, d, _ := startMovableSet(t)
 	image := s.takeImageWithoutC()
-	release := hold(s.scenario, nil, nil, proposesFloor)
+	release := intercept(s.scenario, nil, nil, proposesFloor)
 	s.beginMove(d)
 	s.awaitOwner(d, soleTile)
 	committed := s.commit(s.a, privateKey)

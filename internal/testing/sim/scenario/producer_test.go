@@ -83,7 +83,7 @@ func TestProducerWaitsForRecordThatForgetsIt(t *testing.T) {
 	s := startForgetfulReplicaSet(t, noSnapshots)
 	first := s.commitAs("@1000:gateway")
 	s.RunFor(producerRetention - time.Second)
-	record := hold(s.scenario, s.a, nil, func(m *wire.Append) bool { return strings.Contains(string(m.Data), first.Producer) })
+	record := intercept(s.scenario, s.a, nil, func(m *wire.Append) bool { return strings.Contains(string(m.Data), first.Producer) })
 	s.waitUntil("the record to be sent", record.hasMatched)
 	second := s.makeRequestAs(first.Producer)
 	second.Sequence = 2

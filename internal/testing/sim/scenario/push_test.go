@@ -39,7 +39,7 @@ func TestQuietWatchedOverlapNeedsNoRound(t *testing.T) {
 // The push of c matches the snapshot that it echoes, but that lacks a write which f acknowledged before the watch began.
 func TestPushDoesNotHideTheWatchersOwnWrite(t *testing.T) {
 	s := startLineWithReaderAtF(t)
-	toC := hold[wire.Exchange](s.scenario, s.f, s.c)
+	toC := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	s.commit(s.f, borderKey)
 	s.RunFor(time.Millisecond)
 	s.checker.StartWatch("f")
@@ -56,7 +56,7 @@ func TestPushFromBeforeAWatchDoesNotServeIt(t *testing.T) {
 	s.c.Machine.SetClockRate(1.1)
 	s.f.Machine.SetClockRate(0.9)
 	s.RunFor(60 * time.Millisecond)
-	toF := hold[wire.Exchange](s.scenario, s.c, s.f)
+	toF := intercept[wire.Exchange](s.scenario, s.c, s.f)
 	s.commit(s.c, borderKey)
 	s.commit(s.c, borderKey)
 	s.RunFor(time.Millisecond)
@@ -73,7 +73,7 @@ func TestRenewalDoesNotHideALostPush(t *testing.T) {
 	s := startLineWithReaderAtF(t)
 	s.checker.StartWatch("c")
 	s.RunFor(time.Second)
-	toC, replies := hold[wire.Exchange](s.scenario, s.f, s.c), observe[wire.RenewalReply](s.scenario, s.f, s.c)
+	toC, replies := intercept[wire.Exchange](s.scenario, s.f, s.c), observe[wire.RenewalReply](s.scenario, s.f, s.c)
 	s.commit(s.f, borderKey)
 	s.RunFor(time.Second)
 	s.require(replies.hasMatched(), "f to answer a renewal")
@@ -85,7 +85,7 @@ func TestRenewalDoesNotHideALostPush(t *testing.T) {
 func TestRenewalFromBeforeAnEventDoesNotServeTheWatch(t *testing.T) {
 	s := startLineWithReaderAtF(t)
 	s.watchAt(s.c, "c")
-	replies := hold[wire.RenewalReply](s.scenario, s.f, s.c)
+	replies := intercept[wire.RenewalReply](s.scenario, s.f, s.c)
 	s.waitUntil("a reply to a renewal", replies.hasMatched)
 	second := s.watchAt(s.c, "c")
 	firstReadAt := second.lastAgreedAt
@@ -98,7 +98,7 @@ func TestRenewalFromBeforeAnEventDoesNotServeTheWatch(t *testing.T) {
 
 func TestReadsOnBothSidesWaitForTheirConfirmationsWithoutMessages(t *testing.T) {
 	s := startLineWithReaderAtF(t)
-	replies, exchanges := hold[wire.ProbeReply](s.scenario, nil, nil), observe[wire.Exchange](s.scenario, nil, nil)
+	replies, exchanges := intercept[wire.ProbeReply](s.scenario, nil, nil), observe[wire.Exchange](s.scenario, nil, nil)
 	atC, atF := s.beginRead(s.c, time.Second), s.beginRead(s.f, time.Second)
 	s.RunFor(8 * time.Millisecond)
 	s.require(len(exchanges.packets) == 2, fmt.Sprintf("one message of each side, but there are %d", len(exchanges.packets)))

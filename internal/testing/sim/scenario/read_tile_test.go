@@ -19,7 +19,7 @@ func TestTileReadShowsAllOrNoneOfItsOwnRequest(t *testing.T) {
 	s := newScenario(t, file, 1, nil)
 	s.startAll()
 	c, f := s.GetNode("c"), s.GetNode("f")
-	tile, rounds := c.Local.TilesByName["c"], hold[wire.Exchange](s, c, f)
+	tile, rounds := c.Local.TilesByName["c"], intercept[wire.Exchange](s, c, f)
 	var result *node.TileResult
 	c.Submit(func(machine *node.Node) {
 		machine.ReadTile(&node.ReadTileRequest{

@@ -17,7 +17,7 @@ import (
 // abortUnseen makes request reach the backups and time out, while they hear nothing of the abort.
 func (s replicaSet) abortUnseen(request *promise.Request) {
 	s.t.Helper()
-	acks, newEpoch := hold[wire.AppendAck](s.scenario, nil, s.a), hold(s.scenario, s.a, nil, followsAbort)
+	acks, newEpoch := intercept[wire.AppendAck](s.scenario, nil, s.a), intercept(s.scenario, s.a, nil, followsAbort)
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAborted)
 	s.a.Crash()
 	s.remove(acks, newEpoch)
@@ -52,11 +52,11 @@ func TestRetryLearnsThatWipeRevivedAbortedWrite(t *testing.T) {
 
 func TestBackupTakesEpochOnlyWithItsWholeLog(t *testing.T) {
 	s := startReplicaSet(t)
-	hold(s.scenario, s.a, s.c, hasData)
+	intercept(s.scenario, s.a, s.c, hasData)
 	committed := s.commit(s.a, privateKey)
 
 	// The next write aborts. Only c hears of the new epoch, and gets none of its records.
-	hold[wire.Append](s.scenario, s.a, s.b)
+	intercept[wire.Append](s.scenario, s.a, s.b)
 	headerOnly := observe(s.scenario, s.c, s.a, func(m *wire.AppendAck) bool { return m.Epoch.AbortCount > 0 && !m.IsInstalled })
 	s.requireOutcome(s.submitAt(s.a), promise.OutcomeAborted)
 	s.waitUntil("c to see the header and not install it", headerOnly.hasMatched)
@@ -72,7 +72,7 @@ func TestFenceDoesNotMakeEmptyLogTheGreatest(t *testing.T) {
 	s := startReplicaSet(t)
 	committed := s.commit(s.a, privateKey)
 	s.a.Machine.Wipe()
-	fetches := hold[wire.Fetch](s.scenario, s.a, nil)
+	fetches := intercept[wire.Fetch](s.scenario, s.a, nil)
 	s.reserveElection(soleTile, s.a)
 	s.a.Start()
 	s.waitUntil("a to persist its fence and start fetching", fetches.hasMatched)
@@ -90,14 +90,14 @@ func TestFenceDoesNotMakeEmptyLogTheGreatest(t *testing.T) {
 func TestAnswersToEarlierStartAreIgnored(t *testing.T) {
 	s := newReplicaSet(t, "abcxyz", 1, nil)
 	emptyAnswers := observe(s.scenario, nil, s.a, func(m *wire.Answer) bool { return !m.HasLeader })
-	hold[wire.Report](s.scenario, nil, nil)
+	intercept[wire.Report](s.scenario, nil, nil)
 	s.StartAll()
 	s.start(s.a)
 	s.remove(emptyAnswers)
 	committed := s.commit(s.a, privateKey)
 
 	s.a.Machine.Wipe()
-	queries, fences := hold[wire.Query](s.scenario, nil, nil), observe(s.scenario, s.a, nil, isFence)
+	queries, fences := intercept[wire.Query](s.scenario, nil, nil), observe(s.scenario, s.a, nil, isFence)
 	s.a.Start()
 	s.awaitState(s.a)
 	s.waitUntil("a query", queries.hasMatched)
@@ -127,8 +127,8 @@ func (s replicaSet) delayHighFence() (delayed *rule) {
 	rivals := s.reserveElection(soleTile, s.a)
 	for range 3 {
 		s.a.Machine.LosePower()
-		toB := hold(s.scenario, s.a, s.b, isFence)
-		delayed = hold(s.scenario, s.a, s.c, isFence)
+		toB := intercept(s.scenario, s.a, s.b, isFence)
+		delayed = intercept(s.scenario, s.a, s.c, isFence)
 		s.a.Start()
 		s.waitUntil("a fence", delayed.hasMatched)
 		s.remove(toB, delayed)
@@ -158,14 +158,14 @@ func TestFenceRejectsDelayedAppend(t *testing.T) {
 	s := startReplicaSet(t)
 	committed := s.commit(s.a, privateKey)
 	s.startAll()
-	delayed := hold(s.scenario, s.a, nil, hasData)
+	delayed := intercept(s.scenario, s.a, nil, hasData)
 	attempt := s.submitAt(s.a)
 	s.RunFor(50 * time.Millisecond)
 	s.a.Pause()
 	s.remove(delayed)
 	s.isolate(s.a)
 	s.reserveElection(soleTile, s.c)
-	newEpoch := hold[wire.Append](s.scenario, s.c, s.b)
+	newEpoch := intercept[wire.Append](s.scenario, s.c, s.b)
 	s.waitUntil("c to win", newEpoch.hasMatched)
 
 	s.Network.Heal()
@@ -183,7 +183,7 @@ func TestTornTailsOnTwoMachinesLoseNothingCommitted(t *testing.T) {
 	for seed := uint64(1); seed <= 200; seed++ {
 		s := newReplicaSet(t, "abc", seed, nil)
 		s.startAll()
-		hold(s.scenario, s.a, s.c, hasData)
+		intercept(s.scenario, s.a, s.c, hasData)
 		committed := s.commit(s.a, privateKey)
 
 		s.a.StallDisk(50 * time.Millisecond)
@@ -207,7 +207,7 @@ func TestFetchSurvivesLossOfItsSource(t *testing.T) {
 	s.startAll()
 	s.a.Machine.Wipe()
 	s.reserveElection(soleTile, s.a)
-	fetches := hold[wire.Fetch](s.scenario, s.a, nil)
+	fetches := intercept[wire.Fetch](s.scenario, s.a, nil)
 	s.a.Start()
 	s.waitUntil("a fetch", fetches.hasMatched)
 	number := s.disks[s.a].fence.Number
@@ -232,7 +232,7 @@ func TestWipedBackupCatchesUpWhileAbortsRecur(t *testing.T) {
 	s.c.Start()
 	isRestored := func() bool { return s.c.StateMachine().Summarize().LogBytes > writeCount*textSize }
 	for round := 0; round < 40 && !s.PollUntil(2*time.Second, 50*time.Millisecond, isRestored); round++ {
-		acks := hold[wire.AppendAck](s.scenario, s.b, s.a)
+		acks := intercept[wire.AppendAck](s.scenario, s.b, s.a)
 		s.submitAt(s.a)
 		s.RunFor(1100 * time.Millisecond)
 		s.remove(acks)

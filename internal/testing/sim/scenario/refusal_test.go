@@ -44,7 +44,7 @@ func TestPausedOwnerAcceptsWritesThatQueuedUp(t *testing.T) {
 // A write that was told of its commit timeout must stay aborted, so that error needs a durable abort.
 func TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout(t *testing.T) {
 	s := startReplicaSet(t)
-	acks := hold[wire.AppendAck](s.scenario, nil, s.a)
+	acks := intercept[wire.AppendAck](s.scenario, nil, s.a)
 	attempt := s.submitAt(s.a)
 	s.RunFor(100 * time.Millisecond)
 	s.a.StallDisk(settleTime)
@@ -159,7 +159,7 @@ func TestSlowLocalDiskIsNotReportedAsMissingBackup(t *testing.T) {
 	const writeDuration, submitInterval = 800 * time.Millisecond, 50 * time.Millisecond
 	s := startReplicaSet(t)
 	// A node that can compare its disk with others gives the tile up before a write times out.
-	hold[wire.HealthQuery](s.scenario, s.a, nil)
+	intercept[wire.HealthQuery](s.scenario, s.a, nil)
 	recordDurable := s.OnDurable
 	s.OnDurable = func(n *sim.Node, block []byte) {
 		if recordDurable(n, block); n == s.a {

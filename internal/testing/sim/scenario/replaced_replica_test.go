@@ -89,7 +89,7 @@ func TestDeclaredNodeDoesNotVoteAgain(t *testing.T) {
 func TestDeclarationElectsWhenOtherVoterIsNotPlaced(t *testing.T) {
 	s, a, b, c := startDepot(t)
 	s.writeValue(depotPath, cell.NewText("kept"))
-	slowCopy := hold[wire.Append](s.scenario, a, s.GetNode("d"))
+	slowCopy := intercept[wire.Append](s.scenario, a, s.GetNode("d"))
 	s.beginTileMove("depot", "d")
 	s.waitUntil("the controller to replace b", func() bool { return !slices.Contains(s.ListReplicas("depot"), b) })
 	c.Leave(nil)

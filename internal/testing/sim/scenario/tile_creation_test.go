@@ -40,7 +40,7 @@ func TestNewTileIsCreatedOnTwoOfThreeMachines(t *testing.T) {
 // All replicas of the first attempt are cut off together, after they have created the log.
 func TestAbandonedAttemptNeverServes(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
-	abandoned, reports := s.listNodes("def"), hold[wire.Report](s.scenario, s.GetNode("d"), nil)
+	abandoned, reports := s.listNodes("def"), intercept[wire.Report](s.scenario, s.GetNode("d"), nil)
 	s.applyFile(makeGroupFile(2, "abc def xyz", "first@a", "added@d"))
 	s.require(s.countLogHolders("added") == 3, "the first attempt to have a log")
 	s.isolate(abandoned...)
@@ -62,7 +62,7 @@ func TestAbandonedAttemptNeverServes(t *testing.T) {
 // d keeps the log of the first attempt, whose other voters are lost.
 func TestReplicaOfBothAttemptsDropsItsFirstLog(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
-	reports := hold[wire.Report](s.scenario, s.GetNode("e"), nil)
+	reports := intercept[wire.Report](s.scenario, s.GetNode("e"), nil)
 	s.applyFile(makeGroupFile(2, "abc def xyz", "first@a", "added@e"))
 	s.require(s.countLogHolders("added") == 3, "the first attempt to have a log")
 	s.GetNode("e").Crash()
@@ -88,7 +88,7 @@ func TestControllerFindsASpareNodeThatKnowsNoPeer(t *testing.T) {
 func TestReplicaTakesNoAppendOfAnAbandonedAttempt(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
 	d, e := s.GetNode("d"), s.GetNode("e")
-	hold[wire.Report](s.scenario, d, nil)
+	intercept[wire.Report](s.scenario, d, nil)
 	s.applyFile(makeGroupFile(2, "abc def xyz", "first@a", "added@d"))
 	s.require(s.countLogHolders("added") == 3, "the first attempt to have a log")
 	s.isolate(s.listNodes("def")...)
@@ -108,7 +108,7 @@ func TestTileWithTwoReplicasIsNotRedundantOnThreeMachines(t *testing.T) {
 	b.Crash()
 	s.applyFile(makeGroupFile(2, "abc", "first@a", "added@a"))
 	s.RunFor(2 * settleTime)
-	reports := hold[wire.Report](s.scenario, b, nil)
+	reports := intercept[wire.Report](s.scenario, b, nil)
 	s.startAndSettle("b")
 	s.RunFor(5 * settleTime)
 	s.require(len(s.ListReplicas("added")) == 2 && !s.takeSurvey(s.GetNode("a")).IsRedundant, "no report of redundancy with two replicas")

@@ -31,7 +31,7 @@ func TestOwnerRestartsWithoutExcludedVoter(t *testing.T) {
 
 func TestVoterWithoutThePrefixNeverBecomesTheOnlyPartner(t *testing.T) {
 	s := startReplicaSet(t)
-	records := hold(s.scenario, s.a, s.c, hasData)
+	records := intercept(s.scenario, s.a, s.c, hasData)
 	committed := s.commit(s.a, privateKey)
 	s.b.Crash()
 	s.RunFor(stepTimeout)
@@ -50,7 +50,7 @@ func TestReturningVoterIsVerifiedBeforeCatchUp(t *testing.T) {
 	committed := s.commit(s.a, privateKey)
 	s.excludeC()
 	s.c.Machine.Wipe()
-	hold(s.scenario, s.a, s.c, hasData)
+	intercept(s.scenario, s.a, s.c, hasData)
 	s.c.Start()
 	s.waitUntil("b to hold the inclusion", func() bool { return s.disks[s.b].CountVoters() == 3 })
 	s.a.Crash()
@@ -69,7 +69,7 @@ func TestInclusionCommitsNothingUntilBothOldVotersHoldIt(t *testing.T) {
 			s := startReplicaSet(t)
 			s.excludeC()
 			committed := s.commit(s.a, privateKey)
-			inclusion := hold(s.scenario, s.a, s.b, hasThreeVoters)
+			inclusion := intercept(s.scenario, s.a, s.b, hasThreeVoters)
 			s.c.Start()
 			s.waitUntil("c to hold the inclusion", func() bool { return inclusion.hasMatched() && s.disks[s.c].Epoch == s.disks[s.a].Epoch })
 
@@ -80,7 +80,7 @@ func TestInclusionCommitsNothingUntilBothOldVotersHoldIt(t *testing.T) {
 				number := s.disks[s.c].Epoch.Number
 				fail(s.a.Machine)
 				s.reserveElection(soleTile, s.a)
-				hold[wire.Append](s.scenario, s.a, s.b)
+				intercept[wire.Append](s.scenario, s.a, s.b)
 				s.requireNoOwner(s.a)
 				s.require(s.disks[s.c].Epoch.Number > number, "c to acknowledge the epoch of the restarted a")
 			}
@@ -94,7 +94,7 @@ func TestInclusionCommitsNothingUntilBothOldVotersHoldIt(t *testing.T) {
 func (s replicaSet) beginExclusionOfB() (exclusion *rule) {
 	s.t.Helper()
 	s.isolate(s.b)
-	exclusion = hold(s.scenario, s.a, s.c, hasTwoVoters)
+	exclusion = intercept(s.scenario, s.a, s.c, hasTwoVoters)
 	s.waitUntil("a to send the exclusion of b", exclusion.hasMatched)
 	return exclusion
 }
@@ -150,7 +150,7 @@ func TestDelayedExclusionIsIgnored(t *testing.T) {
 	s.remove(exclusion)
 	s.startAll()
 	s.deliver(exclusion)
-	records := hold(s.scenario, s.a, s.b, hasData)
+	records := intercept(s.scenario, s.a, s.b, hasData)
 	committed := s.commit(s.a, privateKey)
 
 	s.a.Machine.Wipe()
@@ -166,7 +166,7 @@ func (s replicaSet) rollBackToExclusion() *promise.Write {
 	s.excludeC()
 	image := s.b.Machine.TakeImage()
 	s.startAll()
-	hold[wire.Append](s.scenario, s.a, s.b)
+	intercept[wire.Append](s.scenario, s.a, s.b)
 	committed := s.commit(s.a, privateKey)
 	s.b.Machine.RollBack(image)
 	s.b.Start()
@@ -201,14 +201,14 @@ func TestRedundancyNeedsCurrentEpochOnOldDisk(t *testing.T) {
 // The record commits on an acknowledgement from before the wipe, so the check must cover it.
 func TestRedundancyNeedsUncommittedRecords(t *testing.T) {
 	s := startReplicaSet(t)
-	hold(s.scenario, s.a, s.c, hasData)
+	intercept(s.scenario, s.a, s.c, hasData)
 	acknowledged := observe(s.scenario, s.b, s.a, func(m *wire.AppendAck) bool { return m.Next > 0 })
 	s.a.StallDisk(800 * time.Millisecond)
 	attempt := s.submitAt(s.a)
 	s.waitUntil("b to acknowledge the record", acknowledged.hasMatched)
 	s.require(!s.isRedundant(s.a), "no redundancy while c lacks the record")
 	s.b.Machine.Wipe()
-	hold(s.scenario, s.a, s.b, hasData)
+	intercept(s.scenario, s.a, s.b, hasData)
 	s.b.Start()
 
 	s.require(!s.isRedundant(s.a), "no redundancy while no backup holds the record")
@@ -222,7 +222,7 @@ func TestRedundancyNeedsUncommittedRecords(t *testing.T) {
 func TestRedundancyNeedsVerifiedVoters(t *testing.T) {
 	s := startReplicaSet(t)
 	committed := s.commit(s.a, privateKey)
-	elections := hold[wire.Query](s.scenario, s.a, nil)
+	elections := intercept[wire.Query](s.scenario, s.a, nil)
 	s.b.Crash()
 	s.b.Start()
 	s.RunFor(time.Second)

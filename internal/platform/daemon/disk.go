@@ -64,12 +64,16 @@ func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (
 	if recovery.TornBytes > 0 {
 		logger.Info("dropped an incomplete block from the end of the log", "byte_count", recovery.TornBytes)
 	}
+	return startDiskWriter(store, loop, logger), nil
+}
+
+func startDiskWriter(store *storage.Store, loop *eventLoop, logger *slog.Logger) *diskWriter {
 	w := &diskWriter{
 		store: store, loop: loop, logger: logger, writes: make(chan diskWrite, 1), closing: make(chan struct{}),
 		writeEnds: make(chan struct{}, 1), waitTimer: time.NewTimer(0),
 	}
 	w.goroutines.Go(w.run)
-	return w, nil
+	return w
 }
 
 // close waits for the write and the checkpoint in progress. The node must have stopped.

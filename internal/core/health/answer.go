@@ -48,7 +48,7 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 		m.testLinks(&a.answer)
 	}
 	a.answer.Round, a.answer.DiskLatency, a.answer.StallScore = query.Round, m.getDiskLatency(), uint64(m.getStallScore()+m.slowTickCount)
-	if m.SlowDiskEndedAt > 0 && m.Clock.Now-m.SlowDiskEndedAt < maxComparedLatency {
+	if m.hasDiskJustRecovered() {
 		// When all disks recover at once, the asker may still wait for its last slow write.
 		a.answer.DiskLatency = maxComparedLatency
 	}

@@ -14,6 +14,8 @@ const (
 	// suspectTickCount starts a check, and faultTickCount permits a verdict.
 	suspectTickCount = 3
 	faultTickCount   = 10
+	// After maxWriteDuration, even a slow disk of another machine is better.
+	maxWriteDuration = 3 * time.Second
 
 	// A stall that ends with suspectTickCount ticks or more, but too early for a verdict, adds them to the stall score. The
 	// score loses a tick in each stallDecayInterval, so it reaches maxStallScore if stalls take over 1% of the time.
@@ -98,6 +100,20 @@ func (m *Monitor) countSlowTick() {
 
 // HasSlowDisk reports that the disk is slow, whatever those of other machines are.
 func (m *Monitor) HasSlowDisk() bool { return m.slowTickCount >= faultTickCount }
+
+// IsDiskSuspected reports that the disk is slow enough for a check, or has only just recovered.
+func (m *Monitor) IsDiskSuspected() bool {
+	return m.slowTickCount >= suspectTickCount || m.hasDiskJustRecovered()
+}
+
+func (m *Monitor) hasDiskJustRecovered() bool {
+	return m.SlowDiskEndedAt > 0 && m.Clock.Now-m.SlowDiskEndedAt < maxComparedLatency
+}
+
+// IsDiskHung reports that the write in progress has lasted for maxWriteDuration.
+func (m *Monitor) IsDiskHung() bool {
+	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration
+}
 
 // testDisk causes a write unless one is in progress.
 func (m *Monitor) testDisk() {

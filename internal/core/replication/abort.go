@@ -27,7 +27,7 @@ func (o *Owner) checkCommitTimeout() {
 	case o.commitTimer.Lateness() > pauseGrace && !o.hasUsedGrace:
 		o.hasUsedGrace = true
 		o.commitTimer.SetAfter(pauseGrace)
-	case o.host.Disk.IsStalled() && o.chooseSuccessor() != nil:
+	case o.hasWorstDisk() && o.chooseSuccessor() != nil:
 		o.resign(o.chooseSuccessor().node)
 	default:
 		o.abort()

@@ -86,8 +86,8 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	b.received, b.next = ack.Next, max(b.next, ack.Next)
 	switch {
 	case previous == backupSilent && !ack.IsEmpty && b.startPacing():
-	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes:
-		b.progress, b.catchUpEnd, b.pacing.endAt = backupCatchingUp, end, 0
+	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes || b.needsAnotherPass():
+		b.progress, b.catchUpEnd, b.pacing.endAt, b.pacing.passBytes = backupCatchingUp, end, 0, end-b.received
 	case isReturning || b.received >= b.catchUpEnd:
 		b.progress = backupReplicating
 	}

@@ -32,7 +32,7 @@ const (
 func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
 
 func (b *backup) canSucceed() bool {
-	return b.isVerified() && b.isCurrent() && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node)
+	return b.isVerified() && (b.isCurrent() || b.canReplaceUnhealthyOwner()) && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node)
 }
 
 // chooseSuccessor prefers a healthy node, then one that has recovered, then the preferred one, and otherwise
@@ -59,17 +59,6 @@ func (o *Owner) beginHandoverIfDue() bool {
 	o.refreshCandidates()
 	if o.phase != ownerServing || successor == nil {
 		return false
-	}
-	if h.Disk.IsStalled() {
-		o.resign(successor.node)
-		return true
-	}
-	if h.Health.HasFault && !successor.grant.HasFault {
-		// The tile is served badly meanwhile, so it waits for no handover slot.
-		o.log.handoverBeganAt = now
-		successor.markDue()
-		o.beginHandover(successor)
-		return true
 	}
 	isReturn := successor.node == o.log.route.Node && !successor.isUnhealthy() && now >= o.getReturnTime(successor)
 	if isReturn && now-successor.peer.LastHeardAt > successor.getProbeInterval() {

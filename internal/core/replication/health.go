@@ -16,6 +16,42 @@ func (h *Host) HandleHealthChange() {
 	}
 }
 
+// hasWorstDisk reports that the disk is stalled, and that the backups would elect an owner sooner than it recovers.
+func (o *Owner) hasWorstDisk() bool {
+	h := o.host
+	return h.Disk.IsStalled() && (h.Health.HasFault || h.Health.IsDiskHung() ||
+		!slices.ContainsFunc(o.backups, func(b *backup) bool { return b.grant.IsDiskSuspected && !b.isSilent() }))
+}
+
+// handOverIfUnhealthy reports whether it has begun a handover or resigned. It waits neither for a handover slot nor
+// for a new epoch, which would take two of the owner's fsyncs and three of its round trips.
+func (o *Owner) handOverIfUnhealthy() bool {
+	if o.phase != ownerServing || !o.host.Health.HasFault && !o.hasWorstDisk() {
+		return false
+	}
+	switch successor := o.chooseSuccessor(); {
+	case successor == nil || successor.grant.HasFault && !o.hasWorstDisk():
+		return false
+	case o.hasWorstDisk() || o.isFenced() || o.epoch != epochCommitted:
+		// Nothing would commit within handoverTimeout.
+		o.resign(successor.node)
+	default:
+		o.log.endElection()
+		o.log.handoverBeganAt = o.host.Clock.Now
+		successor.markDue()
+		o.beginHandover(successor)
+	}
+	return true
+}
+
+// canReplaceUnhealthyOwner accepts a voter that the owner's own fault has kept from the latest epoch or records. It
+// fetches those in its election.
+func (b *backup) canReplaceUnhealthyOwner() bool {
+	l := b.owner.log
+	isWorking := !b.isSilent() && (b.progress != backupSilent || !b.grant.IsDiskSuspected)
+	return b.host.Health.HasFault && isWorking && b.received+maxCandidateLag >= l.commitEnd && (b.member.WasVoter || !l.header.IsChanging())
+}
+
 // isHealthyEnough reports that the node's health lets it be a candidate. One that has recovered and only holds its
 // verdict may follow an owner that has resigned, because that owner may be worse.
 func (l *Log) isHealthyEnough() bool {

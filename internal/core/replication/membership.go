@@ -39,9 +39,9 @@ func (o *Owner) review() {
 		l.noteCommitted(&l.header)
 	}
 	switch {
-	case o.phase == ownerStopped:
+	case o.phase == ownerStopped || o.handOverIfUnhealthy():
 		return
-	case o.epoch == epochWriting && o.host.Disk.IsStalled():
+	case o.epoch == epochWriting && o.hasWorstDisk():
 		// No backup can hold this epoch, so none can be named as successor.
 		l.stepDown()
 		return
@@ -50,10 +50,6 @@ func (o *Owner) review() {
 		return
 	}
 	o.updateMayLeave()
-	// An unhealthy owner might never complete a change of voters, so it leaves that to its successor.
-	if o.host.Health.HasFault && l.election == nil && o.beginHandoverIfDue() {
-		return
-	}
 	if _, isDue := o.chooseChange(); l.election == nil && isDue {
 		l.beginElection()
 	} else if l.election == nil && o.beginHandoverIfDue() {

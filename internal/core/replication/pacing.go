@@ -38,6 +38,8 @@ type pacing struct {
 	isActive bool
 	// silentEnd is the backup's position when it fell silent.
 	silentEnd uint64
+	// passBytes is the lag with which the present pass of the catch-up began.
+	passBytes uint64
 	flow      link.Flow
 	timer     timer.Timer
 }
@@ -54,7 +56,15 @@ func (b *backup) startPacing() bool {
 	// A replica with an old disk lacks more than that growth, and still takes no longer than its outage.
 	p.bytesPerSecond = max(growth/outage.Seconds(), lag/min(outage, maxPacingDuration).Seconds(), pacedAppendBytes)
 	p.endAt, b.progress, b.catchUpEnd = now+time.Duration(lag/p.bytesPerSecond*float64(time.Second)), backupCatchingUp, log.end
+	p.passBytes = uint64(lag)
 	return true
+}
+
+// needsAnotherPass reports that a catch-up has reached its end, and that the log has grown meanwhile. Sent at once, that
+// growth could fill a slow link for a failure timeout. Each pass must reduce the lag by a quarter, so that the passes end.
+func (b *backup) needsAnotherPass() bool {
+	lag := b.owner.log.log.end - b.received
+	return b.progress == backupCatchingUp && b.received >= b.catchUpEnd && minCatchUpBytes < lag && lag <= b.pacing.passBytes/4*3 && !b.isNeeded()
 }
 
 // isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.

@@ -54,6 +54,8 @@ func (m *Probe) Decode(body []byte) error {
 type Grant struct {
 	// IsUnhealthy without HasFault means that the sender has recovered, and only holds its verdict.
 	IsLeaving, IsUnhealthy, HasFault bool
+	// IsDiskSuspected reports slow writes to its disk, whatever those of other machines take.
+	IsDiskSuspected bool
 	// Stamp echoes the request.
 	Stamp uint64
 	// ChangeCount counts how often a replica of the sender has stopped following the receiver. While it
@@ -64,11 +66,11 @@ type Grant struct {
 }
 
 func (g *Grant) append(buffer []byte) []byte {
-	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault), g.Stamp, g.ChangeCount), g.Lease)
+	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected), g.Stamp, g.ChangeCount), g.Lease)
 }
 
 func (g *Grant) read(d *codec.Decoder) {
-	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault)
+	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault, &g.IsDiskSuspected)
 	g.Stamp, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
 }
 

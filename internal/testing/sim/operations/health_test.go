@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -100,6 +102,46 @@ func TestHandoverFromALossyOwnerStopsNoTileForASecond(t *testing.T) {
 	}
 }
 
+// The fault begins at each of several offsets from the start of a change of voters.
+func TestChangeOfVotersDoesNotDelayTheHandoverOfAnUnhealthyOwner(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		sim.Degradation
+		timeout time.Duration
+	}{
+		"slow disk": {makeSlowDisk(200, 800), time.Second},
+		"loss":      {sim.Degradation{LossProbability: 0.3}, 3 * time.Second},
+	} {
+		for cause, scheduleEpoch := range map[string]func(r *ring, backup *sim.Node) (delay time.Duration){
+			"repair": func(r *ring, backup *sim.Node) time.Duration {
+				backup.Disk.SetFull(true)
+				r.waitUntil("a verdict", func() bool { return backup.StateMachine().Health().VerdictCount > 0 })
+				// The backup works again, and only holds its verdict.
+				r.Schedule(repairDelay-900*ms, func() { backup.Disk.SetFull(false) })
+				return repairDelay + 200*ms
+			},
+			"move": func(r *ring, _ *sim.Node) time.Duration {
+				index := slices.IndexFunc(r.Nodes, func(n *sim.Node) bool { return !slices.Contains(r.ListReplicas("t1"), n) })
+				r.Schedule(time.Second, func() { r.Control(controller.Command{MoveTile: r.GetTileID("t1"), ToNode: r.Nodes[index].ID}) })
+				return time.Second
+			},
+		} {
+			for offset := -400 * ms; offset <= 200*ms; offset += 50 * ms {
+				t.Run(fmt.Sprint(name, "/", cause, "/", offset), func(t *testing.T) {
+					t.Parallel()
+					r := startRing(t, makeRingFile(1, 5, 5), func(options *sim.Options) { options.Network.Latency = sim.Latency{Min: 2 * ms, Max: 8 * ms} })
+					owner := r.GetOwner("t1")
+					r.RunFor(scheduleEpoch(r, r.ListReplicas("t1")[1]) + offset)
+					owner.Degradation = test.Degradation
+					startedAt := r.Now()
+					r.waitUntil("another owner", func() bool { return r.GetOwner("t1") != owner })
+					r.require(r.Now()-startedAt <= test.timeout, "the tile to leave within %v, but it took %v", test.timeout, r.Now()-startedAt)
+				})
+			}
+		}
+	}
+}
+
 func TestRepairAvoidsAFullDisk(t *testing.T) {
 	t.Parallel()
 	r := startRing(t, makeRingFile(1, 5, 10), nil)
@@ -182,7 +224,8 @@ func TestIntermittentSlownessOfAllDisksMovesNothing(t *testing.T) {
 func TestEquallyDegradedMachinesKeepTheirTiles(t *testing.T) {
 	for name, degradation := range map[string]sim.Degradation{
 		"fsync of 20 to 120 ms": makeSlowDisk(20, 120), "fsync of 200 to 400 ms": makeSlowDisk(200, 400), "fsync of 200 to 800 ms": makeSlowDisk(200, 800),
-		"2% loss": {LossProbability: 0.01}, "10% loss": {LossProbability: 0.05}, "blocked client ports": {IsClientPortBlocked: true},
+		"fsync of 200 to 1200 ms": makeSlowDisk(200, 1200),
+		"2% loss":                 {LossProbability: 0.01}, "10% loss": {LossProbability: 0.05}, "blocked client ports": {IsClientPortBlocked: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -143,8 +143,18 @@ func TestSnapshotKeepsStripOpen(t *testing.T) {
 
 // The learned cells take the link several commit timeouts, and cannot be compressed.
 func TestLoggingLearnedCellsAbortsNoWriteOnASlowLink(t *testing.T) {
+	startUncheckedLine(t, noSnapshots).requireNoFailedWriteOnSlowLink()
+}
+
+func TestBalancingAbortsNoWriteOnASlowLink(t *testing.T) {
+	s := startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes, config.DisableBalancing = noSnapshots, false })
+	replicas := s.ListReplicas("c")
+	s.requireNoFailedWriteOnSlowLink()
+	s.require(!slices.Equal(s.ListReplicas("c"), replicas), "the balancer to move a replica of c")
+}
+
+func (s line) requireNoFailedWriteOnSlowLink() {
 	const cellCount, textBytes, bytesPerSecond = 900, 1000, 200_000
-	s := startUncheckedLine(t, noSnapshots)
 	failedCount := 0
 	writeText := func(owner *sim.Node, strip, key string) {
 		text := make([]byte, textBytes)

@@ -155,8 +155,8 @@ type injector struct {
 	networkMutex      sync.Mutex
 	injectedNames     sync.Map
 	hasRecoveryFailed atomic.Bool
-	// verdictsEndAt is when the last node that a fault has made unhealthy must be healthy again.
-	verdictsEndAt atomic.Int64
+	// recoveries maps a node's name to its recovery.
+	recoveries sync.Map
 }
 
 // injection is one fault in progress.
@@ -284,7 +284,7 @@ func (i *injector) failNodes(ctx context.Context, current *injection, kind local
 		current.Cuts = addReverseCut(i.separateNodes(nodes.Names()))
 	default:
 		current.Lossy = kind == localcluster.FaultPacketLoss
-		defer func() { i.verdictsEndAt.Store(int64(i.history.Now() + maxVerdictDuration)) }()
+		defer i.recordRecovery(current, nodes)
 	}
 	end, err := i.cluster.BeginFault(kind, nodes)
 	if err != nil {

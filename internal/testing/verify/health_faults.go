@@ -15,8 +15,8 @@ import (
 const (
 	// stallsDuration covers three stalls of a disk.
 	stallsDuration = 12 * time.Second
-	// maxVerdictDuration is the longest time for which a node stays unhealthy after its fault has ended.
-	maxVerdictDuration = time.Minute
+	// A fault recurs if it begins within recurrenceWindow of the end of the node's previous one.
+	recurrenceWindow = 3 * time.Minute
 	// observationDuration is how long a fault continues after the limit that it sets.
 	observationDuration = 2 * time.Second
 )
@@ -39,12 +39,40 @@ var (
 	peerPort     = healthFault{localcluster.FaultCut, time.Second, ""}
 )
 
-// getRemainingVerdictTime returns 0 for a nil injector.
-func (i *injector) getRemainingVerdictTime() time.Duration {
+// verdictDurations holds for how long a node stays unhealthy after a fault, by the number of its recurrences.
+var verdictDurations = []time.Duration{2 * time.Second, 8 * time.Second, 32 * time.Second, time.Minute}
+
+// recovery is the end of a node's latest health fault.
+type recovery struct {
+	at              time.Duration
+	recurrenceCount int
+}
+
+func (i *injector) recordRecovery(current *injection, nodes localcluster.Group) {
+	for _, name := range nodes.Names() {
+		next := recovery{at: i.history.Now()}
+		switch previous, isKnown := i.recoveries.Load(name); {
+		case current.IsUniform:
+			return
+		case current.IsIntermittent:
+			next.recurrenceCount = len(verdictDurations) - 1
+		case isKnown && current.From-previous.(recovery).at < recurrenceWindow:
+			next.recurrenceCount = min(previous.(recovery).recurrenceCount+1, len(verdictDurations)-1)
+		}
+		i.recoveries.Store(name, next)
+	}
+}
+
+// getRemainingVerdictTime returns the time until every node must be healthy again, and 0 for a nil injector.
+func (i *injector) getRemainingVerdictTime() (remaining time.Duration) {
 	if i == nil {
 		return 0
 	}
-	return max(0, time.Duration(i.verdictsEndAt.Load())-i.history.Now())
+	for _, value := range i.recoveries.Range {
+		latest := value.(recovery)
+		remaining = max(remaining, latest.at+verdictDurations[latest.recurrenceCount]-i.history.Now())
+	}
+	return remaining
 }
 
 // newFaultType returns the fault that degrades the machine of a tile's owner. A full disk lasts until its replicas have been replaced.

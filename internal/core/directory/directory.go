@@ -3,6 +3,13 @@
 // An entry is only a hint: every message that depends on it names the tenure for which it was composed.
 // A new owner announces itself to all replicas of its neighbours, so that their backups know it too. A node
 // that gets no answer asks the tile's replicas, which also makes them check the owner.
+//
+// When B takes a tile from A, and its announcement to the neighbour N is lost:
+//
+//	N -> A         Exchange       no answer
+//	N -> A, B, C   Locate(A, 4)   a replica that knows of no later owner probes A
+//	C -> N         Owner(B, 5)    5 is above 4, so N replaces its entry
+//	N -> B         Exchange       composed for epoch 5
 package directory
 
 import (

@@ -18,6 +18,15 @@ const (
 )
 
 // Transfer sends one large message in windows of fragments, and repeats only those that were lost.
+//
+// For a message of 300 fragments, of which number 7 is lost:
+//
+//	A -> B   Fragment 0 to 255        the last one has RequestsAck, and only it is repeated after a timeout
+//	B -> A   FragmentAck(Base 7)      its bits list 8 to 255
+//	A -> B   Fragment 7, 256 to 262   the window has moved to Base
+//	B -> A   FragmentAck(Base 263)
+//	A -> B   Fragment 263 to 299      B delivers the message
+//	B -> A   FragmentAck(Base 300)    the transfer ends
 type Transfer struct {
 	link    *Link
 	peer    *Peer

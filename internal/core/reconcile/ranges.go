@@ -12,6 +12,12 @@ import (
 // that differ, and adds the cells of small differing ranges to the backlog. The traffic is
 // proportional to the number of differences times the depth. A step scans the overlap in memory
 // twice; a stored tree would save that and cost every write an update at each level.
+//
+// Each step travels in an Exchange. For one differing cell in a large overlap:
+//
+//	A -> B   the summaries of 16 ranges      B finds that one of them differs
+//	B -> A   the summaries of its 16 parts   A finds a small one that differs, and adds that range's cells to its backlog
+//	A -> B   those cells                     B joins them, and answers with its own cell where that holds more
 
 const (
 	// maxLeafCellCount is the size of a range whose cells cost about as much as its summary.

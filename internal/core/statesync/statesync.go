@@ -3,6 +3,13 @@
 // Every datagram carries its sender's revision, and a node that sees a higher one asks that peer for a delta.
 // Heartbeats and gossip thus reach a node that was cut off or rolled back, with no help from the controller.
 // For speed, a node with a new revision also sends a datagram to its neighbours in a tree over all nodes.
+//
+// When A gets revision 8, and B and C still have 7:
+//
+//	A -> B   any datagram      its header has revision 8
+//	B -> A   StateRequest(7)   repeated, at another peer with revision 8 if A is silent
+//	A -> B   StateDelta        B applies it, and stores revision 8 before it uses it
+//	B -> C   any datagram      B's header now has revision 8, so C asks B
 package statesync
 
 import (

@@ -1,6 +1,14 @@
 // Package forward repeats a client's request at the node that owns its tile. The owner
 // forwards nothing further, so a request takes one hop and cannot loop: a node that does not own the tile
 // refuses with the owner that it knows, and the first node tries again (journal/forwarding.md).
+//
+// When a client calls node F just after B has taken the tile from A:
+//
+//	client -> F        ReadOverlap
+//	F -> A             ReadOverlap   A is the owner that F knows
+//	A -> F             refusal       it names B, with a higher epoch
+//	F -> B             ReadOverlap
+//	B -> F -> client   response      its headers name B, so the client can call B next time
 package forward
 
 import (

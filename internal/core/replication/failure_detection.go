@@ -12,6 +12,13 @@ import (
 // starts a series of probes, and the node is silent if none is answered within the failure timeout. Only a
 // slow heartbeat runs otherwise. Heartbeats at the pace of the timeout are the rejected alternative: they
 // cost an idle city more packets than its writes do (journal/failure-detection.md).
+//
+// When owner A freezes, with backups B and C:
+//
+//	N -> B   Locate   the neighbour N has had no answer from A
+//	B -> A   Probe    repeated silenceProbeCount times; from leaseMissLimit misses, B grants A no lease
+//	B -> C   Locate   sent once the probes are overdue, so that C probes A too
+//	B -> C   Query    A is silent, and the election begins
 
 const (
 	// silenceProbeCount is the number of probes in a failure timeout. Counting probes instead of time keeps a

@@ -12,6 +12,14 @@ import (
 // A handover is a planned failover. The owner stops admitting records, waits until all have committed and
 // its successor has them, and resigns. Its queries then name the successor and give up its lease, so the
 // election needs neither a failure timeout nor a wait.
+//
+// From A to B, with the third replica C:
+//
+//	A -> B      Append(Preloads)     B loads the log while A still serves
+//	A -> B      Append               A admits nothing more, and sends its last records
+//	B -> A      AppendAck            B has the whole log, so A resigns
+//	A -> B, C   Query(Resignation)   B and C stop following A
+//	B -> A, C   Query                the election goes on as the package comment shows
 
 const (
 	// returnDelay is how long the preferred node must answer before it gets its tiles back. Each failure soon

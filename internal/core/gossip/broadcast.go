@@ -56,6 +56,13 @@ type Relay interface {
 // Broadcaster sends the committed writes of wide strips down the tree of sheaf.AppendBroadcastChildren.
 // It is only an accelerator: the cells are in the backlogs of the overlaps too, so whatever it drops
 // still arrives hop by hop.
+//
+// For a write at member 0 of a strip with 16 tiles:
+//
+//	0 -> 12, 8, 4, 3, 2, 1   Broadcast      sent once the write has committed
+//	4 -> 7, 6, 5             Broadcast      sent before member 4's own commit
+//	4 -> 0                   BroadcastAck
+//	0 -> 11, 10, 9           Broadcast      member 8 has acknowledged none of maxAttemptCount attempts, and is bypassed
 type Broadcaster struct {
 	// MaxHopCount is the most hops that a received broadcast had travelled.
 	MaxHopCount uint8

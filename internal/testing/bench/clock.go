@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
@@ -20,14 +22,7 @@ const (
 
 // sleepUntil returns at deadline, or earlier with the error of ctx.
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-timer.C:
-		return nil
-	}
+	return wait.Sleep(ctx, time.Until(deadline))
 }
 
 // preciseTimer sleeps on a timerfd. Go's timers wake up to 1 ms late in an idle process, and

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/client"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/bench"
 )
 
@@ -106,11 +107,7 @@ func (r *run) readClock() time.Duration { return time.Since(r.startTime) }
 
 // sleepUntil waits for a run time, and reports whether the run goes on.
 func (r *run) sleepUntil(ctx context.Context, runTime time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(runTime - r.readClock()):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, runTime-r.readClock()) == nil && ctx.Err() == nil
 }
 
 // dispatchTrips is an open loop: a trip's first handover counts from its scheduled departure.

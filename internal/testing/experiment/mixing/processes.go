@@ -17,6 +17,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
@@ -76,10 +77,7 @@ func (c *processCluster) startNodes(options Options, scenario Scenario) (err err
 func (c *processCluster) getTime() time.Duration { return time.Since(c.startTime) }
 
 func (c *processCluster) waitUntil(deadline time.Duration) error {
-	select {
-	case <-c.ctx.Done():
-	case <-time.After(deadline - c.getTime()):
-	}
+	_ = wait.Sleep(c.ctx, deadline-c.getTime()) // The cause is returned even if the deadline has passed too.
 	return context.Cause(c.ctx)
 }
 

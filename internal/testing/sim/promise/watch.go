@@ -84,9 +84,6 @@ func (c *Checker) StartWatchAt(n *sim.Node, tileName string, previous *Watch) *W
 	return w
 }
 
-// HasEnded reports that no event will follow.
-func (w *Watch) HasEnded() bool { return w.isStopped || !w.isProcessRunning() }
-
 // End implements node.WatchSink.
 func (w *Watch) End(err error) {
 	w.checker.cluster.Tracef("client", "watch of %s at %s ends: %v", w.Tile, w.owner, err)

@@ -145,7 +145,7 @@ func (c *checker) checkSiblings(record *history.Record, key *key, listed sibling
 	}
 }
 
-// isPreferred reports whether the field's merge rule must show a rather than b. The contract leaves ties
+// isPreferred reports whether the field's merge rule must show a rather than b. The promises leave ties
 // under min and max open; RuleIdentical and RuleConvergent require every tile to break them alike.
 func isPreferred(field *model.Field, a, b *write) bool {
 	if field.Merge != model.MergeMin && field.Merge != model.MergeMax {

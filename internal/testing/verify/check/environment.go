@@ -13,7 +13,7 @@ const (
 	// maxProbeGap is the longest time from sending one liveness probe to receiving the answer to the next
 	// that still counts as running. No stall of the node or of the checker inside such a span is longer.
 	maxProbeGap = 150 * time.Millisecond
-	// timingTolerance is added to every deadline of the contract. It covers a stall of maxProbeGap on the
+	// timingTolerance is added to every deadline of the promises. It covers a stall of maxProbeGap on the
 	// way in and on the way out.
 	timingTolerance = 2 * maxProbeGap
 	// faultDelay covers the time that a signal or a datagram in flight needs after a fault was injected.

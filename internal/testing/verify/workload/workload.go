@@ -17,6 +17,7 @@ import (
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
 )
@@ -217,13 +218,7 @@ func (w *Workload) newRandom() *rand.Rand {
 
 // Sleep waits for duration. It returns false if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, duration) == nil && ctx.Err() == nil
 }
 
 // repeatAtRate calls operation with exponential gaps until ctx ends. It never makes up for lost time.

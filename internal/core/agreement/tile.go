@@ -9,9 +9,14 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// lazyTimeout is how long a contended or purged cell may wait for its broadcast before the overlap compares digests.
-// The participant waits half as long again, so that one exchange serves both sides.
-const lazyTimeout = 400 * time.Millisecond
+const (
+	// lazyTimeout is how long a contended or purged cell may wait for its broadcast before the overlap compares digests.
+	lazyTimeout = 400 * time.Millisecond
+	// lossTimeout is the same for every cell of a strip on which a broadcast may have been lost. It applies for
+	// lossDuration, which covers a broadcast that is still being forwarded, deferred and committed.
+	lossTimeout  = 100 * time.Millisecond
+	lossDuration = 2 * time.Second
+)
 
 // Owner is one tenure of a tile, as its endpoints see it. replication.Owner documents the first four methods.
 type Owner interface {
@@ -43,6 +48,8 @@ type Tile struct {
 	section *section.Tile
 	owner   Owner
 	tenure  uint64
+	// comparesUntil holds, for each strip, the end of its lossDuration.
+	comparesUntil []time.Duration
 	// isRenewing is set while a confirmation runs for the lease. offering lists the endpoints that wait for it.
 	isRenewing, isRemoved bool
 	offering              []*Endpoint
@@ -51,6 +58,7 @@ type Tile struct {
 // AddTile starts the exchanges of a tile that the node now serves.
 func (g *Engine) AddTile(content *section.Tile, owner Owner) *Tile {
 	t := &Tile{engine: g, section: content, owner: owner, tenure: owner.Tenure()}
+	t.comparesUntil = make([]time.Duration, len(content.Strips))
 	for _, overlap := range content.Overlaps {
 		t.Endpoints = append(t.Endpoints, t.newEndpoint(overlap))
 	}
@@ -127,13 +135,16 @@ func (t *Tile) join(update section.Update, source *Endpoint, delivery Delivery) 
 // other pushes its digest. That takes one message less than the watcher's round, which follows only if the push is late.
 func (e *Endpoint) addChange(c *section.Cell, previous cell.Register, delivery Delivery) {
 	now, isLazy, isWatched := e.engine.Clock.Now, delivery != DeliveryByOverlap, len(e.subscriptions) > 0
+	if isLazy && now < e.tile.comparesUntil[c.Strip.Index] && !c.Strip.IsContended(c, now) {
+		e.scheduleComparison(lossTimeout)
+	}
 	switch {
 	case c.Strip.IsContended(c, now):
 		isLazy = true
-		e.scheduleComparison()
+		e.scheduleComparison(lazyTimeout)
 	case isLazy && c.Register().IsEmpty():
 		// A purged cell is removed only once it has left the backlog.
-		e.scheduleComparison()
+		e.scheduleComparison(lazyTimeout)
 	case !isLazy || e.opposite != nil || isWatched == e.received.HasReaders:
 	case !isWatched:
 		isLazy = false
@@ -147,10 +158,10 @@ func (e *Endpoint) addChange(c *section.Cell, previous cell.Register, delivery D
 	e.markDirty()
 }
 
-func (e *Endpoint) scheduleComparison() {
-	timeout := lazyTimeout
+// scheduleComparison lets the participant wait half as long again, so that one exchange serves both sides.
+func (e *Endpoint) scheduleComparison(timeout time.Duration) {
 	if !e.Overlap.IsCoordinator {
-		timeout += lazyTimeout / 2
+		timeout += timeout / 2
 	}
 	e.lazyTimer.SetNoLaterThan(e.engine.Clock.Now + timeout)
 }
@@ -164,10 +175,13 @@ func (t *Tile) Promote(c *section.Cell) {
 	}
 }
 
-// CompareDigests probes each overlap of strip now.
-func (t *Tile) CompareDigests(strip *section.Strip) {
-	for _, index := range strip.OverlapIndexes {
-		t.Endpoints[index].probe()
+// CompareDigests ends the assumption that the neighbours on strip have received the same broadcasts as the tile.
+func (t *Tile) CompareDigests(strip *topology.LocalStrip) {
+	t.comparesUntil[strip.Index] = t.engine.Clock.Now + lossDuration
+	for _, overlap := range strip.Overlaps {
+		if e := t.Endpoints[overlap.Index]; e.backlog.HasLazyCells() {
+			e.scheduleComparison(lossTimeout)
+		}
 	}
 }
 

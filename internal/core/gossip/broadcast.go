@@ -49,8 +49,8 @@ type Relay interface {
 	FindReaders(strip *section.Strip, peer topology.NodeID) (onThisSide, onEitherSide bool)
 	// FallBack hands the delivery of cells to the tile's overlaps.
 	FallBack(updates []section.Update)
-	// CompareDigests makes the overlaps of strip fetch whatever the tile has missed.
-	CompareDigests(strip *section.Strip)
+	// CompareDigests makes the overlaps of strip deliver the recent broadcasts that a neighbour has missed.
+	CompareDigests(strip *topology.LocalStrip)
 }
 
 // Broadcaster sends the committed writes of wide strips down the tree of sheaf.AppendBroadcastChildren.
@@ -80,10 +80,10 @@ type Broadcaster struct {
 	unsentStrips     []*section.Strip
 	deliveries       map[wire.BroadcastID]*delivery
 	maxDeliveryCount int
-	// bypassedAt holds the time at which each node was last bypassed. The link's own
+	// timedOutAt holds the first timeout of a delivery since each node was last heard. The link's own
 	// verdict of silence would start pings, which a tile that is cut off would send to its whole strip.
-	bypassedAt map[topology.NodeID]time.Duration
-	notices    map[stripAddress]*notice
+	timedOutAt map[topology.NodeID]time.Duration
+	notices    map[noticeKey]*notice
 	// seen and seenBefore are two generations of received broadcasts.
 	seen, seenBefore map[wire.BroadcastID]bool
 	contention
@@ -103,6 +103,8 @@ type delivery struct {
 	attemptCount int
 	beganAt      time.Duration
 	retryTimer   timer.Timer
+	// peer is the receiver of the last attempt, or nil.
+	peer *link.Peer
 }
 
 // NewBroadcaster returns the broadcaster of a node. firstSerial must be random.
@@ -111,7 +113,7 @@ func NewBroadcaster(owners *directory.Directory, l *link.Link, clock *timer.Cloc
 		directory: owners, link: l, sender: l, clock: clock, relay: relay, serial: firstSerial,
 		unsent:     map[*section.Strip][]section.Update{},
 		deliveries: map[wire.BroadcastID]*delivery{}, seen: map[wire.BroadcastID]bool{},
-		bypassedAt: map[topology.NodeID]time.Duration{}, notices: map[stripAddress]*notice{},
+		timedOutAt: map[topology.NodeID]time.Duration{}, notices: map[noticeKey]*notice{},
 		contention: contention{merges: map[mergeKey]*merge{}},
 	}
 }
@@ -183,7 +185,7 @@ func (b *Broadcaster) send(d *delivery) {
 	entry := b.directory.Get(d.strip.Members[d.message.Member].Tile)
 	if entry == nil {
 		// The tile has been removed, and the strip is about to get its new definition.
-		b.relay.FallBack(d.updates)
+		b.fallBack(d.strip, d.updates)
 		return
 	}
 	peer := b.link.GetPeer(entry.Node.ID)
@@ -194,16 +196,14 @@ func (b *Broadcaster) send(d *delivery) {
 		d.retryTimer.SetAfter(reportDelay)
 	case len(b.deliveries) >= b.maxDeliveryCount || !b.link.Budgets[wire.ClassGossip].IsAvailable():
 		// The scheduler decides how a scarce budget is spent.
-		b.relay.FallBack(d.updates)
-	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer):
-		b.bypassedAt[peer.ID] = b.clock.Now
+		b.fallBack(d.strip, d.updates)
+	case d.attemptCount == maxAttemptCount || d.attemptCount > 0 && b.isSuspected(peer, d):
 		b.directory.Locate(entry, wire.ClassGossip, locateInterval)
 		if d.message.Kind == wire.BroadcastReport {
 			b.bypassCollector(d)
 			return
 		}
-		b.relay.FallBack(d.updates)
-		b.scheduleNotice(d)
+		b.fallBack(d.strip, d.updates)
 		bypassed := d.message
 		bypassed.HopCount -= min(bypassed.HopCount, 1)
 		b.forward(d.strip, bypassed, d.updates)
@@ -221,8 +221,14 @@ func (b *Broadcaster) send(d *delivery) {
 		}
 		b.deliveries[d.message.BroadcastID] = d
 		d.retryTimer.SetAfter(timeout)
-		d.attemptCount++
+		d.peer, d.attemptCount = peer, d.attemptCount+1
 	}
+}
+
+// fallBack leaves updates to the overlaps: those of this tile, and those of the tiles that the broadcast has reached.
+func (b *Broadcaster) fallBack(strip *section.Strip, updates []section.Update) {
+	b.relay.FallBack(updates)
+	b.SuspectLoss(strip.LocalStrip)
 }
 
 // sendMessage sends a message in the gossip class or, with sharesRound, in the datagram of a round.
@@ -239,14 +245,18 @@ func (b *Broadcaster) acknowledge(peer *link.Peer, id wire.BroadcastID, sharesRo
 	b.sendMessage(peer, b.scratch, sharesRound)
 }
 
-// isSuspected reports that peer gets one attempt. With none, the first write after a heal would go
+// isSuspected reports that peer was failing before d began, and so gets one attempt. With none, the first write after a heal would go
 // from its origin straight to every member, which exceeds the origin's budget.
-func (b *Broadcaster) isSuspected(peer *link.Peer) bool {
-	return peer.IsSilent() || b.bypassedAt[peer.ID] > peer.LastHeardAt
+func (b *Broadcaster) isSuspected(peer *link.Peer, d *delivery) bool {
+	timedOutAt := b.timedOutAt[peer.ID]
+	return peer.IsSilent() || peer.LastHeardAt < timedOutAt && timedOutAt < d.beganAt
 }
 
 func (b *Broadcaster) retry(d *delivery) {
 	delete(b.deliveries, d.message.BroadcastID)
+	if d.peer != nil && b.timedOutAt[d.peer.ID] <= d.peer.LastHeardAt {
+		b.timedOutAt[d.peer.ID] = b.clock.Now
+	}
 	b.send(d)
 }
 
@@ -271,8 +281,9 @@ func (b *Broadcaster) HandleBroadcast(received link.Message) error {
 	}
 	id, sender := message.BroadcastID, received.Peer
 	if message.Kind == wire.BroadcastNotice {
-		b.handleNotice(strip)
-		b.acknowledge(sender, id, false)
+		b.spreadNotice(hosted, message.Root)
+		b.scratch = message.Append(b.scratch[:0], wire.TypeBroadcastAck)
+		b.sendMessage(sender, b.scratch, false)
 		return nil
 	}
 	if b.seen[id] || b.seenBefore[id] {
@@ -318,8 +329,9 @@ func (b *Broadcaster) HandleAck(received link.Message) error {
 	if err := ack.Decode(received.Body); err != nil {
 		return err
 	}
-	b.advanceNotice(ack.BroadcastID)
-	if d := b.deliveries[ack.BroadcastID]; d != nil {
+	if ack.Kind == wire.BroadcastNotice {
+		b.endNotice(ack.BroadcastID)
+	} else if d := b.deliveries[ack.BroadcastID]; d != nil {
 		if !received.Peer.IsSelf() {
 			b.link.GossipRoundTrip.AddSample(b.clock.Now - d.beganAt)
 		}

@@ -95,7 +95,7 @@ func (m *testMember) GetStrip(*topology.LocalStrip) *section.Strip             {
 func (m *testMember) LearnHint(*section.Strip, []section.Update, cell.TileID)  { m.learnedCount++ }
 func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) { return false, false }
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
-func (m *testMember) CompareDigests(*section.Strip)                            { m.comparisonCount++ }
+func (m *testMember) CompareDigests(*topology.LocalStrip)                      { m.comparisonCount++ }
 
 func (m *testMember) LearnBroadcast(_ *section.Strip, _ []section.Update, done func()) bool {
 	m.learnedCount++
@@ -170,7 +170,7 @@ func TestDeadRelayIsBypassedAndLeftToTheOverlaps(t *testing.T) {
 	}
 }
 
-func TestBypassedMemberThatReturnsComparesDigestsTwice(t *testing.T) {
+func TestNoticeOfBypassReachesEveryMemberOnce(t *testing.T) {
 	l := newTestLine(t, 16)
 	bypassed := l.members[4]
 	bypassed.isDead = true
@@ -178,8 +178,10 @@ func TestBypassedMemberThatReturnsComparesDigestsTwice(t *testing.T) {
 	l.clock.Init(&returnTimer, func() { bypassed.isDead = false })
 	returnTimer.SetAfter(3 * time.Second)
 	l.broadcastWrite()
-	if noticeCount := len(l.members[0].notices); bypassed.comparisonCount != 2 || noticeCount != 0 {
-		t.Errorf("the member made %d comparisons and the root has %d notices, expected 2 and 0", bypassed.comparisonCount, noticeCount)
+	for _, m := range l.members {
+		if m.comparisonCount != 1 || len(m.notices) != 0 {
+			t.Errorf("member %d made %d comparisons and has %d notices, expected 1 and 0", m.strip.MemberIndex, m.comparisonCount, len(m.notices))
+		}
 	}
 }
 

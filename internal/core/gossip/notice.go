@@ -3,81 +3,93 @@ package gossip
 import (
 	"time"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// A bypassed member may be alive: the sender knew only its previous owner, or the link was cut briefly. Its neighbours
-// assume that the broadcast has reached it, so it would lack the write until a probe. The sender therefore tells it:
+// Each tile assumes that a broadcast has reached its neighbours too, so a healthy strip compares no digests. Whoever has a
+// reason to doubt that sends a notice, after which every tile compares digests for the broadcasts that it has received.
+// The reasons are a bypassed member, an exhausted budget, a failed commit, and a new owner, whose predecessor may have
+// acknowledged a broadcast without forwarding or committing it. On the line A - B - C - D, whose shortcut A - D is cut:
 //
-//	A -> old owner of C   Broadcast, three times   A bypasses C, and asks C's replicas for the owner
-//	A -> C                Broadcast(notice)        repeated until C acknowledges it
-//	C -> B                Exchange                 the digests differ, and C's neighbour B replies with the cell
+//	A -> B, C, D   Broadcast                 D acknowledges none of three attempts, and is bypassed
+//	A -> B -> C    Broadcast(notice)         each hop is repeated until it is acknowledged
+//	C -> D         Exchange(cell)
+//
+// A notice needs no shortcut: it follows the spanning tree of the strip's overlaps, and so ends without duplicate detection.
 
-const (
-	// noticeInterval outlasts the delay with which an unread neighbour commits the broadcast.
-	noticeInterval = 500 * time.Millisecond
-	// maxNoticeCount keeps a sender that is cut off from causing lasting traffic. The probes repair what is left.
-	maxNoticeCount = 8
-)
+// noticeInterval is the least time between two notices to one neighbour. A notice is in effect for much longer, so one
+// that arrives meanwhile is dropped. Delaying it instead would add an interval at each hop.
+const noticeInterval = 250 * time.Millisecond
 
-// notice stands for all broadcasts that have bypassed one member.
+// notice is the state of one direction of an edge of the spanning tree.
 type notice struct {
-	tile cell.TileID
-	// id has a new serial after each bypass, so that an earlier notice's acknowledgement does not count.
-	id        wire.BroadcastID
-	sentCount int
-	timer     timer.Timer
+	receiver       cell.TileID
+	id             wire.BroadcastID
+	isAcknowledged bool
+	attemptCount   int
+	timer          timer.Timer
 }
 
-func (b *Broadcaster) scheduleNotice(d *delivery) {
-	address := stripAddress{d.message.Strip, d.message.Member}
-	n := b.notices[address]
-	if n == nil {
-		n = &notice{tile: d.strip.Members[address.member].Tile}
-		b.notices[address] = n
-		b.clock.Init(&n.timer, func() { b.sendNotice(address) })
+// noticeKey is a notice's id without its serial.
+type noticeKey struct {
+	sender   stripAddress
+	receiver uint32
+}
+
+func getNoticeKey(id wire.BroadcastID) noticeKey {
+	return noticeKey{stripAddress{id.Strip, id.Root}, id.Member}
+}
+
+// SuspectLoss makes all tiles of a wide strip compare digests, because one of them may have missed a broadcast.
+func (b *Broadcaster) SuspectLoss(strip *topology.LocalStrip) {
+	if len(strip.Members) >= MinWideStripSize {
+		b.spreadNotice(strip, uint32(strip.MemberIndex))
 	}
-	b.serial++
-	n.id, n.sentCount = wire.BroadcastID{Strip: address.definition, Serial: b.serial, Root: uint32(d.strip.MemberIndex), Member: address.member}, 0
-	n.timer.SetAfter(noticeInterval)
 }
 
-func (b *Broadcaster) sendNotice(address stripAddress) {
-	n := b.notices[address]
-	entry := b.directory.Get(n.tile)
-	if n.sentCount++; entry == nil || n.sentCount > maxNoticeCount {
-		delete(b.notices, address)
+// spreadNotice applies a notice from the member source, and passes it to the tile's other neighbours in the spanning tree.
+func (b *Broadcaster) spreadNotice(strip *topology.LocalStrip, source uint32) {
+	b.relay.CompareDigests(strip)
+	for _, overlap := range strip.ListTreeOverlaps() {
+		id := wire.BroadcastID{Strip: strip.Definition, Root: uint32(strip.MemberIndex), Member: uint32(strip.MemberIndexes[overlap.NeighbourID])}
+		if id.Member != source && b.notices[getNoticeKey(id)] == nil {
+			b.serial++
+			id.Serial = b.serial
+			n := &notice{receiver: overlap.NeighbourID, id: id}
+			b.notices[getNoticeKey(id)] = n
+			b.clock.Init(&n.timer, func() { b.sendNotice(n) })
+			n.timer.SetAfter(0)
+		}
+	}
+}
+
+func (b *Broadcaster) sendNotice(n *notice) {
+	// After a change of the strip's definition or a move, the tile's next tenure sends its own notice.
+	key, entry := getNoticeKey(n.id), b.directory.Get(n.receiver)
+	if n.isAcknowledged || entry == nil || b.strips[key.sender] == nil {
+		delete(b.notices, key)
 		return
 	}
-	if n.sentCount > 1 {
+	peer := b.link.GetPeer(entry.Node.ID)
+	if n.attemptCount >= maxAttemptCount {
 		b.directory.Locate(entry, wire.ClassGossip, locateInterval)
 	}
-	b.scratch = (&wire.Broadcast{BroadcastID: n.id, Kind: wire.BroadcastNotice}).Append(b.scratch[:0], wire.TypeBroadcast)
-	b.sendMessage(b.link.GetPeer(entry.Node.ID), b.scratch, false)
-	n.timer.SetAfter(noticeInterval)
-}
-
-// advanceNotice ends the notice that id acknowledges. Any other acknowledgement shows that the member is reachable again.
-func (b *Broadcaster) advanceNotice(id wire.BroadcastID) {
-	address := stripAddress{id.Strip, id.Member}
-	switch n := b.notices[address]; {
-	case n == nil:
-	case n.id == id:
-		n.timer.Stop()
-		delete(b.notices, address)
-	default:
-		n.sentCount = 0
-		b.sendNotice(address)
+	// The link pings a silent peer.
+	if !peer.IsSilent() {
+		b.scratch = (&wire.Broadcast{BroadcastID: n.id, Kind: wire.BroadcastNotice}).Append(b.scratch[:0], wire.TypeBroadcast)
+		b.sendMessage(peer, b.scratch, false)
 	}
+	n.timer.SetAfter(max(min(peer.RoundTrip.GetTimeout(n.attemptCount), noticeInterval), peer.RoundTrip.GetTimeout(0)))
+	n.attemptCount++
 }
 
-// handleNotice compares twice, since an unread neighbour may not have committed the broadcast yet.
-func (b *Broadcaster) handleNotice(strip *section.Strip) {
-	b.relay.CompareDigests(strip)
-	repeatTimer := new(timer.Timer)
-	b.clock.Init(repeatTimer, func() { b.relay.CompareDigests(strip) })
-	repeatTimer.SetAfter(noticeInterval)
+// endNotice stops the repeats of the notice that id acknowledges, if there is one.
+func (b *Broadcaster) endNotice(id wire.BroadcastID) {
+	if n := b.notices[getNoticeKey(id)]; n != nil && n.id == id && !n.isAcknowledged {
+		n.isAcknowledged, n.attemptCount = true, 0
+		n.timer.SetAfter(noticeInterval)
+	}
 }

@@ -31,6 +31,14 @@ type deferredBroadcasts struct {
 	pendingCount int
 }
 
+// startBroadcasts recovers the broadcasts that the previous owner had neither committed nor forwarded.
+func (t *ownedTile) startBroadcasts() {
+	t.node.clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
+	for _, strip := range t.section.Strips {
+		t.node.broadcaster.SuspectLoss(strip.LocalStrip)
+	}
+}
+
 // deferBroadcast reports whether it has taken updates, which belong to strip.
 func (t *ownedTile) deferBroadcast(strip *section.Strip, updates []section.Update) bool {
 	d, n := &t.deferred, t.node

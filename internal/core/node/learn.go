@@ -79,8 +79,11 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	}
 	n.changedUpdates = changed
 	defer clear(changed)
-	// The sender repeats an update that is dropped here.
+	// A neighbour repeats an update that is dropped here, but a broadcast may have been acknowledged.
 	if (needsCommit || hasWideChange) && (t.CheckWritable() != nil || slices.ContainsFunc(changed, t.purger.MayBeDead)) {
+		if source == nil {
+			t.suspectLoss(changed)
+		}
 		return false
 	}
 	if !needsCommit {
@@ -102,6 +105,15 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	}
 	t.Append(n.record, t.beginCellCommit(updates, done))
 	return true
+}
+
+// suspectLoss makes the neighbours send dropped updates again.
+func (t *ownedTile) suspectLoss(updates []section.Update) {
+	for index, update := range updates {
+		if index == 0 || update.Cell.Strip != updates[index-1].Cell.Strip {
+			t.node.broadcaster.SuspectLoss(update.Cell.Strip.LocalStrip)
+		}
+	}
 }
 
 // relay implements gossip.Relay.
@@ -159,8 +171,10 @@ func (n *relay) FindReaders(strip *section.Strip, peer topology.NodeID) (onThisS
 	return onThisSide, onEitherSide
 }
 
-func (n *relay) CompareDigests(strip *section.Strip) {
-	if t := n.getTile(strip); t != nil {
+func (n *relay) CompareDigests(strip *topology.LocalStrip) {
+	if t := (*Node)(n).getTile(strip.Tile); t != nil {
+		// The timer, unlike a call, is safe while the log aborts its records.
+		t.deferred.timer.SetAfter(0)
 		t.endpoints.CompareDigests(strip)
 	}
 }

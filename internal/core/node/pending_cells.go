@@ -51,10 +51,12 @@ func (commit *cellCommit) Finish(err error) {
 			}
 		}
 	}
-	if err == nil {
-		for _, action := range commit.actions {
-			action()
-		}
+	if err != nil {
+		commit.tile.suspectLoss(commit.updates)
+		return
+	}
+	for _, action := range commit.actions {
+		action()
 	}
 }
 

@@ -50,7 +50,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.resumptionTimer.SetAfter(resumptionDuration)
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.endpoints = n.engine.AddTile(t.section, t)
-	n.clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
+	t.startBroadcasts()
 	t.snapshotter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()

@@ -58,6 +58,9 @@ func (b *Backlog) CountBytes() int { return b.byteCount }
 // HasEagerCells reports whether some cell relies on this overlap for its delivery.
 func (b *Backlog) HasEagerCells() bool { return b.eagerCount > 0 }
 
+// HasLazyCells reports whether some cell relies on a broadcast for its delivery.
+func (b *Backlog) HasLazyCells() bool { return b.eagerCount < len(b.entries) }
+
 // Has reports whether c is in the set.
 func (b *Backlog) Has(c *section.Cell) bool { return b.getPosition(c) != 0 }
 

@@ -27,7 +27,7 @@ const (
 	BroadcastMerged
 	// BroadcastHint brings cells that Root, a neighbour, has yet to commit. It is not acknowledged.
 	BroadcastHint
-	// BroadcastNotice has no cells, and tells Member that a broadcast has bypassed it.
+	// BroadcastNotice has no cells, and comes from Root, a neighbour. Some tile of the strip may have missed a broadcast.
 	BroadcastNotice
 )
 

@@ -10,6 +10,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
+// maxRepairTime bounds the time for which a tile lacks a write whose broadcast has missed it.
+const maxRepairTime = 600 * time.Millisecond
+
 // startBypassRun returns a simulated corridor on which tile 0 writes, and the tiles at the given ranks of its tree.
 func startBypassRun(t *testing.T, ranks ...int) (*run, *simulatedCluster, []int) {
 	t.Helper()
@@ -60,6 +63,7 @@ func (r *run) killTiles(tiles []int) {
 func timeOneWrite(t *testing.T, r *run) time.Duration {
 	t.Helper()
 	requireSuccess(t, r.timeWrites(1))
+	t.Logf("the write took %v", r.result.Latencies[0])
 	return r.result.Latencies[0]
 }
 
@@ -67,12 +71,9 @@ func timeOneWrite(t *testing.T, r *run) time.Duration {
 func TestBypassesChainOfDeadRelays(t *testing.T) {
 	r, _, relays := startBypassRun(t, 16, 20, 24)
 	r.killTiles(relays)
-	// A failover can deliver the first write before its broadcast has made three attempts, of 140 ms together, at each level.
-	suspectedAt := r.getTime() + 285*time.Millisecond
 	if latency := timeOneWrite(t, r); latency > time.Second {
 		t.Errorf("the first write took %v, expected at most 1 s", latency)
 	}
-	requireSuccess(t, r.waitUntil(suspectedAt))
 	if latency := timeOneWrite(t, r); latency > 60*time.Millisecond {
 		t.Errorf("the second write took %v, expected one timeout for each of two suspected relays", latency)
 	}
@@ -95,14 +96,12 @@ func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 	}
 }
 
-// The cut outlasts the broadcast's attempts. The relay's neighbours get the write, and assume that the relay has it too.
+// The cut never ends. The relay's neighbours get the write, and assume that the relay has it too.
 func TestBypassedRelayGetsTheWriteBeforeTheProbe(t *testing.T) {
-	const cutDuration = 600 * time.Millisecond
 	r, c, relays := startBypassRun(t, 16)
 	c.cluster.Network.Block([]*sim.Node{c.getOwner(0)}, []*sim.Node{c.getOwner(relays[0])})
-	c.cluster.Schedule(cutDuration, c.cluster.Network.Heal)
-	if latency := timeOneWrite(t, r); latency > cutDuration+time.Second {
-		t.Errorf("the write took %v, expected at most 1 s after the cut of %v", latency, cutDuration)
+	if latency := timeOneWrite(t, r); latency > maxRepairTime {
+		t.Errorf("the write took %v, expected at most %v", latency, maxRepairTime)
 	}
 }
 
@@ -119,8 +118,8 @@ func TestOverlapsRepairAfterRelayAcknowledgesAndDies(t *testing.T) {
 	}
 	r.isDead[relays[0]] = true
 	latency := timeOneWrite(t, r)
-	if childCount := len(sheaf.AppendBroadcastChildren(nil, r.line.countTiles(), 0, 16)); droppedCount < childCount || latency > 11*time.Second {
-		t.Errorf("the write took %v after %d drops, expected one probe interval at most after at least %d", latency, droppedCount, childCount)
+	if childCount := len(sheaf.AppendBroadcastChildren(nil, r.line.countTiles(), 0, 16)); droppedCount < childCount || latency > maxRepairTime {
+		t.Errorf("the write took %v after %d drops, expected at most %v after at least %d", latency, droppedCount, maxRepairTime, childCount)
 	}
 }
 
@@ -131,7 +130,7 @@ func TestUnreachableShortcutsCauseNoLastingTraffic(t *testing.T) {
 	timeOneWrite(t, r)
 	requireSuccess(t, r.wait(5*time.Second))
 	counts, err := r.countMessagesDuring(10*time.Second, func() error { return nil })
-	if err != nil || counts.Broadcast+counts.Ping != 0 {
+	if err != nil || counts.Broadcast+counts.Notice+counts.Ping != 0 {
 		t.Errorf("an idle line sent %+v with error %v, expected only the overlaps' probes", counts, err)
 	}
 }

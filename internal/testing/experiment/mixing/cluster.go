@@ -34,17 +34,19 @@ type cellState struct {
 // MessageCounts counts what nodes have sent to each other. A node process counts only datagrams
 // for each traffic class, so there Broadcast is all of the gossip class and the others are 0.
 type MessageCounts struct {
-	// Broadcast includes acknowledgements, and Replication heartbeats.
-	Broadcast, Overlap, Replication, Ping float64
+	// Broadcast and Notice include acknowledgements, and Replication heartbeats.
+	Broadcast, Overlap, Replication, Ping, Notice float64
 }
 
 // GetTotal returns the sum of the counts.
-func (m MessageCounts) GetTotal() float64 { return m.Broadcast + m.Overlap + m.Replication + m.Ping }
+func (m MessageCounts) GetTotal() float64 {
+	return m.Broadcast + m.Overlap + m.Replication + m.Ping + m.Notice
+}
 
 // addScaled returns m + factor*other.
 func (m MessageCounts) addScaled(other MessageCounts, factor float64) MessageCounts {
 	return MessageCounts{
 		m.Broadcast + factor*other.Broadcast, m.Overlap + factor*other.Overlap,
-		m.Replication + factor*other.Replication, m.Ping + factor*other.Ping,
+		m.Replication + factor*other.Replication, m.Ping + factor*other.Ping, m.Notice + factor*other.Notice,
 	}
 }

@@ -49,7 +49,7 @@ func (r *Result) String() string {
 	case messages != nil:
 		text += fmt.Sprintf("%.2f messages per tile and write", messages.GetTotal())
 		if messages.Broadcast != messages.GetTotal() {
-			text += fmt.Sprintf(" (broadcast %.2f, overlaps %.2f, replication and pings %.2f)", messages.Broadcast, messages.Overlap, messages.Replication+messages.Ping)
+			text += fmt.Sprintf(" (broadcast %.2f, overlaps %.2f, replication and pings %.2f)", messages.Broadcast+messages.Notice, messages.Overlap, messages.Replication+messages.Ping)
 		}
 	case conflicts != nil:
 		text += fmt.Sprintf("%d writers, %d siblings on every tile %.0f ms after the heal, cleared by one write in %.0f ms", conflicts.WriterCount,

@@ -95,7 +95,10 @@ func startSimulatedCluster(ctx context.Context, l *line, options sim.Options, di
 func (c *simulatedCluster) countDatagram(_ *sim.Node, datagram wire.Datagram) {
 	_, frames, _ := wire.DecodeHeader(datagram.Payload)
 	_ = codec.VisitFrames(frames, func(frame []byte) error {
+		var broadcast wire.Broadcast
 		switch messageType := wire.MessageType(frame[0]); {
+		case (messageType == wire.TypeBroadcast || messageType == wire.TypeBroadcastAck) && broadcast.Decode(frame[1:]) == nil && broadcast.Kind == wire.BroadcastNotice:
+			c.counts.Notice++
 		case messageType == wire.TypeBroadcast || messageType == wire.TypeBroadcastAck:
 			c.counts.Broadcast++
 		case messageType == wire.TypePing || messageType == wire.TypePong:

@@ -116,6 +116,31 @@ func (c *Checker) listStaleStrips(n *sim.Node, tileName string) (names []string)
 	return names
 }
 
+// AwaitsAbsentCells reports that the tile has an incomplete join of strip, and that each path over the strip's
+// spanning tree to a tile which may have the cells leads through one that isAbsent selects.
+func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(tile string) bool) (awaitsAbsentTile bool) {
+	names := []string{strip.Tile.Name}
+	for index := 0; index < len(names); index++ {
+		if isAbsent(names[index]) {
+			awaitsAbsentTile = true
+			continue
+		}
+		if c.cluster.Topology.RoutesByTile[names[index]] == nil {
+			return false
+		}
+		owner, tile := c.getTile(nil, names[index])
+		if tile == nil || tile.StripsByName[strip.Name] == nil || !owner.StateMachine().InspectLacksCells(tile.StripsByName[strip.Name]) {
+			return false
+		}
+		for _, overlap := range tile.StripsByName[strip.Name].ListTreeOverlaps() {
+			if !slices.Contains(names, overlap.Neighbour) {
+				names = append(names, overlap.Neighbour)
+			}
+		}
+	}
+	return awaitsAbsentTile
+}
+
 // AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's
 // strips, and that it shares that strip with a further neighbour which isAbsent selects. P8 then lets the overlap be unsettled.
 func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {

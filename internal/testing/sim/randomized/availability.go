@@ -128,9 +128,8 @@ func (p *probe) write() {
 	})
 }
 
-// mayAwaitCells reports that the tile has joined strip, whose cells may have to come from an exempt tile.
-func (p *probe) mayAwaitCells(strip *topology.LocalStrip) bool {
-	return !strip.GetMember().IsFounder && slices.ContainsFunc(strip.Members, func(member topology.Member) bool { return p.isExempt(member.Name) })
+func (p *probe) awaitsExemptCells(strip *topology.LocalStrip) bool {
+	return !strip.GetMember().IsFounder && p.checker.AwaitsAbsentCells(strip, p.isExempt)
 }
 
 func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
@@ -140,7 +139,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		return
 	}
 	overlap := overlaps[0]
-	if p.isExempt(overlap.Neighbour) || slices.ContainsFunc(overlap.Strips, p.mayAwaitCells) || tile.OverlapsByName[overlap.Name] == nil {
+	if p.isExempt(overlap.Neighbour) || tile.OverlapsByName[overlap.Name] == nil {
 		p.readOverlaps(overlaps[1:])
 		return
 	}
@@ -151,7 +150,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 		return
 	}
 	p.checker.ReadOverlap(query, func(read *promise.Read) {
-		if read.Status == node.StatusAgreed || p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt) {
+		if read.Status == node.StatusAgreed || p.checker.AwaitsAbsentNeighbour(overlap, p.isExempt) || slices.ContainsFunc(overlap.Strips, p.awaitsExemptCells) {
 			p.readOverlaps(overlaps[1:])
 		} else {
 			p.cluster.Schedule(retryDelay+p.timeout/1000, func() { p.readOverlaps(overlaps) })

@@ -68,6 +68,16 @@ var contentMutations = []mutation{
 		"TestWriteSupersedesDeferredBroadcast",
 	},
 	{
+		"successor-sends-no-notice", "A broadcast that a failed owner had deferred waits for a probe", nodeDirectory + "deferred_broadcasts.go",
+		"t.node.broadcaster.SuspectLoss(strip.LocalStrip)", "_ = strip",
+		"TestSuccessorRecoversDeferredBroadcast",
+	},
+	{
+		"abort-sends-no-notice", "A broadcast whose record was aborted waits for a probe", nodeDirectory + "pending_cells.go",
+		"commit.tile.suspectLoss(commit.updates)", "",
+		"TestAbortedBroadcastIsSentAgain",
+	},
+	{
 		"agree-on-incomplete-view", "A round that began during a suspension or a join is agreed after it", agreementDirectory + "receive.go",
 		" && sent.mayAgree", "",
 		"TestRoundThatBeganDuringASuspensionIsNotAgreed",

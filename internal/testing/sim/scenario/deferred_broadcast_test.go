@@ -59,3 +59,22 @@ func TestWriteSupersedesTwoConcurrentDeferredBroadcasts(t *testing.T) {
 	s.require(len(s.commit(s.f, lineKey).Supersedes) == 2, "the write to supersede both broadcasts")
 	s.requireConvergence()
 }
+
+// The successor's first exchange precedes f's commit, and so does not bring the write.
+func TestSuccessorRecoversDeferredBroadcast(t *testing.T) {
+	s, deferred := startLineWithDeferredWrite(t)
+	s.c.Crash()
+	s.c.Start()
+	s.RunFor(500 * time.Millisecond)
+	s.require(s.isShown(s.c, deferred), "c's next owner to show the write within 600 ms")
+}
+
+func TestAbortedBroadcastIsSentAgain(t *testing.T) {
+	s, deferred := startLineWithDeferredWrite(t)
+	appends := intercept(s.scenario, s.c, nil, hasData)
+	s.RunFor(1400 * time.Millisecond)
+	s.require(!s.isShown(s.c, deferred), "c not to show the write after the abort of its record")
+	s.remove(appends)
+	s.RunFor(500 * time.Millisecond)
+	s.require(s.isShown(s.c, deferred), "c to show the write within 600 ms")
+}

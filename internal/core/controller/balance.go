@@ -31,7 +31,7 @@ const (
 	smallDeviationDuration = 20 * time.Second
 	// The moves for a large deviation rest on estimates. For refinementDuration after them, deviations of their
 	// machines from refinedDeviation on are corrected at once, so that none is left so near a threshold that noise crosses it.
-	refinementDuration = 25 * time.Second
+	refinementDuration = 20 * time.Second
 	refinedDeviation   = 0.08
 	// A deficit delays no write, so it is refined only below refinedFillRatio times the mean.
 	refinedFillRatio = 0.8
@@ -46,6 +46,9 @@ const (
 	// since no write waits for so little.
 	minDonorLoad = 0.12
 	minDeviation = 0.04
+	// Below minDonorBusyShare, a request waits for less than its own service time, on average. Such a machine gives
+	// tiles only to one with a large deficit and under three quarters of the mean number of tiles.
+	minDonorBusyShare = 0.5
 	// machineCooldown outlasts the smoothing of the reported loads.
 	machineCooldown = 6 * time.Second
 	tileCooldown    = time.Minute
@@ -201,7 +204,7 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 		case !history.isDue(deviation, p.Clock.Now):
 		case deviation < 0:
 			b.fillLoad(p, machine, eligible)
-		case machine.load >= minDonorLoad:
+		case machine.load >= minDonorLoad && !machine.isMostlyIdle():
 			// A former owner stays a backup, so moving tiles does little for a machine whose backups
 			// are a larger part of its load than elsewhere.
 			if machine.sumOwnedLoad()/machine.load < b.ownedShare {

@@ -214,13 +214,14 @@ func (b *balancer) fillLoad(p *plan, target *machineModel, donors []*machineMode
 	if target.getUtilization() > (1-largeDeviation)*b.mean || p.Clock.Now < b.getHistory(target).refinesUntil {
 		goal = b.mean / stopRatio
 	}
+	lacksTiles := target.getUtilization() <= (1-largeDeviation)*b.mean && 4*target.ownedCount*len(p.machines) < 3*len(p.local.Routes)
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for _, donor := range donors {
 			if target.getUtilization() >= goal || !b.canMove(target) {
 				return
 			}
-			if donor.getUtilization() <= b.mean || donor.load < minDonorLoad || !b.canMove(donor) {
+			if donor.getUtilization() <= b.mean || donor.load < minDonorLoad || donor.isMostlyIdle() && !lacksTiles || !b.canMove(donor) {
 				continue
 			}
 			tiles := b.listMovable(p, donor)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -126,5 +127,16 @@ func TestMovesThatGainNothingBackOff(t *testing.T) {
 	}
 	if roundCount == 0 || roundCount > 4 {
 		t.Errorf("tiles moved in %d of 24 intervals, expected 1 to 4", roundCount)
+	}
+}
+
+func TestMostlyIdleMachinesKeepTheirTiles(t *testing.T) {
+	f := newEvenFleet(t)
+	for _, route := range f.local.Routes {
+		f.loads[route.ID] = cmp.Or(map[string]float64{"m3": 0.001, "m7": 0.0045}[route.Node.Machine], 0.003)
+	}
+	f.getBusyShare = func(_ topology.NodeID, load float64) float64 { return 1.8 * load }
+	if f.runFor(2 * time.Minute); f.moveCount > 0 {
+		t.Errorf("there were %d moves at busy shares below 0.4, expected none", f.moveCount)
 	}
 }

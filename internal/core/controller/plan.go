@@ -44,6 +44,11 @@ type machineModel struct {
 
 func (m *machineModel) getUtilization() float64 { return m.load / m.capacity }
 
+// isMostlyIdle is false unless the capacity derives from a measured busy share.
+func (m *machineModel) isMostlyIdle() bool {
+	return m.capacity < m.coreCount && m.getUtilization() < minDonorBusyShare
+}
+
 // setCapacity allows for what the nodes' packets and fsyncs cost outside their processes, which differs more between
 // machines than their own CPU time. A machine with more cores may also run other programs, so only its cores count.
 func (m *machineModel) setCapacity() {

@@ -26,6 +26,9 @@ const (
 	// A load is reported when it has changed by loadChangeFraction and by minLoadChange millionths of a core.
 	loadChangeFraction = 0.1
 	minLoadChange      = 10_000
+	// The average of the node's load goes on moving after such a change, and the balancer acts on where it settles. For
+	// reportInterval, a change of settlingChangeFraction therefore suffices.
+	settlingChangeFraction = 0.03
 	// smoothingWeight is the share of one usage sample in the moving averages.
 	smoothingWeight = 0.3
 )
@@ -73,12 +76,12 @@ type Reporter struct {
 	tileUsage   map[cell.TileID]*activity
 
 	// sent is the latest report, to the controller with sentTenure. firstStamp is that of the process's first.
-	sent                        wire.Report
-	sentTenure, firstStamp      uint64
-	isAcknowledged, isRequested bool
-	missCount                   int
-	sentAt, busyUntil           time.Duration
-	timer                       timer.Timer
+	sent                            wire.Report
+	sentTenure, firstStamp          uint64
+	isAcknowledged, isRequested     bool
+	missCount                       int
+	sentAt, busyUntil, settlesUntil time.Duration
+	timer                           timer.Timer
 }
 
 // average is an exponential moving average that begins at its first sample.
@@ -181,7 +184,11 @@ func (r *Reporter) makeReport() wire.Report {
 }
 
 func hasLoadChanged(previous, current uint64) bool {
-	return math.Abs(float64(current)-float64(previous)) > max(loadChangeFraction*float64(previous), minLoadChange)
+	return differsBy(previous, current, loadChangeFraction)
+}
+
+func differsBy(previous, current uint64, fraction float64) bool {
+	return math.Abs(float64(current)-float64(previous)) > max(fraction*float64(previous), minLoadChange)
 }
 
 func hasChanged(previous, current *wire.Report) bool {
@@ -204,8 +211,12 @@ func (r *Reporter) check() {
 	if controller.Epoch != r.sentTenure || r.isRequested {
 		r.missCount, r.isAcknowledged, r.isRequested = 0, false, false
 	}
+	if hasLoadChanged(r.sent.Load, report.Load) || len(r.sent.Tiles) != len(report.Tiles) {
+		r.settlesUntil = now + reportInterval
+	}
+	isSettling := now < r.settlesUntil && differsBy(r.sent.Load, report.Load, settlingChangeFraction)
 	switch age := now - r.sentAt; {
-	case r.isAcknowledged && age < reportInterval && !hasChanged(&r.sent, &report):
+	case r.isAcknowledged && age < reportInterval && !isSettling && !hasChanged(&r.sent, &report):
 		return
 	case !r.isAcknowledged && r.missCount > 0 && age < min(busyCheckInterval<<min(r.missCount-1, 8), maxReportRetryInterval):
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 // maxCheckDuration allows for rounds that begin late.
-const maxCheckDuration = maxRoundCount * roundInterval * 2
+const maxCheckDuration = maxRoundCount * slowRoundInterval * 2
 
 // asker is what this node does for one check of another. It runs each test once.
 type asker struct {

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -16,6 +17,10 @@ const (
 	maxPartnerCount = 3
 	roundInterval   = 15 * time.Millisecond
 	maxRoundCount   = 64
+	// If the answers lag by more than maxRoundLag rounds, the partners' own measurements of loss would arrive after the
+	// last round. The rounds then take slowRoundInterval, which suffices for a round trip of about 400 ms.
+	maxRoundLag       = 6
+	slowRoundInterval = 2 * roundInterval
 
 	// A partner's disk is better if it is diskFactor times as fast as this one, or as maxComparedLatency. Its latency
 	// counts from minDiskRound on, by when its own test write has lasted longer than that.
@@ -35,6 +40,8 @@ const (
 // check is the comparison in progress, or the latest.
 type check struct {
 	isChecking bool
+	// isDiskCheckDue makes the next check follow this one at once.
+	isDiskCheckDue bool
 	// query is the next one. Its flags are the suspicions that remain.
 	query      wire.HealthQuery
 	partners   []partner
@@ -56,8 +63,15 @@ func (m *Monitor) requestCheck() {
 	}
 }
 
+// beginDiskCheck restarts a check in progress, unless that is measuring loss. An erratic disk would keep such a check from ending.
+func (m *Monitor) beginDiskCheck() {
+	if m.isDiskCheckDue = true; !m.isChecking || !m.query.TestsLinks && m.Clock.Now >= m.measuresUntil {
+		m.beginCheck()
+	}
+}
+
 func (m *Monitor) beginCheck() {
-	m.isChecking, m.partners = true, nil
+	m.isChecking, m.isDiskCheckDue, m.partners = true, false, nil
 	for _, node := range m.ListPartners(maxPartnerCount) {
 		m.partners = append(m.partners, partner{peer: m.Link.GetPeer(node)})
 	}
@@ -83,14 +97,16 @@ func (m *Monitor) runRound() {
 		m.recordFault(verdict, detail)
 	case m.query.Round == maxRoundCount || !m.query.TestsDisk && !m.query.TestsLinks && !m.query.TestsClientPort && m.Clock.Now >= m.measuresUntil:
 		m.endCheck()
-		m.recordNoFault()
+		if m.recordNoFault(); m.isDiskCheckDue {
+			m.beginCheck()
+		}
 	default:
 		m.sendQueries()
 	}
 }
 
 func (m *Monitor) endCheck() {
-	m.isChecking, m.nextCheckAt, m.lossScore, m.hasRepeatedStalls = false, m.Clock.Now+checkInterval, 0, false
+	m.isChecking, m.nextCheckAt, m.lossScore, m.hasRepeatedStalls = false, m.Clock.Now+checkInterval, 0, m.hasRepeatedStalls && m.isDiskCheckDue
 }
 
 func (m *Monitor) sendQueries() {
@@ -101,7 +117,11 @@ func (m *Monitor) sendQueries() {
 		m.Link.Send(p.peer, wire.ClassCommit, query.Append(nil))
 	}
 	m.query.Round++
-	m.roundTimer.SetAfter(roundInterval)
+	if query.Round < minLossRound || slices.ContainsFunc(m.partners, func(p partner) bool { return p.latest.Round+maxRoundLag >= query.Round }) {
+		m.roundTimer.SetAfter(roundInterval)
+	} else {
+		m.roundTimer.SetAfter(slowRoundInterval)
+	}
 }
 
 // HandleAnswer handles a wire.TypeHealthAnswer.

@@ -78,7 +78,7 @@ func (m *Monitor) addStall(tickCount int) {
 	score := min(m.getStallScore()+tickCount, maxStallScore)
 	if m.stallsExpireAt = m.Clock.Now + time.Duration(score)*stallDecayInterval; score == maxStallScore && !m.hasRepeatedStalls {
 		m.hasRepeatedStalls = true
-		m.beginCheck()
+		m.beginDiskCheck()
 	}
 }
 
@@ -92,7 +92,7 @@ func (m *Monitor) countSlowTick() {
 		return
 	}
 	if m.slowTickCount++; m.slowTickCount == suspectTickCount {
-		m.beginCheck()
+		m.beginDiskCheck()
 	} else if m.slowTickCount > suspectTickCount {
 		m.requestCheck()
 	}
@@ -137,6 +137,13 @@ func (m *Monitor) NoteTimeout() {
 	if m.lossScore = min(m.lossScore+timeoutWeight, maxLossScore); m.lossScore == maxLossScore {
 		m.requestCheck()
 	}
+}
+
+// NoteRepeatedTimeout reports that a peer has missed a repeated request too. Where round trips are long, timeouts are
+// too rare for the loss score, since the answer to a later request arrives first.
+func (m *Monitor) NoteRepeatedTimeout() {
+	m.lossScore = maxLossScore
+	m.requestCheck()
 }
 
 // NoteSuspicion reports that someone waits for a tile that this node serves.

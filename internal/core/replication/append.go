@@ -354,9 +354,8 @@ func (b *backup) handleTimeout() {
 	}
 	if b.timeoutCount++; b.timeoutCount > 1 {
 		b.suspect()
-	} else {
-		b.host.Health.NoteTimeout()
 	}
+	b.reportTimeout()
 	if b.timeoutCount >= silenceMissCount && now-b.unansweredSince >= silenceTimeout {
 		b.becomeSilent()
 	}

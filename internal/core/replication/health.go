@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -50,6 +51,17 @@ func (b *backup) canReplaceUnhealthyOwner() bool {
 	l := b.owner.log
 	isWorking := !b.isSilent() && (b.progress != backupSilent || !b.grant.IsDiskSuspected)
 	return b.host.Health.HasFault && isWorking && b.received+maxCandidateLag >= l.commitEnd && (b.member.WasVoter || !l.header.IsChanging())
+}
+
+// minLossDelay is the wait for an acknowledgement from which a repeated timeout starts a check of the links.
+const minLossDelay = 250 * time.Millisecond
+
+func (b *backup) reportTimeout() {
+	if h := b.host; b.timeoutCount == 1 {
+		h.Health.NoteTimeout()
+	} else if b.timeoutCount == 2 && h.Clock.Now-b.unansweredSince >= minLossDelay {
+		h.Health.NoteRepeatedTimeout()
+	}
 }
 
 // isHealthyEnough reports that the node's health lets it be a candidate. One that has recovered and only holds its

@@ -142,6 +142,41 @@ func TestChangeOfVotersDoesNotDelayTheHandoverOfAnUnhealthyOwner(t *testing.T) {
 	}
 }
 
+func TestLossIsFoundInAClusterThatIsSlowEverywhere(t *testing.T) {
+	const ms = time.Millisecond
+	for name, slowDown := range map[string]func(r *ring){
+		"slow disks": func(r *ring) {
+			for _, n := range r.Nodes {
+				n.Degradation = makeSlowDisk(100, 400)
+			}
+		},
+		"erratic disks": func(r *ring) {
+			for _, n := range r.Nodes {
+				n.Degradation = makeSlowDisk(0, 160)
+			}
+		},
+		"slow network": func(r *ring) {
+			for latency := 10 * ms; latency <= 150*ms; latency += 10 * ms {
+				r.Network.Latency = sim.Latency{Min: latency, Max: latency + 5*ms}
+				r.RunFor(time.Second)
+			}
+		},
+	} {
+		for offset := range uint64(4) {
+			t.Run(fmt.Sprint(name, "/", offset), func(t *testing.T) {
+				t.Parallel()
+				r := startRing(t, makeRingFile(1, 4, 5), func(options *sim.Options) { options.Seed += offset })
+				slowDown(r)
+				r.RunFor(5 * time.Second)
+				lossy, startedAt := r.Nodes[0], r.Now()
+				lossy.LossProbability = 0.3
+				r.waitUntil("a verdict", func() bool { return lossy.StateMachine().Health().Verdict == wire.HealthPacketLoss })
+				r.require(r.Now()-startedAt <= 5*time.Second, "a verdict within 5 s, but it took %v", r.Now()-startedAt)
+			})
+		}
+	}
+}
+
 func TestRepairAvoidsAFullDisk(t *testing.T) {
 	t.Parallel()
 	r := startRing(t, makeRingFile(1, 5, 10), nil)

@@ -55,7 +55,7 @@ type fakeCluster struct {
 	// history holds each key's values in the order of their application.
 	history     map[string][]int64
 	commitCount int
-	// watermark is the stamp up to which unknown producers are refused.
+	// watermark is the issue time up to which unknown producers are refused.
 	watermark uint64
 	owner     *sheafv1.TileOwner
 	// ownerChanged is closed and replaced when owner changes.
@@ -346,11 +346,11 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteResponse {
 	committed := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: fmt.Sprintf("%08d", n.commitCount+1)}
 	commits, sequence := n.commits[request.ProducerId], request.GetSequence()
-	var stamp uint64
-	_, _ = fmt.Sscanf(request.ProducerId, "@%d:", &stamp) // An ID without a stamp is refused below.
+	var issueTime uint64
+	_, _ = fmt.Sscanf(request.ProducerId, "@%d:", &issueTime) // An ID without an issue time is refused below.
 	switch {
 	case request.ProducerId == "":
-	case len(commits) == 0 && stamp <= n.watermark:
+	case len(commits) == 0 && issueTime <= n.watermark:
 		return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeOutOfRange, fmt.Sprint("expired; use a new ID with a stamp above ", n.watermark))
 	case len(commits) == 0 || sequence > commits[len(commits)-1]:
 		if slices.ContainsFunc(request.AfterSequences, func(required uint64) bool { return !slices.Contains(commits, required) }) {

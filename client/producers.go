@@ -77,10 +77,10 @@ type keyPin struct {
 // keys to a fixed set would give neither.
 type producerPool struct {
 	idPrefix string
-	// minStamp exceeds the tile's watermark as far as it is known, and the stamp of every earlier ID.
-	minStamp  uint64
-	producers []*producer
-	pins      map[uint64]keyPin
+	// minIssueTime exceeds the tile's watermark as far as it is known, and the issue time of every earlier ID.
+	minIssueTime uint64
+	producers    []*producer
+	pins         map[uint64]keyPin
 	// peakPinCount is the largest size that pins has had.
 	peakPinCount int
 	// spreadAt is when a window last began to drain.
@@ -165,11 +165,11 @@ func (p *producerPool) chooseProducer(request *writeRequest) *producer {
 	return created
 }
 
-// issueID gives producer a new ID. The stamps of a pool rise, which makes its IDs distinct.
+// issueID gives producer a new ID. The issue times of a pool rise, which makes its IDs distinct.
 func (p *producerPool) issueID(producer *producer) {
 	now := time.Now()
-	stamp := max(uint64(max(now.UnixMilli(), 1)), p.minStamp)
-	producer.id, producer.isExpired, producer.idleSince, p.minStamp = fmt.Sprintf("@%d:%s", stamp, p.idPrefix), false, now, stamp+1
+	issueTime := max(uint64(max(now.UnixMilli(), 1)), p.minIssueTime)
+	producer.id, producer.isExpired, producer.idleSince, p.minIssueTime = fmt.Sprintf("@%d:%s", issueTime, p.idPrefix), false, now, issueTime+1
 }
 
 // recordExpiry reports whether err says that the tile has forgotten the request's producer.
@@ -182,7 +182,7 @@ func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 	if parseError != nil {
 		return false
 	}
-	request.producer.isExpired, p.minStamp = true, max(p.minStamp, watermark+1)
+	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, watermark+1)
 	return true
 }
 

@@ -4,7 +4,7 @@ package main
 var answerMutations = []mutation{
 	{
 		"unverified-voter-confirms", "An unverified voter confirms a read", replicationDirectory + "confirmation.go",
-		"b.ack.Stamp == 0 || !b.isVerified()", "b.ack.Stamp == 0",
+		"b.ack.RequestTime == 0 || !b.isVerified()", "b.ack.RequestTime == 0",
 		"TestUnverifiedVoterDoesNotConfirmRead",
 	},
 	{
@@ -84,7 +84,7 @@ var answerMutations = []mutation{
 	},
 	{
 		"unpaired-owners", "A deposed owner answers the neighbour's successor", agreementDirectory + "confirmation.go",
-		"owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp)", "true",
+		"owner.IsConfirmedSince(e.neighbour.entry.LearnedTime)", "true",
 		"TestDeposedOwnerDoesNotPairWithNeighboursSuccessor",
 	},
 	{

@@ -84,7 +84,7 @@ export class TileWriter {
   /** The session of the last committed request, or "". */
   session = "";
   readonly #producerName = Array.from(crypto.getRandomValues(new Uint32Array(3)), (word) => word.toString(36)).join("-");
-  #producerStamp = Date.now();
+  #producerIssueTime = Date.now();
   #sequence = 0n;
   /** The wall time of the last commit, or undefined if a request has been sent since. */
   #idleSince: number | undefined;
@@ -121,7 +121,7 @@ export class TileWriter {
   }
 
   async #sendRequest(request: WriteRequest, attempts: WriteAttempts, deadline: number, signal: AbortSignal | undefined): Promise<WriteResult[]> {
-    request.producerId = `@${this.#producerStamp}:${this.#producerName}`;
+    request.producerId = `@${this.#producerIssueTime}:${this.#producerName}`;
     request.sequence = ++this.#sequence;
     this.#idleSince = undefined;
     try {
@@ -145,6 +145,6 @@ export class TileWriter {
   }
 
   #replaceProducer(watermark: number): void {
-    this.#producerStamp = Math.max(Date.now(), watermark + 1, this.#producerStamp + 1);
+    this.#producerIssueTime = Math.max(Date.now(), watermark + 1, this.#producerIssueTime + 1);
   }
 }

@@ -31,7 +31,7 @@ type confirmation struct {
 func (e *Endpoint) pair() bool {
 	switch owner, resetCount := e.tile.owner, e.resetCount; {
 	case e.pairing == pairingComplete:
-	case owner.IsConfirmedSince(e.neighbour.entry.LearnedStamp):
+	case owner.IsConfirmedSince(e.neighbour.entry.LearnedTime):
 		e.pairing = pairingComplete
 	case e.pairing == pairingNone:
 		e.pairing, e.isReplyDelayed = pairingConfirming, true

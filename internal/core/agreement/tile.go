@@ -22,7 +22,7 @@ const (
 type Owner interface {
 	Tenure() uint64
 	Confirm(done func(isConfirmed bool))
-	IsConfirmedSince(stamp uint64) bool
+	IsConfirmedSince(startTime uint64) bool
 	IsLeasedAt(moment time.Duration) bool
 	// Learn calls done once the updates may be joined, which can be at once. It may drop them.
 	Learn(source *Endpoint, updates []section.Update, done func())

@@ -109,8 +109,8 @@ type nodeRecord struct {
 type tileRecord struct {
 	wire.TileReport
 	owner topology.NodeID
-	// stamp is that of the owner's report, which no longer lists the tile if it differs.
-	stamp       uint64
+	// sequence is that of the owner's report, which no longer lists the tile if it differs.
+	sequence    uint64
 	silentSince time.Duration
 }
 
@@ -155,7 +155,7 @@ func (c *Controller) HandleReport(message link.Message) error {
 	c.nodes[peer.ID].revision = message.Revision
 	c.owner.Confirm(func(isConfirmed bool) {
 		if isConfirmed && c.Link.Revision == c.state.Revision {
-			c.Link.Send(peer, wire.ClassCommit, (&wire.Report{Stamp: report.Stamp}).Append(nil, wire.TypeReportAck))
+			c.Link.Send(peer, wire.ClassCommit, (&wire.Report{Sequence: report.Sequence}).Append(nil, wire.TypeReportAck))
 		}
 	})
 	return nil
@@ -173,7 +173,7 @@ func (c *Controller) ReadFloor(tile cell.TileID, done func(floor uint64)) {
 // recordReport returns false for a report that is older than the node's latest.
 func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wire.Report) bool {
 	now, record := c.Clock.Now, c.getNodeRecord(node)
-	if record.nonce == nonce && report.Stamp <= record.Stamp {
+	if record.nonce == nonce && report.Sequence <= record.Sequence {
 		return false
 	}
 	if record.Health == wire.Healthy {
@@ -188,7 +188,7 @@ func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wir
 		if known != nil && known.owner != node {
 			record.changedAt, c.nodes[known.owner].changedAt = now, now
 		}
-		c.tiles[tile.Tile] = &tileRecord{tile, node, report.Stamp, now - tile.SilentFor}
+		c.tiles[tile.Tile] = &tileRecord{tile, node, report.Sequence, now - tile.SilentFor}
 	}
 	record.Tiles = nil
 	c.planSoon()

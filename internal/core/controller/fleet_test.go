@@ -144,7 +144,7 @@ func (f *fleet) buildReports() {
 
 func (f *fleet) encodeReport(node topology.NodeID) []byte {
 	report, factor := *f.reports[node], 1+f.noise*f.random.NormFloat64()
-	report.Stamp, report.Load, report.Tiles = uint64(f.stepCount), uint64(float64(report.Load)*factor), slices.Clone(report.Tiles)
+	report.Sequence, report.Load, report.Tiles = uint64(f.stepCount), uint64(float64(report.Load)*factor), slices.Clone(report.Tiles)
 	if f.getBusyShare != nil {
 		report.BusyShare = uint64(1e6 * f.getBusyShare(node, float64(report.Load)/1e6))
 	}

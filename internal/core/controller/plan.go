@@ -134,7 +134,7 @@ func (c *Controller) newPlan() *plan {
 // getCurrentReport returns nil unless the tile's latest owner still runs and still lists it.
 func (c *Controller) getCurrentReport(tile cell.TileID) *tileRecord {
 	report := c.tiles[tile]
-	if report == nil || c.nodes[report.owner].Stamp != report.stamp || c.Clock.Now-c.nodes[report.owner].receivedAt > maxReportAge {
+	if report == nil || c.nodes[report.owner].Sequence != report.sequence || c.Clock.Now-c.nodes[report.owner].receivedAt > maxReportAge {
 		return nil
 	}
 	return report

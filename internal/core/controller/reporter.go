@@ -75,9 +75,9 @@ type Reporter struct {
 	backupUsage activity
 	tileUsage   map[cell.TileID]*activity
 
-	// sent is the latest report, to the controller with sentTenure. firstStamp is that of the process's first.
+	// sent is the latest report, to the controller with sentTenure. firstSequence is that of the process's first.
 	sent                            wire.Report
-	sentTenure, firstStamp          uint64
+	sentTenure, firstSequence       uint64
 	isAcknowledged, isRequested     bool
 	missCount                       int
 	sentAt, busyUntil, settlesUntil time.Duration
@@ -104,9 +104,9 @@ type activity struct {
 
 // NewReporter returns a reporter that waits for CheckSoon.
 func NewReporter(l *link.Link, clock *timer.Clock, owners *directory.Directory, source Source, random *rand.Rand) *Reporter {
-	// Stamps begin at random, so that an answer to an earlier process does not pass for one to this.
-	r := &Reporter{link: l, clock: clock, directory: owners, source: source, random: random, firstStamp: random.Uint64N(1<<48) + 1}
-	r.sent.Stamp = r.firstStamp - 1
+	// Sequences begin at random, so that an answer to an earlier process does not pass for one to this.
+	r := &Reporter{link: l, clock: clock, directory: owners, source: source, random: random, firstSequence: random.Uint64N(1<<48) + 1}
+	r.sent.Sequence = r.firstSequence - 1
 	clock.Init(&r.timer, r.check)
 	return r
 }
@@ -227,7 +227,7 @@ func (r *Reporter) check() {
 			r.source.SearchState()
 		}
 	}
-	report.Stamp = r.sent.Stamp + 1
+	report.Sequence = r.sent.Sequence + 1
 	r.sent, r.sentAt, r.sentTenure, r.isAcknowledged = report, now, controller.Epoch, false
 	r.missCount++
 	r.link.Send(r.link.GetPeer(controller.Node.ID), wire.ClassCommit, report.Append(nil, wire.TypeReport))
@@ -239,10 +239,10 @@ func (r *Reporter) HandleAck(message link.Message) error {
 	if err := ack.Decode(message.Body); err != nil || message.Revision > r.link.Revision {
 		return err
 	}
-	if !r.HasCurrentState && r.firstStamp <= ack.Stamp && ack.Stamp <= r.sent.Stamp {
+	if !r.HasCurrentState && r.firstSequence <= ack.Sequence && ack.Sequence <= r.sent.Sequence {
 		r.source.AfterDurable(func() { r.HasCurrentState = true })
 	}
-	if ack.Stamp == r.sent.Stamp {
+	if ack.Sequence == r.sent.Sequence {
 		r.isAcknowledged, r.missCount = true, 0
 	}
 	return nil

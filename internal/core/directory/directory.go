@@ -33,9 +33,9 @@ type Ownership struct {
 type Entry struct {
 	Route *topology.Route
 	Ownership
-	// LearnedStamp is a stamp of the node's clock from after the tenure had committed.
-	LearnedStamp uint64
-	locatedAt    time.Duration
+	// LearnedTime is a unique time of the node's clock from after the tenure had committed.
+	LearnedTime uint64
+	locatedAt   time.Duration
 }
 
 // Handler receives the directory's events.
@@ -100,7 +100,7 @@ func (d *Directory) GetOrDetach(tile cell.TileID) *Entry {
 // Observe records that node has served tile with the given tenure.
 func (d *Directory) Observe(tile cell.TileID, node topology.NodeID, tenure uint64) {
 	if entry := d.Get(tile); entry != nil && tenure > entry.Epoch && d.local.NodesByID[node] != nil {
-		entry.Ownership, entry.LearnedStamp = Ownership{d.local.NodesByID[node], tenure}, d.clock.TakeStamp()
+		entry.Ownership, entry.LearnedTime = Ownership{d.local.NodesByID[node], tenure}, d.clock.TakeUniqueTime()
 		d.handler.HandleOwnerChange(entry)
 	}
 }

@@ -88,7 +88,7 @@ type Config struct {
 	SendToBothBackups bool
 
 	// ProducerRetention is how long a tile remembers an idle producer at least, and so the retry window of a
-	// producer ID without a stamp. MaxProducerCount limits a tile's producers with a stamp, and a quarter of those
+	// producer ID without an issue time. MaxProducerCount limits a tile's producers with an issue time, and a quarter of those
 	// without. ReceiptBytes is the size of a tile's receipts from which it drops old ones. Each costs memory and log.
 	ProducerRetention time.Duration
 	MaxProducerCount  int

@@ -3,7 +3,7 @@
 //
 // A driver calls New, Replay for each stored block, SetTime and Start. It then repeats: SetTime,
 // any number of inputs (Receive, CompleteDiskWrite, Write and the other requests), and Flush.
-// The time must have been read after each datagram arrived, since leases and stamps count from it.
+// The time must have been read after each datagram arrived, since leases and request times count from it.
 // After a pause it should deliver queued datagrams before Flush, which runs the timers.
 // A Node is not safe for concurrent use.
 //

@@ -20,20 +20,20 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	}
 	// Only the newest acknowledgement counts, also if it is lower: the replica may have lost its disk.
 	o, b := l.owner, l.owner.findBackup(from.node.ID)
-	if b == nil || ack.Stamp <= b.lastAckStamp {
+	if b == nil || ack.RequestTime <= b.ackedRequestTime {
 		return nil
 	}
-	if ack.Next > l.log.end || ack.Stamp > h.Clock.LastStamp || ack.IsInstalled && ack.Next < l.header.BaseLength {
+	if ack.Next > l.log.end || ack.RequestTime > h.Clock.LastUniqueTime || ack.IsInstalled && ack.Next < l.header.BaseLength {
 		return codec.ErrMalformed
 	}
 	l.noteSender(from)
 	// The appends of one batch would all give the same sample.
 	if b.progress == backupReplicating && b.lastAckAt != h.Clock.Now {
-		b.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.Stamp))
+		b.roundTrip.AddSample(h.Clock.Now - time.Duration(ack.RequestTime))
 	}
 	b.lastAckAt = h.Clock.Now
 	from.observeGrant(ack.Grant)
-	from.endBatches(ack.Stamp)
+	from.endBatches(ack.RequestTime)
 
 	before := b.summarize()
 	b.updatePosition(&ack, from.nonce)
@@ -70,7 +70,7 @@ func (b *backup) summarize() backupSummary {
 func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	end, previous := b.owner.log.log.end, b.progress
 	hasLostLog := ack.Next < b.received || nonce != b.nonce
-	b.nonce, b.ack, b.canOwn, b.isInstalled, b.lastAckStamp, b.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.Stamp, 0
+	b.nonce, b.ack, b.canOwn, b.isInstalled, b.ackedRequestTime, b.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.RequestTime, 0
 	b.isChanging, b.preload.isComplete = ack.IsChanging, ack.IsPreloaded
 	if b.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
 		b.isDue, b.inFlight = true, b.inFlight[:0]
@@ -80,8 +80,8 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 		return
 	}
 	isReturning := previous == backupProbing || previous == backupSilent
-	if isReturning || ack.HasGap && ack.Stamp > b.rewindStamp {
-		b.next, b.rewindStamp, b.isDue = ack.Next, b.host.Clock.LastStamp, b.isDue || ack.Next < end
+	if isReturning || ack.HasGap && ack.RequestTime > b.rewindTime {
+		b.next, b.rewindTime, b.isDue = ack.Next, b.host.Clock.LastUniqueTime, b.isDue || ack.Next < end
 	}
 	b.received, b.next = ack.Next, max(b.next, ack.Next)
 	switch {
@@ -94,7 +94,7 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 }
 
 func (b *backup) restartTimers() {
-	b.inFlight = slices.DeleteFunc(b.inFlight, func(stamp uint64) bool { return stamp <= b.lastAckStamp })
+	b.inFlight = slices.DeleteFunc(b.inFlight, func(requestTime uint64) bool { return requestTime <= b.ackedRequestTime })
 	if len(b.inFlight) > 0 {
 		b.unansweredSince = b.host.Clock.Now
 		b.setRetryTimer()

@@ -72,13 +72,13 @@ type backup struct {
 	mayLeave      bool
 	sentCommitEnd uint64
 	sentAt        time.Duration
-	// inFlight holds the stamps of unanswered appends, oldest first.
-	inFlight                  []uint64
-	lastAckStamp, rewindStamp uint64
-	transfer                  *link.Transfer
-	timeoutCount              int
-	unansweredSince           time.Duration
-	retryTimer                timer.Timer
+	// inFlight holds the request times of unanswered appends, oldest first.
+	inFlight                     []uint64
+	ackedRequestTime, rewindTime uint64
+	transfer                     *link.Transfer
+	timeoutCount                 int
+	unansweredSince              time.Duration
+	retryTimer                   timer.Timer
 }
 
 // updateBackups gives the owner a backup for each node that the topology places or the header lists.
@@ -155,7 +155,7 @@ func (b *backup) lacksCompletion() bool { return b.isChanging && !b.owner.log.he
 
 // isResponsive reports that the replica has answered an append, and has not fallen silent since.
 func (b *backup) isResponsive() bool {
-	return b.lastAckStamp != 0 && b.progress != backupSilent && !b.isSilent()
+	return b.ackedRequestTime != 0 && b.progress != backupSilent && !b.isSilent()
 }
 
 // isCurrent reports that the replica holds the present epoch, and lacks only what is on its way.
@@ -176,7 +176,7 @@ func (b *backup) resetForEpoch() {
 	length := b.owner.log.header.BaseLength
 	b.received, b.next, b.catchUpEnd = min(b.received, length), min(b.next, length), min(b.catchUpEnd, length)
 	b.isInstalled, b.hasHeader, b.ack, b.inFlight = false, false, wire.Grant{}, b.inFlight[:0]
-	if b.member.Nonce != 0 && b.lastAckStamp == 0 {
+	if b.member.Nonce != 0 && b.ackedRequestTime == 0 {
 		b.nonce = b.member.Nonce
 	}
 	b.retryTimer.Stop()
@@ -294,7 +294,7 @@ func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 	h.data = l.log.read(h.data[:0], b.next, b.next+size)
 	request := wire.Append{
 		Tile: l.tile, HasHeader: !b.hasHeader || b.lacksCompletion(), Header: l.header, IsCommitted: o.epoch == epochCommitted && o.phase != ownerStarting, MayLeave: b.mayLeave,
-		Preloads: h.Clock.Now < b.preload.expiresAt, Stamp: h.Clock.TakeStamp(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: b.next, Data: h.data,
+		Preloads: h.Clock.Now < b.preload.expiresAt, RequestTime: h.Clock.TakeUniqueTime(), Retention: l.getRetention(), CommitEnd: l.commitEnd, Offset: b.next, Data: h.data,
 	}
 	if request.MinRevision = l.getMinRevision(); request.HasHeader {
 		request.MinRevision = max(request.MinRevision, l.header.Revision)
@@ -303,10 +303,10 @@ func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 	if isCatchUp {
 		b.transfer = h.Link.SendCatchUp(b.peer, h.message, b.pacing.isActive)
 	} else {
-		b.transfer, b.requestStamp = b.send(h.message), request.Stamp
+		b.transfer, b.lastRequestTime = b.send(h.message), request.RequestTime
 	}
 	b.next, b.isDue, b.sentCommitEnd, b.sentAt = b.next+size, false, l.commitEnd, h.Clock.Now
-	if b.inFlight = append(b.inFlight, request.Stamp); len(b.inFlight) == 1 {
+	if b.inFlight = append(b.inFlight, request.RequestTime); len(b.inFlight) == 1 {
 		if b.timeoutCount == 0 && b.progress != backupSilent {
 			b.unansweredSince = h.Clock.Now
 		}
@@ -372,7 +372,7 @@ func (b *backup) handleTimeout() {
 	if b.timeoutCount < silenceMissCount {
 		b.next = b.received
 	}
-	b.inFlight, b.rewindStamp = b.inFlight[:0], b.host.Clock.LastStamp
+	b.inFlight, b.rewindTime = b.inFlight[:0], b.host.Clock.LastUniqueTime
 }
 
 // becomeSilent aborts at once if no other replica is in reach, so that no write waits in front of the refusals.

@@ -51,7 +51,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		l.leaseEnd = 0
 	}
 
-	ack := wire.AppendAck{Tile: l.tile, Epoch: epoch, IsEmpty: l.isEmpty(), Grant: from.makeGrant(request.Stamp)}
+	ack := wire.AppendAck{Tile: l.tile, Epoch: epoch, IsEmpty: l.isEmpty(), Grant: from.makeGrant(request.RequestTime)}
 	if epoch == l.header.Epoch && request.Start <= l.log.end && l.staged == nil {
 		l.extend(&request, &ack)
 	} else {

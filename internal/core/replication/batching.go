@@ -22,7 +22,7 @@ func (c *contact) beginBatch(b *backup) bool {
 	switch {
 	case c.batchFlushCount == h.flushCount:
 	case len(c.batches) < maxBatchesInFlight:
-		c.batches, c.batchFlushCount = append(c.batches, h.Clock.TakeStamp()), h.flushCount
+		c.batches, c.batchFlushCount = append(c.batches, h.Clock.TakeUniqueTime()), h.flushCount
 	default:
 		if !b.isBlocked {
 			b.isBlocked, c.blocked = true, append(c.blocked, b)
@@ -33,9 +33,9 @@ func (c *contact) beginBatch(b *backup) bool {
 	return true
 }
 
-// endBatches records that the appends up to stamp are answered or overdue.
-func (c *contact) endBatches(stamp uint64) {
-	if c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= stamp }); len(c.batches) == maxBatchesInFlight {
+// endBatches records that the appends up to requestTime are answered or overdue.
+func (c *contact) endBatches(requestTime uint64) {
+	if c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= requestTime }); len(c.batches) == maxBatchesInFlight {
 		return
 	}
 	for _, b := range c.blocked {

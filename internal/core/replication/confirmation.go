@@ -8,8 +8,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// A deposed owner commits nothing, but it can still answer. It is confirmed as of a stamp if a verified voter
-// has answered a request with that stamp and still followed its epoch: no later owner had committed by then.
+// A deposed owner commits nothing, but it can still answer. It is confirmed as of a request time if a verified voter
+// has answered a request of that time and still followed its epoch: no later owner had committed by then.
 // That needs no clock and no fsync, rides on appends, and one reply confirms all tiles of a pair of nodes.
 
 const (
@@ -20,33 +20,33 @@ const (
 )
 
 type confirmations struct {
-	confirmedStamp uint64
-	leaseEnd       time.Duration
-	// waiters is in order of stamp.
+	confirmedTime uint64
+	leaseEnd      time.Duration
+	// waiters is in order of startTime.
 	waiters          []confirmWaiter
 	confirmMissCount int
 	confirmTimer     timer.Timer
 }
 
 type confirmWaiter struct {
-	stamp uint64
-	done  func(isConfirmed bool)
+	startTime uint64
+	done      func(isConfirmed bool)
 }
 
 // Confirm calls done, later, with true if this node still owned the tile at some time after this call.
 func (o *Owner) Confirm(done func(isConfirmed bool)) {
 	assert(o.phase != ownerStopped, "a stopped owner is not asked to confirm")
-	o.waiters = append(o.waiters, confirmWaiter{o.host.Clock.TakeStamp(), done})
+	o.waiters = append(o.waiters, confirmWaiter{o.host.Clock.TakeUniqueTime(), done})
 	o.primary.requestConfirmation(o)
 	if len(o.waiters) == 1 {
 		o.confirmTimer.SetAfter(o.getHedgeDelay())
 	}
 }
 
-// IsConfirmedSince reports that this node still owned the tile at some time after stamp was taken.
-func (o *Owner) IsConfirmedSince(stamp uint64) bool {
+// IsConfirmedSince reports that this node still owned the tile at some time after startTime.
+func (o *Owner) IsConfirmedSince(startTime uint64) bool {
 	o.collectGrants()
-	return o.confirmedStamp > stamp
+	return o.confirmedTime > startTime
 }
 
 // IsLeasedAt reports that no other node served the tile before moment, if clocks run at nearly the same rate.
@@ -62,7 +62,7 @@ func (o *Owner) collectGrants() {
 		return
 	}
 	for _, b := range o.backups {
-		if b.ack.Stamp == 0 || !b.isVerified() {
+		if b.ack.RequestTime == 0 || !b.isVerified() {
 			continue
 		}
 		o.addGrant(&b.ack)
@@ -73,12 +73,12 @@ func (o *Owner) collectGrants() {
 }
 
 func (o *Owner) addGrant(grant *wire.Grant) {
-	o.confirmedStamp, o.leaseEnd = max(o.confirmedStamp, grant.Stamp), max(o.leaseEnd, time.Duration(grant.Stamp)+grant.Lease)
+	o.confirmedTime, o.leaseEnd = max(o.confirmedTime, grant.RequestTime), max(o.leaseEnd, time.Duration(grant.RequestTime)+grant.Lease)
 }
 
 func (b *backup) requestConfirmation(o *Owner) {
 	c := b.contact
-	if c.neededStamp = c.host.Clock.LastStamp; !slices.Contains(c.confirming, o) {
+	if c.minRequestTime = c.host.Clock.LastUniqueTime; !slices.Contains(c.confirming, o) {
 		c.confirming = append(c.confirming, o)
 	}
 	c.markDirty()
@@ -86,12 +86,12 @@ func (b *backup) requestConfirmation(o *Owner) {
 
 // updateConfirmations runs after an answer of the node.
 func (c *contact) updateConfirmations() {
-	if c.grant.Stamp == c.confirmingStamp {
+	if c.grant.RequestTime == c.confirmingTime {
 		return
 	}
 	// A callback may ask for another confirmation.
 	owners := c.confirming
-	c.confirming, c.confirmingStamp = nil, c.grant.Stamp
+	c.confirming, c.confirmingTime = nil, c.grant.RequestTime
 	for _, o := range owners {
 		if o.updateConfirmations(); len(o.waiters) > 0 && !slices.Contains(c.confirming, o) {
 			c.confirming = append(c.confirming, o)
@@ -105,7 +105,7 @@ func (o *Owner) updateConfirmations() {
 	}
 	o.collectGrants()
 	count := 0
-	for count < len(o.waiters) && o.waiters[count].stamp < o.confirmedStamp {
+	for count < len(o.waiters) && o.waiters[count].startTime < o.confirmedTime {
 		count++
 	}
 	if count > 0 {
@@ -134,7 +134,7 @@ func (o *Owner) handleConfirmTimeout() {
 		if b.member.IsVoter && !b.isSilent() {
 			b.requestConfirmation(o)
 			b.beginProbing()
-			if time.Duration(b.probeStamp)+o.getHedgeDelay()/2 < now && b.missCount == 0 {
+			if time.Duration(b.lastProbeTime)+o.getHedgeDelay()/2 < now && b.missCount == 0 {
 				b.sendProbe()
 			}
 		}
@@ -142,12 +142,12 @@ func (o *Owner) handleConfirmTimeout() {
 	o.choosePrimary()
 	o.confirmTimer.SetAfter(o.primary.roundTrip.GetTimeout(min(o.confirmMissCount-1, 4)))
 	count := 0
-	for count < len(o.waiters) && now-time.Duration(o.waiters[count].stamp) >= confirmTimeout {
+	for count < len(o.waiters) && now-time.Duration(o.waiters[count].startTime) >= confirmTimeout {
 		count++
 	}
 	if count < len(o.waiters) {
 		// The backoff must not postpone the failure, which P5 bounds for a write with a precondition.
-		o.confirmTimer.SetNoLaterThan(time.Duration(o.waiters[count].stamp) + confirmTimeout)
+		o.confirmTimer.SetNoLaterThan(time.Duration(o.waiters[count].startTime) + confirmTimeout)
 	}
 	if o.confirmMissCount > 1 {
 		o.finishConfirmations(count, false)
@@ -159,7 +159,7 @@ func (o *Owner) handleConfirmTimeout() {
 func (o *Owner) GetCheckedWallClock(maxAge time.Duration) (wallClock uint64) {
 	now := o.host.Clock.Now
 	for _, b := range o.backups {
-		if now-b.wallClockAt > maxAge && now-time.Duration(b.probeStamp) > maxAge/2 && !b.isSilent() {
+		if now-b.wallClockAt > maxAge && now-time.Duration(b.lastProbeTime) > maxAge/2 && !b.isSilent() {
 			b.sendProbe()
 		}
 		wallClock = max(wallClock, b.wallClock)
@@ -176,8 +176,8 @@ func (c *contact) markDirty() {
 // flush sends a probe for the confirmations that no append has served. One probe is in flight at a time.
 func (c *contact) flush() {
 	c.isDirty = false
-	switch readyAt := time.Duration(c.probeStamp) + minProbeInterval; {
-	case c.neededStamp < c.requestStamp || c.neededStamp == 0 || c.probeStamp > c.grant.Stamp:
+	switch readyAt := time.Duration(c.lastProbeTime) + minProbeInterval; {
+	case c.minRequestTime < c.lastRequestTime || c.minRequestTime == 0 || c.lastProbeTime > c.grant.RequestTime:
 		c.flushTimer.Stop()
 	case c.host.Clock.Now < readyAt && c.primaryCount > 1:
 		c.flushTimer.Set(readyAt)

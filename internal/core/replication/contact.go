@@ -40,21 +40,21 @@ type contact struct {
 	wallClockAt time.Duration
 	// leavingNonce is that of its process which is shutting down, or 0.
 	leavingNonce uint64
-	// requestStamp is that of the latest probe or append, and probeStamp that of the latest probe.
-	requestStamp, probeStamp uint64
-	// neededStamp asks for a request above it. confirming lists the owners that wait for the answer.
-	neededStamp uint64
-	confirming  []*Owner
-	// confirmingStamp is that of the grant which they have last seen.
-	confirmingStamp uint64
-	isDirty         bool
-	flushTimer      timer.Timer
+	// lastRequestTime is that of the latest probe or append, and lastProbeTime that of the latest probe.
+	lastRequestTime, lastProbeTime uint64
+	// minRequestTime asks for a request above it. confirming lists the owners that wait for the answer.
+	minRequestTime uint64
+	confirming     []*Owner
+	// confirmingTime is that of the grant which they have last seen.
+	confirmingTime uint64
+	isDirty        bool
+	flushTimer     timer.Timer
 
 	// backups lists its replicas of the tiles that this node owns.
 	// It is the primary of primaryCount of them.
 	backups      []*backup
 	primaryCount int
-	// batches holds the first stamp of each Flush whose appends are unanswered. blocked waits for room there.
+	// batches holds the first request time of each Flush whose appends are unanswered. blocked waits for room there.
 	batches         []uint64
 	batchFlushCount uint64
 	blocked, lazy   []*backup
@@ -109,4 +109,4 @@ func (c *contact) isLeaving() bool { return c.leavingNonce != 0 && c.leavingNonc
 
 func (c *contact) isUnhealthy() bool { return c.grant.IsUnhealthy }
 
-func (c *contact) getAnsweredAt() time.Duration { return time.Duration(c.grant.Stamp) }
+func (c *contact) getAnsweredAt() time.Duration { return time.Duration(c.grant.RequestTime) }

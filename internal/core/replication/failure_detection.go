@@ -53,14 +53,14 @@ func (c *contact) getProbeInterval() time.Duration {
 
 // suspect probes the node, unless it has only just answered.
 func (c *contact) suspect() {
-	if c.grant.Stamp == 0 || c.host.Clock.Now-c.getAnsweredAt() > c.getProbeInterval()/2 {
+	if c.grant.RequestTime == 0 || c.host.Clock.Now-c.getAnsweredAt() > c.getProbeInterval()/2 {
 		c.beginProbing()
 	}
 }
 
 func (c *contact) beginProbing() {
 	c.awaitAnswer()
-	if c.missCount == 0 && c.probeStamp <= c.grant.Stamp || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.probeStamp) {
+	if c.missCount == 0 && c.lastProbeTime <= c.grant.RequestTime || c.isSilent() && c.peer.LastHeardAt > time.Duration(c.lastProbeTime) {
 		c.sendProbe()
 	}
 }
@@ -79,10 +79,10 @@ func (c *contact) awaitAnswer() {
 
 func (c *contact) sendProbe() {
 	h := c.host
-	probe := wire.Probe{IsRepeated: c.missCount >= c.getOverdueMissCount(), IsLeaving: h.isLeaving, Stamp: h.Clock.TakeStamp(), RoundTrip: c.roundTrip.GetExpected()}
+	probe := wire.Probe{IsRepeated: c.missCount >= c.getOverdueMissCount(), IsLeaving: h.isLeaving, RequestTime: h.Clock.TakeUniqueTime(), RoundTrip: c.roundTrip.GetExpected()}
 	h.message = probe.Append(h.message[:0])
 	c.send(h.message)
-	c.requestStamp, c.probeStamp = probe.Stamp, probe.Stamp
+	c.lastRequestTime, c.lastProbeTime = probe.RequestTime, probe.RequestTime
 }
 
 func (c *contact) handleProbeTimeout() {

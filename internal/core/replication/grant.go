@@ -11,10 +11,10 @@ import (
 
 func (h *Host) getMaxLeaseExtension() time.Duration { return h.FailureTimeout / 3 }
 
-// makeGrant answers the request with stamp.
-func (c *contact) makeGrant(stamp uint64) wire.Grant {
+// makeGrant answers the request with requestTime.
+func (c *contact) makeGrant(requestTime uint64) wire.Grant {
 	h := c.host
-	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, Stamp: stamp, ChangeCount: c.ownChangeCount}
+	grant := wire.Grant{IsLeaving: h.isLeaving, IsUnhealthy: h.Health.IsUnhealthy(), HasFault: h.Health.HasFault, RequestTime: requestTime, ChangeCount: c.ownChangeCount}
 	if grant.IsDiskSuspected = h.Health.IsDiskSuspected(); c.missCount < leaseMissLimit {
 		// A successor waits for the whole failure timeout, which leaves slack for a slew of 10% on each clock.
 		c.grantedAt = max(c.grantedAt, h.Clock.Now+c.leaseExtension)
@@ -29,12 +29,12 @@ func (s sender) handleProbe(body []byte) error {
 		return err
 	}
 	// The node cannot hear this one, or it is back after a silence.
-	if probe.IsRepeated && s.followedCount > 0 || s.isSilent() && s.host.Clock.Now-time.Duration(s.probeStamp) > s.getProbeInterval() {
+	if probe.IsRepeated && s.followedCount > 0 || s.isSilent() && s.host.Clock.Now-time.Duration(s.lastProbeTime) > s.getProbeInterval() {
 		s.suspect()
 	}
 	s.noteLeaving(probe.IsLeaving)
 	s.leaseExtension = min(probe.RoundTrip, s.host.getMaxLeaseExtension())
-	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.Stamp), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
+	s.host.message = (&wire.ProbeReply{Nonce: s.nonce, Grant: s.makeGrant(probe.RequestTime), WallClock: s.host.Clock.Wall}).Append(s.host.message[:0])
 	s.send(s.host.message)
 	return nil
 }
@@ -44,7 +44,7 @@ func (s sender) handleProbeReply(body []byte) error {
 	if err := reply.Decode(body); err != nil || reply.Nonce != s.host.self.Nonce {
 		return err
 	}
-	if reply.Stamp > s.host.Clock.LastStamp {
+	if reply.RequestTime > s.host.Clock.LastUniqueTime {
 		return codec.ErrMalformed
 	}
 	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
@@ -65,7 +65,7 @@ func (s sender) noteLeaving(isLeaving bool) {
 // observeGrant records that the node has answered a request.
 func (s sender) observeGrant(grant wire.Grant) {
 	c, now := s.contact, s.host.Clock.Now
-	if s.noteLeaving(grant.IsLeaving); grant.Stamp <= c.grant.Stamp {
+	if s.noteLeaving(grant.IsLeaving); grant.RequestTime <= c.grant.RequestTime {
 		return
 	}
 	wasSilent, hasRestarted := c.isSilent(), s.nonce != c.grantNonce
@@ -73,7 +73,7 @@ func (s sender) observeGrant(grant wire.Grant) {
 	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
 	c.grant, c.grantNonce = grant, s.nonce
 	c.host.Health.NoteAnswer()
-	c.host.Link.RecordRoundTrip(time.Duration(grant.Stamp))
+	c.host.Link.RecordRoundTrip(time.Duration(grant.RequestTime))
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {
 		return
 	}
@@ -90,11 +90,11 @@ func (s sender) observeGrant(grant wire.Grant) {
 	for index := 0; mustAskAgain && index < len(c.backups); index++ {
 		c.backups[index].askAgain()
 	}
-	if c.neededStamp >= c.requestStamp {
+	if c.minRequestTime >= c.lastRequestTime {
 		c.markDirty()
 	}
 	// Only a probe tells the node the round trip, and a link that carries appends sends none until a lease has lapsed.
-	if 0 < grant.Lease && grant.Lease < min(c.host.FailureTimeout, 3*c.roundTrip.GetExpected()) && c.probeStamp < grant.Stamp {
+	if 0 < grant.Lease && grant.Lease < min(c.host.FailureTimeout, 3*c.roundTrip.GetExpected()) && c.lastProbeTime < grant.RequestTime {
 		c.sendProbe()
 	}
 }

@@ -77,7 +77,7 @@ func (o *Owner) needsEpoch() bool {
 
 // isUnheard reports that the replica has neither answered this owner nor fallen silent.
 func (b *backup) isUnheard() bool {
-	return b.lastAckStamp == 0 && b.progress != backupSilent && !b.isSilent()
+	return b.ackedRequestTime == 0 && b.progress != backupSilent && !b.isSilent()
 }
 
 // chooseChange returns the next change of voters, and whether the tile needs a new epoch with or without one.

@@ -37,8 +37,8 @@ type Status struct {
 
 // Check is a redundancy check in progress.
 type Check struct {
-	// Only an answer to a request stamped after stamp is evidence.
-	stamp uint64
+	// Only an answer to a request sent after startTime is evidence.
+	startTime uint64
 	// ends holds the end of each owned log, unless the check accepts replicas that are fed lazily.
 	ends map[*Owner]uint64
 }
@@ -46,9 +46,9 @@ type Check struct {
 // BeginCheck asks each backup afresh what it holds. With a maxAge it asks nothing, and accepts recent answers.
 func (h *Host) BeginCheck(maxAge time.Duration) Check {
 	if maxAge > 0 {
-		return Check{stamp: uint64(max(h.Clock.Now-maxAge-h.HeartbeatInterval, 0))}
+		return Check{startTime: uint64(max(h.Clock.Now-maxAge-h.HeartbeatInterval, 0))}
 	}
-	check := Check{h.Clock.TakeStamp(), map[*Owner]uint64{}}
+	check := Check{h.Clock.TakeUniqueTime(), map[*Owner]uint64{}}
 	for _, l := range h.logs {
 		if o := l.owner; o != nil {
 			check.ends[o] = l.log.end
@@ -75,12 +75,12 @@ func (h *Host) IsChecking(check Check) (isChecking bool) {
 }
 
 func (b *backup) isShownCurrent(check Check) bool {
-	stamp := b.ack.Stamp
+	requestTime := b.ack.RequestTime
 	if check.ends == nil && b.grantNonce == b.nonce {
-		stamp = b.grant.Stamp
+		requestTime = b.grant.RequestTime
 	}
 	// An abort may have shortened the log since.
-	return b.isCurrent() && stamp > check.stamp && b.received >= min(check.ends[b.owner], b.owner.log.log.end)
+	return b.isCurrent() && requestTime > check.startTime && b.received >= min(check.ends[b.owner], b.owner.log.log.end)
 }
 
 // ListStatuses describes the tiles that the topology places on the node, and the replicas that wait for their release.

@@ -16,14 +16,14 @@ type Clock struct {
 	// Wall is the wall clock in microseconds. It may jump, so no timer uses it.
 	Wall  uint64
 	armed timerHeap
-	// LastStamp is the latest result of TakeStamp.
-	LastStamp uint64
+	// LastUniqueTime is the latest result of TakeUniqueTime.
+	LastUniqueTime uint64
 }
 
-// TakeStamp returns the node time, raised above every earlier stamp. Stamps order events even if the clock stands still.
-func (c *Clock) TakeStamp() uint64 {
-	c.LastStamp = max(c.LastStamp+1, uint64(c.Now))
-	return c.LastStamp
+// TakeUniqueTime returns the node time, raised above every earlier result. The results order events even if the clock stands still.
+func (c *Clock) TakeUniqueTime() uint64 {
+	c.LastUniqueTime = max(c.LastUniqueTime+1, uint64(c.Now))
+	return c.LastUniqueTime
 }
 
 // Timer calls a function at a deadline. Embed it by value and call Clock.Init once.

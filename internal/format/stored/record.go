@@ -24,7 +24,7 @@ const (
 	// RecordWatermark states that the tile writes Strip only above Cutoff from now on, and that the records before it
 	// hold every write of Strip up to Watermark that is not dead. Revision is the one at which the tile joined Strip, or 0.
 	RecordWatermark
-	// RecordForget removes the producers in Forgotten. Its Watermark is at least the stamp of every producer that the tile has forgotten.
+	// RecordForget removes the producers in Forgotten. Its Watermark is at least the issue time of every producer that the tile has forgotten.
 	RecordForget
 	// RecordJoin takes the place of RecordWatermark while the tile has joined Strip, and the log lacks the strip's earlier cells.
 	RecordJoin

@@ -29,12 +29,12 @@ func (m *StateRequest) Decode(body []byte) error {
 	return d.Err
 }
 
-// Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Stamp.
+// Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
-//	| type: 1 | Stamp: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateFloor: v | Health: v | count: v | Tiles |
+//	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateFloor: v | Health: v | count: v | Tiles |
 type Report struct {
-	// Stamp is as in Probe.
-	Stamp uint64
+	// Sequence rises with each report of a process.
+	Sequence uint64
 	// Load is the node's CPU use, in millionths of a core. Speed is that of its cores, or 0.
 	Load, CoreCount, Speed uint64
 	// BusyShare is that of the machine's cores, in millionths.
@@ -74,7 +74,7 @@ type VoterReport struct {
 
 // Append appends the encoding of m as a TypeReport or a TypeReportAck.
 func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
-	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Stamp, m.Load, m.CoreCount, m.Speed, m.BusyShare, m.StateFloor, uint64(m.Health), uint64(len(m.Tiles)))
+	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Sequence, m.Load, m.CoreCount, m.Speed, m.BusyShare, m.StateFloor, uint64(m.Health), uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
 		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
 		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.Floor, tile.DepartureRevision, uint64(len(tile.Voters)))
@@ -88,7 +88,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 // Decode reads a message without its type byte.
 func (m *Report) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	*m = Report{Stamp: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), BusyShare: d.ReadVarint(), StateFloor: d.ReadVarint()}
+	*m = Report{Sequence: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), BusyShare: d.ReadVarint(), StateFloor: d.ReadVarint()}
 	m.Health = Health(d.ReadVarint() % uint64(HealthCount))
 	for range d.ReadCount(21) {
 		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}

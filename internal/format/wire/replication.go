@@ -25,53 +25,53 @@ func readDuration(d *codec.Decoder) time.Duration {
 // Probe asks a node for a Grant. It is the heartbeat of a pair of nodes, the test of a suspected node, and
 // the confirmation of every tile that the sender owns and the receiver follows.
 //
-//	| type: 1 | flags: 1 | Stamp: v | RoundTrip in microseconds: v |
+//	| type: 1 | flags: 1 | RequestTime: v | RoundTrip in microseconds: v |
 type Probe struct {
 	// IsRepeated means that the sender's earlier probes got no reply. IsLeaving means that it is shutting down.
 	IsRepeated, IsLeaving bool
-	// Stamp is the sender's node time, made unique. It orders replies and times them.
-	Stamp uint64
+	// RequestTime is the sender's node time, made unique. It orders replies and times them.
+	RequestTime uint64
 	// RoundTrip is the sender's estimate, by which it asks the receiver to lengthen its leases.
 	RoundTrip time.Duration
 }
 
 // Append appends the encoding of m.
 func (m *Probe) Append(buffer []byte) []byte {
-	return appendTime(codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.Stamp), m.RoundTrip)
+	return appendTime(codec.AppendVarints(codec.AppendFlags(append(buffer, byte(TypeProbe)), m.IsRepeated, m.IsLeaving), m.RequestTime), m.RoundTrip)
 }
 
 // Decode reads a message without its type byte.
 func (m *Probe) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	d.ReadFlags(&m.IsRepeated, &m.IsLeaving)
-	m.Stamp, m.RoundTrip = d.ReadVarint(), readTime(&d)
+	m.RequestTime, m.RoundTrip = d.ReadVarint(), readTime(&d)
 	return d.Err
 }
 
 // Grant is the part of a reply that concerns the pair of nodes.
 //
-//	| flags: 1 | Stamp: v | ChangeCount: v | Lease in microseconds: v |
+//	| flags: 1 | RequestTime: v | ChangeCount: v | Lease in microseconds: v |
 type Grant struct {
 	// IsUnhealthy without HasFault means that the sender has recovered, and only holds its verdict.
 	IsLeaving, IsUnhealthy, HasFault bool
 	// IsDiskSuspected reports slow writes to its disk, whatever those of other machines take.
 	IsDiskSuspected bool
-	// Stamp echoes the request.
-	Stamp uint64
+	// RequestTime echoes the request.
+	RequestTime uint64
 	// ChangeCount counts how often a replica of the sender has stopped following the receiver. While it
 	// stays the same, the sender follows every tile for which it has acknowledged an Append with that count.
 	ChangeCount uint64
-	// Lease is the time from Stamp for which the receiver's watches may rely on this reply.
+	// Lease is the time from RequestTime for which the receiver's watches may rely on this reply.
 	Lease time.Duration
 }
 
 func (g *Grant) append(buffer []byte) []byte {
-	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected), g.Stamp, g.ChangeCount), g.Lease)
+	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected), g.RequestTime, g.ChangeCount), g.Lease)
 }
 
 func (g *Grant) read(d *codec.Decoder) {
 	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault, &g.IsDiskSuspected)
-	g.Stamp, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
+	g.RequestTime, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
 }
 
 // ProbeReply answers a Probe without waiting for the disk.
@@ -101,7 +101,7 @@ func (m *ProbeReply) Decode(body []byte) error {
 
 // Append carries log bytes from a tile's owner to another replica. Without Data it asks for the position.
 //
-//	| type: 1 | Tile: 8 | flags: 1 | Header or only its Epoch | Stamp: v | Retention | MinRevision: v | CommitEnd: v | Offset: v | Data ...
+//	| type: 1 | Tile: 8 | flags: 1 | Header or only its Epoch | RequestTime: v | Retention | MinRevision: v | CommitEnd: v | Offset: v | Data ...
 type Append struct {
 	Tile cell.TileID
 	// Header holds only the epoch unless HasHeader is set.
@@ -113,8 +113,8 @@ type Append struct {
 	// Preloads asks the receiver to load the log, because it is about to get the tile.
 	Preloads bool
 	Header   stored.Header
-	// Stamp is as in Probe.
-	Stamp uint64
+	// RequestTime is as in Probe.
+	RequestTime uint64
 	stored.Retention
 	// MinRevision is the revision of the cluster state that the receiver needs before it stores anything.
 	MinRevision, CommitEnd, Offset uint64
@@ -129,7 +129,7 @@ func (m *Append) Append(buffer []byte) []byte {
 	} else {
 		buffer = stored.AppendEpoch(buffer, m.Header.Epoch)
 	}
-	buffer = stored.AppendRetention(codec.AppendVarints(buffer, m.Stamp), m.Retention)
+	buffer = stored.AppendRetention(codec.AppendVarints(buffer, m.RequestTime), m.Retention)
 	return append(codec.AppendVarints(buffer, m.MinRevision, m.CommitEnd, m.Offset), m.Data...)
 }
 
@@ -143,7 +143,7 @@ func (m *Append) Decode(body []byte) error {
 	} else {
 		m.Header = stored.Header{Epoch: stored.ReadEpoch(&d)}
 	}
-	m.Stamp, m.Retention = d.ReadVarint(), stored.ReadRetention(&d)
+	m.RequestTime, m.Retention = d.ReadVarint(), stored.ReadRetention(&d)
 	m.MinRevision, m.CommitEnd, m.Offset, m.Data = d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadRest()
 	return d.Err
 }

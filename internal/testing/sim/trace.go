@@ -18,9 +18,9 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case *wire.FragmentAck:
 		return fmt.Sprintf("fragment-ack of transfer %x, base %d", m.Transfer, m.Base)
 	case *wire.Probe:
-		return fmt.Sprintf("probe %d%s%s", m.Stamp, describeFlag(m.IsRepeated, "repeated"), describeFlag(m.IsLeaving, "leaving"))
+		return fmt.Sprintf("probe %d%s%s", m.RequestTime, describeFlag(m.IsRepeated, "repeated"), describeFlag(m.IsLeaving, "leaving"))
 	case *wire.ProbeReply:
-		return fmt.Sprintf("probe-reply %d, %d changes, lease %v", m.Stamp, m.ChangeCount, m.Lease)
+		return fmt.Sprintf("probe-reply %d, %d changes, lease %v", m.RequestTime, m.ChangeCount, m.Lease)
 	case *wire.Exchange:
 		return fmt.Sprintf("exchange on %04x (%d>%d) id %d echo %d confirm %d confirmed %d version %d digest %04x, %d cell bytes%s%s%s%s%s%s",
 			uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, m.ID, m.Echo, m.ConfirmID, m.ConfirmedID, m.Version, uint16(m.Digest.Low), len(m.Cells),
@@ -39,7 +39,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case *wire.StateRequest:
 		return fmt.Sprintf("state-request after revision %d", m.Revision)
 	case *wire.Report:
-		return fmt.Sprintf("report %04x%s%s", uint16(m.Stamp), c.describeTileReports(m.Tiles), describeFlag(messageType == wire.TypeReportAck, "ack"))
+		return fmt.Sprintf("report %04x%s%s", uint16(m.Sequence), c.describeTileReports(m.Tiles), describeFlag(messageType == wire.TypeReportAck, "ack"))
 	case nil:
 		return map[wire.MessageType]string{
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",

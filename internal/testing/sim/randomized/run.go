@@ -139,7 +139,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 	r.purgeDelay = pick(r.random, 100*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond, 20*time.Second)
 	receiptBytes, maxProducerCount := pick(r.random, 30, 1<<20), pick(r.random, 2, 1000)
 	options.Configure = func(config *node.Config) {
-		// The two producers without a stamp are kept for 144 times as long, which exceeds a run.
+		// The two producers without an issue time are kept for 144 times as long, which exceeds a run.
 		config.ProducerRetention, config.ReceiptBytes, config.MaxProducerCount = 3*time.Second, receiptBytes, maxProducerCount
 		config.PurgeDelay, config.ScanCellCount = r.purgeDelay, scanCellCount
 		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes

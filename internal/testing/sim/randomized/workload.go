@@ -151,9 +151,9 @@ func (r *run) submitWrite(tile *topology.LocalTile) {
 	}
 	request.Producer = tile.Name + pick(r.random, "-p", "-q")
 	if r.random.IntN(2) == 0 {
-		// Stamps rise with the time, and some come from a clock that is behind.
-		stamp := max(int64(r.cluster.Now()/(300*time.Millisecond))-pick[int64](r.random, 0, 0, 1, 10), 1)
-		request.Producer = fmt.Sprintf("@%d:%s", stamp, request.Producer)
+		// IssueTimes rise with the time, and some come from a clock that is behind.
+		issueTime := max(int64(r.cluster.Now()/(300*time.Millisecond))-pick[int64](r.random, 0, 0, 1, 10), 1)
+		request.Producer = fmt.Sprintf("@%d:%s", issueTime, request.Producer)
 	}
 	r.sequences[request.Producer] += pick[uint64](r.random, 1, 1, 5)
 	request.Sequence = r.sequences[request.Producer]

@@ -222,7 +222,7 @@ func (s replicaSet) requireSuccessorAwaitsLease(minLease time.Duration) {
 	var leaseEnd time.Duration
 	recordGrant := func(grant wire.Grant) bool {
 		if grant.Lease > 0 {
-			leaseEnd = max(leaseEnd, s.Now()-s.a.NodeTime()+time.Duration(grant.Stamp)+grant.Lease)
+			leaseEnd = max(leaseEnd, s.Now()-s.a.NodeTime()+time.Duration(grant.RequestTime)+grant.Lease)
 		}
 		return true
 	}

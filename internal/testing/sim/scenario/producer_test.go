@@ -99,28 +99,28 @@ func TestProducerWaitsForRecordThatForgetsIt(t *testing.T) {
 	s.requireConvergence()
 }
 
-func TestFullProducerTableForgetsOnlyIDsWithStamp(t *testing.T) {
+func TestFullProducerTableForgetsOnlyIDsWithIssueTime(t *testing.T) {
 	s := startForgetfulReplicaSet(t, 1)
-	var stamped, unstamped []*promise.Request
-	// The stamp of a clock that is far ahead must not lock out the other clients.
+	var withIssueTime, withoutIssueTime []*promise.Request
+	// The issue time of a clock that is far ahead must not lock out the other clients.
 	s.commitAs("@900000000000000:ahead")
 	for index := range 4 * maxProducerCount {
-		stamped, unstamped = append(stamped, s.commitAs(fmt.Sprintf("@%d:cli", index+1))), append(unstamped, s.commitAs(fmt.Sprint("gateway-", index)))
+		withIssueTime, withoutIssueTime = append(withIssueTime, s.commitAs(fmt.Sprintf("@%d:cli", index+1))), append(withoutIssueTime, s.commitAs(fmt.Sprint("gateway-", index)))
 	}
-	s.requireRefusal(stamped[len(stamped)-maxProducerCount-1], node.CodeOutOfRange, "")
+	s.requireRefusal(withIssueTime[len(withIssueTime)-maxProducerCount-1], node.CodeOutOfRange, "")
 	s.requireRefusal(s.makeRequestAs("one-more"), node.CodeResourceExhausted, "")
 	s.requireRefusal(s.makeRequestAs("@18446744073709551615:last"), node.CodeInvalidArgument, "")
 
 	// No wall clock shortens the retry window.
 	s.a.Machine.SetWallClock(1000*time.Hour, false)
 	s.RunFor(producerRetention - 2*time.Second)
-	for _, request := range append(unstamped, stamped[len(stamped)-1]) {
+	for _, request := range append(withoutIssueTime, withIssueTime[len(withIssueTime)-1]) {
 		s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	}
 	s.RunFor(producerRetention)
 	s.commitAs("one-more")
 	s.commitAs("@1000:cli")
-	s.requireOutcome(s.checker.SubmitWrite(unstamped[len(unstamped)-1], nil), promise.OutcomeAcknowledged)
+	s.requireOutcome(s.checker.SubmitWrite(withoutIssueTime[len(withoutIssueTime)-1], nil), promise.OutcomeAcknowledged)
 	s.requireConvergence()
 }
 

@@ -41,9 +41,9 @@ type connection struct {
 	// opened is closed once the node has answered the upgrade request, which sets isDeclined.
 	opened     chan struct{}
 	isDeclined atomic.Bool
-	// hasUnsent and holdTimer each make everything leave that is unsent.
-	hasUnsent wait.Signal
-	holdTimer *time.Timer
+	// hasUnsent and batchTimer each make everything leave that is unsent.
+	hasUnsent  wait.Signal
+	batchTimer *time.Timer
 
 	mutex sync.Mutex
 	// unsent holds the frames other than writes.
@@ -75,9 +75,9 @@ func (c *Client) getConnection(destination endpoint) *connection {
 func newConnection(destination endpoint, responseTimeout time.Duration) *connection {
 	c := &connection{
 		endpoint: destination, responseTimeout: responseTimeout, opened: make(chan struct{}), hasUnsent: wait.NewSignal(),
-		holdTimer: time.NewTimer(math.MaxInt64), calls: map[uint64]*multiplexedCall{}, silentSince: time.Now(),
+		batchTimer: time.NewTimer(math.MaxInt64), calls: map[uint64]*multiplexedCall{}, silentSince: time.Now(),
 	}
-	c.writes.roundTrip = minHeldRoundTrip
+	c.writes.roundTrip = minBatchingRoundTrip
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c
 }
@@ -144,7 +144,7 @@ func (c *connection) takeFrames(buffer []byte) []byte {
 	for len(buffer) == 0 && c.ctx.Err() == nil {
 		select {
 		case <-c.hasUnsent:
-		case <-c.holdTimer.C:
+		case <-c.batchTimer.C:
 		case <-c.ctx.Done():
 		}
 		c.mutex.Lock()

@@ -16,17 +16,17 @@ import (
 
 const (
 	// While requests are unanswered, batchesPerRoundTrip batches leave in each round trip, and one at least every
-	// maxHoldDelay. Overload thus enlarges the batches instead of the queue.
+	// maxBatchDelay. Overload thus enlarges the batches instead of the queue.
 	batchesPerRoundTrip = 3
-	maxHoldDelay        = 100 * time.Millisecond
+	maxBatchDelay       = 100 * time.Millisecond
 	// maxReadFrameDelay is how long a read may wait to share the segment of such a batch.
 	maxReadFrameDelay = 10 * time.Millisecond
-	// maxHeldBytes is a batch that is worth its packets, so a bulk load stays pipelined.
-	maxHeldBytes = 16 << 10
-	// minHeldRoundTrip is the round trip from which requests are held. A node that answers sooner has CPU to
-	// spare, so holding would only add delay. If the smaller batches slow it, the hold returns
+	// maxDelayedBytes is a batch that is worth its packets, so a bulk load stays pipelined.
+	maxDelayedBytes = 16 << 10
+	// minBatchingRoundTrip is the round trip from which requests wait for a batch. A node that answers sooner has CPU to
+	// spare, so waiting would only add delay. If the smaller batches slow it, the wait returns
 	// (journal/write-path.md).
-	minHeldRoundTrip = 4 * time.Millisecond
+	minBatchingRoundTrip = 4 * time.Millisecond
 	// maxBatchBytes is the size from which further writes leave in the next socket write, behind any other calls.
 	maxBatchBytes = 64 << 10
 )
@@ -54,9 +54,9 @@ type writeQueue struct {
 	inFlightBytes int
 	// isMonitored is set while a timer will check answerCount for progress.
 	isMonitored bool
-	// sentAt is when the last batch left. The next is due holdDelay later, unless that is 0.
-	sentAt    time.Time
-	holdDelay time.Duration
+	// sentAt is when the last batch left. The next is due batchDelay later, unless that is 0.
+	sentAt     time.Time
+	batchDelay time.Duration
 	// roundTrip is a moving average. A sample runs from sampledAt until answerCount reaches sampledCount.
 	roundTrip    time.Duration
 	sampledAt    time.Time
@@ -93,7 +93,7 @@ func (c *connection) startWrite(request *writeRequest) {
 	q := &c.writes
 	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
 	q.attempts.push(writeAttempt{request, size})
-	if c.scheduleSend(maxHoldDelay); !q.isMonitored {
+	if c.scheduleSend(maxBatchDelay); !q.isMonitored {
 		c.monitorWrites()
 	}
 }
@@ -102,22 +102,22 @@ func (c *connection) startWrite(request *writeRequest) {
 func (c *connection) scheduleSend(maxDelay time.Duration) {
 	q := &c.writes
 	delay := min(q.roundTrip/batchesPerRoundTrip, maxDelay)
-	if q.inFlightBytes == 0 || q.unsent.Len() >= maxHeldBytes || q.roundTrip < minHeldRoundTrip {
+	if q.inFlightBytes == 0 || q.unsent.Len() >= maxDelayedBytes || q.roundTrip < minBatchingRoundTrip {
 		c.hasUnsent.Notify()
 	} else if remaining := delay - time.Since(q.sentAt); remaining <= 0 {
 		c.hasUnsent.Notify()
-	} else if q.holdDelay == 0 || delay < q.holdDelay {
-		q.holdDelay = delay
-		c.holdTimer.Reset(remaining)
+	} else if q.batchDelay == 0 || delay < q.batchDelay {
+		q.batchDelay = delay
+		c.batchTimer.Reset(remaining)
 	}
 }
 
 // takeWrites appends the next batch of write frames, as far as the window allows. It needs the mutex.
 func (c *connection) takeWrites(buffer []byte) []byte {
 	q, size := &c.writes, 0
-	if q.sentAt = time.Now(); q.holdDelay != 0 {
-		q.holdDelay = 0
-		c.holdTimer.Stop()
+	if q.sentAt = time.Now(); q.batchDelay != 0 {
+		q.batchDelay = 0
+		c.batchTimer.Stop()
 	}
 	for _, attempt := range q.attempts.list()[q.sentCount-q.firstIndex:] {
 		if q.inFlightBytes >= multiplex.WriteWindowBytes {
@@ -163,8 +163,8 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 		q.attempts.pop()
 	}
 	if q.answerCount++; q.answerCount == q.sampledCount {
-		// A sample is limited, so that one stall does not start or prolong the hold.
-		q.roundTrip += (min(time.Since(q.sampledAt), 2*max(q.roundTrip, minHeldRoundTrip)) - q.roundTrip) / 8
+		// A sample is limited, so that one stall does not start or prolong the batching.
+		q.roundTrip += (min(time.Since(q.sampledAt), 2*max(q.roundTrip, minBatchingRoundTrip)) - q.roundTrip) / 8
 	}
 	wasFull := q.inFlightBytes >= multiplex.WriteWindowBytes
 	if q.inFlightBytes -= answered.size; q.unsent.Len() > 0 && (wasFull || q.inFlightBytes == 0) {

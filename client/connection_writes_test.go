@@ -16,8 +16,8 @@ func TestRequestsAreHeldOnlyForASlowNode(t *testing.T) {
 			roundTrip, gap time.Duration
 			expectedCount  uint64
 		}{
-			{minHeldRoundTrip, 0, 1}, {minHeldRoundTrip - 1, 0, 2},
-			{roundTrip, roundTrip/batchesPerRoundTrip - 1, 1}, {roundTrip, roundTrip / batchesPerRoundTrip, 2}, {time.Second, maxHoldDelay, 2},
+			{minBatchingRoundTrip, 0, 1}, {minBatchingRoundTrip - 1, 0, 2},
+			{roundTrip, roundTrip/batchesPerRoundTrip - 1, 1}, {roundTrip, roundTrip / batchesPerRoundTrip, 2}, {time.Second, maxBatchDelay, 2},
 		} {
 			c := startUnansweredConnection(t)
 			c.writes.roundTrip = test.roundTrip

@@ -186,7 +186,7 @@ func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 	return true
 }
 
-// releaseSequence ends the request's hold on its sequence and keys, if it has one.
+// releaseSequence frees the request's sequence and keys, if it has one.
 func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) {
 	producer := request.producer
 	if producer == nil {

@@ -10,11 +10,11 @@ import (
 )
 
 // A read never takes the result of a call that was already sent, which could miss a write that was
-// acknowledged in between. Reads that begin during a call wait for its end, or for maxReadHoldDelay, and
+// acknowledged in between. Reads that begin during a call wait for its end, or for maxReadBatchDelay, and
 // then share the next one. A border that many dispatchers read costs its node one call per round trip.
 
-// maxReadHoldDelay is half the default timeout. A silent neighbour adds it to a read that has to wait.
-const maxReadHoldDelay = 50 * time.Millisecond
+// maxReadBatchDelay is half the default timeout. A silent neighbour adds it to a read that has to wait.
+const maxReadBatchDelay = 50 * time.Millisecond
 
 type readKey struct {
 	tile, overlap string
@@ -30,10 +30,10 @@ type readGroup struct {
 }
 
 type sharedCall struct {
-	holdTimer *time.Timer
-	done      chan struct{}
-	response  *sheafv1.ReadOverlapResponse
-	err       error
+	batchTimer *time.Timer
+	done       chan struct{}
+	response   *sheafv1.ReadOverlapResponse
+	err        error
 }
 
 func (c *Client) readShared(ctx context.Context, key readKey) (*sheafv1.ReadOverlapResponse, error) {
@@ -47,7 +47,7 @@ func (c *Client) readShared(ctx context.Context, key readKey) (*sheafv1.ReadOver
 	}
 	if group.next == nil {
 		group.next = &sharedCall{done: make(chan struct{})}
-		group.next.holdTimer = time.AfterFunc(maxReadHoldDelay, func() {
+		group.next.batchTimer = time.AfterFunc(maxReadBatchDelay, func() {
 			c.readsMutex.Lock()
 			defer c.readsMutex.Unlock()
 			c.startNextCall(key, group)
@@ -69,7 +69,7 @@ func (c *Client) startNextCall(key readKey, group *readGroup) {
 	if call == nil {
 		return
 	}
-	call.holdTimer.Stop()
+	call.batchTimer.Stop()
 	group.next = nil
 	group.callCount++
 	go func() {

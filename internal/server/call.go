@@ -44,7 +44,7 @@ type call struct {
 	// gzipBody is nil unless it is the source of body.
 	gzipBody *gzipBody
 	// responseMemory is nil until the call holds a part of limits.responseBytes.
-	responseMemory *quota.Holder
+	responseMemory *quota.Account
 	// unreservedBytes is the part of the response that responseMemory does not count.
 	unreservedBytes int
 	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
@@ -53,13 +53,13 @@ type call struct {
 
 func (c *call) mayForward() bool { return c.forwardMode == "" }
 
-// newHolder returns a share of memory that the call loses if its client stops reading.
-func (c *call) newHolder(memory *quota.Memory) *quota.Holder {
-	holder := memory.NewHolder(c.writer.progress.Load, c.writer.interrupt)
+// newAccount returns a share of memory that the call loses if its client stops reading.
+func (c *call) newAccount(memory *quota.Memory) *quota.Account {
+	account := memory.NewAccount(c.writer.progress.Load, c.writer.interrupt)
 	if strings.Contains(c.request.Header.Get("Content-Type"), "json") {
-		holder.Weight = codec.JSONExpansion
+		account.Weight = codec.JSONExpansion
 	}
-	return holder
+	return account
 }
 
 // newForwardCall prepares to forward the call of ctx to the owner of tile.
@@ -205,7 +205,7 @@ func (s *Server) reserveResponse(ctx context.Context, size int) error {
 		return nil
 	}
 	if size, current.unreservedBytes = current.unreservedBytes, 0; current.responseMemory == nil {
-		current.responseMemory = current.newHolder(s.limits.responseBytes)
+		current.responseMemory = current.newAccount(s.limits.responseBytes)
 	}
 	if err := current.responseMemory.Reserve(size); err != nil {
 		return err

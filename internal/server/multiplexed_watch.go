@@ -45,7 +45,7 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 		return err
 	}
 	m.watches[w.callID] = w
-	w.memory = s.limits.watchEventBytes.NewHolder(func() uint64 { return m.getWatchProgress(w) }, func() { m.evictWatch(w) })
+	w.memory = s.limits.watchEventBytes.NewAccount(func() uint64 { return m.getWatchProgress(w) }, func() { m.evictWatch(w) })
 	s.backend.Submit(func(n *node.Node) {
 		s.limits.nodeCalls.Release(1)
 		if err := w.start(n, request); err != nil {

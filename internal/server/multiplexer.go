@@ -36,7 +36,7 @@ type multiplexer struct {
 	hasCapacity wait.Signal // wakes the receiver
 	writes      multiplexedWrites
 	// responseMemory is what the replies hold of limits.responseBytes.
-	responseMemory *quota.Holder
+	responseMemory *quota.Account
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
 	// Each of these admits one large response at a time to encoding and sending.
@@ -68,7 +68,7 @@ func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
 		writes:  multiplexedWrites{pipeline: pipeline, refusal: s.checkPermission(permissionWrite, connection.request)},
 		watches: map[uint64]*multiplexedWatch{}, ownerWatches: map[uint64]context.CancelFunc{},
 
-		responseMemory: s.limits.responseBytes.NewHolder(connection.progress.Load, connection.disconnect),
+		responseMemory: s.limits.responseBytes.NewAccount(connection.progress.Load, connection.disconnect),
 	}
 }
 

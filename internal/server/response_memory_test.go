@@ -118,7 +118,7 @@ func TestForwardedSnapshotWaitsForMemory(t *testing.T) {
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
 	cluster.west.commitWrites(t, newNoteWrite("large", strings.Repeat("t", 64<<10)))
 	memory, isEvicted := cluster.spare.server.limits.watchEventBytes, make(chan struct{})
-	stalled := memory.NewHolder(func() uint64 { return 0 }, func() { close(isEvicted) })
+	stalled := memory.NewAccount(func() uint64 { return 0 }, func() { close(isEvicted) })
 	stalled.Add(maxWatchEventBytes + 1)
 	go func() {
 		<-isEvicted

@@ -16,8 +16,8 @@ import (
 // after each.
 type corkedWriter struct {
 	http.ResponseWriter
-	// held is nil unless the writer is corked.
-	held *codec.Message
+	// buffered is nil unless the writer is corked.
+	buffered *codec.Message
 	// endDecoding releases the call's share of Server.decodingSlots, if it has one. A write may block, so it comes first.
 	endDecoding func()
 	// progress rises while the client takes the response.
@@ -29,28 +29,28 @@ type corkedWriter struct {
 }
 
 func (w *corkedWriter) Write(data []byte) (int, error) {
-	if w.endDecoding(); w.held == nil {
+	if w.endDecoding(); w.buffered == nil {
 		return quota.WriteInParts(w.ResponseWriter, data, &w.progress)
 	}
-	w.held.Data = append(w.held.Data, data...)
+	w.buffered.Data = append(w.buffered.Data, data...)
 	return len(data), nil
 }
 
 func (w *corkedWriter) Flush() {
-	if w.endDecoding(); w.held == nil {
+	if w.endDecoding(); w.buffered == nil {
 		// The next Write reports a failure.
 		_ = http.NewResponseController(w.ResponseWriter).Flush()
 	}
 }
 
 // cork holds back what is written until uncork. It discards what a previous cork still holds.
-func (w *corkedWriter) cork() { w.held = acquireResponse(nil) }
+func (w *corkedWriter) cork() { w.buffered = acquireResponse(nil) }
 
 func (w *corkedWriter) uncork() error {
-	held := w.held
-	w.held = nil
-	defer releaseResponse(held)
-	_, err := w.Write(held.Data)
+	buffered := w.buffered
+	w.buffered = nil
+	defer releaseResponse(buffered)
+	_, err := w.Write(buffered.Data)
 	w.Flush()
 	return err
 }

@@ -30,7 +30,7 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	if !current.mayForward() {
 		return s.addOwner(tile.Name, s.runLocalWatch(ctx, tile, message, new(watchSink), output.sendResponse))
 	}
-	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse, Memory: current.newHolder(s.limits.watchEventBytes)}
+	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse, Memory: current.newAccount(s.limits.watchEventBytes)}
 	defer watch.Memory.Close()
 	watch.RunLocally = func() error {
 		return s.runLocalWatch(ctx, tile, message, new(watchSink), func(owner node.Ownership, events []codec.WatchEvent, size int) error {
@@ -51,7 +51,7 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 	defer cancel(nil)
 	hasEvents := wait.NewSignal()
 	request.Sink, sink.onEvents, sink.onEnd = sink, hasEvents.Notify, cancel
-	sink.memory = getCall(ctx).newHolder(s.limits.watchEventBytes)
+	sink.memory = getCall(ctx).newAccount(s.limits.watchEventBytes)
 	defer sink.memory.Close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
 	_, err = callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })

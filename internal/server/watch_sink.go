@@ -29,7 +29,7 @@ type watchSink struct {
 	// queuedBytes is the size of the events that have been delivered and not sent.
 	queuedBytes atomic.Int64
 	// memory holds as much of limits.watchEventBytes.
-	memory *quota.Holder
+	memory *quota.Account
 	// snapshotCount starts at the number of overlaps and falls with each event. Only the event loop uses it.
 	snapshotCount int
 	// watch is nil unless StartWatch has succeeded. Only the event loop uses it and overlaps.

@@ -25,7 +25,7 @@ type Watch struct {
 	// Send sends one response of about size bytes, after headers that name owner. Without events it sends only those.
 	Send func(owner node.Ownership, events []codec.WatchEvent, size int) error
 	// Memory holds a large response from its arrival until the client has it.
-	Memory *quota.Holder
+	Memory *quota.Account
 
 	timeout, heartbeatInterval time.Duration
 	// isPartial holds each overlap that has had an event, and that event's flag. It is nil until the first response.

@@ -30,9 +30,9 @@ func NewLimit(name string, capacity int64) *Limit {
 // larger than the capacity can still be read.
 func (q *Limit) Reserve(amount int) error { return q.Extend(0, amount) }
 
-// Extend is Reserve for a caller that holds heldAmount already, which does not count as use by others.
-func (q *Limit) Extend(heldAmount, amount int) error {
-	if usage := q.Usage.Add(int64(amount)); usage > q.Capacity && usage > int64(heldAmount+amount) {
+// Extend is Reserve for a caller that holds reservedAmount already, which does not count as use by others.
+func (q *Limit) Extend(reservedAmount, amount int) error {
+	if usage := q.Usage.Add(int64(amount)); usage > q.Capacity && usage > int64(reservedAmount+amount) {
 		q.Release(amount)
 		q.RefusalCount.Add(1)
 		return q.Overload

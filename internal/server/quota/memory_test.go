@@ -12,17 +12,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
-func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
+func TestOnlyStalledAccountsAreEvictedAndOnlyUnderContention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 1 << 20
 		memory := NewMemory("test", 2*size+100)
 		var progress, evictionCount atomic.Uint64
-		var stalled *Holder
-		stalled = memory.NewHolder(progress.Load, func() { stalled.Close() })
-		reading := memory.NewHolder(func() uint64 { return uint64(time.Now().UnixNano()) }, func() { evictionCount.Add(1) })
-		small := memory.NewHolder(progress.Load, func() { evictionCount.Add(1) })
-		for holder, heldBytes := range map[*Holder]int{stalled: size, reading: size, small: 100} {
-			if err := holder.Reserve(heldBytes); err != nil {
+		var stalled *Account
+		stalled = memory.NewAccount(progress.Load, func() { stalled.Close() })
+		reading := memory.NewAccount(func() uint64 { return uint64(time.Now().UnixNano()) }, func() { evictionCount.Add(1) })
+		small := memory.NewAccount(progress.Load, func() { evictionCount.Add(1) })
+		for account, reservedBytes := range map[*Account]int{stalled: size, reading: size, small: 100} {
+			if err := account.Reserve(reservedBytes); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -32,33 +32,33 @@ func TestOnlyStalledHoldersAreEvictedAndOnlyUnderContention(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		if err := reading.Reserve(size); err != nil || evictionCount.Load() > 0 {
-			t.Errorf("error %v and %d wrong evictions, expected that the stalled holder alone made room", err, evictionCount.Load())
+			t.Errorf("error %v and %d wrong evictions, expected that the stalled account alone made room", err, evictionCount.Load())
 		}
 	})
 }
 
 func TestEncodingsStayWithinTheCapacityAndWaitersAreNotEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const size, holderCount = 1 << 20, 10
+		const size, accountCount = 1 << 20, 10
 		memory := NewMemory("test", 2*size)
 		var encodingCount atomic.Int32
 		var group sync.WaitGroup
-		for range holderCount {
+		for range accountCount {
 			ctx, evict := context.WithCancel(t.Context())
-			holder := memory.NewHolder(func() uint64 { return 0 }, evict)
-			holder.Add(size)
+			account := memory.NewAccount(func() uint64 { return 0 }, evict)
+			account.Add(size)
 			group.Go(func() {
-				defer holder.Close()
-				if err := holder.BeginEncoding(ctx, size); err != nil {
-					t.Errorf("a holder was evicted while it waited: %v", err)
+				defer account.Close()
+				if err := account.BeginEncoding(ctx, size); err != nil {
+					t.Errorf("an account was evicted while it waited: %v", err)
 					return
 				}
 				if actual := encodingCount.Add(1); actual > 2 {
-					t.Errorf("%d holders encode at once, expected at most 2", actual)
+					t.Errorf("%d accounts encode at once, expected at most 2", actual)
 				}
 				_ = wait.Sleep(ctx, time.Minute) // The client does not read.
 				encodingCount.Add(-1)
-				holder.EndEncoding(size)
+				account.EndEncoding(size)
 			})
 		}
 		group.Wait()

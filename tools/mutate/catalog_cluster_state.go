@@ -48,7 +48,7 @@ var clusterStateMutations = []mutation{
 		"TestUncommittedEpochOfTwoFoundersDoesNotOutliveTheirLog",
 	},
 	{
-		"create-from-stale-revision", "Replicas with an old revision create a new tile without reading its floor", replicationDirectory + "floor.go",
+		"create-from-stale-revision", "Replicas with an old revision create a new tile without reading its minimum epoch", replicationDirectory + "min_epoch.go",
 		"e.countFounders() < 2", "!e.log.route.IsNew",
 		"TestImageOfTheFirstRevisionCreatesNoSecondLog",
 	},
@@ -82,7 +82,7 @@ var clusterStateMutations = []mutation{
 		"TestReplicaTakesNoAppendOfAnAbandonedAttempt",
 	},
 	{
-		"absent-founder-blocks-floor", "A voter that missed the first epoch keeps the floor from being read", replicationDirectory + "floor.go",
+		"absent-founder-blocks-minimum-epoch", "A voter that missed the first epoch keeps the minimum epoch from being read", replicationDirectory + "min_epoch.go",
 		"len(intactMachines) < e.missingMachineCount", "false",
 		"TestWipeAfterCreationByTwoFoundersLeavesAController",
 	},

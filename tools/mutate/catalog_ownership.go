@@ -35,7 +35,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"no-fencing", "A fenced replica accepts appends of its old epoch", replicationDirectory + "backup.go",
-		"case epoch.Number < max(l.fence.Number, l.getFloor()):", "case epoch == l.header.Epoch && epoch.Number < l.fence.Number:\nl.fence.Number = epoch.Number\ncase epoch.Number < max(l.fence.Number, l.getFloor()):",
+		"case epoch.Number < max(l.fence.Number, l.getMinEpoch()):", "case epoch == l.header.Epoch && epoch.Number < l.fence.Number:\nl.fence.Number = epoch.Number\ncase epoch.Number < max(l.fence.Number, l.getMinEpoch()):",
 		"TestFenceRejectsDelayedAppend",
 	},
 	{
@@ -75,7 +75,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"fence-accepts-equal-number", "A replica accepts a second candidate for its fence's number", replicationDirectory + "backup.go",
-		"query.Number > max(l.fence.Number, l.getFloor())", "query.Number >= max(l.fence.Number, l.getFloor())",
+		"query.Number > max(l.fence.Number, l.getMinEpoch())", "query.Number >= max(l.fence.Number, l.getMinEpoch())",
 		"TestFenceRefusesEqualNumberOfOtherCandidate",
 	},
 	{
@@ -124,8 +124,8 @@ var ownershipMutations = []mutation{
 		"TestHeaderLeavesOnlyAfterOwnersFsync",
 	},
 	{
-		"ignore-floor", "A candidate adopts a log below a reported floor", replicationDirectory + "quorum.go",
-		"v.Floor > header.Epoch.Number", "false",
+		"ignore-minimum-epoch", "A candidate adopts a log below a reported minimum epoch", replicationDirectory + "quorum.go",
+		"v.MinEpoch > header.Epoch.Number", "false",
 		"TestOldDiskAndReleasedReplicaDoNotElect",
 	},
 	{
@@ -135,13 +135,13 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"release-forgets-fence", "A released replica accepts lower epochs", replicationDirectory + "backup.go",
-		"case epoch.Number < max(l.fence.Number, l.getFloor()):", "case l.isReleased() && epoch.Number < l.getFloor():\nl.fence = stored.Fence{}\ncase epoch.Number < max(l.fence.Number, l.getFloor()):",
+		"case epoch.Number < max(l.fence.Number, l.getMinEpoch()):", "case l.isReleased() && epoch.Number < l.getMinEpoch():\nl.fence = stored.Fence{}\ncase epoch.Number < max(l.fence.Number, l.getMinEpoch()):",
 		"TestReleasedReplicaRefusesDeposedOwner",
 	},
 	{
-		"redundant-before-floor", "A node reports redundancy before it stores its floors", replicationDirectory + "status.go",
+		"redundant-before-minimum-epoch", "A node reports redundancy before it stores its minimum epochs", replicationDirectory + "status.go",
 		"l.isPlaced || !l.isEmpty()", "l.isPlaced",
-		"TestRedundancyNeedsTheFloor",
+		"TestRedundancyNeedsTheMinEpoch",
 	},
 	{
 		"redundant-before-catch-up", "An owner reports redundancy while a backup lacks records", replicationDirectory + "status.go",
@@ -189,14 +189,14 @@ var ownershipMutations = []mutation{
 		"TestDeclaredVoterIsNoHolderOfAReplacement",
 	},
 	{
-		"release-before-second-copy", "A replica is released while only the owner knows that its replacement is complete", replicationDirectory + "floor.go",
+		"release-before-second-copy", "A replica is released while only the owner knows that its replacement is complete", replicationDirectory + "min_epoch.go",
 		" && !b.isChanging", "",
 		"TestReplacedVoterIsReleasedOnlyOnceTwoVotersKnowTheCompletion",
 	},
 	{
-		"floor-predates-removal", "The floor is an epoch from before the placement lost the replica", replicationDirectory + "floor.go",
+		"minimum-epoch-predates-removal", "The minimum epoch is an epoch from before the placement lost the replica", replicationDirectory + "min_epoch.go",
 		" || l.header.Revision < l.route.RemovalRevision", "",
-		"TestFloorIsAnEpochWithTheRevisionOfTheRemoval",
+		"TestMinEpochIsAnEpochWithTheRevisionOfTheRemoval",
 	},
 	{
 		"election-outlasts-attempt", "An election of an abandoned attempt creates the log of the next", replicationDirectory + "topology.go",
@@ -209,34 +209,34 @@ var ownershipMutations = []mutation{
 		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",
 	},
 	{
-		"ignore-floor-answer", "A candidate goes on although the controller's floor is higher", replicationDirectory + "floor.go",
-		" < floor.Number {", " < min(floor.Number, 1) {",
+		"ignore-minimum-epoch-answer", "A candidate goes on although the controller's minimum epoch is higher", replicationDirectory + "min_epoch.go",
+		" < minEpoch.Number {", " < min(minEpoch.Number, 1) {",
 		"TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills",
 	},
 	{
-		"reuse-floor-answer", "The floor from an earlier election counts", replicationDirectory + "floor.go",
-		" || floor.Round != e.round", "",
-		"TestFloorCheckNeedsACurrentRead",
+		"reuse-minimum-epoch-answer", "The minimum epoch from an earlier election counts", replicationDirectory + "min_epoch.go",
+		" || minEpoch.Round != e.round", "",
+		"TestMinEpochCheckNeedsACurrentRead",
 	},
 	{
-		"unconfirmed-floor", "A deposed controller answers with its floor", controllerDirectory + "controller.go",
+		"unconfirmed-minimum-epoch", "A deposed controller answers with its minimum epoch", controllerDirectory + "controller.go",
 		"isConfirmed && placement != nil", "placement != nil",
-		"TestFloorCheckNeedsACurrentRead",
+		"TestMinEpochCheckNeedsACurrentRead",
 	},
 	{
-		"wiped-voter-witnesses-floor", "A wiped voter counts among the machines that confirm the cluster state's floor", replicationDirectory + "floor.go",
+		"wiped-voter-witnesses-minimum-epoch", "A wiped voter counts among the machines that confirm the cluster state's minimum epoch", replicationDirectory + "min_epoch.go",
 		"range e.listWiped(header) {", "range e.listWiped(header)[:0] {",
-		"TestWipedVoterIsNoWitnessOfTheClusterStatesFloor",
+		"TestWipedVoterIsNoWitnessOfTheClusterStatesMinEpoch",
 	},
 	{
-		"redundant-before-release", "A tile reports redundancy before its floor is committed", replicationDirectory + "status.go",
+		"redundant-before-release", "A tile reports redundancy before its minimum epoch is committed", replicationDirectory + "status.go",
 		" && l.route.RemovalRevision == 0", "",
-		"TestRedundancyNeedsTheFloor",
+		"TestRedundancyNeedsTheMinEpoch",
 	},
 	{
-		"redundant-without-majority", "Less than a quorum of the machines stores the cluster state's floor", controllerDirectory + "steps.go",
+		"redundant-without-majority", "Less than a quorum of the machines stores the cluster state's minimum epoch", controllerDirectory + "steps.go",
 		"machineCount >= writeCount", "machineCount >= writeCount-1",
-		"TestRedundancyNeedsTheClusterStatesFloorOnAQuorumOfTheMachines",
+		"TestRedundancyNeedsTheClusterStatesMinEpochOnAQuorumOfTheMachines",
 	},
 	{
 		"remove-unreleased-node", "A node leaves the topology before its replicas are released", controllerDirectory + "command.go",

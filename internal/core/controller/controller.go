@@ -7,8 +7,8 @@
 //	A -> controller   Report(X is silent)             repeated only when something changes
 //	controller        commits placement [A B D]       after the repair delay; Added is D
 //	all nodes         pull the revision               A copies the log to D, and makes it a voter
-//	A -> controller   Report(D is ready, floor n)     epoch n does not need X
-//	controller        commits Added = 0, Floor = n    which frees the slot for another copy, and releases X
+//	A -> controller   Report(D is ready, minimum epoch n)     epoch n does not need X
+//	controller        commits Added = 0, MinEpoch = n    which frees the slot for another copy, and releases X
 //
 // Invariants:
 //
@@ -161,11 +161,11 @@ func (c *Controller) HandleReport(message link.Message) error {
 	return nil
 }
 
-// ReadFloor passes done the floor of tile as of some time after this call, unless the controller cannot be confirmed.
-func (c *Controller) ReadFloor(tile cell.TileID, done func(floor uint64)) {
+// ReadMinEpoch passes done the minimum epoch of tile as of some time after this call, unless the controller cannot be confirmed.
+func (c *Controller) ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64)) {
 	c.owner.Confirm(func(isConfirmed bool) {
 		if placement := c.state.Find(tile); isConfirmed && placement != nil {
-			done(placement.Floor)
+			done(placement.MinEpoch)
 		}
 	})
 }

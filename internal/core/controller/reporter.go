@@ -59,9 +59,9 @@ type Reporter struct {
 	// HasCurrentState reports that a confirmed controller has answered this process, and that the node has
 	// stored the revision which it showed then.
 	HasCurrentState bool
-	// stateFloor is the value of wire.Report.StateFloor.
-	stateFloor uint64
-	health     wire.Health
+	// stateMinEpoch is the value of wire.Report.StateMinEpoch.
+	stateMinEpoch uint64
+	health        wire.Health
 
 	link      *link.Link
 	clock     *timer.Clock
@@ -119,7 +119,7 @@ func (r *Reporter) CheckSoon() {
 
 // HandleState reacts to a revision that the node has installed.
 func (r *Reporter) HandleState(state *clusterstate.State) {
-	r.source.AfterDurable(func() { r.stateFloor = state.Find(topology.StateTile).Floor })
+	r.source.AfterDurable(func() { r.stateMinEpoch = state.Find(topology.StateTile).MinEpoch })
 }
 
 // RequestReport makes the next check send a report even if nothing has changed.
@@ -171,7 +171,7 @@ func (r *Reporter) SetUsage(usage Usage) {
 func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
-		BusyShare: uint64(r.busyShare.value), StateFloor: r.stateFloor, Health: r.health, Tiles: r.source.ListOwnedTiles(),
+		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -193,8 +193,8 @@ func differsBy(previous, current uint64, fraction float64) bool {
 
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) ||
-		previous.StateFloor != current.StateFloor || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
-		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.Floor == b.Floor &&
+		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
+		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
 	})
 }

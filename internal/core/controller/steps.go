@@ -34,46 +34,46 @@ func (p *plan) advanceTiles() {
 		}
 		p.release(tile)
 	}
-	p.raiseQuorumFloor()
+	p.raiseQuorumMinEpoch()
 }
 
-// release commits the floor that the owner has proposed. A replica that this plan removes needs a later one.
+// release commits the minimum epoch that the owner has proposed. A replica that this plan removes needs a later one.
 func (p *plan) release(tile tileModel) {
-	if tile.report.Floor == 0 {
+	if tile.report.MinEpoch == 0 {
 		return
 	}
 	placement := p.edit(tile.Tile)
-	if placement.Floor = max(placement.Floor, tile.report.Floor); placement.RemovalRevision == tile.RemovalRevision {
+	if placement.MinEpoch = max(placement.MinEpoch, tile.report.MinEpoch); placement.RemovalRevision == tile.RemovalRevision {
 		placement.RemovalRevision = 0
 	}
 }
 
-// pingNodesBelow shows the revision to some nodes that lack floor. One without tiles, which a failed node separates
+// pingNodesBelow shows the revision to some nodes that lack minimum epoch. One without tiles, which a failed node separates
 // from the tree that spreads revisions, would otherwise learn it only with its next report.
-func (p *plan) pingNodesBelow(floor uint64) {
+func (p *plan) pingNodesBelow(minEpoch uint64) {
 	count := 0
 	for _, node := range p.nodeList {
-		if node.isAlive && p.nodes[node.ID].StateFloor < floor && count < maxNotifiedOwnerCount {
+		if node.isAlive && p.nodes[node.ID].StateMinEpoch < minEpoch && count < maxNotifiedOwnerCount {
 			p.sendPing(node.ID)
 			count++
 		}
 	}
 }
 
-// raiseQuorumFloor records that all nodes of a quorum of the machines have stored the floor of the cluster state's log.
-func (p *plan) raiseQuorumFloor() {
-	floor, machineCount := p.state.Find(topology.StateTile).Floor, 0
+// raiseQuorumMinEpoch records that all nodes of a quorum of the machines have stored the minimum epoch of the cluster state's log.
+func (p *plan) raiseQuorumMinEpoch() {
+	minEpoch, machineCount := p.state.Find(topology.StateTile).MinEpoch, 0
 	for _, machine := range p.machines {
-		if !slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return p.nodes[node.ID].StateFloor < floor }) {
+		if !slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return p.nodes[node.ID].StateMinEpoch < minEpoch }) {
 			machineCount++
 		}
 	}
-	switch writeCount, _ := clusterstate.CountFloorQuorums(len(p.machines)); {
-	case floor == p.state.QuorumFloor:
+	switch writeCount, _ := clusterstate.CountMinEpochQuorums(len(p.machines)); {
+	case minEpoch == p.state.QuorumMinEpoch:
 	case machineCount >= writeCount:
-		p.editState().QuorumFloor = floor
+		p.editState().QuorumMinEpoch = minEpoch
 	default:
-		p.pingNodesBelow(floor)
+		p.pingNodesBelow(minEpoch)
 		p.noted = append(p.noted, Activity{Kind: kindWait, Detail: fmt.Sprintf(
 			"%d of %d machines know that the cluster state has moved, and redundancy needs %d; start or remove the others", machineCount, len(p.machines), writeCount)})
 	}

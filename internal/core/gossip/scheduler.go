@@ -17,9 +17,9 @@ const (
 	MaxAckDelay = 10 * time.Millisecond
 	// maxCellBytes bounds one gossip message, and with it the time that it holds the event loop.
 	maxCellBytes = 256 << 10
-	// floorPeriod gives one message in this many to the oldest cells of the overlap that has waited
-	// longest. Of n waiting overlaps each is served within n*floorPeriod messages, whatever the residuals.
-	floorPeriod = 8
+	// fairnessPeriod gives one message in this many to the oldest cells of the overlap that has waited
+	// longest. Of n waiting overlaps each is served within n*fairnessPeriod messages, whatever the residuals.
+	fairnessPeriod = 8
 )
 
 // Flow is an overlap as the scheduler sees it.
@@ -79,7 +79,7 @@ func (s *Scheduler) Run() {
 		share, index := s.budget.GetAvailableBytes()/len(s.queue), 0
 		quota := reconcile.Quota{Bytes: min(max(share, MinCellBytes), maxCellBytes), IgnoresEnergy: s.policy == PolicyUniform}
 		if share < wire.MaxDatagramSize && !quota.IgnoresEnergy {
-			if s.pickCount++; s.pickCount%floorPeriod == 0 {
+			if s.pickCount++; s.pickCount%fairnessPeriod == 0 {
 				quota.IgnoresEnergy = true
 			} else {
 				index, quota.MinEnergyPerByte = s.pick()

@@ -20,8 +20,8 @@ func (f *endlessFlow) GetEnergy() float64         { return f.energy }
 func (f *endlessFlow) GetExpectedEnergy() float64 { return f.energy }
 func (f *endlessFlow) SendGossip(reconcile.Quota) { f.sendGossip() }
 
-func TestScarceBudgetGoesToTheHighestEnergyWithAFloorForTheOldest(t *testing.T) {
-	const messageCount = 10 * floorPeriod
+func TestScarceBudgetGoesToTheHighestEnergyWithAShareForTheOldest(t *testing.T) {
+	const messageCount = 10 * fairnessPeriod
 	for policy, expected := range map[Policy][2]int{PolicyResidual: {10, messageCount - 10}, PolicyUniform: {messageCount / 2, messageCount / 2}} {
 		var clock timer.Clock
 		var actual [2]int

@@ -75,7 +75,7 @@ type Config struct {
 	CoreCount int
 	// GossipPolicy shares the gossip budget among the overlaps.
 	GossipPolicy gossip.Policy
-	// ProbeInterval is the floor rate: the longest time between two digest comparisons of an overlap.
+	// ProbeInterval is the longest time between two digest comparisons of an overlap.
 	// A shorter interval finds lost state sooner and costs an idle node more CPU.
 	ProbeInterval time.Duration
 	// DisableShortcuts leaves a wide strip to its overlaps alone. It is the baseline for mixing

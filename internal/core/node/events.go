@@ -120,9 +120,9 @@ func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenu
 	n.directory.Observe(tile, node, tenure)
 }
 
-func (n *eventHandler) ReadFloor(tile cell.TileID, done func(floor uint64)) {
+func (n *eventHandler) ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64)) {
 	if n.controller != nil {
-		n.controller.ReadFloor(tile, done)
+		n.controller.ReadMinEpoch(tile, done)
 	}
 }
 

@@ -56,7 +56,7 @@ func (n *Node) advanceSurveys() {
 		}
 		s.deadline.Stop()
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
-		result.IsRedundant = result.IsRedundant && (n.state == nil || n.state.QuorumFloor == n.local.StateRoute.Floor)
+		result.IsRedundant = result.IsRedundant && (n.state == nil || n.state.QuorumMinEpoch == n.local.StateRoute.MinEpoch)
 		for _, status := range n.host.ListStatuses(s.check) {
 			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.local.LacksReplica(status.Tile)
 			if route := n.local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.local.IsPlaced(status.Tile) {

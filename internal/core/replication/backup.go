@@ -26,7 +26,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
 		// The datagram has made one of the two nodes ask for the later cluster state.
 		return nil
-	case epoch.Number < max(l.fence.Number, l.getFloor()):
+	case epoch.Number < max(l.fence.Number, l.getMinEpoch()):
 		from.send(l.describe(&wire.Query{}).Append(nil))
 		return nil
 	case l.isReleased() || epoch.Compare(l.header.Epoch) < 0 || l.staged != nil && epoch.Compare(l.staged.header.Epoch) < 0:
@@ -181,7 +181,7 @@ func (h *Host) handleQuery(from sender, body []byte) error {
 
 // grantFence accepts only a greater number. The candidate then has one failure timeout for its first append.
 func (l *Log) grantFence(from sender, query *wire.Query) {
-	if query.Number > max(l.fence.Number, l.getFloor()) {
+	if query.Number > max(l.fence.Number, l.getMinEpoch()) {
 		l.follow(from)
 		l.raiseFence(stored.Fence{Number: query.Number, Candidate: from.getProcess()})
 		l.electionTimer.SetAfter(l.host.FailureTimeout)
@@ -191,8 +191,8 @@ func (l *Log) grantFence(from sender, query *wire.Query) {
 func (l *Log) describe(query *wire.Query) *wire.Answer {
 	h := l.host
 	answer := &wire.Answer{
-		Tile: l.tile, Round: query.Round, Fence: l.fence, Floor: l.getFloor(), Log: l.getState(), DiskID: h.diskID, Lost: l.lost,
-		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseFloor,
+		Tile: l.tile, Round: query.Round, Fence: l.fence, MinEpoch: l.getMinEpoch(), Log: l.getState(), DiskID: h.diskID, Lost: l.lost,
+		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
 	}

@@ -30,8 +30,8 @@ type electionPhase uint8
 const (
 	// phaseQuery collects nonces and raises no fence, so one bad link cannot depose a working owner.
 	phaseQuery electionPhase = iota
-	// phaseFloor is skipped unless the quorum needs a wiped voter.
-	phaseFloor
+	// phaseMinEpoch is skipped unless the quorum needs a wiped voter.
+	phaseMinEpoch
 	phasePersistFence
 	phaseFence
 	phaseFetch
@@ -67,7 +67,7 @@ type election struct {
 	// waitReason says what the election waits for, unless it is an answer.
 	waitReason string
 
-	floorCheck
+	minEpochCheck
 	adoption
 }
 
@@ -90,7 +90,7 @@ func (h *Host) drawRound() uint64 { return h.Random.Uint64() | 2 }
 
 func (e *election) beginRound() {
 	e.phase, e.round, e.number, e.attemptCount = phaseQuery, e.log.host.drawRound(), 0, 0
-	e.ballot, e.targets, e.floorCheck, e.adoption = ballot{}, e.log.listReplicas(), floorCheck{}, adoption{}
+	e.ballot, e.targets, e.minEpochCheck, e.adoption = ballot{}, e.log.listReplicas(), minEpochCheck{}, adoption{}
 	e.revision = e.log.host.Topology.Revision
 	e.addOwnVote()
 	e.sendQueries()
@@ -142,8 +142,8 @@ func (e *election) handleTimeout() {
 	switch {
 	case e.phase == phaseFetch && e.attemptCount < maxFetchAttemptCount:
 		e.continueFetch()
-	case e.phase == phaseFloor && e.attemptCount < roundAttemptCount:
-		e.sendFloorQueries()
+	case e.phase == phaseMinEpoch && e.attemptCount < roundAttemptCount:
+		e.sendMinEpochQueries()
 	case e.phase != phaseFetch && e.attemptCount < roundAttemptCount:
 		e.sendQueries()
 		e.advance()
@@ -196,7 +196,7 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
 		return nil
 	}
-	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.Floor) > l.header.Epoch.Number {
+	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.MinEpoch) > l.header.Epoch.Number {
 		l.stepDown()
 	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {
 		e.handleAnswer(from, answer)
@@ -222,7 +222,7 @@ func (e *election) handleAnswer(from sender, answer *wire.Answer) {
 	case e.phase != phaseFence || queried == nil || queried.Nonce != v.Nonce:
 		return
 	case answer.Fence != l.fence:
-		if max(answer.Fence.Number, answer.Floor) >= e.number {
+		if max(answer.Fence.Number, answer.MinEpoch) >= e.number {
 			e.restart()
 		}
 		return
@@ -255,8 +255,8 @@ func (e *election) planEpoch() []stored.Member {
 	switch {
 	case header.Epoch.Number == 0:
 		return e.planCreation()
-	case e.isBelowFloor(&header):
-		e.waitReason = belowFloorWaitReason
+	case e.isBelowMinEpoch(&header):
+		e.waitReason = belowMinEpochWaitReason
 	case len(e.listMissing(&header)) > 0:
 	case e.phase == phaseFence && len(e.listWiped(&header)) > 0 && e.checkedNumber != header.Epoch.Number:
 	case l.owner != nil:
@@ -320,10 +320,10 @@ func (e *election) advance() {
 	case e.log.owner != nil:
 		if e.log.owner.needsEpoch() || !repeatsMembers(&e.log.header, members) {
 			e.change = e.approveChange()
-			e.checkFloor()
+			e.checkMinEpoch()
 		}
 	case !e.hasMemberWithLeader() && !e.defersToOthers():
-		e.checkFloor()
+		e.checkMinEpoch()
 	}
 }
 

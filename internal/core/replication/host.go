@@ -61,8 +61,8 @@ type Application interface {
 	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
 	// ReportSuspicion makes the other replicas of a tile check its owner.
 	ReportSuspicion(cell.TileID)
-	// ReadFloor passes done the floor of a tile, if this node is the controller and can confirm that after the call.
-	ReadFloor(tile cell.TileID, done func(floor uint64))
+	// ReadMinEpoch passes done the minimum epoch of a tile, if this node is the controller and can confirm that after the call.
+	ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64))
 	// Fail reports that the node cannot go on.
 	Fail(err error)
 }
@@ -187,8 +187,8 @@ func (h *Host) ResumeCreations() {
 
 // HandleMessage handles a message of this package.
 func (h *Host) HandleMessage(message link.Message) error {
-	if message.Type == wire.TypeFloorQuery || message.Type == wire.TypeFloorAnswer {
-		return h.handleFloorMessage(message)
+	if message.Type == wire.TypeMinEpochQuery || message.Type == wire.TypeMinEpochAnswer {
+		return h.handleMinEpochMessage(message)
 	}
 	from := h.getContact(message.Peer.ID)
 	if from == nil {

@@ -68,7 +68,7 @@ func (o *Owner) isAsPreferred() bool {
 }
 
 // needsEpoch reports that the tile needs a new epoch even if its members stay the same: the present one is fenced, or
-// is too old to be the floor that releases a removed replica. A replica that is about to answer causes an epoch anyway.
+// is too old to be the minimum epoch that releases a removed replica. A replica that is about to answer causes an epoch anyway.
 func (o *Owner) needsEpoch() bool {
 	l := o.log
 	return o.isOutranked || o.isFenced() || l.header.Revision < l.route.RemovalRevision && l.hasOnlyPlacedVoters() &&

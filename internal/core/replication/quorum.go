@@ -107,7 +107,7 @@ func (b *ballot) listMissing(header *stored.Header) (missing []topology.NodeID) 
 }
 
 // listWiped returns the required members that answer from another disk than header lists. They count only after a
-// floor check. All directories of format 2 have DiskID 0, so there an empty log is the only sign of a wipe.
+// minimum epoch check. All directories of format 2 have DiskID 0, so there an empty log is the only sign of a wipe.
 func (b *ballot) listWiped(header *stored.Header) (wiped []topology.NodeID) {
 	for _, member := range b.listRequired(header) {
 		if v := b.findVote(member.Node); v != nil && (v.DiskID != member.DiskID || v.DiskID == 0 && v.Log.Header.Epoch.Number == 0) {
@@ -126,15 +126,15 @@ func (b *ballot) hasMemberWithLeader() bool {
 	})
 }
 
-// isBelowFloor reports that a replica knows of a committed epoch above header, so that its voters have moved on.
-func (b *ballot) isBelowFloor(header *stored.Header) bool {
-	return slices.ContainsFunc(b.votes, func(v vote) bool { return v.Floor > header.Epoch.Number })
+// isBelowMinEpoch reports that a replica knows of a committed epoch above header, so that its voters have moved on.
+func (b *ballot) isBelowMinEpoch(header *stored.Header) bool {
+	return slices.ContainsFunc(b.votes, func(v vote) bool { return v.MinEpoch > header.Epoch.Number })
 }
 
-// getNextNumber returns a number above every fence and floor.
+// getNextNumber returns a number above every fence and minimum epoch.
 func (b *ballot) getNextNumber() (number uint64) {
 	for _, v := range b.votes {
-		number = max(number, v.Fence.Number+1, v.Floor+1)
+		number = max(number, v.Fence.Number+1, v.MinEpoch+1)
 	}
 	return number
 }

@@ -132,9 +132,9 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 	b := makeBallot(header, "A' X'", 0)
 	former := b.findVote('X')
 	for _, test := range []struct {
-		name                     string
-		listedDiskID, diskID     uint64
-		isEmpty, needsFloorCheck bool
+		name                        string
+		listedDiskID, diskID        uint64
+		isEmpty, needsMinEpochCheck bool
 	}{
 		{"restart", 1, 1, false, false},
 		{"wipe", 1, 2, true, true},
@@ -147,12 +147,12 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 		if test.isEmpty {
 			former.Log = wire.LogState{}
 		}
-		if wiped := b.listWiped(&header); (len(wiped) > 0) != test.needsFloorCheck {
-			t.Errorf("%s: the wiped voters are %c, expected a floor check: %t", test.name, wiped, test.needsFloorCheck)
+		if wiped := b.listWiped(&header); (len(wiped) > 0) != test.needsMinEpochCheck {
+			t.Errorf("%s: the wiped voters are %c, expected a minimum epoch check: %t", test.name, wiped, test.needsMinEpochCheck)
 		}
 	}
-	if former.Floor = 6; !b.isBelowFloor(&header) || b.getNextNumber() != 7 {
-		t.Errorf("with floor 6 the log is below it: %t, and the next number is %d; expected true and 7", b.isBelowFloor(&header), b.getNextNumber())
+	if former.MinEpoch = 6; !b.isBelowMinEpoch(&header) || b.getNextNumber() != 7 {
+		t.Errorf("with minimum epoch 6 the log is below it: %t, and the next number is %d; expected true and 7", b.isBelowMinEpoch(&header), b.getNextNumber())
 	}
 }
 

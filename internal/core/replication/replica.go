@@ -19,10 +19,10 @@ const (
 // replica is one copy of one tile's log, as it will be on disk after the pending group commits.
 type replica struct {
 	fence stored.Fence
-	// format2Floor is from a release in stored format 2, whose cluster state holds no floors.
-	format2Floor uint64
-	header       stored.Header
-	snapshotEnd  uint64
+	// format2MinEpoch is from a release in stored format 2, whose cluster state holds no minimum epochs.
+	format2MinEpoch uint64
+	header          stored.Header
+	snapshotEnd     uint64
 	// commitEnd is an offset up to which the log is known to be committed. It is stored only lazily.
 	commitEnd uint64
 	log       pagedLog
@@ -46,8 +46,8 @@ func (r *replica) apply(entry *stored.Entry) error {
 	switch entry.Type {
 	case stored.EntryFence:
 		isValid, r.fence = entry.Fence.Number >= r.fence.Number, entry.Fence
-	case stored.EntryFloor:
-		r.format2Floor = entry.Floor
+	case stored.EntryMinEpoch:
+		r.format2MinEpoch = entry.MinEpoch
 	case stored.EntryInstall:
 		if entry.Offset == entry.Start {
 			r.log = newPagedLog(entry.Start)
@@ -79,7 +79,7 @@ func (r *replica) apply(entry *stored.Entry) error {
 // visitEntries yields entries that recreate r, and reports whether yield accepted them all. It reuses buffer.
 func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stored.Entry) bool) bool {
 	if !yield(&stored.Entry{Type: stored.EntryFence, Tile: tile, Fence: r.fence}) ||
-		r.format2Floor != 0 && !yield(&stored.Entry{Type: stored.EntryFloor, Tile: tile, Floor: r.format2Floor}) ||
+		r.format2MinEpoch != 0 && !yield(&stored.Entry{Type: stored.EntryMinEpoch, Tile: tile, MinEpoch: r.format2MinEpoch}) ||
 		!yield(&stored.Entry{Type: stored.EntryInstall, Tile: tile, Header: r.header, Retention: r.getRetention(), Offset: r.log.start}) {
 		return false
 	}

@@ -162,7 +162,7 @@ func (l *Log) DescribeWait() string {
 	if header.Epoch.Number == 0 {
 		missing = slices.DeleteFunc(l.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
 	}
-	if len(missing) > 0 && !e.isBelowFloor(&header) {
+	if len(missing) > 0 && !e.isBelowMinEpoch(&header) {
 		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
 	}
 	return cmp.Or(e.waitReason, "an election is in progress")
@@ -171,7 +171,7 @@ func (l *Log) DescribeWait() string {
 // Describe returns the owner's report to the controller, without its load.
 func (o *Owner) Describe() wire.TileReport {
 	l, now := o.log, o.host.Clock.Now
-	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, Floor: o.proposeFloor()}
+	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, MinEpoch: o.proposeMinEpoch()}
 	isStable := o.epoch == epochCommitted && !o.isFenced()
 	for _, member := range l.header.Members {
 		b := o.findBackup(member.Node)

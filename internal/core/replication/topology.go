@@ -52,9 +52,9 @@ func (l *Log) followTopology() {
 		h.Logger.Info("dropping the replica of a removed tile", "tile", l.getName())
 		l.drop()
 	case l.isReleased() && !l.holdsNothing():
-		h.Logger.Info("dropping a released replica", "tile", l.getName(), "floor", l.getFloor())
+		h.Logger.Info("dropping a released replica", "tile", l.getName(), "min_epoch", l.getMinEpoch())
 		l.drop()
-	case o != nil && l.header.Epoch.Number < l.getFloor():
+	case o != nil && l.header.Epoch.Number < l.getMinEpoch():
 		l.stepDown()
 	case o != nil && l.isPlaced:
 		o.updateBackups()
@@ -64,7 +64,7 @@ func (l *Log) followTopology() {
 	case !l.isPlaced && l.holdsNothing():
 		l.becomeBackup(ErrNotOwner)
 		l.setLeader(sender{})
-	case l.election != nil && (l.election.phase <= phaseFloor || !l.isPlaced):
+	case l.election != nil && (l.election.phase <= phaseMinEpoch || !l.isPlaced):
 		l.election.beginRound()
 	case l.election != nil && l.route.AttemptRevision > l.election.revision:
 		// Its epoch would have the members of the abandoned attempt, and the revision of the present one.

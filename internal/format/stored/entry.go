@@ -22,8 +22,8 @@ const (
 	EntryAppend
 	// EntryTrim sets the replica's Retention.
 	EntryTrim
-	// EntryFloor sets the replica's Floor. It comes from format 2, whose cluster state holds no floors.
-	EntryFloor
+	// EntryMinEpoch sets the replica's MinEpoch. It comes from format 2, whose cluster state holds no minimum epochs.
+	EntryMinEpoch
 	// EntryClusterState belongs to no tile. Data is a delta of package clusterstate.
 	EntryClusterState
 	// EntryFormat1 holds, in Data, a frozen replica of the format 1 log of the node whose ID is in Tile. Package
@@ -41,7 +41,7 @@ const (
 //	| EntryInstall: 1     | Tile: 8 | Header | Retention | Offset: v | Data ...
 //	| EntryAppend: 1      | Tile: 8 | Offset: v | CommitEnd: v | Data ...
 //	| EntryTrim: 1        | Tile: 8 | Retention |
-//	| EntryFloor: 1       | Tile: 8 | Floor: v |
+//	| EntryMinEpoch: 1       | Tile: 8 | MinEpoch: v |
 //	| EntryClusterState: 1 | 0: 8 | Data ...
 //	| EntryFormat1: 1     | node: 8 | Data ...
 //	| EntryEmpty: 1       | 0: 8 |
@@ -52,8 +52,8 @@ type Entry struct {
 	Fence  Fence
 	Header Header
 	Retention
-	Offset, CommitEnd, Floor, DiskID uint64
-	Data                             []byte
+	Offset, CommitEnd, MinEpoch, DiskID uint64
+	Data                                []byte
 }
 
 // AppendFrame appends e as a frame.
@@ -68,8 +68,8 @@ func (e *Entry) AppendFrame(block []byte) []byte {
 		prefix = codec.AppendVarints(prefix, e.Offset, e.CommitEnd)
 	case EntryTrim:
 		prefix = AppendRetention(prefix, e.Retention)
-	case EntryFloor:
-		prefix = codec.AppendVarints(prefix, e.Floor)
+	case EntryMinEpoch:
+		prefix = codec.AppendVarints(prefix, e.MinEpoch)
 	case EntryDisk:
 		prefix = codec.AppendFixed(prefix, e.DiskID)
 	}
@@ -93,8 +93,8 @@ func (e *Entry) Decode(frame []byte) error {
 		e.Offset, e.CommitEnd = d.ReadVarint(), d.ReadVarint()
 	case EntryTrim:
 		e.Retention = ReadRetention(&d)
-	case EntryFloor:
-		e.Floor = d.ReadVarint()
+	case EntryMinEpoch:
+		e.MinEpoch = d.ReadVarint()
 	case EntryDisk:
 		e.DiskID = d.ReadFixed()
 	case EntryClusterState, EntryFormat1, EntryEmpty:

@@ -31,7 +31,7 @@ func (m *StateRequest) Decode(body []byte) error {
 
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
-//	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateFloor: v | Health: v | count: v | Tiles |
+//	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -39,16 +39,16 @@ type Report struct {
 	Load, CoreCount, Speed uint64
 	// BusyShare is that of the machine's cores, in millionths.
 	BusyShare uint64
-	// StateFloor is the floor of the cluster state's log that the node has durably stored.
-	StateFloor uint64
-	Health     Health
-	Tiles      []TileReport
+	// StateMinEpoch is the minimum epoch of the cluster state's log that the node has durably stored.
+	StateMinEpoch uint64
+	Health        Health
+	Tiles         []TileReport
 }
 
 // TileReport describes a tile as its owner sees it.
 //
 //	| Tile: 8 | Tenure: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v |
-//	| Floor: v | DepartureRevision: v | count: v | (Voter: 8, IsReady: 1) ... |
+//	| MinEpoch: v | DepartureRevision: v | count: v | (Voter: 8, IsReady: 1) ... |
 type TileReport struct {
 	Tile cell.TileID
 	// Revision is that of the placement which the owner follows. Load is the tile's part of Report.Load.
@@ -58,8 +58,8 @@ type TileReport struct {
 	SilentFor time.Duration
 	// LogBytes is what a new owner must load.
 	LogBytes uint64
-	// Floor, unless 0, is the number of a committed epoch that needs none of the replicas that the placement has lost.
-	Floor uint64
+	// MinEpoch, unless 0, is the number of a committed epoch that needs none of the replicas that the placement has lost.
+	MinEpoch uint64
 	// DepartureRevision, unless 0, names the departure in which the tile has completed its part.
 	DepartureRevision uint64
 	// Voters includes the owner, and the previous voters during a change.
@@ -74,10 +74,10 @@ type VoterReport struct {
 
 // Append appends the encoding of m as a TypeReport or a TypeReportAck.
 func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
-	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Sequence, m.Load, m.CoreCount, m.Speed, m.BusyShare, m.StateFloor, uint64(m.Health), uint64(len(m.Tiles)))
+	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Sequence, m.Load, m.CoreCount, m.Speed, m.BusyShare, m.StateMinEpoch, uint64(m.Health), uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
 		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
-		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.Floor, tile.DepartureRevision, uint64(len(tile.Voters)))
+		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.MinEpoch, tile.DepartureRevision, uint64(len(tile.Voters)))
 		for _, voter := range tile.Voters {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
@@ -88,12 +88,12 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 // Decode reads a message without its type byte.
 func (m *Report) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	*m = Report{Sequence: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), BusyShare: d.ReadVarint(), StateFloor: d.ReadVarint()}
+	*m = Report{Sequence: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), BusyShare: d.ReadVarint(), StateMinEpoch: d.ReadVarint()}
 	m.Health = Health(d.ReadVarint() % uint64(HealthCount))
 	for range d.ReadCount(21) {
 		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
 		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond
-		tile.LogBytes, tile.Floor, tile.DepartureRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
+		tile.LogBytes, tile.MinEpoch, tile.DepartureRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 		for range d.ReadCount(9) {
 			voter := VoterReport{Node: readNode(&d)}
 			d.ReadFlags(&voter.IsReady)

@@ -63,7 +63,7 @@ type LogState struct {
 // Answer describes a replica. If it answers a request for a fence, all that it describes is durable. With
 // Round 0 it rejects an Append.
 //
-//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | Floor: v | LogState | LeaseWait in microseconds: v |
+//	| type: 1 | Tile: 8 | flags: 1 | Round: 8 | Fence | MinEpoch: v | LogState | LeaseWait in microseconds: v |
 //	| DiskID: 8 | Lost: 8 | MinRevision: v | count: v | Placement: 8 ... |
 type Answer struct {
 	Tile cell.TileID
@@ -78,7 +78,7 @@ type Answer struct {
 	IsFounder bool
 	Round     uint64
 	Fence     stored.Fence
-	Floor     uint64
+	MinEpoch  uint64
 	Log       LogState
 	// LeaseWait is the time for which an earlier owner may still hold a lease that the sender knows of.
 	LeaseWait time.Duration
@@ -95,7 +95,7 @@ type Answer struct {
 // Append appends the encoding of m.
 func (m *Answer) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder)
-	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.Floor)
+	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.MinEpoch)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
 	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, m.Lost), m.MinRevision, uint64(len(m.Placement)))
@@ -110,7 +110,7 @@ func (m *Answer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Answer{Tile: readTile(&d)}
 	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder)
-	m.Round, m.Fence, m.Floor = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
+	m.Round, m.Fence, m.MinEpoch = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()
 	for range d.ReadCount(8) {
@@ -122,23 +122,23 @@ func (m *Answer) Decode(body []byte) error {
 	return d.Err
 }
 
-// Floor asks for the floor of a tile as a TypeFloorQuery, and returns it in Number as a TypeFloorAnswer.
+// MinEpoch asks for the minimum epoch of a tile as a TypeMinEpochQuery, and returns it in Number as a TypeMinEpochAnswer.
 //
 //	| type: 1 | Tile: 8 | Round: 8 | Number: v |
-type Floor struct {
+type MinEpoch struct {
 	Tile          cell.TileID
 	Round, Number uint64
 }
 
-// Append appends the encoding of m as a TypeFloorQuery or a TypeFloorAnswer.
-func (m *Floor) Append(buffer []byte, messageType MessageType) []byte {
+// Append appends the encoding of m as a TypeMinEpochQuery or a TypeMinEpochAnswer.
+func (m *MinEpoch) Append(buffer []byte, messageType MessageType) []byte {
 	return codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Round), m.Number)
 }
 
 // Decode reads a message without its type byte.
-func (m *Floor) Decode(body []byte) error {
+func (m *MinEpoch) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	*m = Floor{readTile(&d), d.ReadFixed(), d.ReadVarint()}
+	*m = MinEpoch{readTile(&d), d.ReadFixed(), d.ReadVarint()}
 	return d.Err
 }
 

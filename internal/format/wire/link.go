@@ -30,8 +30,8 @@ const (
 	TypeCompressed
 	TypeProbe
 	TypeProbeReply
-	TypeFloorQuery
-	TypeFloorAnswer
+	TypeMinEpochQuery
+	TypeMinEpochAnswer
 	TypeHealthQuery
 	TypeHealthAnswer
 	TypeLocate

@@ -19,7 +19,7 @@ import (
 // Integers are little-endian. An entry holds the origin's highest known timestamp, and the value
 // of that write unless it is superseded. An origin has at most one live write, because each of its
 // writes supersedes its previous one. The join is therefore a maximum per origin, and two
-// registers are equal exactly if their encodings are. floor.go describes an optional first entry.
+// registers are equal exactly if their encodings are. min_epoch.go describes an optional first entry.
 type Register string
 
 // Entry is the latest known write of one origin.

@@ -17,11 +17,11 @@ import (
 //	| RemovedTiles, unless empty |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerTenure: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
-//	           | QuorumFloor*: v | Departure* |
+//	           | QuorumMinEpoch*: v | Departure* |
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
-//	           | Floor*: v | RemovalRevision*: v | AttemptRevision*: v | SkipsReturnDelay*: 1 |
+//	           | MinEpoch*: v | RemovalRevision*: v | AttemptRevision*: v | SkipsReturnDelay*: 1 |
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
@@ -131,7 +131,7 @@ func appendHeader(buffer []byte, s *State) []byte {
 		buffer = codec.AppendBytes(buffer, machine)
 	}
 	buffer = appendNodes(buffer, s.Retiring)
-	buffer = codec.AppendVarints(buffer, s.QuorumFloor)
+	buffer = codec.AppendVarints(buffer, s.QuorumMinEpoch)
 	buffer = appendDeparture(buffer, s)
 	return buffer
 }
@@ -143,7 +143,7 @@ func readHeader(d *deltaDecoder, s *State) {
 	}
 	s.Retiring = readNodes(d)
 	if !d.isFormat2 {
-		s.QuorumFloor = d.ReadVarint()
+		s.QuorumMinEpoch = d.ReadVarint()
 		readDeparture(d, s)
 	}
 }
@@ -152,7 +152,7 @@ func appendPlacement(buffer []byte, p *Placement) []byte {
 	buffer = codec.AppendVarints(codec.AppendFixed(buffer, p.Tile), p.Revision, p.DefinitionRevision, p.CreatedRevision)
 	buffer = codec.AppendFixed(codec.AppendFixed(codec.AppendFixed(buffer, p.Definition), p.Goal), p.Added)
 	buffer = appendNodes(codec.AppendFlags(buffer, p.IsNew), p.Replicas)
-	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.Floor, p.RemovalRevision, p.AttemptRevision), p.SkipsReturnDelay)
+	buffer = codec.AppendFlags(codec.AppendVarints(buffer, p.MinEpoch, p.RemovalRevision, p.AttemptRevision), p.SkipsReturnDelay)
 	return buffer
 }
 
@@ -166,10 +166,10 @@ func readPlacement(d *deltaDecoder) Placement {
 		d.Fail()
 	}
 	if d.isFormat2 {
-		// Any change may have removed a replica, so the tile needs a first floor.
+		// Any change may have removed a replica, so the tile needs a first minimum epoch.
 		p.RemovalRevision = p.Revision
 	} else {
-		p.Floor, p.RemovalRevision, p.AttemptRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
+		p.MinEpoch, p.RemovalRevision, p.AttemptRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 		d.ReadFlags(&p.SkipsReturnDelay)
 	}
 	return p

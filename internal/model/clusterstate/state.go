@@ -25,8 +25,8 @@ type State struct {
 	// Drained lists machines in order. Retiring lists the nodes that the next topology removes.
 	Drained  []string
 	Retiring []topology.NodeID
-	// QuorumFloor is the floor of topology.StateTile that a quorum of the machines has stored; see CountFloorQuorums.
-	QuorumFloor uint64
+	// QuorumMinEpoch is the minimum epoch of topology.StateTile that a quorum of the machines has stored; see CountMinEpochQuorums.
+	QuorumMinEpoch uint64
 	// topology.Local documents the departure.
 	Departure         topology.Departure
 	DepartureRevision uint64
@@ -38,7 +38,7 @@ type Placement struct {
 	Tile                                          cell.TileID
 	Revision, DefinitionRevision, CreatedRevision uint64
 	Definition                                    uint64
-	Floor, RemovalRevision, AttemptRevision       uint64
+	MinEpoch, RemovalRevision, AttemptRevision    uint64
 	SkipsReturnDelay                              bool
 	// Replicas has the preferred owner first.
 	Replicas []topology.NodeID
@@ -89,7 +89,7 @@ func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 			replicas = append(replicas, local.NodesByID[node])
 		}
 		route.Node, route.Replicas = replicas[start], slices.Clip(replicas[start:])
-		route.Floor, route.RemovalRevision, route.AttemptRevision, route.SkipsReturnDelay = p.Floor, p.RemovalRevision, p.AttemptRevision, p.SkipsReturnDelay
+		route.MinEpoch, route.RemovalRevision, route.AttemptRevision, route.SkipsReturnDelay = p.MinEpoch, p.RemovalRevision, p.AttemptRevision, p.SkipsReturnDelay
 		route.Revision, route.DefinitionRevision, route.CreatedRevision, route.Definition, route.IsNew = p.Revision, p.DefinitionRevision, p.CreatedRevision, p.Definition, p.IsNew
 	}
 	for index := range routes {

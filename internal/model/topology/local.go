@@ -91,9 +91,9 @@ type Route struct {
 	IsNew bool
 	// AttemptRevision, unless 0, began the latest attempt to create the log. Such a tile does not serve while IsNew is set.
 	AttemptRevision uint64
-	// Floor is the number of a committed epoch that needs no released replica. RemovalRevision is the last revision
+	// MinEpoch is the number of a committed epoch that needs no released replica. RemovalRevision is the last revision
 	// that took a node out of Replicas, or 0 once all such nodes are released.
-	Floor, RemovalRevision uint64
+	MinEpoch, RemovalRevision uint64
 	// SkipsReturnDelay reports that an operator's command waits for Node to own the tile.
 	SkipsReturnDelay bool
 	// Location is longitude and latitude, or nil.

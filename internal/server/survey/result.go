@@ -61,7 +61,7 @@ func (r *waveResult) isAgreedEverywhere() bool {
 
 // isRedundancyRestored reports whether every node that is not vacant is redundant, which implies that the replicas of
 // the vacant ones are released, and every tile has an owner. Once the cluster state's log has moved, the machines
-// without a vacant node must also be a quorum, since only they are known to still store its floor.
+// without a vacant node must also be a quorum, since only they are known to still store its minimum epoch.
 func (r *waveResult) isRedundancyRestored() bool {
 	machines, vacantMachines := map[string]bool{}, map[string]bool{}
 	for _, node := range r.local.Nodes {
@@ -70,9 +70,9 @@ func (r *waveResult) isRedundancyRestored() bool {
 			vacantMachines[node.Machine] = true
 		}
 	}
-	writeCount, _ := clusterstate.CountFloorQuorums(len(machines))
+	writeCount, _ := clusterstate.CountMinEpochQuorums(len(machines))
 	return int(r.report.RedundantNodeCount)+len(r.vacantNodes) == len(r.local.Nodes) && len(r.owners) == len(r.local.Routes) &&
-		(len(machines)-len(vacantMachines) >= writeCount || r.local.StateRoute.Floor == 0)
+		(len(machines)-len(vacantMachines) >= writeCount || r.local.StateRoute.MinEpoch == 0)
 }
 
 // newResponse returns the status that the wave shows, without Settled.

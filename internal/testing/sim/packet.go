@@ -53,8 +53,8 @@ func (p *Packet) DecodeMessage() any {
 		message = new(wire.Probe)
 	case wire.TypeProbeReply:
 		message = new(wire.ProbeReply)
-	case wire.TypeFloorQuery, wire.TypeFloorAnswer:
-		message = new(wire.Floor)
+	case wire.TypeMinEpochQuery, wire.TypeMinEpochAnswer:
+		message = new(wire.MinEpoch)
 	case wire.TypeHealthQuery:
 		message = new(wire.HealthQuery)
 	case wire.TypeHealthAnswer:

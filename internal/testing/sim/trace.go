@@ -56,8 +56,8 @@ func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any)
 			describeFlag(m.Suspect != 0, "suspects "+c.describeNode(m.Suspect)),
 			describeFlag(m.Resignation.Number != 0, fmt.Sprintf("resigned(%d to %s)", m.Resignation.Number, c.describeNode(m.Resignation.Successor))))
 	case *wire.Answer:
-		return fmt.Sprintf("%s answer %04x, fence %d of %s, floor %d, %s, log [%d,%d)%s%s%s%s", c.DescribeTile(m.Tile), uint16(m.Round),
-			m.Fence.Number, c.describeNode(m.Fence.Candidate.Node), m.Floor, c.describeHeader(&m.Log.Header), m.Log.Start, m.Log.End,
+		return fmt.Sprintf("%s answer %04x, fence %d of %s, minimum epoch %d, %s, log [%d,%d)%s%s%s%s", c.DescribeTile(m.Tile), uint16(m.Round),
+			m.Fence.Number, c.describeNode(m.Fence.Candidate.Node), m.MinEpoch, c.describeHeader(&m.Log.Header), m.Log.Start, m.Log.End,
 			describeFlag(m.IsOwner, "owner"), describeFlag(m.HasLeader, "has-leader"), describeFlag(!m.CanOwn, "cannot-own"),
 			describeFlag(m.Lost != 0, "lost "+c.describeNode(m.Lost)))
 	case *wire.Fetch:
@@ -68,8 +68,8 @@ func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any)
 	case *wire.AppendAck:
 		return fmt.Sprintf("%s append-ack %d.%d next %d%s%s%s", c.DescribeTile(m.Tile), m.Epoch.Number, m.Epoch.AbortCount, m.Next,
 			describeFlag(!m.IsInstalled, "staged"), describeFlag(m.HasGap, "gap"), describeFlag(m.NeedsHeader, "needs-header"))
-	case *wire.Floor:
-		return fmt.Sprintf("%s floor %d%s", c.DescribeTile(m.Tile), m.Number, describeFlag(messageType == wire.TypeFloorQuery, "query"))
+	case *wire.MinEpoch:
+		return fmt.Sprintf("%s minimum epoch %d%s", c.DescribeTile(m.Tile), m.Number, describeFlag(messageType == wire.TypeMinEpochQuery, "query"))
 	case *wire.Owner:
 		return fmt.Sprintf("%s owner %s, tenure %d%s", c.DescribeTile(m.Tile), c.describeNode(m.Node), m.Tenure, describeFlag(messageType == wire.TypeLocate, "locate"))
 	}
@@ -114,7 +114,7 @@ func (c *Cluster) describeTileReports(reports []wire.TileReport) (description st
 }
 
 func (c *Cluster) describePlacement(p *clusterstate.Placement) string {
-	return fmt.Sprintf("places %s on %v with floor %d%s%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), p.Floor, describeFlag(p.RemovalRevision != 0, "unreleased"),
+	return fmt.Sprintf("places %s on %v with minimum epoch %d%s%s%s%s%s", c.DescribeTile(p.Tile), c.describeNodes(p.Replicas), p.MinEpoch, describeFlag(p.RemovalRevision != 0, "unreleased"),
 		describeFlag(p.Goal != 0, "goal "+c.describeNode(p.Goal)),
 		describeFlag(p.Added != 0, "added "+c.describeNode(p.Added)), describeFlag(p.IsNew, "new"), describeFlag(p.DefinitionRevision == p.Revision, "redefined"))
 }

@@ -40,7 +40,7 @@ type filter struct {
 
 func (r *run) drawMessageType() wire.MessageType {
 	return pick(r.random, wire.TypeAppend, wire.TypeAppend, wire.TypeAppend, wire.TypeAppendAck, wire.TypeExchange, wire.TypeExchange,
-		wire.TypeQuery, wire.TypeAnswer, wire.TypeAnswer, wire.TypeProbe, wire.TypeProbeReply, wire.TypeFloorAnswer, wire.TypeOwner, wire.TypeLocate,
+		wire.TypeQuery, wire.TypeAnswer, wire.TypeAnswer, wire.TypeProbe, wire.TypeProbeReply, wire.TypeMinEpochAnswer, wire.TypeOwner, wire.TypeLocate,
 		wire.TypeFetchReply, wire.TypeFragment, wire.TypeFragmentAck, wire.TypeBroadcast,
 		wire.TypeStateRequest, wire.TypeStateDelta, wire.TypeStateDelta, wire.TypeReport, wire.TypeReportAck, wire.TypePong)
 }

@@ -224,7 +224,7 @@ func (r *run) checkTimedRepair() {
 	lost.LosePower()
 	r.runClients(r.repairDelay)
 	r.awaitRedundancy()
-	// Redundancy needs the floor of the cluster state on a quorum of the machines, so the operator must keep one.
+	// Redundancy needs the minimum epoch of the cluster state on a quorum of the machines, so the operator must keep one.
 	next, mustRemove := r.layout.cloneAsNext(), !r.hasMachineQuorum(func(n *sim.Node) bool { return n.Machine.IsDisabled })
 	r.waitFor(maxRepairTime, "P10: expected full redundancy", func() string {
 		if waitReason := r.findUnrepairedTile(lost); waitReason != "" || r.isRedundant || mustRemove {
@@ -249,6 +249,6 @@ func (r *run) hasMachineQuorum(isAbsent func(*sim.Node) bool) bool {
 			absent[n.Machine] = true
 		}
 	}
-	writeCount, _ := clusterstate.CountFloorQuorums(len(machines))
+	writeCount, _ := clusterstate.CountMinEpochQuorums(len(machines))
 	return len(machines)-len(absent) >= writeCount
 }

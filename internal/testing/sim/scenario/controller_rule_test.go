@@ -114,7 +114,7 @@ func TestReplicaDoesNotFollowAReleasedOwner(t *testing.T) {
 	s.c.Machine.RollBack(image)
 	d.Crash()
 	e.Crash()
-	// The floor would make c reject the append.
+	// The minimum epoch would make c reject the append.
 	s.withholdState(s.c)
 	s.c.Start()
 	s.RunFor(time.Second)

@@ -35,11 +35,11 @@ func (s replicaSet) replaceBackup(removed, added *sim.Node) {
 
 func (s replicaSet) awaitRelease(n *sim.Node) {
 	s.t.Helper()
-	s.waitUntil(n.Name+" to drop its replica", func() bool { return n.Local.RoutesByTile[soleTile].Floor > 0 && s.disks[n].Epoch.Number == 0 })
+	s.waitUntil(n.Name+" to drop its replica", func() bool { return n.Local.RoutesByTile[soleTile].MinEpoch > 0 && s.disks[n].Epoch.Number == 0 })
 }
 
-func proposesFloor(m *wire.Report) bool {
-	return slices.ContainsFunc(m.Tiles, func(tile wire.TileReport) bool { return tile.Floor != 0 })
+func proposesMinEpoch(m *wire.Report) bool {
+	return slices.ContainsFunc(m.Tiles, func(tile wire.TileReport) bool { return tile.MinEpoch != 0 })
 }
 
 // takeImageWithoutC returns a disk of a on which a and b are the only voters.
@@ -69,7 +69,7 @@ func TestOnlyPartnerCanBeReplaced(t *testing.T) {
 
 // On its old disk, a has a header whose voters are a and b, and b no longer has a log that refutes it.
 func TestOldDiskAndReleasedReplicaDoNotElect(t *testing.T) {
-	for name, isWiped := range map[string]bool{"the floor forbids it": false, "the disk ID of a wiped replica forbids it": true} {
+	for name, isWiped := range map[string]bool{"the minimum epoch forbids it": false, "the disk ID of a wiped replica forbids it": true} {
 		t.Run(name, func(t *testing.T) {
 			s, d, _ := startMovableSet(t)
 			image := s.takeImageWithoutC()
@@ -110,17 +110,17 @@ func TestReleasedReplicaRefusesDeposedOwner(t *testing.T) {
 	s.withholdState(s.a)
 	s.isolate(s.a, s.c)
 	s.a.Resume()
-	rejection := observe(s.scenario, s.c, s.a, func(m *wire.Answer) bool { return m.Round == 0 && m.Floor > 0 })
+	rejection := observe(s.scenario, s.c, s.a, func(m *wire.Answer) bool { return m.Round == 0 && m.MinEpoch > 0 })
 	s.requireFailure(s.submitAt(s.a))
 	s.require(rejection.hasMatched(), "c to reject the append")
 	s.requireKept(committed)
 }
 
-// Until the floor is committed, an old disk of a could elect with a wiped b.
-func TestRedundancyNeedsTheFloor(t *testing.T) {
+// Until the minimum epoch is committed, an old disk of a could elect with a wiped b.
+func TestRedundancyNeedsTheMinEpoch(t *testing.T) {
 	s, d, _ := startMovableSet(t)
 	image := s.takeImageWithoutC()
-	release := intercept(s.scenario, nil, nil, proposesFloor)
+	release := intercept(s.scenario, nil, nil, proposesMinEpoch)
 	s.beginMove(d)
 	s.awaitOwner(d, soleTile)
 	committed := s.commit(s.a, privateKey)

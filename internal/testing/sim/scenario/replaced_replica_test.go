@@ -19,7 +19,7 @@ func startDepot(t *testing.T) (s uncheckedScenario, a, b, c *sim.Node) {
 	return s, s.GetNode("a"), s.GetNode("b"), s.GetNode("c")
 }
 
-// b is wiped, and stays unreachable, so it stores no floor. An old disk of a lists only a and b as voters.
+// b is wiped, and stays unreachable, so it stores no minimum epoch. An old disk of a lists only a and b as voters.
 func TestDiskFaultAfterRestoredRedundancyLosesNoWrite(t *testing.T) {
 	for name, restartCount := range map[string]int{"second owner": 0, "second owner overwrites the log": 6} {
 		t.Run(name, func(t *testing.T) {

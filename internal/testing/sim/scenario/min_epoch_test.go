@@ -12,7 +12,7 @@ import (
 
 // c is wiped after its release, and b as the one disk fault. Their logs are not empty when all three voters answer a.
 func TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills(t *testing.T) {
-	for name, reachesController := range map[string]bool{"the controller is out of reach": false, "the controller has a higher floor": true} {
+	for name, reachesController := range map[string]bool{"the controller is out of reach": false, "the controller has a higher minimum epoch": true} {
 		t.Run(name, func(t *testing.T) {
 			s, d, e := startMovableSet(t)
 			committed := s.replaceDeposedOwnerAndC(d, e)
@@ -20,7 +20,7 @@ func TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills(t *testing.T) {
 			s.c.Machine.Wipe()
 			s.isolate(s.a, s.b, s.c)
 			s.RunFor(10 * time.Millisecond)
-			floorAnswers, fences := observe[wire.Floor](s.scenario, nil, s.a), observe(s.scenario, s.a, nil, isFence)
+			minEpochAnswers, fences := observe[wire.MinEpoch](s.scenario, nil, s.a), observe(s.scenario, s.a, nil, isFence)
 			s.StartAll()
 			s.a.Resume()
 			s.RunFor(settleTime)
@@ -30,21 +30,21 @@ func TestDeposedOwnerDoesNotElectWithTheVotersThatItRefills(t *testing.T) {
 				s.RunFor(settleTime)
 			}
 			s.require(s.disks[s.b].Epoch == s.disks[s.a].Epoch && s.disks[s.c].Epoch == s.disks[s.a].Epoch, "a to refill b and c")
-			s.require(floorAnswers.hasMatched() == reachesController && !fences.hasMatched(), "a to stop at the floor check")
+			s.require(minEpochAnswers.hasMatched() == reachesController && !fences.hasMatched(), "a to stop at the minimum epoch check")
 			s.requireFailure(s.submitAt(s.a))
 			s.requireKept(committed)
 		})
 	}
 }
 
-// The old disk of a lists a and b as the voters, and a is offered a floor from before b was replaced.
-func TestFloorCheckNeedsACurrentRead(t *testing.T) {
+// The old disk of a lists a and b as the voters, and a is offered a minimum epoch from before b was replaced.
+func TestMinEpochCheckNeedsACurrentRead(t *testing.T) {
 	for name, isReplayed := range map[string]bool{"answer to an earlier election": true, "deposed controller": false} {
 		t.Run(name, func(t *testing.T) {
 			s, d, _ := startMovableSet(t)
 			z := s.GetNode("z")
 			s.excludeC()
-			earlierAnswer := observe[wire.Floor](s.scenario, z, s.a)
+			earlierAnswer := observe[wire.MinEpoch](s.scenario, z, s.a)
 			s.b.Machine.Wipe()
 			s.b.Start()
 			s.RunFor(settleTime)
@@ -61,10 +61,10 @@ func TestFloorCheckNeedsACurrentRead(t *testing.T) {
 			s.a.Machine.RollBack(image)
 			s.isolate(s.a, s.b, z)
 			s.RunFor(10 * time.Millisecond)
-			query := observe[wire.Floor](s.scenario, s.a, z)
+			query := observe[wire.MinEpoch](s.scenario, s.a, z)
 			query.isIntercepting = isReplayed
 			s.StartAll()
-			if s.waitUntil("a to ask for the floor", query.hasMatched); isReplayed {
+			if s.waitUntil("a to ask for the minimum epoch", query.hasMatched); isReplayed {
 				s.deliver(earlierAnswer)
 			}
 			s.requireNoOwner(s.a, s.b)
@@ -74,7 +74,7 @@ func TestFloorCheckNeedsACurrentRead(t *testing.T) {
 }
 
 // An epoch that excluded c before the placement lost it would let a candidate with that old placement add c again.
-func TestFloorIsAnEpochWithTheRevisionOfTheRemoval(t *testing.T) {
+func TestMinEpochIsAnEpochWithTheRevisionOfTheRemoval(t *testing.T) {
 	s := startWithRepairDelay(t, 2*settleTime)
 	s.excludeC()
 	elections := intercept[wire.Query](s.scenario, s.a, nil)
@@ -82,10 +82,10 @@ func TestFloorIsAnEpochWithTheRevisionOfTheRemoval(t *testing.T) {
 	tile := s.a.Local.RoutesByTile[soleTile].ID
 	revision := s.State.Find(tile).RemovalRevision
 	s.RunFor(2 * time.Second)
-	s.require(s.State.Find(tile).Floor == 0, "no floor while the epoch predates the removal")
+	s.require(s.State.Find(tile).MinEpoch == 0, "no minimum epoch while the epoch predates the removal")
 	s.remove(elections)
-	s.waitUntil("a floor", func() bool { return s.State.Find(tile).Floor != 0 })
-	s.require(s.disks[s.b].Revision >= revision && s.disks[s.b].Epoch.Number == s.State.Find(tile).Floor, "the floor's header to have the revision of the removal")
+	s.waitUntil("a minimum epoch", func() bool { return s.State.Find(tile).MinEpoch != 0 })
+	s.require(s.disks[s.b].Revision >= revision && s.disks[s.b].Epoch.Number == s.State.Find(tile).MinEpoch, "the minimum epoch's header to have the revision of the removal")
 }
 
 // requireNoController requires that no node takes the cluster state over.
@@ -95,8 +95,8 @@ func (s replicaSet) requireNoController() {
 	s.require(!s.RunUntil(2*settleTime, func() bool { return s.State.ControllerTenure != tenure }), "no new controller")
 }
 
-// The voters are a, b and e. The other two machines and the wiped one could be the majority that stored a floor.
-func TestWipedVoterIsNoWitnessOfTheClusterStatesFloor(t *testing.T) {
+// The voters are a, b and e. The other two machines and the wiped one could be the majority that stored a minimum epoch.
+func TestWipedVoterIsNoWitnessOfTheClusterStatesMinEpoch(t *testing.T) {
 	s := startPlacement(t, "abcde")
 	e := s.GetNode("e")
 	s.a.Machine.Wipe()
@@ -131,7 +131,7 @@ func TestWipedVoterOfThreeMachinesWaitsForTheThirdOrADeclaration(t *testing.T) {
 	}
 }
 
-func TestRedundancyNeedsTheClusterStatesFloorOnAQuorumOfTheMachines(t *testing.T) {
+func TestRedundancyNeedsTheClusterStatesMinEpochOnAQuorumOfTheMachines(t *testing.T) {
 	s, d, e := startMovableSet(t)
 	var withheld []*rule
 	for _, n := range []*sim.Node{s.a, s.b, s.c, e, s.GetNode("x")} {
@@ -139,10 +139,10 @@ func TestRedundancyNeedsTheClusterStatesFloorOnAQuorumOfTheMachines(t *testing.T
 	}
 	s.awaitOperation(s.Control(controller.Command{MoveTile: topology.StateTile, ToNode: d.ID}))
 	s.RunFor(stepTimeout)
-	s.require(s.State.Find(topology.StateTile).Floor != 0 && !s.isRedundant(d), "no redundancy while 3 of 8 machines store the floor")
+	s.require(s.State.Find(topology.StateTile).MinEpoch != 0 && !s.isRedundant(d), "no redundancy while 3 of 8 machines store the minimum epoch")
 	s.remove(withheld[0])
 	s.RunFor(stepTimeout)
-	s.require(s.isRedundant(d), "redundancy once 4 of 8 machines store the floor")
+	s.require(s.isRedundant(d), "redundancy once 4 of 8 machines store the minimum epoch")
 }
 
 // c answers before the declaration reaches it, when its disk may still have been the one fault.

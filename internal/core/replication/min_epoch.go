@@ -15,31 +15,31 @@ import (
 
 // "All voters have answered" is a quorum because at most one of them has lost its disk. That does not hold for a set
 // that has been replaced: its members may be wiped one after the other, and are never repaired. The cluster state
-// therefore holds a floor for each log, below which no epoch is adopted (journal/voters-and-disks.md).
+// therefore holds a minimum epoch for each log, below which no epoch is adopted (journal/voters-and-disks.md).
 //
 //	controller        commits placement [A C D] in revision r, which removes B
 //	A                 commits epoch n, whose header has revision r and the voters A, C and D
-//	A -> controller   Report(floor n)      once C or D has stored the completed header too
-//	controller        commits floor n      B is released, and the tile may report redundancy
+//	A -> controller   Report(minimum epoch n)      once C or D has stored the completed header too
+//	controller        commits minimum epoch n      B is released, and the tile may report redundancy
 //
 // If A now returns with an old disk, on which A and B are the voters, and B with an empty one:
 //
 //	A -> B            Query
 //	B -> A            Answer               its disk ID differs from the one in A's header
-//	A -> controller   FloorQuery           sent after the nonces were collected, and so after B's wipe
-//	controller -> A   FloorAnswer(n)       from a confirmed read; A's epoch is lower, so it does not fence
+//	A -> controller   MinEpochQuery           sent after the nonces were collected, and so after B's wipe
+//	controller -> A   MinEpochAnswer(n)       from a confirmed read; A's epoch is lower, so it does not fence
 //
-// The cluster state's own log has no controller to ask. A quorum of the machines stores its floor, and a candidate
-// asks another quorum; see clusterstate.CountFloorQuorums.
+// The cluster state's own log has no controller to ask. A quorum of the machines stores its minimum epoch, and a candidate
+// asks another quorum; see clusterstate.CountMinEpochQuorums.
 
 const (
-	// floorRetryInterval covers the round trip to the controller and the controller's confirmation.
-	floorRetryInterval   = 250 * time.Millisecond
-	belowFloorWaitReason = "its replicas have moved to nodes that this one cannot reach or does not know yet"
+	// minEpochRetryInterval covers the round trip to the controller and the controller's confirmation.
+	minEpochRetryInterval   = 250 * time.Millisecond
+	belowMinEpochWaitReason = "its replicas have moved to nodes that this one cannot reach or does not know yet"
 )
 
-// floorCheck is the state of phaseFloor.
-type floorCheck struct {
+// minEpochCheck is the state of phaseMinEpoch.
+type minEpochCheck struct {
 	// checkedNumber is the number of the epoch that has passed the check, or 0.
 	checkedNumber uint64
 	// For the cluster state's log, pendingMachines holds the machines whose answer would count, of which
@@ -48,17 +48,17 @@ type floorCheck struct {
 	missingMachineCount int
 }
 
-// getFloor returns the number below which the replica refuses every epoch.
-func (l *Log) getFloor() uint64 {
+// getMinEpoch returns the number below which the replica refuses every epoch.
+func (l *Log) getMinEpoch() uint64 {
 	if l.route == nil {
-		return l.format2Floor
+		return l.format2MinEpoch
 	}
-	return max(l.format2Floor, l.route.Floor)
+	return max(l.format2MinEpoch, l.route.MinEpoch)
 }
 
 // isReleased reports that no epoch needs the replica. An epoch that lists it again has a later revision than the node.
 func (l *Log) isReleased() bool {
-	return !l.isPlaced && l.route != nil && l.route.Floor != 0 && l.route.RemovalRevision == 0
+	return !l.isPlaced && l.route != nil && l.route.MinEpoch != 0 && l.route.RemovalRevision == 0
 }
 
 // hasOnlyPlacedVoters reports that no change of voters is incomplete, and that the placement has every voter.
@@ -72,9 +72,9 @@ func (l *Log) hasOnlyPlacedVoters() bool {
 	return placedCount == len(l.header.Members) && !l.header.IsChanging()
 }
 
-// proposeFloor returns the value of wire.TileReport.Floor. The header's revision keeps every later candidate from
+// proposeMinEpoch returns the value of wire.TileReport.MinEpoch. The header's revision keeps every later candidate from
 // adding a removed replica again. Two copies of the completed header keep one crash from making that replica needed.
-func (o *Owner) proposeFloor() uint64 {
+func (o *Owner) proposeMinEpoch() uint64 {
 	l := o.log
 	if l.route.RemovalRevision == 0 || l.header.Revision < l.route.RemovalRevision || !l.hasOnlyPlacedVoters() || o.epoch != epochCommitted {
 		return 0
@@ -87,8 +87,8 @@ func (o *Owner) proposeFloor() uint64 {
 	return 0
 }
 
-// checkFloor ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
-func (e *election) checkFloor() {
+// checkMinEpoch ends phaseQuery, and goes on to the fence at once if the quorum needs no wiped voter.
+func (e *election) checkMinEpoch() {
 	_, header := e.findGreatest()
 	// Replicas that are all empty may be the replaced ones of an old placement.
 	isRecreation := header.Epoch.Number == 0 && e.countFounders() < 2 && !e.log.awaitsController() && !e.seed.IsPermitted
@@ -96,13 +96,13 @@ func (e *election) checkFloor() {
 		e.beginFencing()
 		return
 	}
-	e.phase, e.round, e.attemptCount = phaseFloor, e.log.host.drawRound(), 0
+	e.phase, e.round, e.attemptCount = phaseMinEpoch, e.log.host.drawRound(), 0
 	e.waitReason = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
 	if e.log.tile == topology.StateTile {
 		e.waitReason = "a replica has lost its disk, so most machines must confirm that the cluster state has not moved; start them"
 		e.selectMachines(&header)
 	}
-	e.sendFloorQueries()
+	e.sendMinEpochQueries()
 }
 
 // selectMachines sets pendingMachines and missingMachineCount.
@@ -120,7 +120,7 @@ func (e *election) selectMachines(header *stored.Header) {
 	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
 		delete(e.pendingMachines, lost.Machine)
 	}
-	switch _, e.missingMachineCount = clusterstate.CountFloorQuorums(len(e.pendingMachines)); {
+	switch _, e.missingMachineCount = clusterstate.CountMinEpochQuorums(len(e.pendingMachines)); {
 	case isPairIntact:
 		e.missingMachineCount = 1
 	case header.Epoch.Number == 0:
@@ -142,9 +142,9 @@ func (e *election) selectMachines(header *stored.Header) {
 	}
 }
 
-func (e *election) sendFloorQueries() {
+func (e *election) sendMinEpochQueries() {
 	h, isStateLog := e.log.host, e.log.tile == topology.StateTile
-	nodes, query := h.Topology.StateRoute.Replicas, (&wire.Floor{Tile: e.log.tile, Round: e.round}).Append(nil, wire.TypeFloorQuery)
+	nodes, query := h.Topology.StateRoute.Replicas, (&wire.MinEpoch{Tile: e.log.tile, Round: e.round}).Append(nil, wire.TypeMinEpochQuery)
 	if isStateLog {
 		nodes = h.Topology.Nodes
 	}
@@ -153,41 +153,41 @@ func (e *election) sendFloorQueries() {
 			h.Link.Send(h.Link.GetPeer(node.ID), wire.ClassCommit, query)
 		}
 	}
-	e.retryTimer.SetAfter(floorRetryInterval)
+	e.retryTimer.SetAfter(minEpochRetryInterval)
 }
 
-// handleFloorMessage handles a query or an answer, which may come from this node itself.
-func (h *Host) handleFloorMessage(message link.Message) error {
-	var floor wire.Floor
-	if err := floor.Decode(message.Body); err != nil {
+// handleMinEpochMessage handles a query or an answer, which may come from this node itself.
+func (h *Host) handleMinEpochMessage(message link.Message) error {
+	var minEpoch wire.MinEpoch
+	if err := minEpoch.Decode(message.Body); err != nil {
 		return err
 	}
 	peer, stateLog := message.Peer, h.GetLog(topology.StateTile)
 	sendAnswer := func(number uint64) {
-		floor.Number = number
-		h.Link.Send(peer, wire.ClassCommit, floor.Append(nil, wire.TypeFloorAnswer))
+		minEpoch.Number = number
+		h.Link.Send(peer, wire.ClassCommit, minEpoch.Append(nil, wire.TypeMinEpochAnswer))
 	}
 	switch {
-	case message.Type == wire.TypeFloorAnswer:
-		if l, from := h.logsByTile[floor.Tile], h.Topology.NodesByID[peer.ID]; l != nil && l.election != nil && from != nil {
-			l.election.handleFloorAnswer(from, &floor)
+	case message.Type == wire.TypeMinEpochAnswer:
+		if l, from := h.logsByTile[minEpoch.Tile], h.Topology.NodesByID[peer.ID]; l != nil && l.election != nil && from != nil {
+			l.election.handleMinEpochAnswer(from, &minEpoch)
 		}
-	case floor.Tile != topology.StateTile:
+	case minEpoch.Tile != topology.StateTile:
 		stateLog.Suspect()
-		h.Application.ReadFloor(floor.Tile, sendAnswer)
+		h.Application.ReadMinEpoch(minEpoch.Tile, sendAnswer)
 	default:
-		sendAnswer(stateLog.getFloor())
+		sendAnswer(stateLog.getMinEpoch())
 	}
 	return nil
 }
 
-func (e *election) handleFloorAnswer(from *topology.Peer, floor *wire.Floor) {
-	if e.phase != phaseFloor || floor.Round != e.round {
+func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinEpoch) {
+	if e.phase != phaseMinEpoch || minEpoch.Round != e.round {
 		return
 	}
 	_, header := e.findGreatest()
-	if cmp.Or(header.Epoch.Number, e.log.getFloor()) < floor.Number {
-		e.waitReason, e.round, e.attemptCount = belowFloorWaitReason, 0, roundAttemptCount
+	if cmp.Or(header.Epoch.Number, e.log.getMinEpoch()) < minEpoch.Number {
+		e.waitReason, e.round, e.attemptCount = belowMinEpochWaitReason, 0, roundAttemptCount
 		return
 	}
 	if e.pendingMachines[from.Machine] {

@@ -64,9 +64,9 @@ func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwners
 	type sentState struct{ epoch, revision uint64 }
 	sentStates, sentGeneration := map[*owners.Tile]sentState{}, uint64(0)
 	for isFirst := true; ; isFirst = false {
-		hasUpdate, snapshot := s.owners.GetUpdateSignal(), s.owners.Snapshot()
-		response := &sheafv1.WatchOwnersResponse{Generation: snapshot.Generation}
-		for _, tile := range snapshot.Hosted {
+		hasUpdate, routing := s.owners.GetUpdateSignal(), s.owners.Routing()
+		response := &sheafv1.WatchOwnersResponse{Generation: routing.Generation}
+		for _, tile := range routing.Hosted {
 			if _, isListed := sentStates[tile]; !isListed {
 				sentStates[tile] = sentState{}
 			}
@@ -81,16 +81,16 @@ func (s *Server) watchOwners(ctx context.Context, send func(*sheafv1.WatchOwners
 			} else if owner.Epoch != sent.epoch {
 				sent.epoch, response.Owners = owner.Epoch, append(response.Owners, owners.Convert(tile.Name, owner))
 			}
-			if sentStates[tile] = sent; snapshot.Hosted[route.ID] == nil {
+			if sentStates[tile] = sent; routing.Hosted[route.ID] == nil {
 				delete(sentStates, tile)
 			}
 		}
-		if isFirst || len(response.Owners)+len(response.Routes) > 0 || sentGeneration != snapshot.Generation {
+		if isFirst || len(response.Owners)+len(response.Routes) > 0 || sentGeneration != routing.Generation {
 			if err := send(response); err != nil {
 				return err
 			}
 		}
-		sentGeneration = snapshot.Generation
+		sentGeneration = routing.Generation
 		if _, err := wait.Receive(ctx, hasUpdate); err != nil {
 			return err
 		}

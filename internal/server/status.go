@@ -86,19 +86,19 @@ func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStat
 	if err != nil {
 		return nil, err
 	}
-	return s.newNodeStatus(s.owners.Snapshot(), &result), nil
+	return s.newNodeStatus(s.owners.Routing(), &result), nil
 }
 
 // surveyNode is this node's part of a wave.
 func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOverlaps bool) (*survey.NodeResult, error) {
-	// The snapshot is taken first, so that the survey shows the tiles of its revision or of a later one.
-	snapshot, controller := s.owners.Snapshot(), s.queryController(ctx, timeout)
+	// The routing is taken first, so that the survey shows the tiles of its revision or of a later one.
+	routing, controller := s.owners.Routing(), s.queryController(ctx, timeout)
 	result, err := s.runSurvey(ctx, &node.SurveyRequest{Timeout: timeout, ReadsOverlaps: readsOverlaps})
 	if err != nil {
 		return nil, err
 	}
 	return &survey.NodeResult{
-		Status:             s.newNodeStatus(snapshot, &result),
+		Status:             s.newNodeStatus(routing, &result),
 		Controller:         <-controller,
 		Overlaps:           result.Overlaps,
 		WriteLatencyCounts: s.metrics.writeLatency.getCounts(),
@@ -106,7 +106,7 @@ func (s *Server) surveyNode(ctx context.Context, timeout time.Duration, readsOve
 	}, nil
 }
 
-func (s *Server) newNodeStatus(local *owners.Snapshot, result *node.Survey) *sheafv1.GetNodeStatusResponse {
+func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *sheafv1.GetNodeStatusResponse {
 	status := &sheafv1.GetNodeStatusResponse{
 		Node:                local.Self.Name,
 		Machine:             local.Self.Machine,

@@ -79,12 +79,12 @@ func (w *pendingWrite) release() {
 }
 
 // admitWrite decodes data into pending and reserves its memory. It returns only refusals.
-func (s *Server) admitWrite(snapshot *owners.Snapshot, pending *pendingWrite, data []byte, mayForward bool) error {
+func (s *Server) admitWrite(routing *owners.Routing, pending *pendingWrite, data []byte, mayForward bool) error {
 	if pending.request.Writes == nil {
 		pending.request.Writes = pending.firstWrite[:0]
 	}
-	if err := codec.DecodeWriteRequest(snapshot.Local, data, &pending.request); err == nil {
-		pending.tile = snapshot.Hosted[pending.request.Tile.ID]
+	if err := codec.DecodeWriteRequest(routing.Local, data, &pending.request); err == nil {
+		pending.tile = routing.Hosted[pending.request.Tile.ID]
 	} else if unhosted, isUnhosted := errors.AsType[*codec.NotOwnerError](err); !isUnhosted {
 		return err
 	} else if pending.tile, pending.request.Tile = s.owners.Get(unhosted.Route), nil; !mayForward {

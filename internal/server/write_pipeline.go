@@ -75,8 +75,8 @@ type writePipeline struct {
 	acceptedCount uint64
 	// batch holds the accepted requests that have not been submitted.
 	batch []*pendingWrite
-	// snapshot is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
-	snapshot *owners.Snapshot
+	// routing is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
+	routing *owners.Routing
 
 	mutex        sync.Mutex
 	queue        []*pendingWrite
@@ -104,12 +104,12 @@ func (p *writePipeline) isFull() bool {
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.
 func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite {
-	if p.snapshot == nil {
-		p.snapshot = p.server.owners.Snapshot()
+	if p.routing == nil {
+		p.routing = p.server.owners.Routing()
 	}
 	write := acquireWrite()
 	if refusal == nil {
-		refusal = p.server.admitWrite(p.snapshot, write, data, p.relay != nil)
+		refusal = p.server.admitWrite(p.routing, write, data, p.relay != nil)
 	}
 	if refusal != nil {
 		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal}}
@@ -167,7 +167,7 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 		p.reportProgress()
 	}
 	clear(p.batch)
-	p.batch, p.snapshot = p.batch[:0], nil
+	p.batch, p.routing = p.batch[:0], nil
 	return admitted
 }
 

@@ -20,7 +20,7 @@ import (
 // event loop. It only directs requests: a wrong entry costs a refusal, and never gives a wrong answer.
 type Table struct {
 	selfID      topology.NodeID
-	snapshot    atomic.Pointer[Snapshot]
+	routing     atomic.Pointer[Routing]
 	changeCount atomic.Uint64
 
 	mutex sync.Mutex
@@ -30,8 +30,8 @@ type Table struct {
 	hasUpdate chan struct{}
 }
 
-// Snapshot is one topology.Local with what the server derives from it. It is immutable.
-type Snapshot struct {
+// Routing is one topology.Local with what the server derives from it. It is immutable.
+type Routing struct {
 	*topology.Local
 	// Hosted has the tiles of which this node holds a replica or is about to.
 	Hosted map[cell.TileID]*Tile
@@ -73,7 +73,7 @@ func NewTable(local *topology.Local) *Table {
 func (t *Table) SetTopology(local *topology.Local) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	next := &Snapshot{Local: local, Hosted: make(map[cell.TileID]*Tile, len(local.Tiles)), CompiledRevision: local.Revision}
+	next := &Routing{Local: local, Hosted: make(map[cell.TileID]*Tile, len(local.Tiles)), CompiledRevision: local.Revision}
 	for index := range local.Routes {
 		route := &local.Routes[index]
 		definition := local.TilesByID[route.ID]
@@ -86,7 +86,7 @@ func (t *Table) SetTopology(local *topology.Local) {
 			next.CompiledRevision = min(next.CompiledRevision, max(route.DefinitionRevision, 1)-1)
 		}
 	}
-	t.snapshot.Store(next)
+	t.routing.Store(next)
 	for id, tile := range t.byTile {
 		if t.updateEntry(tile, local, local.RoutesByID[id]); local.RoutesByID[id] == nil {
 			delete(t.byTile, id)
@@ -116,14 +116,14 @@ func (t *Table) updateEntry(tile *Tile, local *topology.Local, route *topology.R
 	}
 }
 
-// Snapshot returns the current topology with its hosted tiles.
-func (t *Table) Snapshot() *Snapshot { return t.snapshot.Load() }
+// Routing returns the current topology with its hosted tiles.
+func (t *Table) Routing() *Routing { return t.routing.Load() }
 
 // ChangeCount returns a number that rises after each change of a view or of the topology.
 func (t *Table) ChangeCount() uint64 { return t.changeCount.Load() }
 
 // Topology returns the current topology.
-func (t *Table) Topology() *topology.Local { return t.snapshot.Load().Local }
+func (t *Table) Topology() *topology.Local { return t.routing.Load().Local }
 
 // addEntry returns the entry of route's tile. The caller holds the mutex.
 func (t *Table) addEntry(route *topology.Route) *Tile {

@@ -1,6 +1,6 @@
 package main
 
-// contentMutations break the rules of cells, snapshots, storage and transport.
+// contentMutations break the rules of cells, log rewrites, storage and transport.
 var contentMutations = []mutation{
 	{
 		"resume-without-learned-cells", "A resumed watch misses the cells that a neighbour wrote meanwhile", "internal/core/section/resumption.go",
@@ -93,19 +93,19 @@ var contentMutations = []mutation{
 		"TestSealedStripNeedsNoNeighbourAfterChangeOfOwner",
 	},
 	{
-		"snapshot-seals-strips", "A snapshot omits which strips are open", nodeDirectory + "snapshot.go",
+		"log-rewrite-seals-strips", "A log rewrite omits which strips are open", nodeDirectory + "log_rewrite.go",
 		"t.strips[cursor.strip].state != stripSealed", "false",
-		"TestSnapshotKeepsStripOpen",
+		"TestRewriteKeepsStripOpen",
 	},
 	{
-		"snapshot-live-writes-only", "A snapshot omits superseded writes", nodeDirectory + "snapshot.go",
+		"log-rewrite-live-writes-only", "A log rewrite omits superseded writes", nodeDirectory + "log_rewrite.go",
 		"n.record = section.AppendStoredCell(n.record, c, c.Register())", "for e := range c.Register().Entries() {\nif e.IsLive() { delta, _ := c.Pending[:0].Write(e.Origin, e.Timestamp, e.Value); n.record = section.AppendStoredCell(n.record, c, delta) }\n}",
-		"TestSnapshotKeepsContextOfEarlierDeltas",
+		"TestRewriteKeepsContextOfEarlierDeltas",
 	},
 	{
-		"compress-across-snapshot", "The first record of a trimmed log refers to earlier ones", nodeDirectory + "snapshot.go",
+		"compress-across-log-rewrite", "The first record of a trimmed log refers to earlier ones", nodeDirectory + "log_rewrite.go",
 		"t.compressor.Reset()", "",
-		"TestSnapshotKeepsSupersededWrite",
+		"TestRewriteKeepsSupersededWrite",
 	},
 	{
 		"compress-across-abort", "A record refers to records that an abort has removed", nodeDirectory + "log_writer.go",
@@ -113,9 +113,9 @@ var contentMutations = []mutation{
 		"",
 	},
 	{
-		"forget-producers", "A snapshot omits the producers' receipts", nodeDirectory + "snapshot.go",
+		"forget-producers", "A log rewrite omits the producers' receipts", nodeDirectory + "log_rewrite.go",
 		"t.producers.ListProducers()", "nil",
-		"TestSnapshotOfLargeReceiptsAbortsNoWrite",
+		"TestRewriteOfLargeReceiptsAbortsNoWrite",
 	},
 	{
 		"storage-skips-fsync", "An append does not sync its file", "internal/platform/storage/store.go",

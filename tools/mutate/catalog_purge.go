@@ -28,9 +28,9 @@ var purgeMutations = []mutation{
 		"purge/TestWritesOfASlowClockSurviveTheWatermark",
 	},
 	{
-		"snapshot-omits-cutoff", "A snapshot omits the cutoff and the watermark", nodeDirectory + "snapshot.go",
+		"log-rewrite-omits-cutoff", "A log rewrite omits the cutoff and the watermark", nodeDirectory + "log_rewrite.go",
 		"; exists {", "; exists && false {",
-		"purge/TestSnapshotKeepsTheCutoff",
+		"purge/TestRewriteKeepsTheCutoff",
 	},
 	{
 		"accept-below-watermark", "A tile accepts an unknown write below its watermark", sectionDirectory + "garbage.go",

@@ -39,8 +39,8 @@ const (
 	planDelayPerTile = 50 * time.Microsecond
 	// idlePlanInterval is how often delays are checked and load is compared when no report has changed.
 	idlePlanInterval = time.Second
-	// snapshotGrowthFactor is the length of the log, in whole states, at which the next revision is written whole.
-	snapshotGrowthFactor = 3
+	// rewriteGrowthFactor is the length of the log, in whole states, at which the next revision is written whole.
+	rewriteGrowthFactor = 3
 	// maxNotifiedOwnerCount bounds the nodes that NotifyOwners makes fetch one revision from the controller's node.
 	maxNotifiedOwnerCount = 16
 )
@@ -68,9 +68,9 @@ type Controller struct {
 	owner *replication.Owner
 	// state is the committed one, and proposed the revision that waits for its commit, or nil.
 	state, proposed *clusterstate.State
-	// snapshotStart is the offset of proposed if that is written whole, and stateBytes the size of the last whole state.
-	snapshotStart, stateBytes uint64
-	isSnapshot                bool
+	// rewriteStart is the offset of proposed if that is written whole, and stateBytes the size of the last whole state.
+	rewriteStart, stateBytes uint64
+	isRewrite                bool
 
 	// changeRequestedAt is when a command last asked for a new topology.
 	startedAt, departureBeganAt, changeRequestedAt time.Duration
@@ -214,8 +214,8 @@ func (c *Controller) canPropose() bool {
 func (c *Controller) propose(next *clusterstate.State) {
 	next.Controller, next.ControllerTenure = c.Host.Topology().Self.ID, c.owner.Tenure()
 	from := c.state.Revision
-	c.proposed, c.snapshotStart = next, c.owner.CommitEnd()
-	if c.isSnapshot = c.snapshotStart-c.owner.GetRetention().Start > snapshotGrowthFactor*c.stateBytes; c.isSnapshot {
+	c.proposed, c.rewriteStart = next, c.owner.CommitEnd()
+	if c.isRewrite = c.rewriteStart-c.owner.GetRetention().Start > rewriteGrowthFactor*c.stateBytes; c.isRewrite {
 		from = 0
 	}
 	c.owner.Append(next.AppendDelta(nil, from), c)
@@ -227,9 +227,9 @@ func (c *Controller) Finish(err error) {
 	if c.proposed = nil; err != nil {
 		return
 	}
-	if c.isSnapshot {
-		c.stateBytes = c.owner.CommitEnd() - c.snapshotStart
-		c.owner.CompleteSnapshot(c.snapshotStart)
+	if c.isRewrite {
+		c.stateBytes = c.owner.CommitEnd() - c.rewriteStart
+		c.owner.CompleteRewrite(c.rewriteStart)
 	}
 	if next.DepartureRevision != c.state.DepartureRevision {
 		c.departureBeganAt = c.Clock.Now

@@ -14,9 +14,9 @@ import (
 // This file decodes stored format 1. A block is a sequence of frames, each with one entry.
 //
 //	| entryFence: 1   | owner: 8 | fence |
-//	| entryInstall: 1 | owner: 8 | header | start: v | snapshot end: v | offset: v | log bytes ...
+//	| entryInstall: 1 | owner: 8 | header | start: v | log rewrite end: v | offset: v | log bytes ...
 //	| entryAppend: 1  | owner: 8 | offset: v | log bytes ...
-//	| entryTrim: 1    | owner: 8 | start: v | snapshot end: v |
+//	| entryTrim: 1    | owner: 8 | start: v | log rewrite end: v |
 //	| entryCells: 1   | a record whose cells are durable on this node alone
 //
 //	fence:  | incarnation: v | nonce: 8 |

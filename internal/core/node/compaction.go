@@ -14,7 +14,7 @@ func (n *Node) compactState() {
 	for t := range n.listOwnedTiles() {
 		t.producers.DropOldReceipts(n.clock.Now)
 		t.forgetProducers()
-		t.snapshotter.advance()
+		t.logRewriter.advance()
 	}
 	n.checkpointer.requestIfShrunk()
 	n.compactionTimer.SetAfter(compactionInterval)
@@ -24,7 +24,7 @@ func (n *Node) compactState() {
 func (n *Node) EstimateMemory() uint64 {
 	total := n.host.CountBytes() + uint64(n.store.HistoryBytes)
 	for _, t := range n.tiles {
-		total += t.estimateSnapshotBytes() + cellOverhead*uint64(t.section.CellCount)
+		total += t.estimateRewriteBytes() + cellOverhead*uint64(t.section.CellCount)
 	}
 	return total
 }

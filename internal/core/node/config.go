@@ -107,9 +107,9 @@ type Config struct {
 	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous tenure still
 	// serves. A smaller value shortens the outage, and makes the change take longer.
 	MinPreloadBytes uint64
-	// MinSnapshotBytes is the length of a tile's log below which its owner writes no snapshot. A larger value
-	// saves snapshot traffic and costs memory on the owner and both backups.
-	MinSnapshotBytes int
+	// MinRewriteBytes is the length of a tile's log below which its owner writes no log rewrite. A larger value
+	// saves log rewrite traffic and costs memory on the owner and both backups.
+	MinRewriteBytes int
 	// MinCheckpointBytes is the amount written to disk below which the node writes no checkpoint.
 	// A larger value saves disk writes and lengthens a restart.
 	MinCheckpointBytes int
@@ -144,7 +144,7 @@ func NewConfig(local *topology.Local) Config {
 		ScanCellCount:           20_000,
 		LargeCellCount:          2000,
 		MinPreloadBytes:         16 << 10,
-		MinSnapshotBytes:        128 << 10,
+		MinRewriteBytes:         128 << 10,
 		MinCheckpointBytes:      8 << 20,
 	}
 }

@@ -63,7 +63,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	for update := range section.PrefetchUpdates(updates) {
 		update.Resolve()
 		if strip, joined := update.Cell.Strip, update.GetJoined(); joined != update.Cell.Register() {
-			// A snapshot may trim the record of the floor, so each later record must hold no write that it has removed.
+			// A log rewrite may trim the record of the floor, so each later record must hold no write that it has removed.
 			if joined.GetFloor() != 0 {
 				update.Register = joined
 			}

@@ -124,13 +124,13 @@ func (c *tileContent) loadMarker(strip *section.Strip, marker *stored.Record) {
 	}
 }
 
-// restateMarkers appends the markers of an open strip for a snapshot.
+// restateMarkers appends the markers of an open strip for a log rewrite.
 func (t *ownedTile) restateMarkers(strip *section.Strip) {
 	if !isWide(strip) {
-		t.snapshotter.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
+		t.logRewriter.logMarker(stored.Record{Type: stored.RecordOpen, Strip: strip.StoredID})
 		return
 	}
 	for _, neighbour := range t.openNeighbours[strip.Index] {
-		t.snapshotter.logMarker(stored.Record{Type: stored.RecordOpenTowards, Strip: strip.StoredID, Neighbour: neighbour})
+		t.logRewriter.logMarker(stored.Record{Type: stored.RecordOpenTowards, Strip: strip.StoredID, Neighbour: neighbour})
 	}
 }

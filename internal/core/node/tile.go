@@ -25,7 +25,7 @@ type ownedTile struct {
 	departure departure
 	// pendingCells holds the cells of wide strips that wait for their commit.
 	pendingCells map[*section.Cell]pendingCell
-	snapshotter  snapshotter
+	logRewriter  logRewriter
 	watches      []*Watch
 	resignTimer  timer.Timer
 	// resumptionTimer ends the time in which watches resume with their changes.
@@ -51,7 +51,7 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.shown.barriers = make([]uint64, len(tile.Overlaps))
 	t.endpoints = n.engine.AddTile(t.section, t)
 	t.startBroadcasts()
-	t.snapshotter.start(t)
+	t.logRewriter.start(t)
 	t.startLearnedLog()
 	t.markStaleStrips()
 	t.updateSuspensions()
@@ -72,7 +72,7 @@ func (t *ownedTile) PrepareSend(hasRecords bool) {
 		t.commitDeferredBroadcasts()
 		t.addLearnedCells()
 	}
-	t.snapshotter.advance()
+	t.logRewriter.advance()
 }
 
 // PrepareHandover implements replication.StateMachine.
@@ -102,7 +102,7 @@ func (t *ownedTile) Deactivate() {
 	t.resignTimer.Stop()
 	t.resumptionTimer.Stop()
 	t.logTimer.Stop()
-	t.snapshotter.pauseTimer.Stop()
+	t.logRewriter.pauseTimer.Stop()
 	t.deferTimer.Stop()
 	t.deferred.timer.Stop()
 	t.purger.Stop()

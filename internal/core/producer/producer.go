@@ -131,10 +131,10 @@ func (p *Producer) isDropped(sequence uint64) bool {
 	return oldest.Results == "" && sequence <= oldest.Sequence || len(p.receipts) == MaxReceiptCount && sequence < oldest.Sequence
 }
 
-// MakeSnapshotRecord returns a record with the receipts from firstSequence on, as far as their results fit in about
+// MakeRewriteRecord returns a record with the receipts from firstSequence on, as far as their results fit in about
 // maxBytes, and whether it has the last. The record has no receipt if the producer is being forgotten: an abort that
-// removes the RecordForget removes the later steps of the snapshot too.
-func (p *Producer) MakeSnapshotRecord(firstSequence uint64, maxBytes int) (record stored.Record, isComplete bool) {
+// removes the RecordForget removes the later steps of the log rewrite too.
+func (p *Producer) MakeRewriteRecord(firstSequence uint64, maxBytes int) (record stored.Record, isComplete bool) {
 	record = stored.Record{Type: stored.RecordReceipts, Time: p.time, Producer: p.name}
 	if p.isForgotten {
 		return record, true

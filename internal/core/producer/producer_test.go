@@ -69,7 +69,7 @@ func TestReceiptsAreDroppedByCountAndByAge(t *testing.T) {
 	checkStatuses(t, table.Find("p"), map[uint64]Status{2: StatusDropped, MaxReceiptCount + 1: StatusCommitted, MaxReceiptCount + 2: StatusNew})
 }
 
-func TestSnapshotRecordsInAnyOrderGiveTheSameAnswers(t *testing.T) {
+func TestRewriteRecordsInAnyOrderGiveTheSameAnswers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, sequence := NewTable(Limits{ReceiptBytes: rapid.IntRange(100, 2000).Draw(t, "receiptBytes")}), uint64(0)
 		for range rapid.IntRange(1, 2*MaxReceiptCount).Draw(t, "requestCount") {
@@ -79,7 +79,7 @@ func TestSnapshotRecordsInAnyOrderGiveTheSameAnswers(t *testing.T) {
 		var records []stored.Record
 		for next, isComplete := uint64(0), false; !isComplete; {
 			var record stored.Record
-			record, isComplete = table.Find("p").MakeSnapshotRecord(next, 200)
+			record, isComplete = table.Find("p").MakeRewriteRecord(next, 200)
 			records, next = append(records, record), record.Receipts[len(record.Receipts)-1].Sequence+1
 		}
 		loaded := NewTable(limits)

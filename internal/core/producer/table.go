@@ -155,8 +155,8 @@ func (t *Table) removeReceipts(p *Producer, count int) {
 	p.receipts = p.receipts[count:]
 }
 
-// addReceipt accepts receipts in any order and more than once, as a log with a snapshot holds them. isNew is false for
-// one that a snapshot restates.
+// addReceipt accepts receipts in any order and more than once, as a log with a log rewrite holds them. isNew is false for
+// one that a log rewrite restates.
 func (t *Table) addReceipt(p *Producer, content stored.Receipt, isNew bool) {
 	index, isPresent := p.findReceipt(content.Sequence)
 	if p.isDropped(content.Sequence) || isPresent && content.Results != "" {
@@ -209,7 +209,7 @@ func (t *Table) DropOldReceipts(now time.Duration) {
 	t.markedBytes, t.markedAt = t.addedBytes, now
 }
 
-// EstimateSnapshotBytes returns an upper bound of the length of the table's records in a snapshot.
-func (t *Table) EstimateSnapshotBytes() uint64 {
+// EstimateRewriteBytes returns an upper bound of the length of the table's records in a log rewrite.
+func (t *Table) EstimateRewriteBytes() uint64 {
 	return t.receiptBytes + t.nameBytes + uint64(len(t.byName))*receiptOverhead
 }

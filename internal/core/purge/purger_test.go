@@ -102,11 +102,11 @@ func TestCutoffBindsWritesFromItsAppendAndIsRestatedOnlyAfterItsCommit(t *testin
 	o.require(o.runUntil(delay, o.hasPendingRecord), "a cutoff to be appended")
 	minTimestamp := o.purger.GetMinTimestamp(o.Strip)
 	o.finishRecords(errors.New("aborted"))
-	_, exists := o.purger.MakeSnapshotRecord(o.Strip)
+	_, exists := o.purger.MakeRewriteRecord(o.Strip)
 	o.require(minTimestamp > 1 && o.purger.GetMinTimestamp(o.Strip) == minTimestamp && !exists, "an aborted cutoff to bind writes, since a successor may adopt it")
 
 	o.require(o.runUntil(3*delay, o.isPurged), "a purge")
-	record, _ := o.purger.MakeSnapshotRecord(o.Strip)
+	record, _ := o.purger.MakeRewriteRecord(o.Strip)
 	successor := sectiontest.NewSide(t, "west")
 	purger := NewPurger(successor.Tile)
 	purger.ApplyRecord(successor.Strip, &record)

@@ -33,8 +33,8 @@ func (p *Purger) ApplyRecord(strip *section.Strip, record *stored.Record) {
 	}
 }
 
-// MakeSnapshotRecord returns the record that restates the strip's cutoff and watermark, and false if it has neither.
-func (p *Purger) MakeSnapshotRecord(strip *section.Strip) (record stored.Record, exists bool) {
+// MakeRewriteRecord returns the record that restates the strip's cutoff and watermark, and false if it has neither.
+func (p *Purger) MakeRewriteRecord(strip *section.Strip) (record stored.Record, exists bool) {
 	cutoff := p.strips[strip.Index].cutoff
 	return makeRecord(strip, cutoff, strip.Watermark, p.IsJoining(strip)), cutoff != 0
 }

@@ -101,7 +101,7 @@ func (l *Log) extend(request *wire.Append, ack *wire.AppendAck) {
 	if len(data) > 0 {
 		l.write(stored.Entry{Type: stored.EntryAppend, Offset: l.log.end, CommitEnd: request.CommitEnd, Data: data})
 	}
-	if request.Start > l.log.start && request.SnapshotEnd <= l.log.end {
+	if request.Start > l.log.start && request.RewriteEnd <= l.log.end {
 		l.write(stored.Entry{Type: stored.EntryTrim, Retention: request.Retention})
 	}
 	l.raiseCommitEnd(request.CommitEnd)
@@ -120,7 +120,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 	data, hasGap := selectNewData(request, staged.getEnd())
 	staged.data = append(staged.data, data...)
 	ack.HasGap, ack.Next = hasGap, staged.getEnd()
-	if ack.Next < max(staged.header.BaseLength, staged.SnapshotEnd) {
+	if ack.Next < max(staged.header.BaseLength, staged.RewriteEnd) {
 		return
 	}
 	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {

@@ -45,8 +45,8 @@
 //  6. While a change of voters is incomplete, nothing commits.
 //  7. An owner confirms nothing until its present epoch, an abort's included, has committed.
 //
-// Snapshots are ordinary records: the owner rewrites its live state into the log and then trims what came
-// before. A lagging replica therefore needs no second transfer protocol (journal/log-snapshots.md).
+// Log rewrites are ordinary records: the owner rewrites its live state into the log and then trims what came
+// before. A lagging replica therefore needs no second transfer protocol (journal/log-log rewrites.md).
 package replication
 
 import "fmt"

@@ -247,7 +247,7 @@ func (l *Log) HandleTenure(tenure uint64) {
 
 // GetCommitEnd returns the offset up to which the replica knows its log to be committed, and whether it has a log.
 func (l *Log) GetCommitEnd() (end uint64, exists bool) {
-	return max(l.commitEnd, l.snapshotEnd), !l.isEmpty()
+	return max(l.commitEnd, l.rewriteEnd), !l.isEmpty()
 }
 
 // ReadCommitted returns the whole records before GetCommitEnd, and their end.

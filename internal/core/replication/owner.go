@@ -85,7 +85,7 @@ type Owner struct {
 	pending         fifo.Queue[pendingRecord]
 	aborted         []pendingRecord
 	hasUsedGrace    bool
-	// nextRetention is a completed snapshot that waits for the backups before it trims the log.
+	// nextRetention is a completed log rewrite that waits for the backups before it trims the log.
 	nextRetention *stored.Retention
 
 	confirmations

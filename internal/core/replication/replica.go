@@ -22,7 +22,7 @@ type replica struct {
 	// format2MinEpoch is from a release in stored format 2, whose cluster state holds no minimum epochs.
 	format2MinEpoch uint64
 	header          stored.Header
-	snapshotEnd     uint64
+	rewriteEnd      uint64
 	// commitEnd is an offset up to which the log is known to be committed. It is stored only lazily.
 	commitEnd uint64
 	log       pagedLog
@@ -31,7 +31,7 @@ type replica struct {
 func (r *replica) isEmpty() bool { return r.header.Epoch.Number == 0 }
 
 func (r *replica) getRetention() stored.Retention {
-	return stored.Retention{Start: r.log.start, SnapshotEnd: r.snapshotEnd}
+	return stored.Retention{Start: r.log.start, RewriteEnd: r.rewriteEnd}
 }
 
 func (r *replica) getState() wire.LogState {
@@ -56,7 +56,7 @@ func (r *replica) apply(entry *stored.Entry) error {
 		if isValid {
 			r.log.truncate(entry.Offset)
 			r.log.append(entry.Data)
-			r.header, r.snapshotEnd, r.commitEnd = entry.Header, entry.SnapshotEnd, min(r.commitEnd, entry.Offset)
+			r.header, r.rewriteEnd, r.commitEnd = entry.Header, entry.RewriteEnd, min(r.commitEnd, entry.Offset)
 		}
 	case stored.EntryAppend:
 		if isValid = entry.Offset == r.log.end; isValid {
@@ -64,9 +64,9 @@ func (r *replica) apply(entry *stored.Entry) error {
 			r.raiseCommitEnd(entry.CommitEnd)
 		}
 	case stored.EntryTrim:
-		if isValid = r.log.start <= entry.Start && entry.SnapshotEnd <= r.log.end; isValid {
+		if isValid = r.log.start <= entry.Start && entry.RewriteEnd <= r.log.end; isValid {
 			r.log.trim(entry.Start)
-			r.snapshotEnd = entry.SnapshotEnd
+			r.rewriteEnd = entry.RewriteEnd
 		}
 	}
 	if !isValid {
@@ -125,8 +125,8 @@ func (s *splice) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
 
 // planSplice finds the longest prefix of r that the log described by header and retention shares.
 func (r *replica) planSplice(header *stored.Header, retention stored.Retention) splice {
-	// The prefix is useful only if it includes its own snapshot and the other log continues it.
-	if common := getCommonLength(header, r.header.Epoch, r.log.end); common >= max(r.snapshotEnd, retention.Start) {
+	// The prefix is useful only if it includes its own log rewrite and the other log continues it.
+	if common := getCommonLength(header, r.header.Epoch, r.log.end); common >= max(r.rewriteEnd, retention.Start) {
 		return splice{Retention: r.getRetention(), offset: common}
 	}
 	return splice{Retention: retention, offset: retention.Start}

@@ -4,7 +4,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
-// maxTrimDelayBytes is how far a log may grow beyond a completed snapshot while a replica still needs what
+// maxTrimDelayBytes is how far a log may grow beyond a completed log rewrite while a replica still needs what
 // precedes it. The replica then starts its copy again, so one that lags for ever cannot keep the log.
 const maxTrimDelayBytes = 16 << 20
 
@@ -16,9 +16,9 @@ func (o *Owner) GetRetention() stored.Retention {
 	return o.log.getRetention()
 }
 
-// CompleteSnapshot declares that the records committed since start restate everything before it.
-func (o *Owner) CompleteSnapshot(start uint64) {
-	o.nextRetention = &stored.Retention{Start: start, SnapshotEnd: o.commitEnd}
+// CompleteRewrite declares that the records committed since start restate everything before it.
+func (o *Owner) CompleteRewrite(start uint64) {
+	o.nextRetention = &stored.Retention{Start: start, RewriteEnd: o.commitEnd}
 	// The trim waits for the secondary, whose next batch may be far off.
 	for _, b := range o.backups {
 		if b.isCurrent() && b.next < start {
@@ -33,7 +33,7 @@ func (o *Owner) trimLog() {
 	if next == nil {
 		return
 	}
-	isOverdue := next.Start-log.start > maxTrimDelayBytes+8*(next.SnapshotEnd-next.Start)
+	isOverdue := next.Start-log.start > maxTrimDelayBytes+8*(next.RewriteEnd-next.Start)
 	for _, b := range o.backups {
 		if b.isResponsive() && b.received < next.Start && !isOverdue {
 			return

@@ -12,7 +12,7 @@ import (
 
 const (
 	// historyDuration is how long a replaced state stays readable. It exceeds the time for which an
-	// agreed version is served, because the version's snapshot is older than its agreement.
+	// agreed version is served, because the version's log rewrite is older than its agreement.
 	historyDuration = 6 * time.Second
 	// historyOverhead estimates the memory of a replaced state beyond its register.
 	historyOverhead = 64
@@ -97,7 +97,7 @@ func (t *Tile) ListStrips(overlap *topology.LocalOverlap) (strips []*Strip) {
 
 // Load joins an update into a tile of which no view has been taken, and keeps no history.
 func (s *Store) Load(update Update) {
-	// A snapshot may restate the watermark before a cell that it covers, so the watermark plays no part here.
+	// A log rewrite may restate the watermark before a cell that it covers, so the watermark plays no part here.
 	c := update.Cell
 	if previous, joined := c.register, cell.Join(c.register, update.Register); joined != previous {
 		if s.replaceRegister(c, joined); previous != "" {

@@ -159,10 +159,10 @@ func (h *Header) MergeHolders(other *Header) {
 
 // Retention is the part of a log that is still needed. Offsets count bytes since the log was created.
 //
-//	| Start: v | SnapshotEnd: v |
+//	| Start: v | RewriteEnd: v |
 type Retention struct {
-	// The records in [Start, SnapshotEnd) include a snapshot of everything before Start.
-	Start, SnapshotEnd uint64
+	// The records in [Start, RewriteEnd) include a log rewrite of everything before Start.
+	Start, RewriteEnd uint64
 }
 
 func (p Process) append(buffer []byte) []byte {
@@ -191,13 +191,13 @@ func ReadEpoch(d *codec.Decoder) Epoch { return Epoch{d.ReadVarint(), d.ReadVari
 
 // AppendRetention appends the encoding of retention.
 func AppendRetention(buffer []byte, retention Retention) []byte {
-	return codec.AppendVarints(buffer, retention.Start, retention.SnapshotEnd)
+	return codec.AppendVarints(buffer, retention.Start, retention.RewriteEnd)
 }
 
 // ReadRetention reads what AppendRetention wrote.
 func ReadRetention(d *codec.Decoder) Retention {
 	retention := Retention{d.ReadVarint(), d.ReadVarint()}
-	if retention.Start > retention.SnapshotEnd {
+	if retention.Start > retention.RewriteEnd {
 		d.Fail()
 	}
 	return retention

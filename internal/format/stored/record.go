@@ -13,9 +13,9 @@ type RecordType byte
 const (
 	// RecordWrite is one request of a client: its cells and, with a producer, its receipt.
 	RecordWrite RecordType = iota + 1
-	// RecordCells holds cells that the tile has learned, or that a snapshot restates.
+	// RecordCells holds cells that the tile has learned, or that a log rewrite restates.
 	RecordCells
-	// RecordReceipts holds receipts that a snapshot restates.
+	// RecordReceipts holds receipts that a log rewrite restates.
 	RecordReceipts
 	// RecordOpen states that the owner may show cells of Strip that are not in the log.
 	RecordOpen

@@ -116,7 +116,7 @@ func (m *Answer) Decode(body []byte) error {
 	for range d.ReadCount(8) {
 		m.Placement = append(m.Placement, readNode(&d))
 	}
-	if m.Log.SnapshotEnd > m.Log.End {
+	if m.Log.RewriteEnd > m.Log.End {
 		d.Fail()
 	}
 	return d.Err

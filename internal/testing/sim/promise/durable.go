@@ -42,7 +42,7 @@ func (c *Checker) recordValues(n *sim.Node, tile cell.TileID, block []byte) {
 }
 
 // checkSynced requires that the values of an acknowledged request have reached the owner's disk and
-// another machine's. A value that a later write may have replaced in a snapshot is exempt.
+// another machine's. A value that a later write may have replaced in a log rewrite is exempt.
 func (c *Checker) checkSynced(request *Request) {
 	owner := request.attempts[0].owner
 	for _, write := range request.Writes {

@@ -26,7 +26,7 @@ func TestPresentFormatOpens(t *testing.T) {
 	if *fixtureName != "" {
 		directory = filepath.Join(testdataDirectory, *fixtureName)
 	}
-	l := startLine(t, 3, 4, func(config *node.Config) { config.MinSnapshotBytes, config.MinCheckpointBytes = 1000, 4000 })
+	l := startLine(t, 3, 4, func(config *node.Config) { config.MinRewriteBytes, config.MinCheckpointBytes = 1000, 4000 })
 	if err := l.saveFixture(directory, l.createFixture()); err != nil {
 		t.Fatal(err)
 	}

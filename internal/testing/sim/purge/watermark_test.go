@@ -38,8 +38,8 @@ func TestWatermarkEntersTheLogAfterTheLearnedCellsThatItCovers(t *testing.T) {
 	}
 }
 
-func TestSnapshotKeepsTheCutoff(t *testing.T) {
-	l := startLine(t, 2, 4, func(config *node.Config) { config.MinSnapshotBytes = 1 << 10 })
+func TestRewriteKeepsTheCutoff(t *testing.T) {
+	l := startLine(t, 2, 4, func(config *node.Config) { config.MinRewriteBytes = 1 << 10 })
 	l.write(1, "pair0", deleted, "k")
 	l.RunFor(forgetDuration)
 	for range 200 {
@@ -48,10 +48,10 @@ func TestSnapshotKeepsTheCutoff(t *testing.T) {
 	l.setWallClocks(-time.Hour)
 	l.restartAll()
 	l.RunFor(time.Second)
-	l.write(0, "pair0", written, "after-the-snapshot")
+	l.write(0, "pair0", written, "after-the-log-rewrite")
 	l.RunFor(time.Second)
 	for tile := range 2 {
-		l.requireLive(tile, "pair0", "after-the-snapshot")
+		l.requireLive(tile, "pair0", "after-the-log-rewrite")
 	}
 }
 
@@ -92,7 +92,7 @@ func TestCorridorOfNewTilesInheritsThePromiseWithoutPolling(t *testing.T) {
 }
 
 func TestWriteOfASlowClockSurvivesOnAStripThatWasAddedAgain(t *testing.T) {
-	l := startLine(t, 2, 4, func(config *node.Config) { config.MinSnapshotBytes = 1 << 20 })
+	l := startLine(t, 2, 4, func(config *node.Config) { config.MinRewriteBytes = 1 << 20 })
 	l.write(0, "pair0", deleted, "k")
 	l.RunFor(forgetDuration)
 	l.resize(1)

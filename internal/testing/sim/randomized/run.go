@@ -122,7 +122,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		options.BusyShare = pick(r.random, 0, 0.9)
 	}
 
-	snapshotBytes, checkpointBytes := pick(r.random, 1, 300, 3000, 1<<20), pick(r.random, 1, 1000, 10_000, 1<<20)
+	rewriteBytes, checkpointBytes := pick(r.random, 1, 300, 3000, 1<<20), pick(r.random, 1, 1000, 10_000, 1<<20)
 	historyBytes := pick(r.random, 500, 64<<20, 64<<20)
 	probeInterval := pick(r.random, time.Second, 10*time.Second)
 	r.failureTimeout = 150 * time.Millisecond
@@ -142,7 +142,7 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		// The two producers without an issue time are kept for 144 times as long, which exceeds a run.
 		config.ProducerRetention, config.ReceiptBytes, config.MaxProducerCount = 3*time.Second, receiptBytes, maxProducerCount
 		config.PurgeDelay, config.ScanCellCount = r.purgeDelay, scanCellCount
-		config.MinSnapshotBytes, config.MinCheckpointBytes = snapshotBytes, checkpointBytes
+		config.MinRewriteBytes, config.MinCheckpointBytes = rewriteBytes, checkpointBytes
 		// The tiles of a run are small, so two thirds of the seeds treat every tile as large.
 		if options.Seed%3 != 0 {
 			config.LargeCellCount, config.MinPreloadBytes = 0, 0

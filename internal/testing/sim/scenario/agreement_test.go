@@ -36,15 +36,15 @@ func makeLineFile(machineOfF string) *topology.File {
 }
 
 // startLine disables the broadcast, so that a write of the third tile reaches c only through f.
-func startLine(t *testing.T, machineOfF string, minSnapshotBytes int) line {
+func startLine(t *testing.T, machineOfF string, minRewriteBytes int) line {
 	t.Helper()
-	return startLineFile(t, makeLineFile(machineOfF), minSnapshotBytes)
+	return startLineFile(t, makeLineFile(machineOfF), minRewriteBytes)
 }
 
-func startLineFile(t *testing.T, file *topology.File, minSnapshotBytes int) line {
+func startLineFile(t *testing.T, file *topology.File, minRewriteBytes int) line {
 	t.Helper()
 	s := newScenario(t, file, 1, func(config *node.Config) {
-		config.DisableShortcuts, config.MinSnapshotBytes = true, minSnapshotBytes
+		config.DisableShortcuts, config.MinRewriteBytes = true, minRewriteBytes
 	})
 	// Without hints, a cell has one path to each tile.
 	intercept[wire.Broadcast](s, nil, nil)
@@ -65,7 +65,7 @@ func (s line) awaitOwners(tileOfB1, tileOfB2 string) {
 	s.remove(rivals)
 }
 
-const noSnapshots = 1 << 30
+const noLogRewrites = 1 << 30
 
 func (s line) beginRead(n *sim.Node, timeout time.Duration) *promise.Read {
 	return s.checker.ReadOverlap(promise.OverlapQuery{Tile: n.Name, Overlap: "c-f", Timeout: timeout}, nil)
@@ -100,7 +100,7 @@ func (s line) agreeOnLearnedWrite() *promise.Write {
 func hasCells(m *wire.Exchange) bool { return len(m.Cells) > 0 }
 
 func TestSameMachineOverlapKeepsLearnedCellsThroughWipe(t *testing.T) {
-	s := startLine(t, "m-c", noSnapshots)
+	s := startLine(t, "m-c", noLogRewrites)
 	learned := s.agreeOnLearnedWrite()
 	s.c.Machine.Wipe()
 	s.f.Start()
@@ -111,7 +111,7 @@ func TestSameMachineOverlapKeepsLearnedCellsThroughWipe(t *testing.T) {
 
 // The third tile no longer gossips, and neither new owner has held the cell in memory.
 func TestFailoverOfBothSidesKeepsCellOfThirdTile(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	learned := s.agreeOnLearnedWrite()
 	s.c.Crash()
 	s.f.Crash()
@@ -122,7 +122,7 @@ func TestFailoverOfBothSidesKeepsCellOfThirdTile(t *testing.T) {
 
 // The reply commits at the reader only after the neighbour has restarted on an empty disk.
 func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	replies := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	s.awaitWrite(s.f, s.commit(s.third, lineKey))
 	intercept[wire.Exchange](s.scenario, s.third, nil)
@@ -145,7 +145,7 @@ func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
 
 // An echo of the old tenure's message would acknowledge whichever new message has the same ID.
 func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	// A longer stall would make c unhealthy, and end its tenure before the commit.
 	s.c.StallDisk(300 * time.Millisecond)
 	push := observe(s.scenario, s.f, s.c, hasCells)
@@ -167,7 +167,7 @@ func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
 
 // The delayed reply matches the ID of a new round, but was composed for the reader's previous tenure.
 func TestReplyForEarlierTenureIsIgnored(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.f.Crash()
 	oldReplies := observe[wire.Exchange](s.scenario, s.c, s.f)
 	s.restart(s.f)
@@ -188,7 +188,7 @@ func TestReplyForEarlierTenureIsIgnored(t *testing.T) {
 }
 
 func TestReadDoesNotShareEarlierRound(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.RunFor(time.Second)
 	reply := intercept[wire.Exchange](s.scenario, s.c, s.f)
 	first := s.beginRead(s.f, time.Second)
@@ -207,7 +207,7 @@ func TestReadDoesNotShareEarlierRound(t *testing.T) {
 
 // After a restart neither side knows what the other lacks, so only the digests show the difference.
 func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	gossip := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	written := s.commit(s.f, lineKey)
 	s.f.Crash()
@@ -221,7 +221,7 @@ func TestDigestsRevealCellsThatRoundOmitted(t *testing.T) {
 }
 
 func TestNewOwnerSendsRecentWriteWithoutSearch(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	gossip := intercept[wire.Exchange](s.scenario, s.f, s.c)
 	written := s.commit(s.f, lineKey)
 	s.f.Crash()
@@ -233,7 +233,7 @@ func TestNewOwnerSendsRecentWriteWithoutSearch(t *testing.T) {
 }
 
 func TestReadWaitsForCommitOfWideCell(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.f.StallDisk(500 * time.Millisecond)
 	reply := observe(s.scenario, s.c, s.f, hasCells)
 	written := s.commit(s.c, lineKey)
@@ -244,7 +244,7 @@ func TestReadWaitsForCommitOfWideCell(t *testing.T) {
 }
 
 func TestTopologyMismatchIsReportedAndLosesNoLearnedCell(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	learned := s.agreeOnLearnedWrite()
 	file := makeLineFile("m-f")
 	file.Generation, file.Overlaps[0].Strips = 2, append(file.Overlaps[0].Strips, topology.StripSpec{Name: "added"})
@@ -260,7 +260,7 @@ func TestTopologyMismatchIsReportedAndLosesNoLearnedCell(t *testing.T) {
 
 // The old participant has recorded its proposal for atVersion, so its successor must not reuse the number.
 func TestCoordinatorSkipsVersionWhenParticipantChanges(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "agreement on the empty overlap")
 	digests := map[uint64]cell.Digest{}
 	proposals := observe(s.scenario, nil, s.c, func(m *wire.Exchange) bool {

@@ -9,8 +9,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
-// failAfterSnapshot restarts n, without gossip, after a snapshot has replaced its log so far.
-func (s line) failAfterSnapshot(n *sim.Node, fail func(*sim.Machine)) {
+// failAfterRewrite restarts n, without gossip, after a log rewrite has replaced its log so far.
+func (s line) failAfterRewrite(n *sim.Node, fail func(*sim.Machine)) {
 	s.t.Helper()
 	var end uint64
 	isOwnLog := func(m *wire.Append) bool { return m.Tile == topology.NewTileID(n.Name) }
@@ -26,7 +26,7 @@ func (s line) failAfterSnapshot(n *sim.Node, fail func(*sim.Machine)) {
 			s.commit(n, promise.Key{Strip: n.Name, Field: "note", Name: "filler"})
 		}
 	}
-	s.require(end > 0 && trimmed.hasMatched(), "a snapshot to replace the earlier records")
+	s.require(end > 0 && trimmed.hasMatched(), "a log rewrite to replace the earlier records")
 	s.startAll()
 	intercept[wire.Exchange](s.scenario, nil, n)
 	fail(n.Machine)
@@ -34,13 +34,13 @@ func (s line) failAfterSnapshot(n *sim.Node, fail func(*sim.Machine)) {
 }
 
 // Without the superseded write, the tile would show nothing and reuse its timestamp.
-func TestSnapshotKeepsSupersededWrite(t *testing.T) {
+func TestRewriteKeepsSupersededWrite(t *testing.T) {
 	s := startLine(t, "m-f", 1)
 	s.c.Machine.SetWallClock(0, true)
 	first := s.commit(s.c, lineKey)
 	s.awaitWrite(s.f, first)
 	s.awaitWrite(s.c, s.commit(s.f, lineKey))
-	s.failAfterSnapshot(s.c, (*sim.Machine).Wipe)
+	s.failAfterRewrite(s.c, (*sim.Machine).Wipe)
 
 	s.require(len(listLiveVersions(s.readCell(s.c, lineKey))) == 1, "c to list its write or the one that superseded it")
 	last := s.commit(s.c, lineKey)
@@ -49,7 +49,7 @@ func TestSnapshotKeepsSupersededWrite(t *testing.T) {
 }
 
 // Only the older of f's two deltas names the write of c, so the last one alone would revive it.
-func TestSnapshotKeepsContextOfEarlierDeltas(t *testing.T) {
+func TestRewriteKeepsContextOfEarlierDeltas(t *testing.T) {
 	s := startLine(t, "m-f", 1)
 	s.awaitWrite(s.f, s.commit(s.c, lineKey))
 	intercept(s.scenario, s.f, nil, hasCells)
@@ -57,7 +57,7 @@ func TestSnapshotKeepsContextOfEarlierDeltas(t *testing.T) {
 	last := s.commit(s.f, lineKey)
 	s.require(len(last.Supersedes) == 1, "the last delta to name only its direct predecessor")
 	s.rules = nil
-	s.failAfterSnapshot(s.f, (*sim.Machine).Wipe)
+	s.failAfterRewrite(s.f, (*sim.Machine).Wipe)
 
 	entryCount := 0
 	for range s.readCell(s.f, lineKey).Entries() {
@@ -70,7 +70,7 @@ func TestSnapshotKeepsContextOfEarlierDeltas(t *testing.T) {
 
 // Under the max rule a tile may show a concurrent write instead of its own, which it then lists.
 func TestOwnWriteThatLosesMergeIsListed(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	key := promise.Key{Strip: "line", Field: "peak", Name: "k"}
 	intercept[wire.Exchange](s.scenario, nil, nil)
 	lower, higher := s.commit(s.f, key), s.commit(s.c, key)
@@ -79,7 +79,7 @@ func TestOwnWriteThatLosesMergeIsListed(t *testing.T) {
 }
 
 func TestPendingWritesGetIncreasingTimestampsUnderFrozenClock(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.c.Machine.SetWallClock(0, true)
 	first, second := makeRequest(s.c, lineKey), makeRequest(s.c, lineKey)
 	pending := s.checker.SubmitWrite(first, nil)
@@ -92,11 +92,11 @@ func TestPendingWritesGetIncreasingTimestampsUnderFrozenClock(t *testing.T) {
 }
 
 // One message carries cells of the wide strip and of the border, so both go into the replicated log.
-func TestSnapshotKeepsEveryLearnedCellOfTheLog(t *testing.T) {
+func TestRewriteKeepsEveryLearnedCellOfTheLog(t *testing.T) {
 	s := startLine(t, "m-c", 1)
 	request := &promise.Request{Tile: "f", Writes: []*promise.Write{{Key: lineKey}, {Key: borderKey}}}
 	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
 	s.awaitWrite(s.c, request.Writes[1])
-	s.failAfterSnapshot(s.c, (*sim.Machine).LosePower)
+	s.failAfterRewrite(s.c, (*sim.Machine).LosePower)
 	s.requireLive(s.c, borderKey, request.Writes[1])
 }

@@ -72,7 +72,7 @@ func (s line) openBorder() {
 
 // The write at c makes the deposed f reply at once, with matching digests and without a confirmation.
 func TestReadIsNotAgreedWithDeposedNeighbour(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openBorder()
 	s.deposeF()
 	s.commit(s.f, lineKey)
@@ -143,7 +143,7 @@ func (s line) requireWatchStops(log *eventLog, writer *sim.Node) {
 func TestWatchNeedsTheLeaseOfEachSide(t *testing.T) {
 	for _, watcher := range []string{"c", "f"} {
 		t.Run("watcher at "+watcher, func(t *testing.T) {
-			s := startLine(t, "m-f", noSnapshots)
+			s := startLine(t, "m-f", noLogRewrites)
 			s.openBorder()
 			log := s.watchAt(s.GetNode(watcher), watcher)
 			s.deposeF()
@@ -185,7 +185,7 @@ func TestWatchWithinOneNodeNeedsBothLeases(t *testing.T) {
 }
 
 func TestTwoDeposedOwnersDoNotAgreeWithEachOther(t *testing.T) {
-	s := startLine(t, "m-c", noSnapshots)
+	s := startLine(t, "m-c", noLogRewrites)
 	log := s.watchAt(s.c, "c")
 	s.isolate(s.c, s.f)
 	s.awaitOwners("c", "f")
@@ -253,7 +253,7 @@ func TestHandoverGivesUpTheLease(t *testing.T) {
 // Both tiles fail over, and each deposed owner hears only of the other tile's successor. If the old c took
 // the write of the new f, the new c could synchronize with the old f and then write without superseding it.
 func TestDeposedOwnerDoesNotPairWithNeighboursSuccessor(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openBorder()
 	s.isolate(s.c, s.f)
 	s.concealSuccessor(s.c)

@@ -28,7 +28,7 @@ func (h *heartbeatCounts) Deliver(event node.WatchEvent) {
 }
 
 func TestHeartbeatsWaitForEachOtherButNotForASilentNeighbour(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: time.Millisecond, Max: 2 * time.Millisecond}
 	counts := &heartbeatCounts{clock: &s.Clock, byTime: map[time.Duration]int{}}
 	tile := s.f.Local.TilesByName["f"]

@@ -43,7 +43,7 @@ func TestHeldWriteDoesNotDelayTheRefusalOfAnIsolatedOwner(t *testing.T) {
 // The new owner of c cannot reach f, so a write to the border waits. Only its producer's later requests wait with it, briefly.
 func TestHeldWriteDoesNotDelayOtherStrips(t *testing.T) {
 	for producer, maxLatency := range map[string]time.Duration{"": 10 * time.Millisecond, "gateway": 60 * time.Millisecond} {
-		s := startLine(t, "m-f", noSnapshots)
+		s := startLine(t, "m-f", noLogRewrites)
 		_, cut := s.showUnloggedWrite()
 		s.c.Crash()
 		s.electFor("c", s.b1)

@@ -44,7 +44,7 @@ func (s *scenario) watchAgreedRegisters(tile, overlap string) *agreedRegisters {
 }
 
 func TestRoundThatBeganDuringASuspensionIsNotAgreed(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	shown, fromThird := s.failOverWithoutShownCell()
 	s.RunFor(100 * time.Millisecond)
 	agreed, replies := s.watchAgreedRegisters("f", "c-f"), intercept[wire.Exchange](s.scenario, s.c, nil)

@@ -67,7 +67,7 @@ func TestWriteSupersedesWhatEarlierOwnerReturned(t *testing.T) {
 		"failover":   func(s line, _ sim.DiskImage) { s.c.Crash(); s.electFor("c", s.b1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startLine(t, "m-f", noSnapshots)
+			s := startLine(t, "m-f", noLogRewrites)
 			image := s.c.Machine.TakeImage()
 			shown, cut := s.showUnloggedWrite()
 			fail(s, image)
@@ -83,7 +83,7 @@ func TestWriteSupersedesWhatEarlierOwnerReturned(t *testing.T) {
 }
 
 func TestWriteWaitsForFirstRoundAfterFailover(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	shown, cut := s.showUnloggedWrite()
 	s.c.Crash()
 	s.electFor("c", s.b1)
@@ -108,7 +108,7 @@ func TestSealedStripNeedsNoNeighbourAfterChangeOfOwner(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startLine(t, "m-f", noSnapshots)
+			s := startLine(t, "m-f", noLogRewrites)
 			shown, _ := s.showUnloggedWrite()
 			changeOwner(s)
 			s.requireSupersedes(shown)
@@ -119,7 +119,7 @@ func TestSealedStripNeedsNoNeighbourAfterChangeOfOwner(t *testing.T) {
 
 // Until the record that opens the strip has committed, a successor would take the strip for sealed.
 func TestCellIsNotShownBeforeItsStripIsOpen(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	appends := intercept(s.scenario, s.c, nil, hasData)
 	s.commit(s.f, borderKey)
 	s.waitUntil("c to open the strip", appends.hasMatched)
@@ -133,21 +133,21 @@ func TestCellIsNotShownBeforeItsStripIsOpen(t *testing.T) {
 	s.requireConvergence()
 }
 
-func TestSnapshotKeepsStripOpen(t *testing.T) {
+func TestRewriteKeepsStripOpen(t *testing.T) {
 	s := startLine(t, "m-f", 1)
 	s.awaitWrite(s.c, s.commit(s.f, borderKey))
-	s.failAfterSnapshot(s.c, (*sim.Machine).LosePower)
+	s.failAfterRewrite(s.c, (*sim.Machine).LosePower)
 	s.requireOutcome(s.checker.SubmitWrite(makeRequest(s.c, borderKey), nil), promise.OutcomeRefused)
 	s.requireConvergence()
 }
 
 // The learned cells take the link several commit timeouts, and cannot be compressed.
 func TestLoggingLearnedCellsAbortsNoWriteOnASlowLink(t *testing.T) {
-	startUncheckedLine(t, noSnapshots).requireNoFailedWriteOnSlowLink()
+	startUncheckedLine(t, noLogRewrites).requireNoFailedWriteOnSlowLink()
 }
 
 func TestBalancingAbortsNoWriteOnASlowLink(t *testing.T) {
-	s := startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes, config.DisableBalancing = noSnapshots, false })
+	s := startConfiguredLine(t, func(config *node.Config) { config.MinRewriteBytes, config.DisableBalancing = noLogRewrites, false })
 	replicas := s.ListReplicas("c")
 	s.requireNoFailedWriteOnSlowLink()
 	s.require(!slices.Equal(s.ListReplicas("c"), replicas), "the balancer to move a replica of c")

@@ -14,7 +14,7 @@ func startLineOnOneNode(t *testing.T) line {
 	t.Helper()
 	file := makeLineFile("m-f")
 	file.Tiles[1].Node = "c"
-	return startLineFile(t, file, noSnapshots)
+	return startLineFile(t, file, noLogRewrites)
 }
 
 // A read that begins as a write at the other tile is acknowledged must not be agreed at the version before that write.

@@ -30,7 +30,7 @@ func (s line) isShown(n *sim.Node, write *promise.Write) bool {
 }
 
 func TestWideStripIsOpenTowardsOneNeighbour(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openLineAtF(s.c)
 	appends := intercept(s.scenario, s.f, nil, hasData)
 	s.require(s.isShown(s.f, s.commit(s.c, lineKey)), "f to show a cell of c without a commit")
@@ -40,7 +40,7 @@ func TestWideStripIsOpenTowardsOneNeighbour(t *testing.T) {
 }
 
 func TestCellIsForwardedOnlyAfterItsCommit(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openLineAtF(s.c)
 	appends, forwarded := intercept(s.scenario, s.f, nil, hasData), observe(s.scenario, s.f, s.third, hasCells)
 	written := s.commit(s.c, lineKey)
@@ -67,7 +67,7 @@ func TestBroadcastWaitsForItsCommitOnAnOpenStrip(t *testing.T) {
 }
 
 func TestSuccessorSynchronizesWithEveryOpenNeighbour(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	shown, fromThird := s.failOverWithoutShownCell()
 	s.requireOutcome(s.checker.SubmitWrite(makeRequest(s.f, lineKey), nil), promise.OutcomeRefused)
 
@@ -78,7 +78,7 @@ func TestSuccessorSynchronizesWithEveryOpenNeighbour(t *testing.T) {
 }
 
 func TestSealedWideStripShowsNoUncommittedCell(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openLineAtF(s.c)
 	s.RunFor(35 * time.Second)
 	appends := intercept(s.scenario, s.f, nil, hasData)
@@ -102,7 +102,7 @@ func (s line) failOverWithoutShownCell() (shown *promise.Write, fromThird *rule)
 
 func TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed(t *testing.T) {
 	for _, reader := range []string{"c", "f"} {
-		s := startLine(t, "m-f", noSnapshots)
+		s := startLine(t, "m-f", noLogRewrites)
 		shown, fromThird := s.failOverWithoutShownCell()
 		s.require(s.awaitRead(s.beginRead(s.GetNode(reader), 200*time.Millisecond)).Status == node.StatusUnsettled, "an unsettled read before the third tile answers")
 		read := s.beginRead(s.GetNode(reader), time.Second)
@@ -115,7 +115,7 @@ func TestSuccessorAgreesOnlyWithTheCellsThatItsPredecessorShowed(t *testing.T) {
 }
 
 func TestOverlapStaysUnsettledWhileAnOpenNeighbourIsUnreachable(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	shown, fromThird := s.failOverWithoutShownCell()
 	for _, reader := range []*sim.Node{s.c, s.f} {
 		s.require(s.awaitRead(s.beginRead(reader, 2*time.Second)).Status == node.StatusUnsettled, "an unsettled read")
@@ -127,7 +127,7 @@ func TestOverlapStaysUnsettledWhileAnOpenNeighbourIsUnreachable(t *testing.T) {
 }
 
 func TestFailureOfOneMachineSuspendsAgreementOnlyForItsFailovers(t *testing.T) {
-	s := startLine(t, "m-c", noSnapshots)
+	s := startLine(t, "m-c", noLogRewrites)
 	s.openLineAtF(s.c)
 	s.openLineAtF(s.third)
 	intercept(s.scenario, s.f, nil, hasData)
@@ -139,7 +139,7 @@ func TestFailureOfOneMachineSuspendsAgreementOnlyForItsFailovers(t *testing.T) {
 }
 
 func TestAgreedReadDoesNotGoBackAfterAFailover(t *testing.T) {
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openLineAtF(s.third)
 	intercept(s.scenario, s.f, nil, hasData)
 	shown := s.commit(s.third, lineKey)

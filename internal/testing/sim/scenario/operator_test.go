@@ -74,7 +74,7 @@ func TestFileThatWouldDropDataDropsNone(t *testing.T) {
 	}
 }
 
-// A snapshot by a node that lacks the added strip would drop its cells.
+// A log rewrite by a node that lacks the added strip would drop its cells.
 func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 	s := startPlacement(t, "abcxyz")
 	newer := makePlacementFile(2, "abcxyz")
@@ -99,7 +99,7 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 	for name, restartCount := range map[string]int{"equal tenure": 0, "lower tenure": 1} {
 		t.Run(name, func(t *testing.T) {
-			s := startLine(t, "m-f", noSnapshots)
+			s := startLine(t, "m-f", noLogRewrites)
 			for range restartCount {
 				s.c.Crash()
 				s.startAll()

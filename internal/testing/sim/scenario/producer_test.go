@@ -18,10 +18,10 @@ const (
 	maxProducerCount  = 16
 )
 
-func startForgetfulReplicaSet(t *testing.T, minSnapshotBytes int) replicaSet {
+func startForgetfulReplicaSet(t *testing.T, minRewriteBytes int) replicaSet {
 	t.Helper()
 	s := newReplicaSet(t, "abc", 1, func(config *node.Config) {
-		config.ProducerRetention, config.MaxProducerCount, config.MinSnapshotBytes = producerRetention, maxProducerCount, minSnapshotBytes
+		config.ProducerRetention, config.MaxProducerCount, config.MinRewriteBytes = producerRetention, maxProducerCount, minRewriteBytes
 	})
 	s.startAll()
 	return s
@@ -49,9 +49,9 @@ func (s replicaSet) requireRefusal(request *promise.Request, code node.Code, mes
 }
 
 func TestForgottenProducerIsRefusedByEveryLaterOwner(t *testing.T) {
-	for name, minSnapshotBytes := range map[string]int{"log": noSnapshots, "snapshots": 1} {
+	for name, minRewriteBytes := range map[string]int{"log": noLogRewrites, "log rewrites": 1} {
 		t.Run(name, func(t *testing.T) {
-			s := startForgetfulReplicaSet(t, minSnapshotBytes)
+			s := startForgetfulReplicaSet(t, minRewriteBytes)
 			forgotten, active := s.commitAs("@1000:idle"), s.commitAs("@500:active")
 			for sequence := range uint64(30) {
 				s.RunFor(producerRetention / 10)
@@ -80,7 +80,7 @@ func TestForgottenProducerIsRefusedByEveryLaterOwner(t *testing.T) {
 
 // A request that followed the record in the log would give a later owner the producer without its earlier receipts.
 func TestProducerWaitsForRecordThatForgetsIt(t *testing.T) {
-	s := startForgetfulReplicaSet(t, noSnapshots)
+	s := startForgetfulReplicaSet(t, noLogRewrites)
 	first := s.commitAs("@1000:gateway")
 	s.RunFor(producerRetention - time.Second)
 	record := intercept(s.scenario, s.a, nil, func(m *wire.Append) bool { return strings.Contains(string(m.Data), first.Producer) })

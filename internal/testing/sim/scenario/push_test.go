@@ -12,7 +12,7 @@ import (
 // startLineWithReaderAtF returns a line in which c has just heard that f has a reader.
 func startLineWithReaderAtF(t *testing.T) line {
 	t.Helper()
-	s := startLine(t, "m-f", noSnapshots)
+	s := startLine(t, "m-f", noLogRewrites)
 	s.openBorder()
 	s.require(s.awaitRead(s.beginRead(s.f, time.Second)).Status == node.StatusAgreed, "an agreed read")
 	return s
@@ -36,7 +36,7 @@ func TestQuietWatchedOverlapNeedsNoRound(t *testing.T) {
 	}
 }
 
-// The push of c matches the snapshot that it echoes, but that lacks a write which f acknowledged before the watch began.
+// The push of c matches the log rewrite that it echoes, but that lacks a write which f acknowledged before the watch began.
 func TestPushDoesNotHideTheWatchersOwnWrite(t *testing.T) {
 	s := startLineWithReaderAtF(t)
 	toC := intercept[wire.Exchange](s.scenario, s.f, s.c)

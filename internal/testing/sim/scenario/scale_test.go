@@ -12,9 +12,9 @@ import (
 )
 
 // startUncheckedLine returns a line with no checker, trace or rules, which cost too much for bulk data.
-func startUncheckedLine(t testing.TB, minSnapshotBytes int) line {
+func startUncheckedLine(t testing.TB, minRewriteBytes int) line {
 	t.Helper()
-	return startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes = minSnapshotBytes })
+	return startConfiguredLine(t, func(config *node.Config) { config.MinRewriteBytes = minRewriteBytes })
 }
 
 func startConfiguredLine(t testing.TB, configure func(*node.Config)) line {
@@ -57,10 +57,10 @@ func (s line) writeKeys(strip string, firstKey, keyCount int, producer string, s
 }
 
 // The results of a producer's last 128 requests take longer than the commit timeout to send. As one
-// record they would be aborted with the writes around them, in every snapshot.
-func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
+// record they would be aborted with the writes around them, in every log rewrite.
+func TestRewriteOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 	const requestCount, keyCount = 140, 1000
-	s := startConfiguredLine(t, func(config *node.Config) { config.MinSnapshotBytes, config.ReceiptBytes = 8<<20, 8<<20 })
+	s := startConfiguredLine(t, func(config *node.Config) { config.MinRewriteBytes, config.ReceiptBytes = 8<<20, 8<<20 })
 	// A long round trip makes 3 MB of results take as long as the possible 32 MB do at 20 ms.
 	s.Network.Latency = sim.Latency{Min: 100 * time.Millisecond, Max: 100 * time.Millisecond}
 	s.RunFor(settleTime)
@@ -70,7 +70,7 @@ func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 		s.require(err == nil, fmt.Sprintf("request %d to commit, but it returned %v", sequence+1, err))
 		results = append(results, result)
 	}
-	s.require(s.PollUntil(time.Minute, time.Second, func() bool { return s.c.StateMachine().Summarize().LogBytes < 8<<20 }), "a snapshot to trim the log")
+	s.require(s.PollUntil(time.Minute, time.Second, func() bool { return s.c.StateMachine().Summarize().LogBytes < 8<<20 }), "a log rewrite to trim the log")
 	s.require(s.c.StateMachine().Summarize().AbortCount == 0, "no abort")
 
 	s.c.Crash()
@@ -81,18 +81,18 @@ func TestSnapshotOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 	}
 }
 
-// If each abort restarted the snapshot, one that takes longer than the time between two outages would
+// If each abort restarted the log rewrite, one that takes longer than the time between two outages would
 // never end, and every attempt would lengthen the log.
-func TestSnapshotResumesAfterAbort(t *testing.T) {
-	const minSnapshotBytes = 1 << 20
-	s := startUncheckedLine(t, minSnapshotBytes)
-	for s.c.StateMachine().Summarize().LogBytes <= minSnapshotBytes {
+func TestRewriteResumesAfterAbort(t *testing.T) {
+	const minRewriteBytes = 1 << 20
+	s := startUncheckedLine(t, minRewriteBytes)
+	for s.c.StateMachine().Summarize().LogBytes <= minRewriteBytes {
 		_, err := s.writeBulk("c", 10_000, "", 0)
 		s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
 	}
-	isTrimmed := func() bool { return s.c.StateMachine().Summarize().LogBytes < minSnapshotBytes }
+	isTrimmed := func() bool { return s.c.StateMachine().Summarize().LogBytes < minRewriteBytes }
 	for outageCount := 0; !s.PollUntil(60*time.Millisecond, time.Millisecond, isTrimmed); outageCount++ {
-		s.require(outageCount < 20, "the snapshot to end between the outages")
+		s.require(outageCount < 20, "the log rewrite to end between the outages")
 		// The backups never reach each other, so the tile keeps its owner.
 		s.Network.Isolate(s.c)
 		s.Network.Block([]*sim.Node{s.b1, s.b2}, []*sim.Node{s.b1, s.b2})
@@ -101,7 +101,7 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 		s.Network.Block([]*sim.Node{s.b1, s.b2}, []*sim.Node{s.b1, s.b2})
 		s.waitUntil("c to be ready", s.c.IsReady)
 	}
-	s.require(s.c.StateMachine().Summarize().AbortCount > 1, "aborts during the snapshot")
+	s.require(s.c.StateMachine().Summarize().AbortCount > 1, "aborts during the log rewrite")
 
 	expected := s.c.StateMachine().InspectStrip(s.c.Local.TilesByName["c"].StripsByName["c"])
 	s.Network.Heal()
@@ -117,7 +117,7 @@ func TestSnapshotResumesAfterAbort(t *testing.T) {
 // A list for each read would make the event loop's time and memory the product of reads and cells.
 func TestConcurrentReadsShareOneCellList(t *testing.T) {
 	const readCount, keyCount = 100, 1000
-	s := startUncheckedLine(t, noSnapshots)
+	s := startUncheckedLine(t, noLogRewrites)
 	_, err := s.writeBulk("line", keyCount, "", 0)
 	s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
 	s.RunFor(time.Second)
@@ -147,7 +147,7 @@ func TestConcurrentReadsShareOneCellList(t *testing.T) {
 // The pages of reads that one round ends would together delay every commit.
 func TestLargeTileReadsEndInSeparateFlushes(t *testing.T) {
 	const readCount, keyCount = 20, 10_000
-	s := startUncheckedLine(t, noSnapshots)
+	s := startUncheckedLine(t, noLogRewrites)
 	_, err := s.writeBulk("c", keyCount, "", 0)
 	s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
 	endTimes, doneCount, isStopped := map[time.Duration]bool{}, 0, false

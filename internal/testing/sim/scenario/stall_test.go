@@ -41,7 +41,7 @@ func (s *scenario) measureLongestEvent(duration time.Duration) (longest time.Dur
 // work. A stop as long as the failure timeout would make the node lose its tiles.
 func BenchmarkStalls(b *testing.B) {
 	// The simulator writes a checkpoint in one event, and the daemon on another goroutine.
-	s := startConfiguredLine(b, func(config *node.Config) { config.MinSnapshotBytes, config.MinCheckpointBytes = 1<<40, 1<<40 })
+	s := startConfiguredLine(b, func(config *node.Config) { config.MinRewriteBytes, config.MinCheckpointBytes = 1<<40, 1<<40 })
 	for batch := range 100 {
 		_, err := s.writeKeys(borderKey.Strip, batch*10_000, 10_000, "", 0)
 		s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))

@@ -10,58 +10,58 @@ import (
 )
 
 const (
-	// snapshotGrowthFactor is the length of the log, in its last snapshot or the live state if that is less, at
-	// which the next one begins. It bounds the log's memory and a recovery's fetch; snapshots then add half to the bytes written.
-	snapshotGrowthFactor = 3
-	// minSnapshotStep and maxSnapshotStep bound the bytes of one step. Between them a step is twice
-	// what clients wrote since the previous one, so a snapshot outruns any write rate and delays a
+	// rewriteGrowthFactor is the length of the log, in its last log rewrite or the live state if that is less, at
+	// which the next one begins. It bounds the log's memory and a recovery's fetch; log rewrites then add half to the bytes written.
+	rewriteGrowthFactor = 3
+	// minRewriteStep and maxRewriteStep bound the bytes of one step. Between them a step is twice
+	// what clients wrote since the previous one, so a log rewrite outruns any write rate and delays a
 	// commit only in proportion to the load.
-	minSnapshotStep = 640
-	maxSnapshotStep = 1 << 20
-	// maxSnapshotPause is how long a step waits for the clients to write half of minSnapshotStep. Steps
+	minRewriteStep = 640
+	maxRewriteStep = 1 << 20
+	// maxRewritePause is how long a step waits for the clients to write half of minRewriteStep. Steps
 	// without a pause would fill a slow link in the class of the commits.
-	maxSnapshotPause = 50 * time.Millisecond
-	// A log with no other record for snapshotIdleDuration takes steps of idleSnapshotStep without a pause.
-	snapshotIdleDuration = time.Second
-	idleSnapshotStep     = 2 << 10
-	// After a mass deletion the snapshot takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
+	maxRewritePause = 50 * time.Millisecond
+	// A log with no other record for rewriteIdleDuration takes steps of idleRewriteStep without a pause.
+	rewriteIdleDuration = time.Second
+	idleRewriteStep     = 2 << 10
+	// After a mass deletion the log rewrite takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
 	shrinkStepCount = 200
 	maxShrinkStep   = 12 << 10
-	// stripSnapshotBytes bounds the records of a strip other than its cells.
-	stripSnapshotBytes = 64
+	// stripRewriteBytes bounds the records of a strip other than its cells.
+	stripRewriteBytes = 64
 )
 
-// estimateSnapshotBytes returns about the length that a snapshot would have now.
-func (c *tileContent) estimateSnapshotBytes() uint64 {
-	return uint64(c.section.LiveBytes+stripSnapshotBytes*len(c.strips)) + c.producers.EstimateSnapshotBytes()
+// estimateRewriteBytes returns about the length that a log rewrite would have now.
+func (c *tileContent) estimateRewriteBytes() uint64 {
+	return uint64(c.section.LiveBytes+stripRewriteBytes*len(c.strips)) + c.producers.EstimateRewriteBytes()
 }
 
-// snapshotter rewrites a tile's live state into its log, a step at a time between the writes,
+// logRewriter rewrites a tile's live state into its log, a step at a time between the writes,
 // so that the log before the first step can be trimmed. The state may change meanwhile: cells and
 // receipts are joined, so the order and repetition of records do not matter.
 //
 // It copies every cell that is not removed, and each strip's cutoff and watermark, which keep timestamps rising and old writes dead.
-type snapshotter struct {
+type logRewriter struct {
 	tile                     *ownedTile
 	isRunning, isStepPending bool
-	// startOffset was the end of the log when the snapshot began, and stepOffset its end after the last step.
+	// startOffset was the end of the log when the log rewrite began, and stepOffset its end after the last step.
 	startOffset, stepOffset uint64
 	lastSize                uint64
 	// producers lists those that the tile had at startOffset.
 	producers []*producer.Producer
-	snapshotProgress
-	beforeStep snapshotProgress
-	// writtenAt is when the snapshot last found other records in the log.
+	rewriteProgress
+	beforeStep rewriteProgress
+	// writtenAt is when the log rewrite last found other records in the log.
 	writtenAt  time.Duration
 	pauseTimer timer.Timer
 }
 
-type snapshotProgress struct {
-	cursor snapshotCursor
+type rewriteProgress struct {
+	cursor rewriteCursor
 	size   uint64
 }
 
-type snapshotCursor struct {
+type rewriteCursor struct {
 	producer, strip int
 	// serial is that of the strip's next cell.
 	serial uint32
@@ -69,14 +69,14 @@ type snapshotCursor struct {
 	sequence uint64
 }
 
-func (s *snapshotter) start(t *ownedTile) {
+func (s *logRewriter) start(t *ownedTile) {
 	retention := t.GetRetention()
-	s.tile, s.lastSize = t, retention.SnapshotEnd-retention.Start
+	s.tile, s.lastSize = t, retention.RewriteEnd-retention.Start
 	t.node.clock.Init(&s.pauseTimer, s.advance)
 }
 
 // advance runs whenever the log or its replicas have changed, and after each step.
-func (s *snapshotter) advance() {
+func (s *logRewriter) advance() {
 	switch {
 	case s.isStepPending || !s.isRunning && !s.isDue() || s.tile.CheckWritable() != nil:
 	case s.isRunning:
@@ -87,38 +87,38 @@ func (s *snapshotter) advance() {
 }
 
 // isDue also lets what a topology has removed leave the log at once.
-func (s *snapshotter) isDue() bool {
+func (s *logRewriter) isDue() bool {
 	t := s.tile
 	length := t.CommitEnd() - t.GetRetention().Start
-	return t.section.HasDroppedCells || length > uint64(t.node.config.MinSnapshotBytes) && length > snapshotGrowthFactor*min(s.lastSize, t.estimateSnapshotBytes())
+	return t.section.HasDroppedCells || length > uint64(t.node.config.MinRewriteBytes) && length > rewriteGrowthFactor*min(s.lastSize, t.estimateRewriteBytes())
 }
 
-// takeStep appends the next part of the snapshot, unless it must pause.
-func (s *snapshotter) takeStep() {
+// takeStep appends the next part of the log rewrite, unless it must pause.
+func (s *logRewriter) takeStep() {
 	t := s.tile
 	// An abort may have moved the end of the log below stepOffset.
 	end := t.getLogEnd()
 	earnedBytes := 2 * (end - min(s.stepOffset, end))
-	if earnedBytes < minSnapshotStep && s.pauseTimer.IsArmed() {
+	if earnedBytes < minRewriteStep && s.pauseTimer.IsArmed() {
 		return
 	}
 	if now := t.node.clock.Now; earnedBytes > 0 {
 		s.writtenAt = now
-	} else if now-s.writtenAt >= snapshotIdleDuration {
-		earnedBytes = idleSnapshotStep
+	} else if now-s.writtenAt >= rewriteIdleDuration {
+		earnedBytes = idleRewriteStep
 	}
-	if liveBytes := t.estimateSnapshotBytes(); s.startOffset-t.GetRetention().Start > 2*snapshotGrowthFactor*liveBytes {
+	if liveBytes := t.estimateRewriteBytes(); s.startOffset-t.GetRetention().Start > 2*rewriteGrowthFactor*liveBytes {
 		earnedBytes = max(earnedBytes, min(liveBytes/shrinkStepCount, maxShrinkStep))
 	}
-	budget := int(min(max(earnedBytes, minSnapshotStep), maxSnapshotStep))
-	s.beforeStep = s.snapshotProgress
+	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
+	s.beforeStep = s.rewriteProgress
 	if s.size == 0 && t.producers.Watermark() > 0 {
 		t.node.record = (&stored.Record{Type: stored.RecordForget, Watermark: t.producers.Watermark()}).Append(t.node.record[:0])
 		s.logRecord()
 	}
 	for remaining := budget; remaining > 0 && !s.isComplete(); remaining = budget - int(t.getLogEnd()-end) {
 		// A record is limited before its compression, so a step takes several.
-		if maxBytes := max(remaining, minSnapshotStep); s.cursor.producer < len(s.producers) {
+		if maxBytes := max(remaining, minRewriteStep); s.cursor.producer < len(s.producers) {
 			s.appendReceipts(s.producers[s.cursor.producer], maxBytes)
 		} else {
 			s.appendCells(maxBytes)
@@ -129,12 +129,12 @@ func (s *snapshotter) takeStep() {
 	t.AfterCommit(s)
 }
 
-// begin starts a snapshot at the end of the log, which is the only offset from which the compression can be reset. Its
+// begin starts a log rewrite at the end of the log, which is the only offset from which the compression can be reset. Its
 // first step waits until the tile's state includes all records before that offset.
-func (s *snapshotter) begin() {
+func (s *logRewriter) begin() {
 	t := s.tile
 	t.compressor.Reset()
-	s.isStepPending, s.startOffset, s.stepOffset, s.snapshotProgress = true, t.getLogEnd(), t.getLogEnd(), snapshotProgress{}
+	s.isStepPending, s.startOffset, s.stepOffset, s.rewriteProgress = true, t.getLogEnd(), t.getLogEnd(), rewriteProgress{}
 	t.AfterCommit(finishFunc(func(err error) {
 		if s.isStepPending = false; err == nil {
 			s.isRunning, s.writtenAt, s.producers = true, t.node.clock.Now, t.producers.ListProducers()
@@ -144,15 +144,15 @@ func (s *snapshotter) begin() {
 }
 
 // isComplete ignores the producers that have appeared since, whose records follow startOffset.
-func (s *snapshotter) isComplete() bool {
+func (s *logRewriter) isComplete() bool {
 	return s.cursor.producer == len(s.producers) && s.cursor.strip == len(s.tile.section.Strips)
 }
 
 // appendReceipts splits a producer over several steps if need be. As one record, the results of its large
 // requests could miss the commit timeout in every attempt.
-func (s *snapshotter) appendReceipts(p *producer.Producer, maxBytes int) {
+func (s *logRewriter) appendReceipts(p *producer.Producer, maxBytes int) {
 	n, cursor := s.tile.node, &s.cursor
-	record, isComplete := p.MakeSnapshotRecord(cursor.sequence, maxBytes)
+	record, isComplete := p.MakeRewriteRecord(cursor.sequence, maxBytes)
 	if isComplete {
 		cursor.producer, cursor.sequence = cursor.producer+1, 0
 	} else {
@@ -164,7 +164,7 @@ func (s *snapshotter) appendReceipts(p *producer.Producer, maxBytes int) {
 }
 
 // appendCells also restates which strips are open, and their watermarks.
-func (s *snapshotter) appendCells(maxBytes int) {
+func (s *logRewriter) appendCells(maxBytes int) {
 	t, n, cursor := s.tile, s.tile.node, &s.cursor
 	n.record = append(n.record[:0], byte(stored.RecordCells))
 	for !s.isComplete() && len(n.record) <= maxBytes {
@@ -182,7 +182,7 @@ func (s *snapshotter) appendCells(maxBytes int) {
 		if t.strips[cursor.strip].state != stripSealed {
 			t.restateMarkers(strip)
 		}
-		if record, exists := t.purger.MakeSnapshotRecord(strip); exists {
+		if record, exists := t.purger.MakeRewriteRecord(strip); exists {
 			s.logMarker(record)
 		}
 		cursor.strip, cursor.serial = cursor.strip+1, 0
@@ -192,25 +192,25 @@ func (s *snapshotter) appendCells(maxBytes int) {
 	}
 }
 
-func (s *snapshotter) logMarker(record stored.Record) {
+func (s *logRewriter) logMarker(record stored.Record) {
 	s.tile.Append(record.Append(nil), ignoredOutcome{})
 }
 
-func (s *snapshotter) logRecord() { s.tile.Append(s.tile.node.record, ignoredOutcome{}) }
+func (s *logRewriter) logRecord() { s.tile.Append(s.tile.node.record, ignoredOutcome{}) }
 
 // Finish ends a step. A step that an abort has removed is repeated.
-func (s *snapshotter) Finish(err error) {
+func (s *logRewriter) Finish(err error) {
 	s.isStepPending = false
 	switch {
 	case err != nil:
-		s.snapshotProgress = s.beforeStep
+		s.rewriteProgress = s.beforeStep
 	case s.isComplete():
 		s.isRunning, s.lastSize, s.producers = false, s.size, nil
 		s.tile.section.HasDroppedCells = false
-		s.tile.CompleteSnapshot(s.startOffset)
+		s.tile.CompleteRewrite(s.startOffset)
 	case s.tile.isActive:
-		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < snapshotIdleDuration {
-			s.pauseTimer.SetAfter(maxSnapshotPause)
+		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < rewriteIdleDuration {
+			s.pauseTimer.SetAfter(maxRewritePause)
 		}
 		s.advance()
 	}

@@ -93,12 +93,12 @@ var answerMutations = []mutation{
 		"TestDeposedOwnerDoesNotPairWithNeighboursSuccessor",
 	},
 	{
-		"ignore-tenures", "An exchange counts across a change of either owner", agreementDirectory + "engine.go",
-		"if e != nil && e.getEnvelope() == envelope.Reverse() && e.neighbour.peer == from {", "if e != nil && envelope.SenderTenure == e.neighbour.entry.Epoch {",
-		"TestReplyForEarlierTenureIsIgnored",
+		"ignore-owner-epochs", "An exchange counts across a change of either owner", agreementDirectory + "engine.go",
+		"if e != nil && e.getEnvelope() == envelope.Reverse() && e.neighbour.peer == from {", "if e != nil && envelope.SenderEpoch == e.neighbour.entry.Epoch {",
+		"TestReplyForEarlierOwnerEpochIsIgnored",
 	},
 	{
-		"ignore-change-during-commit", "A message applies although its sender's tenure ended during the commit", agreementDirectory + "receive.go",
+		"ignore-change-during-commit", "A message applies although its sender's owner epoch ended during the commit", agreementDirectory + "receive.go",
 		"resetCount != e.resetCount", "resetCount != e.resetCount && false",
 		"TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit",
 	},
@@ -108,7 +108,7 @@ var answerMutations = []mutation{
 		"TestCoordinatorSkipsVersionWhenParticipantChanges",
 	},
 	{
-		"reuse-tenure", "A log that was created again keeps a tenure that its neighbour has seen", agreementDirectory + "receive.go",
+		"reuse-owner-epoch", "A log that was created again keeps an owner epoch that its neighbour has seen", agreementDirectory + "receive.go",
 		" || !e.neighbour.checkProcess(received.Nonce)", "",
 		"TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours",
 	},

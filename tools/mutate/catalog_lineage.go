@@ -50,13 +50,13 @@ var lineageMutations = []mutation{
 		"TestTileThatJoinsAgainLoadsNoOldCell",
 	},
 	{
-		"restart-versions", "An overlap that is added again numbers its versions from its coordinator's tenure", agreementDirectory + "tile.go",
-		"t.tenure+overlap.TenureOffset", "t.tenure",
+		"restart-versions", "An overlap that is added again numbers its versions from its coordinator's owner epoch", agreementDirectory + "tile.go",
+		"t.ownerEpoch+overlap.OwnerEpochOffset", "t.ownerEpoch",
 		"TestVersionsOfOverlapThatIsAddedAgainDoNotFall",
 	},
 	{
 		"keep-removed-overlap", "A tile keeps its definition of an overlap that has been added again", topologyDirectory + "definition.go",
-		"overlap.Definition + overlap.TenureOffset", "overlap.Definition",
+		"overlap.Definition + overlap.OwnerEpochOffset", "overlap.Definition",
 		"TestOverlapThatIsAddedAgainAgreesWithTileThatMissedItsRemoval",
 	},
 	{
@@ -100,7 +100,7 @@ var lineageMutations = []mutation{
 		"TestLeavingTileRefusesWritesUntilItHasTheNewDefinition",
 	},
 	{
-		"new-fields-in-old-tenure", "A tile uses a new merge rule with its old definition", nodeDirectory + "content.go",
+		"new-fields-in-old-owner-epoch", "A tile uses a new merge rule with its old definition", nodeDirectory + "content.go",
 		"!c.isOutdated() && n.hasDefinition(c.section.ID)", "true",
 		"TestAgreedVersionHasOneValueWhileMergeRuleChanges",
 	},

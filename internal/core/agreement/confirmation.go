@@ -6,7 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// pairingState tells whether this owner has been confirmed since it learned of the neighbour's tenure.
+// pairingState tells whether this owner has been confirmed since it learned of the neighbour's owner epoch.
 type pairingState uint8
 
 const (

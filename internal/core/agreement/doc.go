@@ -19,7 +19,7 @@
 //	B' -> B   ProbeReply
 //	B -> A    Exchange(Echo 7, ConfirmedID 7)    the read is agreed
 //
-// Versions. The coordinator numbers its views (tenure, count) in steps of two. The participant
+// Versions. The coordinator numbers its views (owner epoch, count) in steps of two. The participant
 // gives the first changed view that it takes after receiving version n the number n+1. The
 // coordinator accepts n+1 only if it has issued no later number, and every later number includes it.
 // Agreed versions therefore form a chain, and a read takes one round trip on either side. The
@@ -31,9 +31,9 @@
 // is the exception: it blocks nothing, and its acknowledgement waits for another datagram (state.go). Nor does a
 // round whose reply waits for a confirmation block a push.
 //
-// Changes of owner. A message counts only between the two tenures that it names, and a later tenure of the
+// Changes of owner. A message counts only between the two owner epochs that it names, and a later owner epoch of the
 // neighbour discards every view. A side sends nothing until it has been confirmed after learning of the
-// other's tenure, and no cells until it has heard from it. Two pairs of owners therefore never cross, with
+// other's owner epoch, and no cells until it has heard from it. Two pairs of owners therefore never cross, with
 // an old A talking to a new B while a new A talks to an old B. The pairs form a sequence, and each holds all
 // that an earlier one could agree: each cell of an exchange is in its sender's or its receiver's log.
 package agreement

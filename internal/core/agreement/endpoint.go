@@ -130,7 +130,7 @@ func (e *Endpoint) reset() {
 }
 
 func (e *Endpoint) getEnvelope() wire.Envelope {
-	return wire.Envelope{Receiver: e.side.Opposite(), SenderTenure: e.tile.tenure, ReceiverTenure: e.neighbour.entry.Epoch}
+	return wire.Envelope{Receiver: e.side.Opposite(), SenderEpoch: e.tile.ownerEpoch, ReceiverEpoch: e.neighbour.entry.Epoch}
 }
 
 // noteFailure records that the neighbour has not been of use since a time, and looks for another owner.
@@ -169,7 +169,7 @@ func (e *Endpoint) TakeView() section.View { return e.engine.Store.TakeView(e.ba
 // CountBacklogCells returns the number of cells that the neighbour has not acknowledged.
 func (e *Endpoint) CountBacklogCells() int { return e.backlog.CountCells() }
 
-// IsSynchronized reports that the tile has, in this tenure, received all that the neighbour held at some moment.
+// IsSynchronized reports that the tile has, in this owner epoch, received all that the neighbour held at some moment.
 func (e *Endpoint) IsSynchronized() bool { return e.digests != digestsNeverMatched }
 
 // SetSuspended keeps both sides from agreeing, or lets them again. The endpoint exchanges cells meanwhile.

@@ -99,9 +99,9 @@ func (g *Engine) findEndpoint(from *link.Peer, envelope wire.Envelope) *Endpoint
 	}
 	overlap := g.hostedSides[envelope.Receiver]
 	if overlap != nil {
-		g.Directory.Observe(overlap.NeighbourID, from.ID, envelope.SenderTenure)
-		g.Directory.Correct(from, overlap.NeighbourID, envelope.SenderTenure)
-		g.Directory.Correct(from, overlap.Tile.ID, envelope.ReceiverTenure)
+		g.Directory.Observe(overlap.NeighbourID, from.ID, envelope.SenderEpoch)
+		g.Directory.Correct(from, overlap.NeighbourID, envelope.SenderEpoch)
+		g.Directory.Correct(from, overlap.Tile.ID, envelope.ReceiverEpoch)
 	}
 	if e = g.bySide[envelope.Receiver]; e == nil {
 		g.Sender.Send(from, wire.ClassCommit, (&wire.Mismatch{Envelope: envelope.Reverse(), IsNotOwner: overlap != nil}).Append(nil))

@@ -49,8 +49,8 @@ func runOnBothSides(t *testing.T, test func(t *testing.T, n, other *testNode)) {
 		t.Run(name, func(t *testing.T) {
 			n, other := newTestNode(t, name), newTestNode(t, otherName)
 			n.other, other.other = other, n
-			n.observeTenure(1)
-			other.observeTenure(1)
+			n.observeOwnerEpoch(1)
+			other.observeOwnerEpoch(1)
 			n.exchangeUntilIdle()
 			test(t, n, other)
 		})
@@ -68,7 +68,7 @@ func (n *testNode) Defer(peer *link.Peer, class wire.Class, message []byte, _ ti
 
 func (n *testNode) HandleOwnerChange(entry *directory.Entry)           { n.engine.HandleOwnerChange(entry) }
 func (n *testNode) HandleSuspicion(cell.TileID)                        {}
-func (n *testNode) Tenure() uint64                                     { return 1 }
+func (n *testNode) OwnerEpoch() uint64                                 { return 1 }
 func (n *testNode) Confirm(done func(bool))                            { n.confirmations = append(n.confirmations, done) }
 func (n *testNode) IsConfirmedSince(uint64) bool                       { return true }
 func (n *testNode) IsLeasedAt(time.Duration) bool                      { return true }
@@ -86,8 +86,8 @@ func (n *testNode) Notify(_ *Endpoint, outcome *Outcome, _ *section.View) bool {
 	return true
 }
 
-func (n *testNode) observeTenure(tenure uint64) {
-	n.engine.Directory.Observe(n.other.Tile.ID, n.other.Tile.Local.Self.ID, tenure)
+func (n *testNode) observeOwnerEpoch(ownerEpoch uint64) {
+	n.engine.Directory.Observe(n.other.Tile.ID, n.other.Tile.Local.Self.ID, ownerEpoch)
 }
 
 func (n *testNode) writeKey(name string, delivery Delivery) section.Update {
@@ -211,9 +211,9 @@ func TestSearchFindsACellThatNoBacklogHas(t *testing.T) {
 	})
 }
 
-func TestMessageOfAnEarlierTenureIsIgnored(t *testing.T) {
+func TestMessageOfAnEarlierOwnerEpochIsIgnored(t *testing.T) {
 	runOnBothSides(t, func(_ *testing.T, n, other *testNode) {
-		other.observeTenure(2)
+		other.observeOwnerEpoch(2)
 		n.writeKey("key", DeliveryByOverlap)
 		n.deliverMessages()
 		n.requireEqualCells(false)

@@ -29,7 +29,7 @@ type neighbour struct {
 	entry  *directory.Entry
 	// peer is the node of entry.
 	peer *link.Peer
-	// nonce is that of the process which has sent exchanges in the tenure of entry, or 0.
+	// nonce is that of the process which has sent exchanges in the owner epoch of entry, or 0.
 	nonce     uint64
 	endpoints []*Endpoint
 
@@ -94,7 +94,7 @@ func (n *neighbour) probeEndpoints() {
 	n.setProbeTimer()
 }
 
-// checkProcess reports false for a second process that uses the tenure, and makes it take a higher one. Its log
+// checkProcess reports false for a second process that uses the owner epoch, and makes it take a higher one. Its log
 // was created again after the loss of all replicas, so its message IDs and versions would repeat earlier ones.
 func (n *neighbour) checkProcess(nonce uint64) bool {
 	if n.nonce == 0 {

@@ -74,7 +74,7 @@ func (e *Endpoint) Read(timeout time.Duration, done func(*Outcome)) {
 
 // isWithinNode reports that the owner with which the endpoint exchanges messages is on this node.
 func (e *Endpoint) isWithinNode() bool {
-	return e.opposite != nil && e.neighbour.peer.IsSelf() && e.opposite.tile.tenure == e.neighbour.entry.Epoch
+	return e.opposite != nil && e.neighbour.peer.IsSelf() && e.opposite.tile.ownerEpoch == e.neighbour.entry.Epoch
 }
 
 // isServedBy reports that r may report the reply to message sentID, whose sender was confirmed after message confirmedID.

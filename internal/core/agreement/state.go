@@ -30,7 +30,7 @@ const (
 type digestState uint8
 
 const (
-	// digestsNeverMatched means that the tile has held no view of the neighbour in this tenure.
+	// digestsNeverMatched means that the tile has held no view of the neighbour in this owner epoch.
 	digestsNeverMatched digestState = iota
 	// digestsMatched means that the backlogs have every difference.
 	digestsMatched

@@ -18,9 +18,9 @@ const (
 	lossDuration = 2 * time.Second
 )
 
-// Owner is one tenure of a tile, as its endpoints see it. replication.Owner documents the first four methods.
+// Owner is a tile during one owner epoch, as its endpoints see it. replication.Owner documents the first four methods.
 type Owner interface {
-	Tenure() uint64
+	OwnerEpoch() uint64
 	Confirm(done func(isConfirmed bool))
 	IsConfirmedSince(startTime uint64) bool
 	IsLeasedAt(moment time.Duration) bool
@@ -30,24 +30,24 @@ type Owner interface {
 	// CommitShownCells calls done once all such cells have committed, or have failed to.
 	HasUncommittedCells(*topology.LocalOverlap) bool
 	CommitShownCells(done func(isCommitted bool))
-	// HandleSynchronized reports that the tile holds all that an overlap's neighbour held at some time in this tenure.
+	// HandleSynchronized reports that the tile holds all that an overlap's neighbour held at some time in this owner epoch.
 	HandleSynchronized(*topology.LocalOverlap)
 	// GetTree returns a strip's tree, and HandleTree reports that a neighbour may have changed it.
 	GetTree(*section.Strip) *StripTree
 	HandleTree(*section.Strip)
-	// HandleExhaustion reports that an overlap has used all versions of this tenure.
+	// HandleExhaustion reports that an overlap has used all versions of this owner epoch.
 	HandleExhaustion()
 }
 
-// Tile holds the endpoints of one tenure of a tile.
+// Tile holds the endpoints of one owner epoch of a tile.
 type Tile struct {
 	// Endpoints is parallel to the tile's overlaps.
 	Endpoints []*Endpoint
 
-	engine  *Engine
-	section *section.Tile
-	owner   Owner
-	tenure  uint64
+	engine     *Engine
+	section    *section.Tile
+	owner      Owner
+	ownerEpoch uint64
 	// comparesUntil holds, for each strip, the end of its lossDuration.
 	comparesUntil []time.Duration
 	// isRenewing is set while a confirmation runs for the lease. offering lists the endpoints that wait for it.
@@ -57,7 +57,7 @@ type Tile struct {
 
 // AddTile starts the exchanges of a tile that the node now serves.
 func (g *Engine) AddTile(content *section.Tile, owner Owner) *Tile {
-	t := &Tile{engine: g, section: content, owner: owner, tenure: owner.Tenure()}
+	t := &Tile{engine: g, section: content, owner: owner, ownerEpoch: owner.OwnerEpoch()}
 	t.comparesUntil = make([]time.Duration, len(content.Strips))
 	for _, overlap := range content.Overlaps {
 		t.Endpoints = append(t.Endpoints, t.newEndpoint(overlap))
@@ -69,7 +69,7 @@ func (t *Tile) newEndpoint(overlap *topology.LocalOverlap) *Endpoint {
 	g := t.engine
 	e := &Endpoint{
 		Overlap: overlap, engine: g, tile: t, neighbour: g.getNeighbour(overlap.NeighbourID), side: getSide(overlap),
-		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.tenure+overlap.TenureOffset),
+		backlog: reconcile.NewBacklog(t.section.ListStrips(overlap)), nextID: 1, versions: newVersions(overlap.IsCoordinator, t.ownerEpoch+overlap.OwnerEpochOffset),
 	}
 	e.ticket.Flow = e
 	g.Clock.Init(&e.retryTimer, e.handleTimeout)

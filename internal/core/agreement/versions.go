@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// countBits is the width of a version's count. The coordinator's tenure takes the other bits. At 10,000
-	// versions a second an overlap's count lasts 10 days, and the tile then gets a new tenure.
+	// countBits is the width of a version's count. The coordinator's owner epoch takes the other bits. At 10,000
+	// versions a second an overlap's count lasts 10 days, and the tile then gets a new owner epoch.
 	countBits = 64 - stored.EpochBits
 	// maxCount leaves room for the participant's proposal after the coordinator's last number.
 	maxCount = 1<<countBits - 2
@@ -36,16 +36,16 @@ type versions struct {
 	proposal numberedState
 }
 
-func newVersions(isCoordinator bool, tenure uint64) versions {
+func newVersions(isCoordinator bool, ownerEpoch uint64) versions {
 	if !isCoordinator {
 		return versions{}
 	}
-	if tenure > stored.MaxEpochNumber {
+	if ownerEpoch > stored.MaxEpochNumber {
 		// No version would exceed the earlier ones.
 		return versions{isCoordinator: true, latest: numberedState{version: math.MaxUint64}}
 	}
 	// The first version is that of the empty overlap, whose digest is zero.
-	return versions{isCoordinator: true, latest: numberedState{version: tenure << countBits}}
+	return versions{isCoordinator: true, latest: numberedState{version: ownerEpoch << countBits}}
 }
 
 // forgetNeighbour skips a number, so that no two owners of the participant's tile can propose the same one.

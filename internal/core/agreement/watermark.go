@@ -26,7 +26,7 @@ import (
 //
 // join.go and departure.go describe how a tile joins and leaves a strip.
 
-// StripTree is a tile's part of a strip's spanning tree in one tenure, with the progress of watermarks, joins and departures along it.
+// StripTree is a tile's part of a strip's spanning tree in one owner epoch, with the progress of watermarks, joins and departures along it.
 type StripTree struct {
 	// Target is the highest watermark that any tile is known to want.
 	Target uint64

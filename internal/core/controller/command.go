@@ -232,7 +232,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		next.SetDeparture(departure)
 		return next, "", nil
 	}
-	if detail := cmp.Or(c.describeDeparture(change), c.describeUnknownTenures(change)); detail != "" {
+	if detail := cmp.Or(c.describeDeparture(change), c.describeUnknownOwnerEpochs(change)); detail != "" {
 		return nil, detail, nil
 	}
 	next.ApplyChange(change)

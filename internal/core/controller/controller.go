@@ -62,7 +62,7 @@ type Options struct {
 	DisableBalancing bool
 }
 
-// Controller is one tenure of the cluster state.
+// Controller manages the cluster state during one owner epoch.
 type Controller struct {
 	Options
 	owner *replication.Owner
@@ -85,7 +85,7 @@ type Controller struct {
 	// attemptsBeganAt holds the time of the first plan that saw each present Placement.AttemptRevision.
 	attemptsBeganAt map[uint64]time.Duration
 	searchIndex     int
-	// drainRevisions holds, for each drained machine, the first revision of this tenure that lists it.
+	// drainRevisions holds, for each drained machine, the first revision of this owner epoch that lists it.
 	drainRevisions map[string]uint64
 }
 
@@ -139,7 +139,7 @@ func (c *Controller) Activate(owner *replication.Owner) {
 	c.planTimer.SetAfter(0)
 }
 
-// Deactivate ends the tenure.
+// Deactivate ends the owner epoch.
 func (c *Controller) Deactivate() { c.planTimer.Stop() }
 
 // HandleReport records a report, and answers once the controller is confirmed.
@@ -182,7 +182,7 @@ func (c *Controller) recordReport(node topology.NodeID, nonce uint64, report wir
 	record.Report, record.nonce, record.receivedAt = report, nonce, now
 	for _, tile := range report.Tiles {
 		known := c.tiles[tile.Tile]
-		if known != nil && tile.Tenure < known.Tenure {
+		if known != nil && tile.OwnerEpoch < known.OwnerEpoch {
 			continue
 		}
 		if known != nil && known.owner != node {
@@ -212,7 +212,7 @@ func (c *Controller) canPropose() bool {
 }
 
 func (c *Controller) propose(next *clusterstate.State) {
-	next.Controller, next.ControllerTenure = c.Host.Topology().Self.ID, c.owner.Tenure()
+	next.Controller, next.ControllerEpoch = c.Host.Topology().Self.ID, c.owner.OwnerEpoch()
 	from := c.state.Revision
 	c.proposed, c.rewriteStart = next, c.owner.CommitEnd()
 	if c.isRewrite = c.rewriteStart-c.owner.GetRetention().Start > rewriteGrowthFactor*c.stateBytes; c.isRewrite {
@@ -264,7 +264,7 @@ func (c *Controller) plan() {
 		return
 	}
 	next := c.cancelUnattendedChange(c.planRevision())
-	if next == nil && c.state.ControllerTenure != c.owner.Tenure() {
+	if next == nil && c.state.ControllerEpoch != c.owner.OwnerEpoch() {
 		next = c.state.BeginRevision()
 	}
 	if next != nil {

@@ -59,8 +59,8 @@ func (c *Controller) cancelUnattendedChange(next *clusterstate.State) *clusterst
 	return next
 }
 
-// describeUnknownTenures returns "" once retireVersions has the reports that it can expect.
-func (c *Controller) describeUnknownTenures(change *clusterstate.Change) string {
+// describeUnknownOwnerEpochs returns "" once retireVersions has the reports that it can expect.
+func (c *Controller) describeUnknownOwnerEpochs(change *clusterstate.Change) string {
 	for tile := range change.RemovedOffsets {
 		if c.tiles[tile] == nil && c.Clock.Now-c.startedAt < firstReportDelay {
 			return "waiting for the owners of the removed overlaps to report to the new controller"
@@ -72,14 +72,14 @@ func (c *Controller) describeUnknownTenures(change *clusterstate.Change) string 
 // retireVersions makes the overlaps that are added after next begin above the versions of those that change removes.
 func (c *Controller) retireVersions(next *clusterstate.State, change *clusterstate.Change) error {
 	for tile, offset := range change.RemovedOffsets {
-		var tenure uint64
+		var ownerEpoch uint64
 		if report := c.tiles[tile]; report != nil {
-			tenure = report.Tenure
+			ownerEpoch = report.OwnerEpoch
 		}
-		next.RetireVersions(offset, tenure)
+		next.RetireVersions(offset, ownerEpoch)
 	}
-	if next.Document.TenureOffset > stored.MaxEpochNumber/2 {
-		return fmt.Errorf("%w: removed overlaps have used %d tenures, expected at most %d", ErrImpossible, next.Document.TenureOffset, stored.MaxEpochNumber/2)
+	if next.Document.OwnerEpochOffset > stored.MaxEpochNumber/2 {
+		return fmt.Errorf("%w: removed overlaps have used %d owner epochs, expected at most %d", ErrImpossible, next.Document.OwnerEpochOffset, stored.MaxEpochNumber/2)
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func (f *fleet) buildReports() {
 		f.reports[node.ID] = &wire.Report{CoreCount: 1}
 	}
 	for _, route := range append(slices.Clip(f.local.Routes), *f.local.StateRoute) {
-		tile := wire.TileReport{Tile: route.ID, Tenure: route.Revision, Revision: route.Revision, MinEpoch: route.RemovalRevision, Load: uint64(1e6 * f.loads[route.ID])}
+		tile := wire.TileReport{Tile: route.ID, OwnerEpoch: route.Revision, Revision: route.Revision, MinEpoch: route.RemovalRevision, Load: uint64(1e6 * f.loads[route.ID])}
 		var running []*wire.Report
 		for _, node := range route.Replicas {
 			if tile.Voters = append(tile.Voters, wire.VoterReport{Node: node.ID, IsReady: !f.isSilent(node)}); f.isSilent(node) {

@@ -75,9 +75,9 @@ type Reporter struct {
 	backupUsage activity
 	tileUsage   map[cell.TileID]*activity
 
-	// sent is the latest report, to the controller with sentTenure. firstSequence is that of the process's first.
+	// sent is the latest report, to the controller with controllerEpoch. firstSequence is that of the process's first.
 	sent                            wire.Report
-	sentTenure, firstSequence       uint64
+	controllerEpoch, firstSequence  uint64
 	isAcknowledged, isRequested     bool
 	missCount                       int
 	sentAt, busyUntil, settlesUntil time.Duration
@@ -96,10 +96,10 @@ func (a *average) add(sample float64) {
 	}
 }
 
-// activity is the load of one tenure, or of the node's backups, with its count of requests and messages at the last sample.
+// activity is the load of one owner epoch, or of the node's backups, with its count of requests and messages at the last sample.
 type activity struct {
-	load          average
-	tenure, count uint64
+	load              average
+	ownerEpoch, count uint64
 }
 
 // NewReporter returns a reporter that waits for CheckSoon.
@@ -149,9 +149,9 @@ func (r *Reporter) SetUsage(usage Usage) {
 	tiles, increments := map[cell.TileID]*activity{}, map[*activity]uint64{&r.backupUsage: total}
 	for _, tile := range r.source.ListOwnedTiles() {
 		a := r.tileUsage[tile.Tile]
-		if a == nil || a.tenure != tile.Tenure {
+		if a == nil || a.ownerEpoch != tile.OwnerEpoch {
 			// The first interval holds the cost of the takeover, and is no sample.
-			a = &activity{tenure: tile.Tenure}
+			a = &activity{ownerEpoch: tile.OwnerEpoch}
 		} else {
 			increments[a] = tile.Load - a.count
 		}
@@ -194,7 +194,7 @@ func differsBy(previous, current uint64, fraction float64) bool {
 func hasChanged(previous, current *wire.Report) bool {
 	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
-		return a.Tile == b.Tile && a.Tenure == b.Tenure && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
+		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
 	})
 }
@@ -208,7 +208,7 @@ func (r *Reporter) check() {
 		interval = busyCheckInterval
 	}
 	r.timer.SetAfter(interval)
-	if controller.Epoch != r.sentTenure || r.isRequested {
+	if controller.Epoch != r.controllerEpoch || r.isRequested {
 		r.missCount, r.isAcknowledged, r.isRequested = 0, false, false
 	}
 	if hasLoadChanged(r.sent.Load, report.Load) || len(r.sent.Tiles) != len(report.Tiles) {
@@ -228,7 +228,7 @@ func (r *Reporter) check() {
 		}
 	}
 	report.Sequence = r.sent.Sequence + 1
-	r.sent, r.sentAt, r.sentTenure, r.isAcknowledged = report, now, controller.Epoch, false
+	r.sent, r.sentAt, r.controllerEpoch, r.isAcknowledged = report, now, controller.Epoch, false
 	r.missCount++
 	r.link.Send(r.link.GetPeer(controller.Node.ID), wire.ClassCommit, report.Append(nil, wire.TypeReport))
 }

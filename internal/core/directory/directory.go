@@ -1,6 +1,6 @@
 // Package directory tracks which node owns each tile that this node deals with.
 //
-// An entry is only a hint: every message that depends on it names the tenure for which it was composed.
+// An entry is only a hint: every message that depends on it names the owner epoch for which it was composed.
 // A new owner announces itself to all replicas of its neighbours, so that their backups know it too. A node
 // that gets no answer asks the tile's replicas, which also makes them check the owner.
 //
@@ -22,7 +22,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// Ownership is one tenure of one tile.
+// Ownership is the owner of a tile with its epoch.
 type Ownership struct {
 	Node *topology.Peer
 	// Epoch is the number of the epoch with which Node took the tile, or 0 if Node is only the preferred owner.
@@ -33,7 +33,7 @@ type Ownership struct {
 type Entry struct {
 	Route *topology.Route
 	Ownership
-	// LearnedTime is a unique time of the node's clock from after the tenure had committed.
+	// LearnedTime is a unique time of the node's clock from after the owner epoch had committed.
 	LearnedTime uint64
 	locatedAt   time.Duration
 }
@@ -97,16 +97,16 @@ func (d *Directory) GetOrDetach(tile cell.TileID) *Entry {
 	return &Entry{Route: &topology.Route{ID: tile}, Ownership: Ownership{Node: d.local.Self}}
 }
 
-// Observe records that node has served tile with the given tenure.
-func (d *Directory) Observe(tile cell.TileID, node topology.NodeID, tenure uint64) {
-	if entry := d.Get(tile); entry != nil && tenure > entry.Epoch && d.local.NodesByID[node] != nil {
-		entry.Ownership, entry.LearnedTime = Ownership{d.local.NodesByID[node], tenure}, d.clock.TakeUniqueTime()
+// Observe records that node has served tile with the given owner epoch.
+func (d *Directory) Observe(tile cell.TileID, node topology.NodeID, ownerEpoch uint64) {
+	if entry := d.Get(tile); entry != nil && ownerEpoch > entry.Epoch && d.local.NodesByID[node] != nil {
+		entry.Ownership, entry.LearnedTime = Ownership{d.local.NodesByID[node], ownerEpoch}, d.clock.TakeUniqueTime()
 		d.handler.HandleOwnerChange(entry)
 	}
 }
 
 func (d *Directory) encode(entry *Entry, messageType wire.MessageType) []byte {
-	d.message = (&wire.Owner{Tile: entry.Route.ID, Node: entry.Node.ID, Tenure: entry.Epoch}).Append(d.message[:0], messageType)
+	d.message = (&wire.Owner{Tile: entry.Route.ID, Node: entry.Node.ID, OwnerEpoch: entry.Epoch}).Append(d.message[:0], messageType)
 	return d.message
 }
 
@@ -114,24 +114,24 @@ func (d *Directory) sendOwner(peer *link.Peer, entry *Entry) {
 	d.link.Send(peer, wire.ClassCommit, d.encode(entry, wire.TypeOwner))
 }
 
-// Correct tells peer the owner of a tile, and reports true, if that is later than the tenure which peer assumes.
-func (d *Directory) Correct(peer *link.Peer, tile cell.TileID, assumedTenure uint64) bool {
+// Correct tells peer the owner of a tile, and reports true, if that is later than the owner epoch which peer assumes.
+func (d *Directory) Correct(peer *link.Peer, tile cell.TileID, assumedOwnerEpoch uint64) bool {
 	entry := d.Get(tile)
-	if entry == nil || entry.Epoch <= assumedTenure {
+	if entry == nil || entry.Epoch <= assumedOwnerEpoch {
 		return false
 	}
 	d.sendOwner(peer, entry)
 	return true
 }
 
-// Retire tells peer that the tenure after that of entry is used, so that it leaves its own for a higher one.
+// Retire tells peer that the owner epoch after that of entry is used, so that it leaves its own for a higher one.
 func (d *Directory) Retire(peer *link.Peer, entry *Entry) {
 	d.sendOwner(peer, &Entry{Route: entry.Route, Ownership: Ownership{entry.Node, entry.Epoch + 1}})
 }
 
 // Announce records that this node now serves tile, and tells every replica of its neighbours.
-func (d *Directory) Announce(tile *topology.LocalTile, tenure uint64) {
-	d.Observe(tile.ID, d.local.Self.ID, tenure)
+func (d *Directory) Announce(tile *topology.LocalTile, ownerEpoch uint64) {
+	d.Observe(tile.ID, d.local.Self.ID, ownerEpoch)
 	isTold := map[*topology.Peer]bool{d.local.Self: true}
 	for _, overlap := range tile.Overlaps {
 		for _, node := range d.GetOrDetach(overlap.NeighbourID).Route.Replicas {
@@ -168,10 +168,10 @@ func (d *Directory) HandleMessage(message link.Message) error {
 	if err := owner.Decode(message.Body); err != nil {
 		return err
 	}
-	d.Observe(owner.Tile, owner.Node, owner.Tenure)
+	d.Observe(owner.Tile, owner.Node, owner.OwnerEpoch)
 	// A correction that crosses the receiver's own news is not corrected again, so none circulates.
 	isAnnouncement := message.Type == wire.TypeOwner && owner.Node == message.Peer.ID
-	if (message.Type == wire.TypeLocate || isAnnouncement) && !d.Correct(message.Peer, owner.Tile, owner.Tenure) && !isAnnouncement {
+	if (message.Type == wire.TypeLocate || isAnnouncement) && !d.Correct(message.Peer, owner.Tile, owner.OwnerEpoch) && !isAnnouncement {
 		d.handler.HandleSuspicion(owner.Tile)
 	}
 	return nil

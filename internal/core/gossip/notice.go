@@ -67,7 +67,7 @@ func (b *Broadcaster) spreadNotice(strip *topology.LocalStrip, source uint32) {
 }
 
 func (b *Broadcaster) sendNotice(n *notice) {
-	// After a change of the strip's definition or a move, the tile's next tenure sends its own notice.
+	// After a change of the strip's definition or a move, the tile's next owner epoch sends its own notice.
 	key, entry := getNoticeKey(n.id), b.directory.Get(n.receiver)
 	if n.isAcknowledged || entry == nil || b.strips[key.sender] == nil {
 		delete(b.notices, key)

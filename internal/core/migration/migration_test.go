@@ -124,7 +124,7 @@ func (u *upgrade) hasFormat1(n *sim.Node) (hasEntry bool) {
 }
 
 func (u *upgrade) isMigrated() bool {
-	return !slices.ContainsFunc(u.Topology.Routes, func(route topology.Route) bool { return u.GetNodeByID(route.Node.ID).GetTenure(route.Tile) == 0 }) &&
+	return !slices.ContainsFunc(u.Topology.Routes, func(route topology.Route) bool { return u.GetNodeByID(route.Node.ID).GetOwnerEpoch(route.Tile) == 0 }) &&
 		!slices.ContainsFunc(u.Nodes, u.hasFormat1)
 }
 
@@ -244,7 +244,7 @@ func TestMigrationWaitsForEveryReplica(t *testing.T) {
 		u.GetNode(name).Start()
 	}
 	u.RunFor(10 * time.Second)
-	if _, detail := u.GetNode("n0").StateMachine().State(); u.GetNode("n0").GetTenure("t0") != 0 || !strings.Contains(detail, `"n1"`) || !u.hasFormat1(u.GetNode("n0")) {
+	if _, detail := u.GetNode("n0").StateMachine().State(); u.GetNode("n0").GetOwnerEpoch("t0") != 0 || !strings.Contains(detail, `"n1"`) || !u.hasFormat1(u.GetNode("n0")) {
 		t.Fatalf("n0 reports %q, expected it to wait for n1 and keep its data", detail)
 	}
 	u.finishAndCheck("after n1 has started")

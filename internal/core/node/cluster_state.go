@@ -132,7 +132,7 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local) 
 	if n.reporter.HandleState(state); n.controller != nil {
 		n.controller.NotifyOwners(previous.Revision)
 	}
-	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerTenure)
+	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerEpoch)
 }
 
 // setTopology completes local with the definitions that the node has, and with those of defined that are current.

@@ -104,7 +104,7 @@ type Config struct {
 	// LargeCellCount is the size from which a new owner records a tile's changes for resumed watches, and from which the
 	// snapshots of an overlap are paced. A smaller value saves snapshots, and slows the loading of small tiles.
 	LargeCellCount int
-	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous tenure still
+	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous owner epoch still
 	// serves. A smaller value shortens the outage, and makes the change take longer.
 	MinPreloadBytes uint64
 	// MinRewriteBytes is the length of a tile's log below which its owner writes no log rewrite. A larger value

@@ -35,7 +35,7 @@ func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	}
 }
 
-// isOutdated reports that the tile needs a new tenure, because the node has compiled another definition.
+// isOutdated reports that the tile needs a new owner epoch, because the node has compiled another definition.
 func (c *tileContent) isOutdated() bool {
 	return c.section.LocalTile != c.node.local.TilesByID[c.section.ID]
 }

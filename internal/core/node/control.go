@@ -19,7 +19,7 @@ type ControlRequest struct {
 	Done    func(controller.Progress, error)
 }
 
-// ownedState is one tenure of the cluster state at this node. It implements replication.StateMachine.
+// ownedState is the cluster state during one owner epoch at this node. It implements replication.StateMachine.
 type ownedState struct {
 	*controller.Controller
 	node  *Node
@@ -47,8 +47,8 @@ func (s *ownedState) Activate(owner *replication.Owner) {
 	n := s.node
 	s.owner, n.controller = owner, s
 	s.Controller.Activate(owner)
-	if n.claimTenure(topology.StateTile, owner.Tenure()) {
-		n.directory.Observe(topology.StateTile, n.local.Self.ID, owner.Tenure())
+	if n.claimOwnerEpoch(topology.StateTile, owner.OwnerEpoch()) {
+		n.directory.Observe(topology.StateTile, n.local.Self.ID, owner.OwnerEpoch())
 	}
 }
 

@@ -83,7 +83,7 @@ func (n *eventHandler) OfferState(state *clusterstate.State) { (*Node)(n).offerS
 func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 	tile := entry.Route.ID
 	if n.local.IsPlaced(tile) {
-		n.host.GetLog(tile).HandleTenure(entry.Epoch)
+		n.host.GetLog(tile).HandleOwnerEpoch(entry.Epoch)
 	}
 	if tile == topology.StateTile {
 		n.reporter.CheckSoon()
@@ -116,8 +116,8 @@ func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
 	n.directory.Locate(n.directory.Get(tile), wire.ClassCommit, 0)
 }
 
-func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64) {
-	n.directory.Observe(tile, node, tenure)
+func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, ownerEpoch uint64) {
+	n.directory.Observe(tile, node, ownerEpoch)
 }
 
 func (n *eventHandler) ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64)) {

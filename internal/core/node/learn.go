@@ -119,7 +119,7 @@ func (t *ownedTile) suspectLoss(updates []section.Update) {
 // relay implements gossip.Relay.
 type relay Node
 
-// getTile returns the tenure to which strip belongs, or nil if that has ended.
+// getTile returns the owner epoch to which strip belongs, or nil if that has ended.
 func (n *relay) getTile(strip *section.Strip) *ownedTile {
 	if t := n.tiles[strip.Tile.ID]; t != nil && t.section == strip.Section {
 		return t

@@ -5,7 +5,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
 
-// logWriter compresses the records of one tenure.
+// logWriter compresses the records of one owner epoch.
 type logWriter struct {
 	// compressedEnd was the end of the log after the last record that compressor has seen.
 	compressedEnd uint64

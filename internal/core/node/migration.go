@@ -15,7 +15,7 @@ import (
 // GetSeed implements replication.Application.
 func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReason string) {
 	if id == topology.StateTile {
-		return replication.Seed{Records: codec.AppendBytes(nil, n.state.AppendDelta(nil, 0)), MinNumber: n.state.ControllerTenure + 1}, ""
+		return replication.Seed{Records: codec.AppendBytes(nil, n.state.AppendDelta(nil, 0)), MinNumber: n.state.ControllerEpoch + 1}, ""
 	}
 	if route := n.local.RoutesByID[id]; route.IsNew || route.CreatedRevision != 0 {
 		return seed, ""

@@ -48,14 +48,14 @@ func (n *Node) reportOwner(tile cell.TileID) {
 	}
 }
 
-// claimTenure reports whether a tenure that begins is above all that the node knows of. If not, it ends it.
-func (n *Node) claimTenure(tile cell.TileID, tenure uint64) bool {
+// claimOwnerEpoch reports whether an owner epoch that begins is above all that the node knows of. If not, it ends it.
+func (n *Node) claimOwnerEpoch(tile cell.TileID, ownerEpoch uint64) bool {
 	known := n.directory.Get(tile).Epoch
-	if known >= tenure {
+	if known >= ownerEpoch {
 		n.host.GetLog(tile).Outrank(known)
 	}
 	n.reporter.CheckSoon()
-	return known < tenure
+	return known < ownerEpoch
 }
 
 // SuspectOwner asks a tile's replicas to check its owner, and to name a later one.

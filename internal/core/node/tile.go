@@ -10,7 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// ownedTile is one tenure of a tile at this node. It implements replication.StateMachine and agreement.Owner.
+// ownedTile is a tile during one owner epoch at this node. It implements replication.StateMachine and agreement.Owner.
 type ownedTile struct {
 	tileContent
 	// Owner and endpoints are nil until Activate.
@@ -58,10 +58,10 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.purger.Start(purgeOwner{t}, &n.clock, n.config.PurgeDelay)
 	n.clock.Init(&t.departure.timer, t.advanceDeparture)
 	t.followDeparture()
-	if !n.claimTenure(tile.ID, owner.Tenure()) {
+	if !n.claimOwnerEpoch(tile.ID, owner.OwnerEpoch()) {
 		return
 	}
-	if n.directory.Announce(tile, owner.Tenure()); t.isOutdated() {
+	if n.directory.Announce(tile, owner.OwnerEpoch()); t.isOutdated() {
 		owner.Reload()
 	}
 }

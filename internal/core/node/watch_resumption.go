@@ -11,7 +11,7 @@ import (
 // answering probes, so most get only their changes, and the other snapshots are paced (journal/resumed-watches.md).
 
 const (
-	// resumptionDuration is how long after the start of a tenure a watch can resume with its changes.
+	// resumptionDuration is how long after the start of an owner epoch a watch can resume with its changes.
 	resumptionDuration = 10 * time.Second
 	// snapshotCellInterval paces large snapshots to a million cells a second. snapshotBurst is what may leave at once.
 	snapshotCellInterval = time.Microsecond

@@ -27,11 +27,11 @@ const (
 	ticksPerDelay = 20
 	// maxEntryCount is the number of superseded entries in a register above which a write replaces them with a floor.
 	maxEntryCount = 3
-	// maxCellSerial leaves a tile time to get a new tenure, which numbers its cells anew.
+	// maxCellSerial leaves a tile time to get a new owner epoch, which numbers its cells anew.
 	maxCellSerial = 1 << 31
 )
 
-// Owner is one tenure of a tile, as its Purger sees it. replication.Owner documents the first three methods.
+// Owner is a tile during one owner epoch, as its Purger sees it. replication.Owner documents the first three methods.
 type Owner interface {
 	CheckWritable() error
 	GetCheckedWallClock(maxAge time.Duration) uint64

@@ -29,7 +29,7 @@ func (e *election) beginAdoption(members []stored.Member) {
 	if o := l.owner; o != nil {
 		assert(source.Process == l.host.self, "an owner that has seen no later epoch has the greatest log")
 		l.endElection()
-		o.startEpoch(e.makeHeader(o.tenure, l.log.end))
+		o.startEpoch(e.makeHeader(o.ownerEpoch, l.log.end))
 		return
 	}
 	e.phase, e.attemptCount, e.plan = phaseFetch, 0, l.planSplice(&parent, source.Log.Retention)
@@ -63,10 +63,10 @@ func (e *election) addPart(reply *wire.Fetch) {
 	e.plan.data = append(e.plan.data, reply.Data[:min(uint64(len(reply.Data)), e.source.Log.End-reply.Offset)]...)
 }
 
-func (e *election) makeHeader(tenure, length uint64) stored.Header {
+func (e *election) makeHeader(ownerEpoch, length uint64) stored.Header {
 	l := e.log
 	return stored.Header{
-		Epoch: stored.Epoch{Number: e.number}, Tenure: tenure, BaseLength: length, Members: e.members,
+		Epoch: stored.Epoch{Number: e.number}, OwnerEpoch: ownerEpoch, BaseLength: length, Members: e.members,
 		Revision:  max(e.parent.Revision, l.route.Revision),
 		Ancestors: listAncestors(&e.parent, min(length, e.source.Log.End)),
 	}

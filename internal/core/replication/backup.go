@@ -63,7 +63,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	}
 	if request.IsCommitted && header.Epoch == epoch && l.committedEpoch != epoch {
 		l.noteCommitted(header)
-		h.Application.ObserveOwner(l.tile, from.node.ID, header.Tenure)
+		h.Application.ObserveOwner(l.tile, from.node.ID, header.OwnerEpoch)
 	}
 	ack.CanOwn, ack.IsChanging = l.canOwn(), ack.IsInstalled && l.header.IsChanging()
 	if request.Preloads && ack.CanOwn && ack.IsInstalled {

@@ -85,7 +85,7 @@ func (o *Owner) beginHandoverIfDue() bool {
 }
 
 // getReturnTime returns when the preferred node may get the tile. A node that the controller has chosen since the
-// tenure began has not just lost the tile, so it waits only if it has failed.
+// owner epoch began has not just lost the tile, so it waits only if it has failed.
 func (o *Owner) getReturnTime(b *backup) time.Duration {
 	switch {
 	case o.log.route.SkipsReturnDelay:
@@ -113,7 +113,7 @@ func (o *Owner) beginHandover(successor *backup) {
 	o.continueHandover()
 }
 
-// Reload gives the tile a new tenure at this node, because its definition has changed.
+// Reload gives the tile a new owner epoch at this node, because its definition has changed.
 func (o *Owner) Reload() {
 	o.needsReload = true
 	o.reviewSoon()

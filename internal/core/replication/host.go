@@ -58,7 +58,7 @@ type Application interface {
 	// waitReason, which says what it waits for, is empty.
 	GetSeed(cell.TileID) (seed Seed, waitReason string)
 	// ObserveOwner reports another node that serves a tile.
-	ObserveOwner(tile cell.TileID, node topology.NodeID, tenure uint64)
+	ObserveOwner(tile cell.TileID, node topology.NodeID, ownerEpoch uint64)
 	// ReportSuspicion makes the other replicas of a tile check its owner.
 	ReportSuspicion(cell.TileID)
 	// ReadMinEpoch passes done the minimum epoch of a tile, if this node is the controller and can confirm that after the call.

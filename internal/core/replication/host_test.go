@@ -10,14 +10,14 @@ import (
 func TestSuspicionStartsFailoverAndTileReturns(t *testing.T) {
 	c := newTestCluster(t)
 	c.check(c.a.write("first"))
-	tenure := c.a.owner.Tenure()
+	ownerEpoch := c.a.owner.OwnerEpoch()
 	c.a.crash()
 	c.runFor(20 * time.Millisecond)
 	c.b.getLog().Suspect()
 	c.c.getLog().Suspect()
 	owner, duration := c.waitForOwner(c.b, c.c)
-	if duration < failureTimeout || duration > failureTimeout+30*time.Millisecond || owner.owner.Tenure() <= tenure || owner.host.FailoverCount != 1 {
-		t.Errorf("failover %d took %v to tenure %d; expected one, just after %v, above tenure %d", owner.host.FailoverCount, duration, owner.owner.Tenure(), failureTimeout, tenure)
+	if duration < failureTimeout || duration > failureTimeout+30*time.Millisecond || owner.owner.OwnerEpoch() <= ownerEpoch || owner.host.FailoverCount != 1 {
+		t.Errorf("failover %d took %v to owner epoch %d; expected one, just after %v, above owner epoch %d", owner.host.FailoverCount, duration, owner.owner.OwnerEpoch(), failureTimeout, ownerEpoch)
 	}
 	c.check(owner.write("second"))
 	c.a.start(false)
@@ -30,13 +30,13 @@ func TestSuspicionStartsFailoverAndTileReturns(t *testing.T) {
 
 func TestWrongSuspicionDeposesNobody(t *testing.T) {
 	c := newTestCluster(t)
-	tenure := c.a.owner.Tenure()
+	ownerEpoch := c.a.owner.OwnerEpoch()
 	c.b.isCut = true
 	c.runFor(time.Second)
 	c.b.isCut = false
 	c.waitUntil("redundancy returns", c.isRedundant)
-	if c.a.owner == nil || c.a.owner.Tenure() != tenure || c.c.getLog().fence.Number != tenure {
-		t.Errorf("fence is %d after one backup was cut off, expected the unchanged tenure %d", c.c.getLog().fence.Number, tenure)
+	if c.a.owner == nil || c.a.owner.OwnerEpoch() != ownerEpoch || c.c.getLog().fence.Number != ownerEpoch {
+		t.Errorf("fence is %d after one backup was cut off, expected the unchanged owner epoch %d", c.c.getLog().fence.Number, ownerEpoch)
 	}
 }
 
@@ -124,8 +124,8 @@ func TestLeavingOwnerHandsOverAndIsExcluded(t *testing.T) {
 	if header := &owner.getLog().header; len(header.Members) != 2 || duration > failureTimeout/3 {
 		t.Errorf("leaving took %v and left %d members, expected no wait for a timeout and 2", duration, len(header.Members))
 	}
-	if epoch := owner.getLog().header.Epoch.Number; epoch != owner.owner.Tenure() {
-		t.Errorf("the exclusion has epoch %d, expected the successor's first, %d", epoch, owner.owner.Tenure())
+	if epoch := owner.getLog().header.Epoch.Number; epoch != owner.owner.OwnerEpoch() {
+		t.Errorf("the exclusion has epoch %d, expected the successor's first, %d", epoch, owner.owner.OwnerEpoch())
 	}
 }
 

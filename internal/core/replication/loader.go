@@ -68,7 +68,7 @@ type preload struct {
 	isComplete, hasFailed bool
 }
 
-// Preload begins or prolongs the loading of a state machine for definition. It reports whether a tenure could begin
+// Preload begins or prolongs the loading of a state machine for definition. It reports whether an owner epoch could begin
 // without a long load.
 func (l *Log) Preload(definition *topology.LocalTile, newMachine func() StateMachine) bool {
 	return !l.needsPreload() || l.runPreload(definition, newMachine, preloadRetention).isComplete

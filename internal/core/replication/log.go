@@ -47,7 +47,7 @@ type Log struct {
 
 	// staged is a log that will replace the replica once it is complete (invariant 1).
 	staged *stagedLog
-	// preload is nil unless the node is about to get a tenure by a planned change.
+	// preload is nil unless the node is about to get an owner epoch by a planned change.
 	preload *preload
 	// fetchReply is the latest reply to a candidate's fetch.
 	fetchReply fetchReply
@@ -177,7 +177,7 @@ func (l *Log) follow(leader sender) {
 	}
 }
 
-// mustCheckLeader reports that the replica would not hear of the end of its leader's tenure: no later owner sends
+// mustCheckLeader reports that the replica would not hear of the end of its leader's owner epoch: no later owner sends
 // appends to a replica that is not placed, and a leader that is not placed stops campaigning once it is released.
 func (l *Log) mustCheckLeader() bool {
 	return !l.isPlaced || !slices.Contains(l.route.Replicas, l.leader.node)
@@ -230,18 +230,18 @@ func (h *Host) SuspectOwner(tile cell.TileID) {
 	}
 }
 
-// Outrank ends the ownership, and keeps later epochs above number. A neighbour knows of that tenure, so
+// Outrank ends the ownership, and keeps later epochs above number. A neighbour knows of that owner epoch, so
 // either this node is deposed, or the log was created again after the loss of all its replicas.
 func (l *Log) Outrank(number uint64) {
-	if l.minNumber = max(l.minNumber, number+1); l.owner != nil && l.owner.tenure <= number {
+	if l.minNumber = max(l.minNumber, number+1); l.owner != nil && l.owner.ownerEpoch <= number {
 		l.stepDown()
 	}
 }
 
-// HandleTenure reacts to the news of a committed tenure, which may be this node's own.
-func (l *Log) HandleTenure(tenure uint64) {
-	if l.owner == nil || l.owner.tenure != tenure {
-		l.Outrank(tenure)
+// HandleOwnerEpoch reacts to the news of a committed owner epoch, which may be this node's own.
+func (l *Log) HandleOwnerEpoch(ownerEpoch uint64) {
+	if l.owner == nil || l.owner.ownerEpoch != ownerEpoch {
+		l.Outrank(ownerEpoch)
 	}
 }
 

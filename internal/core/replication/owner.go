@@ -56,15 +56,15 @@ const (
 	epochCommitted
 )
 
-// Owner writes the log of one tile for one tenure.
+// Owner writes the log of one tile for one owner epoch.
 type Owner struct {
-	log     *Log
-	host    *Host
-	machine StateMachine
-	tenure  uint64
-	phase   ownerPhase
-	epoch   epochState
-	// takeoverCount, unless nil, is the counter of Counters that this tenure raises once it serves.
+	log        *Log
+	host       *Host
+	machine    StateMachine
+	ownerEpoch uint64
+	phase      ownerPhase
+	epoch      epochState
+	// takeoverCount, unless nil, is the counter of Counters that this owner epoch raises once it serves.
 	takeoverCount *uint64
 	servingSince  time.Duration
 	// firstPreferred was the preferred node at servingSince.
@@ -97,7 +97,7 @@ type Owner struct {
 
 func (l *Log) becomeOwner(e *election) {
 	h := l.host
-	o := &Owner{log: l, host: h, machine: e.machine, tenure: e.number}
+	o := &Owner{log: l, host: h, machine: e.machine, ownerEpoch: e.number}
 	h.Clock.Init(&o.commitTimer, o.checkCommitTimeout)
 	// Until the abort is durable a restart revives the records, so they have no commit timeout yet.
 	h.Clock.Init(&o.abortTimer, func() { o.failAborted(ErrDiskStalled) })
@@ -111,7 +111,7 @@ func (l *Log) becomeOwner(e *election) {
 	case e.parent.Epoch.Number != 0 && l.route.Node != h.Topology.Self || l.hasHadOwner:
 		o.takeoverCount = &h.FailoverCount
 	}
-	header := e.makeHeader(o.tenure, e.plan.getEnd())
+	header := e.makeHeader(o.ownerEpoch, e.plan.getEnd())
 	l.owner, o.commitEnd, o.durableEnd = o, header.BaseLength, header.BaseLength
 	o.installEpoch(header, e.plan)
 	for _, b := range o.backups {
@@ -147,14 +147,14 @@ func (o *Owner) installEpoch(header stored.Header, plan splice) {
 	})
 }
 
-// Tenure returns the number of the epoch with which this node took the tile. It rises with each new owner.
-func (o *Owner) Tenure() uint64 { return o.tenure }
+// OwnerEpoch returns the number of the epoch with which this node took the tile. It rises with each new owner.
+func (o *Owner) OwnerEpoch() uint64 { return o.ownerEpoch }
 
 // CommitEnd returns the end of the committed records.
 func (o *Owner) CommitEnd() uint64 { return o.commitEnd }
 
-// Resign ends the tenure, so that the tile gets a new one.
-func (o *Owner) Resign() { o.log.Outrank(o.tenure) }
+// Resign ends the owner epoch, so that the tile gets a new one.
+func (o *Owner) Resign() { o.log.Outrank(o.ownerEpoch) }
 
 // CheckWritable returns nil if Append may be called, or the reason for a refusal.
 func (o *Owner) CheckWritable() error {
@@ -306,7 +306,7 @@ func (o *Owner) beginServing() {
 	if o.takeoverCount != nil {
 		*o.takeoverCount++
 	}
-	o.host.Logger.Info("owns a tile", "tile", l.getName(), "epoch", o.tenure, "is_failover", o.takeoverCount == &o.host.FailoverCount)
+	o.host.Logger.Info("owns a tile", "tile", l.getName(), "epoch", o.ownerEpoch, "is_failover", o.takeoverCount == &o.host.FailoverCount)
 	for _, b := range o.backups {
 		b.markDue()
 	}
@@ -328,7 +328,7 @@ func (o *Owner) stop(cause error) {
 		b.remove()
 	}
 	if wasActive {
-		o.host.Logger.Info("no longer owns a tile", "tile", o.log.getName(), "epoch", o.tenure)
+		o.host.Logger.Info("no longer owns a tile", "tile", o.log.getName(), "epoch", o.ownerEpoch)
 		o.machine.Deactivate()
 	}
 	finishAll(&o.aborted, cause)

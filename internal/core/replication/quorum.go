@@ -118,7 +118,7 @@ func (b *ballot) listWiped(header *stored.Header) (wiped []topology.NodeID) {
 }
 
 // hasMemberWithLeader reports that a member other than the candidate still follows a leader. A former member does
-// not count, since no owner tells it when a tenure ends.
+// not count, since no owner tells it when an owner epoch ends.
 func (b *ballot) hasMemberWithLeader() bool {
 	_, header := b.findGreatest()
 	return slices.ContainsFunc(b.votes[1:], func(v vote) bool {

@@ -171,7 +171,7 @@ func (l *Log) DescribeWait() string {
 // Describe returns the owner's report to the controller, without its load.
 func (o *Owner) Describe() wire.TileReport {
 	l, now := o.log, o.host.Clock.Now
-	report := wire.TileReport{Tile: l.tile, Tenure: o.tenure, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, MinEpoch: o.proposeMinEpoch()}
+	report := wire.TileReport{Tile: l.tile, OwnerEpoch: o.ownerEpoch, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, MinEpoch: o.proposeMinEpoch()}
 	isStable := o.epoch == epochCommitted && !o.isFenced()
 	for _, member := range l.header.Members {
 		b := o.findBackup(member.Node)

@@ -70,11 +70,12 @@ type Member struct {
 
 // Header describes the epoch of a log.
 //
-//	| Epoch | Tenure: v | Revision: v | BaseLength: v | count: v | Members | count: v | Ancestors |
+//	| Epoch | OwnerEpoch: v | Revision: v | BaseLength: v | count: v | Members | count: v | Ancestors |
 type Header struct {
 	Epoch Epoch
-	// Tenure is the number of the epoch with which the owner took the tile. A change of voters keeps it.
-	Tenure uint64
+	// OwnerEpoch is the number of the epoch with which the owner took the tile. A change of voters keeps it.
+	// It is the epoch of the client API.
+	OwnerEpoch uint64
 	// Revision is the highest topology.Route.Revision with which any owner has started an epoch.
 	Revision uint64
 	// BaseLength is the length with which the epoch began.
@@ -205,7 +206,7 @@ func ReadRetention(d *codec.Decoder) Retention {
 
 // AppendHeader appends the encoding of h.
 func AppendHeader(buffer []byte, h *Header) []byte {
-	buffer = codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.Tenure, h.Revision)
+	buffer = codec.AppendVarints(AppendEpoch(buffer, h.Epoch), h.OwnerEpoch, h.Revision)
 	buffer = codec.AppendVarints(buffer, h.BaseLength, uint64(len(h.Members)))
 	for _, member := range h.Members {
 		buffer = codec.AppendFlags(member.append(buffer), member.IsVoter, member.WasVoter, false, member.IsHolder, member.DiskID != 0)
@@ -222,7 +223,7 @@ func AppendHeader(buffer []byte, h *Header) []byte {
 
 // ReadHeader reads what AppendHeader wrote.
 func ReadHeader(d *codec.Decoder) Header {
-	header := Header{Epoch: ReadEpoch(d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), BaseLength: d.ReadVarint()}
+	header := Header{Epoch: ReadEpoch(d), OwnerEpoch: d.ReadVarint(), Revision: d.ReadVarint(), BaseLength: d.ReadVarint()}
 	for range d.ReadCount(17) {
 		member := Member{Process: readProcess(d)}
 		var hasDiskID bool

@@ -47,12 +47,12 @@ type Report struct {
 
 // TileReport describes a tile as its owner sees it.
 //
-//	| Tile: 8 | Tenure: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v |
+//	| Tile: 8 | OwnerEpoch: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v |
 //	| MinEpoch: v | DepartureRevision: v | count: v | (Voter: 8, IsReady: 1) ... |
 type TileReport struct {
 	Tile cell.TileID
 	// Revision is that of the placement which the owner follows. Load is the tile's part of Report.Load.
-	Tenure, Revision, Load uint64
+	OwnerEpoch, Revision, Load uint64
 	// Silent, unless 0, is the placed replica that has not answered for longest.
 	Silent    topology.NodeID
 	SilentFor time.Duration
@@ -76,7 +76,7 @@ type VoterReport struct {
 func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Sequence, m.Load, m.CoreCount, m.Speed, m.BusyShare, m.StateMinEpoch, uint64(m.Health), uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
-		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.Tenure, tile.Revision, tile.Load), tile.Silent)
+		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.OwnerEpoch, tile.Revision, tile.Load), tile.Silent)
 		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.MinEpoch, tile.DepartureRevision, uint64(len(tile.Voters)))
 		for _, voter := range tile.Voters {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
@@ -91,7 +91,7 @@ func (m *Report) Decode(body []byte) error {
 	*m = Report{Sequence: d.ReadVarint(), Load: d.ReadVarint(), CoreCount: d.ReadVarint(), Speed: d.ReadVarint(), BusyShare: d.ReadVarint(), StateMinEpoch: d.ReadVarint()}
 	m.Health = Health(d.ReadVarint() % uint64(HealthCount))
 	for range d.ReadCount(21) {
-		tile := TileReport{Tile: readTile(&d), Tenure: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
+		tile := TileReport{Tile: readTile(&d), OwnerEpoch: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
 		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond
 		tile.LogBytes, tile.MinEpoch, tile.DepartureRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 		for range d.ReadCount(9) {

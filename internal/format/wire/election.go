@@ -168,16 +168,16 @@ func (m *Fetch) Decode(body []byte) error {
 // Owner names the owner of a tile as the sender knows it. As a TypeLocate it also asks a replica to check
 // that owner, and to reply with a TypeOwner if it knows a later one.
 //
-//	| type: 1 | Tile: 8 | Node: 8 | Tenure: v |
+//	| type: 1 | Tile: 8 | Node: 8 | OwnerEpoch: v |
 type Owner struct {
-	Tile   cell.TileID
-	Node   topology.NodeID
-	Tenure uint64
+	Tile       cell.TileID
+	Node       topology.NodeID
+	OwnerEpoch uint64
 }
 
 // Append appends the encoding of m as a TypeOwner or a TypeLocate.
 func (m *Owner) Append(buffer []byte, messageType MessageType) []byte {
-	return codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Node), m.Tenure)
+	return codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Node), m.OwnerEpoch)
 }
 
 // Decode reads a message without its type byte.

@@ -24,26 +24,26 @@ func (s Side) Opposite() Side { return Side{s.Overlap, !s.IsCoordinator} }
 
 // Envelope binds a message to the two owners for which it was composed.
 //
-//	| Receiver | SenderTenure: v | ReceiverTenure: v |
+//	| Receiver | SenderEpoch: v | ReceiverEpoch: v |
 type Envelope struct {
-	Receiver                     Side
-	SenderTenure, ReceiverTenure uint64
+	Receiver                   Side
+	SenderEpoch, ReceiverEpoch uint64
 }
 
 // Reverse returns the envelope of a reply.
 func (e Envelope) Reverse() Envelope {
-	return Envelope{e.Receiver.Opposite(), e.ReceiverTenure, e.SenderTenure}
+	return Envelope{e.Receiver.Opposite(), e.ReceiverEpoch, e.SenderEpoch}
 }
 
 func (e Envelope) append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(codec.AppendFixed(buffer, e.Receiver.Overlap), e.Receiver.IsCoordinator)
-	return codec.AppendVarints(buffer, e.SenderTenure, e.ReceiverTenure)
+	return codec.AppendVarints(buffer, e.SenderEpoch, e.ReceiverEpoch)
 }
 
 func readEnvelope(d *codec.Decoder) (envelope Envelope) {
 	envelope.Receiver.Overlap = d.ReadFixed()
 	d.ReadFlags(&envelope.Receiver.IsCoordinator)
-	envelope.SenderTenure, envelope.ReceiverTenure = d.ReadVarint(), d.ReadVarint()
+	envelope.SenderEpoch, envelope.ReceiverEpoch = d.ReadVarint(), d.ReadVarint()
 	return envelope
 }
 

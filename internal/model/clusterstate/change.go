@@ -8,8 +8,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// tenureMargin exceeds the number of tenures that a tile can have had since its last report to the controller.
-const tenureMargin = 1 << 12
+// ownerEpochMargin exceeds the number of owner epochs that a tile can have had since its last report to the controller.
+const ownerEpochMargin = 1 << 12
 
 // Permissions lists the losses that the operator accepts.
 type Permissions struct {
@@ -31,7 +31,7 @@ type Change struct {
 	// Departure must be complete before the change is applied, unless AbandonsWrites is set.
 	Departure      topology.Departure
 	AbandonsWrites bool
-	// RemovedOffsets holds, for each coordinator of overlaps that the change removes, the highest of their tenure offsets.
+	// RemovedOffsets holds, for each coordinator of overlaps that the change removes, the highest of their owner epoch offsets.
 	RemovedOffsets map[cell.TileID]uint64
 	addsFields     bool
 }
@@ -70,7 +70,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if err != nil {
 		return nil, nil, err
 	}
-	succession := topology.Succession{Revision: current.Revision + 1, TenureOffset: current.TenureOffset, AbandonsWrites: permissions.AbandonsWrites}
+	succession := topology.Succession{Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset, AbandonsWrites: permissions.AbandonsWrites}
 	next, departure, err := previous.DeriveSuccessor(next, succession)
 	if err != nil {
 		return nil, nil, err
@@ -90,7 +90,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if err != nil {
 		return nil, nil, err
 	}
-	change.BaseRevision, change.Document.FieldsRevision, change.Document.TenureOffset = current.Revision, current.FieldsRevision, current.TenureOffset
+	change.BaseRevision, change.Document.FieldsRevision, change.Document.OwnerEpochOffset = current.Revision, current.FieldsRevision, current.OwnerEpochOffset
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets = findRemovedOffsets(previous, next)
 	change.Document.Reversals = hashReversals(previous, next)
@@ -104,16 +104,16 @@ func findRemovedOffsets(previous, next *topology.Topology) map[cell.TileID]uint6
 	}
 	for _, overlap := range previous.File.Overlaps {
 		if coordinator := previous.RoutesByTile[overlap.Tiles[0]].ID; !remains[overlap.Name] {
-			offsets[coordinator] = max(offsets[coordinator], previous.Lineage.TenureOffsets[topology.NewOverlapID(overlap.Name)])
+			offsets[coordinator] = max(offsets[coordinator], previous.Lineage.OwnerEpochOffsets[topology.NewOverlapID(overlap.Name)])
 		}
 	}
 	return offsets
 }
 
 // RetireVersions follows ApplyChange. It puts the versions of later overlaps above those of a removed one, whose
-// coordinator last reported tenure.
-func (s *State) RetireVersions(tenureOffset, tenure uint64) {
-	s.Document.TenureOffset = max(s.Document.TenureOffset, tenureOffset+tenure+tenureMargin)
+// coordinator last reported owner epoch.
+func (s *State) RetireVersions(ownerEpochOffset, ownerEpoch uint64) {
+	s.Document.OwnerEpochOffset = max(s.Document.OwnerEpochOffset, ownerEpochOffset+ownerEpoch+ownerEpochMargin)
 }
 
 // ApplyChange makes a revision from BeginRevision hold change. The tiles that remain keep their placement, which

@@ -16,7 +16,7 @@ import (
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
 //	| RemovedTiles, unless empty |
 //
-//	Header:    | Origin: 8 | Controller: 8 | ControllerTenure: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
+//	Header:    | Origin: 8 | Controller: 8 | ControllerEpoch: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
 //	           | QuorumMinEpoch*: v | Departure* |
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
@@ -126,7 +126,7 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 
 func appendHeader(buffer []byte, s *State) []byte {
 	buffer = codec.AppendFixed(codec.AppendFixed(buffer, s.Origin), s.Controller)
-	buffer = codec.AppendVarints(buffer, s.ControllerTenure, uint64(len(s.Drained)))
+	buffer = codec.AppendVarints(buffer, s.ControllerEpoch, uint64(len(s.Drained)))
 	for _, machine := range s.Drained {
 		buffer = codec.AppendBytes(buffer, machine)
 	}
@@ -137,7 +137,7 @@ func appendHeader(buffer []byte, s *State) []byte {
 }
 
 func readHeader(d *deltaDecoder, s *State) {
-	s.Origin, s.Controller, s.ControllerTenure = d.ReadFixed(), topology.NodeID(d.ReadFixed()), d.ReadVarint()
+	s.Origin, s.Controller, s.ControllerEpoch = d.ReadFixed(), topology.NodeID(d.ReadFixed()), d.ReadVarint()
 	for range d.ReadCount(1) {
 		s.Drained = append(s.Drained, string(d.ReadBytes()))
 	}

@@ -10,15 +10,15 @@ import (
 
 // appendDocument appends the document of a delta:
 //
-//	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v | TenureOffset: v |
+//	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v | OwnerEpochOffset: v |
 //	| Outline: bytes | Overlaps: bytes | Lineage: bytes | count: v | Reversals: 8 ... |
 //
-// Stored format 2 has 1 in place of TenureOffset if a generation had deleted data, and otherwise 0. In place of Lineage
+// Stored format 2 has 1 in place of OwnerEpochOffset if a generation had deleted data, and otherwise 0. In place of Lineage
 // and Reversals it lists the joins of tiles to strips:
 //
 //	| count: v | (Tile: 8, Strip: 8, revision: v) ... |
 func appendDocument(buffer []byte, document *Document) []byte {
-	buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision, document.TenureOffset)
+	buffer = codec.AppendVarints(buffer, document.Revision, document.Generation, document.OverlapCount, document.FieldVersion, document.FieldsRevision, document.OwnerEpochOffset)
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, document.Outline), document.Overlaps), document.Lineage)
 	buffer = codec.AppendVarints(buffer, uint64(len(document.Reversals)))
 	for _, hash := range document.Reversals {
@@ -30,10 +30,10 @@ func appendDocument(buffer []byte, document *Document) []byte {
 func readDocument(d *deltaDecoder) *Document {
 	document := &Document{
 		Revision: d.ReadVarint(), Generation: d.ReadVarint(), OverlapCount: d.ReadVarint(), FieldVersion: d.ReadVarint(), FieldsRevision: d.ReadVarint(),
-		TenureOffset: d.ReadVarint(), Outline: bytes.Clone(d.ReadBytes()), Overlaps: bytes.Clone(d.ReadBytes()),
+		OwnerEpochOffset: d.ReadVarint(), Outline: bytes.Clone(d.ReadBytes()), Overlaps: bytes.Clone(d.ReadBytes()),
 	}
 	if d.isFormat2 {
-		document.TenureOffset, document.Lineage = tenureMargin, readFormat2Lineage(d, document.Revision, document.TenureOffset != 0)
+		document.OwnerEpochOffset, document.Lineage = ownerEpochMargin, readFormat2Lineage(d, document.Revision, document.OwnerEpochOffset != 0)
 		return document
 	}
 	document.Lineage = bytes.Clone(d.ReadBytes())

@@ -19,9 +19,9 @@ type State struct {
 	Document *Document
 	// Placements is in order of Tile, so that of topology.StateTile is first.
 	Placements []Placement
-	// Controller and ControllerTenure name the owner of the cluster state that wrote this revision.
-	Controller       topology.NodeID
-	ControllerTenure uint64
+	// Controller and ControllerEpoch name the owner of the cluster state that wrote this revision.
+	Controller      topology.NodeID
+	ControllerEpoch uint64
 	// Drained lists machines in order. Retiring lists the nodes that the next topology removes.
 	Drained  []string
 	Retiring []topology.NodeID

@@ -76,7 +76,7 @@ func hashTile(tile *LocalTile, fieldVersion uint64) uint64 {
 		encoded.addNumber(strip.Definition)
 	}
 	for _, overlap := range tile.Overlaps {
-		encoded.addNumber(overlap.Definition + overlap.TenureOffset)
+		encoded.addNumber(overlap.Definition + overlap.OwnerEpochOffset)
 	}
 	return xxh3.Hash(encoded)
 }

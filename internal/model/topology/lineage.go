@@ -22,8 +22,8 @@ type Lineage struct {
 	Tiles  map[cell.TileID]uint64   `json:"tiles,omitempty"`
 	Fields map[FieldID]uint64       `json:"fields,omitempty"`
 	Strips map[StripID]StripLineage `json:"strips,omitempty"`
-	// TenureOffsets holds each LocalOverlap.TenureOffset, which tells an overlap from its predecessors.
-	TenureOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
+	// OwnerEpochOffsets holds each LocalOverlap.OwnerEpochOffset, which tells an overlap from its predecessors.
+	OwnerEpochOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
 	// Format2Revision is the last revision whose topology stored format 2 applied. A membership that began at or
 	// before it keeps the IDs of its tile and its strip.
 	Format2Revision uint64 `json:"format_2_revision,omitzero"`

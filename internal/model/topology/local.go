@@ -217,9 +217,9 @@ type LocalOverlap struct {
 	IsCoordinator bool
 	Neighbour     string
 	NeighbourID   cell.TileID
-	// TenureOffset is added to the coordinator's tenure in a version. It puts the versions above those of every
+	// OwnerEpochOffset is added to the coordinator's owner epoch in a version. It puts the versions above those of every
 	// earlier overlap with the same name.
-	TenureOffset uint64
+	OwnerEpochOffset uint64
 	// Definition is a hash of the overlap's two tile names in order, and of each strip's Definition
 	// and restriction maps, and of the version of the fields. Both sides compute the same number from equivalent files.
 	Definition uint64

@@ -135,16 +135,16 @@ func (t *LocalTile) addStrip(strip *Strip) *LocalStrip {
 
 func (t *Topology) addOverlap(tile *LocalTile, spec *OverlapSpec, side int) *LocalOverlap {
 	strips := t.listSharedStrips(spec)
-	neighbour, tenureOffset := t.RoutesByTile[spec.Tiles[1-side]], t.Lineage.TenureOffsets[NewOverlapID(spec.Name)]
+	neighbour, ownerEpochOffset := t.RoutesByTile[spec.Tiles[1-side]], t.Lineage.OwnerEpochOffsets[NewOverlapID(spec.Name)]
 	overlap := &LocalOverlap{
-		ID:            deriveID(NewOverlapID(spec.Name), tenureOffset),
-		TenureOffset:  tenureOffset,
-		Name:          spec.Name,
-		Tile:          tile,
-		IsCoordinator: side == 0,
-		Neighbour:     neighbour.Tile,
-		NeighbourID:   neighbour.ID,
-		Definition:    hashOverlap(spec.Tiles, strips),
+		ID:               deriveID(NewOverlapID(spec.Name), ownerEpochOffset),
+		OwnerEpochOffset: ownerEpochOffset,
+		Name:             spec.Name,
+		Tile:             tile,
+		IsCoordinator:    side == 0,
+		Neighbour:        neighbour.Tile,
+		NeighbourID:      neighbour.ID,
+		Definition:       hashOverlap(spec.Tiles, strips),
 	}
 	for _, strip := range strips {
 		overlap.Strips = append(overlap.Strips, tile.addStrip(strip.Strip))

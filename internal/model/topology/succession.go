@@ -13,8 +13,8 @@ import (
 type Succession struct {
 	// Revision identifies what the generation creates. It must exceed that of every earlier succession.
 	Revision uint64
-	// TenureOffset is that of the overlaps which it adds.
-	TenureOffset uint64
+	// OwnerEpochOffset is that of the overlaps which it adds.
+	OwnerEpochOffset uint64
 	// AbandonsWrites reports that the Departure may be left incomplete.
 	AbandonsWrites bool
 }
@@ -51,7 +51,7 @@ func inheritEntry[Key comparable](next, previous map[Key]uint64, key Key, wasInU
 // DeriveSuccessor returns next with the lineage that it has after t. A strip remains if one of its members does.
 func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topology, Departure, error) {
 	lineage := Lineage{
-		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, TenureOffsets: map[OverlapID]uint64{},
+		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, OwnerEpochOffsets: map[OverlapID]uint64{},
 		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals,
 	}
 	for name := range next.RoutesByTile {
@@ -62,7 +62,7 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	}
 	overlaps := t.indexOverlaps()
 	for _, overlap := range next.File.Overlaps {
-		inheritEntry(lineage.TenureOffsets, t.Lineage.TenureOffsets, NewOverlapID(overlap.Name), overlaps[overlap.Name] != nil, succession.TenureOffset)
+		inheritEntry(lineage.OwnerEpochOffsets, t.Lineage.OwnerEpochOffsets, NewOverlapID(overlap.Name), overlaps[overlap.Name] != nil, succession.OwnerEpochOffset)
 	}
 	var departure Departure
 	for id, record := range next.strips {

@@ -77,8 +77,8 @@ type Hooks struct {
 	OnDurable func(n *Node, block []byte)
 	// OnReplay sees every block that a starting process reads.
 	OnReplay func(n *Node, block []byte)
-	// OnTenureBegin runs inside the state machine when a node begins to serve a tile. It may only inspect.
-	OnTenureBegin func(n *Node, tile *topology.LocalTile, tenure uint64)
+	// OnOwnerEpochBegin runs inside the state machine when a node begins to serve a tile. It may only inspect.
+	OnOwnerEpochBegin func(n *Node, tile *topology.LocalTile, ownerEpoch uint64)
 	// OnRevision runs inside a state machine when Cluster.State has changed, and Cluster.Topology with it.
 	OnRevision func(previous *clusterstate.State)
 	// OnInstall runs after OnRevision, and also when a node installs a revision that another already has.
@@ -124,10 +124,10 @@ type Cluster struct {
 	placements map[cell.TileID][]topology.NodeID
 	// tileIDs holds the latest ID of each name that a cluster state has had.
 	tileIDs map[string]cell.TileID
-	// controller is the node that took the cluster state with the highest tenure.
-	controller       *Node
-	controllerTenure uint64
-	offered          []offeredTopology
+	// controller is the node that took the cluster state with the highest owner epoch.
+	controller      *Node
+	controllerEpoch uint64
+	offered         []offeredTopology
 }
 
 // NewCluster returns a cluster with empty disks and no running node.
@@ -185,18 +185,18 @@ func (c *Cluster) GetTileID(tile string) cell.TileID {
 	return cmp.Or(c.tileIDs[tile], topology.NewTileID(tile))
 }
 
-// GetOwner returns the node that serves the named tile with the highest tenure, or else its preferred node.
+// GetOwner returns the node that serves the named tile with the highest owner epoch, or else its preferred node.
 func (c *Cluster) GetOwner(tile string) *Node {
 	owner := c.ListReplicas(tile)[0]
 	// A node that is out of date may serve a removed tile with the same name.
-	getTenure := func(n *Node) uint64 {
-		if n.GetTenure(tile) == 0 || n.Local.RoutesByID[c.GetTileID(tile)] == nil {
+	getOwnerEpoch := func(n *Node) uint64 {
+		if n.GetOwnerEpoch(tile) == 0 || n.Local.RoutesByID[c.GetTileID(tile)] == nil {
 			return 0
 		}
-		return n.GetTenure(tile)
+		return n.GetOwnerEpoch(tile)
 	}
 	for _, n := range c.pastOwners[tile] {
-		if getTenure(n) > getTenure(owner) {
+		if getOwnerEpoch(n) > getOwnerEpoch(owner) {
 			owner = n
 		}
 	}

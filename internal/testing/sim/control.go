@@ -18,7 +18,7 @@ const (
 	commandTimeout  = time.Second
 )
 
-// GetController returns the node that has taken the cluster state with the highest tenure, running or not, or nil.
+// GetController returns the node that has taken the cluster state with the highest owner epoch, running or not, or nil.
 func (c *Cluster) GetController() *Node { return c.controller }
 
 // IsCreated reports that some log has had an owner. Before that, crashes can erase every copy of the first revision.

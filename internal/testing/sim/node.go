@@ -95,19 +95,19 @@ func (n *Node) HasRunSince(since time.Duration) bool {
 	return n.IsRunning() && !n.IsPaused() && n.RunningSince <= since && n.Machine.clockRate == 1 && n.Machine.rateChangedAt <= since
 }
 
-// GetTenure returns the epoch with which the running process took the named tile, or 0 if it does not
+// GetOwnerEpoch returns the epoch with which the running process took the named tile, or 0 if it does not
 // serve the tile. A deposed owner may still serve.
-func (n *Node) GetTenure(tile string) uint64 {
+func (n *Node) GetOwnerEpoch(tile string) uint64 {
 	if n.process == nil {
 		return 0
 	}
-	return n.process.tenures[tile]
+	return n.process.ownerEpochs[tile]
 }
 
 // IsReady reports whether the node has a process whose tiles, owned or preferred, have owners that can commit.
 func (n *Node) IsReady() bool { return n.State() == node.StateReady }
 
-// IsServing reports whether the node has a process that has left node.StateRecovering. See also GetTenure.
+// IsServing reports whether the node has a process that has left node.StateRecovering. See also GetOwnerEpoch.
 func (n *Node) IsServing() bool { return n.State() > node.StateRecovering }
 
 // State returns the phase of the process, or 0 if there is none.
@@ -153,7 +153,7 @@ func (n *Node) Start() {
 	}
 	n.IsRemoved = false
 	c.Tracef(n.Name, "starts with a file of generation %d", n.Local.Generation)
-	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, tenures: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
+	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, ownerEpochs: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
 	config.OnOwnerChange, config.OnTopologyChange = p.recordOwner, p.recordTopology
 	config.DialClientPort = p.dialClientPort
 	p.machine = node.New(config)

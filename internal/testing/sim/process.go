@@ -34,8 +34,8 @@ type process struct {
 	store   *storage.Store
 	// startTime is the reading of the machine's monotonic clock at the start.
 	startTime time.Duration
-	// tenures holds the tenure of each tile that the process serves.
-	tenures map[string]uint64
+	// ownerEpochs holds the owner epoch of each tile that the process serves.
+	ownerEpochs map[string]uint64
 	// removedNodes holds those that the transport still accepts.
 	removedNodes map[topology.NodeID]bool
 	// endActions wait for the end of a process that is leaving.
@@ -173,7 +173,7 @@ func (p *process) recordTopology(local *topology.Local) {
 			p.cluster.OnInstall(p.node, p.machine.ClusterState())
 		}
 	}
-	maps.DeleteFunc(p.tenures, func(tile string, _ uint64) bool { return local.RoutesByID[previous.RoutesByTile[tile].ID] == nil })
+	maps.DeleteFunc(p.ownerEpochs, func(tile string, _ uint64) bool { return local.RoutesByID[previous.RoutesByTile[tile].ID] == nil })
 	for index := 0; local.Generation != previous.Generation && index < len(previous.Nodes); index++ {
 		if id := previous.Nodes[index].ID; local.NodesByID[id] == nil {
 			p.removedNodes[id] = true
@@ -217,24 +217,24 @@ func (p *process) recordOwner(route *topology.Route, owner node.Ownership) {
 	c, n := p.cluster, p.node
 	tile := n.Local.TilesByID[route.ID]
 	if route.ID == topology.StateTile {
-		if owner.Node == n.Local.Self && owner.Epoch > c.controllerTenure {
-			c.controller, c.controllerTenure = n, owner.Epoch
+		if owner.Node == n.Local.Self && owner.Epoch > c.controllerEpoch {
+			c.controller, c.controllerEpoch = n, owner.Epoch
 		}
 		return
 	}
 	if tile == nil || !p.machine.IsServing(tile) {
-		delete(p.tenures, route.Tile)
+		delete(p.ownerEpochs, route.Tile)
 		return
 	}
-	if owner.Node != n.Local.Self || p.tenures[route.Tile] == owner.Epoch {
+	if owner.Node != n.Local.Self || p.ownerEpochs[route.Tile] == owner.Epoch {
 		return
 	}
-	p.tenures[route.Tile] = owner.Epoch
+	p.ownerEpochs[route.Tile] = owner.Epoch
 	if !slices.Contains(c.pastOwners[route.Tile], n) {
 		c.pastOwners[route.Tile] = append(c.pastOwners[route.Tile], n)
 	}
-	if c.OnTenureBegin != nil {
-		c.OnTenureBegin(n, tile, owner.Epoch)
+	if c.OnOwnerEpochBegin != nil {
+		c.OnOwnerEpochBegin(n, tile, owner.Epoch)
 	}
 }
 

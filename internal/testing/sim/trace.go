@@ -23,7 +23,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 		return fmt.Sprintf("probe-reply %d, %d changes, lease %v", m.RequestTime, m.ChangeCount, m.Lease)
 	case *wire.Exchange:
 		return fmt.Sprintf("exchange on %04x (%d>%d) id %d echo %d confirm %d confirmed %d version %d digest %04x, %d cell bytes%s%s%s%s%s%s",
-			uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, m.ID, m.Echo, m.ConfirmID, m.ConfirmedID, m.Version, uint16(m.Digest.Low), len(m.Cells),
+			uint16(m.Receiver.Overlap), m.SenderEpoch, m.ReceiverEpoch, m.ID, m.Echo, m.ConfirmID, m.ConfirmedID, m.Version, uint16(m.Digest.Low), len(m.Cells),
 			describeFlag(m.Receiver.IsCoordinator, "to-coordinator"), describeFlag(m.RequestsReply, "requests-reply"), describeFlag(m.IsLeased, "leased"),
 			describeFlag(m.IsRound, "round"), describeFlag(m.IsPartial, "partial"), describeFlag(m.Ranges != nil, "search"))
 	case *wire.Renewal:
@@ -31,7 +31,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case *wire.RenewalReply:
 		return fmt.Sprintf("renewal-reply %04x, unchanged %b", uint16(m.ID), m.UnchangedMask)
 	case *wire.Mismatch:
-		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderTenure, m.ReceiverTenure, describeFlag(m.IsNotOwner, "not-owner"))
+		return fmt.Sprintf("mismatch on %04x (%d>%d)%s", uint16(m.Receiver.Overlap), m.SenderEpoch, m.ReceiverEpoch, describeFlag(m.IsNotOwner, "not-owner"))
 	case *wire.Broadcast:
 		return fmt.Sprintf("broadcast %04x to member %d, %d cell bytes%s", uint16(m.Serial), m.Member, len(m.Cells), describeFlag(messageType == wire.TypeBroadcastAck, "ack"))
 	case *wire.CreationQuery:
@@ -71,7 +71,7 @@ func (c *Cluster) describeTileMessage(messageType wire.MessageType, message any)
 	case *wire.MinEpoch:
 		return fmt.Sprintf("%s minimum epoch %d%s", c.DescribeTile(m.Tile), m.Number, describeFlag(messageType == wire.TypeMinEpochQuery, "query"))
 	case *wire.Owner:
-		return fmt.Sprintf("%s owner %s, tenure %d%s", c.DescribeTile(m.Tile), c.describeNode(m.Node), m.Tenure, describeFlag(messageType == wire.TypeLocate, "locate"))
+		return fmt.Sprintf("%s owner %s, owner epoch %d%s", c.DescribeTile(m.Tile), c.describeNode(m.Node), m.OwnerEpoch, describeFlag(messageType == wire.TypeLocate, "locate"))
 	}
 	return fmt.Sprint("message of type ", messageType)
 }

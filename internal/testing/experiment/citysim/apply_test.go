@@ -42,7 +42,7 @@ func applyLine(tb testing.TB, c *City) time.Duration {
 	startedAt := c.Now()
 	if !c.PollUntil(time.Minute, 20*time.Millisecond, func() bool {
 		return !slices.ContainsFunc(c.Nodes, func(n *sim.Node) bool { return n.Local.Generation != next.File.Generation }) &&
-			!slices.ContainsFunc(next.Routes, func(route topology.Route) bool { return c.GetOwner(route.Tile).GetTenure(route.Tile) == 0 })
+			!slices.ContainsFunc(next.Routes, func(route topology.Route) bool { return c.GetOwner(route.Tile).GetOwnerEpoch(route.Tile) == 0 })
 	}) {
 		tb.Fatalf("generation %d is not everywhere after a minute; simulator error: %v", next.File.Generation, c.Err())
 	}

@@ -23,7 +23,7 @@ type Gateway struct {
 	// Node is the tile's preferred node, and Tile the tile in that node's topology.
 	Node *sim.Node
 	Tile *topology.LocalTile
-	// OwnerChangedAt is the start of the latest tenure since City.StartWatches, or 0.
+	// OwnerChangedAt is the start of the latest owner epoch since City.StartWatches, or 0.
 	OwnerChangedAt time.Duration
 
 	cluster  *sim.Cluster

@@ -85,7 +85,7 @@ func (c *City) StartWatches(newSink func(tile *topology.LocalTile, overlapIndexe
 		watches[g].sink = newSink(g.Tile, watches[g].overlapIndexes)
 		watches[g].moveToOwner(g)
 	}
-	c.OnTenureBegin = func(_ *sim.Node, tile *topology.LocalTile, _ uint64) {
+	c.OnOwnerEpochBegin = func(_ *sim.Node, tile *topology.LocalTile, _ uint64) {
 		g := c.Gateways[tile.Name]
 		if g.OwnerChangedAt = c.Now(); watches[g] != nil {
 			c.Schedule(0, func() { watches[g].moveToOwner(g) })

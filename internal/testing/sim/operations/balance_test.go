@@ -47,12 +47,12 @@ func (r *ring) requireBalancedAndStill(timeout time.Duration) {
 		r.require(r.Now() < deadline, "the busiest node to be within 20%% of the mean, but it has %.2f times that", imbalance)
 	}
 	r.RunFor(15 * time.Second)
-	formerOwners, lateMoveCount, checkTenure := map[string][]*sim.Node{}, 0, r.OnTenureBegin
+	formerOwners, lateMoveCount, checkOwnerEpoch := map[string][]*sim.Node{}, 0, r.OnOwnerEpochBegin
 	for _, route := range r.Topology.Routes {
 		formerOwners[route.Tile] = []*sim.Node{r.GetOwner(route.Tile)}
 	}
-	r.OnTenureBegin = func(n *sim.Node, tile *topology.LocalTile, tenure uint64) {
-		checkTenure(n, tile, tenure)
+	r.OnOwnerEpochBegin = func(n *sim.Node, tile *topology.LocalTile, ownerEpoch uint64) {
+		checkOwnerEpoch(n, tile, ownerEpoch)
 		r.require(!slices.Contains(formerOwners[tile.Name], n), "tile %s not to return to %s", tile.Name, n)
 		formerOwners[tile.Name] = append(formerOwners[tile.Name], n)
 		lateMoveCount++
@@ -115,9 +115,9 @@ func TestBusyTilesAreSpreadAndOneThatOutweighsAllOthersStays(t *testing.T) {
 
 			r.intervals["t3"] = load.busiestInterval
 			r.RunFor(20 * time.Second)
-			tenure := r.checker.GetLatestTenure("t3")
+			ownerEpoch := r.checker.GetLatestOwnerEpoch("t3")
 			r.RunFor(70 * time.Second)
-			r.require(r.checker.GetLatestTenure("t3") == tenure, "the busiest tile not to move from machine to machine")
+			r.require(r.checker.GetLatestOwnerEpoch("t3") == ownerEpoch, "the busiest tile not to move from machine to machine")
 			r.requireAvailable(load.maxGap)
 		})
 	}

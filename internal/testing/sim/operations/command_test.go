@@ -18,7 +18,7 @@ func TestTileMovesToEveryNode(t *testing.T) {
 	for _, index := range []int{1, 4, 3, 5, 0} {
 		startedAt := r.Now()
 		r.move("t0", r.Nodes[index])
-		r.require(r.Nodes[index].GetTenure("t0") != 0, "n%d to own the tile", index)
+		r.require(r.Nodes[index].GetOwnerEpoch("t0") != 0, "n%d to own the tile", index)
 		r.require(r.Now()-startedAt < 2*time.Second, "a move within 2 s, but it took %v", r.Now()-startedAt)
 	}
 	r.awaitSettled()
@@ -64,7 +64,7 @@ func TestPinnedTileReturnsToItsNodeAfterARepair(t *testing.T) {
 	n.Crash()
 	r.waitUntil("the replicas to be replaced", func() bool { return r.countReplicas(n) == 0 })
 	n.Start()
-	r.waitUntil("the tile to return", func() bool { return n.GetTenure("t2") != 0 })
+	r.waitUntil("the tile to return", func() bool { return n.GetOwnerEpoch("t2") != 0 })
 	r.requireAvailable(300 * time.Millisecond)
 	r.requireConvergence()
 }

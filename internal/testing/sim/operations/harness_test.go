@@ -158,7 +158,7 @@ func (r *ring) awaitSettled() {
 	r.t.Helper()
 	r.waitUntil("every tile to be at its preferred node", func() bool {
 		return !slices.ContainsFunc(r.State.Placements, func(p clusterstate.Placement) bool { return p.Goal != 0 || p.Added != 0 || p.IsNew }) &&
-			!slices.ContainsFunc(r.Topology.Routes, func(route topology.Route) bool { return r.ListReplicas(route.Tile)[0].GetTenure(route.Tile) == 0 })
+			!slices.ContainsFunc(r.Topology.Routes, func(route topology.Route) bool { return r.ListReplicas(route.Tile)[0].GetOwnerEpoch(route.Tile) == 0 })
 	})
 	for _, n := range r.Nodes {
 		if n.IsRunning() {
@@ -226,7 +226,7 @@ func (r *ring) countReplicas(n *sim.Node) (count int) {
 
 func (r *ring) countOwned(n *sim.Node) (count int) {
 	for _, route := range r.Topology.Routes {
-		if n.GetTenure(route.Tile) != 0 {
+		if n.GetOwnerEpoch(route.Tile) != 0 {
 			count++
 		}
 	}

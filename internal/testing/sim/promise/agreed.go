@@ -27,9 +27,9 @@ type chain struct {
 type report struct {
 	version uint64
 	time    time.Duration
-	// tenureOffset tells apart the overlaps that have had the name.
-	tenureOffset uint64
-	tiles        []string
+	// ownerEpochOffset tells apart the overlaps that have had the name.
+	ownerEpochOffset uint64
+	tiles            []string
 }
 
 // spanKey names a key as two memberships share it. A tile that joins a strip again begins with none of its cells.
@@ -85,13 +85,13 @@ func (c *Checker) checkAgreed(seen observation) {
 		}
 		// A request names a tile too, so no client confuses an overlap with a successor between two other tiles.
 		if earlier.time < seen.start && (slices.Contains(earlier.tiles, overlap.Tile.Name) || slices.Contains(earlier.tiles, overlap.Neighbour) ||
-			earlier.tenureOffset <= overlap.TenureOffset) {
+			earlier.ownerEpochOffset <= overlap.OwnerEpochOffset) {
 			c.cluster.Failf("P3(c): %s reports version %d of %s for a read that began at %v, but %d was reported at %v",
 				overlap.Tile.Name, seen.Version, overlap.Name, seen.start, earlier.version, earlier.time)
 		}
 	}
 	if count := len(versions.reports); count == 0 || versions.reports[count-1].version < seen.Version {
-		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now(), overlap.TenureOffset, []string{overlap.Tile.Name, overlap.Neighbour}})
+		versions.reports = append(versions.reports, report{seen.Version, c.cluster.Now(), overlap.OwnerEpochOffset, []string{overlap.Tile.Name, overlap.Neighbour}})
 	}
 	for _, tile := range []cell.TileID{overlap.Tile.ID, overlap.NeighbourID} {
 		for _, history := range c.listDefinedKeys(seen) {
@@ -157,12 +157,12 @@ func (c *Checker) checkVersionContent(seen observation) {
 }
 
 // checkMayBeForgotten requires that a version which a tile did not find is over 5 s old, or from before
-// its present tenure, unless the node has too little memory for the history of a run.
+// its present owner epoch, unless the node has too little memory for the history of a run.
 func (c *Checker) checkMayBeForgotten(owner *sim.Node, query OverlapQuery) {
 	const historyDuration, ampleHistoryBytes = 5 * time.Second, 16 << 20
 	start, isReported := c.getChain(query.Overlap).readStarts[query.AtVersion]
-	latest := c.getTileHistory(c.cluster.GetTileID(query.Tile)).findTenureBefore(start)
-	hasServed := latest.number == owner.GetTenure(query.Tile) && latest.number == c.GetLatestTenure(query.Tile) && owner.HasRunSince(start)
+	latest := c.getTileHistory(c.cluster.GetTileID(query.Tile)).findOwnerEpochBefore(start)
+	hasServed := latest.number == owner.GetOwnerEpoch(query.Tile) && latest.number == c.GetLatestOwnerEpoch(query.Tile) && owner.HasRunSince(start)
 	if isReported && c.cluster.Now()-start <= historyDuration && hasServed && owner.Config.HistoryBytes >= ampleHistoryBytes {
 		c.cluster.Failf("P3: %s does not find version %d of %s, which a read that began at %v reported", query.Tile, query.AtVersion, query.Overlap, start)
 	}
@@ -187,10 +187,10 @@ func (c *Checker) checkOverlapValues(overlap *topology.LocalOverlap, cells []nod
 // sideState is what one tile of an overlap held when a read began.
 type sideState struct {
 	tile string
-	// tenure is 0 unless the latest tenure serves.
-	tenure uint64
-	cells  Cells
-	// staleStrips lists the strips whose learned cells the tenure has yet to fetch from the neighbour.
+	// ownerEpoch is 0 unless the latest owner epoch serves.
+	ownerEpoch uint64
+	cells      Cells
+	// staleStrips lists the strips whose learned cells the owner epoch has yet to fetch from the neighbour.
 	staleStrips []string
 }
 
@@ -214,7 +214,7 @@ func (c *Checker) inspectSides(overlap *topology.LocalOverlap) (sides [2]sideSta
 		if definition == nil || !hasMembershipsOf(definition, overlap) {
 			continue
 		}
-		if number := owner.GetTenure(tile); number == c.GetLatestTenure(tile) {
+		if number := owner.GetOwnerEpoch(tile); number == c.GetLatestOwnerEpoch(tile) {
 			cells, _ := c.Inspect(tile, listStripNames(overlap.Strips)...)
 			sides[index] = sideState{tile, number, cells, c.listStaleStrips(owner, tile)}
 		}
@@ -235,7 +235,7 @@ func (c *Checker) checkHeld(seen observation, before [2]sideState) {
 			}
 			held := after.cells[history.Key]
 			isHeld := history.includes(held, agreed)
-			if own := findEntry(agreed, history.getOrigin(seen.Overlap.Tile, tiles[index])); after.tenure != before[index].tenure && slices.Contains(after.staleStrips, history.Strip) {
+			if own := findEntry(agreed, history.getOrigin(seen.Overlap.Tile, tiles[index])); after.ownerEpoch != before[index].ownerEpoch && slices.Contains(after.staleStrips, history.Strip) {
 				isHeld = history.covers(held, own.Version)
 			}
 			if after.cells != nil && !isHeld {

@@ -9,7 +9,7 @@
 //	P4 read_your_writes.go  a tile lists its writes, and they supersede all that it had returned
 //	P5 refusal.go           a write fails in time, and a failed write has no effect
 //	P6 budget.go            traffic stays within its budgets
-//	P9 ownership.go         a tenure has one owner, inherits the log, and ends the answers of earlier ones
+//	P9 ownership.go         an owner epoch has one owner, inherits the log, and ends the answers of earlier ones
 //	P11 purge.go            a deleted key is purged, and its writes stay dead
 //	P11 identity.go         a strip or a field that is added under a used name begins empty
 //	   cluster_state.go     a revision has one content, places tiles safely, and redefines only what changed
@@ -62,7 +62,7 @@ type keyHistory struct {
 type Statistics struct {
 	AcknowledgedCount, RefusedCount, AbortedCount, UnknownCount, DuplicateCount int
 	AgreedCount, UnsettledCount, HistoricalCount, SettledCellCount              int
-	// TakeoverCount counts the tenures at another node than the previous one. DeposedCallCount counts the
+	// TakeoverCount counts the owner epochs at another node than the previous one. DeposedCallCount counts the
 	// requests to a node that still served a tile after that.
 	TakeoverCount, DeposedCallCount, ReplicaReadCount, ResumedWatchCount int
 	RevisionCount                                                        int
@@ -127,7 +127,7 @@ func NewChecker(cluster *sim.Cluster) *Checker {
 		OnReceive:            c.recordReceipt,
 		OnDurable:            c.recordDurableValues,
 		OnReplay:             c.followReplay,
-		OnTenureBegin:        c.checkNewTenure,
+		OnOwnerEpochBegin:    c.checkNewOwnerEpoch,
 		OnInstall:            c.checkRevision,
 		OnProcessEnd:         c.handleProcessEnd,
 		OnWipe:               c.forgetDisk,
@@ -220,7 +220,7 @@ func (c *Checker) Inspect(tileName string, strips ...string) (Cells, bool) {
 
 func (c *Checker) inspectAt(n *sim.Node, tileName string, strips ...string) (Cells, bool) {
 	owner, tile := c.getTile(n, tileName)
-	if tile == nil || owner.GetTenure(tileName) == 0 || !owner.StateMachine().IsServing(tile) {
+	if tile == nil || owner.GetOwnerEpoch(tileName) == 0 || !owner.StateMachine().IsServing(tile) {
 		return nil, false
 	}
 	cells := Cells{}

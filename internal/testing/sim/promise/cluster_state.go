@@ -73,7 +73,7 @@ func (c *Checker) checkPlacement(placement *clusterstate.Placement, previous *cl
 	if placement.AttemptRevision > previous.GetRevision() {
 		history := c.getTileHistory(placement.Tile)
 		clear(history.electees)
-		if len(history.tenures) > 0 || old != nil && (!old.IsNew || old.AttemptRevision == 0) {
+		if len(history.ownerEpochs) > 0 || old != nil && (!old.IsNew || old.AttemptRevision == 0) {
 			c.cluster.Failf("cluster state: revision %d creates %s again, which may have served", c.latestState.Revision, name)
 		}
 		old = nil

@@ -14,8 +14,8 @@ type replicaState struct {
 	header stored.Header
 	// awaitsEpoch is set from a higher fence until an epoch with its number.
 	awaitsEpoch bool
-	// servedTenure is the highest tenure that had served the tile when the fence was stored.
-	servedTenure uint64
+	// servedOwnerEpoch is the highest owner epoch that had served the tile when the fence was stored.
+	servedOwnerEpoch uint64
 }
 
 // checkFence requires that a fenced replica takes nothing from an earlier epoch. A write would be lost
@@ -31,7 +31,7 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 	case stored.EntryFence:
 		isBroken = entry.Fence.Number < state.fence.Number
 		state.fence, state.awaitsEpoch = entry.Fence, entry.Fence.Number > state.header.Epoch.Number
-		state.servedTenure = c.getTileHistory(entry.Tile).findTenureBefore(c.cluster.Now()).number
+		state.servedOwnerEpoch = c.getTileHistory(entry.Tile).findOwnerEpochBefore(c.cluster.Now()).number
 	case stored.EntryInstall:
 		c.checkAdoption(n, entry, state)
 		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
@@ -46,19 +46,19 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 	}
 }
 
-// checkAdoption requires that the winner of an election continues the latest tenure. It shows an election by
+// checkAdoption requires that the winner of an election continues the latest owner epoch. It shows an election by
 // replaced replicas even if no client uses their owner.
 func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replicaState) {
 	header := &entry.Header
 	// The replicas of a removed tile answer without their logs, but store no further epoch, so none commits.
-	// Those of an abandoned attempt to create a tile may elect, but never serve, which checkNewTenure would show.
+	// Those of an abandoned attempt to create a tile may elect, but never serve, which checkNewOwnerEpoch would show.
 	if placement := c.cluster.State.Find(entry.Tile); placement == nil || header.Revision < placement.AttemptRevision ||
 		!state.awaitsEpoch || state.fence.Candidate.Node != n.ID || header.Epoch.Number != state.fence.Number {
 		return
 	}
-	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedTenure {
-		c.cluster.Failf("P9: %s wins an election of %s with the log of epoch %d, but tenure %d had already served",
-			n, c.cluster.DescribeTile(entry.Tile), adopted, state.servedTenure)
+	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedOwnerEpoch {
+		c.cluster.Failf("P9: %s wins an election of %s with the log of epoch %d, but owner epoch %d had already served",
+			n, c.cluster.DescribeTile(entry.Tile), adopted, state.servedOwnerEpoch)
 	}
 }
 
@@ -67,8 +67,8 @@ func (c *Checker) recordHeader(n *sim.Node, entry *stored.Entry) {
 	if placement := c.cluster.State.Find(entry.Tile); placement != nil && entry.Header.Revision < placement.AttemptRevision {
 		return
 	}
-	if history.electees[entry.Header.Tenure] == nil {
-		history.electees[entry.Header.Tenure] = n
+	if history.electees[entry.Header.OwnerEpoch] == nil {
+		history.electees[entry.Header.OwnerEpoch] = n
 	}
 	for _, member := range append([]stored.Member{{Process: stored.Process{Node: n.ID}}}, entry.Header.Members...) {
 		if holder := c.cluster.GetNodeByID(member.Node); !slices.Contains(history.holders, holder) {

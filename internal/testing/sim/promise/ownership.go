@@ -11,9 +11,9 @@ import (
 
 // tileHistory holds what is known about the owners of one tile.
 type tileHistory struct {
-	// tenures lists each tenure that was the highest so far when it began to serve.
-	tenures []tenure
-	// electees holds the node that first wrote a header of each tenure, whether or not that ever served.
+	// ownerEpochs lists each owner epoch that was the highest so far when it began to serve.
+	ownerEpochs []ownerEpoch
+	// electees holds the node that first wrote a header of each owner epoch, whether or not that ever served.
 	electees map[uint64]*sim.Node
 	// holders lists the nodes that have ever stored a header, or that one has listed.
 	holders []*sim.Node
@@ -21,7 +21,7 @@ type tileHistory struct {
 	lastHeld map[topology.StripID]Cells
 }
 
-type tenure struct {
+type ownerEpoch struct {
 	number  uint64
 	owner   *sim.Node
 	beganAt time.Duration
@@ -34,17 +34,17 @@ func (c *Checker) getTileHistory(id cell.TileID) *tileHistory {
 	return c.tiles[id]
 }
 
-// findTenureBefore returns the highest tenure that began to serve before a time, or the zero value.
-func (h *tileHistory) findTenureBefore(moment time.Duration) tenure {
-	for _, candidate := range slices.Backward(h.tenures) {
+// findOwnerEpochBefore returns the highest owner epoch that began to serve before a time, or the zero value.
+func (h *tileHistory) findOwnerEpochBefore(moment time.Duration) ownerEpoch {
+	for _, candidate := range slices.Backward(h.ownerEpochs) {
 		if candidate.beganAt < moment {
 			return candidate
 		}
 	}
-	return tenure{}
+	return ownerEpoch{}
 }
 
-// hasElectedOther reports that a node other than owner has won a tenure above number.
+// hasElectedOther reports that a node other than owner has won an owner epoch above number.
 func (h *tileHistory) hasElectedOther(owner *sim.Node, number uint64) bool {
 	for other, electee := range h.electees {
 		if other > number && electee != owner {
@@ -54,32 +54,32 @@ func (h *tileHistory) hasElectedOther(owner *sim.Node, number uint64) bool {
 	return false
 }
 
-// GetLatestTenure returns the highest tenure that has ever served the named tile, or 0.
-func (c *Checker) GetLatestTenure(tile string) uint64 {
-	return c.getTileHistory(c.cluster.GetTileID(tile)).findTenureBefore(c.cluster.Now() + 1).number
+// GetLatestOwnerEpoch returns the highest owner epoch that has ever served the named tile, or 0.
+func (c *Checker) GetLatestOwnerEpoch(tile string) uint64 {
+	return c.getTileHistory(c.cluster.GetTileID(tile)).findOwnerEpochBefore(c.cluster.Now() + 1).number
 }
 
 func (c *Checker) countDeposedCall(n *sim.Node, tile string) {
-	if number := n.GetTenure(tile); number != 0 && number < c.GetLatestTenure(tile) {
+	if number := n.GetOwnerEpoch(tile); number != 0 && number < c.GetLatestOwnerEpoch(tile) {
 		c.DeposedCallCount++
 	}
 }
 
-// checkNewTenure runs before the new owner has heard from any neighbour, which could hide a gap in its log.
-func (c *Checker) checkNewTenure(n *sim.Node, tile *topology.LocalTile, number uint64) {
+// checkNewOwnerEpoch runs before the new owner has heard from any neighbour, which could hide a gap in its log.
+func (c *Checker) checkNewOwnerEpoch(n *sim.Node, tile *topology.LocalTile, number uint64) {
 	history := c.getTileHistory(tile.ID)
-	latest := history.findTenureBefore(c.cluster.Now() + 1)
+	latest := history.findOwnerEpochBefore(c.cluster.Now() + 1)
 	if route := n.Local.RoutesByID[tile.ID]; route.IsNew && route.AttemptRevision != 0 {
 		c.cluster.Failf("P1: %s serves %s, which the controller may still create again", n, tile.Name)
 	}
 	if history.electees[number] != n || number == latest.number {
-		c.cluster.Failf("P9: %s serves %s with tenure %d, which %s has already used", n, tile.Name, number, history.electees[number])
+		c.cluster.Failf("P9: %s serves %s with owner epoch %d, which %s has already used", n, tile.Name, number, history.electees[number])
 	}
 	if number < latest.number {
 		// The node was deposed while it waited for its predecessor's lease.
 		return
 	}
-	if history.tenures = append(history.tenures, tenure{number, n, c.cluster.Now()}); latest.owner != nil && latest.owner != n {
+	if history.ownerEpochs = append(history.ownerEpochs, ownerEpoch{number, n, c.cluster.Now()}); latest.owner != nil && latest.owner != n {
 		c.TakeoverCount++
 	}
 	cells, _ := c.inspectAt(n, tile.Name, listStripNames(tile.Strips)...)
@@ -162,7 +162,7 @@ func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent
 // recordHeldCells notes what the ending process of n could show, whether or not a client has read it.
 func (c *Checker) recordHeldCells(n *sim.Node) {
 	for _, tile := range n.Local.Tiles {
-		if number := n.GetTenure(tile.Name); number == 0 || number != c.getTileHistory(tile.ID).findTenureBefore(c.cluster.Now()+1).number {
+		if number := n.GetOwnerEpoch(tile.Name); number == 0 || number != c.getTileHistory(tile.ID).findOwnerEpochBefore(c.cluster.Now()+1).number {
 			continue
 		}
 		held := map[topology.StripID]Cells{}
@@ -173,11 +173,11 @@ func (c *Checker) recordHeldCells(n *sim.Node) {
 	}
 }
 
-// checkNotDeposed requires that an answer which only the owner may give comes from a tenure that no other had
+// checkNotDeposed requires that an answer which only the owner may give comes from an owner epoch that no other had
 // replaced when its read began. It shows a missing confirmation even if the successor has written nothing.
 func (c *Checker) checkNotDeposed(tile *topology.LocalTile, number uint64, start time.Duration, answer string) {
-	if latest := c.getTileHistory(tile.ID).findTenureBefore(start); number < latest.number {
-		c.cluster.Failf("P9: tenure %d of %s gives %s for a read that began at %v, but %s has served tenure %d since %v",
+	if latest := c.getTileHistory(tile.ID).findOwnerEpochBefore(start); number < latest.number {
+		c.cluster.Failf("P9: owner epoch %d of %s gives %s for a read that began at %v, but %s has served owner epoch %d since %v",
 			number, tile.Name, answer, start, latest.owner, latest.number, latest.beganAt)
 	}
 }

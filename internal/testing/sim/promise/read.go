@@ -64,7 +64,7 @@ func (t Target) accepts(tile *topology.LocalTile) bool {
 
 // checkAnsweringNode runs as a read succeeds. A node that is not the confirmed owner may give nothing definitive.
 func (c *Checker) checkAnsweringNode(n *sim.Node, tile *topology.LocalTile, target Target, start time.Duration, isDefinitive bool) {
-	number := n.GetTenure(tile.Name)
+	number := n.GetOwnerEpoch(tile.Name)
 	if number == 0 {
 		c.ReplicaReadCount++
 	}

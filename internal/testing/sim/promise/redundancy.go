@@ -56,7 +56,7 @@ func (c *Checker) forgetDisk(n *sim.Node) {
 func (c *Checker) checkReplicasHoldWrites(n *sim.Node, survey *node.Survey, start time.Duration) {
 	for _, state := range survey.Tiles {
 		tile := n.Local.TilesByID[state.Route.ID]
-		if tile == nil || !state.IsOwned || state.Owner.Epoch < c.GetLatestTenure(state.Route.Tile) {
+		if tile == nil || !state.IsOwned || state.Owner.Epoch < c.GetLatestOwnerEpoch(state.Route.Tile) {
 			continue
 		}
 		cells, _ := c.inspectAt(n, tile.Name, listStripNames(tile.Strips)...)

@@ -26,7 +26,7 @@ func isCommitTimeout(err *node.Error) bool {
 func (r *Request) mayTakeEffect() bool {
 	return !r.isRuledOut && slices.ContainsFunc(r.attempts, func(attempt *Attempt) bool {
 		if attempt.Outcome == OutcomeAborted {
-			return attempt.owner.DiskLossCount != attempt.diskLossCount || r.tile.hasElectedOther(attempt.owner, attempt.tenure)
+			return attempt.owner.DiskLossCount != attempt.diskLossCount || r.tile.hasElectedOther(attempt.owner, attempt.ownerEpoch)
 		}
 		return attempt.Outcome != OutcomeRefused
 	})

@@ -153,7 +153,7 @@ func (w *Watch) Deliver(event node.WatchEvent) {
 		c.checkVersionContent(seen)
 		return
 	}
-	c.checkNotDeposed(overlap.Tile, w.owner.GetTenure(w.Tile), start, "an agreed event")
+	c.checkNotDeposed(overlap.Tile, w.owner.GetOwnerEpoch(w.Tile), start, "an agreed event")
 	c.checkAgreed(seen)
 	c.cluster.Schedule(maxAgreedSilence, func() {
 		if view.lastEventTime == now && w.owner.HasRunSince(now) && !w.isStopped && w.fullUntil < now {

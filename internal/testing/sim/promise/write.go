@@ -111,9 +111,9 @@ type Attempt struct {
 
 	owner      *sim.Node
 	start, end time.Duration
-	// diskLossCount and tenure are the owner's at the start.
+	// diskLossCount and owner epoch are the owner's at the start.
 	diskLossCount int
-	tenure        uint64
+	ownerEpoch    uint64
 }
 
 // SubmitWrite makes one attempt of request. done, unless nil, runs when the attempt has an outcome.
@@ -122,7 +122,7 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 		c.registerWrites(request)
 	}
 	owner, tile := c.getTile(request.Node, request.Tile)
-	attempt := &Attempt{owner: owner, start: c.cluster.Now(), diskLossCount: owner.DiskLossCount, tenure: owner.GetTenure(request.Tile)}
+	attempt := &Attempt{owner: owner, start: c.cluster.Now(), diskLossCount: owner.DiskLossCount, ownerEpoch: owner.GetOwnerEpoch(request.Tile)}
 	c.countDeposedCall(owner, request.Tile)
 	request.attempts = append(request.attempts, attempt)
 	finish := func(outcome Outcome) {
@@ -144,7 +144,7 @@ func (c *Checker) SubmitWrite(request *Request, done func(*Attempt)) *Attempt {
 	submitted.Done = func(results node.WriteResults, err error) {
 		outcome := c.classifyResult(attempt, err)
 		if attempt.Err != nil && attempt.Err.Code == node.CodeFailedPrecondition {
-			c.checkNotDeposed(tile, owner.GetTenure(tile.Name), attempt.start, "a failed precondition")
+			c.checkNotDeposed(tile, owner.GetOwnerEpoch(tile.Name), attempt.start, "a failed precondition")
 		}
 		complete(func() {
 			switch {

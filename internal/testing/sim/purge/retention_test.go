@@ -43,7 +43,7 @@ func countReachable(pointers []weak.Pointer[byte]) (count int) {
 }
 
 // A slice that is only resliced keeps what it held, and one pointer into a tile keeps all of its cells.
-func TestCellsOfAnEndedTenureAreUnreachable(t *testing.T) {
+func TestCellsOfAnEndedOwnerEpochAreUnreachable(t *testing.T) {
 	for _, strip := range []string{"pair0", "line"} {
 		l := startLine(t, 12, 12)
 		l.writeManyKeys(0, strip, written)

@@ -89,9 +89,9 @@ func (p *probe) suspectOwner() {
 	p.cluster.Schedule(suspicionInterval, p.suspectOwner)
 }
 
-// findOwner returns the reachable node that serves the tile with the highest tenure, or nil.
+// findOwner returns the reachable node that serves the tile with the highest owner epoch, or nil.
 func (p *probe) findOwner() *sim.Node {
-	if owner := p.cluster.GetOwner(p.tile.Name); owner.Machine != p.failed && owner.GetTenure(p.tile.Name) != 0 {
+	if owner := p.cluster.GetOwner(p.tile.Name); owner.Machine != p.failed && owner.GetOwnerEpoch(p.tile.Name) != 0 {
 		return owner
 	}
 	return nil
@@ -161,7 +161,7 @@ func (p *probe) readOverlaps(overlaps []*topology.LocalOverlap) {
 // awaitsCreation reports that tile was added, and that no running node knows the controller to have confirmed its log.
 // A confirmed log may have taken writes, so it needs a verified majority like any other, and no controller.
 func (r *run) awaitsCreation(tile *topology.LocalTile) bool {
-	return r.checker.GetLatestTenure(tile.Name) == 0 && r.files[0].RoutesByID[tile.ID] == nil &&
+	return r.checker.GetLatestOwnerEpoch(tile.Name) == 0 && r.files[0].RoutesByID[tile.ID] == nil &&
 		!slices.ContainsFunc(r.listMembers(), func(n *sim.Node) bool {
 			return n.IsRunning() && n.Local.Revision != 0 && n.Local.RoutesByID[tile.ID] != nil && !n.Local.RoutesByID[tile.ID].IsNew
 		})

@@ -168,7 +168,7 @@ func (r *run) degradeMachine() {
 		r.cluster.Tracef(n.Name, "degrades to %+v for %v", degradation, duration)
 		n.Degradation = degradation
 		r.scheduleWhileActive(duration, func() { n.Degradation = sim.Degradation{} })
-		if index := slices.IndexFunc(r.tiles, func(tile *topology.LocalTile) bool { return n.GetTenure(tile.Name) != 0 }); index >= 0 {
+		if index := slices.IndexFunc(r.tiles, func(tile *topology.LocalTile) bool { return n.GetOwnerEpoch(tile.Name) != 0 }); index >= 0 {
 			r.useTiles(r.tiles[index])
 		}
 	}

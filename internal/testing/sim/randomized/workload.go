@@ -65,7 +65,7 @@ func (r *run) submitOperation() {
 
 // pickServer returns the node that gets a request. It favours those that believe that they own the tile.
 func (r *run) pickServer(tile string) *sim.Node {
-	servers := slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *sim.Node) bool { return n.GetTenure(tile) == 0 })
+	servers := slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *sim.Node) bool { return n.GetOwnerEpoch(tile) == 0 })
 	if len(servers) == 0 || r.random.IntN(10) == 0 {
 		servers = r.cluster.ListReplicas(tile)
 	}

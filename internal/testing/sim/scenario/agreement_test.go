@@ -138,15 +138,15 @@ func TestRoundIsDiscardedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	intercept[wire.Exchange](s.scenario, s.f, s.c)
 	s.restart(s.f)
 	s.require(s.readCell(s.c, lineKey) == "" && !read.IsDone, "c to be still committing the reply")
-	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the round with the old tenure of f not to count")
+	s.require(s.awaitRead(read).Status == node.StatusUnsettled, "the round with the old owner epoch of f not to count")
 	s.require(read.Cells[lineKey] != "", "c to have joined the reply's cell")
 	s.requireConvergence()
 }
 
-// An echo of the old tenure's message would acknowledge whichever new message has the same ID.
+// An echo of the old owner epoch's message would acknowledge whichever new message has the same ID.
 func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	s := startLine(t, "m-f", noLogRewrites)
-	// A longer stall would make c unhealthy, and end its tenure before the commit.
+	// A longer stall would make c unhealthy, and end its owner epoch before the commit.
 	s.c.StallDisk(300 * time.Millisecond)
 	push := observe(s.scenario, s.f, s.c, hasCells)
 	s.commit(s.f, lineKey)
@@ -161,12 +161,12 @@ func TestMessageIsNotEchoedIfNeighbourRestartsDuringCommit(t *testing.T) {
 	probes, echoes := observe[wire.Exchange](s.scenario, s.c, s.f), observe(s.scenario, s.c, s.f, func(m *wire.Exchange) bool { return m.Echo != 0 })
 	s.RunFor(settleTime)
 	s.require(s.readCell(s.c, lineKey) != "" && probes.hasMatched(), "c to have joined the push and to probe f")
-	s.require(!echoes.hasMatched(), "no echo before the new tenure of f has been heard")
+	s.require(!echoes.hasMatched(), "no echo before the new owner epoch of f has been heard")
 	s.requireConvergence()
 }
 
-// The delayed reply matches the ID of a new round, but was composed for the reader's previous tenure.
-func TestReplyForEarlierTenureIsIgnored(t *testing.T) {
+// The delayed reply matches the ID of a new round, but was composed for the reader's previous owner epoch.
+func TestReplyForEarlierOwnerEpochIsIgnored(t *testing.T) {
 	s := startLine(t, "m-f", noLogRewrites)
 	s.f.Crash()
 	oldReplies := observe[wire.Exchange](s.scenario, s.c, s.f)

@@ -224,15 +224,15 @@ func TestShortFailureTimeoutOnSlowLinkStaysQuietAndReturnsTheTile(t *testing.T) 
 	s.a.Leave(nil)
 	s.RunFor(settleTime)
 	s.a.Start()
-	tenure := s.checker.GetLatestTenure(soleTile)
+	ownerEpoch := s.checker.GetLatestOwnerEpoch(soleTile)
 	hasRivalCandidate := false
-	s.waitUntil("b or c to resign", func() bool { return s.GetOwner(soleTile).GetTenure(soleTile) == 0 })
+	s.waitUntil("b or c to resign", func() bool { return s.GetOwner(soleTile).GetOwnerEpoch(soleTile) == 0 })
 	resignedNumber := s.disks[s.a].Epoch.Number
 	s.waitUntil("a handover", func() bool {
 		hasRivalCandidate = hasRivalCandidate || slices.ContainsFunc([]*sim.Node{s.b, s.c}, func(n *sim.Node) bool {
 			return s.disks[n].fence.Number > resignedNumber && s.disks[n].fence.Candidate.Node == n.ID
 		})
-		return s.checker.GetLatestTenure(soleTile) > tenure
+		return s.checker.GetLatestOwnerEpoch(soleTile) > ownerEpoch
 	})
 	s.require(isOwner(s.a, soleTile), "the first handover to return the tile")
 	s.require(!hasRivalCandidate, "no other node to fence itself")

@@ -124,7 +124,7 @@ func (s *scenario) withholdState(n *sim.Node) *rule { return intercept[wire.Stat
 
 // isOwner reports whether n believes that it serves tile.
 func isOwner(n *sim.Node, tile string) bool {
-	return n.GetTenure(tile) != 0
+	return n.GetOwnerEpoch(tile) != 0
 }
 
 // startAll starts the nodes that are down, and waits until each tile is at its preferred node and all report redundancy.

@@ -91,8 +91,8 @@ func TestMinEpochIsAnEpochWithTheRevisionOfTheRemoval(t *testing.T) {
 // requireNoController requires that no node takes the cluster state over.
 func (s replicaSet) requireNoController() {
 	s.t.Helper()
-	tenure := s.State.ControllerTenure
-	s.require(!s.RunUntil(2*settleTime, func() bool { return s.State.ControllerTenure != tenure }), "no new controller")
+	ownerEpoch := s.State.ControllerEpoch
+	s.require(!s.RunUntil(2*settleTime, func() bool { return s.State.ControllerEpoch != ownerEpoch }), "no new controller")
 }
 
 // The voters are a, b and e. The other two machines and the wiped one could be the majority that stored a minimum epoch.

@@ -95,9 +95,9 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 	s.requireLive(s.a, addedKey, committed)
 }
 
-// The new log begins at the first tenure again, which the neighbour has seen, or has seen surpassed.
+// The new log begins at the first owner epoch again, which the neighbour has seen, or has seen surpassed.
 func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
-	for name, restartCount := range map[string]int{"equal tenure": 0, "lower tenure": 1} {
+	for name, restartCount := range map[string]int{"equal owner epoch": 0, "lower owner epoch": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := startLine(t, "m-f", noLogRewrites)
 			for range restartCount {
@@ -109,9 +109,9 @@ func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 			}
 			expected := s.commit(s.f, lineKey)
 			s.RunFor(settleTime)
-			lostTenure := s.c.GetTenure("c")
+			lostOwnerEpoch := s.c.GetOwnerEpoch("c")
 			// This exceeds the fault model, so only the cells of the surviving tile are checked.
-			s.OnTenureBegin, s.OnDurable = nil, nil
+			s.OnOwnerEpochBegin, s.OnDurable = nil, nil
 			for _, n := range []*sim.Node{s.c, s.b1, s.b2} {
 				n.Machine.Wipe()
 			}
@@ -124,7 +124,7 @@ func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 				n.Stop()
 			}
 			s.StartAll()
-			s.waitUntil("c to rise above the lost tenure", func() bool { return s.c.GetTenure("c") > lostTenure })
+			s.waitUntil("c to rise above the lost owner epoch", func() bool { return s.c.GetOwnerEpoch("c") > lostOwnerEpoch })
 			s.awaitWrite(s.c, expected)
 			s.requireAgreed(s.beginRead(s.c, time.Second), expected)
 		})

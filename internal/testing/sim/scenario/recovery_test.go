@@ -242,16 +242,16 @@ func TestWipedBackupCatchesUpWhileAbortsRecur(t *testing.T) {
 	s.requireConvergence()
 }
 
-// A version holds the tenure in stored.EpochBits bits. One more would wrap, and report a lower version.
+// A version holds the owner epoch in stored.EpochBits bits. One more would wrap, and report a lower version.
 func TestNodeStopsWhenEpochsAreExhausted(t *testing.T) {
 	s := startReplicaSet(t)
 	replies := observe[wire.ProbeReply](s.scenario, s.b, s.a)
 	s.waitUntil("a datagram of b", replies.hasMatched)
 	header, _, _ := wire.DecodeHeader(replies.packets[0].Payload)
-	announcement := wire.Owner{Tile: topology.NewTileID(soleTile), Node: s.b.ID, Tenure: stored.MaxEpochNumber - 1}
+	announcement := wire.Owner{Tile: topology.NewTileID(soleTile), Node: s.b.ID, OwnerEpoch: stored.MaxEpochNumber - 1}
 	s.reserveElection(soleTile, s.a)
 	s.Network.Deliver(&sim.Packet{From: s.b, To: s.a, Payload: codec.AppendBytes(header.Append(nil), announcement.Append(nil, wire.TypeOwner))})
-	s.waitUntil("a to serve with the last number", func() bool { return s.disks[s.a].Tenure == stored.MaxEpochNumber && isOwner(s.a, soleTile) })
+	s.waitUntil("a to serve with the last number", func() bool { return s.disks[s.a].OwnerEpoch == stored.MaxEpochNumber && isOwner(s.a, soleTile) })
 
 	var stopCause error
 	s.OnFatalError = func(_ *sim.Node, err error) { stopCause = err }

@@ -63,7 +63,7 @@ func TestWatchResumesAfterAFailoverWithOnlyTheChangesOfBothSides(t *testing.T) {
 	s.writeBorder("a", "initial0", 3)
 	s.writeBorder("b", "missed", 4)
 	s.GetNode("a").Crash()
-	s.waitUntil("a failover", func() bool { return s.GetOwner("a").GetTenure("a") != 0 })
+	s.waitUntil("a failover", func() bool { return s.GetOwner("a").GetOwnerEpoch("a") != 0 })
 	s.writeBorder("a", "later", 1)
 
 	resumed, plain := s.watchBorder(digest, true), s.watchBorder(digest, false)

@@ -21,8 +21,8 @@ const (
 	scopeCount
 )
 
-// tenure is what the confirmed responses show of one epoch of a tile.
-type tenure struct {
+// ownerEpoch is what the confirmed responses show of one epoch of a tile.
+type ownerEpoch struct {
 	epoch uint64
 	owner string
 	// The epoch had begun by firstEnd, and had not ended when last was sent.
@@ -38,8 +38,8 @@ type tileFacts struct {
 	route      route
 	// addedBy is the topology change that added the tile, if any did.
 	addedBy interval
-	// tenures is in ascending order of epoch.
-	tenures []*tenure
+	// ownerEpochs is in ascending order of epoch.
+	ownerEpochs []*ownerEpoch
 	// scopeEnds holds, for each scope, the times at which one of its spans may have ended.
 	scopeEnds [scopeCount]intervals
 	// ownerChanges holds the times at which another node may have become the owner.
@@ -64,24 +64,24 @@ func newTileFacts(tile *model.Tile, addedBy interval) *tileFacts {
 
 // addConfirmation records a response that only a confirmed owner may give.
 func (t *tileFacts) addConfirmation(record *history.Record) {
-	index, found := slices.BinarySearchFunc(t.tenures, record.Epoch, func(t *tenure, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
+	index, found := slices.BinarySearchFunc(t.ownerEpochs, record.Epoch, func(t *ownerEpoch, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
 	if !found {
-		t.tenures = slices.Insert(t.tenures, index, &tenure{epoch: record.Epoch, owner: record.Owner, firstEnd: record.End, last: record})
-	} else if record.Start > t.tenures[index].last.Start {
-		t.tenures[index].last = record
+		t.ownerEpochs = slices.Insert(t.ownerEpochs, index, &ownerEpoch{epoch: record.Epoch, owner: record.Owner, firstEnd: record.End, last: record})
+	} else if record.Start > t.ownerEpochs[index].last.Start {
+		t.ownerEpochs[index].last = record
 	}
 }
 
-// computeScopeEnds ends the indexing. Any node may have won an epoch that lies between two tenures.
+// computeScopeEnds ends the indexing. Any node may have won an epoch that lies between two owner epochs.
 func (t *tileFacts) computeScopeEnds(e *environment) {
 	var changes, losses intervals
 	from := time.Duration(0)
-	for index, tenure := range t.tenures {
-		changes = append(changes, interval{from, tenure.firstEnd})
-		if index == 0 || t.tenures[index-1].owner != tenure.owner || t.tenures[index-1].epoch+1 != tenure.epoch {
-			t.ownerChanges = append(t.ownerChanges, interval{from, tenure.firstEnd})
+	for index, ownerEpoch := range t.ownerEpochs {
+		changes = append(changes, interval{from, ownerEpoch.firstEnd})
+		if index == 0 || t.ownerEpochs[index-1].owner != ownerEpoch.owner || t.ownerEpochs[index-1].epoch+1 != ownerEpoch.epoch {
+			t.ownerChanges = append(t.ownerChanges, interval{from, ownerEpoch.firstEnd})
 		}
-		from = tenure.last.Start
+		from = ownerEpoch.last.Start
 	}
 	t.ownerChanges = append(t.ownerChanges, interval{from, forever}).merge()
 	for _, name := range t.replicas {
@@ -107,11 +107,11 @@ func (t *tileFacts) keptOwner(from, to time.Duration) bool {
 
 // listOwners returns the nodes that may have owned the tile from from to to.
 func (t *tileFacts) listOwners(from, to time.Duration) []string {
-	index := sort.Search(len(t.tenures), func(index int) bool { return t.tenures[index].firstEnd > from }) - 1
+	index := sort.Search(len(t.ownerEpochs), func(index int) bool { return t.ownerEpochs[index].firstEnd > from }) - 1
 	if index < 0 || !t.keptEpoch(from, to) {
 		return t.listReplicas(from, to)
 	}
-	return []string{t.tenures[index].owner}
+	return []string{t.ownerEpochs[index].owner}
 }
 
 // listServingNodes returns the nodes that may have served the tile to the call of record from from to to.

@@ -136,8 +136,8 @@ func (c *checker) checkNothingMoved(d *degradation) {
 	}
 	c.countCase(RuleUniformlySlow)
 	for tile, facts := range c.environment.tiles {
-		for index, next := range facts.tenures {
-			if index > 0 && facts.tenures[index-1].owner != next.owner && d.From < next.firstEnd && next.firstEnd < d.Until {
+		for index, next := range facts.ownerEpochs {
+			if index > 0 && facts.ownerEpochs[index-1].owner != next.owner && d.From < next.firstEnd && next.firstEnd < d.Until {
 				c.addViolation(RuleUniformlySlow, next.last, "tile %q moved to node %q at %v", tile.Name, next.owner, next.firstEnd)
 			}
 		}

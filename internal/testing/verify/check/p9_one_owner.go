@@ -96,16 +96,16 @@ func (c *checker) checkEpochOwner(record *history.Record, owned tileEpoch, owner
 func (c *checker) checkEpochOrder() {
 	for tile, facts := range c.environment.tiles {
 		// Of the higher epochs, the first that answered.
-		var successor *tenure
-		for index, tenure := range slices.Backward(facts.tenures) {
-			if successor != nil && successor.firstEnd < tenure.last.Start {
-				c.addViolation(RuleOneOwner, tenure.last, "node %q served tile %q in epoch %d, although node %q had served it in epoch %d at %v",
-					tenure.owner, tile.Name, tenure.epoch, successor.owner, successor.epoch, successor.firstEnd)
+		var successor *ownerEpoch
+		for index, ownerEpoch := range slices.Backward(facts.ownerEpochs) {
+			if successor != nil && successor.firstEnd < ownerEpoch.last.Start {
+				c.addViolation(RuleOneOwner, ownerEpoch.last, "node %q served tile %q in epoch %d, although node %q had served it in epoch %d at %v",
+					ownerEpoch.owner, tile.Name, ownerEpoch.epoch, successor.owner, successor.epoch, successor.firstEnd)
 			}
-			if successor == nil || tenure.firstEnd < successor.firstEnd {
-				successor = tenure
+			if successor == nil || ownerEpoch.firstEnd < successor.firstEnd {
+				successor = ownerEpoch
 			}
-			if index > 0 && facts.tenures[index-1].owner != tenure.owner {
+			if index > 0 && facts.ownerEpochs[index-1].owner != ownerEpoch.owner {
 				c.report.OwnerChanges++
 			}
 		}

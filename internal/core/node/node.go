@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
@@ -65,7 +66,7 @@ type Node struct {
 	// replicaViews holds the cells of tiles that were recently read from their replicas.
 	replicaViews []*replicaView
 
-	pendingWrites writeQueue
+	pendingWrites admission.Queue
 	prefetcher    section.Prefetcher
 	checkpointer  checkpointer
 	auditor       auditor

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/admission"
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
@@ -26,7 +27,7 @@ type pendingWrite struct {
 	outcome producer.Pending
 	// firstUpdate backs updates for a request of one write.
 	firstUpdate [1]section.Update
-	queueEntry  queueEntry
+	queueEntry  admission.Entry
 }
 
 // PrefetchWrites loads the cells of requests into the processor's cache, which makes the calls of
@@ -83,9 +84,9 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %v", name, err)
 	case err != nil:
 		return newRefusal(CodeUnavailable, "node %q refuses writes: %v", name, err)
-	case n.pendingWrites.isOverloaded(n.clock.Now):
+	case n.pendingWrites.IsOverloaded(n.clock.Now):
 		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %d bytes of writes wait, which would take more than %v to commit; retry later",
-			name, n.host.CountPendingBytes(), maxDrainTime)
+			name, n.host.CountPendingBytes(), admission.MaxDrainTime)
 	}
 	if err := t.checkDefined(request); err != nil {
 		return err
@@ -190,7 +191,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 	for _, update := range w.updates {
 		n.record = section.AppendStoredCell(n.record, update.Cell, update.Register)
 	}
-	n.pendingWrites.push(&w.queueEntry, len(n.record), n.clock.Now)
+	n.pendingWrites.Push(&w.queueEntry, len(n.record), n.clock.Now)
 	t.Append(n.record, w)
 	if t.producers.IsOverLimit() {
 		t.forgetProducers()
@@ -200,7 +201,7 @@ func (t *ownedTile) appendWrite(request *WriteRequest) {
 // Finish makes a committed request visible, and answers it and its retries.
 func (w *pendingWrite) Finish(err error) {
 	t, n := w.tile, w.tile.node
-	n.pendingWrites.remove(&w.queueEntry)
+	n.pendingWrites.Remove(&w.queueEntry)
 	for _, update := range w.updates {
 		if update.Cell.PendingCount--; update.Cell.PendingCount == 0 {
 			update.Cell.Pending = ""

@@ -1,14 +1,15 @@
-package node
+// Package admission decides when a node has too many uncommitted writes to accept another.
+package admission
 
 import "time"
 
-// A node refuses new writes while its uncommitted ones would take longer than maxDrainTime to commit, at
+// A node refuses new writes while its uncommitted ones would take longer than MaxDrainTime to commit, at
 // the rate seen since the oldest of them was appended. A limit in bytes alone admits more than a slow link
 // or a busy processor can commit within the commit timeout, and every write of a burst then ends with an
 // unknown outcome (journal/first-use.md).
 const (
-	// maxDrainTime meets the commit timeout even if the rate halves.
-	maxDrainTime = 400 * time.Millisecond
+	// MaxDrainTime meets the commit timeout even if the rate halves.
+	MaxDrainTime = 400 * time.Millisecond
 	// minSampleTime is the age of the oldest write from which the rate counts. Until then, writes may
 	// arrive 15 times faster than they commit and still meet the commit timeout.
 	minSampleTime = 50 * time.Millisecond
@@ -17,24 +18,25 @@ const (
 	minOverloadBytes = 2 << 20
 )
 
-// writeQueue links the pending writes of all tiles in the order in which they were appended.
-type writeQueue struct {
-	oldest, newest *queueEntry
+// Queue links the pending writes of all tiles in the order in which they were appended.
+type Queue struct {
+	oldest, newest *Entry
 	// pendingBytes counts the records in the queue, and finishedBytes all that have left it.
 	pendingBytes, finishedBytes uint64
 }
 
-// queueEntry is the part of a pendingWrite that belongs to the writeQueue.
-type queueEntry struct {
-	previous, next *queueEntry
+// Entry is the part of a pending write that belongs to the Queue.
+type Entry struct {
+	previous, next *Entry
 	appendedAt     time.Duration
 	// finishedBytes is the queue's when this write was appended.
 	recordBytes, finishedBytes uint64
 }
 
-func (q *writeQueue) push(entry *queueEntry, recordBytes int, now time.Duration) {
+// Push adds a write whose record was appended at now.
+func (q *Queue) Push(entry *Entry, recordBytes int, now time.Duration) {
 	q.pendingBytes += uint64(recordBytes)
-	*entry = queueEntry{previous: q.newest, appendedAt: now, recordBytes: uint64(recordBytes), finishedBytes: q.finishedBytes}
+	*entry = Entry{previous: q.newest, appendedAt: now, recordBytes: uint64(recordBytes), finishedBytes: q.finishedBytes}
 	if q.oldest == nil {
 		q.oldest = entry
 	} else {
@@ -43,7 +45,8 @@ func (q *writeQueue) push(entry *queueEntry, recordBytes int, now time.Duration)
 	q.newest = entry
 }
 
-func (q *writeQueue) remove(entry *queueEntry) {
+// Remove takes out a write that has committed or failed.
+func (q *Queue) Remove(entry *Entry) {
 	q.pendingBytes, q.finishedBytes = q.pendingBytes-entry.recordBytes, q.finishedBytes+entry.recordBytes
 	if entry.previous == nil {
 		q.oldest = entry.next
@@ -58,10 +61,11 @@ func (q *writeQueue) remove(entry *queueEntry) {
 	entry.previous, entry.next = nil, nil
 }
 
-func (q *writeQueue) isOverloaded(now time.Duration) bool {
+// IsOverloaded reports whether a new write must be refused.
+func (q *Queue) IsOverloaded(now time.Duration) bool {
 	if q.oldest == nil || q.pendingBytes-q.oldest.recordBytes <= minOverloadBytes {
 		return false
 	}
 	age, drainedBytes := now-q.oldest.appendedAt, q.finishedBytes-q.oldest.finishedBytes
-	return age > minSampleTime && float64(q.pendingBytes)*age.Seconds() > float64(drainedBytes)*maxDrainTime.Seconds()
+	return age > minSampleTime && float64(q.pendingBytes)*age.Seconds() > float64(drainedBytes)*MaxDrainTime.Seconds()
 }

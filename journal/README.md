@@ -2,15 +2,19 @@
 
 Each file records one decision, with the options that lost and the failures on the way. A file describes the code at the time of its
 decision; [the manual](../README.md#manual) describes the present.
+Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for its minimum epoch, *snapshot* for a log rewrite or an exchange's view,
+*stamp* for a request time, and *edge* for an overlap's endpoint.
 
 | File | Subject |
 |---|---|
+| [agreement-latency](agreement-latency.md) | From a commit to the agreed event |
 | [agreement](agreement.md) | One exchange for gossip and agreement |
 | [balancing](balancing.md) | Placing nodes by their load |
 | [baseline](baseline.md) | Baseline |
 | [batching-loopback](batching-loopback.md) | The client's hold on loopback |
 | [batching](batching.md) | Batching on one-core machines |
 | [black-box-checker](black-box-checker.md) | The black-box checker |
+| [cell-layout](cell-layout.md) | The memory behind a write |
 | [client-api](client-api.md) | The client API: what a write and an event cost outside the node |
 | [client-connections](client-connections.md) | Client connections: evict instead of queueing |
 | [client-decoding](client-decoding.md) | Decoding responses in the Go client |
@@ -26,10 +30,13 @@ decision; [the manual](../README.md#manual) describes the present.
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
 | [dense-edge](dense-edge.md) | The dense layout outside the core: loop pacing, compression and collections |
+| [dense-failover](dense-failover.md) | The failover of a machine with 40 tiles |
+| [dense-tail](dense-tail.md) | The tail of the dense layout |
 | [end-to-end-tests](end-to-end-tests.md) | End-to-end tests and the recovery targets |
 | [failover-measurement](failover-measurement.md) | Measuring failover |
 | [failure-detection](failure-detection.md) | Detect failures on demand |
 | [false-calm](false-calm.md) | False calm |
+| [fault-injection](fault-injection.md) | Injecting the faults of a machine that keeps running |
 | [final-check](final-check.md) | The independent check |
 | [first-use](first-use.md) | First use |
 | [floor-probes](floor-probes.md) | The floor, measured in the same run |
@@ -49,11 +56,14 @@ decision; [the manual](../README.md#manual) describes the present.
 | [live-topology](live-topology.md) | A process whose topology changes while it runs |
 | [load-generator](load-generator.md) | The load generator |
 | [local-cluster](local-cluster.md) | Running many nodes on one host |
+| [log-compression](log-compression.md) | Compressing the log |
 | [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
+| [memory-limit](memory-limit.md) | A memory limit for the node |
 | [migration](migration.md) | Migrating stored format 1 |
 | [mixing](mixing.md) | Mixing on long strips |
 | [moving-trains](moving-trains.md) | A workload of moving trains |
 | [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
+| [one-connection](one-connection.md) | One connection for writes, reads and watches |
 | [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
 | [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
 | [ownership](ownership.md) | One log for each tile, and owners that confirm |
@@ -62,6 +72,7 @@ decision; [the manual](../README.md#manual) describes the present.
 | [page-faults](page-faults.md) | The first touch of a page |
 | [peer-addresses](peer-addresses.md) | Peer addresses that change, and the source of packets |
 | [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
+| [placement](placement.md) | Placing tiles so that overlaps lie inside a node |
 | [planted-bugs](planted-bugs.md) | Planted bugs |
 | [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
 | [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
@@ -114,4 +125,5 @@ decision; [the manual](../README.md#manual) describes the present.
 | [performance-operations](measurements/performance-operations.md) | Performance of single operations |
 | [performance-packed](measurements/performance-packed.md) | Performance on one machine |
 | [performance-peers](measurements/performance-peers.md) | Against etcd, NATS and Valkey |
+| [unhealthy-machines](measurements/unhealthy-machines.md) | A slow disk and a lossy link |
 | [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |

@@ -78,7 +78,7 @@ func TestDataDirectoryInUseOrForeignIsRefused(t *testing.T) {
 	runNode := func(topologyPath, name string) commandResult {
 		return f.runCommand("node", "--topology", topologyPath, "--name", name, "--data-dir", f.Node("n0").DataDirectory(), "--bootstrap")
 	}
-	// Other addresses leave the directory's lock as the only obstacle.
+	// Other addresses leave the directory's lock as the only cause of a failure.
 	other := f.cloneTopology()
 	for index := range other.Nodes {
 		f.assignAddresses(&other.Nodes[index], fmt.Sprint("other-", index))

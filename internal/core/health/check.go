@@ -28,10 +28,12 @@ const (
 	maxComparedLatency = 800 * time.Millisecond
 	minDiskRound       = 14
 
-	// Links are lossy if each loses minLossPercent of its round trips, and lossFactor times as many as a partner's best.
+	// Links are lossy if each loses minLossPercent more of its round trips than a partner's best, and lossFactor times as many.
 	// Half of that keeps the verdict, so that the noise of a measurement does not end it.
 	minLossPercent = 15
 	lossFactor     = 4
+	// A loss below certainLossPercent may be the noise of a loss that all machines have, so a second check must find it too.
+	certainLossPercent = 25
 	// A link's loss is known from minAnswerCount answers on, and can end the suspicion from minLossRound on.
 	minAnswerCount = 8
 	minLossRound   = 16
@@ -40,8 +42,8 @@ const (
 // check is the comparison in progress, or the latest.
 type check struct {
 	isChecking bool
-	// isDiskCheckDue makes the next check follow this one at once.
-	isDiskCheckDue bool
+	// isDiskCheckDue makes the next check follow this one at once. isRepeated reports that the previous one found a mild loss.
+	isDiskCheckDue, isRepeated bool
 	// query is the next one. Its flags are the suspicions that remain.
 	query      wire.HealthQuery
 	partners   []partner
@@ -71,7 +73,7 @@ func (m *Monitor) beginDiskCheck() {
 }
 
 func (m *Monitor) beginCheck() {
-	m.isChecking, m.isDiskCheckDue, m.partners = true, false, nil
+	m.isChecking, m.isDiskCheckDue, m.isRepeated, m.partners = true, false, false, nil
 	for _, node := range m.ListPartners(maxPartnerCount) {
 		m.partners = append(m.partners, partner{peer: m.Link.GetPeer(node)})
 	}
@@ -90,7 +92,11 @@ func (m *Monitor) runRound() {
 		return
 	}
 	m.updateSuspicions()
+	lossPercent, _ := m.measureLoss()
 	switch verdict, detail := m.findFault(); {
+	case verdict == wire.HealthPacketLoss && verdict != m.Verdict && lossPercent < certainLossPercent && !m.isRepeated:
+		m.beginCheck()
+		m.isRepeated, m.query.TestsLinks = true, true
 	case verdict != wire.Healthy:
 		m.endCheck()
 		m.roundTimer.Set(m.nextCheckAt)
@@ -161,13 +167,20 @@ func (m *Monitor) findFault() (verdict wire.Health, detail string) {
 		return wire.HealthSlowDisk, fmt.Sprintf("a write to its local disk takes %v, over %d times as long as on other machines", latency.Round(time.Millisecond), diskFactor)
 	case m.hasRepeatedStalls && m.query.Round >= minDiskRound && m.isMajority(func(a *wire.HealthAnswer) bool { return a.StallScore < suspectTickCount }):
 		return wire.HealthSlowDisk, "its local disk stalls repeatedly, and those of other machines do not"
-	case m.query.Round == maxRoundCount && linkCount >= 2 && (lossPercent >= minLossPercent || m.Verdict == wire.HealthPacketLoss && lossPercent >= minLossPercent/2) &&
-		m.isMajority(func(a *wire.HealthAnswer) bool { return a.LossPercent <= lossPercent/lossFactor }):
+	case m.query.Round == maxRoundCount && linkCount >= 2 && m.isMajority(func(a *wire.HealthAnswer) bool { return m.isMuchLossier(lossPercent, a.LossPercent) }):
 		return wire.HealthPacketLoss, fmt.Sprintf("it loses %d%% of its round trips, over %d times as many as other machines", lossPercent, lossFactor)
 	case m.isMajority(func(a *wire.HealthAnswer) bool { return a.IsPortUnreachable }):
 		return wire.HealthUnreachableClientPort, "other machines cannot connect to its client port"
 	}
 	return wire.Healthy, ""
+}
+
+func (m *Monitor) isMuchLossier(ownPercent, partnerPercent uint64) bool {
+	margin := uint64(minLossPercent)
+	if m.Verdict == wire.HealthPacketLoss {
+		margin /= 2
+	}
+	return ownPercent >= max(partnerPercent+margin, partnerPercent*lossFactor)
 }
 
 // isMajority reports whether more than half of the partners that have answered meet a condition.

@@ -278,6 +278,36 @@ func TestEquallyDegradedMachinesKeepTheirTiles(t *testing.T) {
 	}
 }
 
+func TestNoiseInEqualLossCausesNoVerdict(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 10), func(options *sim.Options) { options.Seed += 63 })
+	for _, n := range r.Nodes {
+		n.LossProbability = 0.05
+	}
+	r.RunFor(time.Minute)
+	r.requireNoVerdict(nil)
+}
+
+func TestMildLossOfOneMachineIsFound(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 10), nil)
+	r.Nodes[1].LossProbability = 0.12
+	r.waitUntil("the tiles to leave", func() bool { return r.countOwned(r.Nodes[1]) == 0 })
+	r.requireNoVerdict(r.Nodes[1])
+}
+
+func TestTileLeavesAHungDiskAlthoughAllDisksAreSlow(t *testing.T) {
+	t.Parallel()
+	r := startRing(t, makeRingFile(1, 5, 5), nil)
+	for _, n := range r.Nodes {
+		n.Degradation = makeSlowDisk(200, 200)
+	}
+	r.RunFor(2 * time.Second)
+	r.Nodes[1].StallDisk(time.Minute)
+	r.RunFor(7 * time.Second)
+	r.require(r.GetOwner("t1") != r.Nodes[1], "the tile to have left")
+}
+
 func TestPausesAndSlightLossCauseNoVerdict(t *testing.T) {
 	t.Parallel()
 	r := startRing(t, makeRingFile(1, 5, 10), nil)

@@ -21,6 +21,8 @@ const (
 	// minTurnTimeoutCount is the least wait for a better candidate, in round trip timeouts. It covers its two
 	// rounds and two fsyncs where the failure timeout is shorter.
 	minTurnTimeoutCount = 3
+	// slowRivalDelay exceeds the longest delay of a restart, with a query's timeout.
+	slowRivalDelay = time.Second
 	// trustDelay is how long Options.TrustLocalDisk still waits for the missing voter.
 	trustDelay = time.Second
 )
@@ -168,6 +170,13 @@ func (e *election) restart() {
 	e.restartCount++
 }
 
+// yieldOnSlowDisk lets a better rival restart first. The random delay separates no candidates whose fsyncs outlast it.
+func (e *election) yieldOnSlowDisk(rival topology.NodeID) {
+	if l := e.log; l.host.Health.IsDiskSuspected() && l.scoreCandidate(rival) > l.scoreCandidate(l.host.self.Node) {
+		e.retryTimer.SetAfter(slowRivalDelay)
+	}
+}
+
 // handleQuery asks a node again that has just shown that it runs and has no leader.
 func (e *election) handleQuery(from sender) {
 	// Only the nodes that answered in time are fenced. If one of them has a stalled disk, from can take its place.
@@ -224,6 +233,7 @@ func (e *election) handleAnswer(from sender, answer *wire.Answer) {
 	case answer.Fence != l.fence:
 		if max(answer.Fence.Number, answer.MinEpoch) >= e.number {
 			e.restart()
+			e.yieldOnSlowDisk(answer.Fence.Candidate.Node)
 		}
 		return
 	}

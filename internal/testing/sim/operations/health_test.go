@@ -297,15 +297,19 @@ func TestMildLossOfOneMachineIsFound(t *testing.T) {
 }
 
 func TestTileLeavesAHungDiskAlthoughAllDisksAreSlow(t *testing.T) {
-	t.Parallel()
-	r := startRing(t, makeRingFile(1, 5, 5), nil)
-	for _, n := range r.Nodes {
-		n.Degradation = makeSlowDisk(200, 200)
+	for offset := range uint64(12) {
+		t.Run(strconv.FormatUint(offset, 10), func(t *testing.T) {
+			t.Parallel()
+			r := startRing(t, makeRingFile(1, 5, 5), func(options *sim.Options) { options.Seed += offset })
+			for _, n := range r.Nodes {
+				n.Degradation = makeSlowDisk(200, 200)
+			}
+			r.RunFor(2 * time.Second)
+			r.Nodes[1].StallDisk(time.Minute)
+			r.RunFor(7 * time.Second)
+			r.require(r.GetOwner("t1") != r.Nodes[1], "the tile to have left")
+		})
 	}
-	r.RunFor(2 * time.Second)
-	r.Nodes[1].StallDisk(time.Minute)
-	r.RunFor(7 * time.Second)
-	r.require(r.GetOwner("t1") != r.Nodes[1], "the tile to have left")
 }
 
 func TestPausesAndSlightLossCauseNoVerdict(t *testing.T) {

@@ -243,4 +243,9 @@ var ownershipMutations = []mutation{
 		" || placement.RemovalRevision != 0", "",
 		"TestRemovedNodeIsNotTheOnlyOtherVoter",
 	},
+	{
+		"resign-with-pending-writes", "A planned handover does not wait for slow commits", replicationDirectory + "handover.go",
+		"case o.mayAwaitCommits():", "case false:",
+		"TestPlannedHandoverWaitsForSlowCommits",
+	},
 }

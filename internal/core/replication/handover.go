@@ -152,6 +152,8 @@ func (o *Owner) continueHandover() {
 		o.resign(o.successor.node)
 	case o.host.Clock.Now < deadline:
 		o.reviewTimer.Set(deadline)
+	case o.mayAwaitCommits():
+		o.reviewTimer.SetAfter(handoverTimeout)
 	case o.successor != nil && (o.successor.isReliable() || o.host.Health.HasFault && o.successor.canSucceed()):
 		// An unhealthy owner's timeouts say nothing about its successor.
 		o.resign(o.successor.node)
@@ -159,6 +161,14 @@ func (o *Owner) continueHandover() {
 		// The others would wait one failure timeout for a successor that has failed. They pass over a leaving node.
 		o.resign(o.host.Topology.Self)
 	}
+}
+
+// mayAwaitCommits reports that a handover may outlast handoverTimeout, because resigning would leave the pending records with
+// an unknown outcome. A node that is stopping or unhealthy must not wait (journal/slow-handover.md).
+func (o *Owner) mayAwaitCommits() bool {
+	h := o.host
+	return o.pending.Len() > 0 && o.canCommit() && !h.isLeaving && !h.Health.HasFault && !o.hasWorstDisk() &&
+		h.Clock.Now < o.log.handoverBeganAt+commitTimeout
 }
 
 func (o *Owner) resign(successor *topology.Peer) {

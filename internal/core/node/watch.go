@@ -38,6 +38,8 @@ type Watch struct {
 	overlaps []watchedOverlap
 	// isListing is set while the cells of a snapshot are listed. No other snapshot begins meanwhile.
 	isListing bool
+	// snapshotTimer is armed when an overlap begins to wait for its snapshot.
+	snapshotTimer timer.Timer
 }
 
 // watchedOverlap is a watch's state of one overlap.
@@ -48,6 +50,8 @@ type watchedOverlap struct {
 	admission    snapshotAdmission
 	// needsSnapshot is set until a snapshot that is due has been delivered.
 	needsSnapshot bool
+	// agreedDigest is that of the last event if it was agreed, and otherwise 0.
+	agreedDigest uint64
 }
 
 // StartWatch starts a watch, or returns an *Error.
@@ -69,6 +73,7 @@ func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
 		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
 	}
 	n.clock.Init(&w.checkTimer, w.check)
+	n.clock.Init(&w.snapshotTimer, w.reportLateSnapshots)
 	w.phase = n.joinPhase(len(request.Overlaps))
 	w.setCheckTimer()
 	w.checkCount = int(w.getPhaseTime() / w.checkInterval)
@@ -137,6 +142,7 @@ func (n *Node) StopWatch(watch *Watch) {
 	watches[watch.index], last.index = last, watch.index
 	watches[len(watches)-1], watch.tile.watches, watch.subscriptions = nil, watches[:len(watches)-1], nil
 	watch.checkTimer.Stop()
+	watch.snapshotTimer.Stop()
 	n.phaseOverlapCounts[watch.phase] -= len(watch.request.Overlaps)
 	n.counters.WatchCount--
 }
@@ -159,9 +165,12 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {
 		event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View)
 	}
-	switch watched.needsSnapshot = !hasChanges; {
+	if watched.needsSnapshot = !hasChanges; watched.needsSnapshot && watched.agreedDigest != 0 {
+		w.snapshotTimer.SetNoLaterThan(w.node.clock.Now + maxSnapshotSilence)
+	}
+	switch {
 	case hasChanges:
-		w.request.Sink.Deliver(event)
+		(*Watch)(w).deliverEvent(event)
 	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
 		(*Watch)(w).deliverSnapshot(event, *outcome)
 	default:
@@ -169,6 +178,29 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 	}
 	watched.resumeDigest, watched.admission = 0, admissionNone
 	return true
+}
+
+func (w *Watch) deliverEvent(event WatchEvent) {
+	watched := &w.overlaps[event.Overlap.Index]
+	if watched.agreedDigest = 0; event.Status == StatusAgreed {
+		watched.agreedDigest = event.Digest
+	}
+	w.request.Sink.Deliver(event)
+}
+
+// maxSnapshotSilence is how long an overlap stays agreed for a watcher while its snapshot is queued or listed.
+const maxSnapshotSilence = 100 * time.Millisecond
+
+// reportLateSnapshots tells the watcher that the cells which a pending snapshot will replace are no longer agreed.
+func (w *Watch) reportLateSnapshots() {
+	for _, overlap := range w.request.Overlaps {
+		if watched := &w.overlaps[overlap.Index]; watched.needsSnapshot && watched.agreedDigest != 0 {
+			event := WatchEvent{Digest: watched.agreedDigest}
+			event.OverlapState = describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], &agreement.Outcome{Reason: agreement.ReasonBacklog})
+			w.deliverEvent(event)
+			watched.subscription.RequestReport()
+		}
+	}
 }
 
 func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
@@ -182,7 +214,7 @@ func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
 			event.withdrawAgreement()
 			event.Digest, outcome = replacement.Digest.Low^event.Overlap.Definition, agreement.Outcome{View: *replacement}
 		}
-		if w.request.Sink.Deliver(event); isLate {
+		if w.deliverEvent(event); isLate {
 			w.overlaps[event.Overlap.Index].subscription.RecordReport(&outcome)
 			w.node.ResumeWatch(w)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 func TestBoundDoesNotOvertakeTheBacklogOfItsSender(t *testing.T) {
@@ -123,13 +124,15 @@ func TestRecordOfAWriteKeepsALearnedFloor(t *testing.T) {
 type watcher struct {
 	cells  map[string]cell.Register
 	isFull bool
+	// status is that of the last event.
+	status node.Status
 }
 
 func (w *watcher) IsFull() bool { return w.isFull }
 func (w *watcher) End(error)    {}
 
 func (w *watcher) Deliver(event node.WatchEvent) {
-	if event.IsSnapshot {
+	if w.status = event.Status; event.IsSnapshot {
 		clear(w.cells)
 	}
 	for _, c := range event.Cells {
@@ -137,8 +140,9 @@ func (w *watcher) Deliver(event node.WatchEvent) {
 	}
 }
 
-func TestLaggingWatchLearnsOfARemovedKey(t *testing.T) {
-	l, w := startLine(t, 2, 3), &watcher{cells: map[string]cell.Register{}}
+// startLaggingWatch returns a watcher of tile 0 that has the key "k", and has missed its deletion and removal.
+func (l line) startLaggingWatch() *watcher {
+	w := &watcher{cells: map[string]cell.Register{}}
 	n, key := l.getKey(0, "pair0", "k")
 	n.Submit(func(machine *node.Node) {
 		_, err := machine.StartWatch(&node.WatchRequest{Tile: key.Strip.Tile, Overlaps: key.Strip.Overlaps, Timeout: time.Second, HeartbeatInterval: time.Second, Sink: w})
@@ -149,9 +153,27 @@ func TestLaggingWatchLearnsOfARemovedKey(t *testing.T) {
 	w.isFull = true
 	l.write(1, "pair0", deleted, "k")
 	l.RunFor(forgetDuration)
-	l.requireCellCount(0)
 	w.isFull = false
+	return w
+}
+
+func TestLaggingWatchLearnsOfARemovedKey(t *testing.T) {
+	l := startLine(t, 2, 3)
+	w := l.startLaggingWatch()
+	l.requireCellCount(0)
 	l.require(l.RunUntil(2*time.Second, func() bool { return w.cells["k"] == "" }), "the watcher to drop the key")
+}
+
+// Each event loop iteration lists one cell.
+func TestWatchIsUnsettledWhileItsSnapshotIsListed(t *testing.T) {
+	l := startLine(t, 2, 3, func(config *node.Config) { config.ScanCellCount = 1 })
+	l.write(1, "pair0", written, listKeyNames(300)...)
+	w := l.startLaggingWatch()
+	l.require(w.status == node.StatusAgreed, "an agreed event before the snapshot")
+	l.Options.BatchLatency = sim.Latency{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}
+	l.RunFor(500 * time.Millisecond)
+	l.require(w.status == node.StatusUnsettled && w.cells["k"] != "", "an unsettled event while the snapshot is listed")
+	l.require(l.RunUntil(3*time.Second, func() bool { return w.status == node.StatusAgreed && w.cells["k"] == "" }), "the watcher to agree without the key")
 }
 
 func TestNewTileRepeatsALostRequestForThePromiseAtOnce(t *testing.T) {

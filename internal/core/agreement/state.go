@@ -85,10 +85,24 @@ func (e *Endpoint) hasMessage() bool {
 	case e.tile.isRemoved || e.contact == contactMismatched || e.transfer.IsActive() || e.blocked != nil:
 		return false
 	case e.outgoing == requestUrgent:
-		return mustAnswer || e.hasUnsentCells && e.sentMessages[e.awaitedID%sentMessageCount].awaitsConfirmation && e.missCount == 0
+		return mustAnswer || e.hasUnsentCells && e.maySendBeforeReply()
 	}
 	hasCells := e.backlog.HasEagerCells() && (e.outgoing == requestNone || e.hasUnsentCells)
 	return mustAnswer || hasCells || e.isProbeDue || e.search != nil || e.needsRound()
+}
+
+// maySendBeforeReply reports that new cells need not wait for the reply to the last message. Under a binding gossip budget,
+// that reply waits for the neighbour's scheduler, and the overlaps with the most energy would be absent from this node's
+// queue meanwhile (journal/gossip-scheduler.md).
+func (e *Endpoint) maySendBeforeReply() bool {
+	if e.sentMessages[e.awaitedID%sentMessageCount].awaitsConfirmation && e.missCount == 0 {
+		return true
+	}
+	if e.sentClass != wire.ClassGossip || !e.engine.Link.Budgets[wire.ClassGossip].HasWaiters {
+		return false
+	}
+	_, readyAt := e.getAllowance()
+	return readyAt <= e.engine.Clock.Now && e.nextID-e.received.Echo < sentMessageCount
 }
 
 // allowsLateReply reports that message asks for nothing but the acknowledgement of a few cells, on a healthy and quiet endpoint.

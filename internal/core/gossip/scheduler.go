@@ -70,7 +70,7 @@ func (s *Scheduler) Add(ticket *Ticket) {
 
 // Run serves the queue until it is empty or the budget is spent.
 func (s *Scheduler) Run() {
-	for s.budget.HasWaiters = false; len(s.queue) > 0; {
+	for len(s.queue) > 0 {
 		if !s.budget.IsAvailable() {
 			s.budget.HasWaiters = true
 			s.refillTimer.Set(s.budget.ReadyAt())
@@ -94,6 +94,7 @@ func (s *Scheduler) Run() {
 		ticket.isQueued = false
 		ticket.Flow.SendGossip(quota)
 	}
+	s.budget.HasWaiters = false
 }
 
 // pick returns the index of the flow that gets the next scarce token, and the energy per byte that the

@@ -67,6 +67,28 @@ waited for the next probe and the preload never drained. A message now always ta
 The gain needs uneven differences. In the city load a position differs by about 3 × 10⁵ residual units and
 a note by 1. If all differences are equal, no order can beat arrival order by much, and I did not measure it.
 
+## The ratio of the test rose from 0.34 to 0.51
+
+A bisection of `TestDefaultPolicyHalvesTheEnergyIntegral` named 9116fb7 and 58d334b, which charge searches for an owner to the gossip budget and lengthen its timeouts.
+That was a wrong guess: reverting both changes nothing over 24 seeds. The test has one seed, whose ratio moves by up to 0.1 with any change of the random sequence.
+These are means of seeds 1 to 24 of the test's scenario, with integrals in units of 10¹²:
+
+| Version | Default | Uniform | Ratio |
+|---|---|---|---|
+| e8af78c | 241 | 652 | 0.37 |
+| Before fd0816a | 260 | 652 | 0.40 |
+| fd0816a: a paced catch-up gets a tenth of a contended budget | 235 | 599 | 0.39 |
+| fbb48e1, to which each row below adds one change | 238 | 593 | 0.40 |
+| Without 9116fb7 and 58d334b | 237 | 587 | 0.41 |
+| No backoff of the reply's timeout | 245 | 597 | 0.41 |
+| A third of a datagram for the oldest overlap's turn | 230 | 593 | 0.39 |
+| A threshold over four times as high | 230 | 595 | 0.39 |
+| Up to three unanswered messages while the budget binds (chosen) | 213 | 592 | 0.36 |
+
+The mean had risen by only 0.03, and the default's own integral was where it began. The weakness was older. Replies have no priority, so the overlap with the most
+energy spent much of its time waiting for one, outside the queue, and the budget went to cells that removed little. It now stays in the queue if it has new cells and credit.
+The test's seed has 0.38. One of the 24 is still above a half, at 0.56; at e8af78c two were, at 0.54 and 0.69.
+
 ## Starvation
 
 One message in eight goes to the overlap that has waited longest. A test with four overlaps that are

@@ -97,8 +97,8 @@ type nodeRecord struct {
 	receivedAt      time.Duration
 	// addedAt is when this controller added the node to the topology.
 	addedAt time.Duration
-	// accusedAt is when an owner last found the node silent.
-	accusedAt time.Duration
+	// reportedSilentAt is when an owner last found the node silent.
+	reportedSilentAt time.Duration
 	// changedAt is when it last gained or lost a tile, for any reason.
 	changedAt time.Duration
 	// unhealthySince is when it began to report a verdict other than wire.Healthy.

@@ -70,7 +70,7 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) || len(expected) > 1 && p.isExpected(node) {
 			replicas = append(replicas, id)
 		} else if !node.isRetiring {
-			node.isEligible, p.getNodeRecord(id).accusedAt = false, p.Clock.Now
+			node.isEligible, p.getNodeRecord(id).reportedSilentAt = false, p.Clock.Now
 		}
 	}
 	if len(replicas) == len(placement.Replicas) {

@@ -109,7 +109,7 @@ func (c *Controller) newPlan() *plan {
 		} else if report.Revision == placement.Revision {
 			if p.reported = append(p.reported, tileModel{placement, report}); report.Silent != 0 {
 				// The report repeats only on a change, so the accusation lasts until the node's own next report.
-				c.getNodeRecord(report.Silent).accusedAt = max(c.getNodeRecord(report.Silent).accusedAt, c.Clock.Now)
+				c.getNodeRecord(report.Silent).reportedSilentAt = max(c.getNodeRecord(report.Silent).reportedSilentAt, c.Clock.Now)
 			}
 		}
 	}
@@ -149,7 +149,7 @@ func (p *plan) addNodes() {
 			p.machines, machinesByName[peer.Machine] = append(p.machines, machine), machine
 		}
 		node := &nodeModel{Peer: peer, machine: machine, load: float64(record.Load) / 1e6, isRetiring: slices.Contains(p.state.Retiring, peer.ID)}
-		node.isAlive = record.receivedAt > record.accusedAt && p.Clock.Now-record.receivedAt <= maxReportAge
+		node.isAlive = record.receivedAt > record.reportedSilentAt && p.Clock.Now-record.receivedAt <= maxReportAge
 		node.isEligible = node.isAlive && record.Health == wire.Healthy && !node.isRetiring && !p.local.IsDrained(peer)
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))

@@ -12,8 +12,8 @@ import (
 // maxCheckDuration allows for rounds that begin late.
 const maxCheckDuration = maxRoundCount * slowRoundInterval * 2
 
-// asker is what this node does for one check of another. It runs each test once.
-type asker struct {
+// remoteCheck is what this node does for one check of another. It runs each test once.
+type remoteCheck struct {
 	// nonce is that of its process. After expiresAt, its queries can only be delayed ones.
 	nonce     uint64
 	expiresAt time.Duration
@@ -28,10 +28,10 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 	if err := query.Decode(message.Body); err != nil {
 		return err
 	}
-	a := m.askers[message.Peer.ID]
+	a := m.remoteChecks[message.Peer.ID]
 	if a == nil || a.nonce != message.Nonce || a.answer.Check < query.Check {
-		a = &asker{nonce: message.Nonce, expiresAt: m.Clock.Now + maxCheckDuration, answer: wire.HealthAnswer{Check: query.Check, LossPercent: 100}}
-		m.askers[message.Peer.ID] = a
+		a = &remoteCheck{nonce: message.Nonce, expiresAt: m.Clock.Now + maxCheckDuration, answer: wire.HealthAnswer{Check: query.Check, LossPercent: 100}}
+		m.remoteChecks[message.Peer.ID] = a
 	}
 	if query.Check < a.answer.Check || m.Clock.Now > a.expiresAt {
 		return nil
@@ -49,7 +49,7 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 	}
 	a.answer.Round, a.answer.DiskLatency, a.answer.StallScore = query.Round, m.getDiskLatency(), uint64(m.getStallScore()+m.slowTickCount)
 	if m.hasDiskJustRecovered() {
-		// When all disks recover at once, the asker may still wait for its last slow write.
+		// When all disks recover at once, the checking node may still wait for its last slow write.
 		a.answer.DiskLatency = maxComparedLatency
 	}
 	m.Link.Send(message.Peer, wire.ClassCommit, a.answer.Append(nil))

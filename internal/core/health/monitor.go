@@ -65,13 +65,13 @@ type Monitor struct {
 
 	symptoms
 	check
-	// askers holds the latest check of each node that has sent a query.
-	askers map[topology.NodeID]*asker
+	// remoteChecks holds the latest check of each node that has sent a query.
+	remoteChecks map[topology.NodeID]*remoteCheck
 }
 
 // New returns the monitor of a healthy node.
 func New(options Options) *Monitor {
-	m := &Monitor{Options: options, askers: map[topology.NodeID]*asker{}}
+	m := &Monitor{Options: options, remoteChecks: map[topology.NodeID]*remoteCheck{}}
 	m.Clock.Init(&m.cooldownTimer, m.endCooldown)
 	m.Clock.Init(&m.diskTimer, m.countSlowTick)
 	m.Clock.Init(&m.roundTimer, m.runRound)

@@ -41,10 +41,10 @@ func TestCredentialsRequireTLSAndTokens(t *testing.T) {
 	checkInteger(t, indexCells(must(reader.ReadTile(f.ctx, read))(t).Cells), "west-tunnel/position/train-7", 2000)
 	checkRefused(reader, connect.CodePermissionDenied)
 
-	stranger := f.connect(newConfig(clusterDirectory, foreignDirectory, "write.token"))
-	_, err := stranger.ReadTile(f.ctx, read)
+	foreignClient := f.connect(newConfig(clusterDirectory, foreignDirectory, "write.token"))
+	_, err := foreignClient.ReadTile(f.ctx, read)
 	checkCode(t, err, connect.CodeUnauthenticated)
-	checkRefused(stranger, connect.CodeUnauthenticated)
+	checkRefused(foreignClient, connect.CodeUnauthenticated)
 
 	f.runClientCommand("get", "west", "--credentials", foreignDirectory).checkFailure("certificate")
 	f.runClientCommand("get", "west").checkFailure("--credentials")

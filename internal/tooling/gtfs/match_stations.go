@@ -70,17 +70,17 @@ func (d *deployedTile) hasVacantLocation() bool {
 	return len(d.Location) > 0 && !slices.ContainsFunc(d.stations, func(own *stop) bool { return d.measureDistance(own) <= maxLocationError })
 }
 
-// hasLostNamesake reports that the tile had a station with the name of station, possibly nearby, that its IDs no longer select.
-func (d *deployedTile) hasLostNamesake(station *stop) bool {
+// hasLostSameNameStation reports that the tile had a station with the name of station, possibly nearby, that its IDs no longer select.
+func (d *deployedTile) hasLostSameNameStation(station *stop) bool {
 	if d.measureDistance(station) > maxStationShift && !d.mayBeMerged() || !d.listsName(station) {
 		return false
 	}
 	// The label of a merged tile lists a name once, even if several of its stations have it.
-	hasNamesake, idCount := false, 0
+	hasSameName, idCount := false, 0
 	for _, own := range d.stations {
-		hasNamesake, idCount = hasNamesake || strings.EqualFold(own.name, station.name), idCount+len(own.memberIDs)
+		hasSameName, idCount = hasSameName || strings.EqualFold(own.name, station.name), idCount+len(own.memberIDs)
 	}
-	return !hasNamesake || d.mayBeMerged() && idCount < len(strings.Split(d.Labels[stopIDLabel], stopIDSeparator))
+	return !hasSameName || d.mayBeMerged() && idCount < len(strings.Split(d.Labels[stopIDLabel], stopIDSeparator))
 }
 
 // stationMatcher assigns the stations of a feed to the deployed tiles.
@@ -130,8 +130,8 @@ func (m *stationMatcher) matchStopIDs() {
 		station := planned.stations[0]
 		deployed := tilesByStopID[station.id]
 		// The name identifies a station whose ID the label cannot hold, because it contains the separator.
-		if namesake := m.tilesByName[planned.name]; deployed == nil && namesake != nil && namesake.hasStopIDs() {
-			deployed = namesake
+		if sameNameTile := m.tilesByName[planned.name]; deployed == nil && sameNameTile != nil && sameNameTile.hasStopIDs() {
+			deployed = sameNameTile
 		}
 		for _, id := range station.memberIDs {
 			deployed = cmp.Or(deployed, tilesByStopID[id])
@@ -168,7 +168,7 @@ func (m *stationMatcher) findFormerTile(station *stop, own *deployedTile) (forme
 		if deployed == own || !deployed.hasStopIDs() || distance >= minDistance {
 			continue
 		}
-		if deployed.hasLostNamesake(station) && (own == nil || !own.listsName(station)) || distance <= maxLocationError && deployed.hasVacantLocation() {
+		if deployed.hasLostSameNameStation(station) && (own == nil || !own.listsName(station)) || distance <= maxLocationError && deployed.hasVacantLocation() {
 			former, minDistance = deployed, distance
 		}
 	}

@@ -92,16 +92,16 @@ func (s *star) countOverlapBytes() (byteCount uint64) {
 
 func TestNothingStarvesBesideAnAbsurdValue(t *testing.T) {
 	t.Parallel()
-	const bytesPerSecond, absurdLeafCount, noteCount = 20_000, 4, 10
+	const bytesPerSecond, outlierLeafCount, noteCount = 20_000, 4, 10
 	s := startStar(t, 20, func(config *node.Config) { config.GossipBytesPerSecond = bytesPerSecond })
-	var writeAbsurdValues func()
-	writeAbsurdValues = func() {
-		for _, leaf := range s.leaves[:absurdLeafCount] {
+	var writeOutliers func()
+	writeOutliers = func() {
+		for _, leaf := range s.leaves[:outlierLeafCount] {
 			s.writeKeys(s.hub, leaf, generate.FieldOccupancy, 40, func() cell.Value { return cell.NewNumber(s.Random.Float64() * math.MaxFloat64) })
 		}
-		s.Schedule(10*time.Millisecond, writeAbsurdValues)
+		s.Schedule(10*time.Millisecond, writeOutliers)
 	}
-	writeAbsurdValues()
+	writeOutliers()
 	s.RunFor(time.Second)
 	for _, leaf := range s.leaves {
 		s.writeKeys(s.hub, leaf, generate.FieldNote, noteCount, func() cell.Value { return cell.NewText("clear") })

@@ -140,7 +140,7 @@ func (r *run) changeTopology() {
 	}
 	r.scheduleWhileActive(pick(r.random, 0, r.drawFaultDuration()), func() {
 		if next.File.Generation > r.layout.generation {
-			r.disturbOperation(r.apply(next))
+			r.injectOperationFaults(r.apply(next))
 		}
 	})
 }

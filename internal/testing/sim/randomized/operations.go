@@ -66,13 +66,13 @@ func (r *run) apply(next *topology.Topology) *operation {
 	remaining := slices.DeleteFunc(slices.Clone(next.Nodes), func(peer *topology.Peer) bool { return r.cluster.Topology.NodesByID[peer.ID] == nil })
 	o.leavesTwoMachines = topology.CountMachines(remaining) < 3
 	if r.isActive && len(departure.Leaving) > 0 {
-		r.disturbDeparture(pick(r.random, departure.Leaving...))
+		r.injectDepartureFaults(pick(r.random, departure.Leaving...))
 	}
 	return r.addOperation(o)
 }
 
-// disturbDeparture keeps writing to a strip at a tile that is leaving it, and may hold back the tile's cells meanwhile.
-func (r *run) disturbDeparture(leaving topology.Membership) {
+// injectDepartureFaults keeps writing to a strip at a tile that is leaving it, and may hold back the tile's cells meanwhile.
+func (r *run) injectDepartureFaults(leaving topology.Membership) {
 	tile := r.findTile(r.cluster.DescribeTile(leaving.Tile))
 	strip := tile.Strips[slices.IndexFunc(tile.Strips, func(strip *topology.LocalStrip) bool { return strip.ID == leaving.Strip })]
 	if r.random.IntN(2) == 0 {
@@ -104,19 +104,19 @@ func (r *run) undrain(machine string) {
 
 func (r *run) moveRandomTile() {
 	tile := r.pickTile()
-	r.disturbOperation(r.moveTile(pick(r.random, tile.ID, tile.ID, tile.ID, topology.StateTile), r.pickNode()))
+	r.injectOperationFaults(r.moveTile(pick(r.random, tile.ID, tile.ID, tile.ID, topology.StateTile), r.pickNode()))
 	r.useTiles(tile)
 }
 
 func (r *run) changeDrain() {
 	machine := r.pickVictim().Machine.Name
-	if r.disturbOperation(r.drain(machine)); r.random.IntN(2) == 0 {
+	if r.injectOperationFaults(r.drain(machine)); r.random.IntN(2) == 0 {
 		r.scheduleRepair(func() { r.undrain(machine) })
 	}
 }
 
-// disturbOperation runs clients during the steps of a command, and may interrupt it or make the controller fail.
-func (r *run) disturbOperation(o *operation) {
+// injectOperationFaults runs clients during the steps of a command, and may interrupt it or make the controller fail.
+func (r *run) injectOperationFaults(o *operation) {
 	window := pick(r.random, 20*r.getRoundTrip(), 2*time.Second)
 	r.scheduleBursts(3, window, 0.15)
 	r.scheduleWhileActive(sim.Latency{Max: window}.Draw(r.random), pick(r.random, r.failController, r.failController, func() {}, func() {}, func() {},

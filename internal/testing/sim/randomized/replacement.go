@@ -27,7 +27,7 @@ func (r *run) runRepairs() {
 		}
 		r.replaceMachine(lost)
 		replaced = append(replaced, lost)
-		r.reviveMachines(replaced)
+		r.restartReplacedMachines(replaced)
 	}
 	for _, machine := range replaced {
 		machine.IsDisabled = false
@@ -53,8 +53,8 @@ func (r *run) replaceMachine(lost *sim.Machine) {
 	r.runClients(slackRoundTripCount * r.getRoundTrip())
 }
 
-// reviveMachines runs the replaced machines for a while behind a partition, with one other that has the next disk fault.
-func (r *run) reviveMachines(replaced []*sim.Machine) {
+// restartReplacedMachines runs the replaced machines for a while behind a partition, with one other that has the next disk fault.
+func (r *run) restartReplacedMachines(replaced []*sim.Machine) {
 	faulty := pick(r.random, r.listMembers()...).Machine
 	pick(r.random, faulty.Wipe, func() { faulty.RollBack(pick(r.random, r.images[faulty]...)) })()
 	r.DiskLossCount++

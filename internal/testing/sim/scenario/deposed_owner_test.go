@@ -11,8 +11,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
-// concealSuccessor keeps from n every message that would show it a later owner of its tile.
-func (s *scenario) concealSuccessor(n *sim.Node) {
+// interceptOwnerAnnouncements keeps from n every message that would show it a later owner of its tile.
+func (s *scenario) interceptOwnerAnnouncements(n *sim.Node) {
 	intercept[wire.Answer](s, nil, n)
 	intercept[wire.Append](s, nil, n)
 	intercept[wire.Query](s, nil, n)
@@ -28,7 +28,7 @@ func TestDeposedOwnerGivesNoDefinitiveAnswer(t *testing.T) {
 	s.startAll()
 	s.deposeUnnoticed()
 	s.requireOutcome(s.checker.SubmitWrite(newer, nil), promise.OutcomeAcknowledged)
-	s.concealSuccessor(s.a)
+	s.interceptOwnerAnnouncements(s.a)
 	s.Network.Heal()
 	s.a.Resume()
 	replies := observe[wire.ProbeReply](s.scenario, nil, s.a)
@@ -53,7 +53,7 @@ func TestDeposedOwnerGivesNoDefinitiveAnswer(t *testing.T) {
 // Neither learns of the successor.
 func (s line) deposeF() {
 	s.t.Helper()
-	s.concealSuccessor(s.f)
+	s.interceptOwnerAnnouncements(s.f)
 	intercept[wire.Owner](s.scenario, nil, s.c)
 	intercept[wire.Exchange](s.scenario, s.b1, s.c)
 	backups := []*sim.Node{s.b1, s.b2}
@@ -256,8 +256,8 @@ func TestDeposedOwnerDoesNotPairWithNeighboursSuccessor(t *testing.T) {
 	s := startLine(t, "m-f", noLogRewrites)
 	s.openBorder()
 	s.isolate(s.c, s.f)
-	s.concealSuccessor(s.c)
-	s.concealSuccessor(s.f)
+	s.interceptOwnerAnnouncements(s.c)
+	s.interceptOwnerAnnouncements(s.f)
 	// b2 is a replica of c too, so it learns of the new c at once. The new f must first come to know the old c.
 	intercept(s.scenario, s.b1, s.b2, func(m *wire.Append) bool { return m.IsCommitted && m.Tile == topology.NewTileID("c") })
 	intercept[wire.Owner](s.scenario, s.b1, s.b2)

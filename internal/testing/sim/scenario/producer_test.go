@@ -18,7 +18,7 @@ const (
 	maxProducerCount  = 16
 )
 
-func startForgetfulReplicaSet(t *testing.T, minRewriteBytes int) replicaSet {
+func startWithProducerExpiry(t *testing.T, minRewriteBytes int) replicaSet {
 	t.Helper()
 	s := newReplicaSet(t, "abc", 1, func(config *node.Config) {
 		config.ProducerRetention, config.MaxProducerCount, config.MinRewriteBytes = producerRetention, maxProducerCount, minRewriteBytes
@@ -51,7 +51,7 @@ func (s replicaSet) requireRefusal(request *promise.Request, code node.Code, mes
 func TestForgottenProducerIsRefusedByEveryLaterOwner(t *testing.T) {
 	for name, minRewriteBytes := range map[string]int{"log": noLogRewrites, "log rewrites": 1} {
 		t.Run(name, func(t *testing.T) {
-			s := startForgetfulReplicaSet(t, minRewriteBytes)
+			s := startWithProducerExpiry(t, minRewriteBytes)
 			forgotten, active := s.commitAs("@1000:idle"), s.commitAs("@500:active")
 			for sequence := range uint64(30) {
 				s.RunFor(producerRetention / 10)
@@ -80,7 +80,7 @@ func TestForgottenProducerIsRefusedByEveryLaterOwner(t *testing.T) {
 
 // A request that followed the record in the log would give a later owner the producer without its earlier receipts.
 func TestProducerWaitsForRecordThatForgetsIt(t *testing.T) {
-	s := startForgetfulReplicaSet(t, noLogRewrites)
+	s := startWithProducerExpiry(t, noLogRewrites)
 	first := s.commitAs("@1000:gateway")
 	s.RunFor(producerRetention - time.Second)
 	record := intercept(s.scenario, s.a, nil, func(m *wire.Append) bool { return strings.Contains(string(m.Data), first.Producer) })
@@ -100,7 +100,7 @@ func TestProducerWaitsForRecordThatForgetsIt(t *testing.T) {
 }
 
 func TestFullProducerTableForgetsOnlyIDsWithIssueTime(t *testing.T) {
-	s := startForgetfulReplicaSet(t, 1)
+	s := startWithProducerExpiry(t, 1)
 	var withIssueTime, withoutIssueTime []*promise.Request
 	// The issue time of a clock that is far ahead must not lock out the other clients.
 	s.commitAs("@900000000000000:ahead")

@@ -81,3 +81,12 @@ Two runs of 65 s on 50 machines isolate the first row. The other rows were not t
 | The busy share | 7 | 63.2; 57.3 | 46,200; 48,100 |
 
 The controller still does not know which tiles are neighbours, so a move may separate a busy overlap.
+
+## Late and useless moves
+
+Of 24 seeds, one failed both simulated balancing tests. A node reported only a change of 10%, or after 10 s, so the controller saw where a load had settled that much later:
+it refined one machine 24 s after its moves, and corrected another too late. For 10 s after a change, a node now reports one of 3%, and the refinement ends after 20 s instead of 25.
+The two were changed together. The tests then passed on seeds 1 to 24, and their light loads on 25 to 60 too.
+
+On 500 sparse machines the median node used 0.13 cores and the busiest 0.29, and there were 184 handovers in the first 40 s. Each stops a tile for 50 ms or more, while on a core
+that is under half busy a request waits for less than its own service time. Such a machine now gives tiles only to one that has few.

@@ -45,13 +45,28 @@ A sweep of 22 variants in the simulator, and `sheaf verify` with one fault after
 | The same | A verdict in every one of six seeds | One node's last slow write outlasted its partners'. A partner now counts as slow for 800 ms more. | None in six seeds |
 | A lossy owner resigns | A tile had no owner for 1.7 s on real machines, and up to 1.37 s in 24 seeds | The owner blamed its successor for its own timeouts and named itself, and the candidate fetched from it with doubling timeouts. | At most 0.72 s |
 
-Loss of 20 to 70%, loss in one direction, fsyncs of 100 ms or 3 s, and repeated pauses needed no change. These cases remain:
-
-- If the controller starts to replace a replica just as the owner falls sick, the tile waits for that change of voters: 1.6 s with a slow disk, and over 5 s with loss. That was 2 of 51 faults at a repair delay of 5 s.
-- With all disks slow, 1 of 27 faults moved a tile without a verdict, and its election took 3.3 s. The likely cause is that an owner with a stalled disk resigns without any comparison; that is not confirmed.
-- If two of a tile's three replicas have slow disks, its writes are slow for 7 to 25 s on five machines, and for good on three.
+Loss of 20 to 70%, loss in one direction, fsyncs of 100 ms or 3 s, and repeated pauses needed no change. If two of a tile's three replicas have slow disks, its writes are slow
+for 7 to 25 s on five machines, and for good on three.
 
 [measurements/unhealthy-machines.md](measurements/unhealthy-machines.md) has the runs on real machines.
+
+## Faults that coincide with something else
+
+`sheaf verify` had three rare failures: a late handover in 2 of 51 faults, a tile that moved in 1 of 27 with all disks slow, and, on an overloaded host, no verdict in a minute of loss.
+Sweeps in the simulator reproduced each symptom, and found the last two rows. That host's logs show commit timeouts on every node, but not which of the three causes applied.
+
+| Case | Before | Cause and change | After |
+|---|---|---|---|
+| The disk becomes slow as a change of voters begins | 1.9 to 3.4 s, at 18 of 38 offsets | The owner first completed its epoch, with two fsyncs. It now resigns in any phase. | Under 1 s |
+| Loss begins then | 5.9 s | The only possible successor seemed to lag, because of the owner's own loss. A voter within one fetch of the log now suffices. | Under 3 s |
+| All fsyncs take 200 to 1,200 ms | 28 changes of owner in a minute | An owner resigned after any write of 900 ms. It now waits up to 3 s if a backup's grant reports slow writes too. | None |
+| Loss, while all fsyncs take 0 to 160 ms | A verdict after 8 s to over 30 s | Each write of 150 ms restarted the check. One that measures loss now ends first. | Under 5 s |
+| Loss, while they take 100 to 400 ms | Up to 12 s | Long timeouts are too rare for the score. A repeated one now starts a check. | Under 5 s |
+| Loss, with round trips of 300 ms | No verdict | The partners' measurements arrived after the last round. Lagging answers now halve the rate of the rounds. | Under 5 s |
+| One disk hangs, and the others take 200 ms | No owner after 7 s in 23 of 48 seeds | Two candidates refused each other again and again, because their random delay was shorter than their fsyncs. The worse one now waits 1 s. | 0 of 48 |
+| 10% loss everywhere | A verdict within a minute in 5 of 72 seeds | Noise. Requiring 15 points more than the partners left 2 of 72. A loss below 25% now also needs two checks. | 0 of 96 |
+
+If a backup restarts as the owner's disk becomes slow, the tile leaves after up to 2.1 s, against 3.5 s before. The restarted process is not verified, so the quorum needs a fence on the slow disk.
 
 ## What a wrong verdict costs
 

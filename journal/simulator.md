@@ -147,6 +147,8 @@ describing each node's state for a trace that is off, they take 117 s, in one ru
 
 ## The scenarios with balancing
 
-The scenarios name the nodes of each tile, so they disable balancing. With it, the balancer moves replicas in 15 of them, and one fails:
+The scenarios name the nodes of each tile, so they disable balancing. With it, the balancer moves replicas in 15 of them, and one failed:
 `TestLoggingLearnedCellsAbortsNoWriteOnASlowLink`, whose links carry 200 kB/s behind a queue of 200 ms. The copy to a new backup is harmless for 10 s. But 320 ms after that
-backup becomes a voter, its peers find the owner silent, and the tile fails over for 2.3 s. The probable cause is that a needed backup gets the rest of the log unpaced. This is not fixed.
+backup becomes a voter, its peers find the owner silent, and the tile fails over for 2.3 s. The guess that the change of voters had ended the pacing was wrong.
+The catch-up ended at the length that the log had when it began, and the 285 kB written since left in one burst. It now makes further passes while each reduces the lag by a quarter,
+and no write fails, against 28. A log that grows at over three quarters of the rate of its catch-up still ends in such a burst.

@@ -2,7 +2,7 @@
 // they agree. Gossip and agreement use the same message, so a push of new cells is also the first
 // half of a round, and its acknowledgement is the second.
 //
-// Every message describes a view of its sender: a digest, the cells that the receiver
+// Every message describes a view, its sender's cells at one moment: a digest, the cells that the receiver
 // may lack, and the ID of the receiver's last message that the view includes (the echo).
 //
 // A round. A tile sends view S after a read began. The neighbour joins its cells and answers with its

@@ -9,7 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 )
 
-// maxRetainedCells is the largest cell list that a view keeps for reuse.
+// maxRetainedCells is the largest cell list that a sentMessage keeps for reuse.
 const maxRetainedCells = 256
 
 // GetExpectedEnergy returns the energy that sending the backlog is expected to remove.

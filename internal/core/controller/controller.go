@@ -7,8 +7,8 @@
 //	A -> controller   Report(X is silent)             repeated only when something changes
 //	controller        commits placement [A B D]       after the repair delay; Added is D
 //	all nodes         pull the revision               A copies the log to D, and makes it a voter
-//	A -> controller   Report(D is ready, minimum epoch n)     epoch n does not need X
-//	controller        commits Added = 0, MinEpoch = n    which frees the slot for another copy, and releases X
+//	A -> controller   Report(D is ready, MinEpoch n)  epoch n does not need X
+//	controller        commits Added 0, MinEpoch n     which frees the slot for another copy, and releases X
 //
 // Invariants:
 //

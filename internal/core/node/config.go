@@ -107,8 +107,8 @@ type Config struct {
 	// MinPreloadBytes is the length of a log above which a planned change loads it while the previous owner epoch still
 	// serves. A smaller value shortens the outage, and makes the change take longer.
 	MinPreloadBytes uint64
-	// MinRewriteBytes is the length of a tile's log below which its owner writes no log rewrite. A larger value
-	// saves log rewrite traffic and costs memory on the owner and both backups.
+	// MinRewriteBytes is the length of a tile's log below which its owner does not rewrite it. A larger value
+	// saves traffic and costs memory on the owner and both backups.
 	MinRewriteBytes int
 	// MinCheckpointBytes is the amount written to disk below which the node writes no checkpoint.
 	// A larger value saves disk writes and lengthens a restart.

@@ -155,7 +155,7 @@ func (t *Table) removeReceipts(p *Producer, count int) {
 	p.receipts = p.receipts[count:]
 }
 
-// addReceipt accepts receipts in any order and more than once, as a log with a log rewrite holds them. isNew is false for
+// addReceipt accepts receipts in any order and more than once, as a rewritten log holds them. isNew is false for
 // one that a log rewrite restates.
 func (t *Table) addReceipt(p *Producer, content stored.Receipt, isNew bool) {
 	index, isPresent := p.findReceipt(content.Sequence)

@@ -19,15 +19,15 @@ import (
 //
 //	controller        commits placement [A C D] in revision r, which removes B
 //	A                 commits epoch n, whose header has revision r and the voters A, C and D
-//	A -> controller   Report(minimum epoch n)      once C or D has stored the completed header too
-//	controller        commits minimum epoch n      B is released, and the tile may report redundancy
+//	A -> controller   Report(MinEpoch n)   once C or D has stored the completed header too
+//	controller        commits MinEpoch n   B is released, and the tile may report redundancy
 //
 // If A now returns with an old disk, on which A and B are the voters, and B with an empty one:
 //
 //	A -> B            Query
 //	B -> A            Answer               its disk ID differs from the one in A's header
-//	A -> controller   MinEpochQuery           sent after the nonces were collected, and so after B's wipe
-//	controller -> A   MinEpochAnswer(n)       from a confirmed read; A's epoch is lower, so it does not fence
+//	A -> controller   MinEpochQuery        sent after the nonces were collected, and so after B's wipe
+//	controller -> A   MinEpochAnswer(n)    from a confirmed read; A's epoch is lower, so it does not fence
 //
 // The cluster state's own log has no controller to ask. A quorum of the machines stores its minimum epoch, and a candidate
 // asks another quorum; see clusterstate.CountMinEpochQuorums.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// historyDuration is how long a replaced state stays readable. It exceeds the time for which an
-	// agreed version is served, because the version's log rewrite is older than its agreement.
+	// agreed version is served, because the version's view is older than its agreement.
 	historyDuration = 6 * time.Second
 	// historyOverhead estimates the memory of a replaced state beyond its register.
 	historyOverhead = 64

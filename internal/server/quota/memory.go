@@ -70,85 +70,85 @@ func (m *Memory) NewAccount(getProgress func() uint64, evict func()) *Account {
 }
 
 // Reserve takes size bytes, or returns a refusal.
-func (h *Account) Reserve(size int) error {
-	if err := h.memory.Extend(h.Weight*h.ReservedBytes(), h.Weight*size); err != nil {
-		h.memory.reportContention()
+func (a *Account) Reserve(size int) error {
+	if err := a.memory.Extend(a.Weight*a.ReservedBytes(), a.Weight*size); err != nil {
+		a.memory.reportContention()
 		return err
 	}
-	h.Add(size)
-	h.memory.Release(h.Weight * size)
+	a.Add(size)
+	a.memory.Release(a.Weight * size)
 	return nil
 }
 
 // Add takes size bytes even beyond the capacity, or returns them if size is negative.
-func (h *Account) Add(size int) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !h.isClosed {
-		h.reservedBytes += size
-		h.memory.Usage.Add(int64(h.Weight * size))
+func (a *Account) Add(size int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isClosed {
+		a.reservedBytes += size
+		a.memory.Usage.Add(int64(a.Weight * size))
 	}
 }
 
 // RecordProgress postpones an eviction, as the client's reading does.
-func (h *Account) RecordProgress() { h.ownProgress.Add(1) }
+func (a *Account) RecordProgress() { a.ownProgress.Add(1) }
 
 // WaitAndAdd is Add, once CheckExhausted no longer holds.
-func (h *Account) WaitAndAdd(ctx context.Context, size int) error {
-	return h.waitUntil(ctx, func() bool {
-		h.memory.mutex.Lock()
-		defer h.memory.mutex.Unlock()
-		if h.CheckExhausted() {
+func (a *Account) WaitAndAdd(ctx context.Context, size int) error {
+	return a.waitUntil(ctx, func() bool {
+		a.memory.mutex.Lock()
+		defer a.memory.mutex.Unlock()
+		if a.CheckExhausted() {
 			return false
 		}
-		h.Add(size)
+		a.Add(size)
 		return true
 	})
 }
 
 // BeginEncoding waits until size of the held bytes may be encoded. Add can exceed the capacity many times over, since many
 // accounts get one shared snapshot at once; their encodings are not shared. EndEncoding must follow, unless ctx ends first.
-func (h *Account) BeginEncoding(ctx context.Context, size int) error {
-	return h.waitUntil(ctx, func() bool { return h.memory.encoded.Reserve(h.Weight*size) == nil })
+func (a *Account) BeginEncoding(ctx context.Context, size int) error {
+	return a.waitUntil(ctx, func() bool { return a.memory.encoded.Reserve(a.Weight*size) == nil })
 }
 
 // EndEncoding follows the write of what was encoded.
-func (h *Account) EndEncoding(size int) { h.memory.encoded.Release(h.Weight * size) }
+func (a *Account) EndEncoding(size int) { a.memory.encoded.Release(a.Weight * size) }
 
 // waitUntil keeps the account from being evicted meanwhile, since its client is not at fault.
-func (h *Account) waitUntil(ctx context.Context, isAdmitted func() bool) (err error) {
+func (a *Account) waitUntil(ctx context.Context, isAdmitted func() bool) (err error) {
 	for err == nil && !isAdmitted() {
-		h.RecordProgress()
-		h.memory.reportContention()
+		a.RecordProgress()
+		a.memory.reportContention()
 		err = wait.Sleep(ctx, pollInterval)
 	}
 	return err
 }
 
 // ReservedBytes returns the size of the share.
-func (h *Account) ReservedBytes() int {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.reservedBytes
+func (a *Account) ReservedBytes() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.reservedBytes
 }
 
-// Close returns all that the account has. h may be nil.
-func (h *Account) Close() {
-	if h == nil {
+// Close returns all that the account has. It does nothing for nil.
+func (a *Account) Close() {
+	if a == nil {
 		return
 	}
-	h.mutex.Lock()
-	h.memory.Release(h.Weight * h.reservedBytes)
-	h.reservedBytes, h.isClosed = 0, true
-	h.mutex.Unlock()
-	h.memory.mutex.Lock()
-	defer h.memory.mutex.Unlock()
-	delete(h.memory.accounts, h)
+	a.mutex.Lock()
+	a.memory.Release(a.Weight * a.reservedBytes)
+	a.reservedBytes, a.isClosed = 0, true
+	a.mutex.Unlock()
+	a.memory.mutex.Lock()
+	defer a.memory.mutex.Unlock()
+	delete(a.memory.accounts, a)
 }
 
 // CheckExhausted reports whether the memory is used up, which counts as contention.
-func (h *Account) CheckExhausted() bool {
-	m := h.memory
+func (a *Account) CheckExhausted() bool {
+	m := a.memory
 	isExhausted := m.Usage.Load() > m.Capacity
 	if isExhausted {
 		m.reportContention()

@@ -36,7 +36,7 @@ func TestQuietWatchedOverlapNeedsNoRound(t *testing.T) {
 	}
 }
 
-// The push of c matches the log rewrite that it echoes, but that lacks a write which f acknowledged before the watch began.
+// The push of c matches the view that it echoes, but that lacks a write which f acknowledged before the watch began.
 func TestPushDoesNotHideTheWatchersOwnWrite(t *testing.T) {
 	s := startLineWithReaderAtF(t)
 	toC := intercept[wire.Exchange](s.scenario, s.f, s.c)

@@ -62,14 +62,14 @@ func (e *Endpoint) confirmFor(message *wire.Exchange, hasCells bool) {
 		case e.requestedID == id:
 			e.requestedID = e.confirmedID
 		}
-		e.isReplyDelayed = e.isReplyDelayed || e.isReplyOwed()
+		e.isReplyDelayed = e.isReplyDelayed || e.isReplyPending()
 		e.markDirty()
 	})
 }
 
 // isReplyDue reports that the neighbour waits for a message that would be of use to it now.
 func (e *Endpoint) isReplyDue() bool {
-	return e.isReplyOwed() && (!e.mayDelayReply || e.confirmedID >= e.requestedID)
+	return e.isReplyPending() && (!e.mayDelayReply || e.confirmedID >= e.requestedID)
 }
 
 // getConfirmID returns the message after which the neighbour must confirm its ownership for the open reads.

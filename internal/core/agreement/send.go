@@ -25,7 +25,7 @@ func (e *Endpoint) isReachable() bool {
 // isRound reports that a reader waits for the next message. In the gossip class, a push to a watcher could starve on a
 // full link, and the reply to the watcher's own round would wait for its acknowledgement.
 func (e *Endpoint) isRound() bool {
-	servesNeighbour := e.isReplyOwed() && e.received.IsRound || e.received.HasReaders && e.backlog.HasEagerCells() && !e.repair.isActive
+	servesNeighbour := e.isReplyPending() && e.received.IsRound || e.received.HasReaders && e.backlog.HasEagerCells() && !e.repair.isActive
 	return (e.hasDemand() || servesNeighbour) && !e.isBacklogged()
 }
 

@@ -66,7 +66,7 @@ func getRequestState(message *wire.Exchange) requestState {
 	return requestUrgent
 }
 
-func (e *Endpoint) isReplyOwed() bool { return e.incoming != requestNone }
+func (e *Endpoint) isReplyPending() bool { return e.incoming != requestNone }
 
 func (e *Endpoint) hasDemand() bool {
 	return e.mayAgree() && (len(e.reads) > 0 && e.reads[0].state != readConfirming || e.waitingCount > 0 && !e.isOffering)
@@ -75,7 +75,7 @@ func (e *Endpoint) hasDemand() bool {
 // needsRound reports that the demand justifies a message now. A demand that the neighbour already knows waits for a delayed
 // reply, since two sides that both wait for a confirmation would otherwise answer each other's rounds in a loop.
 func (e *Endpoint) needsRound() bool {
-	return e.hasDemand() && (e.hasUnsentDemand || !e.received.IsSuspended && (!e.isReplyOwed() || e.isReplyDue()))
+	return e.hasDemand() && (e.hasUnsentDemand || !e.received.IsSuspended && (!e.isReplyPending() || e.isReplyDue()))
 }
 
 func (e *Endpoint) hasMessage() bool {

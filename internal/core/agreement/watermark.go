@@ -182,7 +182,7 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 			tree.sendBounds()
 		}
 		// The reply to a request does not itself ask for a reply, so two tiles that both wait do not loop.
-		if tree.RaiseTarget(bound.Target); bound.IsRequest && e.isReplyOwed() {
+		if tree.RaiseTarget(bound.Target); bound.IsRequest && e.isReplyPending() {
 			link.attach()
 		}
 		e.tile.owner.HandleTree(strip)

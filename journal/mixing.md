@@ -197,9 +197,32 @@ Otherwise a train that is handed over 100 ms after the last write would cause a 
 Two things failed. Sending the second backup's records with *every* heartbeat raised a junction's fsyncs by over 10%, so they take only the last one before they are due. And without
 the comparison, purged cells stayed in the backlogs until the probe, so those and contended cells keep it.
 
-A third failure showed in one of 15,000 seeds (7608611466 at 1142ee8). A sender that knew only a member's previous owner bypassed it, and no neighbour
-passed the write on before its probe. The sender now repeats a notice to that member, which then compares digests. This costs a healthy line nothing. A write still
-waits for the probe if a relay fails between its acknowledgement and its forwarding, or if only the sender's link to the member is cut, for over 4 s.
+## A missed broadcast waited for the probe
+
+Without the comparison after 400 ms, a tile that a broadcast had missed lacked the write for up to 10 s. One of 15,000 seeds showed it (7608611466 at 1142ee8).
+
+| Option | Verdict |
+|---|---|
+| The sender repeats a notice to the member that it has bypassed (40e2912) | It needs the link that has just failed, and does not cover a relay that fails after its acknowledgement |
+| A relay acknowledges only after its subtree (not built) | It covers that relay, but not the root, a cut link or a lost commit |
+| One digest on each overlap after each write (not built) | 3 messages per tile, calculated |
+| After a failure, a notice on the overlaps' spanning tree makes every tile compare for 2 s (chosen) | A healthy line pays nothing |
+
+A bypass, an exhausted budget, a refused or aborted record, a new owner and an election that finds no quorum each start a notice.
+
+| Time until every tile that is read has the write | 64 tiles | 1,000 tiles |
+|---|---|---|
+| The link to the first relay stays cut | 160 ms | 160 ms |
+| That relay acknowledges and dies | 156 ms, or 442 ms if its tile gets no new owner | 600 ms, most of it hop by hop through its 255 descendants |
+| No shortcut works | 289 ms | 1.7 s |
+
+The first version delayed a notice that followed another within 250 ms. That added an interval at each hop, and the notices of a cluster's start still travelled during the measurement. It is now dropped.
+
+A notice crosses neither a partition nor a tile without an owner; it is repeated until they end. If one separates a bypassed member from the sender, but not from a neighbour that has the write,
+the member gets the write with the heal, a read or the probe.
+
+An election now ends before a broadcast's third attempt, so the next write could begin before the sender had bypassed a dead relay, and made three attempts too. A node is now suspected from its
+first unanswered attempt, for the deliveries that begin afterwards. The second write behind two dead relays takes 47 ms instead of 109.
 
 ## A hop between neighbours took three rounds
 

@@ -68,8 +68,8 @@ var contentMutations = []mutation{
 		"TestWriteSupersedesDeferredBroadcast",
 	},
 	{
-		"successor-sends-no-notice", "A broadcast that a failed owner had deferred waits for a probe", nodeDirectory + "deferred_broadcasts.go",
-		"t.node.broadcaster.SuspectLoss(strip.LocalStrip)", "_ = strip",
+		"successor-sends-no-notice", "A broadcast that a failed owner had deferred waits for a probe", nodeDirectory + "tile.go",
+		"n.recoverBroadcasts(tile)", "",
 		"TestSuccessorRecoversDeferredBroadcast",
 	},
 	{

@@ -11,7 +11,7 @@ import (
 
 // Each tile assumes that a broadcast has reached its neighbours too, so a healthy strip compares no digests. Whoever has a
 // reason to doubt that sends a notice, after which every tile compares digests for the broadcasts that it has received.
-// The reasons are a bypassed member, an exhausted budget, a failed commit, and a new owner, whose predecessor may have
+// The reasons are a bypassed member, an exhausted budget, a failed commit, and the loss of an owner, which may have
 // acknowledged a broadcast without forwarding or committing it. On the line A - B - C - D, whose shortcut A - D is cut:
 //
 //	A -> B, C, D   Broadcast                 D acknowledges none of three attempts, and is bypassed
@@ -23,6 +23,9 @@ import (
 // noticeInterval is the least time between two notices to one neighbour. A notice is in effect for much longer, so one
 // that arrives meanwhile is dropped. Delaying it instead would add an interval at each hop.
 const noticeInterval = 250 * time.Millisecond
+
+// maxBackupAttemptCount bounds the repeats of a node that does not own the sending tile. It has no exchange that would find the receiver silent.
+const maxBackupAttemptCount = 16
 
 // notice is the state of one direction of an edge of the spanning tree.
 type notice struct {
@@ -69,7 +72,8 @@ func (b *Broadcaster) spreadNotice(strip *topology.LocalStrip, source uint32) {
 func (b *Broadcaster) sendNotice(n *notice) {
 	// After a change of the strip's definition or a move, the tile's next owner epoch sends its own notice.
 	key, entry := getNoticeKey(n.id), b.directory.Get(n.receiver)
-	if n.isAcknowledged || entry == nil || b.strips[key.sender] == nil {
+	strip := b.strips[key.sender]
+	if n.isAcknowledged || entry == nil || strip == nil || n.attemptCount >= maxBackupAttemptCount && b.relay.GetStrip(strip) == nil {
 		delete(b.notices, key)
 		return
 	}

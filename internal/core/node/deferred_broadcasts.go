@@ -6,6 +6,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // Nobody waits for a broadcast at a tile that nobody reads, so its record leaves with the tile's next one, or in place of the
@@ -31,11 +32,10 @@ type deferredBroadcasts struct {
 	pendingCount int
 }
 
-// startBroadcasts recovers the broadcasts that the previous owner had neither committed nor forwarded.
-func (t *ownedTile) startBroadcasts() {
-	t.node.clock.Init(&t.deferred.timer, t.commitDeferredBroadcasts)
-	for _, strip := range t.section.Strips {
-		t.node.broadcaster.SuspectLoss(strip.LocalStrip)
+// recoverBroadcasts makes the overlaps deliver the broadcasts that the previous owner of tile had not committed or forwarded.
+func (n *Node) recoverBroadcasts(tile *topology.LocalTile) {
+	for _, strip := range tile.Strips {
+		n.broadcaster.SuspectLoss(strip)
 	}
 }
 

@@ -116,6 +116,12 @@ func (n *eventHandler) ReportSuspicion(tile cell.TileID) {
 	n.directory.Locate(n.directory.Get(tile), wire.ClassCommit, 0)
 }
 
+func (n *eventHandler) ReportDelayedElection(tile cell.TileID) {
+	if definition := n.local.TilesByID[tile]; definition != nil {
+		(*Node)(n).recoverBroadcasts(definition)
+	}
+}
+
 func (n *eventHandler) ObserveOwner(tile cell.TileID, node topology.NodeID, ownerEpoch uint64) {
 	n.directory.Observe(tile, node, ownerEpoch)
 }

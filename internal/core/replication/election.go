@@ -56,6 +56,7 @@ type election struct {
 	// attemptCount counts the timeouts of this phase, and missCount those of the election, for the backoff.
 	attemptCount, missCount int
 	retryTimer              timer.Timer
+	isDelayReported         bool
 	// restartCount widens the delay of restart. missCount would not do, since it also rises while a failed node is awaited.
 	restartCount int
 	// sentAt is the time of the latest sendQueries.
@@ -135,7 +136,10 @@ func (e *election) sendQueries() {
 
 func (e *election) handleTimeout() {
 	e.attemptCount++
-	e.missCount++
+	if e.missCount++; e.missCount >= roundAttemptCount && e.log.owner == nil && !e.isDelayReported {
+		e.isDelayReported = true
+		e.log.host.Application.ReportDelayedElection(e.log.tile)
+	}
 	for _, c := range e.targets {
 		if e.dependsOn(c) {
 			c.suspect()

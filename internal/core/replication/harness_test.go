@@ -199,6 +199,7 @@ func (n *testNode) GetSeed(cell.TileID) (Seed, string)                { return S
 func (n *testNode) CanLoad(tile cell.TileID) bool                     { return tile != topology.StateTile }
 func (n *testNode) HandleRevision(*link.Peer)                         {}
 func (n *testNode) ReadMinEpoch(_ cell.TileID, done func(uint64))     { done(0) }
+func (n *testNode) ReportDelayedElection(cell.TileID)                 {}
 func (n *testNode) ReportSuspicion(cell.TileID)                       {}
 func (n *testNode) ObserveOwner(cell.TileID, topology.NodeID, uint64) {}
 func (n *testNode) Fail(err error)                                    { n.cluster.t.Fatal(err) }

@@ -61,6 +61,8 @@ type Application interface {
 	ObserveOwner(tile cell.TileID, node topology.NodeID, ownerEpoch uint64)
 	// ReportSuspicion makes the other replicas of a tile check its owner.
 	ReportSuspicion(cell.TileID)
+	// ReportDelayedElection reports that the first round of an election has given a tile no owner.
+	ReportDelayedElection(cell.TileID)
 	// ReadMinEpoch passes done the minimum epoch of a tile, if this node is the controller and can confirm that after the call.
 	ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64))
 	// Fail reports that the node cannot go on.

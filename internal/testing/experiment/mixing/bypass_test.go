@@ -107,7 +107,26 @@ func TestBypassedRelayGetsTheWriteBeforeTheProbe(t *testing.T) {
 
 func TestOverlapsRepairAfterRelayAcknowledgesAndDies(t *testing.T) {
 	r, c, relays := startBypassRun(t, 16)
-	relay, droppedCount := c.getOwner(relays[0]), 0
+	requireRepairAfterRelayDies(t, r, c, relays[0])
+}
+
+// One backup of the relay is down, so its tile gets no new owner.
+func TestOverlapsRepairAfterRelayDiesWithoutSuccessor(t *testing.T) {
+	r, c, relays := startBypassRun(t, 16)
+	name := r.line.file.Tiles[relays[0]].Name
+	r.killTiles(c.tilesByOwner[c.cluster.ListReplicas(name)[1]])
+	// The notice of that failover has expired after this wait.
+	requireSuccess(t, r.wait(5*time.Second))
+	requireRepairAfterRelayDies(t, r, c, relays[0])
+	if epoch := c.cluster.GetOwner(name).GetOwnerEpoch(name); epoch != 0 {
+		t.Errorf("tile %s has an owner in epoch %d, expected none", name, epoch)
+	}
+}
+
+// requireRepairAfterRelayDies lets only the acknowledgement of a write's broadcast leave the owner of relayTile.
+func requireRepairAfterRelayDies(t *testing.T, r *run, c *simulatedCluster, relayTile int) {
+	t.Helper()
+	relay, droppedCount := c.getOwner(relayTile), 0
 	c.cluster.Network.Intercept = func(packet *sim.Packet) bool {
 		if packet.From != relay || packet.To == c.getOwner(0) || c.counts.Broadcast == 0 {
 			return false
@@ -116,7 +135,7 @@ func TestOverlapsRepairAfterRelayAcknowledgesAndDies(t *testing.T) {
 		c.cluster.Schedule(0, relay.Crash)
 		return true
 	}
-	r.isDead[relays[0]] = true
+	r.isDead[relayTile] = true
 	latency := timeOneWrite(t, r)
 	if childCount := len(sheaf.AppendBroadcastChildren(nil, r.line.countTiles(), 0, 16)); droppedCount < childCount || latency > maxRepairTime {
 		t.Errorf("the write took %v after %d drops, expected at most %v after at least %d", latency, droppedCount, maxRepairTime, childCount)

@@ -9,8 +9,6 @@ const (
 	nodeDirectory        = "internal/core/node/"
 	sectionDirectory     = "internal/core/section/"
 	purgeDirectory       = "internal/core/purge/"
-	// runAtOnce replaces a call of AfterDurable with one that does not wait.
-	runAtOnce = "func(action func()) { action() }"
 )
 
 // catalog lists the planted bugs. Each breaks one rule that the code relies on.

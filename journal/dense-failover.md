@@ -60,7 +60,8 @@ Another freeze took 1,046 ms, while the successor's loop had iterations of 50 to
 With 2% of peer datagrams dropped and pauses of 500 ms, the p99 of all writes was 134 ms when sparse, and 207 ms with a node for each tile.
 
 On eight quiet cores, a tile of a million cells had gaps of 55 to 77 ms in `topology apply` and 37 to 42 ms in `move-tile`, between writes that were 20 ms apart, and none failed.
-Its failover took 1.2 to 1.6 s and stalled other tiles for 48 to 55 ms. Single iterations of the load took over 40 ms, probably while a strip's arrays grow during a collection.
+Its failover took 1.2 to 1.6 s and stalled other tiles for 48 to 55 ms. Single iterations of the load took over 40 ms.
+In a loop that only creates cells, the longest steps are the doubling of the strip's index at 786,000 cells, and the growth of its other arrays. Both would have to become incremental.
 
 ## What a wrong verdict costs
 

@@ -53,7 +53,7 @@ for 7 to 25 s on five machines, and for good on three.
 ## Faults that coincide with something else
 
 `sheaf verify` had three rare failures: a late handover in 2 of 51 faults, a tile that moved in 1 of 27 with all disks slow, and, on an overloaded host, no verdict in a minute of loss.
-Sweeps in the simulator reproduced each symptom, and found the last two rows. That host's logs show commit timeouts on every node, but not which of the three causes applied.
+Sweeps in the simulator reproduced each symptom, and found the last three rows. That host's logs show commit timeouts on every node, but not which of the three causes applied.
 
 | Case | Before | Cause and change | After |
 |---|---|---|---|
@@ -63,6 +63,7 @@ Sweeps in the simulator reproduced each symptom, and found the last two rows. Th
 | Loss, while all fsyncs take 0 to 160 ms | A verdict after 8 s to over 30 s | Each write of 150 ms restarted the check. One that measures loss now ends first. | Under 5 s |
 | Loss, while they take 100 to 400 ms | Up to 12 s | Long timeouts are too rare for the score. A repeated one now starts a check. | Under 5 s |
 | Loss, with round trips of 300 ms | No verdict | The partners' measurements arrived after the last round. Lagging answers now halve the rate of the rounds. | Under 5 s |
+| A successor's disk becomes slow during its election | No service after 1 s, at 4 of 16 offsets | The others waited for its fsyncs. It now withdraws at its verdict. | 0 of 128 |
 | One disk hangs, and the others take 200 ms | No owner after 7 s in 23 of 48 seeds | Two candidates refused each other again and again, because their random delay was shorter than their fsyncs. The worse one now waits 1 s. | 0 of 48 |
 | 10% loss everywhere | A verdict within a minute in 5 of 72 seeds | Noise. Requiring 15 points more than the partners left 2 of 72. A loss below 25% now also needs two checks. | 0 of 96 |
 

@@ -410,8 +410,9 @@ func (e *election) beginFencing() {
 	e.retryTimer.Stop()
 	l.raiseFence(stored.Fence{Number: e.number, Candidate: h.self})
 	e.addOwnVote()
+	round := e.round
 	h.Disk.AfterDurable(func() {
-		if e.phase == phasePersistFence {
+		if e.phase == phasePersistFence && e.round == round {
 			e.phase = phaseFence
 			e.sendQueries()
 			e.prefetch()

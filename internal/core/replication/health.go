@@ -8,11 +8,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// HandleHealthChange makes each owned tile reconsider its owner.
+// HandleHealthChange makes each owned tile reconsider its owner. A node that has just found a fault also withdraws from
+// the takeovers in progress, for which the other replicas would wait.
 func (h *Host) HandleHealthChange() {
 	for _, l := range h.logs {
-		if l.owner != nil {
-			l.owner.reviewSoon()
+		switch o, withdraws := l.owner, h.Health.HasFault && l.hasHadOwner; {
+		case o != nil && o.phase == ownerStarting && withdraws:
+			l.stepDown()
+		case o != nil:
+			o.reviewSoon()
+		case l.election != nil && l.election.phase >= phasePersistFence && withdraws:
+			l.election.beginRound()
 		}
 	}
 }

@@ -142,6 +142,22 @@ func TestChangeOfVotersDoesNotDelayTheHandoverOfAnUnhealthyOwner(t *testing.T) {
 	}
 }
 
+func TestSuccessorWhoseDiskBecomesSlowWithdraws(t *testing.T) {
+	for offset := time.Duration(0); offset <= 15*time.Millisecond; offset += time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			r := startRing(t, makeRingFile(1, 5, 5), nil)
+			successor := r.ListReplicas("t1")[1]
+			r.Control(controller.Command{MoveTile: r.GetTileID("t1"), ToNode: successor.ID})
+			r.require(r.RunUntil(stepTimeout, func() bool { return r.countOwned(r.Nodes[1]) == 0 }), "the owner to resign")
+			r.RunFor(offset)
+			successor.Degradation = makeSlowDisk(200, 800)
+			r.RunFor(time.Second)
+			r.require(r.GetOwner("t1") != successor && r.Now()-r.lastAckAt["t1"] <= handoverGap, "another node to serve the tile after 1 s")
+		})
+	}
+}
+
 func TestLossIsFoundInAClusterThatIsSlowEverywhere(t *testing.T) {
 	const ms = time.Millisecond
 	for name, slowDown := range map[string]func(r *ring){

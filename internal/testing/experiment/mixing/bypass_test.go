@@ -90,9 +90,13 @@ func TestUsesRelayAgainAfterItReturns(t *testing.T) {
 	if latency := timeOneWrite(t, r); latency > 15*time.Millisecond {
 		t.Errorf("the write after the heal took %v, expected the broadcast to reach the relay", latency)
 	}
-	counts, err := r.countMessagesDuring(time.Second, func() error { return r.sendWrites(1, 0, nil) })
-	if expected := float64(2 * (r.line.countTiles() - 1)); err != nil || counts.Broadcast != expected {
-		t.Errorf("the next write took %v broadcast messages with error %v, expected %v", counts.Broadcast, err, expected)
+	// The notice of the cut is still spreading during the first of these writes.
+	expected := float64(2 * (r.line.countTiles() - 1))
+	for _, maxNoticeCount := range []float64{expected, 0} {
+		counts, err := r.countMessagesDuring(time.Second, func() error { return r.sendWrites(1, 0, nil) })
+		if err != nil || counts.Broadcast != expected || counts.Notice > maxNoticeCount {
+			t.Errorf("the next write took %+v with error %v, expected %v broadcast messages and at most %v of notices", counts, err, expected, maxNoticeCount)
+		}
 	}
 }
 

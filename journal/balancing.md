@@ -90,3 +90,14 @@ The two were changed together. The tests then passed on seeds 1 to 24, and their
 
 On 500 sparse machines the median node used 0.13 cores and the busiest 0.29, and there were 184 handovers in the first 40 s. Each stops a tile for 50 ms or more, while on a core
 that is under half busy a request waits for less than its own service time. Such a machine now gives tiles only to one that has few.
+On 20 sparse machines that left 8 handovers in 40 s instead of 12, with a p99 of 14.3 against 13.4 ms, in one run each. It was not measured on 500.
+
+## Ten healthy minutes, and the memory of a successor
+
+These are single runs of the dense layout on 20 one-core machines, at 24,000 writes/s. The first two rows precede the changes above. No write failed.
+
+| Run | Health verdicts | Failovers | Handovers | p99 write-to-agreed, ms | Worst outage, ms | Largest peak of resident memory, MB |
+|---|---|---|---|---|---|---|
+| Healthy, 600 s | 0 | 0 | 9 | 59.4 | | 263 |
+| A machine killed from 45 to 52 s of 65 | 0 | Its 40 tiles | 44, with their return | 47.6 | 549 | 239, a successor |
+| A machine killed from 290 to 330 s of 335 | 0 | Its 40 tiles | 2 | 53.0 | 591 | 263; successors 229 to 258 |

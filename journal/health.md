@@ -69,6 +69,9 @@ Sweeps in the simulator reproduced each symptom, and found the last three rows. 
 
 If a backup restarts as the owner's disk becomes slow, the tile leaves after up to 2.1 s, against 3.5 s before. The restarted process is not verified, so the quorum needs a fence on the slow disk.
 
+On two cores of a host that had four times as many runnable threads as cores, or more, 1 of 37 runs of `slow-backup` found an overlap unsettled in nine reads over 2 s. Its tile had a new owner 230 ms after
+the verdict. As few as 37% of all reads were agreed in the other runs, so a lack of CPU time is the likely cause; that is not confirmed.
+
 ## What a wrong verdict costs
 
 Each of the node's tiles has two handovers, and `/readyz` fails for about 2 s. Writes that have not committed 100 ms into the first handover end with an unknown outcome. No replica moves unless the verdict

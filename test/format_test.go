@@ -43,7 +43,8 @@ func TestFormat1FilesAreUnchanged(t *testing.T) {
 // startFormat1Fixture migrates a copy of the data directories in directory, of which wipedNode's is left
 // out. It returns once format 1 has been deleted.
 func startFormat1Fixture(t *testing.T, directory, wipedNode string) *fixture {
-	f := newFixture(t, localcluster.Options{TopologyPath: filepath.Join(directory, "topology.json")})
+	// The tests compare deleted keys too. Those of the fixture are older than the default delay, and would be purged within seconds.
+	f := newFixture(t, localcluster.Options{TopologyPath: filepath.Join(directory, "topology.json"), NodeFlags: []string{"--purge-delay", "876000h"}})
 	for _, node := range f.Nodes() {
 		if node.Name() != wipedNode {
 			copyFormat1Directory(t, directory, node)

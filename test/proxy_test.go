@@ -53,7 +53,8 @@ func (f *fixture) startNginx(listenOptions string, nodes ...string) string {
 func TestClientWorksThroughNginx(t *testing.T) {
 	for name, listenOptions := range map[string]string{"HTTP1": "", "HTTP2": "http2"} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, localcluster.Options{})
+			// A client leaves its route when the owner changes, so a stall of the host must not cause a failover.
+			f := startFixture(t, localcluster.Options{NodeFlags: []string{"--failure-timeout", "10s"}})
 			routes := map[string]string{"west": f.startNginx(listenOptions, "n0")}
 			store := must(client.Connect(f.ctx, client.Config{Routes: routes, RetryTimeout: hangTimeout}))(t)
 			defer store.Close()

@@ -34,9 +34,10 @@ const testTimeoutMs = 20_000
 
 // testNode is a real node and its server. Its network is in memory and its disk discards the blocks.
 type testNode struct {
-	local  *topology.Local
-	server *Server
-	owners *owners.Table
+	signals wait.SignalBatch
+	local   *topology.Local
+	server  *Server
+	owners  *owners.Table
 	// tile is the tile that prefers this node.
 	tile string
 	url  string
@@ -71,6 +72,8 @@ func (n *testNode) Submit(function func(*node.Node)) {
 	n.hasWork.Notify()
 }
 
+func (n *testNode) NotifyAfterFlush(signal wait.Signal) { n.signals.Add(signal) }
+
 func (n *testNode) RunTask(task func()) { task() }
 
 func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers map[topology.NodeID]*testNode) {
@@ -85,6 +88,7 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 			function(machine)
 		}
 		output := machine.Flush()
+		n.signals.NotifyAll()
 		for _, datagram := range output.Datagrams {
 			if peer, payload := peers[datagram.Peer], slices.Clone(datagram.Payload); !n.isIsolated.Load() && !peer.isIsolated.Load() {
 				peer.Submit(func(receiver *node.Node) { receiver.Receive(n.local.Self.ID, payload) })

@@ -26,8 +26,8 @@ func (m *multiplexer) startWatch(frame multiplex.Frame) error {
 	if err != nil {
 		return s.addOwner(message.Tile, err)
 	}
-	w := &multiplexedWatch{watchSink: watchSink{callID: frame.CallID}}
-	request.Sink, w.startTime, w.onEvents = &w.watchSink, s.backend.Now(), func() { m.markReady(w) }
+	w := &multiplexedWatch{watchSink: watchSink{backend: s.backend, callID: frame.CallID}}
+	request.Sink, w.startTime, w.hasOutput, w.onEvents = &w.watchSink, s.backend.Now(), m.hasOutput, func() { m.markReady(w) }
 	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(message.Tile, cause)) }
 
 	// The mutex keeps endWatch from submitting the stop before the start.
@@ -139,7 +139,6 @@ func (m *multiplexer) markReady(w *multiplexedWatch) {
 	m.mutex.Lock()
 	m.readyWatches = append(m.readyWatches, w)
 	m.mutex.Unlock()
-	m.hasOutput.Notify()
 }
 
 // takeWatchResponses appends one response of each ready watch, so that a long snapshot takes turns with

@@ -202,7 +202,8 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 				s.observeRead(message, startTime)
 			}
 			response.callCount = 1
-			m.queueReply(response)
+			m.addReply(response)
+			s.backend.NotifyAfterFlush(m.hasOutput)
 		})
 	})
 	return nil
@@ -227,6 +228,12 @@ func newCallIDError(callID uint64) error {
 
 // queueReply does not block, so the event loop may call it.
 func (m *multiplexer) queueReply(queued reply) {
+	m.addReply(queued)
+	m.hasOutput.Notify()
+}
+
+// addReply is queueReply for a caller that notifies hasOutput itself.
+func (m *multiplexer) addReply(queued reply) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isClosed {
@@ -234,7 +241,6 @@ func (m *multiplexer) queueReply(queued reply) {
 		return
 	}
 	m.replies = append(m.replies, queued)
-	m.hasOutput.Notify()
 }
 
 func (m *multiplexer) releaseReply(sent *reply) {

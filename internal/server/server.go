@@ -33,7 +33,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
-// Backend is the event loop that owns the node. Any goroutine may call its methods.
+// Backend is the event loop that owns the node. Any goroutine may call its methods, except NotifyAfterFlush.
 type Backend interface {
 	// Submit runs function inside the event loop soon, in submission order, with the current Node.
 	// It must not drop function and should not block: the server bounds what it has in flight.
@@ -42,6 +42,9 @@ type Backend interface {
 	Now() time.Duration
 	// RunTask runs a slow computation outside the event loop, and returns when it has ended.
 	RunTask(task func())
+	// NotifyAfterFlush notifies signal once the node has handled its present inputs, so that their results share one wake-up
+	// and one write of each connection (journal/write-stages.md). Only code that runs in the event loop may call it.
+	NotifyAfterFlush(signal wait.Signal)
 }
 
 // Security holds what a cluster with credentials needs.

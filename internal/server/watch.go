@@ -50,7 +50,7 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	hasEvents := wait.NewSignal()
-	request.Sink, sink.onEvents, sink.onEnd = sink, hasEvents.Notify, cancel
+	request.Sink, sink.backend, sink.hasOutput, sink.onEnd = sink, s.backend, hasEvents, cancel
 	sink.memory = getCall(ctx).newAccount(s.limits.watchEventBytes)
 	defer sink.memory.Close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)

@@ -91,7 +91,7 @@ func (s *Server) finishResponse(response *watchResponse) {
 	sink, size := response.sink, int64(response.size)
 	if first := &response.events[0]; first.IsPartial() { // Such an event is alone.
 		first.AdvanceToNextPart()
-		sink.onEvents()
+		sink.requestResponse().Notify()
 		return
 	}
 	s.repeatStatuses(sink, codec.ListDowngrades(response.events))

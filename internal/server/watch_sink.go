@@ -7,6 +7,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
@@ -21,9 +22,11 @@ const (
 // watchSink is the queue between the event loop and the goroutine that sends one watch's responses.
 type watchSink struct {
 	// callID is that of a multiplexed watch.
-	callID uint64
-	// onEvents asks for one response. It is not called again before finishResponse, and must not block.
-	onEvents func()
+	callID  uint64
+	backend Backend
+	// hasOutput wakes the sender. onEvents, unless nil, runs before each notification, and must not block.
+	hasOutput wait.Signal
+	onEvents  func()
 	// onEnd ends the watch with a cause. It must not block either.
 	onEnd func(error)
 	// queuedBytes is the size of the events that have been delivered and not sent.
@@ -40,7 +43,7 @@ type watchSink struct {
 
 	mutex  sync.Mutex
 	events []codec.WatchEvent
-	// isSending is set from a call of onEvents until every event has been sent.
+	// isSending is set from a call of requestResponse until every event has been sent.
 	isSending bool
 
 	// taken holds the events that the sender has taken, of which it has sent sentCount.
@@ -74,8 +77,16 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 	w.isSending = true
 	w.mutex.Unlock()
 	if isFirst {
+		w.backend.NotifyAfterFlush(w.requestResponse())
+	}
+}
+
+// requestResponse asks for one response, and returns the signal that the caller must notify. It is not called again before finishResponse.
+func (w *watchSink) requestResponse() wait.Signal {
+	if w.onEvents != nil {
 		w.onEvents()
 	}
+	return w.hasOutput
 }
 
 // End implements node.WatchSink.
@@ -96,6 +107,6 @@ func (w *watchSink) listUnsent() []codec.WatchEvent {
 func (w *watchSink) discardSent(count int) {
 	clear(w.taken[w.sentCount:][:count])
 	if w.sentCount += count; len(w.listUnsent()) > 0 {
-		w.onEvents()
+		w.requestResponse().Notify()
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
@@ -119,11 +120,14 @@ func (w *pendingWrite) handleLocalResult(results node.WriteResults, err error) {
 		s.newForwardCall(relay.ctx, w.tile).FindSuccessor()
 	}
 	w.results, w.Owner = results, s.owners.GetOwnOwnership(w.tile)
-	w.finish(err)
+	s.backend.NotifyAfterFlush(w.recordResult(err))
 }
 
-// finish records the result of an admitted request's last attempt.
-func (w *pendingWrite) finish(err error) {
+// finish is recordResult for any goroutine.
+func (w *pendingWrite) finish(err error) { w.recordResult(err).Notify() }
+
+// recordResult records the result of an admitted request's last attempt, and returns the signal that the caller must notify.
+func (w *pendingWrite) recordResult(err error) wait.Signal {
 	pipeline := w.pipeline
 	pipeline.server.limits.pendingWriteBytes.Release(w.size)
 	err = pipeline.server.addOwner(w.tile.Name, w.SelectError(err))
@@ -133,7 +137,8 @@ func (w *pendingWrite) finish(err error) {
 	if mayBeBlocked {
 		pipeline.scheduleBlockingCheck()
 	}
-	pipeline.reportProgress()
+	pipeline.hasResults.Store(true)
+	return pipeline.hasProgress
 }
 
 // isRefusedAsUnavailable excludes the refusal of a node that is not the owner, whose earlier writes may be about to commit.

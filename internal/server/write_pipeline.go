@@ -198,9 +198,8 @@ func (p *writePipeline) endInput() time.Duration {
 }
 
 func (p *writePipeline) reportProgress() {
-	if !p.hasResults.Swap(true) {
-		p.hasProgress.Notify()
-	}
+	p.hasResults.Store(true)
+	p.hasProgress.Notify()
 }
 
 // takeResults appends to results the requests that may be answered, which may be none, and reports whether they are the last.

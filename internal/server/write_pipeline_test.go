@@ -103,9 +103,10 @@ func TestExpiredWriteIsNotForwardedAndDoesNotFailALaterOne(t *testing.T) {
 	})
 }
 
-// requireResults requires that the next results have the expected codes, and releases them.
+// requireResults ends the iteration of the event loop, requires that the next results have the expected codes, and releases them.
 func (p stalledPipeline) requireResults(expected ...connect.Code) {
 	p.t.Helper()
+	p.server.backend.(*testNode).signals.NotifyAll()
 	var actual []connect.Code
 	for len(actual) < len(expected) {
 		<-p.hasProgress
@@ -160,5 +161,30 @@ func TestUnorderedResultPassesAnEarlierWrite(t *testing.T) {
 			t.Errorf("the second result waited for %v of simulated time, expected 0", time.Since(receivedAt))
 		}
 		pipeline.requireFailure(receivedAt)
+	})
+}
+
+func TestResultsOfOneIterationShareAWakeUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipeline := newStalledPipeline(t, false)
+		for range 2 {
+			pipeline.submitWrite().handleLocalResult("", errAborted)
+		}
+		if len(pipeline.hasProgress) > 0 {
+			t.Error("the sender was notified during the iteration, expected a notification after it")
+		}
+		pipeline.requireResults(connect.CodeAborted, connect.CodeAborted)
+	})
+}
+
+func TestDeadlineDoesNotWaitForAnIterationThatStallsAfterAResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipeline, receivedAt := newStalledPipeline(t, false), time.Now()
+		pipeline.submitWrite()
+		pipeline.submitWrite().handleLocalResult("", errAborted)
+		if <-pipeline.hasProgress; time.Since(receivedAt) > 2*time.Second {
+			t.Errorf("the sender was notified after %v of simulated time, expected at most 2 s", time.Since(receivedAt))
+		}
+		pipeline.requireResults(connect.CodeUnavailable, connect.CodeAborted)
 	})
 }

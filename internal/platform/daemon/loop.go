@@ -10,6 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/hugepage"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/transport"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 // maxBusyDuration is how long the loop runs without parking before it yields to the disk writer and
@@ -63,6 +64,8 @@ type eventLoop struct {
 	busySince time.Time
 	// receivedAt is the node time of the last datagram.
 	receivedAt time.Duration
+	// signals wakes the client connections that the iteration has given output.
+	signals wait.SignalBatch
 	// tuner is nil until the loop runs.
 	tuner    *runtimeTuner
 	usage    *usageMeter
@@ -87,6 +90,9 @@ func (l *eventLoop) convertDeadline(deadline time.Duration) time.Time {
 
 // Submit queues function for the loop. It does not block.
 func (l *eventLoop) Submit(function func(*node.Node)) { l.enqueueFunction(&l.submitted, function) }
+
+// NotifyAfterFlush postpones a notification until the node has flushed. Only the loop may call it.
+func (l *eventLoop) NotifyAfterFlush(signal wait.Signal) { l.signals.Add(signal) }
 
 // RunTask runs a long computation without delaying the loop, and returns when it has. The loop must not call it.
 func (l *eventLoop) RunTask(task func()) { l.tasks.run(task) }
@@ -138,6 +144,7 @@ const minPauseDuration = 20 * time.Millisecond
 
 func (l *eventLoop) run() {
 	defer close(l.exited)
+	defer l.signals.NotifyAll()
 	for {
 		l.now = time.Now()
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
@@ -148,6 +155,7 @@ func (l *eventLoop) run() {
 			return
 		}
 		deadline := l.flushNode()
+		l.signals.NotifyAll() // A node that has stopped fails its requests without an output.
 		l.metrics.iterationCount.Inc()
 		l.tuner.tune(l.now)
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
@@ -255,6 +263,7 @@ func (l *eventLoop) performOutput(output node.Output) (deadline time.Time) {
 		l.stopNode(output.Err)
 		return l.now
 	}
+	l.signals.NotifyAll()
 	for _, task := range output.Tasks {
 		l.startTask(task)
 	}

@@ -41,3 +41,22 @@ func (s Signal) Wait(ctx context.Context) error {
 	_, err := Receive(ctx, s)
 	return err
 }
+
+// SignalBatch postpones the notifications of one goroutine. The zero value is empty.
+type SignalBatch struct{ signals []Signal }
+
+// Add makes the next NotifyAll notify signal.
+func (b *SignalBatch) Add(signal Signal) {
+	if len(b.signals) == 0 || b.signals[len(b.signals)-1] != signal {
+		b.signals = append(b.signals, signal)
+	}
+}
+
+// NotifyAll empties the batch.
+func (b *SignalBatch) NotifyAll() {
+	for _, signal := range b.signals {
+		signal.Notify()
+	}
+	clear(b.signals)
+	b.signals = b.signals[:0]
+}

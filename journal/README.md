@@ -110,6 +110,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [watch-cost](watch-cost.md) | What a watch costs |
 | [write-deadline](write-deadline.md) | One path and one deadline for a write |
 | [write-path](write-path.md) | A faster write path |
+| [write-stages](write-stages.md) | The stages of a write on a large machine |
 
 ## Records of runs
 

@@ -9,6 +9,10 @@ const (
 	// maxBatchesInFlight lets one batch of appends travel while the replica syncs another. Records that arrive
 	// beyond that share a datagram, whatever their tiles, so packets and fsyncs per write fall as the load rises.
 	maxBatchesInFlight = 2
+	// With minPipelinedCoreCount cores, packets are cheap and the wait for a batch's answer is the largest stage of a slow
+	// commit. Such a node has pipelineFactor times as many batches and appends in flight (journal/write-stages.md).
+	minPipelinedCoreCount = 8
+	pipelineFactor        = 3
 	// A replica that no commit waits for gets its records after lazyDelay, or after busyLazyDelay once
 	// busyLazyCount tiles have some.
 	lazyDelay     = 800 * time.Millisecond
@@ -16,12 +20,20 @@ const (
 	busyLazyCount = 8
 )
 
+// scaleWindow adapts a limit on the messages in flight to the node's cores.
+func (h *Host) scaleWindow(messageCount int) int {
+	if h.CoreCount >= minPipelinedCoreCount {
+		return messageCount * pipelineFactor
+	}
+	return messageCount
+}
+
 // beginBatch reports whether b may send appends in this Flush. If not, it is marked once it may.
 func (c *contact) beginBatch(b *backup) bool {
 	h := c.host
 	switch {
 	case c.batchFlushCount == h.flushCount:
-	case len(c.batches) < maxBatchesInFlight:
+	case len(c.batches) < h.scaleWindow(maxBatchesInFlight):
 		c.batches, c.batchFlushCount = append(c.batches, h.Clock.TakeUniqueTime()), h.flushCount
 	default:
 		if !b.isBlocked {
@@ -35,7 +47,7 @@ func (c *contact) beginBatch(b *backup) bool {
 
 // endBatches records that the appends up to requestTime are answered or overdue.
 func (c *contact) endBatches(requestTime uint64) {
-	if c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= requestTime }); len(c.batches) == maxBatchesInFlight {
+	if c.batches = slices.DeleteFunc(c.batches, func(first uint64) bool { return first <= requestTime }); len(c.batches) == c.host.scaleWindow(maxBatchesInFlight) {
 		return
 	}
 	for _, b := range c.blocked {

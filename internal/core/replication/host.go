@@ -81,6 +81,7 @@ type Options struct {
 	Random      *rand.Rand
 	Nonce       uint64
 
+	CoreCount                                           int
 	MinPreloadBytes                                     uint64
 	FailureTimeout, HeartbeatInterval                   time.Duration
 	RecreateLostLogs, TrustLocalDisk, SendToBothBackups bool

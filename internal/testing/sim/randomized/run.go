@@ -147,6 +147,10 @@ func (r *run) drawOptions(seed uint64, trace io.Writer) sim.Options {
 		if options.Seed%3 != 0 {
 			config.LargeCellCount, config.MinPreloadBytes = 0, 0
 		}
+		// A node with many cores has more appends in flight.
+		if options.Seed%2 == 0 {
+			config.CoreCount = 8
+		}
 		config.HistoryBytes, config.ProbeInterval = historyBytes, probeInterval
 		config.SendToBothBackups, config.DisableShortcuts = sendsToBoth, disablesShortcuts
 		config.FailureTimeout, config.HasColdBackups = r.failureTimeout, r.hasColdBackups

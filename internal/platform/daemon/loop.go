@@ -14,8 +14,13 @@ import (
 )
 
 // maxBusyDuration is how long the loop runs without parking before it yields to the disk writer and
-// the client API, which may share its only processor.
+// the client API, which may share its only processor. Pacing extends it, and maxRequestDuration too,
+// because other processes then take most of the elapsed time.
 const maxBusyDuration = time.Millisecond
+
+// monitorWakeInterval limits how often a busy loop wakes the runtime's monitor thread. That thread
+// sleeps at every idle moment, and polls every 20 µs after each wake-up (journal/sparse-tail.md).
+const monitorWakeInterval = 50 * time.Millisecond
 
 // maxYieldingProcessorCount is the most processors with which the loop yields. With more, the collector
 // cannot occupy all the others, and yielding would only move the loop to a core with cold caches.
@@ -61,7 +66,8 @@ type eventLoop struct {
 	runCount                  int
 	now                       time.Time
 	// busySince is the start of the first iteration since the loop has parked or yielded.
-	busySince time.Time
+	busySince      time.Time
+	monitorWokenAt time.Time
 	// receivedAt is the node time of the last datagram.
 	receivedAt time.Duration
 	// signals wakes the client connections that the iteration has given output.
@@ -150,12 +156,15 @@ func (l *eventLoop) run() {
 		// Datagrams come first, so that a request that waited through a pause sees its peers as alive.
 		l.receiveDatagrams()
 		l.runCompletions()
-		l.runSubmitted()
+		hasQueued := l.runSubmitted()
 		if l.isClosed {
 			return
 		}
 		deadline := l.flushNode()
 		l.signals.NotifyAll() // A node that has stopped fails its requests without an output.
+		if admissionTime := l.pacer.getAdmissionTime(); hasQueued && admissionTime.Before(deadline) {
+			deadline = admissionTime
+		}
 		l.metrics.iterationCount.Inc()
 		l.tuner.tune(l.now)
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
@@ -169,11 +178,16 @@ func (l *eventLoop) waitForInput(deadline time.Time) {
 	if l.busySince.IsZero() {
 		l.busySince = l.now
 	}
-	if l.pacer.isActive() && l.runCount == len(l.running) {
+	busyLimit := maxBusyDuration
+	if l.runCount == len(l.running) {
+		busyLimit = max(busyLimit, l.pacer.admissionInterval/2)
 		l.pacer.waitForNextIteration(l.now)
 	}
-	if l.pacer.isActive() || time.Since(l.busySince) > maxBusyDuration {
-		wakeRuntimeMonitor()
+	if l.pacer.isCycling() || time.Since(l.busySince) > busyLimit {
+		if l.now.Sub(l.monitorWokenAt) > monitorWakeInterval {
+			l.monitorWokenAt = l.now
+			wakeRuntimeMonitor()
+		}
 		if count := runtime.GOMAXPROCS(0); count == 1 {
 			l.yielder.yield()
 		} else if count <= maxYieldingProcessorCount {
@@ -214,20 +228,23 @@ func (l *eventLoop) runCompletions() {
 	clear(completions)
 }
 
-func (l *eventLoop) runSubmitted() {
+// runSubmitted reports whether functions wait for the next admission.
+func (l *eventLoop) runSubmitted() (hasQueued bool) {
 	l.mutex.Lock()
-	if l.runCount == len(l.running) {
-		l.running, l.submitted, l.runCount = l.submitted, l.running[:0], 0
+	if l.runCount == len(l.running) && len(l.submitted) > 0 && !l.now.Before(l.pacer.getAdmissionTime()) {
+		l.running, l.submitted, l.runCount, l.pacer.admittedAt = l.submitted, l.running[:0], 0, l.now
 	}
-	hasMore := len(l.submitted) > 0
+	hasQueued = len(l.submitted) > 0
 	l.mutex.Unlock()
-	for deadline := l.Now() + max(maxRequestDuration, l.pacer.interval); l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
+	deadline := l.Now() + max(maxRequestDuration, l.pacer.iterationInterval, l.pacer.admissionInterval/2)
+	for ; l.runCount < len(l.running) && l.Now() < deadline; l.runCount++ {
 		l.running[l.runCount](l.node)
 		l.running[l.runCount] = nil
 	}
-	if hasMore || l.runCount < len(l.running) {
+	if l.runCount < len(l.running) {
 		l.transport.Interrupt()
 	}
+	return hasQueued
 }
 
 // flushNode performs the node's actions and returns when it must run again.
@@ -239,17 +256,20 @@ func (l *eventLoop) flushNode() (deadline time.Time) {
 	if usage, isDue := l.usage.sample(l.now); isDue {
 		l.node.SetUsage(usage)
 		busyShare := l.usage.samplePressure()
-		l.pacer.adjustInterval(busyShare, l.usage.usedCores, usage.CoreCount)
+		l.pacer.adjustIntervals(busyShare, l.usage.usedCores, usage.CoreCount)
 		l.node.SetPressure(busyShare)
+		if busyShare > 0 && runtime.NumCPU() == 1 {
+			setTimeSlice(loopTimeSlice) // The loop may have moved to a new thread.
+		}
 	}
-	if !l.pacer.isActive() {
+	if !l.pacer.isCycling() {
 		return l.performOutput(l.node.Flush())
 	}
 	output := l.node.FlushDisk()
 	if deadline = l.performOutput(output); len(output.DiskWrite) == 0 {
 		return deadline
 	}
-	l.disk.waitForWrite(min(l.pacer.interval, maxDiskWait))
+	l.disk.waitForWrite(min(l.pacer.iterationInterval, maxDiskWait))
 	// The timers that have become due must see the answers that have arrived.
 	l.receiveDatagrams()
 	if l.runCompletions(); l.disk == nil {

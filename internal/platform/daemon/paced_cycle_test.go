@@ -64,13 +64,15 @@ func (f *recordingFile) Sync() error {
 	return f.File.Sync()
 }
 
-// pacedCluster runs the event loops of the example topology with the longest intervals, whatever the load.
+// pacedCluster runs the event loops of the example topology with fixed intervals, whatever the load.
 type pacedCluster struct {
 	loops []*eventLoop
 	disks []*recordingDisk
 }
 
-func startPacedCluster(t *testing.T) *pacedCluster {
+var slowestPacer = loopPacer{admissionInterval: admissionRamp.maxInterval, iterationInterval: iterationRamp.maxInterval}
+
+func startPacedCluster(t *testing.T, pacer loopPacer) *pacedCluster {
 	var ports localcluster.PortAllocator
 	t.Cleanup(ports.Release)
 	topologyPath, c := clustertest.WriteTopology(t, &ports, clustertest.ReadExampleTopology(t)), new(pacedCluster)
@@ -78,12 +80,12 @@ func startPacedCluster(t *testing.T) *pacedCluster {
 		file, err := ReadTopologyFile(topologyPath, name)
 		clustertest.RequireNoError(t, err)
 		disk := &recordingDisk{Disk: memdisk.New()}
-		c.loops, c.disks = append(c.loops, startPacedLoop(t, file, disk)), append(c.disks, disk)
+		c.loops, c.disks = append(c.loops, startPacedLoop(t, file, disk, pacer)), append(c.disks, disk)
 	}
 	return c
 }
 
-func startPacedLoop(t *testing.T, file TopologyFile, disk storage.Directory) *eventLoop {
+func startPacedLoop(t *testing.T, file TopologyFile, disk storage.Directory, pacer loopPacer) *eventLoop {
 	config, loop := node.NewConfig(file.Local), newEventLoop(bootclock.System{})
 	config.Bootstrap, config.LoadTopology, config.TopologyDigest = true, file.Load, file.digest
 	rand.Read(config.Seed[:])
@@ -104,15 +106,15 @@ func startPacedLoop(t *testing.T, file TopologyFile, disk storage.Directory) *ev
 
 	// No sample becomes due, so the pacer and the runtime keep their settings.
 	loop.usage.sampledAt = time.Now().Add(time.Hour)
-	loop.tuner, loop.pacer = &runtimeTuner{sampledAt: loop.usage.sampledAt}, loopPacer{interval: maxIterationInterval}
+	loop.tuner, loop.pacer = &runtimeTuner{sampledAt: loop.usage.sampledAt}, pacer
 	go loop.run()
 	t.Cleanup(func() {
 		loop.close()
 		for _, err := range []error{writer.close(), loop.transport.Close(), loop.yielder.close()} {
 			clustertest.RequireNoError(t, err)
 		}
-		if !loop.pacer.isActive() {
-			t.Error("the loop is no longer paced")
+		if pacer.admittedAt = loop.pacer.admittedAt; loop.pacer != pacer {
+			t.Errorf("the pacer has changed to %+v, expected %+v", loop.pacer, pacer)
 		}
 	})
 	return loop
@@ -151,7 +153,7 @@ func (c *pacedCluster) commitNote(t *testing.T) {
 
 // A sync ends either while the cycle waits for it or after the cycle has sent its datagrams.
 func TestPacedCycleAcknowledgesOnlyDurableWrites(t *testing.T) {
-	cluster := startPacedCluster(t)
+	cluster := startPacedCluster(t, slowestPacer)
 	for _, syncDuration := range []time.Duration{0, maxDiskWait / 2, 10 * maxDiskWait} {
 		for _, fastDisk := range cluster.disks {
 			for _, disk := range cluster.disks {
@@ -170,7 +172,7 @@ func TestPacedCycleAcknowledgesOnlyDurableWrites(t *testing.T) {
 
 // The owner's disk and one backup's are stalled, so only the other backup can store the write.
 func TestPacedCycleSendsDatagramsWhileTheDiskIsStalled(t *testing.T) {
-	cluster := startPacedCluster(t)
+	cluster := startPacedCluster(t, slowestPacer)
 	clustertest.WaitUntil(t, "a write reaches the only working disk", func() bool {
 		cluster.commitNote(t)
 		for _, disk := range cluster.disks[:2] {
@@ -181,4 +183,18 @@ func TestPacedCycleSendsDatagramsWhileTheDiskIsStalled(t *testing.T) {
 		return !cluster.writeNote(t, text) && cluster.disks[2].isDurable(text)
 	})
 	cluster.commitNote(t)
+}
+
+func TestRequestsOfOneIntervalShareAnAdmission(t *testing.T) {
+	interval := admissionRamp.maxInterval
+	loop, admissionTimes := startPacedCluster(t, loopPacer{admissionInterval: interval}).loops[0], make(chan time.Time, 3)
+	recordAdmission := func(*node.Node) { admissionTimes <- loop.pacer.admittedAt }
+	loop.Submit(func(n *node.Node) {
+		recordAdmission(n)
+		loop.Submit(recordAdmission)
+		loop.Submit(recordAdmission)
+	})
+	if first, second, third := <-admissionTimes, <-admissionTimes, <-admissionTimes; second.Sub(first) < interval || !third.Equal(second) {
+		t.Errorf("the later admissions followed after %v and %v, expected one after at least %v", second.Sub(first), third.Sub(first), interval)
+	}
 }

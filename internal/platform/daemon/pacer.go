@@ -3,22 +3,43 @@ package daemon
 import "time"
 
 const (
-	// The least time between two iterations grows from 0 at minPacedBusyShare to maxIterationInterval at
-	// fullyPacedBusyShare. A write waits for about four iterations, so an earlier start or a longer interval costs more than it saves.
-	minPacedBusyShare    = 0.65
-	fullyPacedBusyShare  = 0.8
-	maxIterationInterval = 6 * time.Millisecond
-	// A node is paced only if it uses minPacedCores and as much is used outside its process. A smaller node has
-	// nothing to batch. One that fills the core by itself batches anyway, and sleeping would lower its throughput.
-	minPacedCores = 0.15
 	// maxDiskWait bounds what a slow disk adds to the datagrams of a paced iteration.
 	maxDiskWait = 3 * time.Millisecond
+	// minOutsideCores is the least use of the core outside the process at which a node is paced. One that fills
+	// the core by itself batches anyway, and waiting would lower its throughput.
+	minOutsideCores = 0.15
 )
 
-// loopPacer spaces the iterations of the event loop on a busy machine with one core.
+// pacingRamp is an interval that grows from 0 at minBusyShare to maxInterval at maxBusyShare, in a process
+// that uses at least minUsedCores. A smaller process has nothing to batch.
+type pacingRamp struct {
+	minBusyShare, maxBusyShare, minUsedCores float64
+	maxInterval                              time.Duration
+}
+
+var (
+	// A write waits for one admission, and for about four iterations. Admissions are therefore spaced first, and further.
+	admissionRamp = pacingRamp{minBusyShare: 0.5, maxBusyShare: 0.85, minUsedCores: minPressureCores, maxInterval: 12 * time.Millisecond}
+	iterationRamp = pacingRamp{minBusyShare: 0.65, maxBusyShare: 0.8, minUsedCores: 0.1, maxInterval: 6 * time.Millisecond}
+)
+
+// adjustInterval moves interval halfway to the target, since a longer interval lowers the next busyShare.
+func (r pacingRamp) adjustInterval(interval time.Duration, busyShare, usedCores float64) time.Duration {
+	if usedCores < r.minUsedCores {
+		return 0
+	}
+	target := time.Duration(float64(r.maxInterval) * (busyShare - r.minBusyShare) / (r.maxBusyShare - r.minBusyShare))
+	return min(max((interval+target)/2, 0), r.maxInterval)
+}
+
+// loopPacer enlarges the batches of the event loop on a busy machine with one core.
 //
 // An unpaced loop runs whenever an input arrives. Each iteration costs packets and an fsync, whose work outside the process
-// fills whatever time is left, and every step of a write then queues for the core. A paced process repeats one cycle:
+// fills whatever time is left, and every step of a write then queues for the core.
+//
+// The pacer first spaces the admissions of client requests. The requests of one admission share every later step, and
+// those steps still run at once. That suffices for a node with few peers. If the core stays busy, the pacer also
+// spaces the iterations, and the process repeats one cycle:
 //
 //  1. The client connections read their requests.
 //  2. The loop passes those and the datagrams to the node, and starts one disk write.
@@ -27,23 +48,33 @@ const (
 //  5. The loop sleeps, and keeps the processor. Arriving requests then wake no thread, and the
 //     garbage collector cannot fill the idle time, in which the kernel handles the packets.
 //
-// journal/dense-tail.md has the alternatives.
-type loopPacer struct{ interval time.Duration }
-
-// adjustInterval moves halfway to the target, since a longer interval lowers the next busyShare.
-func (p *loopPacer) adjustInterval(busyShare, usedCores float64, coreCount int) {
-	if coreCount > 1 || min(usedCores, busyShare-usedCores) < minPacedCores {
-		p.interval = 0
-		return
-	}
-	target := time.Duration(float64(maxIterationInterval) * (busyShare - minPacedBusyShare) / (fullyPacedBusyShare - minPacedBusyShare))
-	p.interval = min(max((p.interval+target)/2, 0), maxIterationInterval)
+// journal/dense-tail.md and journal/sparse-tail.md have the alternatives.
+type loopPacer struct {
+	admissionInterval, iterationInterval time.Duration
+	admittedAt                           time.Time
 }
 
-func (p *loopPacer) isActive() bool { return p.interval > 0 }
+func (p *loopPacer) adjustIntervals(busyShare, usedCores float64, coreCount int) {
+	if coreCount > 1 || busyShare-usedCores < minOutsideCores {
+		p.admissionInterval, p.iterationInterval = 0, 0
+		return
+	}
+	p.admissionInterval = admissionRamp.adjustInterval(p.admissionInterval, busyShare, usedCores)
+	p.iterationInterval = iterationRamp.adjustInterval(p.iterationInterval, busyShare, usedCores)
+}
+
+func (p *loopPacer) isCycling() bool { return p.iterationInterval > 0 }
+
+// getAdmissionTime returns when the loop may take further requests. It is one iteration early, so
+// that the two intervals do not add up.
+func (p *loopPacer) getAdmissionTime() time.Time {
+	return p.admittedAt.Add(p.admissionInterval - p.iterationInterval)
+}
 
 // waitForNextIteration first lets the other goroutines finish the work that the iteration has given them.
 func (p *loopPacer) waitForNextIteration(iterationStart time.Time) {
-	runQueuedGoroutines()
-	sleepWithProcessor(p.interval - time.Since(iterationStart))
+	if p.isCycling() {
+		runQueuedGoroutines()
+		sleepWithProcessor(p.iterationInterval - time.Since(iterationStart))
+	}
 }

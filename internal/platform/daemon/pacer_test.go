@@ -6,20 +6,25 @@ import (
 )
 
 func TestOnlyABusyNodeThatSharesOneCoreIsPaced(t *testing.T) {
-	for _, step := range []struct {
-		busyShare, usedCores float64
-		coreCount            int
-		expected             time.Duration
-	}{
-		{1, 0.4, 1, maxIterationInterval}, {(fullyPacedBusyShare + minPacedBusyShare) / 2, 0.3, 1, maxIterationInterval / 2},
-		{minPacedBusyShare, 0.2, 1, 0}, {1, 0.05, 1, 0}, {1, 0.95, 1, 0}, {1, 0.4, 2, 0},
+	for ramp, getInterval := range map[pacingRamp]func(loopPacer) time.Duration{
+		admissionRamp: func(p loopPacer) time.Duration { return p.admissionInterval },
+		iterationRamp: func(p loopPacer) time.Duration { return p.iterationInterval },
 	} {
-		pacer := loopPacer{interval: time.Millisecond}
-		for range 20 {
-			pacer.adjustInterval(step.busyShare, step.usedCores, step.coreCount)
-		}
-		if (pacer.interval - step.expected).Abs() > time.Microsecond {
-			t.Errorf("after %+v the interval is %v", step, pacer.interval)
+		for _, step := range []struct {
+			busyShare, usedCores float64
+			coreCount            int
+			expected             time.Duration
+		}{
+			{1, 0.4, 1, ramp.maxInterval}, {(ramp.maxBusyShare + ramp.minBusyShare) / 2, 0.3, 1, ramp.maxInterval / 2},
+			{ramp.minBusyShare, 0.3, 1, 0}, {1, ramp.minUsedCores * 0.9, 1, 0}, {1, 0.95, 1, 0}, {1, 0.4, 2, 0},
+		} {
+			pacer := loopPacer{admissionInterval: time.Millisecond, iterationInterval: time.Millisecond}
+			for range 20 {
+				pacer.adjustIntervals(step.busyShare, step.usedCores, step.coreCount)
+			}
+			if actual := getInterval(pacer); (actual - step.expected).Abs() > time.Microsecond {
+				t.Errorf("after %+v the interval of %+v is %v", step, ramp, actual)
+			}
 		}
 	}
 }

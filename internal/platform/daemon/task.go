@@ -51,6 +51,7 @@ func runTasks(queue chan func()) {
 		return
 	}
 	lowerThreadPriority()
+	setTimeSlice(0) // The event loop may have used this thread.
 	for task := range queue {
 		task()
 	}

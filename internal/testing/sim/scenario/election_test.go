@@ -197,8 +197,10 @@ func TestCandidateStopsWhenItsOwnFenceRises(t *testing.T) {
 	s.a.Crash()
 	s.remove(records)
 	s.reserveElection(soleTile, s.c)
-	fetched := intercept[wire.Fragment](s.scenario, s.b, s.c)
-	s.waitUntil("c to win and to fetch", fetched.hasMatched)
+	fetched, fenced := intercept[wire.Fragment](s.scenario, s.b, s.c), observe(s.scenario, s.b, s.c, isFenced)
+	// The fetch leaves with the fence, so its reply alone does not show that c has won.
+	s.waitUntil("c to win and to fetch", func() bool { return fetched.hasMatched() && fenced.hasMatched() })
+	s.RunFor(2 * time.Millisecond)
 	number := s.disks[s.c].fence.Number
 
 	s.deliver(delayedFence)

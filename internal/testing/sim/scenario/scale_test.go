@@ -70,6 +70,11 @@ func TestRewriteOfLargeReceiptsAbortsNoWrite(t *testing.T) {
 		s.require(err == nil, fmt.Sprintf("request %d to commit, but it returned %v", sequence+1, err))
 		results = append(results, result)
 	}
+	// The records are compressed, so further writes must bring the log to MinRewriteBytes.
+	for s.c.StateMachine().Summarize().LogBytes <= 8<<20+64<<10 {
+		_, err := s.writeBulk("c", keyCount, "", 0)
+		s.require(err == nil, fmt.Sprint("the write to commit, but it returned ", err))
+	}
 	s.require(s.PollUntil(time.Minute, time.Second, func() bool { return s.c.StateMachine().Summarize().LogBytes < 8<<20 }), "a log rewrite to trim the log")
 	s.require(s.c.StateMachine().Summarize().AbortCount == 0, "no abort")
 

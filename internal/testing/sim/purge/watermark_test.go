@@ -115,9 +115,13 @@ func TestRecordOfAWriteKeepsALearnedFloor(t *testing.T) {
 	l.write(1, "pair0", written, "k")
 	l.dropGossip(l.Nodes[0])
 	l.Nodes[1].Crash()
-	l.RunFor(time.Second)
-	summary := l.inspect(1, "pair0", "k").Summarize()
-	l.require(summary.LiveCount == 1 && summary.DeleteCount == 0, "the new owner to hold only the write, but the register has %+v", summary)
+	// The first exchange would bring the floor back, so the register is inspected before it too.
+	l.require(l.RunUntil(time.Second, func() bool { owner, _ := l.getKey(1, "pair0", "k"); return owner != l.Nodes[1] }), "a new owner")
+	for range 2 {
+		summary := l.inspect(1, "pair0", "k").Summarize()
+		l.require(summary.LiveCount == 1 && summary.DeleteCount == 0, "the new owner to hold only the write, but the register has %+v", summary)
+		l.RunFor(time.Second)
+	}
 }
 
 // watcher applies the events of a watch to its cells.

@@ -92,6 +92,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
 | [simulator](simulator.md) | The simulator, and what it found |
 | [slow-handover](slow-handover.md) | A planned handover behind slow commits |
+| [sparse-tail](sparse-tail.md) | The tail of the sparse layouts |
 | [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
 | [storage](storage.md) | Storage: a preallocated segment log |
 | [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |

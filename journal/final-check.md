@@ -1,5 +1,35 @@
 # The independent check
 
+## The check of commit 7e5aafe
+
+Each row is one run of `sheaf verify`. [Its rules](../internal/testing/verify/README.md#what-is-checked) cover P1 to P5 and P8 to P11; P6 and P7 were not checked.
+
+| Cluster | Seeds | Faults | Writes | Reads | Watch events | Violations |
+|---|---|---|---|---|---|---|
+| 400 tiles on 20 one-core virtual machines, 165 s, two checkers | 52311, 52312 | see below | 150,798 | 86,249 | 891,430 | 0 |
+| local, 12 tiles, 8 nodes, 5 min | 52301 | 71, with every kind in `all` | 142,686 | 131,383 | 559,498 | 0 |
+| local, 20 tiles, 5 nodes, 100 s | 52302 | 34, of which 9 changed the topology | 103,282 | 71,780 | 252,805 | 0 |
+| local, 10 tiles, 8 nodes, 60 s | 52303 | `degraded` | 105,407 | 51,301 | 150,972 | 0 |
+
+**The 20 machines** also took 15,000 writes/s from `sheaf bench`, which found no wrong value. Every node used direct I/O, and 87% of the CPU samples
+were above 65%. All 20 lost power four times: with two nodes stopped inside a checkpoint, 1.5 s into the following restart, with
+slow disks and packet loss, and with one disk wiped. The other faults were two single power losses, two partitions, a pause, a slow disk, 52 tile moves,
+an added tile and a removed node. Every tile had an owner 3 to 7 s after a restart of the cluster. Of the benchmark's writes, 0.7% failed after 10 s of retries; the two
+consecutive power losses stopped some tiles for longer than that.
+
+**Limits.** These machines keep direct writes through a power loss, and tear no block. The run therefore tests neither the sync flag of a direct append nor a torn one.
+As a control, a build without the sync and without direct I/O came back from one power loss with no cluster state and no owner. An attached run does not judge P8.
+
+**One violation on an earlier commit.** At 0e1abb1, seed 52103 (24 tiles, 6 nodes, `GOMAXPROCS=1`) broke the rule *recovery* in two of two runs: redundancy was not restored within 60 s.
+The host had 32 cores and a load average above 200. Commits timed out throughout, and the cluster healed within 5 s of the end of the load. Commit e8af78c, run beside it,
+needed 53 s. On an idle four-core machine the seed passed at 87f1d25, so CPU starvation is the probable cause. Nothing was changed.
+Seven other local runs (460,659 writes) and two on the 20 machines (293,039 writes), at 0e1abb1 to 26a6c75, found no violation.
+
+**Changed tests** from 7963f2f to 7e5aafe were reviewed. Commit 030d3a3 had taken notices out of the message count of `TestUsesRelayAgainAfterItReturns`; a910558 bounds them again.
+Commit 8970e3b took `internal/server` out of the race step. That command passed once at 7e5aafe.
+
+## The first check
+
 This check used the requirements and the manual, and not the implementation. The host was a shared 32-core AMD EPYC
 with a load average above 25. Each figure is one run unless it says otherwise.
 

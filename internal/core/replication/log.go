@@ -307,7 +307,11 @@ func (l *Log) noteSender(from sender) {
 func (l *Log) noteCommitted(header *stored.Header) {
 	l.committedEpoch, l.hasHadOwner = header.Epoch, true
 	l.host.releaseHandoverSlot(l)
-	isStillNeeded := header.GetMember(l.host.self.Node).Process != l.host.self && l.lostProcess.Node != 0 && header.GetMember(l.lost).Process == l.lostProcess
+	own, lost := header.GetMember(l.host.self.Node), header.GetMember(l.lost)
+	// An empty replica has no lostProcess to compare. But a readmission needs the answers of both other voters, and
+	// one without a nonce has never answered.
+	isUnchanged := lost.Process == l.lostProcess || l.lostProcess.Node == 0 && own.IsVoter && own.Nonce == 0
+	isStillNeeded := own.Process != l.host.self && lost.Node != 0 && isUnchanged
 	if header.Epoch.Number > l.lostAt && !isStillNeeded {
 		l.lost = 0
 	}

@@ -494,20 +494,22 @@ func TestDeclarationReachesANodeThatHasNoStateYet(t *testing.T) {
 	s.requireOneCluster()
 }
 
-// b takes the first epoch that it learns for the one that completes the first declaration.
-func TestRepeatedDeclarationReachesAReplicaThatWasBehind(t *testing.T) {
-	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
-	withheld := s.withholdState(s.GetNode("b"))
-	s.StartAll()
-	s.RunFor(2 * settleTime)
-	s.GetNode("c").Machine.Wipe()
-	s.RunFor(settleTime)
-	for range 2 {
-		for _, n := range s.listNodes("ab") {
-			n.Submit(func(machine *node.Node) { machine.DeclareLost("c") })
-		}
-		s.remove(withheld)
+// The first epoch that b learns is older than the declaration, and must not end it.
+func TestDeclarationReachesAReplicaThatWasBehind(t *testing.T) {
+	for _, declarationCount := range []int{1, 2} {
+		s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+		withheld := s.withholdState(s.GetNode("b"))
+		s.StartAll()
 		s.RunFor(2 * settleTime)
+		s.GetNode("c").Machine.Wipe()
+		s.RunFor(settleTime)
+		for range declarationCount {
+			for _, n := range s.listNodes("ab") {
+				n.Submit(func(machine *node.Node) { machine.DeclareLost("c") })
+			}
+			s.remove(withheld)
+			s.RunFor(2 * settleTime)
+		}
+		s.requireOneCluster()
 	}
-	s.requireOneCluster()
 }

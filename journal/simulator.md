@@ -140,6 +140,15 @@ Later seeds, after wide strips could open and the balancer could move backups:
 | 6208617034, fb4b005 | A new tile's log was confirmed, one replica was lost and another restarted, all before it first served. The check expected the controller to create it again, which could lose writes. | A confirmed tile is checked like any other: it needs a verified majority, and no controller. |
 | 6208606394, fb4b005 | The balancer had moved a backup to one of the controller's machines, which the simulator stops before a timed fault. That made two failures. | Such a machine keeps running. Seeds 1 to 600 stop 315 machines, as before. |
 
+At 7e5aafe, 3 of 102,000 seeds failed. The suspect was e79fead, which lets even seeds keep more appends in flight, but no cause involves that limit.
+Nor do the two failures of P8 share a cause.
+
+| Seed, commit | Cause | Change |
+|---|---|---|
+| 6408419042, 7e5aafe | P8. Two founders created a log without n4, and one was declared lost before n4 had a replica. n4 took the first epoch that it learned, which was older than the declaration, for the one that ends it. The tile waited for a second `declare-lost`. | A voter that the epoch has never verified keeps the declaration. `TestDeclarationReachesAReplicaThatWasBehind` now also declares only once, which fails without the fix. 48,000 new seeds pass with it. |
+| 6408631845, 7e5aafe | P8. A tile moved from n4 to n0, on the same machine, while n1 was down and excluded. n2 was wiped 279 ms after the voters became n4, n2 and n0, and n1 restarted only then. n4 and n0 elect an owner, but cannot commit on one machine. | **None; not fixed.** A second failure before an excluded replica is included again is a documented exception. `HasVerifiedMajority` counts nodes instead of machines, so it requires service here. With that one check skipped, the seed passes after `declare-lost`. |
+| 6408512202, 7e5aafe | P6: 327 packets in an idle second, against a limit of 240. The network duplicated packets and delayed them by up to 4 s, and healing it at 8 s left those in flight. Three health queries that n3 had sent by 8.3 s arrived after 11.4 s, and each started a check of about 96 packets. | **None; not fixed.** The measurement began 3.4 s after the healing, and a query counts for 3.84 s (`maxCheckDuration`). In a run extended by a minute, no health query arrives after 12 s. |
+
 ## Where the simulator's time went
 
 The operations tests took 227 s of CPU, 45% of it in the check that no two writes share a version, which scanned all writes of the key. With an index, and without

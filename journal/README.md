@@ -117,6 +117,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 
 | File | Subject |
 |---|---|
+| [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
 | [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
 | [false-calm](measurements/false-calm.md) | False calm |
 | [gossip-storms](measurements/gossip-storms.md) | Gossip storms |

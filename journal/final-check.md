@@ -2,7 +2,7 @@
 
 ## The check of commit 7e5aafe
 
-Each row is one run of `sheaf verify`. [Its rules](../internal/testing/verify/README.md#what-is-checked) cover P1 to P5 and P8 to P11; P6 and P7 were not checked.
+Each row is one run of `sheaf verify`. Its rules (`internal/testing/verify/README.md`) cover P1 to P5 and P8 to P11; P6 and P7 were not checked.
 
 | Cluster | Seeds | Faults | Writes | Reads | Watch events | Violations |
 |---|---|---|---|---|---|---|

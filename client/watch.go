@@ -3,8 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,8 +24,8 @@ const (
 // Watch calls handle with each event of the requested overlaps, one at a time. It returns when ctx
 // ends, handle returns an error, or the node rejects the request, and never returns nil.
 //
-// When the connection fails, the tile changes its owner or two heartbeats are missed, handle receives for
-// each overlap an unsettled event with the reason NODE_UNREACHABLE. Watch resumes at a new owner at once.
+// When the connection fails or the tile changes its owner, handle receives for each overlap an unsettled event with the
+// reason NODE_UNREACHABLE, as it does for any overlap that misses two heartbeats. Watch resumes at a new owner at once.
 // It reconnects if the connection has failed, or if no event follows within RetryTimeout (with DisableRetries
 // it returns instead). The caller keeps an overlap's cells until a snapshot replaces them; none comes if
 // they are unchanged, and one may come at any time if handle is slow. A cell without a Version reports that
@@ -35,21 +35,25 @@ const (
 // a named overlap is removed, Watch reports each overlap as unsettled and returns not_found.
 //
 // An agreed event that has waited for longer than a heartbeat interval, in transit, in a suspend or behind a slow
-// handle, is delivered as unsettled with the reason TIMEOUT. The wait is counted from the stream's fastest
-// response, so a watch that takes longer than that interval to open is unsettled for one more. Watch replaces
+// handle, is delivered as unsettled with the reason TIMEOUT. The wait includes the transit of the
+// stream's request, so a round trip above that interval needs a larger TimeoutMs. Watch replaces
 // a stream whose events stay late for 2 s, or whose node's clock falls behind.
 func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handle func(*sheafv1.WatchEvent) error) error {
 	heartbeatInterval := toDuration(cmp.Or(request.HeartbeatIntervalMs, defaultHeartbeatIntervalMs))
-	// A response may be maxDelay late, because a heartbeat is a read and may take the read timeout.
-	maxDelay := max(heartbeatInterval, toDuration(cmp.Or(request.TimeoutMs, defaultReadTimeoutMs)))
+	readTimeout := toDuration(cmp.Or(request.TimeoutMs, defaultReadTimeoutMs))
+	maxDelay := max(heartbeatInterval, readTimeout)
+	// A heartbeat is a read, which a node does not shorten to less than the default timeout.
+	silenceTimeout := heartbeatInterval + max(heartbeatInterval, min(readTimeout, toDuration(defaultReadTimeoutMs)))
 	route, err := resolveWithRetries(ctx, c, request.Tile)
 	if err != nil {
 		return err
 	}
-	w := watch{client: c, route: route, request: proto.CloneOf(request), handle: handle, silenceTimeout: heartbeatInterval + maxDelay, overlaps: map[string]*watchedOverlap{}}
+	w := watch{client: c, route: route, request: proto.CloneOf(request), handle: handle, silenceTimeout: silenceTimeout, overlaps: map[string]*watchedOverlap{}}
 	for _, overlap := range request.Overlaps {
 		w.getOverlap(overlap)
 	}
+	ctx, w.cancel = context.WithCancel(ctx)
+	defer w.stopDelivery()
 	for redirectDeadline := c.computeRetryDeadline(); ; {
 		called := route.target.Load()
 		w.clock = newWatchClock(maxDelay)
@@ -57,15 +61,15 @@ func (c *Client) Watch(ctx context.Context, request *sheafv1.WatchRequest, handl
 		for err == nil {
 			err = w.receiveEvents(ctx, called, 0)
 		}
-		if stopError := cmp.Or(w.handlerError, c.checkContext(ctx)); stopError != nil {
+		if stopError := cmp.Or(w.getHandlerError(), c.checkContext(ctx)); stopError != nil {
 			return stopError
 		}
 		if !isTransient(err) && !w.hasEvents {
 			return err
 		}
 		route.reportFailure(called, err)
-		if w.reportUnreachable(); w.handlerError != nil || !isTransient(err) {
-			return cmp.Or(w.handlerError, err)
+		if handlerError := w.reportUnreachable(); handlerError != nil || !isTransient(err) {
+			return cmp.Or(handlerError, err)
 		}
 		if c.config.DisableRetries && (!isMisrouted(err) || c.hasExpired(redirectDeadline, called)) {
 			return err
@@ -79,19 +83,29 @@ type watch struct {
 	route  *route
 	// request is a copy, whose ResumeDigests each stream updates.
 	request        *sheafv1.WatchRequest
-	handle         func(*sheafv1.WatchEvent) error
-	handlerError   error
 	hasEvents      bool
-	overlaps       map[string]*watchedOverlap
 	backoff        backoff
 	silenceTimeout time.Duration
 	clock          watchClock
+	// cancel ends the watch after an error of handle.
+	cancel context.CancelFunc
+
+	// mutex serializes the calls of handle, which timers make too, and guards the following fields.
+	mutex        sync.Mutex
+	handle       func(*sheafv1.WatchEvent) error
+	handlerError error
+	overlaps     map[string]*watchedOverlap
+	// nextExpiry is no later than the expiry of any overlap, or zero if none has one. expiryTimer outlasts the streams.
+	nextExpiry  time.Time
+	expiryTimer *time.Timer
 }
 
 // watchedOverlap is what the caller has last been told of an overlap.
 type watchedOverlap struct {
 	digest        uint64
 	isUnreachable bool
+	// expiry is when the overlap will have missed two heartbeats. It is zero unless the overlap is agreed.
+	expiry time.Time
 }
 
 func (w *watch) getOverlap(name string) *watchedOverlap {
@@ -107,6 +121,8 @@ func (w *watch) getOverlap(name string) *watchedOverlap {
 func (w *watch) readClock() time.Time { return time.Unix(0, 0).Add(w.client.clock.Now()) }
 
 func (w *watch) updateResumeDigests() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.request.ResumeDigests == nil {
 		// Every later digest is from an event that the caller has had, so the changes since are an ordinary event.
 		w.request.ResumeDigests, w.request.ResumeWithChanges = map[string]uint64{}, true
@@ -129,7 +145,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	defer context.AfterFunc(called.ctx, cancel)()
 	monitor := startWatchMonitor(w.silenceTimeout, openTimeout, w.client.config.RetryTimeout, cancel, func() {
 		w.route.suspectOwner()
-		if w.reportUnreachable(); w.handlerError != nil || w.client.config.DisableRetries {
+		if w.reportUnreachable() != nil || w.client.config.DisableRetries {
 			cancel()
 		}
 	})
@@ -144,7 +160,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	}
 
 	w.updateResumeDigests()
-	requestTime, suspendedDuration := w.readClock(), w.client.clock.SuspendedDuration()
+	requestTime := w.readClock()
 	stream, err := openStream(ctx, w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
 	if err != nil {
 		return convertError(err)
@@ -165,17 +181,13 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 			break
 		}
 		now, elapsed := w.readClock(), time.Duration(stream.Msg().ElapsedMs)*time.Millisecond
-		// The first response gives the baseline, so nothing would reveal that it and those behind it predate a suspend.
-		if isFirst && w.client.clock.SuspendedDuration() != suspendedDuration {
-			return nil
-		}
-		needsBaseline := w.clock.recordResponse(now, elapsed, slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
+		needsBaseline := w.clock.recordResponse(now, elapsed, len(parts) > 0 || slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
 		if isFirst {
 			isFirst, w.backoff = false, backoff{}
 			w.route.recordSuccess()
 		}
-		if w.deliverEvents(events); w.handlerError != nil || needsBaseline {
-			return w.handlerError
+		if err := w.deliverEvents(events, now); err != nil || needsBaseline {
+			return err
 		}
 		monitor.resume()
 	}
@@ -185,14 +197,16 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 // partialEvents holds, by overlap, the parts of a large event that have arrived.
 type partialEvents map[string]*sheafv1.WatchEvent
 
-// joinEvents returns the complete events, in the storage of events. A node that loses the tile's owner between
-// two parts reports that, and then sends a snapshot. The earlier parts are dropped, since they may have purged keys.
+// joinEvents returns the complete events, in the storage of events. A forwarding node may report between two parts that
+// the tile's owner is silent. Either the remaining parts follow, or a snapshot that replaces the earlier ones.
 func (p partialEvents) joinEvents(events []*sheafv1.WatchEvent) []*sheafv1.WatchEvent {
 	complete := events[:0]
 	for _, event := range events {
 		if event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE && len(event.Cells) == 0 {
-			event.Partial = false
-		} else if earlier := p[event.Overlap]; earlier != nil && !event.Snapshot {
+			event.Partial, complete = false, append(complete, event)
+			continue
+		}
+		if earlier := p[event.Overlap]; earlier != nil && !event.Snapshot {
 			event.Cells, event.Snapshot = append(earlier.Cells, event.Cells...), earlier.Snapshot
 		}
 		if event.Partial {
@@ -203,34 +217,4 @@ func (p partialEvents) joinEvents(events []*sheafv1.WatchEvent) []*sheafv1.Watch
 		complete = append(complete, event)
 	}
 	return complete
-}
-
-func (w *watch) deliverEvents(events []*sheafv1.WatchEvent) {
-	for _, event := range events {
-		if event.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && w.clock.isStale(w.readClock()) {
-			event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0
-			event.Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
-		}
-		*w.getOverlap(event.Overlap), w.hasEvents = watchedOverlap{digest: event.Digest}, true
-		if w.handlerError = w.handle(event); w.handlerError != nil {
-			return
-		}
-	}
-}
-
-func (w *watch) reportUnreachable() {
-	for _, overlap := range slices.Sorted(maps.Keys(w.overlaps)) {
-		if w.overlaps[overlap].isUnreachable {
-			continue
-		}
-		w.overlaps[overlap].isUnreachable = true
-		w.handlerError = w.handle(&sheafv1.WatchEvent{
-			Overlap: overlap,
-			Status:  sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED,
-			Reason:  sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE,
-		})
-		if w.handlerError != nil {
-			return
-		}
-	}
 }

@@ -21,6 +21,7 @@ func TestWatchClockUnderSlewAndDelay(t *testing.T) {
 		"opposite slews":        {0.846, func(time.Duration) time.Duration { return 0 }, 100, true, true},
 		"node clock nearly off": {0.3, func(time.Duration) time.Duration { return 0 }, 100, false, false},
 		"slowly growing queue":  {1, func(now time.Duration) time.Duration { return now / 20 }, 100, false, false},
+		"standing queue":        {1, func(time.Duration) time.Duration { return 1500 * time.Millisecond }, 50, false, false},
 		"queue that drains": {1, func(now time.Duration) time.Duration {
 			return max(0, min(now, 20*time.Second-now))
 		}, 20, false, true},

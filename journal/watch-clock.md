@@ -12,7 +12,7 @@ never caught up. The reconnection timer did not fire either, because it counted 
 | the same, and reconnect when a drifting baseline is 75% of the limit ahead of the fixed one | chosen: no unsettled event in 100 simulated seconds at 8.3% and 15.4% (`TestWatchClockUnderSlewAndDelay`) |
 
 **A trap.** A new stream shares the connection, and so the queue, of the old one. If its baseline came from its own fastest response, each
-reconnection would forgive the standing delay. The baseline is therefore at most the request's time plus the least opening delay seen
-since the last connection failure.
+reconnection would forgive the standing delay. The baseline is therefore the request's time
+([watch-behind-standing-delay.md](watch-behind-standing-delay.md)).
 
 **Limit.** A node clock that runs fast hides a queue that grows at the same rate or less.

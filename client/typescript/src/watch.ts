@@ -31,9 +31,13 @@ export function applyEvent(cells: Map<string, Cell>, event: WatchEvent): void {
 }
 
 export class Watch {
-  /** What the caller has last been told of each overlap. */
-  readonly #overlaps = new Map<string, { digest: bigint; isUnreachable: boolean }>();
-  /** The age above which an event no longer counts as agreed. A heartbeat is a read, and may take the read timeout. */
+  /** What the caller has last been told of each overlap. An agreed one will have missed two heartbeats at expiryTime. */
+  readonly #overlaps = new Map<string, { digest: bigint; isUnreachable: boolean; expiryTime: number }>();
+  /** No later than any expiryTime. */
+  #nextExpiryTime = Infinity;
+  /** The time without an event in which two heartbeats are missed. */
+  readonly #silenceTimeoutMs: number;
+  /** The age above which an event no longer counts as agreed. */
   readonly #maxAgeMs: number;
   readonly #heartbeatIntervalMs: number;
   #hasResponse = false;
@@ -45,9 +49,12 @@ export class Watch {
     private readonly signal: AbortSignal | undefined,
   ) {
     this.#heartbeatIntervalMs = request.heartbeatIntervalMs || defaultHeartbeatIntervalMs;
-    this.#maxAgeMs = Math.max(this.#heartbeatIntervalMs, request.timeoutMs || defaultReadTimeoutMs);
+    const timeoutMs = request.timeoutMs || defaultReadTimeoutMs;
+    this.#maxAgeMs = Math.max(this.#heartbeatIntervalMs, timeoutMs);
+    // A heartbeat is a read, which a node does not shorten to less than the default timeout.
+    this.#silenceTimeoutMs = this.#heartbeatIntervalMs + Math.max(this.#heartbeatIntervalMs, Math.min(timeoutMs, defaultReadTimeoutMs));
     for (const overlap of [...request.overlaps, ...Object.keys(request.resumeDigests)]) {
-      this.#overlaps.set(overlap, { digest: request.resumeDigests[overlap] ?? 0n, isUnreachable: false });
+      this.#overlaps.set(overlap, { digest: request.resumeDigests[overlap] ?? 0n, isUnreachable: false, expiryTime: Infinity });
     }
   }
 
@@ -92,7 +99,7 @@ export class Watch {
       const responses = service.watch({ ...request, resumeDigests, resumeWithChanges }, { signal: controller.signal })[Symbol.asyncIterator]();
       while (readClockMs() - lateSince < maxLateDurationMs) {
         const pending = responses.next();
-        let result = await waitWithTimeout(pending, this.#heartbeatIntervalMs + this.#maxAgeMs, signal);
+        let result = yield* this.#waitForResponse(pending);
         if (!result) {
           // The stream is kept until the response timeout, because an overloaded node would have to send every snapshot again.
           yield* this.#reportUnreachable();
@@ -111,10 +118,18 @@ export class Watch {
         const getAgeMs = () => readClockMs() - startTime - elapsedMs;
         const isLate = getAgeMs() > 0.75 * this.#maxAgeMs && !events.some((event) => event.snapshot || event.partial);
         lateSince = isLate ? Math.min(lateSince, readClockMs()) : Infinity;
+        const expiryTime = readClockMs() + this.#silenceTimeoutMs;
         for (const event of events) {
-          this.#overlaps.set(event.overlap, { digest: event.partial ? 0n : event.digest, isUnreachable: event.reason === UnsettledReason.NODE_UNREACHABLE });
-          const isStale = event.status === OverlapStatus.AGREED && getAgeMs() > this.#maxAgeMs;
+          const isAgreed = event.status === OverlapStatus.AGREED;
+          const isStale = isAgreed && (getAgeMs() > this.#maxAgeMs || readClockMs() >= expiryTime);
+          this.#overlaps.set(event.overlap, {
+            digest: event.partial ? 0n : event.digest,
+            isUnreachable: event.reason === UnsettledReason.NODE_UNREACHABLE,
+            expiryTime: isAgreed && !isStale ? expiryTime : Infinity,
+          });
+          this.#nextExpiryTime = Math.min(this.#nextExpiryTime, expiryTime);
           yield isStale ? { ...event, status: OverlapStatus.UNSETTLED, reason: UnsettledReason.TIMEOUT, version: 0n } : event;
+          yield* this.#expireOverlaps(UnsettledReason.TIMEOUT);
         }
         if (!events.some((event) => event.partial) && router.canReachOwner(request.tile, url, openTime)) {
           return;
@@ -132,12 +147,44 @@ export class Watch {
     }
   }
 
-  *#reportUnreachable(): Generator<WatchEvent, void> {
-    for (const [overlap, state] of this.#overlaps) {
-      if (this.#hasResponse && !state.isUnreachable) {
-        state.isUnreachable = true;
-        yield create(WatchEventSchema, { overlap, digest: state.digest, status: OverlapStatus.UNSETTLED, reason: UnsettledReason.NODE_UNREACHABLE });
+  /** Returns the result of pending, or undefined after two missed heartbeats. It reports the overlaps that expire meanwhile. */
+  async *#waitForResponse<Result>(pending: Promise<Result>): AsyncGenerator<WatchEvent, Result | undefined> {
+    const deadline = readClockMs() + this.#silenceTimeoutMs;
+    do {
+      const result = await waitWithTimeout(pending, Math.max(Math.min(deadline, this.#nextExpiryTime) - readClockMs(), 0), this.signal);
+      if (result) {
+        return result;
+      }
+      yield* this.#expireOverlaps(UnsettledReason.NODE_UNREACHABLE);
+    } while (readClockMs() < deadline);
+    return undefined;
+  }
+
+  *#expireOverlaps(reason: UnsettledReason): Generator<WatchEvent, void> {
+    if (readClockMs() < this.#nextExpiryTime) {
+      return;
+    }
+    this.#nextExpiryTime = Infinity;
+    for (const [overlap, { digest, expiryTime }] of this.#overlaps) {
+      if (readClockMs() >= expiryTime) {
+        yield this.#recordUnsettled(overlap, digest, reason);
+      } else {
+        this.#nextExpiryTime = Math.min(this.#nextExpiryTime, expiryTime);
       }
     }
+  }
+
+  *#reportUnreachable(): Generator<WatchEvent, void> {
+    for (const [overlap, { digest, isUnreachable }] of this.#overlaps) {
+      if (this.#hasResponse && !isUnreachable) {
+        yield this.#recordUnsettled(overlap, digest, UnsettledReason.NODE_UNREACHABLE);
+      }
+    }
+  }
+
+  /** Returns the event that tells the caller. */
+  #recordUnsettled(overlap: string, digest: bigint, reason: UnsettledReason): WatchEvent {
+    this.#overlaps.set(overlap, { digest, isUnreachable: reason === UnsettledReason.NODE_UNREACHABLE, expiryTime: Infinity });
+    return create(WatchEventSchema, { overlap, digest, status: OverlapStatus.UNSETTLED, reason });
   }
 }

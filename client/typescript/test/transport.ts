@@ -53,6 +53,21 @@ test("an event that waited during a suspension is not agreed", async (t) => {
   assert.equal((await events.next()).value?.status, OverlapStatus.UNSETTLED);
 });
 
+for (const isBusy of [false, true]) {
+  test(`an overlap without heartbeats expires on a ${isBusy ? "busy" : "silent"} stream, whatever the timeout`, { timeout: hangTimeoutMs }, async (t) => {
+    const url = await startNode(t, (response) => {
+      const busyEvent = encodeEnvelope(0, encodeMessage(sheaf.WatchResponseSchema, { events: [{ overlap: "busy", status: OverlapStatus.AGREED }] }));
+      const timer = setInterval(() => isBusy && response.write(busyEvent), 10);
+      response.on("close", () => clearInterval(timer)).write(encodeAgreedEvent());
+    });
+    for await (const event of new Client({ seeds: [url] }).watch({ tile: "west", timeoutMs: 2 * hangTimeoutMs }, { signal: t.signal })) {
+      if (event.overlap === overlap.overlap && event.status === OverlapStatus.UNSETTLED) {
+        break;
+      }
+    }
+  });
+}
+
 test("a forwarded watch moves to the owner once that answers, and stays agreed", { timeout: hangTimeoutMs }, async (t) => {
   const ownerMethods: string[] = [];
   const ownerUrl = await startNode(t, (response, method) => {

@@ -19,8 +19,9 @@ import (
 // Like a round, a renewal begins after the watch's previous event and needs both leases. If its reply is late, a round
 // for each overlap would only lengthen the queue, so it is repeated instead (journal/watch-cost.md).
 
-// renewalTimeout is how long a renewal may take. A watch with a shorter timeout uses rounds.
-const renewalTimeout = minSilenceWait
+// renewalTimeout is how long a renewal may take. A watch with a shorter timeout uses rounds, as does one whose
+// timeout and round trip are both longer.
+const renewalTimeout = minRoundTimeout
 
 // renewalBatch holds the renewals that began at one instant. It collects their results, so that the heartbeats share
 // one response to each client.
@@ -50,7 +51,8 @@ type renewal struct {
 // Renew is Check, but uses a renewal if nothing has changed. The outcome waits at most maxDelay for those of other nodes.
 func (s *Subscription) Renew(isReportDue bool, maxDelay time.Duration) {
 	e, g := s.endpoint, s.endpoint.engine
-	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || s.timeout < renewalTimeout || e.contact == contactMismatched || !e.isReachable() {
+	needsRound := s.timeout < renewalTimeout || s.timeout > renewalTimeout && e.getRoundTrip() > renewalTimeout
+	if s.isReportDue = s.isReportDue || isReportDue; !s.isAtLatestVersion() || needsRound || e.contact == contactMismatched || !e.isReachable() {
 		s.Check(false)
 		return
 	}

@@ -10,11 +10,8 @@ import (
 const (
 	// MaxCheckInterval is the longest time between two rounds or renewals of a watched overlap.
 	MaxCheckInterval = 250 * time.Millisecond
-	// silenceTimeout ends a watch's read early if the neighbour has sent nothing for this long, so
-	// that a long timeout still reports a silent neighbour within 500 ms.
-	silenceTimeout = MaxCheckInterval + 150*time.Millisecond
-	// minSilenceWait is the least that such a read waits.
-	minSilenceWait = 100 * time.Millisecond
+	// minRoundTimeout is the least to which a short heartbeat interval reduces a watch's timeout.
+	minRoundTimeout = 100 * time.Millisecond
 )
 
 // Subscriber receives the outcomes of a Subscription.
@@ -46,7 +43,8 @@ type Subscription struct {
 	index      int
 	endpoint   *Endpoint
 	subscriber Subscriber
-	timeout    time.Duration
+
+	timeout, heartbeatInterval time.Duration
 
 	// reportedAt is the time of the last report, or of the start, and minID the first message sent after it.
 	reportedAt time.Duration
@@ -64,8 +62,11 @@ type Subscription struct {
 }
 
 // Subscribe starts a subscription whose reads have the given timeout.
-func (e *Endpoint) Subscribe(subscriber Subscriber, timeout time.Duration) *Subscription {
-	s := &Subscription{endpoint: e, subscriber: subscriber, timeout: timeout, reportedAt: e.engine.Clock.Now, minID: e.nextID, index: len(e.subscriptions)}
+func (e *Endpoint) Subscribe(subscriber Subscriber, timeout, heartbeatInterval time.Duration) *Subscription {
+	s := &Subscription{
+		endpoint: e, subscriber: subscriber, timeout: timeout, heartbeatInterval: heartbeatInterval,
+		reportedAt: e.engine.Clock.Now, minID: e.nextID, index: len(e.subscriptions),
+	}
 	e.engine.Clock.Init(&s.deadline, s.handleDeadline)
 	e.subscriptions = append(e.subscriptions, s)
 	s.Check(true)
@@ -103,13 +104,31 @@ func (s *Subscription) Check(isReportDue bool) {
 
 // getDeadline gives a round that had to wait for the previous exchange its own whole timeout. Reporting
 // a timeout sooner would void that round, and with a round trip above half the timeout the next one too.
+//
+// A long timeout does not delay a heartbeat, unless the neighbour's round trip requires that. Even then an agreed
+// report is followed by another before the watcher has missed two heartbeats.
 func (s *Subscription) getDeadline() time.Duration {
 	e, beganAt := s.endpoint, s.waitingSince
-	if sent := &e.sentMessages[e.awaitedID%sentMessageCount]; e.awaitedID != 0 && e.missCount == 0 {
-		beganAt = min(max(beganAt, sent.sentAt), beganAt+s.timeout)
+	heartbeatTimeout := max(s.heartbeatInterval*4/5, minRoundTimeout)
+	if !s.hasReported {
+		heartbeatTimeout += s.heartbeatInterval // The first round does not wait for a check.
 	}
-	silentAt := max(e.neighbour.peer.LastHeardAt+silenceTimeout, s.waitingSince+minSilenceWait)
-	return min(beganAt+s.timeout, silentAt)
+	timeout := min(s.timeout, max(heartbeatTimeout, 2*e.getRoundTrip()))
+	if sent := &e.sentMessages[e.awaitedID%sentMessageCount]; e.awaitedID != 0 && e.missCount == 0 {
+		beganAt = min(max(beganAt, sent.sentAt), beganAt+timeout)
+	}
+	if s.lastVersion == 0 {
+		return beganAt + timeout
+	}
+	return min(beganAt+timeout, max(s.reportedAt+2*s.heartbeatInterval-s.heartbeatInterval/16, s.waitingSince+heartbeatTimeout))
+}
+
+// getRoundTrip returns the expected round trip to the neighbour's owner.
+func (e *Endpoint) getRoundTrip() time.Duration {
+	if e.neighbour.peer.IsSelf() {
+		return 0
+	}
+	return e.neighbour.peer.RoundTrip.GetExpected()
 }
 
 func (s *Subscription) checkForChange() {
@@ -143,8 +162,11 @@ func (s *Subscription) offer(outcome *Outcome, sentID uint64) {
 		maxAge = s.timeout
 	}
 	if (sentID >= s.minID || outcome.BeganAt > s.reportedAt) && age <= maxAge {
+		hasSkippedHeartbeat := s.state == subscriptionAwaitsRound && s.endpoint.engine.Clock.Now-s.waitingSince > s.heartbeatInterval
 		s.stopWaiting()
-		s.report(outcome)
+		if s.report(outcome); hasSkippedHeartbeat {
+			s.Check(true)
+		}
 	} else if s.lastVersion == 0 && age <= s.timeout {
 		// After a slower round, the next would only keep the queue full that delayed it.
 		s.Check(false)
@@ -171,6 +193,12 @@ func (s *Subscription) RecordReport(outcome *Outcome) {
 	s.minID, s.last, s.lastVersion, s.hasReported = s.endpoint.nextID, outcome.View, outcome.Version, true
 	s.reportedAt = s.endpoint.engine.Clock.Now
 	s.stopRenewing()
+}
+
+// RecordWithdrawal notes that the subscriber has reported the last view again, as unsettled. The next outcome is then due.
+func (s *Subscription) RecordWithdrawal() {
+	s.RecordReport(&Outcome{View: s.last})
+	s.isReportDue = true
 }
 
 func (s *Subscription) stopRenewing() {

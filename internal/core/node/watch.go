@@ -52,6 +52,9 @@ type watchedOverlap struct {
 	needsSnapshot bool
 	// agreedDigest is that of the last event if it was agreed, and otherwise 0.
 	agreedDigest uint64
+	// deliveredAt is the time of the last event that reported an outcome.
+	deliveredAt time.Duration
+	access      sinkAccess
 }
 
 // StartWatch starts a watch, or returns an *Error.
@@ -69,7 +72,7 @@ func (n *Node) StartWatch(request *WatchRequest) (*Watch, error) {
 		w.overlaps[request.Overlaps[index].Index].resumeDigest = digest
 	}
 	for _, overlap := range request.Overlaps {
-		subscription := t.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), request.Timeout)
+		subscription := t.endpoints.Endpoints[overlap.Index].Subscribe((*watchSubscriber)(w), request.Timeout, heartbeatInterval)
 		w.subscriptions, w.overlaps[overlap.Index].subscription = append(w.subscriptions, subscription), subscription
 	}
 	n.clock.Init(&w.checkTimer, w.check)
@@ -102,6 +105,8 @@ func (w *Watch) setCheckTimer() {
 
 func (w *Watch) check() {
 	w.checkCount++
+	w.grantSinkAccess()
+	w.reportBlockedOverlaps()
 	isHeartbeat, maxDelay := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatDelayDivisor
 	for _, subscription := range w.subscriptions {
 		subscription.Renew(isHeartbeat, maxDelay)
@@ -111,6 +116,7 @@ func (w *Watch) check() {
 
 // ResumeWatch reports that the watch's sink is no longer full.
 func (n *Node) ResumeWatch(watch *Watch) {
+	watch.grantSinkAccess()
 	for _, subscription := range watch.subscriptions {
 		subscription.Check(false)
 	}
@@ -152,7 +158,7 @@ type watchSubscriber Watch
 
 func (w *watchSubscriber) IsFull(endpoint *agreement.Endpoint) bool {
 	watched := &w.overlaps[endpoint.Overlap.Index]
-	return w.isListing && watched.needsSnapshot || watched.admission == admissionAwaited || w.request.Sink.IsFull()
+	return w.isListing && watched.needsSnapshot || watched.admission == admissionAwaited || (*Watch)(w).checkBlocked(watched, accessSmallEvent)
 }
 
 func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreement.Outcome, previous *section.View) bool {
@@ -169,6 +175,8 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 		w.snapshotTimer.SetNoLaterThan(w.node.clock.Now + maxSnapshotSilence)
 	}
 	switch {
+	case (!hasChanges || len(event.Cells) > maxSmallEventCells) && (*Watch)(w).checkBlocked(watched, accessAnyEvent):
+		return false
 	case hasChanges:
 		(*Watch)(w).deliverEvent(event)
 	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
@@ -182,6 +190,7 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 
 func (w *Watch) deliverEvent(event WatchEvent) {
 	watched := &w.overlaps[event.Overlap.Index]
+	watched.deliveredAt, watched.access = w.node.clock.Now, accessNormal
 	if watched.agreedDigest = 0; event.Status == StatusAgreed {
 		watched.agreedDigest = event.Digest
 	}
@@ -195,12 +204,19 @@ const maxSnapshotSilence = 100 * time.Millisecond
 func (w *Watch) reportLateSnapshots() {
 	for _, overlap := range w.request.Overlaps {
 		if watched := &w.overlaps[overlap.Index]; watched.needsSnapshot && watched.agreedDigest != 0 {
-			event := WatchEvent{Digest: watched.agreedDigest}
-			event.OverlapState = describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], &agreement.Outcome{Reason: agreement.ReasonBacklog})
-			w.deliverEvent(event)
-			watched.subscription.RequestReport()
+			w.withdrawAgreement(overlap)
 		}
 	}
+}
+
+// withdrawAgreement follows an agreed event with an unsettled one without cells, even if the sink is full.
+func (w *Watch) withdrawAgreement(overlap *topology.LocalOverlap) {
+	watched := &w.overlaps[overlap.Index]
+	event := WatchEvent{Digest: watched.agreedDigest}
+	event.OverlapState = describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], &agreement.Outcome{Reason: agreement.ReasonBacklog})
+	watched.agreedDigest = 0
+	w.request.Sink.Deliver(event)
+	watched.subscription.RecordWithdrawal()
 }
 
 func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {

@@ -145,11 +145,11 @@ func (w *watcher) Deliver(event node.WatchEvent) {
 }
 
 // startLaggingWatch returns a watcher of tile 0 that has the key "k", and has missed its deletion and removal.
-func (l line) startLaggingWatch() *watcher {
+func (l line) startLaggingWatch(heartbeatInterval time.Duration) *watcher {
 	w := &watcher{cells: map[string]cell.Register{}}
 	n, key := l.getKey(0, "pair0", "k")
 	n.Submit(func(machine *node.Node) {
-		_, err := machine.StartWatch(&node.WatchRequest{Tile: key.Strip.Tile, Overlaps: key.Strip.Overlaps, Timeout: time.Second, HeartbeatInterval: time.Second, Sink: w})
+		_, err := machine.StartWatch(&node.WatchRequest{Tile: key.Strip.Tile, Overlaps: key.Strip.Overlaps, Timeout: time.Second, HeartbeatInterval: heartbeatInterval, Sink: w})
 		l.require(err == nil, "the watch to start, but StartWatch returned %v", err)
 	})
 	l.write(1, "pair0", written, "k")
@@ -163,7 +163,7 @@ func (l line) startLaggingWatch() *watcher {
 
 func TestLaggingWatchLearnsOfARemovedKey(t *testing.T) {
 	l := startLine(t, 2, 3)
-	w := l.startLaggingWatch()
+	w := l.startLaggingWatch(time.Second)
 	l.requireCellCount(0)
 	l.require(l.RunUntil(2*time.Second, func() bool { return w.cells["k"] == "" }), "the watcher to drop the key")
 }
@@ -172,7 +172,7 @@ func TestLaggingWatchLearnsOfARemovedKey(t *testing.T) {
 func TestWatchIsUnsettledWhileItsSnapshotIsListed(t *testing.T) {
 	l := startLine(t, 2, 3, func(config *node.Config) { config.ScanCellCount = 1 })
 	l.write(1, "pair0", written, listKeyNames(300)...)
-	w := l.startLaggingWatch()
+	w := l.startLaggingWatch(time.Minute) // A missed heartbeat would unsettle the watcher before the snapshot is due.
 	l.require(w.status == node.StatusAgreed, "an agreed event before the snapshot")
 	l.Options.BatchLatency = sim.Latency{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}
 	l.RunFor(500 * time.Millisecond)

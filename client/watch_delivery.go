@@ -1,0 +1,113 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+)
+
+// deliverEvents passes on the events of a response that arrived at arrivalTime, and returns the handler's error.
+func (w *watch) deliverEvents(events []*sheafv1.WatchEvent, arrivalTime time.Time) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, event := range events {
+		overlap, now, expiry := w.getOverlap(event.Overlap), w.readClock(), arrivalTime.Add(w.silenceTimeout)
+		*overlap, w.hasEvents = watchedOverlap{digest: event.Digest}, true
+		switch {
+		case event.Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED:
+		case w.clock.isStale(now) || !now.Before(expiry):
+			event.Status, event.Version = sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, 0
+			event.Reason = sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT
+		default:
+			overlap.expiry, w.nextExpiry = expiry, cmp.Or(w.nextExpiry, expiry)
+		}
+		w.callHandler(event)
+		w.expireOverlaps(sheafv1.UnsettledReason_UNSETTLED_REASON_TIMEOUT)
+	}
+	w.setExpiryTimer()
+	return w.handlerError
+}
+
+// expireOverlaps unsettles each overlap whose expiry has passed. The caller holds the mutex.
+func (w *watch) expireOverlaps(reason sheafv1.UnsettledReason) {
+	if w.nextExpiry.IsZero() || w.readClock().Before(w.nextExpiry) {
+		return
+	}
+	w.nextExpiry = time.Time{}
+	for _, name := range slices.Sorted(maps.Keys(w.overlaps)) {
+		switch expiry := w.overlaps[name].expiry; {
+		case expiry.IsZero():
+		case w.readClock().Before(expiry):
+			w.nextExpiry = chooseEarlier(cmp.Or(w.nextExpiry, expiry), expiry)
+		default:
+			w.reportUnsettled(name, reason)
+		}
+	}
+}
+
+// setExpiryTimer is called with the mutex held.
+func (w *watch) setExpiryTimer() {
+	switch delay := w.nextExpiry.Sub(w.readClock()); {
+	case w.nextExpiry.IsZero() || w.handlerError != nil:
+	case w.expiryTimer == nil:
+		w.expiryTimer = time.AfterFunc(delay, w.handleExpiry)
+	default:
+		w.expiryTimer.Reset(delay)
+	}
+}
+
+func (w *watch) handleExpiry() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.expireOverlaps(sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
+	w.setExpiryTimer()
+}
+
+// reportUnreachable unsettles every overlap, and returns the handler's error.
+func (w *watch) reportUnreachable() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(w.overlaps)) {
+		if !w.overlaps[name].isUnreachable {
+			w.reportUnsettled(name, sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE)
+		}
+	}
+	return w.handlerError
+}
+
+// reportUnsettled is called with the mutex held.
+func (w *watch) reportUnsettled(name string, reason sheafv1.UnsettledReason) {
+	overlap := w.overlaps[name]
+	overlap.expiry, overlap.isUnreachable = time.Time{}, reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE
+	w.callHandler(&sheafv1.WatchEvent{Overlap: name, Status: sheafv1.OverlapStatus_OVERLAP_STATUS_UNSETTLED, Reason: reason})
+}
+
+// callHandler does nothing once the handler has failed. The caller holds the mutex.
+func (w *watch) callHandler(event *sheafv1.WatchEvent) {
+	if w.handlerError != nil {
+		return
+	}
+	if w.handlerError = w.handle(event); w.handlerError != nil {
+		w.cancel()
+	}
+}
+
+func (w *watch) getHandlerError() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.handlerError
+}
+
+// stopDelivery waits for a running call of the handler, and prevents further ones.
+func (w *watch) stopDelivery() {
+	w.cancel()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.handlerError = context.Canceled; w.expiryTimer != nil {
+		w.expiryTimer.Stop()
+	}
+}

@@ -1,0 +1,12 @@
+# A Go watch behind a standing delay delivered old events as agreed
+
+**Found by** an independent model-run check of this journal's stated limits. Behind a delay of 1.5 s, or after a reset during one, every event was `AGREED`.
+
+**Cause.** The client counted an event's age from the fastest response since the last connection failure, which forgave any constant delay.
+
+**Fix.** The age counts from the time before the request left, as in TypeScript. That also covers a suspend before the first response, whose
+separate check is gone. A stream that is stale only because it was slow to connect is replaced at once.
+
+**Cost.** A client whose round trip exceeds both the heartbeat interval and the timeout sees no agreed event until it raises one of them.
+
+**Test.** The standing queue of `TestWatchClockUnderSlewAndDelay`.

@@ -50,7 +50,7 @@ func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (
 		return nil, err
 	}
 	if !config.DisableIOURing {
-		if err := store.EnableRing(runtime.NumCPU() == 1); err != nil {
+		if err := store.EnableRing(); err != nil {
 			logger.Info("io_uring is unavailable, so each write costs more CPU", "error", err)
 		}
 	}

@@ -57,6 +57,9 @@ type ringCompletion struct {
 //
 // The Go libraries for io_uring run a completion thread or block in io_uring_enter, either of which
 // brings those wake-ups back.
+//
+// The file must not have O_DIRECT. A buffered write runs on a worker thread of the process, so a killed process holds
+// the directory's lock until the write ends. A direct write outlives the process (journal/late-direct-write.md).
 type ring struct {
 	file                *os.File
 	raw                 syscall.RawConn

@@ -3,11 +3,13 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestBlocksAppendedThroughRingAreReplayed(t *testing.T) {
@@ -18,7 +20,7 @@ func TestBlocksAppendedThroughRingAreReplayed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := store.EnableRing(false); err != nil {
+	if err := store.EnableRing(); err != nil {
 		t.Skip(err, store.Close())
 	}
 	for index := range 40 { // spans several segments, and both sides of maxCopiedBlockBytes
@@ -55,59 +57,25 @@ func TestRingReportsWriteErrors(t *testing.T) {
 	}
 }
 
-// A direct write repeats the end of the records before it, whichever way those were written.
-func TestDirectAndCachedAppendsAlternateAcrossRestarts(t *testing.T) {
-	path, identity, random := t.TempDir(), Identity{ClusterID: "cluster", NodeName: "n0"}, rand.New(rand.NewPCG(1, 1))
-	var expected [][]byte
-	directCount := 0
-	for range 4 {
-		var actual [][]byte
-		store, recovery, err := Open(path, identity, Options{}, func(block []byte) error { actual = append(actual, bytes.Clone(block)); return nil })
-		if err != nil || recovery != (Recovery{}) || !slices.EqualFunc(actual, expected, bytes.Equal) {
-			t.Fatalf("Open replayed %d blocks with %+v and error %v, expected the %d appended", len(actual), recovery, err, len(expected))
-		}
-		if err := store.EnableRing(true); err != nil {
-			t.Skip(err, store.Close())
-		}
-		for range 60 {
-			size := 1 + random.IntN(1<<random.IntN(14))
-			if remainder := directAlignment - int(store.end.offset+recordHeaderSize)%directAlignment; random.IntN(8) == 0 {
-				size = remainder
-			}
-			block := bytes.Repeat([]byte{byte(1 + random.IntN(255))}, size)
-			store.SetRingBypassed(random.IntN(4) == 0)
-			if err := store.Append(block); err != nil {
-				t.Fatal(err)
-			}
-			if expected = append(expected, block); store.direct.end == int64(store.end.offset) {
-				directCount++
-			}
-		}
-		if err := store.Close(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if directCount == 0 {
-		t.Skip("the file system refuses O_DIRECT, so only the fallback was tested")
-	}
-}
-
-// An open descriptor would keep the space of a segment that a checkpoint has removed.
-func TestSegmentSwitchClosesTheDirectDescriptor(t *testing.T) {
-	store, _, err := Open(t.TempDir(), Identity{ClusterID: "cluster", NodeName: "n0"}, Options{IsSynchronous: true}, nil)
+// The kernel releases the lock of a killed process while a direct write through io_uring is outstanding.
+func TestRingWritesThroughThePageCache(t *testing.T) {
+	store, _, err := Open(t.TempDir(), Identity{ClusterID: "cluster", NodeName: "n0"}, Options{}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer store.Close()
-	if err := store.EnableRing(true); err != nil {
+	if err := store.EnableRing(); err != nil {
 		t.Skip(err)
 	}
-	for firstSegment := store.end.segment; store.end.segment == firstSegment; store.SetRingBypassed(true) {
-		if err := store.Append(make([]byte, 16<<10)); err != nil {
-			t.Fatal(err)
-		}
+	err = store.Append([]byte("block"))
+	descriptors, listErr := os.ReadDir("/proc/self/fd")
+	if err = errors.Join(err, listErr); err != nil {
+		t.Fatal(err)
 	}
-	if store.direct.file != nil {
-		t.Error("the first segment is still open for direct I/O, expected it to be closed")
+	for _, entry := range descriptors {
+		descriptor, _ := strconv.Atoi(entry.Name())
+		if flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0); err == nil && flags&unix.O_DIRECT != 0 {
+			t.Errorf("descriptor %d has O_DIRECT, expected only buffered writes", descriptor)
+		}
 	}
 }

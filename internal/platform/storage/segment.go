@@ -44,9 +44,6 @@ func (s *Store) switchSegment() {
 	select {
 	case spare := <-s.spares:
 		_ = s.current.file.Close() // Every block in it is synced.
-		if s.direct != nil {
-			s.direct.closeFile()
-		}
 		s.current, s.segmentBlockCount = spare, 0
 		s.end.segment, s.end.offset = spare.number, s.headerSize
 	default:

@@ -54,7 +54,6 @@ type Store struct {
 	buffer            []byte
 	// ring is nil until EnableRing succeeds.
 	ring           *ring
-	direct         *directWriter
 	isRingBypassed bool
 
 	// spares holds the allocated segments after current, in order.
@@ -117,16 +116,9 @@ func (s *Store) writeRecordDurably(block []byte) error {
 
 // EnableRing makes Append wait for io_uring instead of blocking a thread. It must directly follow Open.
 // After an error, such as a sandbox that forbids io_uring, the store works as before.
-//
-// usesDirectIO saves CPU time, but slows the commits of many nodes that share an overloaded host (journal/dense-tail.md).
-func (s *Store) EnableRing(usesDirectIO bool) (err error) {
+func (s *Store) EnableRing() (err error) {
 	if _, isReal := s.directory.(osDirectory); !isReal {
 		return errors.ErrUnsupported
-	}
-	if usesDirectIO {
-		if s.direct, err = newDirectWriter(); err != nil {
-			return err
-		}
 	}
 	if s.ring, err = openRing(); err == nil {
 		s.bulkRing, err = openRing()
@@ -143,16 +135,9 @@ func (s *Store) writeThroughRing() (isDone bool, err error) {
 	if s.ring == nil || s.isRingBypassed {
 		return false, nil
 	}
-	if s.direct != nil {
-		isDone, err = s.direct.writeDurably(s.ring, s.current.file, s.buffer, int64(s.end.offset))
-	}
-	if s.direct == nil || errors.Is(err, errDirectRefused) {
-		var count int
-		count, err = s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
-		isDone = count == len(s.buffer)
-	}
+	count, err := s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
 	if err == nil {
-		return isDone, nil
+		return count == len(s.buffer), nil
 	}
 	return !errors.Is(classifyError(err), ErrDiskFull) && !isInterrupted(err), err
 }
@@ -188,9 +173,6 @@ func (s *Store) releaseFiles() error {
 		if r != nil {
 			err = errors.Join(err, r.close())
 		}
-	}
-	if s.direct != nil {
-		err = errors.Join(err, s.direct.close())
 	}
 	for len(s.spares) > 0 {
 		err = errors.Join(err, (<-s.spares).file.Close())

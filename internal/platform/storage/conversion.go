@@ -6,7 +6,13 @@ import "slices"
 // The rename of the manifest is the only step that counts: before it the previous release can still
 // open the directory, and after it that release refuses the manifest's version.
 func (s *Store) convertFormat(previous *content) (_ *content, err error) {
-	blocks := previous.blocks
+	var blocks [][]byte
+	if err := s.newReader(previous).visitBlocks(func(block []byte) error {
+		blocks = append(blocks, slices.Clone(block))
+		return nil
+	}); err != nil {
+		return nil, err
+	}
 	if previous.version == 1 {
 		if s.options.ConvertFormat1 == nil {
 			return nil, ErrUnsupportedFormat
@@ -24,6 +30,6 @@ func (s *Store) convertFormat(previous *content) (_ *content, err error) {
 	if err := s.installFile(formatFileName(checkpointPrefix, next.checkpointNumber), next); err != nil {
 		return nil, err
 	}
-	converted := &content{version: formatVersion, salt: s.salt, manifest: next, blocks: blocks, end: start}
+	converted := &content{version: formatVersion, salt: s.salt, manifest: next, end: start}
 	return converted, s.removeReplacedFiles(previous.manifest, start)
 }

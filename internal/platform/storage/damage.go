@@ -24,7 +24,7 @@ func setFilesAside(directory Directory, identity Identity, names []string) (stri
 		if !isStoreFile(name) {
 			continue
 		}
-		if _, _, _, err := r.readFile(name); err != nil && !errors.Is(err, ErrDamaged) {
+		if err := r.readFile(name, skipFile); err != nil && !errors.Is(err, ErrDamaged) {
 			return "", err
 		}
 		storeNames = append(storeNames, name)

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Directory is the part of a file system that a Store uses: one directory without subdirectories.
@@ -16,7 +18,7 @@ type Directory interface {
 	// Lock excludes other processes until the result is closed. It returns ErrLocked if one holds it.
 	Lock() (io.Closer, error)
 	List() ([]string, error)
-	ReadFile(name string) ([]byte, error)
+	OpenReadOnly(name string) (File, error)
 	// Create opens an empty file, replacing the content of an existing one.
 	Create(name string) (File, error)
 	// Open opens an existing file for writing.
@@ -27,12 +29,20 @@ type Directory interface {
 	Sync() error
 }
 
-// File is a file that is open for writing.
+// File is a file that is open either for reading or for writing.
 type File interface {
+	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the file's content and size durable.
+	// Sync makes the file's content and size durable, whichever process wrote them.
 	Sync() error
+	ReadStatus() (FileStatus, error)
+}
+
+// FileStatus is the metadata of a file.
+type FileStatus struct {
+	// ID is the inode number, which tells a file from a copy that has taken its name.
+	ID, Size uint64
 }
 
 // osDirectory is an open directory of the operating system. Its Sync needs no new file descriptor,
@@ -44,23 +54,24 @@ func openOSDirectory(path string) (osDirectory, error) {
 	return osDirectory{file}, err
 }
 
-// makeDirectory creates path and its missing parents, and makes their entries durable.
-func makeDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+// syncParents makes the entries that lead to the directory durable, up to the root of its file system. Open or another
+// program may have just created them. It skips a parent that the process may not read, and one on a read-only mount.
+func (d osDirectory) syncParents() error {
+	var child, parent unix.Stat_t
+	if err := unix.Fstat(int(d.Fd()), &child); err != nil {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := makeDirectory(parent); err != nil {
-		return err
+	// The kernel resolves "..", so a symbolic link in the directory's path is followed.
+	for path := d.Name() + "/.."; unix.Stat(path, &parent) == nil && parent.Dev == child.Dev && parent.Ino != child.Ino; path, child = path+"/..", parent {
+		directory, err := os.Open(path)
+		if err == nil {
+			err = errors.Join(directory.Sync(), directory.Close())
+		}
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, unix.EROFS) {
+			return err
+		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	directory, err := openOSDirectory(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return nil
 }
 
 func (d osDirectory) join(name string) string { return filepath.Join(d.Name(), name) }
@@ -87,16 +98,16 @@ func (d osDirectory) List() ([]string, error) {
 	return names, err
 }
 
-func (d osDirectory) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.join(name)) }
+func (d osDirectory) OpenReadOnly(name string) (File, error) { return d.openFile(name, os.O_RDONLY) }
 
 func (d osDirectory) Create(name string) (File, error) {
-	return d.openFile(name, os.O_CREATE|os.O_TRUNC)
+	return d.openFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 }
 
-func (d osDirectory) Open(name string) (File, error) { return d.openFile(name, 0) }
+func (d osDirectory) Open(name string) (File, error) { return d.openFile(name, os.O_WRONLY) }
 
 func (d osDirectory) openFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(d.join(name), os.O_WRONLY|flags, 0o600)
+	file, err := os.OpenFile(d.join(name), flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -142,3 +153,9 @@ func (d osDirectory) Remove(name string) error {
 
 // osFile is synced with fdatasync where the operating system has it, and with fsync elsewhere.
 type osFile struct{ *os.File }
+
+func (f osFile) ReadStatus() (FileStatus, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &status)
+	return FileStatus{ID: status.Ino, Size: uint64(status.Size)}, os.NewSyscallError("fstat", err)
+}

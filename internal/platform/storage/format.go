@@ -156,6 +156,17 @@ func (m *manifest) listFields() []*uint64 {
 	return []*uint64{&m.checkpointNumber, &m.checkpointSize, &m.start.segment, &m.start.offset, &m.start.sequence, &m.lastSegment}
 }
 
+func (m manifest) listFileNames() []string {
+	names := []string{manifestName}
+	if m.checkpointNumber != 0 {
+		names = append(names, formatFileName(checkpointPrefix, m.checkpointNumber))
+	}
+	for number := m.start.segment; number <= m.lastSegment; number++ {
+		names = append(names, formatFileName(segmentPrefix, number))
+	}
+	return names
+}
+
 func (m manifest) encode(header fileHeader) []byte {
 	var block []byte
 	for _, field := range m.listFields() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,12 +40,15 @@ type Recovery struct {
 //
 // Every block is verified and durable before the first call. A damaged store replays nothing.
 func Open(path string, identity Identity, options Options, replay func(block []byte) error) (*Store, Recovery, error) {
-	if err := makeDirectory(filepath.Clean(path)); err != nil {
+	if err := os.MkdirAll(filepath.Clean(path), 0o700); err != nil {
 		return nil, Recovery{}, classifyError(fmt.Errorf("create data directory: %w", err))
 	}
 	directory, err := openOSDirectory(path)
 	if err != nil {
 		return nil, Recovery{}, err
+	}
+	if err := directory.syncParents(); err != nil {
+		return nil, Recovery{}, errors.Join(fmt.Errorf("sync the parents of %s: %w", path, err), directory.Close())
 	}
 	store, recovery, err := OpenDirectory(directory, identity, options, replay)
 	if err != nil {
@@ -86,7 +90,7 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 			recovery.Damage = err
 			recovery.SetAsidePrefix, err = setFilesAside(s.directory, s.identity, names)
 		} else if err == nil {
-			err = s.removeLeftovers(found.manifest, names)
+			err = s.adoptFiles(found.manifest, names)
 		}
 		if err != nil {
 			return recovery, err
@@ -106,16 +110,14 @@ func (s *Store) load(replay func([]byte) error) (recovery Recovery, err error) {
 	if recovery.TornBytes, err = s.resume(found); err != nil {
 		return recovery, err
 	}
-	for index, block := range found.blocks {
-		if len(block) == 0 {
-			continue
-		}
-		if err := replay(block); err != nil {
-			return recovery, fmt.Errorf("replay block %d: %w", index, err)
-		}
-		found.blocks[index] = nil
+	if err := s.newReader(found).visitBlocks(replay); err != nil {
+		return recovery, fmt.Errorf("replay: %w", err)
 	}
 	return recovery, nil
+}
+
+func (s *Store) newReader(found *content) *reader {
+	return &reader{directory: s.directory, identity: s.identity, content: *found}
 }
 
 func isStoreFile(name string) bool {
@@ -134,10 +136,18 @@ func (s *Store) createEmpty() (*content, error) {
 	return empty, s.replaceManifest(empty.manifest)
 }
 
-func (s *Store) removeLeftovers(live manifest, names []string) error {
-	isLive := map[string]bool{manifestName: true, formatFileName(checkpointPrefix, live.checkpointNumber): true}
-	for number := live.start.segment; number <= live.lastSegment; number++ {
-		isLive[formatFileName(segmentPrefix, number)] = true
+// adoptFiles syncs the live files, which may be a copy that is only in the page cache, and removes the store's other files.
+func (s *Store) adoptFiles(live manifest, names []string) error {
+	isLive := map[string]bool{}
+	for _, name := range live.listFileNames() {
+		file, err := s.directory.OpenReadOnly(name)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		isLive[name] = true
 	}
 	for _, name := range names {
 		if name == temporaryManifestName || isStoreFile(name) && !isLive[name] {
@@ -155,7 +165,7 @@ func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 	s.isSealed = len(found.lastRecord) <= recordHeaderSize
 	s.spares = make(chan segment, len(found.segments)+1)
 	for index, stored := range found.segments {
-		s.segmentSizes = append(s.segmentSizes, stored.size)
+		s.segmentSizes = append(s.segmentSizes, stored.Size)
 		number := s.manifest.start.segment + uint64(index)
 		if number < s.end.segment {
 			continue
@@ -164,7 +174,7 @@ func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		s.spares <- segment{file: file, number: number, size: stored.size}
+		s.spares <- segment{file: file, number: number, size: stored.Size}
 		// After a failed fsync Linux marks the pages clean, so the last record may exist only in the
 		// page cache, where another fsync would leave it. Writing it again makes the pages dirty.
 		if number == s.end.segment {

@@ -1,19 +1,12 @@
 package storage
 
-import (
-	"bytes"
-	"errors"
-	"fmt"
-	"io/fs"
-)
+import "fmt"
 
-// content is a data directory that was read and verified in full. Holding it in memory costs about
-// as much as the node's state, and guarantees that the bytes replayed are the bytes verified.
+// content describes a data directory that was verified in full.
 type content struct {
 	version  uint32
 	salt     uint64
 	manifest manifest
-	blocks   [][]byte
 	segments []segmentContent
 	// end is the position after the last intact record.
 	end Position
@@ -22,33 +15,33 @@ type content struct {
 }
 
 type segmentContent struct {
-	size uint64
+	// FileStatus holds the preallocated size.
+	FileStatus
 	// The bytes from tailStart to tailEnd follow the intact records and are not all zero.
 	tailStart, tailEnd uint64
 }
 
-// reader reads a data directory without changing it.
+// reader reads a data directory without changing it. It holds one record at a time.
 type reader struct {
 	directory Directory
 	identity  Identity
+	// beforeRead is as in fileReader. It does not apply to a file's header.
+	beforeRead func(file File, offset, byteCount uint64) error
 	content
 }
+
+func skipFile(*fileReader) error { return nil }
+
+func skipBlock([]byte) error { return nil }
 
 // readContent returns ErrDamaged unless every live file is present and intact, a torn tail aside.
 func readContent(directory Directory, identity Identity) (*content, error) {
 	r := &reader{directory: directory, identity: identity}
-	header, data, offset, err := r.readFile(manifestName)
-	if err != nil {
+	if err := r.readManifest(); err != nil {
 		return nil, err
 	}
-	r.version, r.salt = header.version, header.salt
-	if r.manifest, err = decodeManifest(data[offset:], r.salt); err != nil {
+	if err := r.visitCheckpoint(skipBlock); err != nil {
 		return nil, err
-	}
-	if r.manifest.checkpointNumber != 0 {
-		if err := r.readCheckpoint(); err != nil {
-			return nil, err
-		}
 	}
 	r.end = r.manifest.start
 	for number := r.manifest.start.segment; number <= r.manifest.lastSegment; number++ {
@@ -59,77 +52,102 @@ func readContent(directory Directory, identity Identity) (*content, error) {
 	return &r.content, nil
 }
 
-// readFile returns a file of this node, with the offset of its first record.
-func (r *reader) readFile(name string) (header fileHeader, data []byte, offset int, err error) {
-	data, err = r.directory.ReadFile(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = newDamage(name, "the file is missing")
-	}
-	if err == nil {
-		header, offset, err = decodeFileHeader(name, data)
-	}
-	if err == nil && header.identity != r.identity {
-		err = fmt.Errorf("%w: file %s is of node %q in cluster %q, expected node %q in cluster %q", ErrWrongIdentity,
-			name, header.identity.NodeName, header.identity.ClusterID, r.identity.NodeName, r.identity.ClusterID)
-	}
-	return header, data, offset, err
-}
-
-func (r *reader) readNumberedFile(name string, number uint64) (fileHeader, []byte, int, error) {
-	header, data, offset, err := r.readFile(name)
-	if err == nil && (header.version != r.version || header.salt != r.salt || header.number != number) {
-		err = newDamage(name, "the file does not belong to the manifest")
-	}
-	return header, data, offset, err
-}
-
-func (r *reader) readCheckpoint() error {
-	name := formatFileName(checkpointPrefix, r.manifest.checkpointNumber)
-	_, data, offset, err := r.readNumberedFile(name, r.manifest.checkpointNumber)
+// readFile calls read with a file of this node whose header is intact.
+func (r *reader) readFile(name string, read func(*fileReader) error) error {
+	file, err := r.directory.OpenReadOnly(name)
 	if err != nil {
+		return classifyReadError(name, err)
+	}
+	defer file.Close()
+	f := &fileReader{File: file, name: name}
+	if err := f.readHeader(); err != nil {
 		return err
 	}
-	if uint64(len(data)) != r.manifest.checkpointSize {
-		return newDamage(name, "the size is %d, expected %d", len(data), r.manifest.checkpointSize)
+	if actual := f.header.identity; actual != r.identity {
+		return fmt.Errorf("%w: file %s is of node %q in cluster %q, expected node %q in cluster %q", ErrWrongIdentity,
+			name, actual.NodeName, actual.ClusterID, r.identity.NodeName, r.identity.ClusterID)
 	}
-	for sequence := uint64(1); offset < len(data); sequence++ {
-		block, ok := decodeRecord(data[offset:], r.salt, sequence)
-		if !ok {
-			return newDamage(name, "the record at offset %d is not intact", offset)
+	f.beforeRead = r.beforeRead
+	return read(f)
+}
+
+func (r *reader) readNumberedFile(prefix string, number uint64, read func(*fileReader) error) error {
+	return r.readFile(formatFileName(prefix, number), func(f *fileReader) error {
+		minSize := f.header.size
+		if prefix == segmentPrefix && number == r.manifest.start.segment {
+			f.firstOffset, minSize = r.manifest.start.offset, max(minSize, r.manifest.start.offset)
 		}
-		r.blocks = append(r.blocks, block)
-		offset += recordHeaderSize + len(block)
+		switch {
+		case f.header.version != r.version || f.header.salt != r.salt || f.header.number != number:
+			return newDamage(f.name, "the file does not belong to the manifest")
+		case prefix == checkpointPrefix && f.Size != r.manifest.checkpointSize:
+			return newDamage(f.name, "the size is %d, expected %d", f.Size, r.manifest.checkpointSize)
+		case f.Size < minSize:
+			return newDamage(f.name, "the size is %d, expected at least %d", f.Size, minSize)
+		}
+		return read(f)
+	})
+}
+
+func (r *reader) readManifest() error {
+	return r.readFile(manifestName, func(f *fileReader) error {
+		record, err := f.readRecord(f.firstOffset, 1)
+		if r.version, r.salt = f.header.version, f.header.salt; err == nil {
+			r.manifest, err = decodeManifest(record, r.salt)
+		}
+		return err
+	})
+}
+
+func (r *reader) visitCheckpoint(visit func(block []byte) error) error {
+	if r.manifest.checkpointNumber == 0 {
+		return nil
 	}
-	return nil
+	return r.readNumberedFile(checkpointPrefix, r.manifest.checkpointNumber, func(f *fileReader) error {
+		end := Position{offset: f.firstOffset, sequence: 1}
+		err := f.visitRecords(&end, func(record []byte) error { return visit(record[recordHeaderSize:]) })
+		if err == nil && end.offset != f.Size {
+			return newDamage(f.name, "the record at offset %d is not intact", end.offset)
+		}
+		return err
+	})
 }
 
 func (r *reader) readSegment(number uint64) error {
-	name := formatFileName(segmentPrefix, number)
-	header, data, headerSize, err := r.readNumberedFile(name, number)
-	if err != nil {
-		return err
-	}
-	offset := uint64(headerSize)
-	if number == r.manifest.start.segment {
-		offset = r.manifest.start.offset
-	}
-	if minSize := max(header.size, offset); uint64(len(data)) < minSize {
-		return newDamage(name, "the size is %d, expected at least %d", len(data), minSize)
-	}
-	for {
-		block, ok := decodeRecord(data[offset:], r.salt, r.end.sequence)
-		if !ok {
-			break
+	return r.readNumberedFile(segmentPrefix, number, func(f *fileReader) error {
+		found := segmentContent{FileStatus: FileStatus{ID: f.ID, Size: f.header.size}, tailStart: f.firstOffset}
+		err := f.visitRecords(&r.end, func(record []byte) error {
+			r.lastRecord, found.tailStart = append(r.lastRecord[:0], record...), r.end.offset
+			return nil
+		})
+		if err == nil {
+			found.tailEnd, err = f.findTailEnd(found.tailStart, r.end.sequence)
 		}
-		r.blocks = append(r.blocks, block)
-		r.lastRecord = data[offset:][:recordHeaderSize+len(block)]
-		offset += uint64(len(r.lastRecord))
-		r.end = Position{segment: number, offset: offset, sequence: r.end.sequence + 1}
+		r.segments = append(r.segments, found)
+		return err
+	})
+}
+
+// visitBlocks reads the checkpoint and the log up to r.end, and calls visit with each block that is not empty. It verifies
+// every block again, so it returns ErrDamaged if a file has changed. visit must not retain the block.
+func (r *reader) visitBlocks(visit func(block []byte) error) error {
+	visitUnlessEmpty := func(block []byte) error {
+		if len(block) == 0 {
+			return nil
+		}
+		return visit(block)
 	}
-	tailEnd := offset + uint64(len(bytes.TrimRight(data[offset:], "\x00")))
-	if hasLaterRecord(data[offset:min(tailEnd+recordHeaderSize, uint64(len(data)))], r.salt, r.end.sequence) {
-		return newDamage(name, "record %d is not intact, but a later one is at or after offset %d", r.end.sequence, offset)
+	err, position := r.visitCheckpoint(visitUnlessEmpty), r.manifest.start
+	for number := position.segment; err == nil && number <= r.end.segment && position.sequence < r.end.sequence; number++ {
+		err = r.readNumberedFile(segmentPrefix, number, func(f *fileReader) error {
+			if number == r.end.segment {
+				f.endOffset = r.end.offset
+			}
+			return f.visitRecords(&position, func(record []byte) error { return visitUnlessEmpty(record[recordHeaderSize:]) })
+		})
 	}
-	r.segments = append(r.segments, segmentContent{size: header.size, tailStart: offset, tailEnd: tailEnd})
-	return nil
+	if err == nil && position.sequence < r.end.sequence {
+		return newDamage(formatFileName(segmentPrefix, position.segment), "record %d, which follows offset %d, is not intact", position.sequence, position.offset)
+	}
+	return err
 }

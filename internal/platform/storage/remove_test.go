@@ -16,7 +16,7 @@ func TestRemoveKeepsTheContentOfAnotherLink(t *testing.T) {
 	defer directory.Close()
 	err = errors.Join(os.WriteFile(directory.join("file"), make([]byte, size), 0o600),
 		os.Link(directory.join("file"), directory.join("link")), directory.Remove("file"))
-	content, readErr := directory.ReadFile("link")
+	content, readErr := os.ReadFile(directory.join("link"))
 	if err = errors.Join(err, readErr); err != nil || len(content) != size {
 		t.Fatalf("the other link has %d bytes and the error is %v, expected %d and nil", len(content), err, size)
 	}

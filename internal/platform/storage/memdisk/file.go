@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"syscall"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
 // sectorSize is the unit that the disk writes atomically.
@@ -33,6 +35,19 @@ var zeroSector [sectorSize]byte
 
 func (f *file) revert(changed sector) {
 	copy(f.data[changed.index*sectorSize:], cmp.Or(changed.old, &zeroSector)[:])
+}
+
+func (f *file) ReadAt(data []byte, offset int64) (int, error) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	return bytes.NewReader(f.data).ReadAt(data, offset)
+}
+
+// ReadStatus gives every file the ID 0.
+func (f *file) ReadStatus() (storage.FileStatus, error) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	return storage.FileStatus{Size: uint64(len(f.data))}, nil
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {

@@ -171,7 +171,7 @@ func (d *Disk) List() ([]string, error) {
 	return slices.Sorted(maps.Keys(d.files)), nil
 }
 
-// ReadFile implements storage.Directory.
+// ReadFile returns a copy of the content of a file.
 func (d *Disk) ReadFile(name string) ([]byte, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -180,6 +180,9 @@ func (d *Disk) ReadFile(name string) ([]byte, error) {
 	}
 	return slices.Clone(d.files[name].data), nil
 }
+
+// OpenReadOnly implements storage.Directory.
+func (d *Disk) OpenReadOnly(name string) (storage.File, error) { return d.Open(name) }
 
 // Open implements storage.Directory.
 func (d *Disk) Open(name string) (storage.File, error) {

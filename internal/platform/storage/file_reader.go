@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+)
+
+// readAheadBytes batches small records into few system calls.
+const readAheadBytes = 128 << 10
+
+// fileReader reads one file of a store through a buffer that holds readAheadBytes or one record.
+type fileReader struct {
+	File
+	FileStatus
+	name   string
+	header fileHeader
+	// firstOffset is the offset of the first record, and no read goes beyond endOffset.
+	firstOffset, endOffset uint64
+	// buffer holds the bytes from bufferOffset.
+	buffer       []byte
+	bufferOffset uint64
+	// beforeRead, unless nil, precedes each read of the file. Its error ends that read.
+	beforeRead func(file File, offset, byteCount uint64) error
+}
+
+// classifyReadError returns ErrDamaged for a missing or shortened file, and for the errors with which Linux reports
+// a bad sector, a wrong checksum or corrupt metadata. Any other error says nothing about the file's content.
+func classifyReadError(name string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return newDamage(name, "the file is missing")
+	}
+	for _, cause := range []error{io.EOF, syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG, syscall.EUCLEAN} {
+		if errors.Is(err, cause) {
+			return newDamage(name, "the file is unreadable: %v", err)
+		}
+	}
+	return classifyError(err)
+}
+
+// readBytes returns byteCount bytes from offset, or fewer at endOffset. They are valid until the next call.
+func (f *fileReader) readBytes(offset, byteCount uint64) ([]byte, error) {
+	if offset >= f.endOffset {
+		return nil, nil
+	}
+	byteCount = min(byteCount, f.endOffset-offset)
+	if offset < f.bufferOffset || offset+byteCount > f.bufferOffset+uint64(len(f.buffer)) {
+		size := byteCount
+		if offset > 0 && offset <= f.bufferOffset+uint64(len(f.buffer)) { // a sequential read
+			size = min(max(byteCount, readAheadBytes), f.endOffset-offset)
+		}
+		if f.beforeRead != nil {
+			if err := f.beforeRead(f.File, offset, size); err != nil {
+				return nil, err
+			}
+		}
+		f.buffer, f.bufferOffset = slices.Grow(f.buffer[:0], int(size)), offset
+		if count, err := f.ReadAt(f.buffer[:size], int64(offset)); uint64(count) < size {
+			return nil, classifyReadError(f.name, err)
+		}
+		f.buffer = f.buffer[:size]
+	}
+	return f.buffer[offset-f.bufferOffset:][:byteCount], nil
+}
+
+func (f *fileReader) readHeader() (err error) {
+	if f.FileStatus, err = f.ReadStatus(); err != nil {
+		return classifyReadError(f.name, err)
+	}
+	f.endOffset = f.Size
+	data, err := f.readBytes(0, uint64(headerPrefixSize))
+	if len(data) == headerPrefixSize {
+		data, err = f.readBytes(0, min(uint64(byteOrder.Uint32(data[headerPrefixSize-4:]))+checksumSize, readAheadBytes))
+	}
+	if err != nil {
+		return err
+	}
+	header, offset, err := decodeFileHeader(f.name, data)
+	f.header, f.firstOffset = header, uint64(offset)
+	return err
+}
+
+// readRecord returns the record at offset with its header, or nil unless it is intact and has sequence.
+func (f *fileReader) readRecord(offset, sequence uint64) ([]byte, error) {
+	data, err := f.readBytes(offset, recordHeaderSize)
+	if err != nil || !hasRecordHeader(data, f.header.salt) {
+		return nil, err
+	}
+	data, err = f.readBytes(offset, recordHeaderSize+byteOrder.Uint64(data[8:]))
+	if _, ok := decodeRecord(data, f.header.salt, sequence); !ok {
+		return nil, err
+	}
+	return data, nil
+}
+
+// visitRecords advances position over the file's intact records, of which the first must have position.sequence.
+func (f *fileReader) visitRecords(position *Position, visit func(record []byte) error) error {
+	for offset := f.firstOffset; ; offset = position.offset {
+		record, err := f.readRecord(offset, position.sequence)
+		if record == nil {
+			return err
+		}
+		*position = Position{segment: f.header.number, offset: offset + uint64(len(record)), sequence: position.sequence + 1}
+		if err := visit(slices.Clip(record)); err != nil {
+			return err
+		}
+	}
+}
+
+// findTailEnd returns the end of the nonzero bytes from tailStart, where record sequence is absent or not intact.
+func (f *fileReader) findTailEnd(tailStart, sequence uint64) (uint64, error) {
+	tailEnd := tailStart
+	for offset := tailStart; offset < f.Size; offset += readAheadBytes {
+		data, err := f.readBytes(offset, readAheadBytes+recordHeaderSize)
+		if err != nil {
+			return 0, err
+		}
+		usedCount := len(bytes.TrimRight(data, "\x00"))
+		if hasLaterRecord(data[:min(usedCount+recordHeaderSize, len(data))], f.header.salt, sequence) {
+			return 0, newDamage(f.name, "record %d is not intact, but a later one is at or after offset %d", sequence, tailStart)
+		}
+		if usedCount > 0 {
+			tailEnd = offset + uint64(usedCount)
+		}
+	}
+	return tailEnd, nil
+}

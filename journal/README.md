@@ -131,3 +131,17 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [performance-peers](measurements/performance-peers.md) | Against etcd, NATS and Valkey |
 | [unhealthy-machines](measurements/unhealthy-machines.md) | A slow disk and a lossy link |
 | [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |
+
+## Bugs
+
+| File | Subject |
+|---|---|
+| [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
+| [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
+| [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
+| [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
+| [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
+| [unsynced-copy](unsynced-copy.md) | A node acknowledged writes on a copy that was not durable |
+| [watch-behind-standing-delay](watch-behind-standing-delay.md) | A Go watch behind a standing delay delivered old events as agreed |
+| [watch-on-long-round-trip](watch-on-long-round-trip.md) | A fixed silence timeout overrode a watch's settings |
+| [watch-timeout-delayed-heartbeats](watch-timeout-delayed-heartbeats.md) | A long timeout kept a silent watch agreed |

@@ -1,0 +1,58 @@
+package knownbugs
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type bugCase struct {
+	bugID     string
+	script    string
+	arguments []string
+}
+
+func readText(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func readCases(t *testing.T) []bugCase {
+	t.Helper()
+	var cases []bugCase
+	for line := range strings.Lines(readText(t, "cases.txt")) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 {
+			t.Fatalf("cases.txt has the line %q, expected a bug ID and a script", line)
+		}
+		if _, err := os.Stat(fields[1]); err != nil {
+			t.Fatal(err)
+		}
+		cases = append(cases, bugCase{bugID: fields[0], script: fields[1], arguments: fields[2:]})
+	}
+	return cases
+}
+
+func TestReadmeListsExactlyTheBugsWithCases(t *testing.T) {
+	var listedIDs, testedIDs []string
+	for _, match := range regexp.MustCompile(`(?m)^\| (K\w+) \|`).FindAllStringSubmatch(readText(t, "../../README.md"), -1) {
+		listedIDs = append(listedIDs, match[1])
+	}
+	for _, testCase := range readCases(t) {
+		testedIDs = append(testedIDs, testCase.bugID)
+		if !slices.Contains(listedIDs, testCase.bugID) {
+			t.Errorf("the README's known issues lack %s", testCase.bugID)
+		}
+	}
+	for _, bugID := range listedIDs {
+		if !slices.Contains(testedIDs, bugID) {
+			t.Errorf("cases.txt lacks %s", bugID)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""On 30 ms round trips, the overlap of two served tiles stays unsettled after a failover while a third tile has no owner (P8, X10).
+
+Tiles a, b and c share the strip "line", on disjoint replicas. The machines of c are partitioned, and the owner of b crashes.
+The strip does not open in every run, so repeat the script after exit status 0.
+--graceful: the owner of b gets SIGTERM instead.
+--control: the UDP proxy adds no delay.
+Usage: third_tile_unsettles_healthy_overlap.py SHEAF_BINARY [--graceful] [--control]"""
+import collections, select, socket, threading
+import time
+from cluster import AGREED, Cluster, IS_CONTROL, create_overlap, create_topology, create_triples, describe_response, get_option, has_flag, heal_network, partition_network, read_overlap, run_main, wait_until, write_values
+
+def proxy_datagrams(delay_s, isolated):
+    sockets, queue = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(9)], collections.deque()
+    for index, listener in enumerate(sockets): listener.bind(("127.0.0.1", 7000 + index))
+    while True:
+        for listener in select.select(sockets, [], [], max(queue[0][0] - time.monotonic(), 0) if queue else 1)[0]:
+            data, (_, port) = listener.recvfrom(65536)
+            source, target = port - 7100, sockets.index(listener)
+            if (source in isolated) == (target in isolated): queue.append((time.monotonic() + delay_s, source, target, data))
+        while queue and queue[0][0] <= time.monotonic():
+            _, source, target, data = queue.popleft()
+            sockets[source].sendto(data, ("127.0.0.1", 7100 + target))
+
+def main():
+    isolated = set()
+    threading.Thread(target=proxy_datagrams, args=(0 if IS_CONTROL else 0.015, isolated), daemon=True).start()
+    tiles = [{"name": name, "node": f"n{3 * index}"} for index, name in enumerate("abc")]
+    cluster = Cluster(create_topology(create_triples(9)[::-1], tiles, [create_overlap("a", "b", "line", "border"), create_overlap("b", "c", "line")]), "--disable-balancing")
+    for index in range(9): cluster.start_node(index, "--bootstrap", "--peer-listen-address", f"127.0.0.1:{7100 + index}")
+    cluster.wait_until_settled()
+    # The strip opens only if a round brings b a cell before the broadcast does, so writes and reads are concurrent.
+    writer = threading.Thread(target=lambda: [write_values(6, "c", "line", train=value) for value in range(120)])
+    writer.start()
+    while writer.is_alive():
+        read_overlap(3, "b", "b-c")
+        read_overlap(6, "c", "b-c")
+    isolated.update((6, 7, 8))
+    partition_network(range(6), isolated)
+    time.sleep(get_option("hold", 2))
+    assert read_overlap(0, "a", "a-b").get("status") == AGREED
+    cluster.stop_nodes(3) if has_flag("graceful") else cluster.kill_nodes(3)
+    time.sleep(2)
+    cluster.start_node(3, "--peer-listen-address", "127.0.0.1:7103")
+    start = time.monotonic()
+    is_agreed = wait_until(lambda: read_overlap(0, "a", "a-b").get("status") == AGREED, 45)
+    duration_s = time.monotonic() - start
+    print("read of a-b:", describe_response(read_overlap(0, "a", "a-b")))
+    for strip in ("border", "line"): print(f"write to {strip} at b:", describe_response(write_values(4, "b", strip, probe=1)))
+    isolated.clear()
+    heal_network()
+    print("agreed after the heal:", wait_until(lambda: read_overlap(0, "a", "a-b").get("status") == AGREED, 15))
+    return not is_agreed, f"a-b {'agreed' if is_agreed else 'still unsettled'} after {duration_s:.1f} s"
+
+run_main(main)

@@ -64,6 +64,8 @@ type Config struct {
 	FileNodes map[topology.NodeID]*topology.Peer
 	// TryAddresses makes the node listen on two more addresses for a while, and reports whether a probe has arrived.
 	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
+	// CheckStorage, unless nil, returns nil only if a restart would find the files that the node has written.
+	CheckStorage func(context.Context) error
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
 	// MemoryLimit is the number of bytes that the whole process may use, or 0. The limits on requests and responses follow it.
@@ -89,6 +91,7 @@ type Server struct {
 	owners          *owners.Table
 	fileNodes       map[topology.NodeID]*topology.Peer
 	tryAddresses    func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
+	checkStorage    func(context.Context) error
 	failureTimeout  time.Duration
 
 	httpServer    *http.Server
@@ -123,6 +126,7 @@ func New(config Config) *Server {
 		owners:          config.Owners,
 		fileNodes:       config.FileNodes,
 		tryAddresses:    config.TryAddresses,
+		checkStorage:    config.CheckStorage,
 		failureTimeout:  config.FailureTimeout,
 		errorWriter:     connect.NewErrorWriter(),
 		limits:          newLimits(getDescriptorLimit(), config.MemoryLimit),

@@ -75,10 +75,14 @@ func (h healthChecker) Check(ctx context.Context, request *grpchealth.CheckReque
 func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (node.Survey, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout+eventLoopTimeout, errEventLoopStalled)
 	defer cancel()
-	return callNode(ctx, s, func(n *node.Node, done func(node.Survey, error)) {
+	result, err := callNode(ctx, s, func(n *node.Node, done func(node.Survey, error)) {
 		request.Done = func(result node.Survey) { done(result, nil) }
 		n.Survey(request)
 	})
+	if result.IsRedundant && s.checkStorage != nil {
+		result.IsRedundant = s.checkStorage(ctx) == nil
+	}
+	return result, err
 }
 
 func (s *Server) handleGetNodeStatus(ctx context.Context, _ *sheafv1.GetNodeStatusRequest) (*sheafv1.GetNodeStatusResponse, error) {

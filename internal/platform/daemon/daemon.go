@@ -146,6 +146,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		Owners:          d.owners,
 		FileNodes:       d.listFileNodes(),
 		TryAddresses:    d.tryAddresses,
+		CheckStorage:    disk.checkStorage,
 		FailureTimeout:  d.config.Node.FailureTimeout,
 		MemoryLimit:     memoryLimit,
 		Logger:          d.logger,
@@ -159,6 +160,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 
 	d.loop.tuner = newRuntimeTuner(local.PreferredTileCount, &d.loop.tasks)
 	go d.loop.run()
+	disk.startChecks()
 	defer d.loop.close()
 	defer d.shutDown()
 	d.clientPorts = d.newClientPorts()

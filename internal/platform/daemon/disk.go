@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -14,9 +15,15 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
-// diskFullRetryInterval is the delay before a block is appended again to a full disk. Meanwhile the
-// node sees a stalled disk and refuses writes.
-const diskFullRetryInterval = 100 * time.Millisecond
+const (
+	// diskFullRetryInterval is the least delay before a block is appended again to a full disk. Meanwhile the
+	// node sees a stalled disk and refuses writes.
+	diskFullRetryInterval = 100 * time.Millisecond
+	// A failed checkpoint fills the disk for a moment, so the delay grows by up to retryDelayFactor times the attempt's
+	// duration, and at most by maxRetryDelay. It is random, since nodes that share a disk may fit only in turn.
+	retryDelayFactor = 20
+	maxRetryDelay    = 5 * time.Second
+)
 
 // maxRingProcessorCount is the most processors with which appends use io_uring. With more, a thread that
 // blocks in fdatasync leaves enough of them, and saves the two wake-ups of the ring (journal/write-path.md).
@@ -34,6 +41,10 @@ type diskWriter struct {
 	waitTimer  *time.Timer
 	closing    chan struct{}
 	goroutines sync.WaitGroup
+	// checkpointing belongs to the goroutine of run.
+	checkpointing sync.WaitGroup
+	// checkRequests receives the channels on which callers of checkStorage expect a result.
+	checkRequests chan chan error
 }
 
 type diskWrite struct {
@@ -70,7 +81,7 @@ func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (
 func startDiskWriter(store *storage.Store, loop *eventLoop, logger *slog.Logger) *diskWriter {
 	w := &diskWriter{
 		store: store, loop: loop, logger: logger, writes: make(chan diskWrite, 1), closing: make(chan struct{}),
-		writeEnds: make(chan struct{}, 1), waitTimer: time.NewTimer(0),
+		writeEnds: make(chan struct{}, 1), waitTimer: time.NewTimer(0), checkRequests: make(chan chan error),
 	}
 	w.goroutines.Go(w.run)
 	return w
@@ -102,10 +113,11 @@ func (w *diskWriter) waitForWrite(timeout time.Duration) {
 }
 
 func (w *diskWriter) run() {
+	defer w.checkpointing.Wait()
 	completeWrite := w.loop.skipIfStopped((*node.Node).CompleteDiskWrite)
 	for write := range w.writes {
 		w.store.SetRingBypassed(runtime.GOMAXPROCS(0) > maxRingProcessorCount)
-		if err := w.appendBlock(write.block); err != nil {
+		if err := w.storeBlock(&write); err != nil {
 			w.stopNode(err)
 			return
 		}
@@ -123,49 +135,118 @@ func (w *diskWriter) run() {
 		}
 		if write.checkpoint != nil {
 			position := w.store.Position()
-			w.goroutines.Go(func() { w.writeCheckpoint(position, write.checkpoint) })
+			w.checkpointing.Go(func() { w.writeCheckpoint(position, write.checkpoint) })
 		}
 	}
 }
 
-// appendBlock retries for as long as the disk is full.
-func (w *diskWriter) appendBlock(block []byte) error {
-	metrics := w.loop.metrics
-	for isRetry := false; ; isRetry = true {
-		startTime := w.loop.Now()
-		err := w.store.Append(block)
-		if !errors.Is(err, storage.ErrDiskFull) {
-			metrics.appendSeconds.Observe((w.loop.Now() - startTime).Seconds())
-			if isRetry && err == nil {
-				metrics.isDiskFull.Set(0)
-				w.logger.Info("the disk has space again")
-			}
-			return err
-		}
-		if !isRetry {
+// storeBlock makes write.block durable, and retries for as long as the disk is full.
+func (w *diskWriter) storeBlock(write *diskWrite) error {
+	metrics, isFull := w.loop.metrics, false
+	err := w.retryOperation(func() error { return w.tryStoreBlock(write) }, func(err error) {
+		if !isFull && errors.Is(err, storage.ErrDiskFull) {
+			isFull = true
 			metrics.isDiskFull.Set(1)
 			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteFullDisk))
 			w.logger.Error("the disk is full; the node refuses writes until space is freed", "error", err)
 		}
-		select {
-		case <-w.closing:
-			metrics.isDiskFull.Set(0)
+	})
+	if isFull {
+		if metrics.isDiskFull.Set(0); err == nil {
+			w.logger.Info("the disk has space again")
+		}
+	}
+	return err
+}
+
+// tryStoreBlock appends write.block. If the log is damaged or cannot grow, it stores write.checkpoint instead, which
+// includes that block, and removes it from write.
+func (w *diskWriter) tryStoreBlock(write *diskWrite) error {
+	damage := w.store.Damage()
+	if write.checkpoint == nil {
+		if damage != nil {
+			w.checkpointing.Wait() // The node's next write then has the checkpoint that handleCheckResult requested.
+		}
+		return w.appendBlock(write.block)
+	}
+	if damage == nil {
+		if !w.store.HasCheckpointSpace() {
+			w.store.SuspendGrowth()
+		}
+		if err := w.appendBlock(write.block); !errors.Is(err, storage.ErrDiskFull) {
 			return err
-		case <-time.After(diskFullRetryInterval):
+		}
+	}
+	size, err := w.store.RewriteFiles(write.checkpoint)
+	if err != nil {
+		return err
+	}
+	if damage != nil {
+		w.logger.Error("the data directory was damaged, and the node has written it again from memory", "error", damage)
+	}
+	write.checkpoint, write.shrinksSegments = nil, false
+	w.completeCheckpoint(size)
+	return nil
+}
+
+func (w *diskWriter) appendBlock(block []byte) error {
+	startTime := w.loop.Now()
+	err := w.store.Append(block)
+	if !errors.Is(err, storage.ErrDiskFull) {
+		w.loop.metrics.appendSeconds.Observe((w.loop.Now() - startTime).Seconds())
+	}
+	return err
+}
+
+// writeCheckpoint retries until the checkpoint is stored, because nothing else frees the log's space.
+func (w *diskWriter) writeCheckpoint(position storage.Position, blocks iter.Seq[[]byte]) {
+	var size int64
+	var warning sync.Once
+	err := w.retryOperation(func() (err error) {
+		size, err = w.store.WriteCheckpoint(position, blocks)
+		return err
+	}, func(err error) {
+		if errors.Is(err, storage.ErrDiskFull) {
+			w.store.SuspendGrowth()
+		}
+		warning.Do(func() { w.logger.Warn("a checkpoint was postponed, and is retried until it succeeds", "error", err) })
+	})
+	if err != nil {
+		w.stopNode(err)
+		return
+	}
+	w.completeCheckpoint(size)
+}
+
+func (w *diskWriter) completeCheckpoint(size int64) {
+	w.loop.submitCompletion(w.loop.skipIfStopped(func(n *node.Node) { n.CompleteCheckpoint(size) }))
+}
+
+// retryOperation repeats operation until its error is not retryable or the writer closes. onWait precedes each delay.
+func (w *diskWriter) retryOperation(operation func() error, onWait func(error)) error {
+	for {
+		startTime := time.Now()
+		err := operation()
+		if !storage.IsRetryable(err) {
+			return err
+		}
+		if errors.Is(err, storage.ErrDiskFull) && w.store.RemoveSetAsideFiles() {
+			w.logger.Warn("deleted the damaged files that were set aside, because the disk is full")
+			continue
+		}
+		if onWait(err); !w.sleepUnlessClosed(diskFullRetryInterval + rand.N(1+min(retryDelayFactor*time.Since(startTime), maxRetryDelay))) {
+			return err
 		}
 	}
 }
 
-func (w *diskWriter) writeCheckpoint(position storage.Position, blocks iter.Seq[[]byte]) {
-	size, err := w.store.WriteCheckpoint(position, blocks)
-	if storage.IsRetryable(err) {
-		w.logger.Warn("a checkpoint was postponed, so the log keeps growing", "error", err)
-		size = 0
-	} else if err != nil {
-		w.stopNode(err)
-		return
+func (w *diskWriter) sleepUnlessClosed(duration time.Duration) (hasSlept bool) {
+	select {
+	case <-w.closing:
+		return false
+	case <-time.After(duration):
+		return true
 	}
-	w.loop.submitCompletion(w.loop.skipIfStopped(func(n *node.Node) { n.CompleteCheckpoint(size) }))
 }
 
 // stopNode ends the process. After a failed fsync the kernel may report the lost pages as written, so

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 )
 
@@ -36,7 +38,20 @@ func (s *Store) WriteCheckpoint(position Position, blocks iter.Seq[[]byte]) (int
 	if err != nil {
 		return 0, s.recordFailure(fmt.Errorf("write checkpoint: %w", err))
 	}
+	s.isGrowthSuspended.Store(false)
 	return int64(size), nil
+}
+
+// SuspendGrowth keeps the log within its allocated segments until a checkpoint succeeds, so that it cannot take the space
+// which that checkpoint needs to free it. Append returns ErrDiskFull once they are full.
+func (s *Store) SuspendGrowth() { s.isGrowthSuspended.Store(true) }
+
+// HasCheckpointSpace reports whether a checkpoint of the present one's size may fit on the disk.
+func (s *Store) HasCheckpointSpace() bool {
+	s.durable.mutex.Lock()
+	size := s.durable.manifest.checkpointSize
+	s.durable.mutex.Unlock()
+	return s.directory.HasFreeSpace(size)
 }
 
 func (s *Store) createCheckpoint(number uint64, blocks iter.Seq[[]byte]) (size uint64, err error) {
@@ -75,14 +90,16 @@ func (s *Store) installCheckpoint(number, size uint64, position Position) error 
 	return nil
 }
 
+// removeReplacedFiles ignores a file that another process has deleted.
 func (s *Store) removeReplacedFiles(previous manifest, position Position) error {
-	for number := previous.start.segment; number < position.segment; number++ {
-		if err := s.directory.Remove(formatFileName(segmentPrefix, number)); err != nil {
+	previous.lastSegment = position.segment - 1
+	for number := previous.start.segment; number <= previous.lastSegment; number++ {
+		s.durable.segmentIDs.Delete(number)
+	}
+	for _, name := range previous.listFileNames() {
+		if err := s.directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if previous.checkpointNumber == 0 {
-		return nil
-	}
-	return s.directory.Remove(formatFileName(checkpointPrefix, previous.checkpointNumber))
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 const (
@@ -50,6 +51,27 @@ func setFilesAside(directory Directory, identity Identity, names []string) (stri
 		}
 	}
 	return prefix, nil
+}
+
+// RemoveSetAsideFiles frees the space of the damaged stores that Open has set aside, and reports whether it has
+// removed a file. Any goroutine may call it.
+func (s *Store) RemoveSetAsideFiles() (hasRemoved bool) {
+	names, _ := s.directory.List() // The caller's next attempt lists them again.
+	for _, name := range names {
+		generation := parseSetAsideGeneration(name)
+		if generation > 0 && isStoreFile(strings.TrimPrefix(name, fmt.Sprintf(setAsideFormat, generation))) && s.directory.Remove(name) == nil {
+			hasRemoved = true
+		}
+	}
+	return hasRemoved
+}
+
+// retryWithFreedSpace repeats a step of Open for which the files that were set aside have left no space.
+func (s *Store) retryWithFreedSpace(step func() error) error {
+	if err := step(); !errors.Is(err, ErrDiskFull) || !s.RemoveSetAsideFiles() {
+		return err
+	}
+	return step()
 }
 
 // parseSetAsideGeneration returns 0 for the name of a file that was not set aside.

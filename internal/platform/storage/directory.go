@@ -27,6 +27,10 @@ type Directory interface {
 	Remove(name string) error
 	// Sync makes the preceding calls of Create, Rename and Remove durable.
 	Sync() error
+	// CheckPath returns ErrDirectoryLost if the next process would not find this directory.
+	CheckPath() error
+	// HasFreeSpace returns false only if byteCount more bytes are known not to fit.
+	HasFreeSpace(byteCount uint64) bool
 }
 
 // File is a file that is open either for reading or for writing.
@@ -46,7 +50,8 @@ type FileStatus struct {
 }
 
 // osDirectory is an open directory of the operating system. Its Sync needs no new file descriptor,
-// because a store cannot continue after a failed Sync.
+// because a store cannot continue after a failed Sync. Files are named relative to its descriptor, so that
+// a store never changes another directory that has taken its path.
 type osDirectory struct{ *os.File }
 
 func openOSDirectory(path string) (osDirectory, error) {
@@ -89,6 +94,26 @@ func (d osDirectory) Lock() (io.Closer, error) {
 	return d, nil
 }
 
+func (d osDirectory) CheckPath() error {
+	opened, err := d.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(d.Name())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDirectoryLost, err)
+	}
+	if !os.SameFile(opened, named) {
+		return fmt.Errorf("%w: %s is now another directory", ErrDirectoryLost, d.Name())
+	}
+	return nil
+}
+
+func (d osDirectory) HasFreeSpace(byteCount uint64) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(d.Fd()), &status) != nil || status.Blocks == 0 || status.Bavail*uint64(status.Frsize) >= byteCount
+}
+
 func (d osDirectory) List() ([]string, error) {
 	entries, err := os.ReadDir(d.Name())
 	names := make([]string, len(entries))
@@ -107,15 +132,31 @@ func (d osDirectory) Create(name string) (File, error) {
 func (d osDirectory) Open(name string) (File, error) { return d.openFile(name, os.O_WRONLY) }
 
 func (d osDirectory) openFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(d.join(name), flags, 0o600)
-	if err != nil {
+	var descriptor int
+	if err := d.runSystemCall("open", name, func(directory int) (err error) {
+		descriptor, err = unix.Openat(directory, name, flags|unix.O_CLOEXEC, 0o600)
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return osFile{os.NewFile(uintptr(descriptor), d.join(name))}, nil
+}
+
+// runSystemCall passes the directory's descriptor to call, and repeats it after a signal.
+func (d osDirectory) runSystemCall(operation, name string, call func(directory int) error) error {
+	for {
+		err := call(int(d.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: operation, Path: d.join(name), Err: err}
+		}
+	}
 }
 
 func (d osDirectory) Rename(oldName, newName string) error {
-	return os.Rename(d.join(oldName), d.join(newName))
+	return d.runSystemCall("rename", oldName, func(directory int) error { return unix.Renameat(directory, oldName, directory, newName) })
 }
 
 const (
@@ -128,12 +169,12 @@ const (
 // Remove frees a large file in steps. Freeing the files that a checkpoint replaces all at once stalled
 // every append on the disk for several milliseconds each (journal/write-path.md).
 func (d osDirectory) Remove(name string) error {
-	file, err := os.OpenFile(d.join(name), os.O_WRONLY, 0)
-	if err != nil {
-		return os.Remove(d.join(name))
+	opened, _ := d.Open(name)
+	file, isOpen := opened.(osFile)
+	if isOpen {
+		defer file.Close() // frees whatever remains
 	}
-	defer file.Close() // frees whatever remains
-	if err := os.Remove(d.join(name)); err != nil {
+	if err := d.runSystemCall("remove", name, func(directory int) error { return unix.Unlinkat(directory, name, 0) }); err != nil || !isOpen {
 		return err
 	}
 	// A file that still has a name, such as a hard link in a backup, must keep its content.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Sync calls fdatasync, which skips the journal commit that fsync needs for the modification time.
@@ -17,4 +19,10 @@ func (f osFile) Sync() error {
 			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 		}
 	}
+}
+
+// evictPages makes the next read of the first byteCount bytes use the disk. The kernel keeps the pages that also hold
+// later bytes, such as the one that the next append changes.
+func (f osFile) evictPages(byteCount uint64) {
+	_ = unix.Fadvise(int(f.Fd()), 0, int64(byteCount), unix.FADV_DONTNEED) // Otherwise the cache is read.
 }

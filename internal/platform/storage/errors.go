@@ -21,6 +21,8 @@ var (
 	ErrUnsupportedFormat = errors.New("the data directory has an unsupported format")
 	// ErrDamaged is the class of Recovery.Damage.
 	ErrDamaged = errors.New("the data directory is damaged")
+	// ErrDirectoryLost means that the path of an open store no longer leads to its files.
+	ErrDirectoryLost = errors.New("the data directory was deleted, renamed, replaced or unmounted")
 	// ErrClosed is returned by every call after Close.
 	ErrClosed = errors.New("the store is closed")
 )

@@ -23,8 +23,14 @@ type fileReader struct {
 	// buffer holds the bytes from bufferOffset.
 	buffer       []byte
 	bufferOffset uint64
-	// beforeRead, unless nil, precedes each read of the file. Its error ends that read.
-	beforeRead func(file File, offset, byteCount uint64) error
+	readOptions
+}
+
+// readOptions applies to the records of a file, not to its header.
+type readOptions struct {
+	// pace, unless nil, precedes each read. Its error ends that read.
+	pace          func(byteCount uint64) error
+	bypassesCache bool
 }
 
 // classifyReadError returns ErrDamaged for a missing or shortened file, and for the errors with which Linux reports
@@ -52,8 +58,8 @@ func (f *fileReader) readBytes(offset, byteCount uint64) ([]byte, error) {
 		if offset > 0 && offset <= f.bufferOffset+uint64(len(f.buffer)) { // a sequential read
 			size = min(max(byteCount, readAheadBytes), f.endOffset-offset)
 		}
-		if f.beforeRead != nil {
-			if err := f.beforeRead(f.File, offset, size); err != nil {
+		if f.pace != nil {
+			if err := f.pace(size); err != nil {
 				return nil, err
 			}
 		}
@@ -98,6 +104,9 @@ func (f *fileReader) readRecord(offset, sequence uint64) ([]byte, error) {
 
 // visitRecords advances position over the file's intact records, of which the first must have position.sequence.
 func (f *fileReader) visitRecords(position *Position, visit func(record []byte) error) error {
+	if opened, isReal := f.File.(osFile); isReal && f.bypassesCache {
+		opened.evictPages(f.endOffset)
+	}
 	for offset := f.firstOffset; ; offset = position.offset {
 		record, err := f.readRecord(offset, position.sequence)
 		if record == nil {

@@ -156,8 +156,7 @@ func (m *manifest) listFields() []*uint64 {
 	return []*uint64{&m.checkpointNumber, &m.checkpointSize, &m.start.segment, &m.start.offset, &m.start.sequence, &m.lastSegment}
 }
 
-func (m manifest) listFileNames() []string {
-	names := []string{manifestName}
+func (m manifest) listFileNames() (names []string) {
 	if m.checkpointNumber != 0 {
 		names = append(names, formatFileName(checkpointPrefix, m.checkpointNumber))
 	}

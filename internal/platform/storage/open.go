@@ -133,13 +133,13 @@ func (s *Store) createEmpty() (*content, error) {
 	s.salt = rand.Uint64()
 	start := Position{segment: 1, offset: s.headerSize, sequence: 1}
 	empty := &content{version: formatVersion, salt: s.salt, manifest: manifest{start: start}, end: start}
-	return empty, s.replaceManifest(empty.manifest)
+	return empty, s.retryWithFreedSpace(func() error { return s.replaceManifest(empty.manifest) })
 }
 
 // adoptFiles syncs the live files, which may be a copy that is only in the page cache, and removes the store's other files.
 func (s *Store) adoptFiles(live manifest, names []string) error {
 	isLive := map[string]bool{}
-	for _, name := range live.listFileNames() {
+	for _, name := range append(live.listFileNames(), manifestName) {
 		file, err := s.directory.OpenReadOnly(name)
 		if err != nil {
 			return err
@@ -162,11 +162,14 @@ func (s *Store) adoptFiles(live manifest, names []string) error {
 // resume opens the segments from the end of the log onwards, and returns the torn tail's size.
 func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 	s.salt, s.manifest, s.end = found.salt, found.manifest, found.end
+	s.durable.setManifest(s.manifest)
+	s.durable.setEnd(s.end, uint64(len(found.lastRecord)))
 	s.isSealed = len(found.lastRecord) <= recordHeaderSize
 	s.spares = make(chan segment, len(found.segments)+1)
 	for index, stored := range found.segments {
 		s.segmentSizes = append(s.segmentSizes, stored.Size)
 		number := s.manifest.start.segment + uint64(index)
+		s.durable.segmentIDs.Store(number, stored.ID)
 		if number < s.end.segment {
 			continue
 		}
@@ -189,7 +192,7 @@ func (s *Store) resume(found *content) (tornBytes uint64, err error) {
 		tornBytes += stored.tailEnd - stored.tailStart
 	}
 	if len(s.spares) == 0 {
-		if err := s.allocateSegment(maxSegmentBytes, false); err != nil {
+		if err := s.retryWithFreedSpace(func() error { return s.allocateSegment(maxSegmentBytes, false) }); err != nil {
 			return 0, err
 		}
 	}

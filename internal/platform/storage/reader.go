@@ -25,8 +25,7 @@ type segmentContent struct {
 type reader struct {
 	directory Directory
 	identity  Identity
-	// beforeRead is as in fileReader. It does not apply to a file's header.
-	beforeRead func(file File, offset, byteCount uint64) error
+	readOptions
 	content
 }
 
@@ -67,7 +66,7 @@ func (r *reader) readFile(name string, read func(*fileReader) error) error {
 		return fmt.Errorf("%w: file %s is of node %q in cluster %q, expected node %q in cluster %q", ErrWrongIdentity,
 			name, actual.NodeName, actual.ClusterID, r.identity.NodeName, r.identity.ClusterID)
 	}
-	f.beforeRead = r.beforeRead
+	f.readOptions = r.readOptions
 	return read(f)
 }
 

@@ -118,7 +118,7 @@ func (s *Store) allocateSegment(maxBytes uint64, isSparse bool) error {
 		return err
 	}
 	// The file is opened before the manifest names it, so that a failure to open it changes nothing.
-	if spare.file, err = s.directory.Open(name); err != nil {
+	if spare.file, err = s.openSegment(spare.number); err != nil {
 		_ = s.directory.Remove(name) // Otherwise the next attempt replaces it.
 		return classifyError(err)
 	}
@@ -129,6 +129,20 @@ func (s *Store) allocateSegment(maxBytes uint64, isSparse bool) error {
 	s.segmentSizes = append(s.segmentSizes, spare.size)
 	s.spares <- spare
 	return nil
+}
+
+// openSegment opens a new segment for writing, and records its ID.
+func (s *Store) openSegment(number uint64) (File, error) {
+	file, err := s.directory.Open(formatFileName(segmentPrefix, number))
+	if err != nil {
+		return nil, err
+	}
+	status, err := file.ReadStatus()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s.durable.segmentIDs.Store(number, status.ID)
+	return file, nil
 }
 
 func (s *Store) makeHeader(number, size uint64) fileHeader {
@@ -186,5 +200,6 @@ func (s *Store) replaceManifest(next manifest) error {
 		return s.recordFailure(err)
 	}
 	s.manifest = next
+	s.durable.setManifest(next)
 	return nil
 }

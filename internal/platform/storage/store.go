@@ -44,6 +44,9 @@ type Store struct {
 	failure atomic.Pointer[error]
 	// appendedBytes counts the records that this process has added to the log.
 	appendedBytes atomic.Uint64
+	durable       durableState
+	// isGrowthSuspended lasts from SuspendGrowth to the next checkpoint.
+	isGrowthSuspended atomic.Bool
 
 	// These fields belong to the appending goroutine.
 	current segment
@@ -52,6 +55,8 @@ type Store struct {
 	segmentBlockCount uint64
 	isSealed          bool
 	buffer            []byte
+	// isRewriting reports that a failed RewriteFiles has switched to a new segment, which is still empty.
+	isRewriting bool
 	// ring is nil until EnableRing succeeds.
 	ring           *ring
 	isRingBypassed bool
@@ -83,15 +88,20 @@ func (s *Store) Append(block []byte) error {
 	if s.end.offset+recordSize > s.current.size && s.end.offset > s.headerSize {
 		s.switchSegment()
 	}
+	mayGrow := !s.isGrowthSuspended.Load()
+	if !mayGrow && s.end.offset+recordSize > s.current.size {
+		return fmt.Errorf("%w: the remaining space is reserved for a checkpoint", ErrDiskFull)
+	}
 	if err := s.writeRecordDurably(block); err != nil {
 		return s.recordFailure(fmt.Errorf("append %d bytes: %w", len(block), err))
 	}
 	s.appendedBytes.Add(recordSize)
 	s.end.offset += recordSize
 	s.end.sequence++
+	s.durable.setEnd(s.end, recordSize)
 	s.segmentBlockCount++
-	s.isSealed = len(block) == 0
-	if len(block) > 0 && s.end.offset > s.current.size/2 {
+	s.isSealed, s.isRewriting = len(block) == 0, false
+	if mayGrow && len(block) > 0 && s.end.offset > s.current.size/2 {
 		s.requestSpare()
 	}
 	return nil

@@ -164,6 +164,16 @@ func (d *Disk) Lock() (io.Closer, error) {
 	return lock{d}, nil
 }
 
+// CheckPath implements storage.Directory.
+func (d *Disk) CheckPath() error { return nil }
+
+// HasFreeSpace implements storage.Directory.
+func (d *Disk) HasFreeSpace(uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !d.isFull
+}
+
 // List implements storage.Directory.
 func (d *Disk) List() ([]string, error) {
 	d.mutex.Lock()

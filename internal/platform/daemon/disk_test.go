@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/bootclock"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
+)
+
+// nearlyFullDisk has space for segments, and for a checkpoint only if hasSpace returns true.
+type nearlyFullDisk struct {
+	*memdisk.Disk
+	hasSpace func() bool
+}
+
+func (d nearlyFullDisk) Create(name string) (storage.File, error) {
+	if strings.HasPrefix(name, "checkpoint-") && !d.hasSpace() {
+		return nil, syscall.ENOSPC
+	}
+	return d.Disk.Create(name)
+}
+
+// startDetachedWriter returns a writer whose loop only queues the completions.
+func startDetachedWriter(t *testing.T, disk storage.Directory) *diskWriter {
+	store, _, err := storage.OpenDirectory(disk, storage.Identity{}, storage.Options{}, nil)
+	clustertest.RequireNoError(t, err)
+	// A queue that is not empty needs no transport to interrupt.
+	loop := &eventLoop{clock: bootclock.New(bootclock.System{}), metrics: newMetrics(), completions: make([]func(*node.Node), 1)}
+	w := startDiskWriter(store, loop, slog.New(slog.DiscardHandler))
+	t.Cleanup(func() { clustertest.RequireNoError(t, w.close()) })
+	return w
+}
+
+func (w *diskWriter) waitForCompletion() (isComplete bool) {
+	select {
+	case <-w.writeEnds:
+		return true
+	case <-time.After(time.Minute):
+		return false
+	}
+}
+
+var checkpointOutput = node.Output{DiskWrite: []byte("block"), Checkpoint: slices.Values([][]byte{[]byte("state")})}
+
+func TestPostponedCheckpointSuspendsGrowthAndIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasSpace atomic.Bool
+		disk := nearlyFullDisk{memdisk.New(), hasSpace.Load}
+		w := startDetachedWriter(t, disk)
+		w.startWrite(&checkpointOutput)
+		for blockCount := 0; w.waitForCompletion(); blockCount++ {
+			if synctest.Wait(); blockCount > 100 {
+				t.Fatal("the log keeps growing, expected it to stay within its segment")
+			}
+			w.startWrite(&node.Output{DiskWrite: make([]byte, 4<<10)})
+		}
+		if hasSpace.Store(true); !w.waitForCompletion() {
+			t.Fatal("the write still waits after space was freed")
+		}
+		_, err := disk.ReadFile("checkpoint-0000000001")
+		clustertest.RequireNoError(t, err)
+	})
+}
+
+func TestSetAsideFilesAreDeletedForACheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := memdisk.New()
+		disk.SetFile("manifest", []byte("damaged"))
+		disk.SetFile("damaged-1-notes.txt", nil)
+		startDetachedWriter(t, nearlyFullDisk{disk, func() bool {
+			_, err := disk.ReadFile("damaged-1-manifest")
+			return errors.Is(err, fs.ErrNotExist)
+		}}).startWrite(&checkpointOutput)
+		time.Sleep(time.Minute)
+		actual, _ := disk.List()
+		if expected := []string{"checkpoint-0000000001", "damaged-1-notes.txt", "manifest", "segment-0000000001"}; !slices.Equal(actual, expected) {
+			t.Errorf("the files are %q, expected %q", actual, expected)
+		}
+	})
+}

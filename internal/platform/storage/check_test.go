@@ -1,0 +1,103 @@
+package storage_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+)
+
+func runAllChecks(store *storage.Store) error {
+	return errors.Join(store.CheckFiles(), store.VerifyBlocks(true, func(uint64) error { return nil }))
+}
+
+func TestChecksFindAndRewriteRepairsAllThatOpenRejects(t *testing.T) {
+	original, expected := makeClosedStore(t)
+	for name, data := range readFiles(t, original) {
+		for offset := range data {
+			flipped := slices.Clone(data)
+			flipped[offset] ^= 1
+			for _, damaged := range [][]byte{flipped, data[:offset]} {
+				disk, description := original.Clone(), fmt.Sprintf("%s with %d bytes, damaged at %d", name, len(damaged), offset)
+				store, _, _, err := openDisk(disk)
+				requireNoError(t, err)
+				disk.SetFile(name, damaged)
+				if isRejected := checkAllOrNothing(t, description, disk.Clone(), expected); !isRejected {
+					continue
+				}
+				if err := runAllChecks(store); !errors.Is(err, storage.ErrDamaged) {
+					t.Fatalf("%s: the checks returned %v, expected ErrDamaged", description, err)
+				}
+				_, err = store.RewriteFiles(slices.Values(expected))
+				requireNoError(t, errors.Join(err, runAllChecks(store)))
+				if checkAllOrNothing(t, description, disk.Clone(), expected) {
+					t.Fatalf("%s: the damage remains after RewriteFiles", description)
+				}
+			}
+		}
+	}
+}
+
+func TestCheckFilesFindsLostFiles(t *testing.T) {
+	const segment = "/segment-0000000001"
+	for name, test := range map[string]struct {
+		inject   func(path, oldCopy string) error
+		expected error
+	}{
+		"deleted directory": {func(path, _ string) error { return os.RemoveAll(path) }, storage.ErrDirectoryLost},
+		"renamed directory": {func(path, _ string) error { return os.Rename(path, path+".moved") }, storage.ErrDirectoryLost},
+		"replaced directory": {func(path, oldCopy string) error {
+			return errors.Join(os.Rename(path, path+".moved"), os.Rename(oldCopy, path))
+		}, storage.ErrDirectoryLost},
+		"deleted manifest": {func(path, _ string) error { return os.Remove(path + "/manifest") }, storage.ErrDamaged},
+		"deleted segment":  {func(path, _ string) error { return os.Remove(path + segment) }, storage.ErrDamaged},
+		"segment replaced by an equal copy": {func(path, _ string) error {
+			data, err := os.ReadFile(path + segment)
+			return errors.Join(err, os.Remove(path+segment), os.WriteFile(path+segment, data, 0o600))
+		}, storage.ErrDamaged},
+		"segment overwritten by an old copy": {func(path, oldCopy string) error {
+			data, err := os.ReadFile(oldCopy + segment)
+			return errors.Join(err, os.WriteFile(path+segment, data, 0o600))
+		}, storage.ErrDamaged},
+	} {
+		path := filepath.Join(t.TempDir(), "n0")
+		store, _, err := storage.Open(path, identity, storage.Options{}, nil)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(os.CopyFS(path+".copy", os.DirFS(path)), store.Append([]byte("block")), store.CheckFiles(), test.inject(path, path+".copy")))
+		if err := store.CheckFiles(); !errors.Is(err, test.expected) {
+			t.Errorf("%s: CheckFiles returned %v, expected %v", name, err, test.expected)
+		}
+		requireNoError(t, store.Close())
+	}
+}
+
+func TestChecksPassBesideAppendsAndCheckpoints(t *testing.T) {
+	store, _, err := storage.Open(t.TempDir(), identity, storage.Options{MinSegmentBytes: 4096}, nil)
+	requireNoError(t, err)
+	var isDone atomic.Bool
+	var checker sync.WaitGroup
+	checker.Go(func() {
+		for !isDone.Load() {
+			if err := runAllChecks(store); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	for index := 1; index <= 100 && err == nil; index++ {
+		block := bytes.Repeat([]byte{byte(index)}, 50*index)
+		if err = store.Append(block); err == nil && index%7 == 0 {
+			_, err = store.WriteCheckpoint(store.Position(), slices.Values(blocks{block}))
+		}
+	}
+	isDone.Store(true)
+	checker.Wait()
+	requireNoError(t, errors.Join(err, store.Close()))
+}

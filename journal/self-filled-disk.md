@@ -1,0 +1,16 @@
+# A node filled its disk for good with its own files
+
+**Found by** an independent model-run test of the storage.
+
+**Symptom.** After one checkpoint had failed for lack of space, the log took the whole disk, although the space was freed at once.
+A node that recovered from damage ended in the same state, beside its `damaged-*` files.
+
+**Cause.** Only a checkpoint frees the log, and it needs space. A failed one was next tried after the log had grown by two more checkpoints' worth.
+Nothing deleted the files that were set aside.
+
+**Fix.** The daemon retries the same checkpoint until it succeeds, and meanwhile the log stays within its allocated segments.
+A block that cannot be appended is stored through its checkpoint, if it has one. A shortage of space first deletes the `damaged-*` files, which no node ever reads.
+
+**Cost.** A node without room for a checkpoint refuses writes sooner, and keeps that checkpoint's copy of the logs in memory. On a full disk, damaged files cannot be inspected.
+
+**Tests.** `TestPostponedCheckpointSuspendsGrowthAndIsRetried` and `TestSetAsideFilesAreDeletedForACheckpoint`.

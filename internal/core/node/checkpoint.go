@@ -58,6 +58,12 @@ func (c *checkpointer) requestIfShrunk() {
 	}
 }
 
+// RequestCheckpoint causes a disk write. The first write that finds no checkpoint running begins one.
+func (n *Node) RequestCheckpoint() {
+	n.checkpointer.isRequested = true
+	n.disk.Append(&stored.Entry{Type: stored.EntryEmpty})
+}
+
 // CompleteCheckpoint reports the end of the last Output.Checkpoint, and its size if it succeeded.
 func (n *Node) CompleteCheckpoint(size int64) {
 	n.checkpointer.isRunning = false

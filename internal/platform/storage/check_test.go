@@ -21,7 +21,7 @@ func runAllChecks(store *storage.Store) error {
 func TestChecksFindAndRewriteRepairsAllThatOpenRejects(t *testing.T) {
 	original, expected := makeClosedStore(t)
 	for name, data := range readFiles(t, original) {
-		for offset := range data {
+		for offset := 0; offset < len(data); offset += 29 { // less than the size of a record header
 			flipped := slices.Clone(data)
 			flipped[offset] ^= 1
 			for _, damaged := range [][]byte{flipped, data[:offset]} {

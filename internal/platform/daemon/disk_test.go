@@ -80,7 +80,7 @@ func TestSetAsideFilesAreDeletedForACheckpoint(t *testing.T) {
 		disk.SetFile("manifest", []byte("damaged"))
 		disk.SetFile("damaged-1-notes.txt", nil)
 		startDetachedWriter(t, nearlyFullDisk{disk, func() bool {
-			_, err := disk.ReadFile("damaged-1-manifest")
+			_, err := disk.ReadFile("damaged-2-manifest")
 			return errors.Is(err, fs.ErrNotExist)
 		}}).startWrite(&checkpointOutput)
 		time.Sleep(time.Minute)

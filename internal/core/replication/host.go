@@ -286,8 +286,10 @@ func (h *Host) Capture() iter.Seq[*stored.Entry] {
 		tiles[index], clones[index] = l.tile, l.replica
 		clones[index].log = l.log.clone()
 	}
+	// An empty disk has no ID before Start, and a stored 0 would be that of a format 2 disk.
+	hasDiskID, diskID := h.isStarted || h.hasReplayed, h.diskID
 	return func(yield func(*stored.Entry) bool) {
-		if !yield(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID}) {
+		if hasDiskID && !yield(&stored.Entry{Type: stored.EntryDisk, DiskID: diskID}) {
 			return
 		}
 		buffer := make([]byte, 0, min(checkpointChunkSize, byteCount))

@@ -61,17 +61,26 @@ func listCopiedLines(previous, next *topology.Topology) (problems []string) {
 	return problems
 }
 
+// measureBorder returns the length in metres of an overlap that an import has made of a track.
+func measureBorder(compiled *topology.Topology, overlap topology.OverlapSpec) (length float64, isTrack bool) {
+	index := slices.IndexFunc(overlap.Strips, func(strip topology.StripSpec) bool { return strip.Name == borderStripPrefix+overlap.Name })
+	position := compiled.FieldsByName[generate.FieldPosition]
+	if index < 0 || position == nil {
+		return 0, false
+	}
+	sides := overlap.Strips[index].GetRestriction(position)
+	return math.Abs(float64(sides[1].Offset-sides[0].Offset)) / centimetresPerMetre, true
+}
+
 func listImpossibleTracks(previous, next *topology.Topology) (problems []string) {
-	existing, position := indexOverlaps(previous.File), next.FieldsByName[generate.FieldPosition]
+	existing := indexOverlaps(previous.File)
 	for _, overlap := range next.File.Overlaps {
 		first, second := next.RoutesByTile[overlap.Tiles[0]], next.RoutesByTile[overlap.Tiles[1]]
-		index := slices.IndexFunc(overlap.Strips, func(strip topology.StripSpec) bool { return strip.Name == borderStripPrefix+overlap.Name })
-		isImported := index >= 0 && position != nil && first.Labels[stopIDLabel]+second.Labels[stopIDLabel] != ""
+		length, isTrack := measureBorder(next, overlap)
+		isImported := isTrack && first.Labels[stopIDLabel]+second.Labels[stopIDLabel] != ""
 		if _, exists := existing[overlap.Name]; exists || !isImported || len(first.Location) == 0 || len(second.Location) == 0 {
 			continue
 		}
-		sides := overlap.Strips[index].GetRestriction(position)
-		length := math.Abs(float64(sides[1].Offset-sides[0].Offset)) / centimetresPerMetre
 		if distance := measureDistance(first.Location, second.Location); distance > length+2*maxStationShift {
 			problems = append(problems, fmt.Sprintf("overlap %q is a track of %.0f m between tiles that are %.0f m apart", overlap.Name, length, distance))
 		}

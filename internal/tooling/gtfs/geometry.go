@@ -88,8 +88,8 @@ func (s shape) project(station point, segment int, segmentChainage float64) proj
 }
 
 // cutByLocation returns the shortest part of the shape that leads from one station to the next, or nil
-// if there is none.
-func (s shape) cutByLocation(from, to point) polyline {
+// if there is none. cost is lower the better the part fits.
+func (s shape) cutByLocation(from, to point) (part polyline, cost float64) {
 	var start, bestStart, bestEnd projection
 	startCost, bestCost, chainage := math.Inf(1), math.Inf(1), 0.0
 	for segment := range len(s) - 1 {
@@ -106,9 +106,29 @@ func (s shape) cutByLocation(from, to point) polyline {
 		chainage += s[segment].computeDistance(s[segment+1].point)
 	}
 	if math.IsInf(bestCost, 1) {
-		return nil
+		return nil, 2*maxShapeDistance + from.computeDistance(to)
 	}
-	return s.extractPart(bestStart, bestEnd)
+	return s.extractPart(bestStart, bestEnd), bestCost
+}
+
+// alignWithTrip returns the shape for cutByLocation: reversed if that fits visits better, and with two laps if it is
+// a ring, so that a track can cross its start.
+func (s shape) alignWithTrip(visits []visit) shape {
+	if len(s) > 2 && s[0].computeDistance(s[len(s)-1].point) <= minMeasureTolerance {
+		s = slices.Repeat(s, 2)
+	}
+	reversed, saving := slices.Clone(s), 0.0
+	slices.Reverse(reversed)
+	for index := 1; index < len(visits); index++ {
+		from, to := *visits[index-1].station.location, *visits[index].station.location
+		_, forwardCost := s.cutByLocation(from, to)
+		_, reversedCost := reversed.cutByLocation(from, to)
+		saving += forwardCost - reversedCost
+	}
+	if saving > maxLocationError {
+		return reversed
+	}
+	return s
 }
 
 // cutByMeasure returns the part of the shape between the measures of two visits. It returns nil if a

@@ -2,11 +2,13 @@ package gtfs
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/sheaf"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
@@ -30,6 +32,7 @@ func (t *tiling) followTracks(current *topology.Topology) {
 			m.pieceCounts[spec.Name[:index]] = min(count, generate.MaxTileCount)
 		}
 	}
+	deployedPieces := m.removeExpressLinks()
 	innerNames, maxPieceLength, isSubdivided := make([][]string, len(t.links)), 0.0, false
 	var newLinks []int
 	for index, whole := range t.links {
@@ -52,6 +55,9 @@ func (t *tiling) followTracks(current *topology.Topology) {
 		}
 	}
 	t.splitLinks(innerNames)
+	for _, piece := range deployedPieces {
+		t.addDeployedPiece(piece)
+	}
 }
 
 // findInnerNames reports whether whole is deployed in its direction, and returns the tiles that subdivide it.
@@ -78,5 +84,63 @@ func (m *trackMatcher) findInnerNames(whole link) (names []string, exists bool) 
 			return names, len(names) > 0
 		}
 		names = append(names, name)
+	}
+}
+
+// listDeployedTracks returns a stop for each deployed tile, with the tile's name as its ID, and a track for each border.
+func (m *trackMatcher) listDeployedTracks() (stops map[string]*stop, tracksByStop map[*stop][]*track) {
+	stops, tracksByStop = map[string]*stop{}, map[*stop][]*track{}
+	for _, spec := range m.current.File.Tiles {
+		if len(spec.Location) > 0 {
+			stops[spec.Name] = &stop{id: spec.Name, location: (*point)(spec.Location)}
+		}
+	}
+	for _, overlap := range m.current.File.Overlaps {
+		first, second := stops[overlap.Tiles[0]], stops[overlap.Tiles[1]]
+		if length, isTrack := measureBorder(m.current, overlap); isTrack && first != nil && second != nil && overlap.Name == first.id+"--"+second.id {
+			piece := &track{ends: [2]*stop{first, second}, length: length}
+			tracksByStop[first], tracksByStop[second] = append(tracksByStop[first], piece), append(tracksByStop[second], piece)
+		}
+	}
+	return stops, tracksByStop
+}
+
+// removeExpressLinks is foldExpressTracks for the stations that only the deployed topology has. It removes each new
+// link that follows a chain of deployed overlaps, and returns those overlaps with the routes of the links.
+func (m *trackMatcher) removeExpressLinks() (pieces []*track) {
+	stops, tracksByStop := m.listDeployedTracks()
+	m.plan.links = slices.DeleteFunc(m.plan.links, func(whole link) bool {
+		from, to := stops[m.plan.tiles[whole.Tail].name], stops[m.plan.tiles[whole.Head].name]
+		_, exists := m.findInnerNames(whole)
+		whole.Tail, whole.Head = whole.Head, whole.Tail
+		if _, existsReversed := m.findInnerNames(whole); exists || existsReversed || from == nil || to == nil {
+			return false
+		}
+		chain := findChain(tracksByStop, from, to, maxExpressDetour*whole.length)
+		for _, piece := range chain {
+			if piece.routes == nil {
+				piece.routes, pieces = map[*route]bool{}, append(pieces, piece)
+			}
+			maps.Copy(piece.routes, whole.routes)
+		}
+		return chain != nil
+	})
+	return pieces
+}
+
+// addDeployedPiece adds a result of removeExpressLinks, or only its routes if a link already stands for that overlap.
+func (t *tiling) addDeployedPiece(piece *track) {
+	var ends [2]int
+	for side, end := range piece.ends {
+		if ends[side] = slices.IndexFunc(t.tiles, func(planned tile) bool { return planned.name == end.id }); ends[side] < 0 {
+			ends[side], t.tiles = len(t.tiles), append(t.tiles, tile{name: end.id, location: *end.location})
+		}
+	}
+	edge := sheaf.Edge{Tail: ends[0], Head: ends[1]}
+	if index := slices.IndexFunc(t.links, func(planned link) bool { return planned.Edge == edge }); index >= 0 {
+		maps.Copy(piece.routes, t.links[index].routes) // The pieces of one track share their map.
+		t.links[index].routes = piece.routes
+	} else {
+		t.links = append(t.links, link{Edge: edge, length: piece.length, routes: piece.routes})
 	}
 }

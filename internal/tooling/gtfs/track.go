@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 )
 
 // maxExpressDetour is how much longer than an express run a chain of shorter tracks may be, and still
@@ -31,7 +32,7 @@ type track struct {
 
 // addPath takes the path from one more trip, unless an earlier trip gave one as reliable. Measures are
 // more reliable than locations, which are ambiguous where a shape passes a station twice.
-func (t *track) addPath(shapeID string, tripShape shape, from, to visit) {
+func (t *track) addPath(shapeID string, tripShape shape, getAlignedShape func() shape, from, to visit) {
 	if t.isMeasured {
 		return
 	}
@@ -39,7 +40,7 @@ func (t *track) addPath(shapeID string, tripShape shape, from, to visit) {
 	path := tripShape.cutByMeasure(from, to)
 	if t.isMeasured = path != nil; !t.isMeasured && t.path == nil && !t.triedShapes[shapeID] {
 		t.triedShapes[shapeID] = true
-		path = tripShape.cutByLocation(*from.station.location, *to.station.location)
+		path, _ = getAlignedShape().cutByLocation(*from.station.location, *to.station.location)
 	}
 	if path == nil {
 		return
@@ -66,6 +67,7 @@ func (f *feed) listTracks() []*track {
 			continue
 		}
 		visits := sortBySequence(entry.visits)
+		getAlignedShape := sync.OnceValue(func() shape { return f.shapes[entry.shapeID].alignWithTrip(visits) })
 		for index := 1; index < len(visits); index++ {
 			from, to := visits[index-1], visits[index]
 			ends := [2]*stop{from.station, to.station}
@@ -79,7 +81,7 @@ func (f *feed) listTracks() []*track {
 				tracksByEnds[ends], tracks = current, append(tracks, current)
 			}
 			current.routes[entry.route] = true
-			current.addPath(entry.shapeID, f.shapes[entry.shapeID], from, to)
+			current.addPath(entry.shapeID, f.shapes[entry.shapeID], getAlignedShape, from, to)
 		}
 	}
 	f.measureTracks(tracks)

@@ -59,7 +59,7 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 		return err
 	}
 	defer lock.Close()
-	m.topologyCopy.content.Store(&content)
+	m.topologyCopy.setAccepted(content)
 	m.OpenTopology, m.usesNotifiedAddresses = m.topologyCopy.openFile, true
 	m.NodeFlags = append(slices.Clip(m.NodeFlags), "--machine", m.Machine)
 	if m.nodes, err = NewNodeSet(m.Options, m.addStoredNodes(entries)); err != nil {
@@ -171,6 +171,7 @@ func (m *machine) applyTopology(ctx, reloadCtx context.Context) error {
 	if checkErr != nil {
 		return fmt.Errorf("the added nodes were started, but the file may not have been applied: %w", checkErr)
 	}
+	m.topologyCopy.setAccepted(content)
 	if err := m.stopRemovedNodes(entries); err != nil {
 		return err
 	}
@@ -191,15 +192,16 @@ func (m *machine) listClientAddresses(entries []topology.NodeSpec) (addresses []
 	return addresses
 }
 
-// startAddedNodes makes content the file of later starts. It also tries a retired node again if the file lists it.
+// startAddedNodes gives content, which the cluster may yet refuse, only to the nodes that it adds.
+// It also tries a retired node again if the file lists it.
 func (m *machine) startAddedNodes(ctx context.Context, content []byte, entries []topology.NodeSpec) {
-	m.topologyCopy.content.Store(&content)
 	previous := m.nodes.Nodes()
 	m.nodes.SetEntries(m.addStoredNodes(entries))
 	nodes := m.nodes.Nodes()
-	m.stopNodes(slices.DeleteFunc(previous, func(node *Node) bool { return slices.Contains(nodes, node) }))
+	m.stopNodes(slices.DeleteFunc(slices.Clone(previous), func(node *Node) bool { return slices.Contains(nodes, node) }))
 	for _, node := range nodes {
 		if m.isListed(node, entries) {
+			m.topologyCopy.offerUnapplied(node.name, content, node.IsRetired() || !slices.Contains(previous, node))
 			if node.IsRetired() {
 				m.supervisor.Release(Group{node})
 			}

@@ -3,6 +3,7 @@ package supervisor_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -209,6 +210,23 @@ func TestMachineAppliesOnlyASafeGeneration(t *testing.T) {
 	if len(added) != 1 || strings.Contains(clustertest.ReadCommandLine(added[0]), "--bootstrap") {
 		t.Errorf("the new processes are %v, expected one without --bootstrap", added)
 	}
+}
+
+func TestEmptyNodeDoesNotStartFromARefusedFile(t *testing.T) {
+	t.Parallel()
+	machines, file, path := startMachines(t, &localcluster.PortAllocator{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	clustertest.RequireNoError(t, err)
+	defer listener.Close()
+	refused := *file
+	refused.Generation, refused.Nodes = 2, slices.Clone(file.Nodes)
+	refused.Nodes[0].ClientAddress = listener.Addr().String()
+	machines[0].reload(t, path, &refused)
+	machines[0].waitUntilLogged(t, "reload failed")
+	dataDirectory := filepath.Join(filepath.Dir(path), "m0")
+	clustertest.RequireNoError(t, os.Rename(dataDirectory, dataDirectory+"-lost"))
+	machines[0].waitUntilLogged(t, "restarting node")
+	waitUntilRedundant(t, file)
 }
 
 func TestMachineDoesNotRestartARemovedNode(t *testing.T) {

@@ -152,7 +152,7 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	if !options.usesNotifiedAddresses && probeListener(ctx, entry.ClientAddress) == nil {
 		return fmt.Errorf("node %s: client_address %s is already in use", n.name, entry.ClientAddress)
 	}
-	topologyFile, err := options.OpenTopology()
+	topologyFile, err := options.OpenTopology(n.name)
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.name, err)
 	}

@@ -42,7 +42,7 @@ type Options struct {
 	// Output, if set, receives the output of every node instead of the log files.
 	Output *os.File
 	// OpenTopology is called before each start of a node. The node inherits the file as its topology.
-	OpenTopology func() (*os.File, error)
+	OpenTopology func(nodeName string) (*os.File, error)
 	// StartProcess, unless nil, starts the named node's command in place of the function of that name.
 	StartProcess func(name string, command *exec.Cmd) (*Process, error)
 

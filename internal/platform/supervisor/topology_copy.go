@@ -4,23 +4,53 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
 // topologyCopy is the content that a machine's nodes run from, instead of the operator's file. A node
 // that crashes while the operator edits that file therefore never reads a part of it.
-type topologyCopy struct{ content atomic.Pointer[[]byte] }
+type topologyCopy struct {
+	mutex sync.Mutex
+	// accepted is the file of the start, or of the last reload that was applied.
+	accepted []byte
+	// unapplied holds, by node name, the file of each node that only a later reload has added.
+	unapplied map[string][]byte
+}
 
-// openFile returns the content as a file in memory, so a start needs no free disk space.
-func (c *topologyCopy) openFile() (*os.File, error) {
+func (c *topologyCopy) setAccepted(content []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.accepted, c.unapplied = content, map[string][]byte{}
+}
+
+// offerUnapplied gives content to a node that it adds, or that an earlier unapplied file has added.
+func (c *topologyCopy) offerUnapplied(nodeName string, content []byte, isAdded bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isAdded || c.unapplied[nodeName] != nil {
+		c.unapplied[nodeName] = content
+	}
+}
+
+func (c *topologyCopy) getContent(nodeName string) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if content := c.unapplied[nodeName]; content != nil {
+		return content
+	}
+	return c.accepted
+}
+
+// openFile returns a node's content as a file in memory, so a start needs no free disk space.
+func (c *topologyCopy) openFile(nodeName string) (*os.File, error) {
 	descriptor, err := unix.MemfdCreate("topology", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("memfd_create: %w", err)
 	}
 	file := os.NewFile(uintptr(descriptor), "topology")
-	if _, err := file.Write(*c.content.Load()); err != nil {
+	if _, err := file.Write(c.getContent(nodeName)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -20,7 +20,7 @@ import (
 )
 
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[codec.Message]) error {
-	tile, err := s.owners.ResolveTile(message.Tile)
+	tile, err := s.resolveCurrentTile(ctx, message.Tile)
 	if err != nil {
 		return err
 	}
@@ -40,8 +40,25 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	return watch.FollowOwner(ctx)
 }
 
-// runLocalWatch watches on this node until that fails. send also gets one response without events if the
-// watch has no overlap, since nothing else would carry the response headers.
+// resolveCurrentTile returns unavailable instead of not_found, which ends a watch for good, while the node may
+// have missed the generation that added the tile.
+func (s *Server) resolveCurrentTile(ctx context.Context, name string) (*owners.Tile, error) {
+	if tile, err := s.owners.ResolveTile(name); err == nil {
+		return tile, nil
+	}
+	isConfirmed, err := callNode(ctx, s, func(n *node.Node, done func(bool, error)) { done(n.IsStateConfirmed(), nil) })
+	if err != nil {
+		return nil, err
+	}
+	tile, err := s.owners.ResolveTile(name)
+	if err != nil && !isConfirmed {
+		return nil, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: err.Error() + ", but the node's topology may be outdated"}
+	}
+	return tile, err
+}
+
+// runLocalWatch watches on this node until that fails. The heartbeats of a watch without overlaps
+// are responses without events.
 func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *sheafv1.WatchRequest, sink *watchSink, send func(node.Ownership, []codec.WatchEvent, int) error) error {
 	request, err := codec.ResolveWatch(s.owners.Topology(), message)
 	if err != nil {
@@ -55,8 +72,10 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 	defer sink.memory.Close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
 	_, err = callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })
-	if err == nil && len(request.Overlaps) == 0 {
-		err = send(s.owners.GetOwnOwnership(tile), nil, 0)
+	for err == nil && len(request.Overlaps) == 0 {
+		if err = send(s.owners.GetOwnOwnership(tile), nil, 0); err == nil && wait.Sleep(ctx, request.HeartbeatInterval) != nil {
+			err = context.Cause(ctx)
+		}
 	}
 	for err == nil {
 		if err := hasEvents.Wait(ctx); err != nil {
@@ -92,19 +111,14 @@ func (o *watchOutput) sendResponse(owner node.Ownership, events []codec.WatchEve
 		o.hasHeaders = true
 		owners.SetHeaders(writer.Header(), owner)
 	}
-	if size >= largeMessageBytes {
-		writer.setWriteDeadline(time.Now().Add(transferTimeout))
-		defer writer.setWriteDeadline(time.Time{})
-	}
-	var message any
-	if len(events) > 0 {
-		message = codec.Encoder{Prototype: (*sheafv1.WatchResponse)(nil), Run: func(encode func(func([]byte) []byte)) {
-			responses := []watchResponse{{events: events, size: size, startTime: o.startTime, clock: o.clock.Load()}}
-			o.server.encodeUnexpired(responses, func(now time.Duration) {
-				encode(func(buffer []byte) []byte { return responses[0].appendMessage(buffer, now) })
-			})
-		}}
-	}
+	writer.setWriteDeadline(time.Now().Add(transferTimeout))
+	defer writer.setWriteDeadline(time.Time{})
+	message := codec.Encoder{Prototype: (*sheafv1.WatchResponse)(nil), Run: func(encode func(func([]byte) []byte)) {
+		responses := []watchResponse{{events: events, size: size, startTime: o.startTime, clock: o.clock.Load()}}
+		o.server.encodeUnexpired(responses, func(now time.Duration) {
+			encode(func(buffer []byte) []byte { return responses[0].appendMessage(buffer, now) })
+		})
+	}}
 	err := o.connection.Send(message)
 	if err != nil {
 		o.cancel(err)
@@ -127,7 +141,7 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	if err != nil {
 		return err
 	}
-	tile, err := s.owners.ResolveTile(first.Watch.GetTile())
+	tile, err := s.resolveCurrentTile(ctx, first.Watch.GetTile())
 	if err != nil {
 		return err
 	}

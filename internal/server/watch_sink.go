@@ -54,6 +54,7 @@ type watchSink struct {
 // start runs in the event loop.
 func (w *watchSink) start(n *node.Node, request *node.WatchRequest) (err error) {
 	w.overlaps, w.snapshotCount = request.Overlaps, len(request.Overlaps)
+	w.memory.IsEvictedWhenSmall.Store(true)
 	w.watch, err = n.StartWatch(request)
 	return err
 }

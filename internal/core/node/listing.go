@@ -16,6 +16,9 @@ const minSharedCellCount = 256
 type overlapContent struct {
 	overlap *topology.LocalOverlap
 	digest  cell.Digest
+	// isDifference selects the cells that have changed after the state with the digest since.
+	isDifference bool
+	since        cell.Digest
 }
 
 // listing builds the list of a large view over several calls of Flush.
@@ -34,7 +37,7 @@ type listCallback func(cells []Cell, replacement *section.View)
 // listCells passes done every cell of a view of overlap, at once unless there are many. The reads that end together
 // share one list, so that the event loop's time and memory are not the product of the reads and the cells.
 func (c *tileContent) listCells(overlap *topology.LocalOverlap, view section.View, done listCallback) {
-	n, content := c.node, overlapContent{overlap, view.Digest}
+	n, content := c.node, overlapContent{overlap: overlap, digest: view.Digest}
 	if cells, isShared := n.sharedCells[content]; isShared {
 		done(cells, nil)
 		return
@@ -52,6 +55,18 @@ func (c *tileContent) listCells(overlap *topology.LocalOverlap, view section.Vie
 		n.sharedCells[content] = cells
 	}
 	done(cells, nil)
+}
+
+// listChanges returns the cells of view that have changed since previous. The watches of an overlap share a long list.
+func (n *Node) listChanges(overlap *topology.LocalOverlap, view, previous *section.View) []Cell {
+	content := overlapContent{overlap: overlap, digest: view.Digest, isDifference: true, since: previous.Digest}
+	cells, isShared := n.sharedCells[content]
+	if !isShared {
+		if cells = appendChanges(nil, view, previous); len(cells) >= minSharedCellCount {
+			n.sharedCells[content] = cells
+		}
+	}
+	return cells
 }
 
 // advanceListings takes one step of the oldest listing.

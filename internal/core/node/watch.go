@@ -48,7 +48,7 @@ type watchedOverlap struct {
 	// resumeDigest is from WatchRequest.ResumeDigests.
 	resumeDigest uint64
 	admission    snapshotAdmission
-	// needsSnapshot is set until a snapshot that is due has been delivered.
+	// needsSnapshot is set until a snapshot that is due, or a change that is paced like one, has been delivered.
 	needsSnapshot bool
 	// agreedDigest is that of the last event if it was agreed, and otherwise 0.
 	agreedDigest uint64
@@ -167,17 +167,21 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 	event.OverlapState = describeOutcome(endpoint, outcome)
 	watched, hasChanges := &w.overlaps[endpoint.Overlap.Index], previous != nil
 	if hasChanges {
-		event.Cells = appendChanges(nil, &outcome.View, previous)
+		event.Cells = w.node.listChanges(endpoint.Overlap, &outcome.View, previous)
 	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {
 		event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View)
 	}
-	if watched.needsSnapshot = !hasChanges; watched.needsSnapshot && watched.agreedDigest != 0 {
+	isLargeChange := previous != nil && len(event.Cells) >= max(w.node.config.LargeCellCount, minSharedCellCount)
+	if watched.needsSnapshot = !hasChanges || isLargeChange; watched.needsSnapshot && watched.agreedDigest != 0 {
 		w.snapshotTimer.SetNoLaterThan(w.node.clock.Now + maxSnapshotSilence)
 	}
 	switch {
 	case (!hasChanges || len(event.Cells) > maxSmallEventCells) && (*Watch)(w).checkBlocked(watched, accessAnyEvent):
 		return false
+	case isLargeChange && !w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, len(event.Cells)}):
+		return false
 	case hasChanges:
+		watched.needsSnapshot = false
 		(*Watch)(w).deliverEvent(event)
 	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
 		(*Watch)(w).deliverSnapshot(event, *outcome)

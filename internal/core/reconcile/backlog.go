@@ -102,6 +102,9 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 		b.peakCount = max(b.peakCount, position)
 	}
 	e := &b.entries[position-1]
+	if e.isLazy && baseline != "" {
+		e.baseline = baseline // The broadcast of the previous change is believed to have arrived.
+	}
 	b.account(e, -1)
 	e.size, e.energy, e.isLazy, e.isSent = int32(section.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
 	b.account(e, 1)

@@ -57,6 +57,18 @@ func TestResidualUsesTheRestrictionMapsAndTheUnit(t *testing.T) {
 	}
 }
 
+func TestResidualCountsFromTheLastBroadcastValue(t *testing.T) {
+	west := newSide(t, "west")
+	for _, position := range []int64{0, 2000} {
+		baseline := west.GetCell("train").Register()
+		west.backlog.Add(west.Write("train", position).Cell, baseline, true, 0)
+	}
+	west.change("train", 2300)
+	if energy := west.backlog.GetEnergy(); energy != 3*3 {
+		t.Errorf("energy is %v, expected 9", energy)
+	}
+}
+
 func TestCellRewrittenAfterItsViewStaysInTheBacklog(t *testing.T) {
 	west := newSide(t, "west")
 	west.change("kept", 1)

@@ -132,7 +132,7 @@ func (r *watchRelay) sendEvents(events []codec.WatchEvent, size int) error {
 	err := r.Send(r.owner, events, size)
 	r.recordEvents(events)
 	if r.heardAt, r.responseInterval = r.Now(), r.heartbeatInterval; len(events) == 0 {
-		r.responseInterval = math.MaxInt64 / 2 // A watch without overlaps has no heartbeats.
+		r.responseInterval = math.MaxInt64 / 2 // An owner of an earlier release sends no heartbeats without overlaps.
 	}
 	return err
 }

@@ -51,6 +51,8 @@ type Account struct {
 	getProgress func() uint64
 	evict       func()
 	ownProgress atomic.Uint64
+	// IsEvictedWhenSmall lifts MinEvictedBytes, for accounts that are numerous enough to use up the memory below it.
+	IsEvictedWhenSmall atomic.Bool
 	// Only evictStalledAccounts uses these.
 	lastProgress     uint64
 	stalledScanCount int
@@ -163,6 +165,11 @@ func (m *Memory) reportContention() {
 	}
 }
 
+func (a *Account) isWorthEvicting() bool {
+	size := a.ReservedBytes()
+	return size >= MinEvictedBytes || size > 0 && a.IsEvictedWhenSmall.Load()
+}
+
 func (m *Memory) evictStalledAccounts() {
 	for isLast := false; !isLast; isLast = m.remainingScanCount.Add(-1) == 0 {
 		time.Sleep(scanInterval)
@@ -170,7 +177,7 @@ func (m *Memory) evictStalledAccounts() {
 		accounts := slices.Collect(maps.Keys(m.accounts))
 		m.mutex.Unlock()
 		for _, account := range accounts {
-			if progress := account.getProgress() + account.ownProgress.Load(); progress != account.lastProgress || account.ReservedBytes() < MinEvictedBytes {
+			if progress := account.getProgress() + account.ownProgress.Load(); progress != account.lastProgress || !account.isWorthEvicting() {
 				account.lastProgress, account.stalledScanCount = progress, 0
 			} else if account.stalledScanCount++; account.stalledScanCount == maxStalledScanCount {
 				m.RefusalCount.Add(1)

@@ -108,10 +108,11 @@ func TestLongTimeoutDoesNotDelayHeartbeats(t *testing.T) {
 }
 
 func TestLongTimeoutLetsAWatchAgreeOverALongRoundTrip(t *testing.T) {
-	for _, heartbeatInterval := range []time.Duration{250 * time.Millisecond, 2 * time.Second} {
+	// A round may wait for the previous exchange, so two round trips must fit in two heartbeat intervals.
+	for heartbeatInterval, latency := range map[time.Duration]time.Duration{250 * time.Millisecond: 110 * time.Millisecond, 2 * time.Second: 220 * time.Millisecond} {
 		s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) { config.FailureTimeout = 2 * time.Second }))
 		s.startAll()
-		s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: 110 * time.Millisecond, Max: 110 * time.Millisecond}
+		s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: latency, Max: latency}
 		sink := s.recordWatch(5*time.Second, heartbeatInterval)
 		s.RunFor(10 * time.Second)
 		clear(sink.events)
@@ -131,4 +132,41 @@ func TestDelayWithinTimeoutAndHeartbeatIntervalUnsettlesNoWatch(t *testing.T) {
 	s.RunFor(2 * time.Second)
 	_, unsettledCount, _ := sink.countEvents("c-f")
 	s.require(unsettledCount == 0, "no unsettled event")
+}
+
+func TestLargeChangeIsPacedAmongItsWatchers(t *testing.T) {
+	const watchCount, keyCount = 50, 4000
+	s := startLine(t, "m-f", noLogRewrites)
+	var sinks []*recordingSink
+	for range watchCount {
+		sinks = append(sinks, s.recordWatch(watchTimeout, 250*time.Millisecond))
+	}
+	countServed := func() (servedCount int) {
+		for _, sink := range sinks {
+			_, _, cellCount := sink.countEvents("c-f")
+			servedCount += cellCount / keyCount
+		}
+		return servedCount
+	}
+	s.writeBorderKeys(keyCount)
+	s.waitUntil("the first watcher to get the change", func() bool { return countServed() > 0 })
+	s.require(countServed() < watchCount/2, "most watchers to get the change later")
+	s.waitUntil("every watcher to get the change", func() bool { return countServed() == watchCount })
+}
+
+func TestStateIsUnconfirmedAfterARestartWithoutPeers(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	requireConfirmed := func(expected bool) {
+		s.RunFor(settleTime)
+		actual := !expected
+		s.f.Submit(func(machine *node.Node) { actual = machine.IsStateConfirmed() })
+		s.RunFor(time.Second)
+		s.require(actual == expected, fmt.Sprint("IsStateConfirmed to return ", expected))
+	}
+	requireConfirmed(true)
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	s.f.Start()
+	requireConfirmed(false)
 }

@@ -47,7 +47,7 @@ type Config struct {
 	// CredentialsDirectory is the output of 'sheaf credentials create', or a copy of its client files.
 	// Without it, the client uses no TLS and no token.
 	CredentialsDirectory string
-	// DisableRetries makes every call a single attempt at the tile's owner, and sends writes without a producer. It is off
+	// DisableRetries makes every call a single attempt at the tile's owner. It is off
 	// because a write whose connection fails then stays of unknown outcome. Turn it on to observe every
 	// failure (journal/client-writes.md).
 	DisableRetries bool

@@ -40,6 +40,7 @@ const (
 	faultStall
 	faultReusedSequence
 	faultRefuseStrip
+	faultInvalid
 )
 
 // fakeCluster is the state that the replicas of one tile share.
@@ -335,6 +336,8 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
 	case faultRefuseStrip:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, `tile "west" refuses writes to strip "border"`)
+	case faultInvalid:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeInvalidArgument, "injected invalid request")
 	case faultReusedSequence:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeAlreadyExists, "injected reuse")
 	case faultFailBeforeApply, faultFailAfterApply:

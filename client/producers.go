@@ -47,6 +47,10 @@ type producer struct {
 	// The window is the sequences from oldestSequence, which is unfinished, up to nextSequence.
 	oldestSequence, nextSequence uint64
 	isFinished                   [producerWindow]bool
+	// fencedSequence is the highest sequence at or below which the tile applies no further attempt.
+	fencedSequence uint64
+	// fence is the latest request without writes; see assignFence.
+	fence *writeRequest
 }
 
 func (p *producer) getWindowLength() uint64 { return p.nextSequence - p.oldestSequence }
@@ -66,11 +70,19 @@ type keyPin struct {
 	appliedCallIndex uint64
 }
 
+// hasOpenAttempt reports whether the tile may still apply an abandoned attempt that writes the key.
+func (p keyPin) hasOpenAttempt() bool {
+	return p.producer != nil && p.unknownSequence > p.producer.fencedSequence
+}
+
 // producerPool assigns producers and sequences to the requests of one tile.
 //
 // A node applies the requests of one producer in sequence order or not at all, so a key's writes stay
 // ordered as long as they share a producer. Each request also names its predecessors, the unfinished
 // requests for its keys, so that it cannot commit in place of one that must be retried.
+//
+// An abandoned attempt may still reach the node, until a higher sequence of its producer commits. Its keys do not
+// leave that producer before then.
 //
 // The pool pins a key only while it is in flight, and gives a new pin to the producer with the fewest requests.
 // A quiet tile therefore has one producer, and a request with many keys needs no particular one; hashing
@@ -101,8 +113,7 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 	if producer.getWindowLength() == 0 && (producer.isExpired || len(p.pins) == 0 && time.Since(producer.idleSince) > maxProducerIdleTime) {
 		p.issueID(producer)
 	}
-	request.producer, request.sequence = producer, producer.nextSequence
-	producer.nextSequence++
+	producer.issueSequence(request)
 	producer.isDraining = false
 	request.predecessors = request.inlinePredecessor[:0]
 	for _, hash := range request.keyHashes {
@@ -123,21 +134,48 @@ func (p *producerPool) assignSequence(request *writeRequest) bool {
 	return true
 }
 
-func (p *producerPool) chooseProducer(request *writeRequest) *producer {
-	var required, preferred *producer
+func (p *producer) issueSequence(request *writeRequest) {
+	request.producer, request.sequence = p, p.nextSequence
+	p.nextSequence++
+}
+
+// listUnfencedProducers returns the producers that need a commit before all keys of request can share one producer.
+func (p *producerPool) listUnfencedProducers(request *writeRequest) (unfenced []*producer) {
+	var required *producer
 	for _, hash := range request.keyHashes {
-		switch pin, isPinned := p.pins[hash]; {
-		case !isPinned:
-		case pin.requestCount == 0:
-			preferred = pin.producer
+		if pin := p.pins[hash]; pin.requestCount > 0 {
+			required = pin.producer
+		} else if pin.hasOpenAttempt() && !slices.Contains(unfenced, pin.producer) {
+			unfenced = append(unfenced, pin.producer)
+		}
+	}
+	if required == nil && len(unfenced) > 0 {
+		return unfenced[1:]
+	}
+	return slices.DeleteFunc(unfenced, func(other *producer) bool { return other == required })
+}
+
+// assignFence gives a sequence to fence, a request without writes whose commit makes the tile refuse the producer's
+// abandoned attempts. It reports false if an earlier fence is unfinished or the window is full.
+func (p *producer) assignFence(fence *writeRequest) bool {
+	if p.fence != nil && p.fence.producer != nil || p.getWindowLength() == producerWindow {
+		return false
+	}
+	p.fence = fence
+	p.issueSequence(fence)
+	return true
+}
+
+func (p *producerPool) chooseProducer(request *writeRequest) *producer {
+	var required *producer
+	for _, hash := range request.keyHashes {
+		switch pin := p.pins[hash]; {
+		case pin.requestCount == 0 && !pin.hasOpenAttempt():
 		case required == nil:
 			required = pin.producer
 		case required != pin.producer:
 			return nil
 		}
-	}
-	if required == nil {
-		required = preferred
 	}
 	if required != nil {
 		length := required.getWindowLength()
@@ -183,6 +221,7 @@ func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
 		return false
 	}
 	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, watermark+1)
+	request.producer.fencedSequence = request.producer.nextSequence - 1
 	return true
 }
 
@@ -193,6 +232,9 @@ func (p *producerPool) releaseSequence(request *writeRequest, isCommitted bool) 
 		return
 	}
 	request.producer, request.predecessors, request.inlinePredecessor[0] = nil, nil, nil
+	if isCommitted {
+		producer.fencedSequence = max(producer.fencedSequence, request.sequence)
+	}
 	producer.isFinished[request.sequence%producerWindow] = true
 	for producer.isFinished[producer.oldestSequence%producerWindow] {
 		producer.isFinished[producer.oldestSequence%producerWindow] = false

@@ -36,11 +36,11 @@ type tileWriter struct {
 	target     *target
 	connection *connection
 	callCount  uint64
-	// appliedCallIndex is that of the latest request that has, or may have, taken effect.
-	appliedCallIndex uint64
 	// queued holds the requests that wait for a sequence, and failed those that wait for a retry round.
 	queued queue[*writeRequest]
 	failed []*writeRequest
+	// abandoned holds the requests that have failed outside an attempt, until unlockAndReport.
+	abandoned []*writeRequest
 	// repeatedCount counts the attempts in flight that repeat a sequence.
 	attemptCount, repeatedCount int
 	// isBackingOff is set while runRetryRound waits, and isRoundDue if it has then found attempts in flight.
@@ -60,7 +60,7 @@ func newTileWriter(client *Client, route *route) *tileWriter {
 
 func (w *tileWriter) submit(request *writeRequest) error {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.unlockAndReport()
 	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.bypass.deferred)+len(w.failed)+w.attemptCount >= limit {
 		return newCodedError(connect.CodeResourceExhausted, "tile %q has %d unfinished write requests (MaxQueuedWrites)", w.route.tile, limit)
 	}
@@ -71,9 +71,27 @@ func (w *tileWriter) submit(request *writeRequest) error {
 	return nil
 }
 
+// unlockAndReport releases the mutex, and then calls the callbacks of the abandoned requests.
+func (w *tileWriter) unlockAndReport() {
+	abandoned := w.abandoned
+	w.abandoned = nil
+	w.mutex.Unlock()
+	for _, request := range abandoned {
+		request.reportFailure()
+	}
+}
+
+// abandonRequest fails a request that has no attempt in flight.
+func (w *tileWriter) abandonRequest(request *writeRequest, err error) {
+	request.lastError = err
+	w.producers.releaseSequence(request, false)
+	w.abandoned = append(w.abandoned, request)
+}
+
 func (w *tileWriter) sendQueued() {
 	for (!w.isRetrying || w.bypass.isOpen()) && w.queued.len() > 0 {
-		if w.bypass.deferIfBlocked(w.queued.peek()) {
+		request := w.queued.peek()
+		if w.bypass.deferIfBlocked(request) {
 			w.queued.pop()
 			continue
 		}
@@ -81,14 +99,33 @@ func (w *tileWriter) sendQueued() {
 		if w.attemptCount > 0 && w.target != w.route.target.Load() {
 			return
 		}
-		if !w.client.config.DisableRetries && !w.producers.assignSequence(w.queued.peek()) {
+		if !w.producers.assignSequence(request) {
+			if err := w.sendFences(request); err != nil {
+				w.abandonRequest(w.queued.pop(), err)
+				continue
+			}
 			return
 		}
-		if w.route.isFixed.Load() {
-			w.queued.peek().predecessors = nil
+		// Under DisableRetries the failure of a predecessor is final, and must not fail the requests behind it.
+		if w.route.isFixed.Load() || w.client.config.DisableRetries {
+			request.predecessors = nil
 		}
 		w.startAttempt(w.queued.pop())
 	}
+}
+
+// sendFences starts the fences that request must wait for. It returns an error if one of them has failed permanently.
+func (w *tileWriter) sendFences(request *writeRequest) error {
+	for _, producer := range w.producers.listUnfencedProducers(request) {
+		if request.fenceError != nil {
+			return newCodedError(connect.CodeAborted, "earlier requests of unknown outcome could still overwrite this one; "+
+				"retry it, or write its keys in separate requests: %w", request.fenceError)
+		}
+		if fence := request.newFence(); producer.assignFence(fence) {
+			w.startAttempt(fence)
+		}
+	}
+	return nil
 }
 
 func (w *tileWriter) startAttempt(request *writeRequest) {
@@ -120,7 +157,7 @@ func (w *tileWriter) abandonAttempts(replaced *target) {
 	if !isWaiting || w.client.ctx.Err() != nil {
 		return
 	}
-	// Without a producer no retry can tell an outcome, so the connection gets a moment to report it.
+	// No retry will tell an outcome, so the connection gets a moment to report it.
 	if w.client.config.DisableRetries {
 		if !connection.isOpened() {
 			connection.fail(newReplacedError(replaced))
@@ -152,10 +189,10 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 			isFinished = request.mayHaveCommitted
 		}
 	}
-	if err == nil || !isRefused {
-		w.appliedCallIndex = max(w.appliedCallIndex, request.callIndex)
-	}
 	if isFinished {
+		if err != nil && request.fencedRequest != nil {
+			request.fencedRequest.fenceError = err
+		}
 		w.producers.releaseSequence(request, err == nil)
 	} else {
 		w.failed = append(w.failed, request)
@@ -178,7 +215,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		w.backoff = w.client.newBackoff()
 	}
 	w.sendQueued()
-	w.mutex.Unlock()
+	w.unlockAndReport()
 
 	if err == nil {
 		request.done(response.Results, nil)
@@ -204,17 +241,12 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 	w.failed = nil
 	slices.SortFunc(failed, func(a, b *writeRequest) int { return cmp.Compare(a.callIndex, b.callIndex) })
 	cause := failed[len(failed)-1].lastError
-	var abandoned []*writeRequest
 	abandonIfExpired := func(request *writeRequest) bool {
-		if err := w.client.checkContext(request.ctx); err != nil {
-			request.lastError = err
-		} else if !w.client.hasExpired(request.deadline, cmp.Or(request.target, called)) {
+		err := w.client.checkContext(request.ctx)
+		if err == nil && !w.client.hasExpired(request.deadline, cmp.Or(request.target, called)) {
 			return false
-		} else if request.lastError == nil {
-			request.lastError = cause
 		}
-		w.producers.releaseSequence(request, false)
-		abandoned = append(abandoned, request)
+		w.abandonRequest(request, cmp.Or(err, request.lastError, cause))
 		return true
 	}
 	failed = slices.DeleteFunc(failed, abandonIfExpired)
@@ -229,18 +261,14 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 			w.bypass.open(failed)
 		}
 	} else {
-		abandoned = append(abandoned, w.requeueRefused(failed)...)
+		w.requeueRefused(failed)
 		w.isRetrying = false
 	}
 	for _, request := range queued {
 		w.queued.push(request)
 	}
 	w.sendQueued()
-	w.mutex.Unlock()
-
-	for _, request := range abandoned {
-		request.reportFailure()
-	}
+	w.unlockAndReport()
 }
 
 // needsSameSequence reports whether only a retry can tell the outcome of a failed request. One that has an
@@ -252,23 +280,17 @@ func (r *writeRequest) needsSameSequence() bool {
 	return r.mayHaveCommitted
 }
 
-// requeueRefused queues requests that had no effect for new sequences, and returns those that it
-// cannot queue without reordering the writes of a key.
-func (w *tileWriter) requeueRefused(refused []*writeRequest) (overtaken []*writeRequest) {
+// requeueRefused queues requests that had no effect for new sequences, and fails those that it
+// cannot queue without reordering the writes of a key. It drops fences, which sendFences creates again.
+func (w *tileWriter) requeueRefused(refused []*writeRequest) {
 	for _, request := range refused {
-		if request.mayHaveCommitted = false; w.isOvertaken(request) {
-			request.lastError = newCodedError(connect.CodeAborted,
-				"a later request wrote the same key before this one could be retried: %w", request.lastError)
-			overtaken = append(overtaken, request)
-		} else {
+		if request.mayHaveCommitted = false; w.producers.isOvertaken(request) {
+			w.abandonRequest(request, newCodedError(connect.CodeAborted,
+				"a later request wrote the same key before this one could be retried: %w", request.lastError))
+			continue
+		}
+		if w.producers.releaseSequence(request, false); request.fencedRequest == nil {
 			w.queued.push(request)
 		}
-		w.producers.releaseSequence(request, false)
 	}
-	return overtaken
-}
-
-// isOvertaken knows no keys under DisableRetries, and then counts every later request.
-func (w *tileWriter) isOvertaken(request *writeRequest) bool {
-	return w.producers.isOvertaken(request) || w.client.config.DisableRetries && w.appliedCallIndex > request.callIndex
 }

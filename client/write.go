@@ -83,6 +83,10 @@ type writeRequest struct {
 	// inlineKeyHash backs keyHashes for a single write.
 	inlineKeyHash   [1]uint64
 	hasPrecondition bool
+	// fencedRequest is nil unless this request is a fence that the client sends ahead of that one.
+	fencedRequest *writeRequest
+	// fenceError is the error of a fence of this request that has failed permanently.
+	fenceError error
 
 	// callIndex orders the requests of a tile.
 	callIndex uint64
@@ -116,9 +120,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	if size := len(request.body) + maxSequenceFieldsBytes; size > maxRequestBytes {
 		return nil, newCodedError(connect.CodeInvalidArgument, "request size is %d bytes, expected at most %d (4 MiB)", size, maxRequestBytes)
 	}
-	if request.deadline = c.computeRetryDeadline(); c.config.DisableRetries {
-		return request, nil
-	}
+	request.deadline = c.computeRetryDeadline()
 	request.keyHashes = request.inlineKeyHash[:0]
 	if len(writes) > 1 {
 		request.keyHashes = make([]uint64, 0, len(writes))
@@ -129,6 +131,15 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		request.hasPrecondition = request.hasPrecondition || write.GetPrecondition() != nil
 	}
 	return request, nil
+}
+
+// newFence returns a request without writes, which has the context, the deadline and the call order of r.
+func (r *writeRequest) newFence() *writeRequest {
+	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile}) // The body of r has the same name.
+	return &writeRequest{
+		ctx: r.ctx, deadline: r.deadline, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r,
+		done: func([]*sheafv1.WriteResult, error) {},
+	}
 }
 
 // checkContext returns an error if ctx has ended or the client is closed.

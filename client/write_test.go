@@ -211,11 +211,6 @@ func TestDisableRetriesReportsEachOutcome(t *testing.T) {
 	if actual := node.getHistory("k"); !slices.Equal(actual, []int64{2, 3}) {
 		t.Errorf("history is %v, expected [2 3]", actual)
 	}
-	node.update(func() {
-		if len(node.commits) != 0 {
-			t.Errorf("the node has %d producers, expected none", len(node.commits))
-		}
-	})
 }
 
 func TestRefusedRetriesLeaveOutcomeUnknown(t *testing.T) {

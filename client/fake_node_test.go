@@ -41,6 +41,9 @@ const (
 	faultReusedSequence
 	faultRefuseStrip
 	faultInvalid
+	// faultRefuseAfterApply is a proxy that repeats a committed request at a node that refuses it.
+	faultRefuseAfterApply
+	faultFailPrecondition
 )
 
 // fakeCluster is the state that the replicas of one tile share.
@@ -328,11 +331,13 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	if n.chooseFault != nil {
 		injected = n.chooseFault(request)
 	}
-	if injected == faultNone || injected == faultFailAfterApply || injected == faultDisconnectAfterApply {
+	if injected == faultNone || injected == faultFailAfterApply || injected == faultDisconnectAfterApply || injected == faultRefuseAfterApply {
 		response = n.applyWrite(request)
 	}
 	switch injected {
-	case faultRefuse:
+	case faultFailPrecondition:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeFailedPrecondition, "injected failure of a precondition")
+	case faultRefuse, faultRefuseAfterApply:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
 	case faultRefuseStrip:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, `tile "west" refuses writes to strip "border"`)

@@ -210,14 +210,20 @@ func (p *producerPool) issueID(producer *producer) {
 	producer.id, producer.isExpired, producer.idleSince, p.minIssueTime = fmt.Sprintf("@%d:%s", issueTime, p.idPrefix), false, now, issueTime+1
 }
 
-// recordExpiry reports whether err says that the tile has forgotten the request's producer.
-func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
-	if request.producer == nil || connect.CodeOf(err) != connect.CodeOutOfRange {
-		return false
+// parseWatermark returns the tile's watermark if err is the refusal of a forgotten producer.
+func parseWatermark(err error) (watermark uint64, isExpiry bool) {
+	if connect.CodeOf(err) != connect.CodeOutOfRange {
+		return 0, false
 	}
 	_, text, _ := strings.Cut(err.Error(), expiryMessagePrefix)
 	watermark, parseError := strconv.ParseUint(text, 10, 63)
-	if parseError != nil {
+	return watermark, parseError == nil
+}
+
+// recordExpiry reports whether err says that the tile has forgotten the request's producer.
+func (p *producerPool) recordExpiry(request *writeRequest, err error) bool {
+	watermark, isExpiry := parseWatermark(err)
+	if !isExpiry {
 		return false
 	}
 	request.producer.isExpired, p.minIssueTime = true, max(p.minIssueTime, watermark+1)

@@ -134,7 +134,7 @@ func (w *tileWriter) startAttempt(request *writeRequest) {
 		w.chooseConnection()
 	}
 	w.attemptCount++
-	request.target = w.target
+	request.target, request.connection = w.target, w.connection
 	w.route.beginAttempt()
 	w.connection.startWrite(request)
 }
@@ -180,9 +180,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		w.repeatedCount--
 	}
 	if err != nil {
-		// A refusal covers only its own attempt, but aborted says that the sequence never committed.
-		request.mayHaveCommitted = !isRefused || request.mayHaveCommitted && connect.CodeOf(err) != connect.CodeAborted
-		request.lastError = err
+		request.recordFailure(err, isRefused)
 		isFinished = !w.client.isRetriable(err) || w.client.config.DisableRetries && !isRefused
 		if w.producers.recordExpiry(request, err) {
 			// A new ID would apply the request twice if an earlier attempt has committed.
@@ -284,7 +282,7 @@ func (r *writeRequest) needsSameSequence() bool {
 // cannot queue without reordering the writes of a key. It drops fences, which sendFences creates again.
 func (w *tileWriter) requeueRefused(refused []*writeRequest) {
 	for _, request := range refused {
-		if request.mayHaveCommitted = false; w.producers.isOvertaken(request) {
+		if request.mayHaveCommitted, request.hasUnrefusedAttempt = false, false; w.producers.isOvertaken(request) {
 			w.abandonRequest(request, newCodedError(connect.CodeAborted,
 				"a later request wrote the same key before this one could be retried: %w", request.lastError))
 			continue

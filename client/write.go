@@ -100,9 +100,37 @@ type writeRequest struct {
 	isRepeated bool
 	// target is that of the latest attempt.
 	target *target
-	// mayHaveCommitted is set while the outcome of an attempt is unknown.
-	mayHaveCommitted bool
-	lastError        error
+	// connection carries the latest attempt.
+	connection *connection
+	// mayHaveCommitted is set while the outcome of an attempt is unknown. hasUnrefusedAttempt is set with it, unless
+	// the only reason is that a proxy may have repeated a refused attempt.
+	mayHaveCommitted, hasUnrefusedAttempt bool
+	lastError                             error
+}
+
+// isProxied reports whether the latest attempt was an HTTP request to an address that is not known to be a node's.
+func (r *writeRequest) isProxied() bool {
+	return r.connection.isDeclined.Load() && !r.writer.client.router.table.Load().hasNode(r.connection.address)
+}
+
+// recordFailure takes the error of an attempt.
+//
+// A proxy may deliver an attempt twice and pass on only the second answer. A transient refusal says nothing of the
+// first delivery, whereas a node looks the sequence up before it refuses a request for its content.
+func (r *writeRequest) recordFailure(err error, isRefused bool) {
+	// A refusal covers only its own attempt, but aborted says that the sequence never committed.
+	code := connect.CodeOf(err)
+	r.lastError, r.hasUnrefusedAttempt = err, !isRefused || r.hasUnrefusedAttempt && code != connect.CodeAborted
+	_, isExpiry := parseWatermark(err)
+	switch {
+	case r.hasUnrefusedAttempt:
+		r.mayHaveCommitted = true
+	case !connect.IsWireError(err) || isExpiry:
+	case code == connect.CodeOutOfRange || code != connect.CodeAborted && isTransient(err):
+		r.mayHaveCommitted = r.mayHaveCommitted || r.isProxied()
+	default:
+		r.mayHaveCommitted = false
+	}
 }
 
 func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*sheafv1.Write) (*writeRequest, error) {

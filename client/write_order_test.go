@@ -111,3 +111,26 @@ func TestBatchIsRefusedIfTheNodeRejectsFences(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestTransientRefusalThroughAProxyProvesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		config          client.Config
+		faults          []fault
+		expectedError   error
+		expectedHistory []int64
+	}{
+		"retry":               {client.Config{}, []fault{faultRefuseAfterApply}, nil, []int64{1}},
+		"DisableRetries":      {client.Config{DisableRetries: true}, []fault{faultRefuseAfterApply}, client.ErrUnknownOutcome, []int64{1}},
+		"failed precondition": {client.Config{}, []fault{faultRefuse, faultFailPrecondition}, client.ErrRefused, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startFakeNode(t)
+			_ = node.server.Close()
+			node.injectFaults(test.faults...)
+			_, err := node.startNode(t, "proxy").connect(t, test.config).Write(t.Context(), tileName, newWrite("k", 1))
+			if actual := node.getHistory("k"); !errors.Is(err, test.expectedError) || !slices.Equal(actual, test.expectedHistory) {
+				t.Errorf("error is %v and history is %v, expected %v and %v", err, actual, test.expectedError, test.expectedHistory)
+			}
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# K84: a proxy's repetition applied a Go write twice
+
+**Found by** an independent model-run test of the clients, behind nginx with `proxy_next_upstream non_idempotent`.
+
+**Symptom.** One node committed a write, its response was lost, and a cut-off node refused nginx's repetition. The client applied the
+write again under a new sequence, or reported it as refused if it had a precondition.
+
+**Cause.** The client took a refusal to cover the attempt. It covers only one delivery.
+
+**Fix.** If an HTTP request went to an address that the topology does not list, a transient refusal leaves the outcome unknown, and the retry keeps its sequence.
+A refusal of the request's content still counts, since it does not depend on which node answers.
+
+**Cost.** Behind a proxy, a write that meets only transient refusals ends as `ErrUnknownOutcome`.
+
+**Limit.** If a proxy's first delivery is still in transit when the second fails its precondition, and the key then comes to match that precondition, the first can
+commit. To rule that out, every failed precondition behind a proxy would have to be unknown or be followed by a fence.
+
+**Test.** `TestTransientRefusalThroughAProxyProvesNothing`.

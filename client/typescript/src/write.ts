@@ -49,13 +49,27 @@ export function createPrecondition(cell: Cell | undefined): WriteInit["precondit
   return { versions: (cell ? [cell, ...cell.conflicts] : []).flatMap((sibling) => sibling.version ?? []) };
 }
 
-/** The attempts of one request. A refusal covers only its own attempt. */
+/** The refusals that the tile's confirmed owner sends only if the sequence has not committed these writes. */
+const conclusiveCodes = [Code.FailedPrecondition, Code.Aborted, Code.AlreadyExists];
+
+/** Returns the tile's watermark if error is the refusal of a forgotten producer. */
+function parseWatermark({ code, rawMessage }: ConnectError): number | undefined {
+  const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
+  return code === Code.OutOfRange && watermark !== undefined ? Number(watermark) : undefined;
+}
+
+/**
+ * The attempts of one request. A refusal covers only its own attempt. A browser or a proxy may deliver an attempt twice
+ * and pass on only the second answer, so a transient refusal does not even cover that.
+ */
 class WriteAttempts {
   #unrefusedCount = 0;
+  #hasInconclusiveRefusal = false;
+  #hasConclusiveRefusal = false;
   #completion: Promise<unknown> = Promise.resolve();
 
   get mayHaveCommitted(): boolean {
-    return this.#unrefusedCount > 0;
+    return this.#unrefusedCount > 0 || (this.#hasInconclusiveRefusal && !this.#hasConclusiveRefusal);
   }
 
   sendAttempt(service: Service, request: WriteRequest, options: CallOptions): Promise<WriteResponse> {
@@ -63,7 +77,11 @@ class WriteAttempts {
     this.#unrefusedCount++;
     const response = service.write(request, options).catch(async (cause: unknown) => {
       const error = ConnectError.from(cause);
-      if (error.metadata.get("Sheaf-Outcome") === "refused" || isCertificateError(error)) {
+      if (error.metadata.get("Sheaf-Outcome") === "refused") {
+        this.#unrefusedCount--;
+        this.#hasInconclusiveRefusal ||= isTransient(error) || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
+        this.#hasConclusiveRefusal ||= conclusiveCodes.includes(error.code);
+      } else if (isCertificateError(error)) {
         this.#unrefusedCount--;
       }
       if (isWireError(error) && !isTransient(error)) {
@@ -130,12 +148,11 @@ export class TileWriter {
       this.#idleSince = Date.now();
       return response.results;
     } catch (cause) {
-      const { code, rawMessage } = ConnectError.from(cause);
-      const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
-      if (code !== Code.OutOfRange || watermark === undefined) {
+      const watermark = parseWatermark(ConnectError.from(cause));
+      if (watermark === undefined) {
         throw cause;
       }
-      this.#replaceProducer(Number(watermark));
+      this.#replaceProducer(watermark);
       // A new ID would apply the request twice if an earlier attempt has committed.
       if (attempts.mayHaveCommitted || performance.now() >= deadline) {
         throw cause;

@@ -227,7 +227,7 @@ test("a browser can call the cluster only from an allowed origin", async (t) => 
         const { Client, OverlapStatus, createPut } = (globalThis as unknown as { sheaf: typeof sheaf }).sheaf;
         const client = new Client(options);
         await client.write("west", [createPut("west-tunnel", "note", "browser", location.origin)]);
-        const outcome = await client.write("west", []).catch((error: sheaf.WriteFailure) => error.outcome);
+        const outcome = await client.write("west", [createPut("west-tunnel", "position", "browser", "text")]).catch((error: sheaf.WriteFailure) => error.outcome);
         let note;
         for await (const event of client.watch({ tile: "central", overlaps: ["west-central"] })) {
           note ??= event.cells.find((cell) => cell.key === "browser")?.value?.kind.value;

@@ -174,6 +174,40 @@ for (const expectedOutcome of ["refused", "unknown"]) {
   });
 }
 
+for (const [codes, expectedOutcome] of [
+  [["unavailable"], "unknown"],
+  [["resource_exhausted"], "unknown"],
+  [["out_of_range"], "unknown"],
+  [["unavailable", "failed_precondition"], "refused"],
+] as const) {
+  test(`a write that is refused as ${codes.join(" and then ")} is ${expectedOutcome}, since a browser may have repeated it`, async (t) => {
+    let writeCount = 0;
+    const url = await startNode(t, (response, method) => {
+      const code = method === "Write" ? codes[Math.min(writeCount++, codes.length - 1)] : "unavailable";
+      response.writeHead(400, { "Content-Type": "application/json", "Sheaf-Outcome": "refused" }).end(JSON.stringify({ code }));
+    });
+    const client = new Client({ seeds: [url], retryTimeoutMs: codes.length > 1 ? hangTimeoutMs : 200, responseTimeoutMs: hangTimeoutMs });
+    await assert.rejects(client.write("west", []), { outcome: expectedOutcome });
+  });
+}
+
+test("an overlap that a watch's next stream lacks does not stay agreed", { timeout: hangTimeoutMs }, async (t) => {
+  const sendHeartbeats = (response: ServerResponse, name: string) => {
+    const startTime = performance.now();
+    const encodeHeartbeat = () => encodeMessage(sheaf.WatchResponseSchema, { elapsedMs: BigInt(Math.floor(performance.now() - startTime)), events: [{ overlap: name, status: OverlapStatus.AGREED }] });
+    const timer = setInterval(() => response.write(encodeEnvelope(0, encodeHeartbeat())), 20);
+    response.on("close", () => clearInterval(timer));
+  };
+  const ownerUrl = await startNode(t, (response, method) => (method === "Watch" ? sendHeartbeats(response, "added") : response.end()));
+  const forwarderUrl = await startNode(t, (response) => sendHeartbeats(response.setHeader("Sheaf-Owner", new URL(ownerUrl).host), "removed"));
+  const statuses = new Map<string, OverlapStatus>();
+  for await (const event of new Client({ seeds: [forwarderUrl] }).watch({ tile: "west" }, { signal: t.signal })) {
+    if (statuses.set(event.overlap, event.status).has("added") && statuses.get("removed") === OverlapStatus.UNSETTLED) {
+      break;
+    }
+  }
+});
+
 test("package.json names the type declarations, for compilers that ignore exports", () => {
   assert(existsSync(JSON.parse(readFileSync("package.json", "utf8")).types));
 });

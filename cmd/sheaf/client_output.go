@@ -36,11 +36,22 @@ func printMessageJSON(output io.Writer, message proto.Message) error {
 	return err
 }
 
-// escapeJSON escapes the characters that are not printable, which a terminal might interpret.
+// printDocument prints the JSON that write produces, with escapeJSON.
+func printDocument(output io.Writer, write func(io.Writer) error) error {
+	var document strings.Builder
+	if err := write(&document); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, escapeJSON(document.String()))
+	return err
+}
+
+// escapeJSON escapes the characters that are not printable, which a terminal might interpret. Valid JSON has its own
+// white space only between tokens, and any other such character only in strings.
 func escapeJSON(text string) string {
 	var escaped strings.Builder
 	for _, character := range text {
-		if strconv.IsPrint(character) {
+		if strconv.IsPrint(character) || strings.ContainsRune("\n\r\t", character) {
 			escaped.WriteRune(character)
 			continue
 		}
@@ -99,7 +110,11 @@ func formatWriteVersion(version *sheafv1.Version) string {
 
 func formatConflicts(cell *sheafv1.Cell) string {
 	conflicts := mapToStrings(cell.Conflicts, func(conflict *sheafv1.Conflict) string {
-		return fmt.Sprintf("%s (%s)", formatCellValue(conflict.Value, conflict.Deleted), formatWriteVersion(conflict.Version))
+		value := formatCellValue(conflict.Value, conflict.Deleted)
+		if conflict.ValueOmitted {
+			value = "omitted"
+		}
+		return fmt.Sprintf("%s (%s)", value, formatWriteVersion(conflict.Version))
 	})
 	return cmp.Or(strings.Join(conflicts, ", "), absentText)
 }

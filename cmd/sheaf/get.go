@@ -114,6 +114,12 @@ func (f *getFlags) readTile(ctx context.Context, output io.Writer, store *client
 		!slices.ContainsFunc(response.Overlaps, func(state *sheafv1.OverlapState) bool {
 			return state.Status != sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED
 		})
+	if f.requiresAgreed && len(response.Cells)+len(response.Overlaps) == 0 && (request.AllowStale || request.Session != "") {
+		// An empty result carries no status, so only a confirmed owner can show that it is current.
+		request.AllowStale, request.Session = false, ""
+		confirmed, err := store.ReadTile(ctx, request)
+		isAgreed = err == nil && len(confirmed.Cells)+len(confirmed.Overlaps) == 0
+	}
 	sortCells(response.Cells)
 	if f.printsJSON {
 		return isAgreed, printMessageJSON(output, response)

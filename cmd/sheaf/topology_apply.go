@@ -32,7 +32,7 @@ func newTopologyGetCommand() *cobra.Command {
 			defer store.Close()
 			response, err := store.GetTopologyFile(command.Context())
 			if err == nil {
-				_, err = command.OutOrStdout().Write(response.File)
+				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(string(response.File)))
 			}
 			return err
 		},

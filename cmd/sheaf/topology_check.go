@@ -58,7 +58,9 @@ func newTopologyCheckCommand() *cobra.Command {
 }
 
 func writeTopologyReport(output io.Writer, report any) error {
-	return json.MarshalEncode(jsontext.NewEncoder(output, jsontext.WithIndent("  ")), report)
+	return printDocument(output, func(document io.Writer) error {
+		return json.MarshalEncode(jsontext.NewEncoder(document, jsontext.WithIndent("  ")), report)
+	})
 }
 
 func printTopologySummary(output io.Writer, summary *topology.Summary, listsAll bool) error {

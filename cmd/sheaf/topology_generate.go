@@ -22,7 +22,7 @@ func newTopologyGenerateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return file.Write(command.OutOrStdout())
+			return printDocument(command.OutOrStdout(), file.Write)
 		},
 	}
 	flags := command.Flags()

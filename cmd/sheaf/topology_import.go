@@ -37,7 +37,7 @@ func newTopologyImportCommand() *cobra.Command {
 				fmt.Fprintln(command.ErrOrStderr(), note)
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "imported %d tiles and %d overlaps onto %d nodes\n", len(file.Tiles), len(file.Overlaps), len(file.Nodes))
-			return file.Write(command.OutOrStdout())
+			return printDocument(command.OutOrStdout(), file.Write)
 		},
 	}
 	flags := command.Flags()

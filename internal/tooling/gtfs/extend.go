@@ -50,6 +50,7 @@ func indexOverlaps(file *topology.File) map[string]int {
 // extension adds the entries of an imported topology to the current one.
 type extension struct {
 	current, imported *topology.Topology
+	layouts           map[*topology.Strip]*lineLayout
 }
 
 // extendTopology returns the next generation of current: all of its entries unchanged, and those of imported that
@@ -59,7 +60,7 @@ func extendTopology(current *topology.Topology, imported *topology.File, mergedL
 	if err != nil {
 		return nil, err
 	}
-	e := extension{current: current, imported: compiled}
+	e := extension{current: current, imported: compiled, layouts: map[*topology.Strip]*lineLayout{}}
 	next, hasAdditions := *current.File, false
 	next.Tiles, next.Overlaps = slices.Clone(next.Tiles), slices.Clone(next.Overlaps)
 	for _, spec := range imported.Tiles {
@@ -131,10 +132,14 @@ func findFrame(strip *topology.Strip, tile string) (frame topology.FieldMaps, is
 	return strip.Members[index].ToRoot, true
 }
 
-// getFrame returns the maps from a tile to coordinates common to an existing strip. A tile that joins the strip
-// gets those of the nearest member, shifted by the distance along the track.
-func (e *extension) getFrame(existing *topology.Strip, tile string) topology.FieldMaps {
-	frame, isMember := findFrame(existing, tile)
+// locateTile returns the nearest member of an existing strip that tile joins, or "", and the location of tile in its coordinates.
+func (e *extension) locateTile(existing *topology.Strip, tile string) (anchor string, offset int64) {
+	if strings.HasPrefix(existing.Name, routeStripPrefix) {
+		if e.layouts[existing] == nil {
+			e.layouts[existing] = newLineLayout(existing, e.imported)
+		}
+		return e.layouts[existing].locateTile(tile)
+	}
 	imported := e.imported.GetStrip(existing.Name)
 	var members []string
 	for _, member := range imported.Members {
@@ -142,24 +147,28 @@ func (e *extension) getFrame(existing *topology.Strip, tile string) topology.Fie
 			members = append(members, member.Name)
 		}
 	}
-	if isMember || len(members) == 0 {
-		return frame
+	if len(members) == 0 {
+		return "", 0
 	}
 	location := e.imported.RoutesByTile[tile].Location
-	slices.SortFunc(members, func(a, b string) int {
+	anchor = slices.MinFunc(members, func(a, b string) int {
 		return cmp.Compare(measureDistance(location, e.imported.RoutesByTile[a].Location), measureDistance(location, e.imported.RoutesByTile[b].Location))
 	})
-	anchor, position := members[0], e.imported.FieldsByName[generate.FieldPosition]
-	getOffset := func(strip *topology.Strip, tile string) int64 {
-		from, _ := findFrame(strip, tile)
-		to, _ := findFrame(strip, anchor)
-		return from.Get(position).Then(to.Get(position).Invert(0), 0).Offset
+	return anchor, getOffset(imported, e.imported.FieldsByName[generate.FieldPosition], tile, anchor)
+}
+
+// getFrame returns the maps from a tile to coordinates common to an existing strip. A tile that joins the strip
+// gets those of the nearest member, shifted by the distance along the track.
+func (e *extension) getFrame(existing *topology.Strip, tile string) topology.FieldMaps {
+	frame, isMember := findFrame(existing, tile)
+	if isMember {
+		return frame
 	}
-	shift := sheaf.Map{Offset: getOffset(imported, tile)}
-	// The new import may walk a line from its other end.
-	if len(members) > 1 && strings.HasPrefix(existing.Name, routeStripPrefix) && (getOffset(imported, members[1]) < 0) != (getOffset(existing, members[1]) < 0) {
-		shift.Offset = -shift.Offset
+	anchor, offset := e.locateTile(existing, tile)
+	if anchor == "" {
+		return frame
 	}
+	shift, position := sheaf.Map{Offset: offset}, e.imported.FieldsByName[generate.FieldPosition]
 	anchorFrame, _ := findFrame(existing, anchor)
 	for _, field := range e.current.Fields {
 		if field.ID == position.ID {

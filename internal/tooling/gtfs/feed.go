@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -39,6 +38,9 @@ type stop struct {
 	station *stop
 	// memberIDs lists the stops whose station is this one, itself included.
 	memberIDs []string
+	// isVisited is set for a stop of an imported trip, and isVisitedByOtherRoute for that of any other.
+	isVisited, isVisitedByOtherRoute bool
+	isGroupedByParent                bool
 }
 
 // compareIDs orders numeric IDs by value, so that a newly numbered stop follows the existing ones.
@@ -94,6 +96,7 @@ func readFeed(files fs.FS, routeTypes []int) (*feed, error) {
 			return nil, err
 		}
 	}
+	f.groupByName()
 	return f, nil
 }
 
@@ -131,60 +134,8 @@ func (f *feed) readStops() error {
 		return err
 	}
 	f.addNote(invalidNameCount, "stop names that lose characters because stops.txt is not UTF-8")
-	f.groupStations()
+	f.groupByParent()
 	return nil
-}
-
-func (f *feed) groupStations() {
-	ids := slices.SortedFunc(maps.Keys(f.stops), compareIDs)
-	isGrouped := map[*stop]bool{}
-	for _, id := range ids {
-		platform := f.stops[id]
-		platform.station = platform
-		for depth := 0; depth < maxParentDepth && f.stops[platform.station.parentID] != nil; depth++ {
-			platform.station = f.stops[platform.station.parentID]
-			isGrouped[platform], isGrouped[platform.station] = true, true
-		}
-		if platform.station.location == nil {
-			platform.station.location = platform.location
-		}
-	}
-	stationsByName := map[string][]*stop{}
-	for _, id := range ids {
-		platform := f.stops[id]
-		if isGrouped[platform] || platform.name == "" || platform.location == nil {
-			continue
-		}
-		name := strings.ToLower(platform.name)
-		if index := slices.IndexFunc(stationsByName[name], func(station *stop) bool {
-			return station.location.computeDistance(*platform.location) <= maxPlatformDistance
-		}); index >= 0 {
-			platform.station = stationsByName[name][index]
-		} else {
-			stationsByName[name] = append(stationsByName[name], platform)
-		}
-	}
-	for _, id := range ids {
-		station := f.stops[id].station
-		station.memberIDs = append(station.memberIDs, id)
-	}
-}
-
-// findStation returns the station of a stop that an imported trip visits. Faults in other stops are ignored.
-func (f *feed) findStation(stopID string) (*stop, error) {
-	if f.stops[stopID] == nil {
-		return nil, fmt.Errorf("stop_id %.80q is not in stops.txt", stopID)
-	}
-	station := f.stops[stopID].station
-	switch hasParent := station.parentID != "" && station.parentID != station.id; {
-	case hasParent && f.stops[station.parentID] == nil:
-		return nil, fmt.Errorf("stop %.80q has parent_station %.80q, which is not in stops.txt", station.id, station.parentID)
-	case hasParent:
-		return nil, fmt.Errorf("the parent_station chain of stop %.80q in stops.txt has a cycle or more than %d parents", stopID, maxParentDepth)
-	case station.location == nil:
-		return nil, fmt.Errorf("stop %.80q has no stop_lat and stop_lon in stops.txt, or has the placeholder 0,0", stopID)
-	}
-	return station, nil
 }
 
 // isRail reports whether a basic or extended route_type runs on tracks.
@@ -239,6 +190,9 @@ func (f *feed) readStopTimes() error {
 		entry, exists := f.trips[r.get("trip_id")]
 		if !exists {
 			orphanCount++
+		}
+		if visited := f.stops[r.get("stop_id")]; entry == nil && visited != nil {
+			visited.isVisitedByOtherRoute = true
 		}
 		// An on-demand service names a zone in place of a stop.
 		if entry == nil || r.get("location_id") != "" || r.get("location_group_id") != "" {

@@ -136,12 +136,26 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 
 | File | Subject |
 |---|---|
+| [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
+| [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
 | [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
+| [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |
+| [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
+| [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
+| [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
+| [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
+| [self-filled-disk](self-filled-disk.md) | A node filled its disk for good with its own files |
+| [stalled-watchers](stalled-watchers.md) | Stalled watchers were never dropped |
 | [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
+| [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
 | [unsynced-copy](unsynced-copy.md) | A node acknowledged writes on a copy that was not durable |
 | [watch-behind-standing-delay](watch-behind-standing-delay.md) | A Go watch behind a standing delay delivered old events as agreed |
+| [watch-ended-by-outdated-node](watch-ended-by-outdated-node.md) | An outdated node ended a watch with not_found |
+| [watch-fan-out](watch-fan-out.md) | A large write with many watchers blocked the event loop |
 | [watch-on-long-round-trip](watch-on-long-round-trip.md) | A fixed silence timeout overrode a watch's settings |
 | [watch-timeout-delayed-heartbeats](watch-timeout-delayed-heartbeats.md) | A long timeout kept a silent watch agreed |
+| [watch-without-overlaps](watch-without-overlaps.md) | A TypeScript watch of a tile without overlaps failed |
+| [wide-strip-residual](wide-strip-residual.md) | A wide strip's residual counted from an old value |

@@ -17,7 +17,7 @@ type Output struct {
 	// CompleteDiskWrite. The block stays valid, and no other is issued, until that call.
 	DiskWrite []byte
 	// Checkpoint, unless nil, yields blocks that replace every block written so far, this Output's
-	// DiskWrite included. Any goroutine may iterate over it, once, at any later time; each block is
+	// DiskWrite included. Any goroutine may iterate over it at any later time, also again; each block is
 	// valid until the next is yielded. The driver installs the blocks atomically and then calls
 	// CompleteCheckpoint, with or without success. It is only ever issued together with a DiskWrite.
 	Checkpoint iter.Seq[[]byte]

@@ -137,6 +137,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | File | Subject |
 |---|---|
 | [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
+| [dropped-planted-bugs](dropped-planted-bugs.md) | Three planted bugs had left the catalog |
 | [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
 | [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
 | [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |

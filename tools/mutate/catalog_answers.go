@@ -63,6 +63,21 @@ var answerMutations = []mutation{
 		"TestRenewalFromBeforeAnEventDoesNotServeTheWatch",
 	},
 	{
+		"lease-never-ends", "A lease does not expire", replicationDirectory + "confirmation.go",
+		"return moment < o.leaseEnd", "return o.leaseEnd > 0",
+		"TestTwoDeposedOwnersDoNotAgreeWithEachOther",
+	},
+	{
+		"skip-lease-wait", "A successor serves during its predecessor's lease", replicationDirectory + "membership.go",
+		"now < l.leaseEnd:", "false:",
+		"TestSuccessorWaitsUntilLeaseHasEnded",
+	},
+	{
+		"ignore-voters-lease", "A successor waits only for the lease that it granted itself", replicationDirectory + "adoption.go",
+		"if v.LeaseWait > 0 {", "if false {",
+		"TestSuccessorWaitsUntilLeaseHasEnded",
+	},
+	{
 		"ignore-lease-extension", "A successor does not wait for the extension of a lease", replicationDirectory + "grant.go",
 		"h.Clock.Now) * 4 / 5", "h.Clock.Now) * 4 / 5; c.grantedAt = h.Clock.Now",
 		"TestSuccessorWaitsUntilExtendedLeaseHasEnded",

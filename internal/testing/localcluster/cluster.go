@@ -114,7 +114,7 @@ func (c *Cluster) SetTopology(path string) error {
 	} else if c.processes, err = supervisor.NewNodeSet(supervisor.Options{
 		BinaryPath: options.BinaryPath, DataDirectory: options.DataDirectory, CredentialsDirectory: options.CredentialsDirectory,
 		Bootstrap: options.Bootstrap, Machine: options.Machine, NodeFlags: options.NodeFlags, Environment: options.Environment,
-		Output: options.Output, OpenTopology: func(string) (*os.File, error) { return os.Open(c.TopologyPath()) },
+		Output: options.Output, OpenTopology: func(_ string) (*os.File, error) { return os.Open(c.TopologyPath()) },
 		StartProcess: func(name string, command *exec.Cmd) (*supervisor.Process, error) {
 			return c.Node(name).startProcess(command)
 		},

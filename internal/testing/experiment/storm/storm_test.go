@@ -52,7 +52,7 @@ func TestDefaultPolicyMeetsTheTargets(t *testing.T) {
 // At 24 tiles the partition takes one machine, whose tiles all fail over. Here the first seed of each
 // fault must leave overlaps unsettled until the heal.
 func TestDefaultPolicyRepairsOverlapsAcrossTheCut(t *testing.T) {
-	for name, seeds := range map[string][]uint64{"district": {1}, "scattered": {4}, "one-way": {4}, "flapping": {4}, "capped": {6, 1, 3}} {
+	for name, seeds := range map[string][]uint64{"district": {1}, "scattered": {4}, "one-way": {4}, "flapping": {4}, "capped": {6, 1, 2, 3, 4}} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()

@@ -152,6 +152,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
 | [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
+| [unscrubbed-sectors](unscrubbed-sectors.md) | A running node missed bad sectors outside its records |
 | [unsynced-copy](unsynced-copy.md) | A node acknowledged writes on a copy that was not durable |
 | [watch-behind-standing-delay](watch-behind-standing-delay.md) | A Go watch behind a standing delay delivered old events as agreed |
 | [watch-ended-by-outdated-node](watch-ended-by-outdated-node.md) | An outdated node ended a watch with not_found |

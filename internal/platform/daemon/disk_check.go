@@ -60,9 +60,10 @@ func (w *diskWriter) runFileChecks() {
 }
 
 func (w *diskWriter) runScrubs() {
-	var storedBytes uint64
+	// An uncached scrub also reads the segments' unused space.
+	var storedBytes, uncachedBytes uint64
 	for uncachedAt := time.Now(); w.sleepUnlessClosed(scrubInterval); {
-		bypassesCache := time.Since(uncachedAt).Seconds()*uncachedScrubBytesPerSecond > float64(storedBytes) && storedBytes > 0
+		bypassesCache := time.Since(uncachedAt).Seconds()*uncachedScrubBytesPerSecond > float64(max(storedBytes, uncachedBytes)) && storedBytes > 0
 		if storedBytes = 0; bypassesCache {
 			uncachedAt = time.Now()
 		}
@@ -72,6 +73,9 @@ func (w *diskWriter) runScrubs() {
 			}
 			return nil
 		}))
+		if bypassesCache {
+			uncachedBytes = storedBytes
+		}
 	}
 }
 

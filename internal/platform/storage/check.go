@@ -75,8 +75,26 @@ func (s *Store) CheckFiles() error {
 func (s *Store) VerifyBlocks(bypassesCache bool, pace func(byteCount uint64) error) error {
 	return s.runCheck(func(r *reader, _ uint64) error {
 		r.readOptions = readOptions{pace: pace, bypassesCache: bypassesCache}
-		return r.visitBlocks(skipBlock)
+		if err := r.visitBlocks(skipBlock); err != nil || !bypassesCache {
+			return err
+		}
+		return r.checkOtherBytes()
 	})
+}
+
+// checkOtherBytes reads what Open reads besides the blocks: the manifest, and the unused space of every segment.
+func (r *reader) checkOtherBytes() error {
+	err := r.readFile(manifestName, func(f *fileReader) error { return f.checkReadable(0) })
+	for number := r.manifest.start.segment; err == nil && number <= r.manifest.lastSegment; number++ {
+		err = r.readNumberedFile(segmentPrefix, number, func(f *fileReader) error {
+			// The end of the records is known only in the current segment.
+			if number == r.end.segment {
+				return f.checkReadable(r.end.offset)
+			}
+			return f.checkReadable(f.firstOffset)
+		})
+	}
+	return err
 }
 
 // runCheck calls check with a reader of the present files, and records the damage that it finds.

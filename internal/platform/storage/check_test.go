@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
@@ -100,4 +101,21 @@ func TestChecksPassBesideAppendsAndCheckpoints(t *testing.T) {
 	isDone.Store(true)
 	checker.Wait()
 	requireNoError(t, errors.Join(err, store.Close()))
+}
+
+func TestUncachedScrubFindsEverySectorThatOpenRejects(t *testing.T) {
+	original, _ := makeClosedStore(t)
+	for name, data := range readFiles(t, original) {
+		for _, offset := range []int{0, len(data) / 2, len(data) - 1} {
+			disk := &unreadableDisk{Disk: original.Clone(), offset: int64(offset), err: syscall.EIO}
+			store, _, err := storage.OpenDirectory(disk, identity, storage.Options{IsSynchronous: true}, func([]byte) error { return nil })
+			requireNoError(t, err)
+			disk.name = name
+			_, recovery, err := storage.OpenDirectory(&unreadableDisk{disk.Clone(), name, disk.offset, disk.err}, identity, storage.Options{IsSynchronous: true}, func([]byte) error { return nil })
+			requireNoError(t, err)
+			if err := store.VerifyBlocks(true, func(uint64) error { return nil }); errors.Is(err, storage.ErrDamaged) != (recovery.Damage != nil) {
+				t.Errorf("EIO at offset %d of %s gave %v, expected the verdict of Open, %v", offset, name, err, recovery.Damage)
+			}
+		}
+	}
 }

@@ -21,8 +21,7 @@ func (f osFile) Sync() error {
 	}
 }
 
-// evictPages makes the next read of the first byteCount bytes use the disk. The kernel keeps the pages that also hold
-// later bytes, such as the one that the next append changes.
-func (f osFile) evictPages(byteCount uint64) {
-	_ = unix.Fadvise(int(f.Fd()), 0, int64(byteCount), unix.FADV_DONTNEED) // Otherwise the cache is read.
+// evictPages makes the next reads of the file use the disk. The kernel keeps the pages that are not written yet.
+func (f osFile) evictPages() {
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // Otherwise the cache is read.
 }

@@ -26,9 +26,8 @@ type fileReader struct {
 	readOptions
 }
 
-// readOptions applies to the records of a file, not to its header.
 type readOptions struct {
-	// pace, unless nil, precedes each read. Its error ends that read.
+	// pace, unless nil, precedes each read after the header. Its error ends that read.
 	pace          func(byteCount uint64) error
 	bypassesCache bool
 }
@@ -76,6 +75,9 @@ func (f *fileReader) readHeader() (err error) {
 	if f.FileStatus, err = f.ReadStatus(); err != nil {
 		return classifyReadError(f.name, err)
 	}
+	if opened, isReal := f.File.(osFile); isReal && f.bypassesCache {
+		opened.evictPages()
+	}
 	f.endOffset = f.Size
 	data, err := f.readBytes(0, uint64(headerPrefixSize))
 	if len(data) == headerPrefixSize {
@@ -104,9 +106,6 @@ func (f *fileReader) readRecord(offset, sequence uint64) ([]byte, error) {
 
 // visitRecords advances position over the file's intact records, of which the first must have position.sequence.
 func (f *fileReader) visitRecords(position *Position, visit func(record []byte) error) error {
-	if opened, isReal := f.File.(osFile); isReal && f.bypassesCache {
-		opened.evictPages(f.endOffset)
-	}
 	for offset := f.firstOffset; ; offset = position.offset {
 		record, err := f.readRecord(offset, position.sequence)
 		if record == nil {
@@ -117,6 +116,14 @@ func (f *fileReader) visitRecords(position *Position, visit func(record []byte) 
 			return err
 		}
 	}
+}
+
+// checkReadable reads the bytes from offset, whatever they are.
+func (f *fileReader) checkReadable(offset uint64) (err error) {
+	for ; err == nil && offset < f.Size; offset += readAheadBytes {
+		_, err = f.readBytes(offset, readAheadBytes)
+	}
+	return err
 }
 
 // findTailEnd returns the end of the nonzero bytes from tailStart, where record sequence is absent or not intact.

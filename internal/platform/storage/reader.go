@@ -58,7 +58,7 @@ func (r *reader) readFile(name string, read func(*fileReader) error) error {
 		return classifyReadError(name, err)
 	}
 	defer file.Close()
-	f := &fileReader{File: file, name: name}
+	f := &fileReader{File: file, name: name, readOptions: readOptions{bypassesCache: r.bypassesCache}}
 	if err := f.readHeader(); err != nil {
 		return err
 	}

@@ -33,8 +33,8 @@ type clusterState struct {
 	startRevision uint64
 	// placed lists the routes of the tiles that local places on the node.
 	placed []*topology.Route
-	// isDefining is set while definitions are compiled. hasWrongFields reports that those from the file are unusable.
-	isDefining, hasWrongFields bool
+	// isDefining is set while definitions are compiled.
+	isDefining bool
 
 	syncer   *statesync.Syncer
 	reporter *controller.Reporter
@@ -117,11 +117,6 @@ func (n *Node) storeOffered(outline *topology.Local) {
 
 func (n *Node) installState(state *clusterstate.State, outline *topology.Local) {
 	local := state.Localize(outline, n.local)
-	if n.local.Revision == 0 {
-		n.hasWrongFields = slices.ContainsFunc(n.local.Fields, func(field *topology.Field) bool {
-			return local.FieldsByID[field.ID] == nil || *local.FieldsByID[field.ID] != *field
-		})
-	}
 	if local.Generation != n.local.Generation {
 		n.config.Logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", n.local.Generation)
 	}
@@ -138,6 +133,10 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local) 
 // setTopology completes local with the definitions that the node has, and with those of defined that are current.
 func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile) {
 	previous, byID := n.local, maps.Clone(n.local.TilesByID)
+	if previous.Revision == 0 {
+		// These come from the node's file. A hash distinguishes only the definitions of one cluster's generations.
+		clear(byID)
+	}
 	for _, tile := range defined {
 		if route := local.RoutesByID[tile.ID]; route != nil && route.Definition == tile.Definition {
 			byID[tile.ID] = tile
@@ -187,7 +186,7 @@ func (n *Node) setTiles(previous *topology.Local) {
 
 func (n *Node) hasDefinition(tile cell.TileID) bool {
 	definition := n.local.TilesByID[tile]
-	return definition != nil && !n.hasWrongFields && definition.Definition == n.local.RoutesByID[tile].Definition
+	return definition != nil && definition.Definition == n.local.RoutesByID[tile].Definition
 }
 
 // makeDefinitionTask returns nil if the node lacks no definition, or is already compiling some.
@@ -232,7 +231,7 @@ func (n *Node) installDefinitions(tiles []*topology.LocalTile) {
 			held = append(held, tile)
 		}
 	}
-	if n.isDefining, n.hasWrongFields = held != nil, false; n.isDefining {
+	if n.isDefining = held != nil; n.isDefining {
 		pollTimer := new(timer.Timer)
 		n.clock.Init(pollTimer, func() { n.installDefinitions(held) })
 		pollTimer.SetAfter(replication.PreloadPollInterval)

@@ -70,7 +70,8 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if err != nil {
 		return nil, nil, err
 	}
-	succession := topology.Succession{Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset, AbandonsWrites: permissions.AbandonsWrites}
+	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
+	succession := topology.Succession{Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, AbandonsWrites: permissions.AbandonsWrites}
 	next, departure, err := previous.DeriveSuccessor(next, succession)
 	if err != nil {
 		return nil, nil, err
@@ -90,7 +91,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	if err != nil {
 		return nil, nil, err
 	}
-	change.BaseRevision, change.Document.FieldsRevision, change.Document.OwnerEpochOffset = current.Revision, current.FieldsRevision, current.OwnerEpochOffset
+	change.BaseRevision, change.Document.FieldsRevision, change.Document.OwnerEpochOffset = current.Revision, current.FieldsRevision, succession.OwnerEpochOffset
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets = findRemovedOffsets(previous, next)
 	change.Document.Reversals = hashReversals(previous, next)

@@ -19,7 +19,7 @@ type Document struct {
 	Revision, Generation, OverlapCount uint64
 	// FieldVersion is the argument of topology.Topology.DefineTiles. FieldsRevision is the revision that last added a field.
 	FieldVersion, FieldsRevision uint64
-	// OwnerEpochOffset is the topology.LocalOverlap.OwnerEpochOffset of the overlaps that the next generation adds.
+	// OwnerEpochOffset is 1 below the topology.LocalOverlap.OwnerEpochOffset of the overlaps that the next generation adds.
 	OwnerEpochOffset uint64
 	// Outline is the file without its overlaps, Overlaps a file with nothing else, and Lineage a topology.Lineage.
 	// Each is a gzip stream of JSON.

@@ -130,6 +130,10 @@ func (c *Checker) checkUntouchedDefinitions(previous, state *clusterstate.State)
 		if areUntouched(oldTile.Strips, tile.Strips) && state.Find(tile.ID).DefinitionRevision != previous.Find(tile.ID).DefinitionRevision {
 			c.cluster.Failf("cluster state: generation %d redefines tile %s, which it does not touch", next.File.Generation, tile.Name)
 		}
+		hasSameOverlaps := slices.EqualFunc(oldTile.Overlaps, tile.Overlaps, func(a, b *topology.LocalOverlap) bool { return a.ID == b.ID })
+		if !hasSameOverlaps && state.Find(tile.ID).Definition == previous.Find(tile.ID).Definition {
+			c.cluster.Failf("cluster state: generation %d changes the overlaps of tile %s, but not its definition", next.File.Generation, tile.Name)
+		}
 		for _, overlap := range tile.Overlaps {
 			if before := oldTile.OverlapsByName[overlap.Name]; before != nil && areUntouched(before.Strips, overlap.Strips) && before.Definition != overlap.Definition {
 				c.cluster.Failf("cluster state: generation %d redefines overlap %s, which it does not touch", next.File.Generation, overlap.Name)

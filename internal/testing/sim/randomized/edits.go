@@ -15,7 +15,7 @@ func (l *layout) editRandomly() {
 	pick(l.random, l.addRandomTile, l.addRandomTile, l.addRandomOverlap, l.addRandomNode, l.addMachines, l.addField, l.addStrip, l.extendStrip,
 		l.recalibrate, l.changePin, l.changeMergeRule,
 		l.removeNode, l.removeMachine, l.removeTile, l.removeOverlap, l.removeStrip, l.removeField,
-		l.insertTile, l.leaveStrip, l.leaveStrip)()
+		l.insertTile, l.leaveStrip, l.leaveStrip, l.renameOverlap)()
 }
 
 func pickEntry[T any](l *layout, entries []T) *T { return &entries[l.random.IntN(len(entries))] }
@@ -66,6 +66,8 @@ func (l *layout) extendStrip() {
 	}
 	overlap.strips = append(slices.Clone(overlap.strips), strip)
 }
+
+func (l *layout) renameOverlap() { pickEntry(l, l.overlaps).name = l.makeName("o") }
 
 func (l *layout) recalibrate() { pickEntry(l, l.tiles).frame = l.drawFrame() }
 

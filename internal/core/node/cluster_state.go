@@ -65,13 +65,35 @@ func (n *Node) loadState() error {
 	if err != nil {
 		return err
 	}
-	n.startRevision, n.isDefining = state.Revision, true
-	n.installState(state, outline)
-	n.isDefining = false
-	if task := n.makeDefinitionTask(); task != nil {
-		task()(n)
+	tiles, err := definePlacedTiles(state, outline.Self.ID)
+	if err != nil {
+		return err
 	}
+	n.startRevision = state.Revision
+	n.installState(state, outline, tiles)
 	return n.err
+}
+
+// definePlacedTiles returns the definitions of the tiles that state places on node.
+func definePlacedTiles(state *clusterstate.State, node topology.NodeID) ([]*topology.LocalTile, error) {
+	placed := map[cell.TileID]bool{}
+	for _, placement := range state.Placements {
+		if placement.Tile != topology.StateTile && slices.Contains(placement.Replicas, node) {
+			placed[placement.Tile] = true
+		}
+	}
+	return defineTiles(state.Document, placed)
+}
+
+func defineTiles(document *clusterstate.Document, selected map[cell.TileID]bool) ([]*topology.LocalTile, error) {
+	if len(selected) == 0 {
+		return nil, nil
+	}
+	compiled, err := document.Compile()
+	if err != nil {
+		return nil, fmt.Errorf("compile generation %d of the stored topology: %w", document.Generation, err)
+	}
+	return compiled.DefineTiles(func(tile cell.TileID) bool { return selected[tile] }, document.FieldVersion), nil
 }
 
 // offerState stores and installs a committed state.
@@ -81,12 +103,17 @@ func (n *Node) offerState(state *clusterstate.State) {
 		return
 	}
 	if n.state != nil && n.state.Document.Revision == state.Document.Revision {
-		n.storeOffered(n.local)
+		n.storeOffered(n.local, nil)
 		return
 	}
-	name := n.local.Self.Name
+	name, isFirst := n.local.Self.Name, n.state == nil
 	n.tasks = append(n.tasks, func() func(*Node) {
+		var tiles []*topology.LocalTile
 		outline, err := state.Document.LocalizeOutline(name)
+		if err == nil && isFirst {
+			// The replicas start with the first state, so its definitions replace those of the file in the same step.
+			tiles, err = definePlacedTiles(state, outline.Self.ID)
+		}
 		return func(n *Node) {
 			switch latest := n.offered; {
 			case n.err != nil:
@@ -99,30 +126,30 @@ func (n *Node) offerState(state *clusterstate.State) {
 			case err != nil:
 				n.Stop(err)
 			default:
-				n.storeOffered(outline)
+				n.storeOffered(outline, tiles)
 			}
 		}
 	})
 }
 
 // storeOffered queues the state for the disk before anything that depends on it.
-func (n *Node) storeOffered(outline *topology.Local) {
+func (n *Node) storeOffered(outline *topology.Local, defined []*topology.LocalTile) {
 	state := n.offered
 	n.disk.Append(&stored.Entry{Type: stored.EntryClusterState, Data: state.AppendDelta(nil, n.state.GetRevision())})
 	n.offered = nil
-	if n.installState(state, outline); n.creator != nil {
+	if n.installState(state, outline, defined); n.creator != nil {
 		n.stopCreator()
 	}
 }
 
-func (n *Node) installState(state *clusterstate.State, outline *topology.Local) {
+func (n *Node) installState(state *clusterstate.State, outline *topology.Local, defined []*topology.LocalTile) {
 	local := state.Localize(outline, n.local)
 	if local.Generation != n.local.Generation {
 		n.config.Logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", n.local.Generation)
 	}
 	previous := n.local
 	n.state = state
-	n.setTopology(local, nil)
+	n.setTopology(local, defined)
 	n.syncer.SetState(state, local, previous)
 	if n.reporter.HandleState(state); n.controller != nil {
 		n.controller.NotifyOwners(previous.Revision)
@@ -203,14 +230,10 @@ func (n *Node) makeDefinitionTask() Task {
 	n.isDefining = true
 	document := n.state.Document
 	return func() func(*Node) {
-		var tiles []*topology.LocalTile
-		compiled, err := document.Compile()
-		if err == nil {
-			tiles = compiled.DefineTiles(func(tile cell.TileID) bool { return missing[tile] }, document.FieldVersion)
-		}
+		tiles, err := defineTiles(document, missing)
 		return func(n *Node) {
 			if err != nil {
-				n.Stop(fmt.Errorf("compile generation %d of the stored topology: %w", document.Generation, err))
+				n.Stop(err)
 			}
 			n.installDefinitions(tiles)
 		}

@@ -46,7 +46,8 @@ type Host interface {
 	RequestCheckpoint()
 	// HandleSeeds reports that GetSeed has a result.
 	HandleSeeds()
-	Fail(err error)
+	// CheckRecords fails if the node's definition of tile lacks a cell of records.
+	CheckRecords(tile cell.TileID, records []byte) error
 }
 
 // Options holds what a Migrator works with.
@@ -92,36 +93,58 @@ func (m *Migrator) Replay(entry *stored.Entry) error {
 	return nil
 }
 
-// Start fails if the topology does not fit a frozen replica.
-func (m *Migrator) Start() error {
-	for _, owner := range slices.Sorted(maps.Keys(m.replicas)) {
+// Start begins to ask whether the frozen replicas are still needed.
+func (m *Migrator) Start() {
+	if m.HasReplicas() {
 		m.releaseTimer.SetAfter(releaseInterval)
-		if err := m.checkTopology(cmp.Or(owner, m.Topology.Self.ID), m.replicas[owner]); err != nil {
-			return err
+	}
+}
+
+// SetTopology follows the cluster state.
+func (m *Migrator) SetTopology(local *topology.Local) { m.Topology = local }
+
+// HasReplicas reports whether the node holds data of format 1.
+func (m *Migrator) HasReplicas() bool { return len(m.replicas) > 0 }
+
+// CheckFile fails unless the node's file fits its frozen replicas, and so may become the first cluster state.
+func (m *Migrator) CheckFile() error {
+	file := m.Topology
+	for _, owner := range slices.Sorted(maps.Keys(m.replicas)) {
+		if r := m.replicas[owner]; r.generation <= file.Generation {
+			if err := cmp.Or(m.checkTiles(cmp.Or(owner, file.Self.ID), r), m.checkCells(r)); err != nil {
+				return fmt.Errorf("the topology would drop stored data: %w; upgrade with the unchanged file", err)
+			}
+		}
+	}
+	// A log does not name its unwritten tiles, so only the generation shows that the file has given the node another tile.
+	if r := m.replicas[file.Self.ID]; r != nil && r.generation != file.Generation {
+		return fmt.Errorf("the topology's generation is %d, but the format 1 log was written under generation %d; start with that file "+
+			"or, if only this directory is an old copy, with an empty directory", file.Generation, r.generation)
+	}
+	return nil
+}
+
+// checkTiles requires that each tile in a replica of owner's log still prefers owner, unless the controller has moved it.
+// Another preferred node would find no data for the tile, and would create it empty.
+func (m *Migrator) checkTiles(owner topology.NodeID, r *replica) error {
+	for frame := range r.listRecords() {
+		tile := cell.TileID((&codec.Decoder{Input: frame}).ReadFixed())
+		if route := m.Topology.RoutesByID[tile]; route == nil || route.Node.ID != owner && route.Revision <= 1 {
+			return fmt.Errorf("node %q holds format 1 records of a tile (ID %x) that is removed, renamed or moved to another node", m.Topology.Self.Name, tile)
 		}
 	}
 	return nil
 }
 
-// HasReplicas reports whether the node holds data of format 1.
-func (m *Migrator) HasReplicas() bool { return len(m.replicas) > 0 }
-
-// checkTopology requires that each tile in a replica of owner's log still prefers owner. Another preferred
-// node would find no data for the tile, and would create it empty.
-func (m *Migrator) checkTopology(owner topology.NodeID, r *replica) error {
-	local := m.Topology
-	if owner == local.Self.ID && r.generation > local.Generation {
-		return fmt.Errorf("the topology's generation is %d, but the format 1 log was written under generation %d; start with that file",
-			local.Generation, r.generation)
-	}
-	for frame := range r.listRecords() {
-		tile := cell.TileID((&codec.Decoder{Input: frame}).ReadFixed())
-		if route := local.RoutesByID[tile]; r.generation <= local.Generation && (route == nil || route.Node.ID != owner) {
-			return fmt.Errorf("the topology would drop stored data: node %q holds format 1 records of a tile (ID %x) "+
-				"that is removed, renamed or moved to another node; upgrade with the unchanged file", local.Self.Name, tile)
+// checkCells requires a definition of each cell that r holds for a tile of this node.
+func (m *Migrator) checkCells(r *replica) error {
+	tileLogs, err := splitLogs(r)
+	for _, tile := range m.Topology.Tiles {
+		if records := tileLogs[tile.ID]; err == nil && records != nil {
+			err = m.Host.CheckRecords(tile.ID, records)
 		}
 	}
-	return nil
+	return err
 }
 
 // Capture returns the entries that a checkpoint must repeat. Any goroutine may iterate over them later.
@@ -191,7 +214,7 @@ func (m *Migrator) sendLogPart(owner *link.Peer, offset uint64) {
 }
 
 // isComplete reports that no replica of this node's format 1 log is needed. The recovery runs even if
-// no tile asked for it, because it refuses a topology that has taken a tile away from the log.
+// no tile asked for it, because a cluster state that has taken a tile away from the log must not delete it.
 func (m *Migrator) isComplete() bool {
 	if !m.Host.ArePreferredTilesRedundant() {
 		return false
@@ -201,11 +224,16 @@ func (m *Migrator) isComplete() bool {
 
 func (m *Migrator) requestReleases() {
 	for _, owner := range slices.Sorted(maps.Keys(m.replicas)) {
-		if owner != learnedCellsOwner && owner != m.Topology.Self.ID {
-			if m.Topology.NodesByID[owner] != nil {
-				m.send(owner, newMessage(kindReleaseRequest))
+		switch local := m.Topology; {
+		case local.Revision == 0:
+		case owner == learnedCellsOwner || owner == local.Self.ID:
+			if m.isComplete() {
+				m.dropReplica(owner)
 			}
-		} else if m.isComplete() {
+		case local.NodesByID[owner] != nil:
+			m.send(owner, newMessage(kindReleaseRequest))
+		case local.Generation > m.replicas[owner].generation:
+			// A generation removes a node only after its tiles have moved.
 			m.dropReplica(owner)
 		}
 	}

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +17,13 @@ import (
 // the wrong directory, and the operator may correct that.
 const absenceLifetime = time.Second
 
+// refusalLifetime is the time after which a recovery that has refused the replicas begins again, for the same reason.
+const refusalLifetime = 2 * time.Second
+
+// comparedBytes is the length of the end of two replicas' common range that is compared. It exceeds the longest value, and
+// so includes a timestamp.
+const comparedBytes = 96 << 10
+
 // Seed is what a tile takes over from format 1.
 type Seed struct {
 	// Log holds records of format 2. The caller must not modify it.
@@ -30,19 +38,33 @@ type recoveryPhase uint8
 const (
 	// phaseQuery waits for the summary of every witness.
 	phaseQuery recoveryPhase = iota
-	// phaseFetch copies the greatest replica.
+	// phaseFetch copies the greatest replica, and the compared bytes of the others.
 	phaseFetch
 	// phaseSplit holds the result.
 	phaseSplit
-	// phaseFailed follows an error that has stopped the node.
-	phaseFailed
+	// phaseRefused lasts for refusalLifetime.
+	phaseRefused
 )
 
-// witness is a node that may hold committed records: a configured backup, or one that a header names.
+// witness is a node that may hold committed records: this one, a backup, or one that a header names.
 type witness struct {
 	node *topology.Peer
 	// reply is nil until the witness has answered.
 	reply *summary
+	// data grows until it holds the bytes [fetchStart, fetchEnd) of the replica.
+	fetchStart, fetchEnd uint64
+	data                 []byte
+}
+
+func (w *witness) getFetchOffset() uint64 { return w.fetchStart + uint64(len(w.data)) }
+
+// isConsistentWith reports that the replica of w is evidently an earlier state of that of greatest.
+func (w *witness) isConsistentWith(greatest *witness) bool {
+	if w.fetchStart > w.fetchEnd || !bytes.Equal(w.data, greatest.data[w.fetchStart-greatest.fetchStart:w.fetchEnd-greatest.fetchStart]) {
+		return false
+	}
+	// An abort shortens the log within one incarnation.
+	return w.reply.end <= greatest.reply.end || len(w.data) > 0 && w.reply.incarnation == greatest.reply.incarnation
 }
 
 // recovery finds the greatest replica of the node's own format 1 log.
@@ -53,18 +75,26 @@ type recovery struct {
 	retryTimer timer.Timer
 	missCount  int
 
-	// source holds the greatest replica, or is nil if this node does. adopted grows until it is a copy.
-	source  *topology.Peer
-	adopted replica
+	// greatest holds the greatest replica, and source is the witness that phaseFetch is asking.
+	greatest, source *witness
+	// refusal is the error of the latest attempt.
+	refusal error
 
 	tileLogs map[cell.TileID][]byte
 	// absenceExpiresAt is when GetSeed stops returning that there is no log.
 	absenceExpiresAt time.Duration
 }
 
-// GetSeed returns the content of the first epoch of a tile that prefers this node. Until waitReason is
+// GetSeed returns the content of the first epoch of a tile. Until waitReason is
 // empty, the caller must create no epoch. Host.HandleSeeds tells it when to ask again.
 func (m *Migrator) GetSeed(tile cell.TileID) (seed Seed, waitReason string) {
+	// A tile keeps its preferred node until it has an epoch, and no other node's log has its records.
+	if owner := m.Topology.RoutesByID[tile].Node; owner != m.Topology.Self {
+		if m.replicas[owner.ID] != nil {
+			waitReason = fmt.Sprintf("waiting for node %q to convert its log of format 1", owner.Name)
+		}
+		return Seed{}, waitReason
+	}
 	r := m.startRecovery()
 	if r.phase == phaseSplit && (r.tileLogs == nil || m.Clock.Now >= r.absenceExpiresAt) {
 		r.beginQuery()
@@ -72,16 +102,19 @@ func (m *Migrator) GetSeed(tile cell.TileID) (seed Seed, waitReason string) {
 	switch {
 	case r.phase != phaseSplit:
 		return Seed{}, r.describeWait()
-	case r.adopted.incarnation == 0:
+	case r.greatest.reply.incarnation == 0:
 		r.absenceExpiresAt = min(r.absenceExpiresAt, m.Clock.Now+absenceLifetime)
 		return Seed{}, ""
 	}
-	return Seed{slices.Clip(r.tileLogs[tile]), computeFirstEpochNumber(r.adopted.incarnation)}, ""
+	return Seed{slices.Clip(r.tileLogs[tile]), computeFirstEpochNumber(r.greatest.reply.incarnation)}, ""
 }
 
 func (r *recovery) describeWait() string {
-	if r.phase == phaseFetch {
-		return fmt.Sprintf("fetching the format 1 log from node %q: %d of %d bytes", r.source.Name, len(r.adopted.log), r.adopted.end-r.adopted.start)
+	if r.refusal != nil {
+		return r.refusal.Error()
+	}
+	if w := r.source; r.phase == phaseFetch {
+		return fmt.Sprintf("fetching the format 1 log from node %q: %d of %d bytes", w.node.Name, len(w.data), w.fetchEnd-w.fetchStart)
 	}
 	var names []string
 	for _, w := range r.listUnanswered() {
@@ -107,11 +140,19 @@ func (r *recovery) finish() bool {
 
 func (r *recovery) beginQuery() {
 	m := r.migrator
-	r.phase, r.witnesses, r.missCount, r.adopted, r.tileLogs = phaseQuery, nil, 0, replica{}, nil
-	for _, backup := range m.Topology.Self.Backups {
-		r.witnesses = append(r.witnesses, &witness{node: backup})
+	self, own := m.Topology.Self, m.getReplica(m.Topology.Self.ID).summary
+	r.phase, r.witnesses, r.missCount, r.tileLogs = phaseQuery, []*witness{{node: self, reply: &own}}, 0, nil
+	// A generation may have changed the node's backups since the upgrade, but not the replicas of a tile without an epoch.
+	backups := slices.Clone(self.Backups)
+	for index := range m.Topology.Routes {
+		if route := &m.Topology.Routes[index]; route.Node == self {
+			backups = append(backups, route.Replicas...)
+		}
 	}
-	r.addWitnesses(m.getReplica(m.Topology.Self.ID).backups)
+	for _, backup := range backups {
+		r.addWitnesses([]topology.NodeID{backup.ID})
+	}
+	r.addWitnesses(own.backups)
 	r.advance()
 }
 
@@ -135,9 +176,12 @@ func (r *recovery) listUnanswered() []*witness {
 	return slices.DeleteFunc(slices.Clone(r.witnesses), func(w *witness) bool { return w.reply != nil })
 }
 
-func (r *recovery) getFetchOffset() uint64 { return r.adopted.start + uint64(len(r.adopted.log)) }
-
 func (r *recovery) retry() {
+	isRemoved := func(w *witness) bool { return r.migrator.Topology.NodesByID[w.node.ID] == nil }
+	if r.phase == phaseRefused || slices.ContainsFunc(r.witnesses, isRemoved) {
+		r.beginQuery()
+		return
+	}
 	r.missCount++
 	r.advance()
 }
@@ -149,12 +193,12 @@ func (r *recovery) handleReply(sender topology.NodeID, reported *summary, offset
 		w.reply = reported
 		r.addWitnesses(reported.backups)
 		r.advance()
-	case r.phase != phaseFetch || w.node != r.source:
-	case reported.compare(&r.adopted.summary) != 0 || reported.start != r.adopted.start:
+	case r.phase != phaseFetch || w != r.source:
+	case reported.compare(w.reply) != 0 || reported.start != w.reply.start:
 		// The source has restarted on another directory.
 		r.beginQuery()
-	case offset == r.getFetchOffset() && len(data) > 0:
-		r.adopted.log, r.missCount = append(r.adopted.log, data...), 0
+	case offset == w.getFetchOffset() && len(data) > 0:
+		w.data, r.missCount = append(w.data, data[:min(uint64(len(data)), w.fetchEnd-offset)]...), 0
 		r.advance()
 	}
 }
@@ -169,23 +213,30 @@ func (r *recovery) advance() {
 			}
 			return
 		}
-		r.chooseSource()
+		r.beginFetch()
 	}
-	if r.getFetchOffset() < r.adopted.end {
-		r.sendRequest(r.source, codec.AppendVarints(newMessage(kindFetch), r.getFetchOffset()))
-		return
+	for _, w := range r.witnesses {
+		if w.getFetchOffset() < w.fetchEnd {
+			r.source = w
+			r.sendRequest(w.node, codec.AppendVarints(newMessage(kindFetch), w.getFetchOffset()))
+			return
+		}
 	}
 	r.retryTimer.Stop()
-	tileLogs, err := m.splitLog(&r.adopted)
-	if err != nil {
-		r.phase = phaseFailed
-		m.Host.Fail(err)
+	r.tileLogs, r.refusal = r.adoptGreatest()
+	for _, w := range r.witnesses {
+		w.data = nil
+	}
+	if r.refusal != nil {
+		m.Logger.Error("refusing the log of format 1", "error", r.refusal)
+		r.phase = phaseRefused
+		r.retryTimer.SetAfter(refusalLifetime)
 		return
 	}
-	if r.adopted.incarnation != 0 {
-		m.Logger.Info("adopted the log of format 1", "incarnation", r.adopted.incarnation, "log_bytes", len(r.adopted.log), "is_fetched", r.source != nil)
+	if adopted := r.greatest.reply; adopted.incarnation != 0 {
+		m.Logger.Info("adopted the log of format 1", "incarnation", adopted.incarnation, "log_bytes", adopted.end-adopted.start, "is_fetched", r.greatest != r.witnesses[0])
 	}
-	r.phase, r.tileLogs, r.absenceExpiresAt, r.adopted.log = phaseSplit, tileLogs, timer.Never, nil
+	r.phase, r.absenceExpiresAt = phaseSplit, timer.Never
 	m.Host.HandleSeeds()
 }
 
@@ -194,23 +245,63 @@ func (r *recovery) sendRequest(node *topology.Peer, message []byte) {
 	r.retryTimer.SetAfter(r.migrator.Link.GetPeer(node.ID).RoundTrip.GetTimeout(r.missCount))
 }
 
-func (r *recovery) chooseSource() {
-	m := r.migrator
-	r.phase, r.missCount, r.source, r.adopted = phaseFetch, 0, nil, *m.getReplica(m.Topology.Self.ID)
+func (r *recovery) beginFetch() {
+	r.phase, r.missCount = phaseFetch, 0
+	r.greatest = slices.MaxFunc(r.witnesses, func(a, b *witness) int { return a.reply.compare(b.reply) })
 	for _, w := range r.witnesses {
-		if w.reply != nil && w.reply.compare(&r.adopted.summary) > 0 {
-			r.source, r.adopted = w.node, replica{summary: *w.reply}
+		w.fetchStart, w.fetchEnd = max(w.reply.start, r.greatest.reply.start), min(w.reply.end, r.greatest.reply.end)
+		if w != r.greatest && w.fetchStart+comparedBytes < w.fetchEnd {
+			w.fetchStart = w.fetchEnd - comparedBytes
 		}
+	}
+	if w := r.witnesses[0]; w.fetchStart < w.fetchEnd {
+		w.data = r.migrator.getReplica(w.node.ID).log[w.fetchStart-w.reply.start : w.fetchEnd-w.reply.start]
 	}
 }
 
-// splitLog converts log and the node's learned cells into a log for each tile.
-func (m *Migrator) splitLog(log *replica) (map[cell.TileID][]byte, error) {
-	if err := m.checkTopology(m.Topology.Self.ID, log); err != nil {
+// checkHistory fails if the greatest replica diverges from all others. Format 1 has no cluster ID, so that is the
+// only sign of another cluster's directory. One consistent replica suffices, because the third may end in aborted records.
+func (r *recovery) checkHistory() error {
+	var names []string
+	for _, w := range r.witnesses {
+		if w == r.greatest || w.reply.end == 0 {
+			continue
+		}
+		if w.isConsistentWith(r.greatest) {
+			return nil
+		}
+		names = append(names, fmt.Sprintf("node %q", w.node.Name))
+	}
+	if names == nil {
+		return nil
+	}
+	return fmt.Errorf("the format 1 log on node %q diverges from that on %s; check --data-dir, and start the node whose directory "+
+		"belongs to another cluster on its own or an empty one", r.greatest.node.Name, strings.Join(names, " and "))
+}
+
+// adoptGreatest converts the greatest replica and the node's learned cells into a log for each tile.
+func (r *recovery) adoptGreatest() (map[cell.TileID][]byte, error) {
+	m, adopted := r.migrator, &replica{*r.greatest.reply, r.greatest.data}
+	if err := r.checkHistory(); err != nil {
 		return nil, err
 	}
+	// A later generation may have removed a tile.
+	if m.Topology.Generation <= adopted.generation {
+		if err := m.checkTiles(m.Topology.Self.ID, adopted); err != nil {
+			return nil, fmt.Errorf("the cluster state would drop stored data: %w", err)
+		}
+	}
+	if !r.witnesses[0].isConsistentWith(r.greatest) {
+		// The directory may be another cluster's. The neighbours have the learned cells, as after a lost disk.
+		return splitLogs(adopted)
+	}
+	return splitLogs(adopted, m.getReplica(learnedCellsOwner))
+}
+
+// splitLogs converts the records of sources into a log for each tile.
+func splitLogs(sources ...*replica) (map[cell.TileID][]byte, error) {
 	tileLogs := map[cell.TileID][]byte{}
-	for _, source := range []*replica{log, m.getReplica(learnedCellsOwner)} {
+	for _, source := range sources {
 		for frame := range source.listRecords() {
 			if err := convertRecord(tileLogs, frame); err != nil {
 				return nil, fmt.Errorf("a record of the format 1 log: %w", err)

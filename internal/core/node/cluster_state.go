@@ -153,6 +153,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 	}
 	n.setBudgets()
 	n.directory.SetTopology(local)
+	n.migrator.SetTopology(local)
 	n.host.SetTopology(local)
 	n.host.ForgetRemovedTiles()
 	n.setTiles(previous)

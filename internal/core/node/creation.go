@@ -17,7 +17,8 @@ func (n *Node) startEmpty() error {
 	}
 	n.creator = creation.Start(creation.Options{
 		Host: (*eventHandler)(n), Link: n.link, Clock: &n.clock, Random: n.random, Nonce: n.host.Nonce, Topology: n.local, LoadTopology: config.LoadTopology,
-		Answer: wire.CreationAnswer{FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, HasOldData: n.migrator.HasReplicas() || len(n.host.ListStoredTiles()) > 0},
+		FileError: n.migrator.CheckFile(),
+		Answer:    wire.CreationAnswer{FileDigest: config.TopologyDigest, Bootstraps: config.Bootstrap, HasOldData: n.migrator.HasReplicas() || len(n.host.ListStoredTiles()) > 0},
 	})
 	n.syncer.Search(n.local)
 	return nil

@@ -42,11 +42,14 @@ func (n *eventHandler) ArePreferredTilesRedundant() bool {
 		isRedundant[status.Tile] = status.IsOwned && status.IsRedundant
 	}
 	// The controller moves only a tile that two voters hold in format 2.
-	file := n.config.Topology
-	return !slices.ContainsFunc(file.Tiles, func(tile *topology.LocalTile) bool {
-		route := n.local.RoutesByID[tile.ID]
-		return file.RoutesByID[tile.ID].Node == file.Self && !isRedundant[tile.ID] && route != nil && route.Node == n.local.Self
+	return !slices.ContainsFunc(n.placed, func(route *topology.Route) bool {
+		return route.Node == n.local.Self && route.CreatedRevision == 0 && !isRedundant[route.ID]
 	})
+}
+
+// CheckRecords implements migration.Host.
+func (n *eventHandler) CheckRecords(tile cell.TileID, records []byte) error {
+	return n.NewStateMachine(tile).Load(records)
 }
 
 // RequestCheckpoint implements migration.Host.

@@ -160,9 +160,7 @@ func (n *Node) Replay(block []byte) error {
 
 // Start looks for the owners of the node's tiles. It fails if the topology would drop stored data.
 func (n *Node) Start() error {
-	if err := n.migrator.Start(); err != nil {
-		return err
-	}
+	n.migrator.Start()
 	n.checkpointer.start()
 	n.auditor.start()
 	n.clock.Init(&n.compactionTimer, n.compactState)

@@ -53,7 +53,8 @@ func (l *Log) getMinEpoch() uint64 {
 	if l.route == nil {
 		return l.format2MinEpoch
 	}
-	return max(l.format2MinEpoch, l.route.MinEpoch)
+	// Format 2 reused the IDs of removed tiles, so its value may be that of an earlier tile.
+	return cmp.Or(l.route.MinEpoch, l.format2MinEpoch)
 }
 
 // isReleased reports that no epoch needs the replica. An epoch that lists it again has a later revision than the node.

@@ -135,7 +135,6 @@ func (h *Host) describeNodes(nodes []topology.NodeID) string {
 
 // DescribeWait returns Status.Detail.
 func (l *Log) DescribeWait() string {
-	const advice = "start it, on an empty disk if its own is lost, or run 'sheaf cluster declare-lost MACHINE' if that disk will never return"
 	h, e, o := l.host, l.election, l.owner
 	switch {
 	case o == nil && l.HasOwner() || o != nil && o.phase != ownerStarting && o.canCommit() && !h.Disk.IsStalled():
@@ -163,6 +162,11 @@ func (l *Log) DescribeWait() string {
 		missing = slices.DeleteFunc(l.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
 	}
 	if len(missing) > 0 && !e.isBelowMinEpoch(&header) {
+		advice := "start it, on an empty disk if its own is lost"
+		// The conversion of a format 1 log accepts no declaration.
+		if header.Epoch.Number != 0 || l.route != nil && l.route.IsNew {
+			advice += ", or run 'sheaf cluster declare-lost MACHINE' if that disk will never return"
+		}
 		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
 	}
 	return cmp.Or(e.waitReason, "an election is in progress")

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Directory is the part of a file system that a Store uses: one directory without subdirectories.
@@ -16,7 +18,7 @@ type Directory interface {
 	// Lock excludes other processes until the result is closed. It returns ErrLocked if one holds it.
 	Lock() (io.Closer, error)
 	List() ([]string, error)
-	ReadFile(name string) ([]byte, error)
+	OpenReadOnly(name string) (File, error)
 	// Create opens an empty file, replacing the content of an existing one.
 	Create(name string) (File, error)
 	// Open opens an existing file for writing.
@@ -25,18 +27,31 @@ type Directory interface {
 	Remove(name string) error
 	// Sync makes the preceding calls of Create, Rename and Remove durable.
 	Sync() error
+	// CheckPath returns ErrDirectoryLost if the next process would not find this directory.
+	CheckPath() error
+	// HasFreeSpace returns false only if byteCount more bytes are known not to fit.
+	HasFreeSpace(byteCount uint64) bool
 }
 
-// File is a file that is open for writing.
+// File is a file that is open either for reading or for writing.
 type File interface {
+	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the file's content and size durable.
+	// Sync makes the file's content and size durable, whichever process wrote them.
 	Sync() error
+	ReadStatus() (FileStatus, error)
+}
+
+// FileStatus is the metadata of a file.
+type FileStatus struct {
+	// ID is the inode number, which tells a file from a copy that has taken its name.
+	ID, Size uint64
 }
 
 // osDirectory is an open directory of the operating system. Its Sync needs no new file descriptor,
-// because a store cannot continue after a failed Sync.
+// because a store cannot continue after a failed Sync. Files are named relative to its descriptor, so that
+// a store never changes another directory that has taken its path.
 type osDirectory struct{ *os.File }
 
 func openOSDirectory(path string) (osDirectory, error) {
@@ -44,23 +59,24 @@ func openOSDirectory(path string) (osDirectory, error) {
 	return osDirectory{file}, err
 }
 
-// makeDirectory creates path and its missing parents, and makes their entries durable.
-func makeDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+// syncParents makes the entries that lead to the directory durable, up to the root of its file system. Open or another
+// program may have just created them. It skips a parent that the process may not read, and one on a read-only mount.
+func (d osDirectory) syncParents() error {
+	var child, parent unix.Stat_t
+	if err := unix.Fstat(int(d.Fd()), &child); err != nil {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := makeDirectory(parent); err != nil {
-		return err
+	// The kernel resolves "..", so a symbolic link in the directory's path is followed.
+	for path := d.Name() + "/.."; unix.Stat(path, &parent) == nil && parent.Dev == child.Dev && parent.Ino != child.Ino; path, child = path+"/..", parent {
+		directory, err := os.Open(path)
+		if err == nil {
+			err = errors.Join(directory.Sync(), directory.Close())
+		}
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, unix.EROFS) {
+			return err
+		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	directory, err := openOSDirectory(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return nil
 }
 
 func (d osDirectory) join(name string) string { return filepath.Join(d.Name(), name) }
@@ -78,6 +94,26 @@ func (d osDirectory) Lock() (io.Closer, error) {
 	return d, nil
 }
 
+func (d osDirectory) CheckPath() error {
+	opened, err := d.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(d.Name())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDirectoryLost, err)
+	}
+	if !os.SameFile(opened, named) {
+		return fmt.Errorf("%w: %s is now another directory", ErrDirectoryLost, d.Name())
+	}
+	return nil
+}
+
+func (d osDirectory) HasFreeSpace(byteCount uint64) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(d.Fd()), &status) != nil || status.Blocks == 0 || status.Bavail*uint64(status.Frsize) >= byteCount
+}
+
 func (d osDirectory) List() ([]string, error) {
 	entries, err := os.ReadDir(d.Name())
 	names := make([]string, len(entries))
@@ -87,24 +123,40 @@ func (d osDirectory) List() ([]string, error) {
 	return names, err
 }
 
-func (d osDirectory) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.join(name)) }
+func (d osDirectory) OpenReadOnly(name string) (File, error) { return d.openFile(name, os.O_RDONLY) }
 
 func (d osDirectory) Create(name string) (File, error) {
-	return d.openFile(name, os.O_CREATE|os.O_TRUNC)
+	return d.openFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 }
 
-func (d osDirectory) Open(name string) (File, error) { return d.openFile(name, 0) }
+func (d osDirectory) Open(name string) (File, error) { return d.openFile(name, os.O_WRONLY) }
 
 func (d osDirectory) openFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(d.join(name), os.O_WRONLY|flags, 0o600)
-	if err != nil {
+	var descriptor int
+	if err := d.runSystemCall("open", name, func(directory int) (err error) {
+		descriptor, err = unix.Openat(directory, name, flags|unix.O_CLOEXEC, 0o600)
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return osFile{os.NewFile(uintptr(descriptor), d.join(name))}, nil
+}
+
+// runSystemCall passes the directory's descriptor to call, and repeats it after a signal.
+func (d osDirectory) runSystemCall(operation, name string, call func(directory int) error) error {
+	for {
+		err := call(int(d.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: operation, Path: d.join(name), Err: err}
+		}
+	}
 }
 
 func (d osDirectory) Rename(oldName, newName string) error {
-	return os.Rename(d.join(oldName), d.join(newName))
+	return d.runSystemCall("rename", oldName, func(directory int) error { return unix.Renameat(directory, oldName, directory, newName) })
 }
 
 const (
@@ -117,12 +169,12 @@ const (
 // Remove frees a large file in steps. Freeing the files that a checkpoint replaces all at once stalled
 // every append on the disk for several milliseconds each (journal/write-path.md).
 func (d osDirectory) Remove(name string) error {
-	file, err := os.OpenFile(d.join(name), os.O_WRONLY, 0)
-	if err != nil {
-		return os.Remove(d.join(name))
+	opened, _ := d.Open(name)
+	file, isOpen := opened.(osFile)
+	if isOpen {
+		defer file.Close() // frees whatever remains
 	}
-	defer file.Close() // frees whatever remains
-	if err := os.Remove(d.join(name)); err != nil {
+	if err := d.runSystemCall("remove", name, func(directory int) error { return unix.Unlinkat(directory, name, 0) }); err != nil || !isOpen {
 		return err
 	}
 	// A file that still has a name, such as a hard link in a backup, must keep its content.
@@ -142,3 +194,9 @@ func (d osDirectory) Remove(name string) error {
 
 // osFile is synced with fdatasync where the operating system has it, and with fsync elsewhere.
 type osFile struct{ *os.File }
+
+func (f osFile) ReadStatus() (FileStatus, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &status)
+	return FileStatus{ID: status.Ino, Size: uint64(status.Size)}, os.NewSyscallError("fstat", err)
+}

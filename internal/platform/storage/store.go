@@ -44,6 +44,9 @@ type Store struct {
 	failure atomic.Pointer[error]
 	// appendedBytes counts the records that this process has added to the log.
 	appendedBytes atomic.Uint64
+	durable       durableState
+	// isGrowthSuspended lasts from SuspendGrowth to the next checkpoint.
+	isGrowthSuspended atomic.Bool
 
 	// These fields belong to the appending goroutine.
 	current segment
@@ -52,9 +55,10 @@ type Store struct {
 	segmentBlockCount uint64
 	isSealed          bool
 	buffer            []byte
+	// isRewriting reports that a failed RewriteFiles has switched to a new segment, which is still empty.
+	isRewriting bool
 	// ring is nil until EnableRing succeeds.
 	ring           *ring
-	direct         *directWriter
 	isRingBypassed bool
 
 	// spares holds the allocated segments after current, in order.
@@ -84,15 +88,20 @@ func (s *Store) Append(block []byte) error {
 	if s.end.offset+recordSize > s.current.size && s.end.offset > s.headerSize {
 		s.switchSegment()
 	}
+	mayGrow := !s.isGrowthSuspended.Load()
+	if !mayGrow && s.end.offset+recordSize > s.current.size {
+		return fmt.Errorf("%w: the remaining space is reserved for a checkpoint", ErrDiskFull)
+	}
 	if err := s.writeRecordDurably(block); err != nil {
 		return s.recordFailure(fmt.Errorf("append %d bytes: %w", len(block), err))
 	}
 	s.appendedBytes.Add(recordSize)
 	s.end.offset += recordSize
 	s.end.sequence++
+	s.durable.setEnd(s.end, recordSize)
 	s.segmentBlockCount++
-	s.isSealed = len(block) == 0
-	if len(block) > 0 && s.end.offset > s.current.size/2 {
+	s.isSealed, s.isRewriting = len(block) == 0, false
+	if mayGrow && len(block) > 0 && s.end.offset > s.current.size/2 {
 		s.requestSpare()
 	}
 	return nil
@@ -117,16 +126,9 @@ func (s *Store) writeRecordDurably(block []byte) error {
 
 // EnableRing makes Append wait for io_uring instead of blocking a thread. It must directly follow Open.
 // After an error, such as a sandbox that forbids io_uring, the store works as before.
-//
-// usesDirectIO saves CPU time, but slows the commits of many nodes that share an overloaded host (journal/dense-tail.md).
-func (s *Store) EnableRing(usesDirectIO bool) (err error) {
+func (s *Store) EnableRing() (err error) {
 	if _, isReal := s.directory.(osDirectory); !isReal {
 		return errors.ErrUnsupported
-	}
-	if usesDirectIO {
-		if s.direct, err = newDirectWriter(); err != nil {
-			return err
-		}
 	}
 	if s.ring, err = openRing(); err == nil {
 		s.bulkRing, err = openRing()
@@ -143,16 +145,9 @@ func (s *Store) writeThroughRing() (isDone bool, err error) {
 	if s.ring == nil || s.isRingBypassed {
 		return false, nil
 	}
-	if s.direct != nil {
-		isDone, err = s.direct.writeDurably(s.ring, s.current.file, s.buffer, int64(s.end.offset))
-	}
-	if s.direct == nil || errors.Is(err, errDirectRefused) {
-		var count int
-		count, err = s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
-		isDone = count == len(s.buffer)
-	}
+	count, err := s.ring.writeDurably(s.current.file.(osFile).Fd(), s.buffer, int64(s.end.offset))
 	if err == nil {
-		return isDone, nil
+		return count == len(s.buffer), nil
 	}
 	return !errors.Is(classifyError(err), ErrDiskFull) && !isInterrupted(err), err
 }
@@ -188,9 +183,6 @@ func (s *Store) releaseFiles() error {
 		if r != nil {
 			err = errors.Join(err, r.close())
 		}
-	}
-	if s.direct != nil {
-		err = errors.Join(err, s.direct.close())
 	}
 	for len(s.spares) > 0 {
 		err = errors.Join(err, (<-s.spares).file.Close())

@@ -7,7 +7,8 @@
 //     atomically, and every later checkpoint repeats them.
 //  2. When no replica of a tile has an epoch of format 2, the tile's preferred node, which owned it in
 //     format 1, asks its witnesses for their replicas of its log. It adopts the greatest by (epoch,
-//     length), fetches it, compares it with the others, and splits it by tile. A node with an old or empty directory does the same.
+//     length), fetches it, compares it with the others, and splits it by tile. A node with an old or empty
+//     directory does the same, and no other node does it in its place.
 //  3. Each part becomes the base of its tile's first epoch, numbered above every old incarnation.
 //  4. Each holder of a frozen replica asks that node until all of its tiles are on all their voters, and
 //     then drops the replica.

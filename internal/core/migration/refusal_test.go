@@ -8,6 +8,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
@@ -43,10 +44,22 @@ func (u *upgrade) applyEdit(edit func(*topology.File)) {
 
 func TestDeclarationOfLossCreatesNoEmptyTile(t *testing.T) {
 	u := newUpgrade(t, sim.NewOptions(1), nil)
-	u.StartAll()
-	u.waitUntil("the cluster state exists", func() bool { return u.GetNode("n3").StateMachine().ClusterState() != nil })
 	lost := u.GetNode("n0").Machine
+	// n0 lets its backups n1 and n3 recover their own logs, but wins no election.
+	u.Network.Intercept = func(packet *sim.Packet) bool {
+		for _, part := range packet.Split() {
+			if _, isQuery := part.DecodeMessage().(*wire.Query); !isQuery || part.From.Machine != lost {
+				u.Schedule(time.Millisecond, func() { u.Network.Deliver(part) })
+			}
+		}
+		return true
+	}
+	u.StartAll()
+	u.waitUntil("n1 and n3 own their tiles", func() bool {
+		return u.GetNode("n1").GetOwnerEpoch("t2") != 0 && u.GetNode("n3").GetOwnerEpoch("t6") != 0
+	})
 	lost.Wipe()
+	u.Network.Intercept = nil
 	u.RunFor(time.Second)
 	for _, n := range u.Nodes {
 		n.Submit(func(n *node.Node) { n.DeclareLost(lost.Name) })
@@ -101,9 +114,11 @@ func TestDivergentDirectoryStopsTheMigration(t *testing.T) {
 		},
 	}, func([]byte) error { return nil })
 	requireNoError(t, err)
+	foreign.Disk.EndProcess()
 	u.StartAll()
 	u.RunFor(10 * time.Second)
-	if _, detail := u.GetNode("n0").StateMachine().State(); u.GetOwner("t0") != nil || !strings.Contains(detail, `node "n1" diverges`) {
+	requireNoError(t, u.Err())
+	if _, detail := u.GetNode("n0").StateMachine().State(); len(u.installed[topology.NewTileID("t0")]) > 0 || !strings.Contains(detail, `log on node "n1" diverges`) {
 		t.Fatalf("n0 reports %q, expected it to refuse the replica of n1", detail)
 	}
 	foreign.Machine.Wipe()

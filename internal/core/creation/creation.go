@@ -311,11 +311,12 @@ func (c *Creator) prepare() {
 // DescribeWait says why the node has no cluster state, and what the operator can do.
 func (c *Creator) DescribeWait() string {
 	waitReason := c.reportedWaitReason
-	if c.FileError != nil {
+	switch {
+	case c.FileError != nil:
 		waitReason = c.FileError.Error()
-	} else if c.isLast() {
+	case c.isLast():
 		waitReason = c.describeWaitReason()
-	} else if waitReason == "" {
+	case waitReason == "":
 		waitReason = describeAbsence(fmt.Sprintf("node %q", c.Topology.StateRoute.Node.Name))
 	}
 	silence := c.listNames(func(node *topology.Peer) bool {

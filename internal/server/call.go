@@ -100,6 +100,10 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			s.refuseRequest(writer, request, err)
 			return
 		}
+		if request.ProtoMajor > 1 {
+			connection.quota.AddUnadmittedCalls(-1)
+			defer connection.quota.AddUnadmittedCalls(1)
+		}
 		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}}}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
@@ -243,6 +247,7 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, request *http.Request
 	converted := toConnectError(err)
 	s.metrics.countFailure(request.Pattern, converted.Code())
 	markRefused(writer, request)
+	discardBody(request)
 	// A failure means that the client has gone.
 	_ = s.errorWriter.Write(writer, request, converted)
 }

@@ -19,7 +19,8 @@ const socketBufferBytes = 4 << 10
 
 // clientListener accepts clientConnections.
 type clientListener struct {
-	*quota.Listener
+	net.Listener
+	pool   *quota.ConnectionPool
 	hasTLS bool
 }
 
@@ -28,9 +29,11 @@ func (l clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &clientConnection{newBatchingConnection(accepted, false), accepted.(*quota.Connection), accepted}
+	counted := l.pool.Add(accepted)
+	connection := &clientConnection{newBatchingConnection(counted, false), counted, counted}
 	if !l.hasTLS {
-		connection.reader = bufio.NewReaderSize(accepted, socketBufferBytes)
+		counted.MarkAuthenticated() // A cluster without TLS has no tokens either.
+		connection.reader = bufio.NewReaderSize(counted, socketBufferBytes)
 	}
 	return connection, nil
 }

@@ -80,3 +80,18 @@ func TestWatchesCannotTakeEveryConnection(t *testing.T) {
 	limit := west.server.limits.streamConnections
 	waitUntil(t, "the closed watch has released its connection", func() bool { return limit.Usage.Load() == limit.Capacity-1 })
 }
+
+func TestNewAddressEvictsIdleConnectionsOfTheOldOne(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west.startSecondServer(t)
+	for range west.server.limits.connections.Capacity {
+		west.upgradeConnection(t)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	go func() { _ = west.server.Serve(listener) }()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	requireNoError(t, err)
+	defer socket.Close()
+	waitUntil(t, "a connection is evicted", func() bool { return west.server.limits.connections.RefusalCount.Load() == 1 })
+}

@@ -38,7 +38,13 @@ const (
 	// maxConnectionCount limits the accepted connections, and the dialed ones. A low limit on descriptors
 	// lowers both.
 	maxConnectionCount = 8192
-	maxHeaderBytes     = 16 << 10
+	// The limits on anonymous connections and calls are this fraction of those on connections and on unadmitted calls.
+	anonymousConnectionDivisor, anonymousCallDivisor = 4, 16
+	// maxUnadmittedCallCount limits the HTTP/2 calls that no other limit counts: health checks, files, refusals, and
+	// calls whose last bytes wait for the client.
+	maxUnadmittedCallCount = 16384
+	minUnadmittedCallCount = 1024
+	maxHeaderBytes         = 16 << 10
 
 	// streamWindowBytes carries 50 MB/s over a 10 ms round trip. The connection's window is four
 	// times that, so that one stream under backpressure does not stall the others.
@@ -77,6 +83,7 @@ type limits struct {
 	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
 	// call of WriteStream.
 	connections, streamConnections, dialedConnections *quota.Limit
+	connectionPool                                    *quota.ConnectionPool
 }
 
 // newLimits takes a memoryLimit of 0 for none.
@@ -85,11 +92,21 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		return maxBytes * min(cmp.Or(memoryLimit, fullMemoryLimit), fullMemoryLimit) / fullMemoryLimit
 	}
 	acceptedCount, dialedCount := divideDescriptors(descriptorLimit)
+	acceptedCount = min(acceptedCount, max(scale(maxConnectionCount), minConnectionCount))
+	unadmittedCount := max(scale(maxUnadmittedCallCount), minUnadmittedCallCount)
+	pool := quota.NewConnectionPool(quota.ConnectionLimits{
+		All:             quota.NewLimit("connections", acceptedCount),
+		Streams:         quota.NewLimit("stream_connections", acceptedCount-acceptedCount/8),
+		Anonymous:       quota.NewLimit("anonymous_connections", max(acceptedCount/anonymousConnectionDivisor, minConnectionCount)),
+		UnadmittedCalls: quota.NewLimit("unadmitted_calls", unadmittedCount),
+		AnonymousCalls:  quota.NewLimit("anonymous_calls", unadmittedCount/anonymousCallDivisor),
+	})
 	return limits{
 		sharedPendingBytes: min(sharedPendingBytes, scale(maxPendingWriteBytes)/2),
 
-		connections:       quota.NewLimit("connections", acceptedCount),
-		streamConnections: quota.NewLimit("stream_connections", acceptedCount-acceptedCount/8),
+		connections:       pool.All,
+		streamConnections: pool.Streams,
+		connectionPool:    pool,
 		dialedConnections: quota.NewLimit("dialed_connections", dialedCount),
 		pendingWriteBytes: quota.NewLimit("pending_write_bytes", scale(maxPendingWriteBytes)),
 		receivingBytes:    quota.NewLimit("receiving_bytes", scale(maxReceivingBytes)),

@@ -116,7 +116,8 @@ func (c nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	output.sendGauge("sheaf_topology_tiles", "Tiles in the whole cluster.", float64(len(local.Routes)))
 	output <- s.metrics.writeLatency.newMetric("sheaf_write_duration_seconds", "Time from submitting a write request to its acknowledgement.")
 	output <- s.metrics.readLatency.newMetric("sheaf_read_duration_seconds", "Time that the node took for a ReadOverlap or ReadTile.")
-	for _, limit := range append(s.limits.listCallQuotas(), s.limits.connections, s.limits.dialedConnections) {
+	pool := s.limits.connectionPool
+	for _, limit := range append(s.limits.listCallQuotas(), pool.All, pool.Anonymous, pool.UnadmittedCalls, pool.AnonymousCalls, s.limits.dialedConnections) {
 		output.sendGauge("sheaf_api_limit_usage", "Current use of an API limit.", float64(limit.Usage.Load()), "limit", limit.Name)
 		output.sendGauge("sheaf_api_limit_capacity", "Capacity of an API limit.", float64(limit.Capacity), "limit", limit.Name)
 		output.sendCounter("sheaf_api_limit_refusals_total", "Requests refused by an API limit.", limit.RefusalCount.Load(), "limit", limit.Name)

@@ -79,11 +79,11 @@ func (s *Server) newHandler() http.Handler {
 	smallRequests := connect.WithReadMaxBytes(largeMessageBytes)
 	reflector := grpcreflect.NewStaticReflector(sheafv1connect.SheafServiceName, grpchealth.HealthV1ServiceName)
 	path, handler := grpcreflect.NewHandlerV1(reflector, smallRequests)
-	mux.Handle(path, s.requirePermission(permissionRead, handler))
+	handle(path, bidiStreamCall, permissionRead, handler)
 	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, smallRequests)
-	mux.Handle(path, s.requirePermission(permissionRead, handler))
-	path, handler = grpchealth.NewHandler(healthChecker{s}, smallRequests)
-	mux.Handle(path, http.MaxBytesHandler(handler, largeMessageBytes))
+	handle(path, bidiStreamCall, permissionRead, handler)
+	path, handler = grpchealth.NewHandler(healthChecker{s}, connect.WithReadMaxBytes(maxHealthRequestBytes))
+	mux.Handle(path, s.bufferHealthRequest(handler))
 
 	for _, service := range []string{sheafv1connect.SheafServiceName, sheafv1connect.SurveyServiceName, sheafv1connect.ForwardServiceName} {
 		mux.HandleFunc("/"+service+"/", s.handleUnknownMethod)
@@ -92,7 +92,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())
-	return s.allowCrossOrigin(s.rejectForeignRequests(mux))
+	return s.countUnadmittedCalls(s.allowCrossOrigin(s.rejectForeignRequests(mux)))
 }
 
 func (s *Server) handleUnknownMethod(writer http.ResponseWriter, request *http.Request) {

@@ -29,7 +29,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
-	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -174,7 +173,7 @@ func New(config Config) *Server {
 
 // Serve serves a plain TCP listener, adding TLS itself, and returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = clientListener{quota.NewListener(listener, s.limits.connections, s.limits.streamConnections), s.security != nil}
+	listener = clientListener{listener, s.limits.connectionPool, s.security != nil}
 	var err error
 	if s.security != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,45 +21,56 @@ const (
 	maxUnsentBytes = 128 << 10
 )
 
-// Listener keeps the accepted connections within allConnections. At the limit, a new connection
-// evicts the one that has been silent longest among those without a stream. streamConnections is
-// lower, so there always is one, and no set of clients can lock the others out.
-type Listener struct {
-	net.Listener
-	allConnections, streamConnections *Limit
-	startTime                         time.Time
+// ConnectionLimits holds the limits of a ConnectionPool. A connection is anonymous until a request on it has a valid token.
+type ConnectionLimits struct {
+	// Streams counts the connections with a stream. Its capacity is below that of All.
+	All, Streams, Anonymous *Limit
+	// UnadmittedCalls and AnonymousCalls count the calls of Connection.BeginUnadmittedCall, on authenticated
+	// and on anonymous connections.
+	UnadmittedCalls, AnonymousCalls *Limit
+}
+
+// ConnectionPool keeps the connections of all listeners of a node within their limits. At a limit, a new connection
+// evicts the one that has been silent longest among those without a stream. There always is one, so no set of clients
+// can lock the others out.
+type ConnectionPool struct {
+	ConnectionLimits
+	startTime time.Time
+	// admissionMutex admits one new connection at a time.
+	admissionMutex sync.Mutex
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
 }
 
-// NewListener returns a Listener that accepts from listener.
-func NewListener(listener net.Listener, allConnections, streamConnections *Limit) *Listener {
-	return &Listener{Listener: listener, allConnections: allConnections, streamConnections: streamConnections, startTime: time.Now(), connections: map[*Connection]struct{}{}}
+// NewConnectionPool returns an empty pool.
+func NewConnectionPool(limits ConnectionLimits) *ConnectionPool {
+	return &ConnectionPool{ConnectionLimits: limits, startTime: time.Now(), connections: map[*Connection]struct{}{}}
 }
 
-// Accept implements net.Listener.
-func (l *Listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	for minSilence := minEvictedSilence; l.allConnections.Usage.Load() >= l.allConnections.Capacity; minSilence = 0 {
-		if evicted := l.findEvictable(minSilence); evicted != nil {
-			l.allConnections.RefusalCount.Add(1)
-			_ = evicted.Close() // The descriptor is released whatever the result.
-		} else {
-			time.Sleep(evictionDelay)
+// Add evicts connections until accepted fits, and returns it as an anonymous connection.
+func (p *ConnectionPool) Add(accepted net.Conn) *Connection {
+	p.admissionMutex.Lock()
+	defer p.admissionMutex.Unlock()
+	for _, limit := range []*Limit{p.Anonymous, p.All} {
+		for minSilence := minEvictedSilence; limit.Usage.Load() >= limit.Capacity; minSilence = 0 {
+			if evicted := p.findEvictable(minSilence, limit == p.Anonymous); evicted != nil {
+				limit.RefusalCount.Add(1)
+				_ = evicted.Close() // The descriptor is released whatever the result.
+			} else {
+				time.Sleep(evictionDelay)
+			}
 		}
 	}
 	limitUnsentBytes(accepted)
-	connection := &Connection{Conn: accepted, listener: l}
+	connection := &Connection{Conn: accepted, pool: p}
 	connection.recordActivity()
-	l.allConnections.Usage.Add(1)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.connections[connection] = struct{}{}
-	return connection, nil
+	p.All.Usage.Add(1)
+	p.Anonymous.Usage.Add(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connections[connection] = struct{}{}
+	return connection
 }
 
 // limitUnsentBytes leaves the kernel's default after a failure.
@@ -73,30 +85,43 @@ func limitUnsentBytes(connection net.Conn) {
 }
 
 // findEvictable returns the longest silent connection without a stream, or nil if its silence is below minSilence.
-func (l *Listener) findEvictable(minSilence time.Duration) (found *Connection) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	earliest := int64(time.Since(l.startTime) - minSilence)
-	for connection := range l.connections {
-		if activeAt := connection.activeAt.Load(); activeAt <= earliest && connection.streamCount == 0 {
+func (p *ConnectionPool) findEvictable(minSilence time.Duration, mustBeAnonymous bool) (found *Connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	earliest := int64(time.Since(p.startTime) - minSilence)
+	for connection := range p.connections {
+		if activeAt := connection.activeAt.Load(); activeAt <= earliest && connection.streamCount == 0 && !(mustBeAnonymous && connection.IsAuthenticated()) {
 			found, earliest = connection, activeAt
 		}
 	}
 	return found
 }
 
-// Connection is a connection of a Listener.
+// findLargestUser returns the connection with the most calls that count against limit, and of several the longest silent.
+// The caller holds the mutex.
+func (p *ConnectionPool) findLargestUser(limit *Limit) (found *Connection) {
+	for c := range p.connections {
+		if c.getCallLimit() == limit && (found == nil || cmp.Or(cmp.Compare(c.unadmittedCount, found.unadmittedCount), cmp.Compare(found.activeAt.Load(), c.activeAt.Load())) > 0) {
+			found = c
+		}
+	}
+	return found
+}
+
+// Connection is a connection of a ConnectionPool.
 type Connection struct {
 	net.Conn
-	listener *Listener
-	// activeAt is the time of the last transfer, in nanoseconds since listener.startTime.
+	pool *ConnectionPool
+	// activeAt is the time of the last transfer, in nanoseconds since pool.startTime.
 	activeAt atomic.Int64
-	// streamCount is guarded by the listener's mutex.
-	streamCount int
+	// These change only under the pool's mutex.
+	isAuthenticated              atomic.Bool
+	isClosed                     bool
+	streamCount, unadmittedCount int
 }
 
 func (c *Connection) recordActivity() {
-	c.activeAt.Store(int64(time.Since(c.listener.startTime)))
+	c.activeAt.Store(int64(time.Since(c.pool.startTime)))
 }
 
 func (c *Connection) Read(buffer []byte) (int, error) {
@@ -111,22 +136,89 @@ func (c *Connection) Write(data []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *Connection) Close() error {
-	err := c.Conn.Close()
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
-	if _, isOpen := c.listener.connections[c]; isOpen {
-		delete(c.listener.connections, c)
-		c.listener.allConnections.Release(1)
+	c.pool.mutex.Lock()
+	c.releaseLimits()
+	c.pool.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// releaseLimits needs the pool's mutex.
+func (c *Connection) releaseLimits() {
+	if c.isClosed {
+		return
 	}
-	return err
+	c.isClosed = true
+	delete(c.pool.connections, c)
+	c.pool.All.Release(1)
+	c.getCallLimit().Release(c.unadmittedCount)
+	if !c.IsAuthenticated() {
+		c.pool.Anonymous.Release(1)
+	}
+}
+
+// IsAuthenticated reports whether MarkAuthenticated has been called.
+func (c *Connection) IsAuthenticated() bool { return c.isAuthenticated.Load() }
+
+// MarkAuthenticated moves the connection and its calls out of the limits for anonymous callers.
+func (c *Connection) MarkAuthenticated() {
+	if c.IsAuthenticated() {
+		return
+	}
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	if !c.isAuthenticated.Swap(true) && !c.isClosed {
+		c.pool.Anonymous.Release(1)
+		c.pool.AnonymousCalls.Release(c.unadmittedCount)
+		c.pool.UnadmittedCalls.Usage.Add(int64(c.unadmittedCount))
+	}
+}
+
+func (c *Connection) getCallLimit() *Limit {
+	if c.IsAuthenticated() {
+		return c.pool.UnadmittedCalls
+	}
+	return c.pool.AnonymousCalls
+}
+
+// BeginUnadmittedCall counts a new call that no other limit counts, unless the connection is closed or has maxCount
+// such calls, and reports so. A refusal would itself wait for a client that does not read, so at the limit it closes the
+// connection that has the most.
+func (c *Connection) BeginUnadmittedCall(maxCount int) bool {
+	var evicted *Connection
+	c.pool.mutex.Lock()
+	if limit := c.getCallLimit(); !c.isClosed && c.unadmittedCount < maxCount && limit.Usage.Load() >= limit.Capacity {
+		limit.RefusalCount.Add(1)
+		evicted = c.pool.findLargestUser(limit)
+		evicted.releaseLimits()
+	}
+	isCounted := !c.isClosed && c.unadmittedCount < maxCount
+	if isCounted {
+		c.unadmittedCount++
+		c.getCallLimit().Usage.Add(1)
+	}
+	c.pool.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.Close() // The descriptor is released whatever the result.
+	}
+	return isCounted
+}
+
+// AddUnadmittedCalls takes -1 when a call of BeginUnadmittedCall ends or another limit counts it, and 1 when that limit no longer does.
+func (c *Connection) AddUnadmittedCalls(count int) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	if !c.isClosed {
+		c.unadmittedCount += count
+		c.getCallLimit().Usage.Add(int64(count))
+	}
 }
 
 // BeginStream exempts the connection from eviction until EndStream, or returns a refusal.
 func (c *Connection) BeginStream() error {
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
 	if c.streamCount == 0 {
-		if err := c.listener.streamConnections.Reserve(1); err != nil {
+		if err := c.pool.Streams.Reserve(1); err != nil {
 			return err
 		}
 	}
@@ -136,9 +228,9 @@ func (c *Connection) BeginStream() error {
 
 // EndStream follows each successful BeginStream.
 func (c *Connection) EndStream() {
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
 	if c.streamCount--; c.streamCount == 0 {
-		c.listener.streamConnections.Release(1)
+		c.pool.Streams.Release(1)
 	}
 }

@@ -187,8 +187,13 @@ func TestSlowMultiplexedWatchIsCoalescedAndBlocksNoOther(t *testing.T) {
 	const writeCount = 120
 	for index := range writeCount {
 		west.commitWrites(t, newNoteWrite("k", fmt.Sprint(index, strings.Repeat("t", 60<<10))))
-		if actual := <-fastNotes; actual != fmt.Sprint(index) {
-			t.Fatalf("the fast watch received note %q, expected %d", actual, index)
+		select {
+		case err := <-results:
+			t.Fatalf("a watch ended with %v before note %d", err, index)
+		case actual := <-fastNotes:
+			if actual != fmt.Sprint(index) {
+				t.Fatalf("the fast watch received note %q, expected %d", actual, index)
+			}
 		}
 	}
 	changeCount := 1

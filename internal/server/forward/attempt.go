@@ -94,10 +94,10 @@ func (a *remoteAttempt) waitUntilSuperseded(ctx context.Context) {
 	if !a.isUnrepeatable || !a.MayHaveArrived() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, unrepeatableTimeout)
+	answerContext, cancel := context.WithTimeout(ctx, unrepeatableTimeout)
 	defer cancel()
-	if wait.Sleep(ctx, c.FailureTimeout-time.Since(startTime)) == nil && isResponsive.Load() {
-		<-ctx.Done()
+	if wait.Sleep(answerContext, c.FailureTimeout-time.Since(startTime)) == nil && isResponsive.Load() {
+		<-answerContext.Done()
 	}
 }
 

@@ -91,7 +91,9 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 func (r *watchRelay) relayResponse(ctx context.Context) error {
 	// Flow control keeps a large response at the owner until it has its memory. Waiting in Receive would also hold
 	// one of Connect's pooled buffers, which may have megabytes.
-	r.stream.ResponseHeader()
+	if r.stream.ResponseHeader(); ctx.Err() != nil { // The transport may still be receiving the headers.
+		return r.attempt.convertError(ctx, ctx.Err())
+	}
 	if size := r.attempt.PeekMessageSize(); size >= quota.MinEvictedBytes {
 		if err := r.Memory.WaitAndAdd(ctx, relayCopyCount*size); err != nil {
 			return r.attempt.convertError(ctx, err)

@@ -122,7 +122,8 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-// PeekMessageSize waits for the next message of a stream whose headers have been awaited. It returns 0 after a failure.
+// PeekMessageSize waits for the next message of a stream whose headers have been awaited before the call's context ended.
+// It returns 0 after a failure.
 func (c *Call) PeekMessageSize() int {
 	if c.body != nil {
 		if prefix, err := c.body.reader.Peek(envelope.PrefixBytes); err == nil {

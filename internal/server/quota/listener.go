@@ -90,7 +90,7 @@ func (p *ConnectionPool) findEvictable(minSilence time.Duration, mustBeAnonymous
 	defer p.mutex.Unlock()
 	earliest := int64(time.Since(p.startTime) - minSilence)
 	for connection := range p.connections {
-		if activeAt := connection.activeAt.Load(); activeAt <= earliest && connection.streamCount == 0 && !(mustBeAnonymous && connection.IsAuthenticated()) {
+		if activeAt := connection.activeAt.Load(); activeAt <= earliest && connection.streamCount == 0 && (!mustBeAnonymous || !connection.IsAuthenticated()) {
 			found, earliest = connection, activeAt
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -17,6 +18,21 @@ var isTileProcedure = map[string]bool{
 	sheafv1connect.ForwardServiceForwardWatchProcedure:  true,
 	sheafv1connect.SheafServiceReadOverlapProcedure:     true,
 	sheafv1connect.SheafServiceReadTileProcedure:        true,
+}
+
+// checkClusterID names the cluster in every response, and refuses a client that expects another.
+func (s *Server) checkClusterID(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		local := s.owners.Topology()
+		actual := url.PathEscape(local.ClusterID)
+		writer.Header().Set(sheafv1.ClusterIDHeader, actual)
+		if expected := request.Header.Get(sheafv1.ClusterIDHeader); expected != "" && expected != actual {
+			message := fmt.Sprintf("node %q belongs to cluster %q, expected %.80q", local.Self.Name, actual, expected)
+			s.refuseRequest(writer, request, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: message})
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // rejectOtherClusters refuses the calls of another cluster's nodes. A caller without a cluster state has only its

@@ -15,6 +15,8 @@ const (
 	EpochHeader = "Sheaf-Epoch"
 	// NotOwnerHeader is "true" on an error that has WriteError's not_owner.
 	NotOwnerHeader = "Sheaf-Not-Owner"
+	// ClusterIDHeader holds the node's percent-encoded cluster_id in a response. A node refuses a request in which it has another value.
+	ClusterIDHeader = "Sheaf-Cluster-Id"
 	// OutcomeHeader is OutcomeRefused on the error of a request that certainly had no effect.
 	OutcomeHeader = "Sheaf-Outcome"
 	// OutcomeRefused is the only value of OutcomeHeader.

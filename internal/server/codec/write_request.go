@@ -45,8 +45,8 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 		return err
 	}
 	switch {
-	case writeCount == 0:
-		return newInvalidArgument("writes is empty")
+	case writeCount == 0 && !hasSequence:
+		return newInvalidArgument("writes is empty, and the request has no sequence to commit")
 	case writeCount > maxWriteCount:
 		return newInvalidArgument("the request has %d writes; the limit is %d writes", writeCount, maxWriteCount)
 	case hasSequence != (len(producer) > 0):

@@ -1,0 +1,28 @@
+package server
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+)
+
+func TestRequestWithoutWritesFencesLowerSequences(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	for range 2 {
+		_, err := west.client.Write(t.Context(), parseJSON(t, new(sheafv1.WriteRequest), `{"tile": "west", "producerId": "p", "sequence": "2"}`))
+		requireNoError(t, err)
+	}
+	west.callJSON(t, "Write", `{"tile": "west", "producerId": "p", "sequence": "1", "writes": [`+validWrite+`]}`).checkRefusal(t, connect.CodeAborted, "never will")
+}
+
+func TestClientOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	west.callJSON(t, "Write", formatRequest(validWrite), sheafv1.ClusterIDHeader, "other").checkRefusal(t, connect.CodeUnavailable, `expected "other"`)
+	if cells := west.readLocalCells(t); len(cells) != 0 {
+		t.Errorf("cells are %v, expected none", cells)
+	}
+}

@@ -193,9 +193,7 @@ func (c *call) bufferBody() (size int, _ error) {
 		return 0, err
 	}
 	c.gzipBody.releaseMessage()
-	if int64(size) > limit && c.gzipBody != nil {
-		return 0, errExpandsTooFar
-	} else if int64(size) > limit {
+	if int64(size) > limit {
 		return 0, errTooLarge
 	}
 	c.request.Body = io.NopCloser(&parts)

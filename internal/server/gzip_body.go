@@ -12,15 +12,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
-	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
-
-var errExpandsTooFar = &node.Error{
-	Code: node.CodeResourceExhausted, IsRefused: true, Message: fmt.Sprintf("the request expands past the limit of %d bytes", codec.MaxRequestBytes),
-}
 
 // gzipBody is a compressed request body, expanded. Connect would expand each message outside every limit,
 // and 4 KiB of gzip can hold a request of the largest size.

@@ -100,7 +100,7 @@ func TestCompressedRequestIsLimitedAfterDecompression(t *testing.T) {
 	west := startCluster(t).west
 	client := sheafv1connect.NewSheafServiceClient(west.grpcClient, west.url, connect.WithGRPC(), connect.WithSendGzip())
 	_, err := client.Write(t.Context(), newWestRequest(newNoteWrite("k", strings.Repeat("t", codec.MaxRequestBytes))))
-	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, fmt.Sprint(codec.MaxRequestBytes))
+	checkGRPCRefusal(t, err, connect.CodeInvalidArgument, fmt.Sprint(codec.MaxRequestBytes))
 	_, err = client.Write(t.Context(), newWestRequest(newNoteWrite("k", "t")))
 	requireNoError(t, err)
 }

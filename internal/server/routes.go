@@ -30,7 +30,7 @@ func (s *Server) newHandler() http.Handler {
 	)
 	mux := http.NewServeMux()
 	handle := func(path string, kind callKind, required permission, handler http.Handler) {
-		mux.Handle(path, s.requirePermission(required, s.rejectOtherClusters(s.admitCall(kind, handler))))
+		mux.Handle(path, s.requirePermission(required, s.rejectOtherClusters(s.admitCall(kind, addContentLength(kind, handler)))))
 	}
 
 	path := sheafv1connect.SheafServiceWriteProcedure

@@ -68,6 +68,8 @@ type fakeCluster struct {
 	handleLocate func(*fakeNode)
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
+	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
+	clusterID atomic.Pointer[string]
 	// The requests that the nodes have received.
 	readRequests  []*sheafv1.ReadOverlapRequest
 	watchRequests []*sheafv1.WatchRequest
@@ -115,6 +117,12 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 	node := &fakeNode{fakeCluster: c, name: name, address: listener.Addr().String()}
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
 	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if expected, actual := request.Header.Get(sheafv1.ClusterIDHeader), c.clusterID.Load(); actual != nil {
+			if writer.Header().Set(sheafv1.ClusterIDHeader, *actual); expected != "" && expected != *actual {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+		}
 		if request.URL.Path == multiplex.Path && c.acceptsUpgrades.Load() {
 			node.serveMultiplexedWrites(writer)
 			return

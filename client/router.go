@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -152,8 +153,8 @@ func (r *router) fetchTopology() error {
 	for askedCount := 0; len(failures) < len(candidates); {
 		if askedCount < len(candidates) {
 			go func(address string) {
-				topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
-				replies <- topologyReply{address, topology, normalizeError(ctx, err)}
+				topology, err := r.requestTopology(ctx, address)
+				replies <- topologyReply{address, topology, err}
 			}(candidates[askedCount])
 			askedCount++
 		}
@@ -172,6 +173,20 @@ func (r *router) fetchTopology() error {
 		return fmt.Errorf("%w (and %d other nodes failed)", failures[0], len(failures)-1)
 	}
 	return failures[0]
+}
+
+// requestTopology asks one address. The first response decides which cluster the client belongs to.
+func (r *router) requestTopology(ctx context.Context, address string) (*sheafv1.GetTopologyResponse, error) {
+	topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+	if err != nil {
+		return nil, normalizeError(ctx, err)
+	}
+	clusterID := url.PathEscape(topology.ClusterId)
+	r.client.transport.clusterID.CompareAndSwap(nil, &clusterID)
+	if err := r.client.transport.checkCluster(clusterID); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return topology, nil
 }
 
 // isOutdated reports whether topology is of another generation than current, and precedes it.
@@ -238,7 +253,7 @@ func (r *router) fetchGeneration(address string, generation uint64, tiles []*she
 	if generation > r.table.Load().topology.GetGeneration() {
 		ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
 		defer cancel()
-		if topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{}); err == nil {
+		if topology, err := r.requestTopology(ctx, address); err == nil {
 			r.adoptTopology(address, topology)
 		} else {
 			r.requestRefresh()

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,9 +37,11 @@ type transport struct {
 	scheme   string
 	// authorization is the value of the Authorization header, or "".
 	authorization string
-	callOptions   []connect.ClientOption
-	codec         connect.Codec
-	services      sync.Map // endpoint to sheafv1connect.SheafServiceClient
+	// clusterID is nil until the first topology, and then holds the value of ClusterIDHeader.
+	clusterID   atomic.Pointer[string]
+	callOptions []connect.ClientOption
+	codec       connect.Codec
+	services    sync.Map // endpoint to sheafv1connect.SheafServiceClient
 }
 
 func newTransport(config Config) (*transport, error) {
@@ -94,7 +98,27 @@ type endpointClient struct {
 // Do implements connect.HTTPClient.
 func (c endpointClient) Do(request *http.Request) (*http.Response, error) {
 	c.transport.addHeaders(request, c.destination)
-	return c.transport.roundTrip(request)
+	return c.transport.checkResponse(c.transport.roundTrip(request))
+}
+
+// checkCluster returns an error if encodedID, a percent-encoded cluster_id, is that of another cluster than the client's.
+func (t *transport) checkCluster(encodedID string) error {
+	if expected := t.clusterID.Load(); expected != nil && encodedID != "" && encodedID != *expected {
+		return fmt.Errorf("the node belongs to cluster %q, expected %q", encodedID, *expected)
+	}
+	return nil
+}
+
+// checkResponse makes a node of another cluster count as unreachable.
+func (t *transport) checkResponse(response *http.Response, err error) (*http.Response, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := t.checkCluster(response.Header.Get(sheafv1.ClusterIDHeader)); err != nil {
+		_ = response.Body.Close()
+		return nil, err
+	}
+	return response, nil
 }
 
 func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
@@ -140,6 +164,9 @@ func (t *transport) addHeaders(request *http.Request, destination endpoint) {
 	if !destination.isGateway {
 		request.Header.Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
 	}
+	if clusterID := t.clusterID.Load(); clusterID != nil {
+		request.Header.Set(sheafv1.ClusterIDHeader, *clusterID)
+	}
 	if t.authorization != "" {
 		request.Header.Set("Authorization", t.authorization)
 	}
@@ -164,7 +191,7 @@ func (t *transport) upgrade(ctx context.Context, destination endpoint) (io.ReadW
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", multiplex.Protocol)
 	t.addHeaders(request, destination)
-	response, err := t.upgrader.RoundTrip(request)
+	response, err := t.checkResponse(t.upgrader.RoundTrip(request))
 	// A proxy that accepts only HTTP/2 answers with a frame, which net/http reports without a type.
 	if err != nil && strings.Contains(err.Error(), "malformed HTTP") {
 		return nil, errUpgradeDeclined

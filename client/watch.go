@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -160,8 +162,14 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	}
 
 	w.updateResumeDigests()
-	requestTime := w.readClock()
-	stream, err := openStream(ctx, w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
+	// The request leaves only once it has a connection, and over HTTP/1.1 each stream opens its own.
+	var requestTime atomic.Pointer[time.Time]
+	recordRequestTime := func(httptrace.GotConnInfo) {
+		now := w.readClock()
+		requestTime.Store(&now)
+	}
+	recordRequestTime(httptrace.GotConnInfo{})
+	stream, err := openStream(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: recordRequestTime}), w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
 	if err != nil {
 		return convertError(err)
 	}
@@ -169,7 +177,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		cancel()
 		_ = stream.Close()
 	}()
-	w.clock.startStream(requestTime, w.readClock())
+	w.clock.startStream(*requestTime.Load(), w.readClock())
 	parts := partialEvents{}
 	for isFirst := true; stream.Receive(); {
 		events := parts.joinEvents(stream.Msg().Events)

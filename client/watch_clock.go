@@ -30,12 +30,14 @@ type watchClock struct {
 	earliestEstimate, slewedEstimate time.Time
 	// staleSince is zero while responses arrive in time.
 	staleSince time.Time
+	// wasReplacedEarly is set from the replacement of a stream that was slow to connect until a response arrives in time.
+	wasReplacedEarly bool
 }
 
 func newWatchClock(maxDelay time.Duration) watchClock { return watchClock{maxDelay: maxDelay} }
 
 func (c *watchClock) startStream(requestTime, openTime time.Time) {
-	*c = watchClock{maxDelay: c.maxDelay, baseline: requestTime, openTime: openTime}
+	*c = watchClock{maxDelay: c.maxDelay, baseline: requestTime, openTime: openTime, wasReplacedEarly: c.wasReplacedEarly}
 }
 
 // recordResponse reports whether the stream must be replaced to get a new baseline.
@@ -47,11 +49,14 @@ func (c *watchClock) recordResponse(now time.Time, elapsed time.Duration, hasSna
 	c.elapsed = elapsed
 
 	if !c.isStale(now) || hasSnapshot {
-		c.staleSince = time.Time{}
+		c.staleSince, c.wasReplacedEarly = time.Time{}, c.wasReplacedEarly && c.isStale(now)
 	} else {
 		c.staleSince = cmp.Or(c.staleSince, now)
-		wasSlowToConnect := estimate.Sub(c.openTime) <= c.maxDelay/2
-		if wasSlowToConnect || now.Sub(c.staleSince) >= maxStaleDuration {
+		if wasSlowToConnect := estimate.Sub(c.openTime) <= c.maxDelay/2; wasSlowToConnect && !c.wasReplacedEarly {
+			c.wasReplacedEarly = true
+			return true
+		}
+		if now.Sub(c.staleSince) >= maxStaleDuration {
 			return true
 		}
 	}

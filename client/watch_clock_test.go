@@ -53,3 +53,18 @@ func TestWatchClockUnderSlewAndDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowStreamsAreNotReplacedWithoutPause(t *testing.T) {
+	const maxDelay, roundTrip, duration = 250 * time.Millisecond, 300 * time.Millisecond, 20 * time.Second
+	clock, start, streamCount := newWatchClock(maxDelay), time.Unix(1, 0), 0
+	for now := start; now.Sub(start) < duration; streamCount++ {
+		clock.startStream(now, now.Add(roundTrip))
+		now = now.Add(roundTrip)
+		for elapsed := time.Duration(0); elapsed < duration && !clock.recordResponse(now, elapsed, false); elapsed += maxDelay {
+			now = now.Add(maxDelay)
+		}
+	}
+	if expected := int(duration/maxStaleDuration) + 1; streamCount > expected {
+		t.Errorf("%d streams were opened in %v, expected at most %d", streamCount, duration, expected)
+	}
+}

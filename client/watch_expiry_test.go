@@ -98,3 +98,23 @@ func TestWatchKeepsThePartsAroundAReportOfSilence(t *testing.T) {
 		t.Errorf("the event is %v, expected a snapshot of two cells", actual)
 	}
 }
+
+func TestConnectionSetupDoesNotAgeEvents(t *testing.T) {
+	node, machine := startFakeNode(t), new(clocktest.Machine)
+	node.update(func() {
+		node.serveWatch = func(ctx context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) (err error) {
+			for ; err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				err = stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{{Overlap: "quiet", Status: agreed}}})
+			}
+			return err
+		}
+	})
+	store, err := client.Connect(t.Context(), client.Config{Routes: map[string]string{tileName: node.address}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	store.SetClockSource(machine)
+	store.DelayConnections(func() { machine.Suspend(time.Hour) })
+	watchUntil(t, store, &sheafv1.WatchRequest{HeartbeatIntervalMs: 60_000}, func(event *sheafv1.WatchEvent) bool { return event.Status == agreed })
+}

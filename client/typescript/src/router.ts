@@ -4,7 +4,7 @@ import { type DescMessage, type MessageInitShape, type MessageShape, create, fro
 import { Code, ConnectError } from "@connectrpc/connect";
 import { CertificateFailures, isTransient, normalizeError } from "./errors.js";
 import { Suspicion } from "./suspicion.js";
-import { type Service, type TransportOptions, createService } from "./transport.js";
+import { type Service, type TransportOptions, type TransportState, createService } from "./transport.js";
 import { checkSignal, waitForRetry, waitWithTimeout } from "./wait.js";
 
 export interface ClientOptions extends TransportOptions {
@@ -45,7 +45,7 @@ const minProbeIntervalMs = 1_000;
 export class Router {
   readonly retryTimeoutMs: number;
   readonly responseTimeoutMs: number;
-  readonly #options: ClientOptions;
+  readonly #options: ClientOptions & TransportState;
   readonly #seeds: string[];
   readonly #ownersByTile = new Map<string, { url: string; epoch: bigint }>();
   readonly #failureTimesByUrl = new Map<string, number>();

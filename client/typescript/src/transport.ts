@@ -13,6 +13,12 @@ export interface TransportOptions {
   fetch?: typeof fetch;
 }
 
+/** What the services of one client share. */
+export interface TransportState extends TransportOptions {
+  /** The Sheaf-Cluster-Id of the first response that had one. Nodes of other clusters refuse the later requests. */
+  clusterId?: string | undefined;
+}
+
 export interface ResponseMonitor {
   /** Awaits the response's headers or its next chunk, or throws. The request may need uploadMs to reach the node. */
   waitForNode<Result extends object>(pending: Promise<Result>, uploadMs: number, signal: AbortSignal): Promise<Result>;
@@ -23,14 +29,23 @@ export interface ResponseMonitor {
 /** fetch does not report the progress of an upload, so it is assumed to reach 1.2 Mbit/s, which a node requires of the largest one. */
 const minUploadBytesPerMs = 150;
 
-export function createService(url: string, { token, fetch: send = fetch }: TransportOptions, monitor: ResponseMonitor = { waitForNode: (pending) => pending }): Service {
+export function createService(url: string, state: TransportState, monitor: ResponseMonitor = { waitForNode: (pending) => pending }): Service {
+  const { token, fetch: send = fetch } = state;
   const fetchResponse: typeof fetch = async (input, init) => {
     const [headers, signal, byteCount] = [new Headers(init!.headers), init!.signal!, (init!.body as Uint8Array).length];
     if (token) {
       headers.set("Authorization", `Bearer ${token}`);
     }
+    if (state.clusterId) {
+      headers.set("Sheaf-Cluster-Id", state.clusterId);
+    }
     const response = await monitor.waitForNode(send(input, { ...init, headers }), byteCount / minUploadBytesPerMs, signal);
     const body = response.body && monitorBody(response.body, signal, monitor);
+    const clusterId = response.headers.get("Sheaf-Cluster-Id");
+    if (clusterId && clusterId !== (state.clusterId ??= clusterId)) {
+      await body?.cancel();
+      throw new Error(`it belongs to cluster "${clusterId}", expected "${state.clusterId}"`);
+    }
     if (response.status === 413) {
       throw new ConnectError(`HTTP 413: the request of ${byteCount} bytes exceeds the size limit of ${url}`, Code.InvalidArgument, { "Sheaf-Outcome": "refused" });
     }

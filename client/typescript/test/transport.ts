@@ -208,6 +208,23 @@ test("an overlap that a watch's next stream lacks does not stay agreed", { timeo
   }
 });
 
+test("a client stays with the cluster that answered first", async (t) => {
+  const appliedClusterIds: string[] = [];
+  let firstClusterId = "own";
+  const respond = (response: ServerResponse, method: string, clusterId: string) => {
+    if ((response.setHeader("Sheaf-Cluster-Id", clusterId).req.headers["sheaf-cluster-id"] ?? clusterId) !== clusterId) {
+      return response.writeHead(503).end();
+    }
+    return response.end(void (method === "Write" && appliedClusterIds.push(clusterId)));
+  };
+  const seeds = [await startNode(t, (response, method) => respond(response, method, firstClusterId)), await startNode(t, (response, method) => respond(response, method, "own"))];
+  const client = new Client({ seeds, responseTimeoutMs: hangTimeoutMs });
+  await client.write("west", []);
+  firstClusterId = "other";
+  await client.write("west", []);
+  assert.deepEqual(appliedClusterIds, ["own", "own"]);
+});
+
 test("package.json names the type declarations, for compilers that ignore exports", () => {
   assert(existsSync(JSON.parse(readFileSync("package.json", "utf8")).types));
 });

@@ -8,6 +8,9 @@
 
 **Fix.** Until a reload has applied a file, only the nodes that it adds start from it.
 
-**Cost.** A machine without the write token keeps the file of its start for its other nodes, as it does after `sheaf topology apply`.
+**Failed attempt.** At first only the machine's own submission counted. Another independent model-run test showed that a machine without the write token then kept its first file,
+so a damaged node looked for its peers at old addresses. The nodes now report a digest of the cluster's nodes and addresses, and a reloaded file with that digest counts as applied.
 
-**Test.** `TestEmptyNodeDoesNotStartFromARefusedFile`.
+**Cost.** None.
+
+**Tests.** `TestEmptyNodeDoesNotStartFromARefusedFile` and `TestReloadThatTheMachineCannotSubmitStillReplacesItsFile`.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -66,6 +67,9 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	d.loop.setTopology(local)
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
+	}
+	if local.Revision != 0 && (previous.Revision == 0 || !slices.Equal(previous.Nodes, local.Nodes)) {
+		d.config.Notifier.NotifyNodes(local.Nodes)
 	}
 	select {
 	case d.topologyChanges <- struct{}{}:

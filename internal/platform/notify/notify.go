@@ -9,6 +9,10 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // DescriptorVariable is the environment variable that names the descriptor of the pipe.
@@ -17,6 +21,7 @@ const DescriptorVariable = "SHEAF_NOTIFY_FD"
 // Each message is one line.
 const (
 	listeningPrefix = "listening "
+	nodesPrefix     = "nodes "
 	retiredMessage  = "retired"
 )
 
@@ -35,6 +40,20 @@ func Open() Notifier {
 // NotifyListening reports the node's client_address.
 func (n Notifier) NotifyListening(clientAddress string) { n.send(listeningPrefix + clientAddress) }
 
+// NotifyNodes reports the nodes of the cluster state.
+func (n Notifier) NotifyNodes(nodes []*topology.Peer) {
+	n.send(nodesPrefix + ComputeNodesDigest(nodes))
+}
+
+// ComputeNodesDigest covers all that an empty node needs from its file, in any order of nodes.
+func ComputeNodesDigest(nodes []*topology.Peer) string {
+	var sum uint64
+	for _, node := range nodes {
+		sum += xxh3.HashString(fmt.Sprintf("%q %q %q %q", node.Name, node.Machine, node.PeerAddress, node.ClientAddress))
+	}
+	return strconv.FormatUint(sum, 16)
+}
+
 // NotifyRetired reports that the node is no part of this machine, so that a restart is pointless.
 func (n Notifier) NotifyRetired() { n.send(retiredMessage) }
 
@@ -44,11 +63,14 @@ func (n Notifier) send(message string) {
 	}
 }
 
-// ReadMessages passes each client_address to onListening, and returns when the node has exited.
-func ReadMessages(pipe io.Reader, onListening func(clientAddress string)) (isRetired bool) {
+// ReadMessages passes each client_address to onListening and each ComputeNodesDigest to onNodes, and returns when the node has exited.
+func ReadMessages(pipe io.Reader, onListening func(clientAddress string), onNodes func(digest string)) (isRetired bool) {
 	for lines := bufio.NewScanner(pipe); lines.Scan(); {
 		if address, hasPrefix := strings.CutPrefix(lines.Text(), listeningPrefix); hasPrefix {
 			onListening(address)
+		}
+		if digest, hasPrefix := strings.CutPrefix(lines.Text(), nodesPrefix); hasPrefix {
+			onNodes(digest)
 		}
 		isRetired = isRetired || lines.Text() == retiredMessage
 	}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/notify"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
 )
 
@@ -48,7 +49,7 @@ type machine struct {
 // that have a data directory. Each node decides from its cluster state whether it belongs here.
 func RunMachine(ctx context.Context, options MachineOptions) error {
 	m := &machine{MachineOptions: options, supervisor: New(options.Logger)}
-	content, entries, err := m.readTopology()
+	content, compiled, err := m.readTopology()
 	if err != nil {
 		return err
 	}
@@ -60,9 +61,9 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 	}
 	defer lock.Close()
 	m.topologyCopy.setAccepted(content)
-	m.OpenTopology, m.usesNotifiedAddresses = m.topologyCopy.openFile, true
+	m.OpenTopology, m.onNodesDigest, m.usesNotifiedAddresses = m.topologyCopy.openFile, m.topologyCopy.setClusterDigest, true
 	m.NodeFlags = append(slices.Clip(m.NodeFlags), "--machine", m.Machine)
-	if m.nodes, err = NewNodeSet(m.Options, m.addStoredNodes(entries)); err != nil {
+	if m.nodes, err = NewNodeSet(m.Options, m.addStoredNodes(compiled.File.Nodes)); err != nil {
 		return err
 	}
 	defer m.nodes.Close()
@@ -96,16 +97,15 @@ func RunMachine(ctx context.Context, options MachineOptions) error {
 	}
 }
 
-// readTopology returns the operator's file, which is valid, and its nodes.
-func (m *machine) readTopology() (content []byte, entries []topology.NodeSpec, err error) {
+// readTopology returns the operator's file, which is valid.
+func (m *machine) readTopology() (content []byte, compiled *topology.Topology, err error) {
 	if content, err = topology.ReadFile(m.TopologyPath); err != nil {
 		return nil, nil, err
 	}
-	compiled, err := topology.ParseTopology(content)
-	if err != nil {
+	if compiled, err = topology.ParseTopology(content); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", m.TopologyPath, err)
 	}
-	return content, compiled.File.Nodes, nil
+	return content, compiled, nil
 }
 
 // addStoredNodes returns entries with each node that has a data directory here placed on this machine.
@@ -153,10 +153,11 @@ func (m *machine) startNodes(ctx context.Context) error {
 
 // applyTopology submits the operator's file. Supervision lasts as long as ctx; reloadCtx ends only the waiting.
 func (m *machine) applyTopology(ctx, reloadCtx context.Context) error {
-	content, entries, err := m.readTopology()
+	content, compiled, err := m.readTopology()
 	if err != nil {
 		return err
 	}
+	entries := compiled.File.Nodes
 	addresses := m.listClientAddresses(entries)
 	checkErr := m.Apply(reloadCtx, addresses, content, true)
 	if errors.Is(checkErr, ErrRefused) {
@@ -164,6 +165,7 @@ func (m *machine) applyTopology(ctx, reloadCtx context.Context) error {
 	}
 	// An added node waits until the cluster has it. So it starts even if this machine cannot submit the
 	// file, as without the write token.
+	m.topologyCopy.setCandidate(content, notify.ComputeNodesDigest(compiled.Nodes))
 	m.startAddedNodes(ctx, content, entries)
 	if checkErr == nil {
 		checkErr = m.Apply(reloadCtx, addresses, content, false)

@@ -3,12 +3,15 @@ package supervisor_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +21,7 @@ import (
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/supervisor"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster/clustertest"
 	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
@@ -227,6 +231,47 @@ func TestEmptyNodeDoesNotStartFromARefusedFile(t *testing.T) {
 	clustertest.RequireNoError(t, os.Rename(dataDirectory, dataDirectory+"-lost"))
 	machines[0].waitUntilLogged(t, "restarting node")
 	waitUntilRedundant(t, file)
+}
+
+func TestReloadThatTheMachineCannotSubmitStillReplacesItsFile(t *testing.T) {
+	t.Parallel()
+	ports := &localcluster.PortAllocator{}
+	machines, file, path := startMachines(t, ports)
+	machines[0].stop(t)
+	reloads, ctx := make(chan os.Signal), t.Context()
+	startFiles := make(chan []byte, 100)
+	options := supervisor.MachineOptions{TopologyPath: path, Reloads: reloads, Logger: slog.New(slog.DiscardHandler),
+		Apply: func(context.Context, []string, []byte, bool) error { return os.ErrPermission }}
+	options.BinaryPath, options.Machine, options.DataDirectory = clustertest.BuildBinary(t), "m0", filepath.Join(filepath.Dir(path), "m0")
+	var process atomic.Pointer[os.Process]
+	options.StartProcess = func(_ string, command *exec.Cmd) (*supervisor.Process, error) {
+		content, _ := os.ReadFile(fmt.Sprint("/proc/self/fd/", command.ExtraFiles[0].Fd()))
+		started, err := supervisor.StartProcess(command)
+		process.Store(command.Process)
+		startFiles <- content
+		return started, err
+	}
+	var machine sync.WaitGroup
+	t.Cleanup(machine.Wait)
+	machine.Go(func() { _ = supervisor.RunMachine(ctx, options) }) // The checks below notice a failure.
+	waitUntilRedundant(t, file)
+
+	next := *file
+	next.Generation, next.Nodes = 2, slices.Clone(file.Nodes)
+	moved, err := &next.Nodes[len(next.Nodes)-1], error(nil)
+	moved.PeerAddress, moved.ClientAddress, err = ports.AllocateNodeAddresses("moved")
+	clustertest.RequireNoError(t, err)
+	machines[1].reload(t, path, &next)
+	reloads <- syscall.SIGHUP
+	machines[1].waitUntilLogged(t, "reload complete")
+	waitUntilRedundant(t, &next)
+	for len(startFiles) > 0 {
+		<-startFiles
+	}
+	clustertest.RequireNoError(t, process.Load().Kill())
+	if content := <-startFiles; !strings.Contains(string(content), moved.PeerAddress) {
+		t.Errorf("the restarted node's file lacks the peer_address %s, which the cluster has applied", moved.PeerAddress)
+	}
 }
 
 func TestMachineDoesNotRestartARemovedNode(t *testing.T) {

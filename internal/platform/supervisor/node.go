@@ -193,7 +193,11 @@ func (n *Node) start(ctx context.Context, extraFlags []string) error {
 	n.process, n.entry, n.notifiedAddress = started, entry, ""
 	n.retirement = sync.OnceValue(func() bool {
 		defer messages.Close()
-		return notify.ReadMessages(messages, n.setNotifiedAddress)
+		return notify.ReadMessages(messages, n.setNotifiedAddress, func(digest string) {
+			if options.onNodesDigest != nil {
+				options.onNodesDigest(digest)
+			}
+		})
 	})
 	go n.retirement()
 	return nil

@@ -49,6 +49,8 @@ type Options struct {
 	// usesNotifiedAddresses probes no client_address of the file, which the cluster state may have given to another
 	// node. It needs a BinaryPath that uses package notify.
 	usesNotifiedAddresses bool
+	// onNodesDigest, unless nil, receives each notify.ComputeNodesDigest of a node's cluster state.
+	onNodesDigest func(digest string)
 }
 
 // NodeSet holds the nodes that the topology places on this host.

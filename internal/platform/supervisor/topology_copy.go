@@ -13,16 +13,40 @@ import (
 // that crashes while the operator edits that file therefore never reads a part of it.
 type topologyCopy struct {
 	mutex sync.Mutex
-	// accepted is the file of the start, or of the last reload that was applied.
+	// accepted is the file of the start, or of the last reload that was applied or has the cluster's nodes.
 	accepted []byte
 	// unapplied holds, by node name, the file of each node that only a later reload has added.
 	unapplied map[string][]byte
+	// candidate is the file of the last reload, which another machine or an operator may apply.
+	candidate []byte
+	// Each is a notify.ComputeNodesDigest.
+	candidateDigest, clusterDigest string
 }
 
 func (c *topologyCopy) setAccepted(content []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.accepted, c.unapplied = content, map[string][]byte{}
+}
+
+func (c *topologyCopy) setCandidate(content []byte, nodesDigest string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.candidate, c.candidateDigest = content, nodesDigest
+	c.acceptIfCurrent()
+}
+
+func (c *topologyCopy) setClusterDigest(nodesDigest string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clusterDigest = nodesDigest
+	c.acceptIfCurrent()
+}
+
+func (c *topologyCopy) acceptIfCurrent() {
+	if c.candidate != nil && c.candidateDigest == c.clusterDigest {
+		c.accepted, c.unapplied = c.candidate, map[string][]byte{}
+	}
 }
 
 // offerUnapplied gives content to a node that it adds, or that an earlier unapplied file has added.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
@@ -80,7 +81,7 @@ func findNewerNode(surveyor *sheafv1.GetTopologyResponse, status *sheafv1.GetClu
 	return ""
 }
 
-// CheckCanStop returns nil only if CheckCanRestart does and every node has its redundancy restored, so
+// CheckCanStop returns nil only if CheckCanRestart does and the cluster has its redundancy restored, so
 // that the machine may also lose its disk.
 func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) error {
 	if err := CheckCanRestart(status, machine); err != nil {
@@ -88,14 +89,17 @@ func CheckCanStop(status *sheafv1.GetClusterStatusResponse, machine string) erro
 	}
 	for _, node := range status.Nodes {
 		if !node.RedundancyRestored {
-			return fmt.Errorf("node %q has not agreed each of its overlaps since it started, so its redundancy is not restored", node.Node)
+			return fmt.Errorf("the redundancy of node %q is not restored", node.Node)
 		}
+	}
+	if !status.RedundancyRestored {
+		return errors.New("the redundancy of the cluster is not restored")
 	}
 	return nil
 }
 
 // CheckCanRestart returns nil only if every node with a replica is ready, every tile has an owner whose backups are all counted
-// and current, and each owner has a backup on another machine. The machine's tiles then move to those backups. It
+// and current, and every tile and the cluster state keep healthy voters on two other machines. It
 // requires no agreement, so the machine must keep its disk. status must come from a request with IncludeNodes. The answer holds for one machine at a time.
 func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) error {
 	if len(status.UnreachableNodes) > len(status.VacantNodes) {
@@ -106,6 +110,12 @@ func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) e
 	}
 	if len(status.Nodes)+len(status.VacantNodes) != int(status.NodeCount) {
 		return fmt.Errorf("the status lists %d nodes, expected %d", len(status.Nodes), status.NodeCount)
+	}
+	if status.MachineCount == 2 {
+		return errors.New("the cluster has two machines, and every write needs both")
+	}
+	if status.Controller.GetNode() == "" {
+		return errors.New("the cluster state has no confirmed owner")
 	}
 	for _, node := range status.Nodes {
 		if node.State != sheafv1.NodeState_NODE_STATE_READY {
@@ -120,6 +130,9 @@ func CheckCanRestart(status *sheafv1.GetClusterStatusResponse, machine string) e
 		}
 		if !hasBackupElsewhere && node.OwnedTileCount > 0 {
 			return fmt.Errorf("node %q would have no backup and would refuse writes", node.Node)
+		}
+		if reason := node.RequiredMachines[machine]; reason != "" {
+			return fmt.Errorf("node %q reports that %s", node.Node, reason)
 		}
 	}
 	return nil

@@ -29,9 +29,15 @@ func TestStopAndRestartChecks(t *testing.T) {
 		"backup behind":              {func(s *clusterStatus) { s.Nodes[1].Backups[0].Current = false }, false, false},
 		"tile without an owner":      {func(s *clusterStatus) { s.OwnerlessTiles = []string{"west"} }, false, false},
 		"node that owns nothing":     {func(s *clusterStatus) { s.Nodes[1].OwnedTileCount, s.Nodes[1].Backups = 0, nil }, true, true},
+		"cluster not redundant":      {func(s *clusterStatus) { s.RedundancyRestored = false }, true, false},
+		"two machines":               {func(s *clusterStatus) { s.MachineCount = 2 }, false, false},
+		"no controller":              {func(s *clusterStatus) { s.Controller = nil }, false, false},
+		"machine required":           {func(s *clusterStatus) { s.Nodes[0].RequiredMachines = map[string]string{"m0": "reason"} }, false, false},
+		"other machine required":     {func(s *clusterStatus) { s.Nodes[0].RequiredMachines = map[string]string{"m1": "reason"} }, true, true},
 		"only backup on the machine": {func(s *clusterStatus) { s.Nodes[1] = newNode("m1", "m0") }, false, false},
 	} {
 		status := &clusterStatus{NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{newNode("m0", "m1", "m2"), newNode("m1", "m2", "m0"), newNode("m2", "m0", "m1")}}
+		status.MachineCount, status.RedundancyRestored, status.Controller = 3, true, &sheafv1.ControllerStatus{Node: "n2"}
 		test.change(status)
 		restartError, stopError := client.CheckCanRestart(status, "m0"), client.CheckCanStop(status, "m0")
 		if (restartError == nil) != test.canRestart || (stopError == nil) != test.canStop {

@@ -129,6 +129,10 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		OwnedTileCount:      uint32(result.OwnedTileCount),
 		FailoverCount:       result.FailoverCount,
 		HandoverCount:       result.HandoverCount,
+		RequiredMachines:    result.RequiredMachines,
+	}
+	if verdict := result.Health.Verdict; verdict != wire.Healthy {
+		status.UnhealthyReason = verdict.String()
 	}
 	status.CpuSeconds, status.ResidentBytes = measureProcess()
 	for _, tile := range result.Tiles {

@@ -16,6 +16,7 @@ export enum NodeCondition {
   Ready,
   Recovering,
   ReadOnly,
+  Unhealthy,
 }
 
 /** The worst comes first. */

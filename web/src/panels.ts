@@ -13,7 +13,7 @@ type Badge = readonly [string, string];
 
 const unknownBadge: Badge = ["unknown", "unknown"];
 const overlapBadges: Badge[] = [unknownBadge, ["agreed", "agreed"], ["unsettled", "unsettled"]];
-const nodeBadges: Badge[] = [["unreachable", "failure"], ["ready", ""], ["recovering", "unsettled"], ["read-only", "unsettled"]];
+const nodeBadges: Badge[] = [["unreachable", "failure"], ["ready", ""], ["recovering", "unsettled"], ["read-only", "unsettled"], ["unhealthy", "failure"]];
 const tileBadges: Badge[] = [["no owner", "failure"], ["read-only", "unsettled"], ["moved", "moved"], ["on preferred node", ""]];
 
 const renderNote = (text: string) => [createElement("p", "note", text)];

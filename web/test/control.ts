@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { NodeState } from "../src/api";
 import { MockCluster, openDashboard } from "./mock_cluster";
 import { submitInput } from "./page";
 
@@ -109,6 +110,12 @@ test("the panel names each unhealthy node with its reason", async (context) => {
   const cluster = Object.assign(new MockCluster(), { status: { controller: { node: "n0", unhealthyNodes: { n1: "slow_disk" } } } });
   const { waitForText } = await openDashboard(context, cluster);
   await waitForText("#controller", "unhealthy n1: slow disk");
+});
+
+test("an unhealthy node is not ready, also without a controller", async (context) => {
+  const nodes = [{ node: "n1", state: NodeState.READY, unhealthyReason: "full_disk" }];
+  const { waitForText } = await openDashboard(context, Object.assign(new MockCluster(), { status: { controller: {}, nodes } }));
+  await waitForText("#failing-nodes", /unhealthy.*full disk/);
 });
 
 test("without a controller, the panel counts the tiles that can be written", async (context) => {

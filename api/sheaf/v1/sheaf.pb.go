@@ -4107,8 +4107,12 @@ type GetNodeStatusResponse struct {
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The latest revision whose tile definitions the node has all compiled.
 	CompiledRevision uint64 `protobuf:"varint,21,opt,name=compiled_revision,json=compiledRevision,proto3" json:"compiled_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By machine, why a tile that the node owns, or the cluster state, would refuse writes without it.
+	RequiredMachines map[string]string `protobuf:"bytes,22,rep,name=required_machines,json=requiredMachines,proto3" json:"required_machines,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Empty while the node is healthy, and otherwise as in ControllerStatus.unhealthy_nodes.
+	UnhealthyReason string `protobuf:"bytes,23,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -4286,6 +4290,20 @@ func (x *GetNodeStatusResponse) GetCompiledRevision() uint64 {
 		return x.CompiledRevision
 	}
 	return 0
+}
+
+func (x *GetNodeStatusResponse) GetRequiredMachines() map[string]string {
+	if x != nil {
+		return x.RequiredMachines
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetUnhealthyReason() string {
+	if x != nil {
+		return x.UnhealthyReason
+	}
+	return ""
 }
 
 type GetClusterStatusRequest struct {
@@ -4979,7 +4997,7 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x19budget_packets_per_second\x18\x05 \x01(\x04R\x16budgetPacketsPerSecond\"\\\n" +
 	"\x10LatencyHistogram\x120\n" +
 	"\x14upper_bounds_seconds\x18\x01 \x03(\x01R\x12upperBoundsSeconds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xb4\x06\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x88\b\n" +
 	"\x15GetNodeStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12)\n" +
@@ -5007,7 +5025,12 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0efailover_count\x18\x12 \x01(\x04R\rfailoverCount\x12%\n" +
 	"\x0ehandover_count\x18\x13 \x01(\x04R\rhandoverCount\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12+\n" +
-	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\"\xe8\x01\n" +
+	"\x11compiled_revision\x18\x15 \x01(\x04R\x10compiledRevision\x12b\n" +
+	"\x11required_machines\x18\x16 \x03(\v25.sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntryR\x10requiredMachines\x12)\n" +
+	"\x10unhealthy_reason\x18\x17 \x01(\tR\x0funhealthyReason\x1aC\n" +
+	"\x15RequiredMachinesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12)\n" +
@@ -5111,7 +5134,7 @@ func file_sheaf_v1_sheaf_proto_rawDescGZIP() []byte {
 }
 
 var file_sheaf_v1_sheaf_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_sheaf_v1_sheaf_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	(WriteOutcome)(0),                // 0: sheaf.v1.WriteOutcome
 	(OverlapStatus)(0),               // 1: sheaf.v1.OverlapStatus
@@ -5179,6 +5202,7 @@ var file_sheaf_v1_sheaf_proto_goTypes = []any{
 	nil,                              // 63: sheaf.v1.TileRoute.LabelsEntry
 	nil,                              // 64: sheaf.v1.ControllerStatus.PendingDrainsEntry
 	nil,                              // 65: sheaf.v1.ControllerStatus.UnhealthyNodesEntry
+	nil,                              // 66: sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
 }
 var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	5,  // 0: sheaf.v1.Precondition.versions:type_name -> sheaf.v1.Version
@@ -5234,53 +5258,54 @@ var file_sheaf_v1_sheaf_proto_depIdxs = []int32{
 	55, // 50: sheaf.v1.GetNodeStatusResponse.backups:type_name -> sheaf.v1.BackupStatus
 	57, // 51: sheaf.v1.GetNodeStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
 	56, // 52: sheaf.v1.GetNodeStatusResponse.tiles:type_name -> sheaf.v1.TileStatus
-	18, // 53: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
-	59, // 54: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
-	18, // 55: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
-	57, // 56: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
-	58, // 57: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
-	58, // 58: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
-	26, // 59: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
-	48, // 60: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
-	8,  // 61: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
-	8,  // 62: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
-	14, // 63: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
-	17, // 64: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
-	20, // 65: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
-	23, // 66: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
-	54, // 67: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
-	60, // 68: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
-	27, // 69: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
-	29, // 70: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
-	33, // 71: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
-	31, // 72: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
-	35, // 73: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
-	38, // 74: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
-	41, // 75: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
-	43, // 76: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
-	45, // 77: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
-	11, // 78: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
-	11, // 79: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
-	15, // 80: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
-	19, // 81: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
-	22, // 82: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
-	53, // 83: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
-	59, // 84: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
-	61, // 85: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
-	28, // 86: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
-	30, // 87: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
-	34, // 88: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
-	32, // 89: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
-	36, // 90: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
-	40, // 91: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
-	42, // 92: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
-	44, // 93: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
-	46, // 94: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
-	78, // [78:95] is the sub-list for method output_type
-	61, // [61:78] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	66, // 53: sheaf.v1.GetNodeStatusResponse.required_machines:type_name -> sheaf.v1.GetNodeStatusResponse.RequiredMachinesEntry
+	18, // 54: sheaf.v1.GetClusterStatusResponse.worst_overlaps:type_name -> sheaf.v1.OverlapState
+	59, // 55: sheaf.v1.GetClusterStatusResponse.nodes:type_name -> sheaf.v1.GetNodeStatusResponse
+	18, // 56: sheaf.v1.GetClusterStatusResponse.overlaps:type_name -> sheaf.v1.OverlapState
+	57, // 57: sheaf.v1.GetClusterStatusResponse.traffic:type_name -> sheaf.v1.TrafficStatus
+	58, // 58: sheaf.v1.GetClusterStatusResponse.write_latency:type_name -> sheaf.v1.LatencyHistogram
+	58, // 59: sheaf.v1.GetClusterStatusResponse.read_latency:type_name -> sheaf.v1.LatencyHistogram
+	26, // 60: sheaf.v1.GetClusterStatusResponse.moved_tiles:type_name -> sheaf.v1.TileOwner
+	48, // 61: sheaf.v1.GetClusterStatusResponse.controller:type_name -> sheaf.v1.ControllerStatus
+	8,  // 62: sheaf.v1.SheafService.Write:input_type -> sheaf.v1.WriteRequest
+	8,  // 63: sheaf.v1.SheafService.WriteStream:input_type -> sheaf.v1.WriteRequest
+	14, // 64: sheaf.v1.SheafService.ReadOverlap:input_type -> sheaf.v1.ReadOverlapRequest
+	17, // 65: sheaf.v1.SheafService.ReadTile:input_type -> sheaf.v1.ReadTileRequest
+	20, // 66: sheaf.v1.SheafService.Watch:input_type -> sheaf.v1.WatchRequest
+	23, // 67: sheaf.v1.SheafService.GetTopology:input_type -> sheaf.v1.GetTopologyRequest
+	54, // 68: sheaf.v1.SheafService.GetNodeStatus:input_type -> sheaf.v1.GetNodeStatusRequest
+	60, // 69: sheaf.v1.SheafService.GetClusterStatus:input_type -> sheaf.v1.GetClusterStatusRequest
+	27, // 70: sheaf.v1.SheafService.WatchOwners:input_type -> sheaf.v1.WatchOwnersRequest
+	29, // 71: sheaf.v1.SheafService.LocateTile:input_type -> sheaf.v1.LocateTileRequest
+	33, // 72: sheaf.v1.SheafService.DeclareLost:input_type -> sheaf.v1.DeclareLostRequest
+	31, // 73: sheaf.v1.SheafService.InitCluster:input_type -> sheaf.v1.InitClusterRequest
+	35, // 74: sheaf.v1.SheafService.GetTopologyFile:input_type -> sheaf.v1.GetTopologyFileRequest
+	38, // 75: sheaf.v1.SheafService.ApplyTopology:input_type -> sheaf.v1.ApplyTopologyRequest
+	41, // 76: sheaf.v1.SheafService.MoveTile:input_type -> sheaf.v1.MoveTileRequest
+	43, // 77: sheaf.v1.SheafService.Drain:input_type -> sheaf.v1.DrainRequest
+	45, // 78: sheaf.v1.SheafService.Undrain:input_type -> sheaf.v1.UndrainRequest
+	11, // 79: sheaf.v1.SheafService.Write:output_type -> sheaf.v1.WriteResponse
+	11, // 80: sheaf.v1.SheafService.WriteStream:output_type -> sheaf.v1.WriteResponse
+	15, // 81: sheaf.v1.SheafService.ReadOverlap:output_type -> sheaf.v1.ReadOverlapResponse
+	19, // 82: sheaf.v1.SheafService.ReadTile:output_type -> sheaf.v1.ReadTileResponse
+	22, // 83: sheaf.v1.SheafService.Watch:output_type -> sheaf.v1.WatchResponse
+	53, // 84: sheaf.v1.SheafService.GetTopology:output_type -> sheaf.v1.GetTopologyResponse
+	59, // 85: sheaf.v1.SheafService.GetNodeStatus:output_type -> sheaf.v1.GetNodeStatusResponse
+	61, // 86: sheaf.v1.SheafService.GetClusterStatus:output_type -> sheaf.v1.GetClusterStatusResponse
+	28, // 87: sheaf.v1.SheafService.WatchOwners:output_type -> sheaf.v1.WatchOwnersResponse
+	30, // 88: sheaf.v1.SheafService.LocateTile:output_type -> sheaf.v1.LocateTileResponse
+	34, // 89: sheaf.v1.SheafService.DeclareLost:output_type -> sheaf.v1.DeclareLostResponse
+	32, // 90: sheaf.v1.SheafService.InitCluster:output_type -> sheaf.v1.InitClusterResponse
+	36, // 91: sheaf.v1.SheafService.GetTopologyFile:output_type -> sheaf.v1.GetTopologyFileResponse
+	40, // 92: sheaf.v1.SheafService.ApplyTopology:output_type -> sheaf.v1.ApplyTopologyResponse
+	42, // 93: sheaf.v1.SheafService.MoveTile:output_type -> sheaf.v1.MoveTileResponse
+	44, // 94: sheaf.v1.SheafService.Drain:output_type -> sheaf.v1.DrainResponse
+	46, // 95: sheaf.v1.SheafService.Undrain:output_type -> sheaf.v1.UndrainResponse
+	79, // [79:96] is the sub-list for method output_type
+	62, // [62:79] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_sheaf_v1_sheaf_proto_init() }
@@ -5303,7 +5328,7 @@ func file_sheaf_v1_sheaf_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sheaf_v1_sheaf_proto_rawDesc), len(file_sheaf_v1_sheaf_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

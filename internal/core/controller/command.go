@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
@@ -142,24 +143,27 @@ func (c *Controller) recordDrains() {
 	}
 }
 
-// describeDrain returns no detail once every tile with a replica on machine has its owner elsewhere, and two ready
-// voters on machines that are not drained.
+// describeDrain returns no detail once every tile with a replica on machine has its owner elsewhere, and ready, healthy
+// voters on two machines that are not drained.
 func (c *Controller) describeDrain(machine string) (tileCount int, detail string) {
 	nodes, ownedCount, neededCount := c.Host.Topology().NodesByID, 0, 0
 	isThere := func(id topology.NodeID) bool { return nodes[id] != nil && nodes[id].Machine == machine }
 	for _, placement := range c.state.Placements {
-		report, readyCount := c.getCurrentReport(placement.Tile), 0
+		report := c.getCurrentReport(placement.Tile)
 		// An owner that did not know of the drain may have handed the tile to the machine after its report.
 		if report != nil && c.nodes[report.owner].revision < c.drainRevisions[machine] && !isThere(report.owner) {
 			report = nil
 		}
+		var voters []*topology.Peer
+		mayVoteThere := slices.ContainsFunc(placement.Replicas, isThere) || placement.Added != 0
 		for index := 0; report != nil && index < len(report.Voters); index++ {
-			if voter := report.Voters[index]; voter.IsReady && nodes[voter.Node] != nil && !c.Host.Topology().IsDrained(nodes[voter.Node]) {
-				readyCount++
+			voter := report.Voters[index]
+			if mayVoteThere = mayVoteThere || isThere(voter.Node); voter.IsReady && nodes[voter.Node] != nil && c.isReportedHealthy(voter.Node) {
+				voters = append(voters, nodes[voter.Node])
 			}
 		}
 		switch isOwned := report != nil && isThere(report.owner); {
-		case !isOwned && (readyCount >= 2 || !slices.ContainsFunc(placement.Replicas, isThere) && placement.Added == 0):
+		case !isOwned && (!mayVoteThere || replication.CanCommitWithout(voters, c.Host.Topology().IsDrained)):
 		case placement.Tile == topology.StateTile:
 			detail = fmt.Sprintf("the cluster state still needs machine %q", machine)
 		case isOwned:
@@ -171,7 +175,12 @@ func (c *Controller) describeDrain(machine string) (tileCount int, detail string
 	if ownedCount+neededCount == 0 {
 		return 0, detail
 	}
-	return ownedCount + neededCount, fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready replicas on machines that are not drained", machine, ownedCount, neededCount)
+	return ownedCount + neededCount, fmt.Sprintf("machine %q still owns %d tiles, and %d others lack two ready, healthy replicas on machines that are not drained", machine, ownedCount, neededCount)
+}
+
+func (c *Controller) isReportedHealthy(node topology.NodeID) bool {
+	record := c.nodes[node]
+	return record != nil && record.Sequence != 0 && record.Health == wire.Healthy && c.Clock.Now-record.receivedAt <= maxReportAge
 }
 
 func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (next *clusterstate.State, detail string, err error) {

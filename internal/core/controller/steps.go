@@ -86,6 +86,8 @@ func (p *plan) repair(tile tileModel) {
 		if len(tile.Replicas) <= topology.BackupCount && len(p.machines) > len(tile.Replicas) && p.hasCopySlot(tile) {
 			if target := p.chooseReplica(tile.Replicas, tile.report.owner); target != nil {
 				p.replace(tile, 0, target)
+			} else if len(p.state.Drained) > 0 {
+				p.note(tile.Tile, kindBlocked, "a third replica needs a running, healthy machine that is not drained", 0)
 			}
 		}
 		return

@@ -193,7 +193,9 @@ type Survey struct {
 	Tiles []TileState
 	// Backups sums the TileState.Replicas of each node.
 	Backups []BackupState
-	// IsRedundant reports that every tile is redundant, that no replica waits for its release, and that the
+	// RequiredMachines is the result of replication.Host.ListRequiredMachines.
+	RequiredMachines map[string]string
+	// IsRedundant reports that every tile is redundant, that no replica waits for its release or has a fault, and that the
 	// controller has confirmed the node's cluster state since it started.
 	IsRedundant bool
 	// Overlaps holds every side that the node owns.

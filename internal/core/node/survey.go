@@ -57,8 +57,9 @@ func (n *Node) advanceSurveys() {
 		s.deadline.Stop()
 		result := Survey{Summary: n.Summarize(), Overlaps: s.overlaps, IsRedundant: n.err == nil && n.reporter.HasCurrentState}
 		result.IsRedundant = result.IsRedundant && (n.state == nil || n.state.QuorumMinEpoch == n.local.StateRoute.MinEpoch)
+		result.RequiredMachines = n.host.ListRequiredMachines(s.check)
 		for _, status := range n.host.ListStatuses(s.check) {
-			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.local.LacksReplica(status.Tile)
+			result.IsRedundant = result.IsRedundant && status.IsRedundant && !n.health.HasFault && !n.local.LacksReplica(status.Tile)
 			if route := n.local.RoutesByID[status.Tile]; status.Tile != topology.StateTile && n.local.IsPlaced(status.Tile) {
 				result.addTile(route, n.GetOwner(route), &status)
 			}
@@ -102,7 +103,7 @@ func (n *Node) State() (State, string) {
 		if !log.HasHadOwner() && route.Revision <= n.startRevision {
 			return StateRecovering, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())
 		}
-		if state == StateReady && log.HasHadOwner() && log.DescribeWait() != "" {
+		if state == StateReady && !log.IsArriving() && log.DescribeWait() != "" {
 			state, detail = StateReadOnly, fmt.Sprintf("tile %q: %s", route.Tile, log.DescribeWait())
 		}
 	}

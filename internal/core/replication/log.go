@@ -71,6 +71,8 @@ type Log struct {
 	lostProcess stored.Process
 	// hasHadOwner reports that this process has known an owner of the tile.
 	hasHadOwner bool
+	// arrivalDeadline is arrivalTimeout after the tile came to prefer this node, or 0 if it has done so since the start.
+	arrivalDeadline time.Duration
 }
 
 func newLog(h *Host, tile cell.TileID) *Log {

@@ -3,10 +3,17 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
+
+// arrivalTimeout is the time in which a tile that is added or moved to a node is expected to have an owner there.
+const arrivalTimeout = time.Second
+
+// IsArriving reports that the tile has only just come to prefer this node, which has not yet heard from an owner.
+func (l *Log) IsArriving() bool { return !l.hasHadOwner && l.host.Clock.Now < l.arrivalDeadline }
 
 // SetTopology follows a new revision of the cluster state, or new definitions of tiles.
 func (h *Host) SetTopology(local *topology.Local) {
@@ -27,6 +34,9 @@ func (h *Host) SetTopology(local *topology.Local) {
 	for _, l := range h.logs {
 		old := previous.RoutesByID[l.tile]
 		l.route, l.isPlaced = local.RoutesByID[l.tile], local.IsPlaced(l.tile)
+		if h.isStarted && l.route != nil && l.route.Node == local.Self && (old == nil || old.Node.ID != local.Self.ID) {
+			l.arrivalDeadline = h.Clock.Now + arrivalTimeout
+		}
 		if affectsAll {
 			l.loadError = nil
 		}

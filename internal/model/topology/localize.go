@@ -87,11 +87,11 @@ func (l *Local) IsPlaced(tile cell.TileID) bool {
 // IsDrained reports whether node should own no tile.
 func (l *Local) IsDrained(node *Peer) bool { return slices.Contains(l.DrainedMachines, node.Machine) }
 
-// LacksReplica reports that tile has fewer than three replicas, although another machine could hold one.
+// LacksReplica reports that tile has fewer than three replicas, although the cluster has another machine, which may be drained.
 func (l *Local) LacksReplica(tile cell.TileID) bool {
 	replicas := l.RoutesByID[tile].Replicas
 	return len(replicas) <= BackupCount && slices.ContainsFunc(l.Nodes, func(node *Peer) bool {
-		return !l.IsDrained(node) && !slices.ContainsFunc(replicas, func(replica *Peer) bool { return replica.Machine == node.Machine })
+		return !slices.ContainsFunc(replicas, func(replica *Peer) bool { return replica.Machine == node.Machine })
 	})
 }
 

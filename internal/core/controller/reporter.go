@@ -82,6 +82,14 @@ type Reporter struct {
 	missCount                       int
 	sentAt, busyUntil, settlesUntil time.Duration
 	timer                           timer.Timer
+	// confirmations holds the calls of ConfirmState, oldest first.
+	confirmations []stateConfirmation
+}
+
+// stateConfirmation waits for the answer to a report whose sequence is at least minSequence.
+type stateConfirmation struct {
+	minSequence uint64
+	done        func()
 }
 
 // average is an exponential moving average that begins at its first sample.
@@ -124,6 +132,13 @@ func (r *Reporter) HandleState(state *clusterstate.State) {
 
 // RequestReport makes the next check send a report even if nothing has changed.
 func (r *Reporter) RequestReport() { r.isRequested = true }
+
+// ConfirmState calls done once the controller has answered a later report at a revision that the node has installed.
+func (r *Reporter) ConfirmState(done func()) {
+	r.confirmations = append(r.confirmations, stateConfirmation{r.sent.Sequence + 1, done})
+	r.RequestReport()
+	r.CheckSoon()
+}
 
 // SetHealth reports the node's verdict on itself.
 func (r *Reporter) SetHealth(health wire.Health) {
@@ -241,6 +256,11 @@ func (r *Reporter) HandleAck(message link.Message) error {
 	}
 	if !r.HasCurrentState && r.firstSequence <= ack.Sequence && ack.Sequence <= r.sent.Sequence {
 		r.source.AfterDurable(func() { r.HasCurrentState = true })
+	}
+	for len(r.confirmations) > 0 && r.confirmations[0].minSequence <= ack.Sequence && ack.Sequence <= r.sent.Sequence {
+		done := r.confirmations[0].done
+		r.confirmations = r.confirmations[1:]
+		done()
 	}
 	if ack.Sequence == r.sent.Sequence {
 		r.isAcknowledged, r.missCount = true, 0

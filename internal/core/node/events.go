@@ -17,7 +17,7 @@ import (
 type eventHandler Node
 
 func (n *eventHandler) HandleMessage(message link.Message) error {
-	if n.err != nil {
+	if n.err != nil || !n.syncer.AdmitsMessage(message) {
 		return nil
 	}
 	if n.creator != nil {
@@ -79,6 +79,10 @@ func (n *eventHandler) HandleReturn(peer *link.Peer) { n.engine.HandleReturn(pee
 func (n *eventHandler) HandleRevision(peer *link.Peer) { n.syncer.HandleRevision(peer) }
 
 func (n *eventHandler) OfferState(state *clusterstate.State) { (*Node)(n).offerState(state) }
+
+func (n *eventHandler) HasCurrentState() bool { return n.reporter.HasCurrentState }
+
+func (n *eventHandler) ConfirmState(done func()) { n.reporter.ConfirmState(done) }
 
 func (n *eventHandler) HandleOwnerChange(entry *directory.Entry) {
 	tile := entry.Route.ID

@@ -38,6 +38,10 @@ const (
 type Handler interface {
 	// OfferState passes a state above the last one that was offered.
 	OfferState(*clusterstate.State)
+	// HasCurrentState reports that a controller has confirmed the node's state since the process started.
+	HasCurrentState() bool
+	// ConfirmState calls done once the installed state is known to include every revision committed before this call.
+	ConfirmState(done func())
 }
 
 // Syncer is one node's part.
@@ -48,6 +52,9 @@ type Syncer struct {
 	notifier notifier
 	// state is the installed one, and offered the newest one known. Each may be nil.
 	state, offered *clusterstate.State
+	// local is the topology of state.
+	local        *topology.Local
+	removedPeers map[topology.NodeID]*removedPeer
 
 	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
 	source, alternative *link.Peer
@@ -72,7 +79,7 @@ type transfer struct {
 
 // New returns a syncer without a state. round must be random.
 func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Syncer {
-	s := &Syncer{link: l, clock: clock, handler: handler, round: round, notifier: notifier{link: l, clock: clock}}
+	s := &Syncer{link: l, clock: clock, handler: handler, round: round, notifier: notifier{link: l, clock: clock}, removedPeers: map[topology.NodeID]*removedPeer{}}
 	clock.Init(&s.retryTimer, s.request)
 	clock.Init(&s.notifier.timer, s.notifier.repeat)
 	return s
@@ -80,7 +87,8 @@ func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Synce
 
 // SetState makes the node show and serve the state that it has installed as local, in place of previous.
 func (s *Syncer) SetState(state *clusterstate.State, local, previous *topology.Local) {
-	s.state, s.reply, s.link.Revision = state, nil, state.Revision
+	s.state, s.local, s.reply, s.link.Revision = state, local, nil, state.Revision
+	s.recordRemovals(local, previous)
 	if state.Revision >= s.offered.GetRevision() {
 		s.offered = state
 	}
@@ -136,28 +144,37 @@ func (s *Syncer) request() {
 	s.retryTimer.SetAfter(s.source.RoundTrip.GetTimeout(s.attemptCount))
 }
 
-// HandleRequest sends a delta. One that needs several datagrams waits for the gossip budget.
+// HandleRequest answers a peer with an earlier revision.
 func (s *Syncer) HandleRequest(message link.Message) error {
 	var request wire.StateRequest
 	if err := request.Decode(message.Body); err != nil || request.Revision >= s.state.GetRevision() {
 		return err
 	}
+	if s.isMember(message.Peer) {
+		s.sendDelta(message.Peer, request)
+	} else {
+		s.answerRemovedPeer(message.Peer, request)
+	}
+	return nil
+}
+
+// sendDelta waits for the gossip budget if the delta needs several datagrams.
+func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return !t.IsActive() })
-	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == message.Peer }) {
-		return nil
+	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == peer }) {
+		return
 	}
 	if s.reply == nil || s.repliedTo != request {
 		s.reply, s.repliedTo = s.state.AppendDelta(codec.AppendVarints([]byte{byte(wire.TypeStateDelta)}, request.Round), request.Revision), request
 	}
 	if len(s.reply) <= wire.MaxMessageSize {
-		s.link.Send(message.Peer, wire.ClassCommit, s.reply)
-		return nil
+		s.link.Send(peer, wire.ClassCommit, s.reply)
+		return
 	}
 	if len(s.transfers) < maxTransferCount {
-		s.transfers = append(s.transfers, transfer{message.Peer, s.link.SendCatchUp(message.Peer, s.reply, false)})
+		s.transfers = append(s.transfers, transfer{peer, s.link.SendCatchUp(peer, s.reply, false)})
 	}
 	s.reply = nil
-	return nil
 }
 
 // HandleDelta offers the state that a delta leads to.

@@ -1,5 +1,11 @@
 package topology
 
+import "time"
+
+// RemovalGracePeriod is how long a node that the topology no longer has is still a peer. It learns of its
+// removal only from the others, in the answer to a report that it sends every 10 s.
+const RemovalGracePeriod = time.Minute
+
 // ClusterVersion is what a node tells its peers about its cluster state. It is zero while the node has none.
 type ClusterVersion struct {
 	// Origin is the cluster's random ID. Unlike File.ClusterID, it tells apart two clusters from one file.

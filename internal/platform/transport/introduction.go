@@ -44,7 +44,7 @@ func (e *endpoint) addLaterPeer(id topology.NodeID, sender *introduction, public
 		return nil
 	}
 	p := e.addPeer(&topology.Peer{ID: id, Name: sender.name})
-	p.needsLookup, p.expiresAt = false, e.now.Add(removalGracePeriod)
+	p.needsLookup, p.expiresAt = false, e.now.Add(topology.RemovalGracePeriod)
 	return p
 }
 

@@ -6,17 +6,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// removalGracePeriod is how long a node that the topology no longer has is still a peer. It learns of its
-// removal only from the others, in the answer to a report that it sends every 10 s.
-const removalGracePeriod = time.Minute
-
 // setTopology admits the nodes that local adds, follows changed addresses, and lets removed nodes expire.
 // A certificate binds only a name to the authority, so an added node needs no other change.
 func (e *endpoint) setTopology(local *topology.Local) {
 	for _, node := range e.topology.Nodes {
 		if local.NodesByID[node.ID] == nil {
 			if p := e.getPeer(node.ID); p != nil {
-				p.expiresAt = e.now.Add(removalGracePeriod)
+				p.expiresAt = e.now.Add(topology.RemovalGracePeriod)
 			}
 		}
 	}
@@ -33,9 +29,13 @@ func (e *endpoint) setTopology(local *topology.Local) {
 		}
 		if node := local.NodesByID[id]; node != nil {
 			e.updatePeer(p, node)
-		} else {
-			e.removeIfExpired(p)
+			continue
 		}
+		if hasNewOrigin {
+			// Only the node's file had admitted the peer.
+			p.expiresAt = e.now
+		}
+		e.removeIfExpired(p)
 	}
 }
 
@@ -49,7 +49,7 @@ func (e *endpoint) updatePeer(p *peer, node *topology.Peer) {
 	e.connectIfMoved(p)
 }
 
-// removeIfExpired forgets a removed node, and its sessions, after removalGracePeriod.
+// removeIfExpired forgets a removed node, and its sessions, after topology.RemovalGracePeriod.
 func (e *endpoint) removeIfExpired(p *peer) (isRemoved bool) {
 	if p.expiresAt.IsZero() || e.now.Before(p.expiresAt) {
 		return false

@@ -18,7 +18,7 @@ func TestRemovedPeerExpiresAndCanBeAddedAgain(t *testing.T) {
 	n.setAddresses(n.addresses[0].String())
 	n.expectConnected()
 
-	n.advanceClock(removalGracePeriod)
+	n.advanceClock(topology.RemovalGracePeriod)
 	n.send(0, "lost")
 	n.send(1, "rejected")
 	n.expectReceived(0)
@@ -130,4 +130,13 @@ func TestEmptyNodeJoinsOnlyTheClusterAtTheAddressesOfItsFile(t *testing.T) {
 	n.setVersion(1, 7, 3)
 	n.send(1, "the file may be out of date")
 	n.expectReceived(0, "the file may be out of date")
+}
+
+func TestFirstStateEndsThePeersThatOnlyTheFileListed(t *testing.T) {
+	n := newConnectedNetwork(t)
+	local := newTestConfig(t, 0, n.addresses[0].String()).Topology
+	local.Origin = 7
+	n.endpoints[0].setTopology(local)
+	n.setVersion(1, 7, local.Generation)
+	n.expectDisconnected()
 }

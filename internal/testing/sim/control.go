@@ -113,6 +113,9 @@ func (c *Cluster) recordDocument(document *clusterstate.Document) {
 		panic(err)
 	}
 	c.Topology = compiled
+	for _, n := range c.Nodes {
+		n.wasAlwaysMember = n.wasAlwaysMember && compiled.NodesByID[n.ID] != nil
+	}
 	for _, route := range compiled.Routes {
 		c.tileIDs[route.Tile] = route.ID
 	}

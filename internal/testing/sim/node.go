@@ -67,6 +67,8 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
+	// wasAlwaysMember reports that each generation since the latest start has listed the node.
+	wasAlwaysMember bool
 }
 
 func newNode(cluster *Cluster, peer *topology.Peer, machine *Machine) *Node {
@@ -151,7 +153,7 @@ func (n *Node) Start() {
 		n.handleStop(err)
 		return
 	}
-	n.IsRemoved = false
+	n.IsRemoved, n.wasAlwaysMember = false, c.Topology.NodesByID[n.ID] != nil
 	c.Tracef(n.Name, "starts with a file of generation %d", n.Local.Generation)
 	p := &process{node: n, cluster: c, startTime: n.Machine.readMonotonicClock(), timerTime: never, ownerEpochs: map[string]uint64{}, removedNodes: map[topology.NodeID]bool{}}
 	config.OnOwnerChange, config.OnTopologyChange = p.recordOwner, p.recordTopology
@@ -236,7 +238,9 @@ func (n *Node) handleStop(cause error) {
 	case memdisk.IsInjected(cause):
 		c.Schedule(restartDelay, n.Start)
 	case errors.Is(cause, node.ErrRemoved):
-		n.IsRemoved = true
+		if n.IsRemoved = true; n.wasAlwaysMember && c.Topology.NodesByID[n.ID] != nil {
+			c.Failf("%s exited as removed, but has been a member since its start", n)
+		}
 	case c.OnFatalError != nil:
 		c.OnFatalError(n, cause)
 	default:

@@ -22,8 +22,6 @@ const (
 	dialTimeout = 300 * time.Millisecond
 	// maxQueuedInputs is the socket buffer of a paused process. Further datagrams are lost.
 	maxQueuedInputs = 2048
-	// removedNodeRetention is how long the transport accepts a node that the topology no longer has.
-	removedNodeRetention = time.Minute
 )
 
 // process drives one state machine, as the daemon does. Its events do nothing once it has ended.
@@ -174,10 +172,10 @@ func (p *process) recordTopology(local *topology.Local) {
 		}
 	}
 	maps.DeleteFunc(p.ownerEpochs, func(tile string, _ uint64) bool { return local.RoutesByID[previous.RoutesByTile[tile].ID] == nil })
-	for index := 0; local.Generation != previous.Generation && index < len(previous.Nodes); index++ {
+	for index := 0; previous.Revision != 0 && local.Generation != previous.Generation && index < len(previous.Nodes); index++ {
 		if id := previous.Nodes[index].ID; local.NodesByID[id] == nil {
 			p.removedNodes[id] = true
-			p.cluster.Schedule(removedNodeRetention, func() { delete(p.removedNodes, id) })
+			p.cluster.Schedule(topology.RemovalGracePeriod, func() { delete(p.removedNodes, id) })
 		}
 	}
 }

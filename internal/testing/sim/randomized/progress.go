@@ -182,11 +182,6 @@ func (r *run) requireRedundancy() {
 
 func (r *run) findUnreadyNode() string {
 	for _, n := range r.listMembers() {
-		// A node that was added again, but still has an older file, exits if a lagging peer sends it the generation without it.
-		if n.IsRemoved && n.Machine.Topology != r.cluster.TopologyFile {
-			n.Machine.InstallTopology()
-			n.Start()
-		}
 		if !n.IsRunning() {
 			return n.Name + " is not running"
 		}

@@ -1,0 +1,73 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+func TestLaggingPeerDoesNotStopANodeThatWasAddedAgain(t *testing.T) {
+	for name, restarts := range map[string]bool{"restarted": true, "partitioned": false} {
+		t.Run(name, func(t *testing.T) {
+			s, d, e := startMovableSet(t)
+			if s.isolate(d); restarts {
+				d.Crash()
+			}
+			s.awaitOperation(s.beginApply(makePlacementFile(2, "abcexyz")))
+			s.waitUntil("e to have generation 2", func() bool { return e.Local.Generation == 2 })
+			s.Network.Isolate(e)
+			s.awaitOperation(s.beginApply(makePlacementFile(3, "abcdexyz")))
+			requests := observe[wire.StateRequest](s.scenario, d, e)
+			s.isolate(d, e)
+			d.Start()
+			s.RunFor(stepTimeout)
+			s.require(requests.hasMatched() && d.IsRunning(), "d to ask e for its state, and to keep running")
+			s.Network.Heal()
+			s.waitUntil("d to have generation 3", func() bool { return d.Local.Generation == 3 })
+		})
+	}
+}
+
+func TestRecoveringNodeSendsNoStateToALongRemovedNode(t *testing.T) {
+	for name, hasOldDisk := range map[string]bool{"empty disk": false, "old disk": true} {
+		t.Run(name, func(t *testing.T) {
+			s, d, e := startMovableSet(t)
+			image := e.Machine.TakeImage()
+			d.Crash()
+			s.awaitOperation(s.beginApply(makePlacementFile(2, "abcexyz")))
+			s.RunFor(topology.RemovalGracePeriod + settleTime)
+			if e.Machine.Wipe(); hasOldDisk {
+				e.Machine.RollBack(image)
+			}
+			e.Start()
+			s.waitUntil("e to have generation 2", func() bool { return e.Local.Generation == 2 })
+			d.Start()
+			s.RunFor(stepTimeout)
+			s.require(d.IsRunning(), "d not to be sent generation 2")
+		})
+	}
+}
+
+func TestUnlistedPeerThatClaimsALaterGenerationGetsNoAnswer(t *testing.T) {
+	s, d, e := startMovableSet(t)
+	d.Crash()
+	s.awaitOperation(s.beginApply(makePlacementFile(2, "abcexyz")))
+	s.RunFor(topology.RemovalGracePeriod + settleTime)
+	sentCount := 0
+	s.Network.Intercept = func(packet *sim.Packet) bool {
+		if packet.To == d {
+			sentCount++
+		}
+		return false
+	}
+	for _, message := range [][]byte{(&wire.StateRequest{}).Append(nil), (&wire.MinEpoch{Tile: topology.StateTile}).Append(nil, wire.TypeMinEpochQuery)} {
+		payload := codec.AppendBytes(wire.Header{Nonce: 1}.Append(nil), message)
+		e.Submit(func(n *node.Node) { n.Receive(d.ID, payload) })
+	}
+	s.RunFor(settleTime)
+	s.require(sentCount == 0, "e to send d nothing")
+}

@@ -4,10 +4,11 @@
 
 **Cause.** The node answered from its stored cluster state.
 
-**Fix.** A watch of an unknown tile gets `unavailable` until the node has heard from another replica of the cluster state and knows of no later revision.
+**Fix.** Every request with an unknown name gets `unavailable` until the node has heard from another replica of the cluster state and knows of no later revision.
+A watch, which `not_found` ends for good, also needs the word of a majority of those replicas. That covers a running node that was cut off, and two outdated nodes that start together.
 
-**Cost.** A misspelt tile is retried at such a node.
+**Cost.** A misspelt name is retried at such a node. A watch of an unknown name costs a call to each replica, and waits up to 1 s for a silent one.
 
-**Not fixed.** Reads, writes and multiplexed watches still get `not_found` there, as does a watch at a running node that is cut off during the addition.
+**Not fixed.** A read or write at a running node that was cut off during the addition gets `not_found`.
 
-**Test.** `TestStateIsUnconfirmedAfterARestartWithoutPeers` covers the node's judgement, but not the server's use of it.
+**Tests.** `TestStateIsUnconfirmedAfterARestartWithoutPeers`, `TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp`, `TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff`.

@@ -29,9 +29,10 @@ func (s *Server) reportSilence(tile *owners.Tile) {
 }
 
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(request.Tile)
 	if err != nil {
-		return nil, err
+		return nil, s.confirmNotFound(local, err)
 	}
 	timeout, err := codec.ResolveTimeout(request.TimeoutMs, defaultLocateTimeout)
 	if err != nil {

@@ -15,15 +15,22 @@ func (m *multiplexer) startLocateTile(ctx context.Context, frame multiplex.Frame
 	if err := decodeRequest(frame, request); err != nil {
 		return err
 	}
-	if err := s.limits.unaryCalls.Reserve(1); err != nil {
+	return m.replyLater(func() reply {
+		response, err := s.handleLocateTile(ctx, request)
+		if err != nil {
+			return m.newErrorReply(frame.Kind, frame.CallID, err)
+		}
+		return newMessageReply(multiplex.KindResponse, frame.CallID, response)
+	})
+}
+
+// replyLater runs getReply in a goroutine of its own, as a unary call, or returns a refusal.
+func (m *multiplexer) replyLater(getReply func() reply) error {
+	if err := m.server.limits.unaryCalls.Reserve(1); err != nil {
 		return err
 	}
 	go func() {
-		response, err := s.handleLocateTile(ctx, request)
-		result := newMessageReply(multiplex.KindResponse, frame.CallID, response)
-		if err != nil {
-			result = m.newErrorReply(frame.Kind, frame.CallID, err)
-		}
+		result := getReply()
 		result.callCount = 1
 		m.queueReply(result)
 	}()

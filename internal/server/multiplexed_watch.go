@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -17,13 +18,19 @@ type multiplexedWatch struct {
 	isPaused, isDeferred bool
 }
 
-func (m *multiplexer) startWatch(frame multiplex.Frame) error {
+func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) error {
 	s, message := m.server, new(sheafv1.WatchRequest)
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
-	request, err := codec.ResolveWatch(s.owners.Topology(), message)
-	if err != nil {
+	local := s.owners.Topology()
+	request, err := codec.ResolveWatch(local, message)
+	if isNotFound(err) {
+		authorization := m.connection.request.Header.Get("Authorization")
+		return m.replyLater(func() reply {
+			return m.newErrorReply(frame.Kind, frame.CallID, s.confirmWatchNotFound(ctx, local, authorization, message.Tile, err))
+		})
+	} else if err != nil {
 		return s.addOwner(message.Tile, err)
 	}
 	w := &multiplexedWatch{watchSink: watchSink{backend: s.backend, callID: frame.CallID}}

@@ -148,7 +148,7 @@ func (m *multiplexer) handleFrame(ctx context.Context, frame multiplex.Frame) er
 	case multiplex.KindReadTile:
 		return startMultiplexedRead(m, frame, new(sheafv1.ReadTileRequest), m.server.prepareTileRead)
 	case multiplex.KindWatch:
-		return m.startWatch(frame)
+		return m.startWatch(ctx, frame)
 	case multiplex.KindPauseWatch, multiplex.KindResumeWatch:
 		m.setWatchPaused(frame.CallID, frame.Kind == multiplex.KindPauseWatch)
 	case multiplex.KindCancelWatch:
@@ -177,9 +177,10 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		return err
 	}
 	s, kind, callID := m.server, frame.Kind, frame.CallID
+	local := s.owners.Topology()
 	start, err := prepare(message, false)
 	if err != nil {
-		return s.addOwner(message.GetTile(), err)
+		return s.addOwner(message.GetTile(), s.confirmNotFound(local, err))
 	}
 	if err := s.limits.unaryCalls.Reserve(1); err != nil {
 		return err

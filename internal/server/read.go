@@ -64,15 +64,17 @@ func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRe
 
 // serveRead takes a nil pointer of the response's type as prototype.
 func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, message Message, prepare func(Message, bool) (preparedRead, error), prototype proto.Message) (*codec.Message, error) {
+	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(message.GetTile())
 	if err != nil {
-		return nil, err
+		return nil, s.confirmNotFound(local, err)
 	}
 	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, size) }}
 	read.RunLocally = func(isReplicaRead bool) error {
+		local := s.owners.Topology()
 		start, err := prepare(message, isReplicaRead)
 		if err != nil {
-			return err
+			return s.confirmNotFound(local, err)
 		}
 		if err = s.readLocally(ctx, tile, read, start); isReplicaRead {
 			read.Owner = node.Ownership{}

@@ -107,6 +107,9 @@ type Server struct {
 	decodingSlots chan struct{}
 	// conflictGeneration is the last generation for which this node, as the controller, has refused a competing file.
 	conflictGeneration atomic.Uint64
+	// hasCaughtUp is set by checkCaughtUp.
+	hasCaughtUp  atomic.Bool
+	pendingCheck atomic.Pointer[catchUpCheck]
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
 	lifetime    context.Context

@@ -36,6 +36,7 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 		return errShuttingDown
 	}
 	reason, err := queryNode(ctx, s, func(n *node.Node) error {
+		s.checkCaughtUp(n)
 		if state, detail := n.State(); state != node.StateReady {
 			return errors.New(stateNames[state] + ": " + detail)
 		}

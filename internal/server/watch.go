@@ -20,7 +20,7 @@ import (
 )
 
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[codec.Message]) error {
-	tile, err := s.resolveCurrentTile(ctx, message.Tile)
+	tile, err := s.resolveWatchedTile(ctx, message.Tile)
 	if err != nil {
 		return err
 	}
@@ -40,29 +40,22 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	return watch.FollowOwner(ctx)
 }
 
-// resolveCurrentTile returns unavailable instead of not_found, which ends a watch for good, while the node may
-// have missed the generation that added the tile.
-func (s *Server) resolveCurrentTile(ctx context.Context, name string) (*owners.Tile, error) {
-	if tile, err := s.owners.ResolveTile(name); err == nil {
-		return tile, nil
-	}
-	isConfirmed, err := callNode(ctx, s, func(n *node.Node, done func(bool, error)) { done(n.IsStateConfirmed(), nil) })
-	if err != nil {
-		return nil, err
-	}
+// resolveWatchedTile returns the entry of the named tile, or a refusal.
+func (s *Server) resolveWatchedTile(ctx context.Context, name string) (*owners.Tile, error) {
+	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(name)
-	if err != nil && !isConfirmed {
-		return nil, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: err.Error() + ", but the node's topology may be outdated"}
-	}
-	return tile, err
+	return tile, s.confirmWatchNotFound(ctx, local, getCall(ctx).authorization, name, err)
 }
 
 // runLocalWatch watches on this node until that fails. The heartbeats of a watch without overlaps
 // are responses without events.
 func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *sheafv1.WatchRequest, sink *watchSink, send func(node.Ownership, []codec.WatchEvent, int) error) error {
-	request, err := codec.ResolveWatch(s.owners.Topology(), message)
-	if err != nil {
+	local := s.owners.Topology()
+	request, err := codec.ResolveWatch(local, message)
+	if isRemoved := local.RoutesByID[tile.Route.Load().ID] == nil; err != nil && isRemoved {
 		return err
+	} else if err != nil {
+		return s.confirmWatchNotFound(ctx, local, getCall(ctx).authorization, tile.Name, err)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -141,7 +134,7 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 	if err != nil {
 		return err
 	}
-	tile, err := s.resolveCurrentTile(ctx, first.Watch.GetTile())
+	tile, err := s.resolveWatchedTile(ctx, first.Watch.GetTile())
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (s *Server) admitWrite(routing *owners.Routing, pending *pendingWrite, data
 	if err := codec.DecodeWriteRequest(routing.Local, data, &pending.request); err == nil {
 		pending.tile = routing.Hosted[pending.request.Tile.ID]
 	} else if unhosted, isUnhosted := errors.AsType[*codec.NotOwnerError](err); !isUnhosted {
-		return err
+		return s.confirmNotFound(routing.Local, err)
 	} else if pending.tile, pending.request.Tile = s.owners.Get(unhosted.Route), nil; !mayForward {
 		return s.addOwner(pending.tile.Name, err)
 	}

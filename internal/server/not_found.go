@@ -1,0 +1,80 @@
+package server
+
+// A name that this node does not know may belong to a generation that it has missed. It then answers unavailable,
+// because clients do not retry not_found (journal/watch-ended-by-outdated-node.md).
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+)
+
+func isNotFound(err error) bool {
+	if err == nil {
+		return false
+	}
+	code, _ := codec.ClassifyError(err)
+	return code == connect.CodeNotFound
+}
+
+func newOutdatedError(notFound error) error {
+	return &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: notFound.Error() + ", but the node's topology may be outdated"}
+}
+
+// checkCaughtUp records that the node has confirmed its cluster state since it started. It runs in the event loop.
+func (s *Server) checkCaughtUp(n *node.Node) {
+	if n.IsStateConfirmed() {
+		s.hasCaughtUp.Store(true)
+	}
+}
+
+// catchUpCheckTimeout is how long a stalled event loop delays the requests with unknown names, all of them together.
+const catchUpCheckTimeout = 500 * time.Millisecond
+
+// catchUpCheck is a submitted call of checkCaughtUp. Its context ends when that returns, or at its timeout.
+type catchUpCheck struct{ ctx context.Context }
+
+// waitForCatchUpCheck submits checkCaughtUp unless it is pending, and waits for it.
+func (s *Server) waitForCatchUpCheck() {
+	ctx, cancel := context.WithTimeout(context.Background(), catchUpCheckTimeout)
+	defer cancel()
+	if s.pendingCheck.CompareAndSwap(nil, &catchUpCheck{ctx}) {
+		s.backend.Submit(func(n *node.Node) {
+			s.checkCaughtUp(n)
+			s.pendingCheck.Store(nil)
+			cancel()
+		})
+	}
+	if check := s.pendingCheck.Load(); check != nil {
+		<-check.ctx.Done()
+	}
+}
+
+// confirmNotFound takes the error, which may be nil, of resolving a request's names in local or a later topology. It turns
+// not_found into unavailable while a restarted node catches up. The event loop must not call it.
+func (s *Server) confirmNotFound(local *topology.Local, err error) error {
+	if !isNotFound(err) {
+		return err
+	}
+	if !s.hasCaughtUp.Load() {
+		s.waitForCatchUpCheck()
+	}
+	if !s.hasCaughtUp.Load() || s.owners.Topology().Generation != local.Generation {
+		return newOutdatedError(err)
+	}
+	return err
+}
+
+// confirmWatchNotFound is confirmNotFound for a watch, which not_found ends for good. It also asks other nodes, since this
+// one may have been cut off, or have started together with an equally outdated one.
+func (s *Server) confirmWatchNotFound(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
+	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.forwarder.ConfirmGeneration(ctx, local, authorization, tile) {
+		return newOutdatedError(err)
+	}
+	return err
+}

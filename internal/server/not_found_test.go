@@ -1,0 +1,50 @@
+package server
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+)
+
+func TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	// A further server has not seen the node confirm its state, and the paused event loop cannot tell it.
+	first := startCluster(t).west
+	west, resume := first.startSecondServer(t), first.pauseEventLoop(t)
+	checkCodes := func(expected connect.Code) {
+		for method, body := range map[string]string{
+			"Write": `{"tile": "new", "writes": [` + validWrite + `]}`, "ReadTile": `{"tile": "new"}`, "LocateTile": `{"tile": "new"}`,
+		} {
+			west.callJSON(t, method, body).checkError(t, expected, `"new"`)
+		}
+	}
+	checkCodes(connect.CodeUnavailable)
+	resume()
+	west.waitUntilReady(t)
+	checkCodes(connect.CodeNotFound)
+}
+
+func TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	checkCodes := func(expected connect.Code) {
+		for _, request := range []*sheafv1.WatchRequest{{Tile: "new"}, {Tile: "west", Overlaps: []string{"new"}}} {
+			stream, err := cluster.west.client.Watch(t.Context(), request)
+			requireNoError(t, err)
+			var failure sheafv1.WriteError
+			connection := cluster.west.upgradeConnection(t)
+			connection.sendFrame(t, multiplex.KindWatch, 1, request)
+			connection.receiveFrame(t, multiplex.KindError, 1, &failure)
+			if stream.Receive() || connect.CodeOf(stream.Err()) != expected || failure.Code != expected.String() {
+				t.Errorf("%v ended with %v, and with %v when multiplexed, expected %v", request, stream.Err(), &failure, expected)
+			}
+		}
+	}
+	requireNoError(t, cluster.east.server.httpServer.Close())
+	checkCodes(connect.CodeNotFound)
+	requireNoError(t, cluster.central.server.httpServer.Close())
+	checkCodes(connect.CodeUnavailable)
+}

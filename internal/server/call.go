@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -47,11 +48,45 @@ type call struct {
 	responseMemory *quota.Account
 	// unreservedBytes is the part of the response that responseMemory does not count.
 	unreservedBytes int
+	// reservedBytes is what the call holds of callBytes, which is limits.callBytes.
+	callBytes     *quota.Limit
+	reservedBytes int
 	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
 	authorization, forwardMode string
 }
 
 func (c *call) mayForward() bool { return c.forwardMode == "" }
+
+// reserveBytes counts size further bytes until the call ends. Only the goroutine of the handler may call it.
+func (c *call) reserveBytes(size int) error {
+	err := c.callBytes.Extend(c.reservedBytes, size)
+	if err == nil {
+		c.reservedBytes += size
+	}
+	return err
+}
+
+// reserveRequest counts a decoded request in place of the body, for a call that may last.
+func (c *call) reserveRequest(message proto.Message) error {
+	c.body.endMessage()
+	size, err := codec.MeasureRequest(message)
+	if err != nil {
+		return err
+	}
+	return c.reserveBytes(size)
+}
+
+// measureHeaders approximates the memory of a request's headers.
+func measureHeaders(request *http.Request) int {
+	const fieldOverheadBytes = 64
+	size := 2 * len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += fieldOverheadBytes + len(name) + len(value)
+		}
+	}
+	return size
+}
 
 // newAccount returns a share of memory that the call loses if its client stops reading.
 func (c *call) newAccount(memory *quota.Memory) *quota.Account {
@@ -104,23 +139,26 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			connection.quota.AddUnadmittedCalls(-1)
 			defer connection.quota.AddUnadmittedCalls(1)
 		}
-		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}}}
+		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}}, callBytes: s.limits.callBytes}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
-		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes); current.gzipBody != nil {
-			current.body.source = current.gzipBody
+		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit); current.gzipBody != nil {
+			current.body.source, current.gzipBody.onMessage = current.gzipBody, current.body.startDeadline
 		}
 		current.request = request.WithContext(context.WithValue(request.Context(), callContextKey{}, current))
 		defer func() {
-			current.body.endMessage()
+			current.body.account.Close()
 			current.gzipBody.releaseMessage()
 			current.writer.finish()
-			if current.responseMemory != nil {
-				current.responseMemory.Close()
-			}
+			current.responseMemory.Close()
+			current.callBytes.Release(current.reservedBytes)
 			calls.Release(1)
 		}()
 
+		if err := current.reserveBytes(callOverheadBytes + measureHeaders(request)); err != nil {
+			s.refuseRequest(writer, request, err)
+			return
+		}
 		if kind == bidiStreamCall && request.ProtoMajor > 1 {
 			current.request.Body = current.body
 		} else if size, err := current.bufferBody(); err != nil {
@@ -203,7 +241,7 @@ func (c *call) bufferBody() (size int, _ error) {
 // reserveResponse accounts for about size further bytes of the response until the call ends.
 func (s *Server) reserveResponse(ctx context.Context, size int) error {
 	current := getCall(ctx)
-	if current.unreservedBytes += size; current.unreservedBytes < largeMessageBytes {
+	if current.unreservedBytes += size; current.unreservedBytes < minCountedBytes {
 		return nil
 	}
 	if size, current.unreservedBytes = current.unreservedBytes, 0; current.responseMemory == nil {
@@ -213,7 +251,6 @@ func (s *Server) reserveResponse(ctx context.Context, size int) error {
 		return err
 	}
 	current.responseMemory.RecordProgress() // A forwarded response is reserved as it arrives.
-	current.writer.setWriteDeadline(time.Now().Add(transferTimeout))
 	return nil
 }
 

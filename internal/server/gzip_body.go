@@ -24,6 +24,8 @@ type gzipBody struct {
 	isEnveloped bool
 	// maxBytes limits an enveloped message.
 	maxBytes int
+	// onMessage runs when an enveloped message begins to arrive.
+	onMessage func()
 	// message yields the rest of the current message, for which reservedBytes of quota are held.
 	message       io.Reader
 	reservedBytes int
@@ -67,6 +69,7 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 	if _, err := io.ReadFull(b.ReadCloser, prefix); err != nil {
 		return nil, err
 	}
+	b.onMessage()
 	flags, compressedLength := envelope.ParsePrefix(prefix)
 	payload := io.LimitReader(b.ReadCloser, compressedLength)
 	if flags&envelope.FlagCompressed == 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
@@ -23,9 +24,15 @@ const (
 	// fullMemoryLimit is the memory of a node from which the four limits on bytes have these values, and together take a
 	// third of it. Below, they shrink in proportion. The rest is for the node's state, uncounted copies and garbage.
 	fullMemoryLimit = 3 * (maxPendingWriteBytes + maxReceivingBytes + maxResponseBytes + maxWatchEventBytes)
-	// largeMessageBytes is the size from which a message counts against these limits and
-	// must travel within transferTimeout. Smaller ones are bounded by the number of calls.
+	// minCountedBytes is the size from which a message counts against these limits. callOverheadBytes covers smaller ones.
+	minCountedBytes = quota.MinEvictedBytes
+	// largeMessageBytes is the size from which a message is converted and sent apart from others.
 	largeMessageBytes = 64 << 10
+	// callOverheadBytes is the memory of an HTTP call's goroutines and buffers. With its headers and decoded request, it
+	// counts against a limit of 1/callBytesDivisor of the node's memory, or defaultCallBytes without a memory limit.
+	callOverheadBytes, callBytesDivisor, defaultCallBytes = 24 << 10, 4, 2 << 30
+	// maxSoleResponseDivisor limits the only response of a node with a memory limit, which may exceed maxResponseBytes.
+	maxSoleResponseDivisor = 5
 	// maxNodeCallCount limits the reads and status calls that wait for the node. It admits the city's
 	// reads on one node while every one of them runs into a timeout of 500 ms.
 	maxNodeCallCount = 8192
@@ -50,6 +57,9 @@ const (
 	// times that, so that one stream under backpressure does not stall the others.
 	streamWindowBytes     = 512 << 10
 	connectionWindowBytes = 4 * streamWindowBytes
+	// The window of a forwarded watch is the memory limit divided by watchWindowDivisor, from minWatchWindowBytes to
+	// peer.DefaultWindowBytes. It then counts as part of the call.
+	watchWindowDivisor, minWatchWindowBytes = 32 << 10, 32 << 10
 	// maxFrameBytes is also the buffer that a caller with net/http keeps for each open stream. The default makes that 512 KiB.
 	maxFrameBytes = 16 << 10
 )
@@ -76,10 +86,13 @@ type limits struct {
 	// sharedPendingBytes is the usage of pendingWriteBytes from which clients are slowed down.
 	sharedPendingBytes int64
 
-	pendingWriteBytes, receivingBytes *quota.Limit
-	responseBytes, watchEventBytes    *quota.Memory
-	nodeCalls, unaryCalls, streams    *quota.Limit
-	forwardedCalls, forwardedTiles    *quota.Limit
+	// watchWindowBytes is what a forwarded watch may buffer, of which callBytes counts countedWindowBytes.
+	watchWindowBytes, countedWindowBytes int
+
+	pendingWriteBytes, callBytes                   *quota.Limit
+	receivingBytes, responseBytes, watchEventBytes *quota.Memory
+	nodeCalls, unaryCalls, streams                 *quota.Limit
+	forwardedCalls, forwardedTiles                 *quota.Limit
 	// connections counts an eviction as a refusal. streamConnections counts those that carry a watch or a
 	// call of WriteStream.
 	connections, streamConnections, dialedConnections *quota.Limit
@@ -101,7 +114,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		UnadmittedCalls: quota.NewLimit("unadmitted_calls", unadmittedCount),
 		AnonymousCalls:  quota.NewLimit("anonymous_calls", unadmittedCount/anonymousCallDivisor),
 	})
-	return limits{
+	l := limits{
 		sharedPendingBytes: min(sharedPendingBytes, scale(maxPendingWriteBytes)/2),
 
 		connections:       pool.All,
@@ -109,7 +122,7 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		connectionPool:    pool,
 		dialedConnections: quota.NewLimit("dialed_connections", dialedCount),
 		pendingWriteBytes: quota.NewLimit("pending_write_bytes", scale(maxPendingWriteBytes)),
-		receivingBytes:    quota.NewLimit("receiving_bytes", scale(maxReceivingBytes)),
+		receivingBytes:    quota.NewMemory("receiving_bytes", scale(maxReceivingBytes)),
 		responseBytes:     quota.NewMemory("response_bytes", scale(maxResponseBytes)),
 		nodeCalls:         quota.NewLimit("pending_reads", maxNodeCallCount),
 		unaryCalls:        quota.NewLimit("unary_calls", maxUnaryCallCount),
@@ -117,13 +130,21 @@ func newLimits(descriptorLimit, memoryLimit int64) limits {
 		forwardedCalls:    quota.NewLimit("forwarded_calls", maxForwardedCount),
 		forwardedTiles:    quota.NewLimit("forwarded_tiles", maxForwardedCount),
 		watchEventBytes:   quota.NewMemory("watch_event_bytes", scale(maxWatchEventBytes)),
+		callBytes:         quota.NewLimit("call_bytes", cmp.Or(memoryLimit/callBytesDivisor, defaultCallBytes)),
+		watchWindowBytes:  peer.DefaultWindowBytes,
 	}
+	if memoryLimit > 0 {
+		l.responseBytes.MaxSoleAmount = memoryLimit / maxSoleResponseDivisor
+		l.watchWindowBytes = int(min(max(memoryLimit/watchWindowDivisor, minWatchWindowBytes), peer.DefaultWindowBytes))
+		l.countedWindowBytes = l.watchWindowBytes
+	}
+	return l
 }
 
 // listCallQuotas returns the quotas that are unused while no call is open.
 func (l *limits) listCallQuotas() []*quota.Limit {
 	return []*quota.Limit{
-		l.pendingWriteBytes, l.receivingBytes, l.responseBytes.Limit, l.watchEventBytes.Limit,
+		l.pendingWriteBytes, l.callBytes, l.receivingBytes.Limit, l.responseBytes.Limit, l.watchEventBytes.Limit,
 		l.nodeCalls, l.unaryCalls, l.streams, l.streamConnections, l.forwardedCalls, l.forwardedTiles,
 	}
 }

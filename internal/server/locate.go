@@ -53,7 +53,10 @@ func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTi
 	}
 }
 
-func (s *Server) handleWatchOwners(ctx context.Context, _ *sheafv1.WatchOwnersRequest, stream *connect.ServerStream[sheafv1.WatchOwnersResponse]) error {
+func (s *Server) handleWatchOwners(ctx context.Context, request *sheafv1.WatchOwnersRequest, stream *connect.ServerStream[sheafv1.WatchOwnersResponse]) error {
+	if err := getCall(ctx).reserveRequest(request); err != nil {
+		return err
+	}
 	return s.watchOwners(ctx, stream.Send)
 }
 

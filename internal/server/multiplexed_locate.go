@@ -15,7 +15,7 @@ func (m *multiplexer) startLocateTile(ctx context.Context, frame multiplex.Frame
 	if err := decodeRequest(frame, request); err != nil {
 		return err
 	}
-	return m.replyLater(func() reply {
+	return m.replyLater(request, func() reply {
 		response, err := s.handleLocateTile(ctx, request)
 		if err != nil {
 			return m.newErrorReply(frame.Kind, frame.CallID, err)
@@ -25,13 +25,14 @@ func (m *multiplexer) startLocateTile(ctx context.Context, frame multiplex.Frame
 }
 
 // replyLater runs getReply in a goroutine of its own, as a unary call, or returns a refusal.
-func (m *multiplexer) replyLater(getReply func() reply) error {
-	if err := m.server.limits.unaryCalls.Reserve(1); err != nil {
+func (m *multiplexer) replyLater(request proto.Message, getReply func() reply) error {
+	callBytes, err := m.reserveCall(request)
+	if err != nil {
 		return err
 	}
 	go func() {
 		result := getReply()
-		result.callCount = 1
+		result.callBytes = callBytes
 		m.queueReply(result)
 	}()
 	return nil

@@ -59,7 +59,7 @@ func (m *multiplexer) sendBatch(writes []*pendingWrite, replies []reply, respons
 		m.appendWriteResponses(&output, writes)
 	}
 	for _, queued := range replies {
-		if queued.responseBytes == 0 {
+		if queued.responseBytes < largeMessageBytes {
 			m.appendReply(&output, queued)
 		} else {
 			go m.sendLarge(&m.largeReadMutex, func(output *frameBuffer) { m.appendReply(output, queued) })

@@ -23,19 +23,19 @@ func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) err
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
-	local := s.owners.Topology()
+	local, tile := s.owners.Topology(), message.Tile // A closure must not keep message.
 	request, err := codec.ResolveWatch(local, message)
 	if isNotFound(err) {
 		authorization := m.connection.request.Header.Get("Authorization")
-		return m.replyLater(func() reply {
-			return m.newErrorReply(frame.Kind, frame.CallID, s.confirmWatchNotFound(ctx, local, authorization, message.Tile, err))
+		return m.replyLater(message, func() reply {
+			return m.newErrorReply(frame.Kind, frame.CallID, s.confirmWatchNotFound(ctx, local, authorization, tile, err))
 		})
 	} else if err != nil {
-		return s.addOwner(message.Tile, err)
+		return s.addOwner(tile, err)
 	}
 	w := &multiplexedWatch{watchSink: watchSink{backend: s.backend, callID: frame.CallID}}
 	request.Sink, w.startTime, w.hasOutput, w.onEvents = &w.watchSink, s.backend.Now(), m.hasOutput, func() { m.markReady(w) }
-	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(message.Tile, cause)) }
+	w.onEnd = func(cause error) { m.endWatch(w.callID, s.addOwner(tile, cause)) }
 
 	// The mutex keeps endWatch from submitting the stop before the start.
 	m.mutex.Lock()

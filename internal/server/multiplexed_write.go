@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 )
 
 // multiplexedWrites feeds the writes of one multiplexer to their pipeline. While that is full they wait in a backlog,
@@ -23,19 +24,23 @@ type multiplexedWrites struct {
 
 // receiveWrite reads the next frame, which is a write of payloadBytes.
 func (m *multiplexer) receiveWrite(ctx context.Context, frames *multiplex.Reader, payloadBytes int) (err error) {
-	refusal, receivingBytes := m.writes.refusal, m.server.limits.receivingBytes
-	if payloadBytes > largeMessageBytes && refusal == nil {
-		if refusal = receivingBytes.Reserve(payloadBytes); refusal == nil {
-			defer receivingBytes.Release(payloadBytes)
-			defer time.AfterFunc(transferTimeout, m.connection.interruptInput).Stop()
+	refusal := m.writes.refusal
+	if refusal == nil && payloadBytes > codec.MaxRequestBytes {
+		refusal = codec.ErrRequestTooLarge
+	}
+	if refusal == nil && payloadBytes > minCountedBytes {
+		if refusal = m.inputMemory.Reserve(payloadBytes); refusal == nil {
+			defer m.inputMemory.Add(-payloadBytes)
 		}
 	}
 	var frame multiplex.Frame
+	stop := m.limitFrameTime(frames)
 	if refusal == nil {
 		frame, err = frames.ReadFrame()
 	} else {
 		err = frames.DiscardFrame(payloadBytes)
 	}
+	stop()
 	for err == nil && !m.writes.offer(frame, refusal) {
 		m.writes.submit()
 		err = m.hasCapacity.Wait(ctx)

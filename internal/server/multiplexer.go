@@ -22,6 +22,9 @@ import (
 // the limit the connection is not read, and TCP slows the client.
 const maxQueuedReplyCount = 1024
 
+// multiplexedCallBytes is callOverheadBytes for a multiplexed unary call.
+const multiplexedCallBytes = 4 << 10
+
 // finalWriteTimeout bounds how long a client that does not receive can delay the close of its connection, once
 // its writes have their results.
 const finalWriteTimeout = time.Second
@@ -35,8 +38,11 @@ type multiplexer struct {
 	hasOutput   wait.Signal // wakes the sender
 	hasCapacity wait.Signal // wakes the receiver
 	writes      multiplexedWrites
-	// responseMemory is what the replies hold of limits.responseBytes.
+	// responseMemory is what the replies and the writes hold of limits.responseBytes.
 	responseMemory *quota.Account
+	// inputMemory is what the frame that is arriving holds of limits.receivingBytes.
+	inputMemory   *quota.Account
+	inputProgress quota.Progress
 	// ownerWatches holds the cancel function of each call of WatchOwners. Only the receiver uses it.
 	ownerWatches map[uint64]context.CancelFunc
 	// Each of these admits one large response at a time to encoding and sending.
@@ -56,20 +62,22 @@ type reply struct {
 	callID uint64
 	// appendPayload is nil for a frame without a payload.
 	appendPayload func([]byte) ([]byte, error)
-	// callCount and responseBytes are what the reply holds of limits.unaryCalls and limits.responseBytes.
-	callCount, responseBytes int
+	// callBytes is the result of reserveCall, or 0. responseBytes is what the reply holds of limits.responseBytes.
+	callBytes, responseBytes int
 }
 
 func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
 	pipeline := s.newWritePipeline(context.Background(), false)
-	pipeline.isUnordered = true
-	return &multiplexer{
+	pipeline.isUnordered, pipeline.memory = true, s.limits.responseBytes.NewAccount(connection.progress.Load, connection.disconnect)
+	m := &multiplexer{
 		server: s, connection: connection, hasOutput: pipeline.hasProgress, hasCapacity: pipeline.hasCapacity,
 		writes:  multiplexedWrites{pipeline: pipeline, refusal: s.checkPermission(permissionWrite, connection.request)},
 		watches: map[uint64]*multiplexedWatch{}, ownerWatches: map[uint64]context.CancelFunc{},
 
-		responseMemory: s.limits.responseBytes.NewAccount(connection.progress.Load, connection.disconnect),
+		responseMemory: pipeline.memory,
 	}
+	m.inputMemory = s.limits.receivingBytes.NewAccount(m.inputProgress.Load, connection.interruptInput)
+	return m
 }
 
 // serve returns when the input has ended and each submitted write has its response. A shutdown ends the input alone.
@@ -96,6 +104,7 @@ func (m *multiplexer) serve(frames *multiplex.Reader) {
 func (m *multiplexer) close() {
 	m.connection.disconnect()
 	m.responseMemory.Close()
+	m.inputMemory.Close()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isClosed = true
@@ -108,6 +117,7 @@ func (m *multiplexer) close() {
 func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader) error {
 	if !frames.HasFrame() {
 		m.writes.submit()
+		frames.ReleaseBuffer(minCountedBytes)
 	}
 	kind, payloadBytes, err := frames.PeekHeader()
 	switch {
@@ -123,6 +133,7 @@ func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader
 			return err
 		}
 	}
+	defer m.limitFrameTime(frames)()
 	frame, err := frames.ReadFrame()
 	if err != nil {
 		return err
@@ -131,6 +142,14 @@ func (m *multiplexer) receiveFrame(ctx context.Context, frames *multiplex.Reader
 		m.queueReply(m.newErrorReply(frame.Kind, frame.CallID, err))
 	}
 	return nil
+}
+
+// limitFrameTime ends the input unless stop is called within transferTimeout, or the next frame has arrived already.
+func (m *multiplexer) limitFrameTime(frames *multiplex.Reader) (stop func() bool) {
+	if frames.HasFrame() {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(transferTimeout, m.connection.interruptInput).Stop
 }
 
 func (m *multiplexer) isBacklogged() bool {
@@ -171,6 +190,22 @@ func decodeRequest(frame multiplex.Frame, message proto.Message) error {
 	return nil
 }
 
+// reserveCall takes what a unary call holds of the limits until releaseReply.
+func (m *multiplexer) reserveCall(request proto.Message) (callBytes int, err error) {
+	limits := &m.server.limits
+	if callBytes, err = codec.MeasureRequest(request); err != nil {
+		return 0, err
+	}
+	callBytes += multiplexedCallBytes
+	if err = limits.callBytes.Reserve(callBytes); err != nil {
+		return 0, err
+	}
+	if err = limits.unaryCalls.Reserve(1); err != nil {
+		limits.callBytes.Release(callBytes)
+	}
+	return callBytes, err
+}
+
 // startMultiplexedRead applies the limits of a unary read, and submits it.
 func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool) (preparedRead, error)) error {
 	if err := decodeRequest(frame, message); err != nil {
@@ -182,11 +217,12 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 	if err != nil {
 		return s.addOwner(message.GetTile(), s.confirmNotFound(local, err))
 	}
-	if err := s.limits.unaryCalls.Reserve(1); err != nil {
+	callBytes, err := m.reserveCall(message)
+	if err != nil {
 		return err
 	}
 	if err := s.limits.nodeCalls.Reserve(1); err != nil {
-		s.limits.unaryCalls.Release(1)
+		m.releaseReply(&reply{callBytes: callBytes})
 		return err
 	}
 	startTime := s.backend.Now()
@@ -194,7 +230,7 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		start(n, func(result readResult, err error) {
 			s.limits.nodeCalls.Release(1)
 			response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
-			if size := codec.EstimateSize(result.cells); size >= largeMessageBytes {
+			if size := codec.EstimateSize(result.cells); size >= minCountedBytes {
 				response.responseBytes, err = size, m.responseMemory.Reserve(size)
 			}
 			if err != nil {
@@ -202,7 +238,7 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 			} else {
 				s.observeRead(message, startTime)
 			}
-			response.callCount = 1
+			response.callBytes = callBytes
 			m.addReply(response)
 			s.backend.NotifyAfterFlush(m.hasOutput)
 		})
@@ -245,7 +281,10 @@ func (m *multiplexer) addReply(queued reply) {
 }
 
 func (m *multiplexer) releaseReply(sent *reply) {
-	m.server.limits.unaryCalls.Release(sent.callCount)
+	if sent.callBytes > 0 {
+		m.server.limits.unaryCalls.Release(1)
+		m.server.limits.callBytes.Release(sent.callBytes)
+	}
 	if sent.responseBytes > 0 {
 		m.responseMemory.Add(-sent.responseBytes)
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
+// forwardedCopyCount is the weight of a forwarded response, which is copied as its buffer grows.
+const forwardedCopyCount = 2
+
 // preparedRead starts a validated read. It runs in the event loop, and so does done.
 type preparedRead func(n *node.Node, done func(readResult, error))
 
@@ -64,12 +67,15 @@ func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRe
 
 // serveRead takes a nil pointer of the response's type as prototype.
 func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, message Message, prepare func(Message, bool) (preparedRead, error), prototype proto.Message) (*codec.Message, error) {
+	if err := getCall(ctx).reserveRequest(message); err != nil {
+		return nil, err
+	}
 	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(message.GetTile())
 	if err != nil {
 		return nil, s.confirmNotFound(local, err)
 	}
-	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, size) }}
+	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, forwardedCopyCount*size) }}
 	read.RunLocally = func(isReplicaRead bool) error {
 		local := s.owners.Topology()
 		start, err := prepare(message, isReplicaRead)

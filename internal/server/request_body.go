@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,13 +15,18 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
-// meteredBody is a request body whose large messages count against a quota and have a deadline.
+// meteredBody is a request body whose messages count against a quota and have a deadline.
 type meteredBody struct {
 	source io.ReadCloser
 	// maxBytes is the size limit of one message.
 	maxBytes int
-	quota    *quota.Limit
-	writer   *corkedWriter
+	quota    *quota.Memory
+	// account is nil until a message has exceeded minCountedBytes.
+	account  *quota.Account
+	progress quota.Progress
+	// isEvicted is set when the client has stopped sending while quota is used up.
+	isEvicted atomic.Bool
+	writer    *corkedWriter
 	// readAhead is the unread end of buffer. Only receiveMessage reads ahead.
 	buffer, readAhead []byte
 
@@ -64,6 +70,9 @@ func (b *meteredBody) receiveMessage(connection connect.StreamingHandlerConn, me
 		b.buffer = b.buffer[:size]
 		b.readAhead = b.buffer
 	}
+	if b.err == nil && !b.hasMessage() {
+		b.startDeadline()
+	}
 	err := connection.Receive(message)
 	b.endMessage()
 	b.stopDeadline()
@@ -72,21 +81,35 @@ func (b *meteredBody) receiveMessage(connection connect.StreamingHandlerConn, me
 
 func (b *meteredBody) readSource(destination []byte) (int, error) {
 	// The part of a message beyond maxBytes is discarded, and so needs no reservation.
-	if missing := min(b.messageBytes, b.maxBytes) - b.reservedBytes; b.err == nil && b.messageBytes > largeMessageBytes {
-		b.startDeadline()
-		if b.err = b.quota.Extend(b.reservedBytes, missing); b.err == nil {
-			b.reservedBytes += missing
-		}
+	if missing := min(b.messageBytes, b.maxBytes) - b.reservedBytes; b.err == nil && b.messageBytes > minCountedBytes {
+		b.err = b.reserve(missing)
 	}
 	if b.err != nil {
 		return 0, b.err
 	}
-	var size int
-	if size, b.err = b.source.Read(destination); errors.Is(b.err, os.ErrDeadlineExceeded) {
+	size, err := progressReader{b.source, &b.progress}.Read(destination)
+	if b.err = err; errors.Is(err, os.ErrDeadlineExceeded) && b.isEvicted.Load() {
+		b.err = b.quota.Overload
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		b.err = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("the request did not arrive within %s", transferTimeout))
 	}
 	b.messageBytes += size
 	return size, b.err
+}
+
+// reserve counts size further bytes of the current message.
+func (b *meteredBody) reserve(size int) error {
+	if b.account == nil {
+		b.account = b.quota.NewAccount(b.progress.Load, func() {
+			b.isEvicted.Store(true)
+			b.writer.setReadDeadline(time.Unix(1, 0))
+		})
+	}
+	err := b.account.Reserve(size)
+	if err == nil {
+		b.reservedBytes += size
+	}
+	return err
 }
 
 // Close may be called during Read, which it interrupts.
@@ -95,7 +118,7 @@ func (b *meteredBody) Close() error { return b.source.Close() }
 // endMessage releases what the current message holds.
 func (b *meteredBody) endMessage() {
 	if b.reservedBytes > 0 {
-		b.quota.Release(b.reservedBytes)
+		b.account.Add(-b.reservedBytes)
 	}
 	b.messageBytes, b.reservedBytes = 0, 0
 }
@@ -117,7 +140,7 @@ func (b *meteredBody) stopDeadline() {
 // readParts reads source to its end, or at least until maxBytes. Unlike io.ReadAll it copies nothing, and its result drops
 // what has been read from it. reserve, unless nil, is asked for each part beyond largeMessageBytes.
 func readParts(source io.Reader, maxBytes int, reserve func(int) error) (parts net.Buffers, size int, err error) {
-	for partBytes := 512; err == nil && size < maxBytes; partBytes = min(2*partBytes, largeMessageBytes) {
+	for partBytes := 512; err == nil && size < maxBytes; partBytes = min(2*partBytes, max(size/4, minCountedBytes/2), largeMessageBytes) {
 		if reserve != nil && size >= largeMessageBytes {
 			if err := reserve(partBytes); err != nil {
 				return nil, 0, err

@@ -3,7 +3,6 @@ package server
 import (
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,7 +20,9 @@ type corkedWriter struct {
 	// endDecoding releases the call's share of Server.decodingSlots, if it has one. A write may block, so it comes first.
 	endDecoding func()
 	// progress rises while the client takes the response.
-	progress atomic.Uint64
+	progress quota.Progress
+	// stallTimer interrupts a write or flush that has waited for transferTimeout.
+	stallTimer *time.Timer
 
 	mutex sync.Mutex
 	// isFinished is set when the handler returns or is interrupted, after which no deadline may be set.
@@ -30,6 +31,7 @@ type corkedWriter struct {
 
 func (w *corkedWriter) Write(data []byte) (int, error) {
 	if w.endDecoding(); w.buffered == nil {
+		defer w.startStallTimer().Stop()
 		return quota.WriteInParts(w.ResponseWriter, data, &w.progress)
 	}
 	w.buffered.Data = append(w.buffered.Data, data...)
@@ -38,9 +40,21 @@ func (w *corkedWriter) Write(data []byte) (int, error) {
 
 func (w *corkedWriter) Flush() {
 	if w.endDecoding(); w.buffered == nil {
+		defer w.startStallTimer().Stop()
+		w.progress.BeginTransfer()
+		defer w.progress.EndTransfer()
 		// The next Write reports a failure.
 		_ = http.NewResponseController(w.ResponseWriter).Flush()
 	}
+}
+
+func (w *corkedWriter) startStallTimer() *time.Timer {
+	if w.stallTimer == nil {
+		w.stallTimer = time.AfterFunc(transferTimeout, w.interrupt)
+	} else {
+		w.stallTimer.Reset(transferTimeout)
+	}
+	return w.stallTimer
 }
 
 // cork holds back what is written until uncork. It discards what a previous cork still holds.
@@ -58,7 +72,11 @@ func (w *corkedWriter) uncork() error {
 // Setting a deadline fails only on a closed connection, which the next transfer reports.
 
 func (w *corkedWriter) setReadDeadline(deadline time.Time) {
-	_ = http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isFinished {
+		_ = http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline)
+	}
 }
 
 func (w *corkedWriter) setWriteDeadline(deadline time.Time) {

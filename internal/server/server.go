@@ -93,14 +93,14 @@ type Server struct {
 	checkStorage    func(context.Context) error
 	failureTimeout  time.Duration
 
-	httpServer    *http.Server
-	errorWriter   *connect.ErrorWriter
-	peers         *peer.Client
-	forwarder     *forward.Forwarder
-	surveyor      *survey.Surveyor
-	metrics       *metrics
-	limits        limits
-	topologyCache topologyCache
+	httpServer        *http.Server
+	errorWriter       *connect.ErrorWriter
+	peers, watchPeers *peer.Client
+	forwarder         *forward.Forwarder
+	surveyor          *survey.Surveyor
+	metrics           *metrics
+	limits            limits
+	topologyCache     topologyCache
 	// documentSemaphore admits one call at a time to Backend.RunTask, so that calls cannot starve the node's own tasks.
 	documentSemaphore *semaphore.Weighted
 	// decodingSlots limits the large unary requests that are being decoded.
@@ -166,10 +166,11 @@ func New(config Config) *Server {
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
 	s.peers = peer.NewClient(peer.DialFunction(s.dialNode).WithAlternative(s.findFileAddress), clientTLS, s.owners.Topology)
+	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
 	s.forwarder = forward.New(forward.Config{
 		Owners: s.owners, Peers: s.peers, Now: s.backend.Now, ReportSilence: s.reportSilence, FailureTimeout: config.FailureTimeout,
-		Calls: s.limits.forwardedCalls, Requests: s.metrics.forwardedRequests,
+		WatchPeers: s.watchPeers, WatchWindowBytes: s.limits.watchWindowBytes, Calls: s.limits.forwardedCalls, Requests: s.metrics.forwardedRequests,
 	})
 	return s
 }
@@ -194,6 +195,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.endLifetime(errShuttingDown)
 	defer s.peers.CloseIdleConnections()
+	defer s.watchPeers.CloseIdleConnections()
 	drainContext, endDrain := context.WithCancel(ctx)
 	defer endDrain()
 	go func() {

@@ -3,15 +3,15 @@ package server
 import (
 	"bufio"
 	"fmt"
+	"io"
+	"math"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
-	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
@@ -32,7 +32,7 @@ type upgradedConnection struct {
 	// isFirstProtocol rules out compression and fragments.
 	isFirstProtocol bool
 	// progress rises while the client reads.
-	progress atomic.Uint64
+	progress quota.Progress
 	// writeLock guards writes and deadlineSetAt. Unlike a sync.Mutex, a channel admits its waiters in order.
 	writeLock     chan struct{}
 	deadlineSetAt time.Time
@@ -81,6 +81,18 @@ func (c *upgradedConnection) disconnect() { _ = c.Close() }
 // interruptInput makes reads fail. Setting a deadline fails only on a closed connection, whose reads fail too.
 func (c *upgradedConnection) interruptInput() { _ = c.SetReadDeadline(time.Unix(1, 0)) }
 
+// progressReader records the reads that wait for the client.
+type progressReader struct {
+	io.Reader
+	progress *quota.Progress
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.progress.BeginTransfer()
+	defer r.progress.EndTransfer()
+	return r.Reader.Read(buffer)
+}
+
 // handleUpgrade switches an HTTP/1.1 connection to the protocol of the package multiplex, and counts it as a stream.
 func (s *Server) handleUpgrade(writer http.ResponseWriter, request *http.Request) {
 	if err := s.limits.streams.Reserve(1); err != nil {
@@ -93,7 +105,8 @@ func (s *Server) handleUpgrade(writer http.ResponseWriter, request *http.Request
 		s.refuseRequest(writer, request, connect.NewError(connect.CodeInvalidArgument, err))
 		return
 	}
-	s.newMultiplexer(connection).serve(multiplex.NewReader(reader, codec.MaxRequestBytes))
+	m := s.newMultiplexer(connection)
+	m.serve(multiplex.NewReader(progressReader{reader, &m.inputProgress}, math.MaxInt32)) // receiveFrame checks the size by kind.
 }
 
 // upgradeConnection also returns the connection's reader, which may hold input already.

@@ -19,7 +19,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
+// relayOverheadBytes is the memory of a forwarded watch's further goroutines.
+const relayOverheadBytes = 8 << 10
+
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[codec.Message]) error {
+	if err := getCall(ctx).reserveRequest(message); err != nil {
+		return err
+	}
 	tile, err := s.resolveWatchedTile(ctx, message.Tile)
 	if err != nil {
 		return err
@@ -32,6 +38,7 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	}
 	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse, Memory: current.newAccount(s.limits.watchEventBytes)}
 	defer watch.Memory.Close()
+	watch.ReserveRelay = sync.OnceValue(func() error { return current.reserveBytes(relayOverheadBytes + s.limits.countedWindowBytes) })
 	watch.RunLocally = func() error {
 		return s.runLocalWatch(ctx, tile, message, new(watchSink), func(owner node.Ownership, events []codec.WatchEvent, size int) error {
 			return cmp.Or(output.sendResponse(owner, events, size), watch.RecordLocalEvents(events))
@@ -131,6 +138,9 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 		return message, err
 	}
 	first, err := receive()
+	if err == nil {
+		err = current.reserveRequest(first.Watch)
+	}
 	if err != nil {
 		return err
 	}

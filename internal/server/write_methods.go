@@ -70,6 +70,11 @@ func (s *Server) handleForwardWrites(ctx context.Context, request *sheafv1.Forwa
 func (s *Server) handleWriteStream(ctx context.Context, stream *connect.BidiStream[codec.WriteRequest, codec.Message]) error {
 	current, connection := getCall(ctx), stream.Conn()
 	pipeline := s.newWritePipeline(ctx, current.mayForward())
+	pipeline.memory = s.limits.responseBytes.NewAccount(current.writer.progress.Load, current.writer.interrupt)
+	defer pipeline.memory.Close()
+	if err := current.reserveBytes(readAheadBytes); err != nil {
+		return err
+	}
 	current.clearRefused()
 	current.body.stopDeadline()
 	if err := connection.Send(nil); err != nil { // only the response headers
@@ -102,7 +107,9 @@ func receiveWrites(ctx context.Context, connection connect.StreamingHandlerConn,
 			}
 		}
 		if !body.hasMessage() {
-			pipeline.submitReceived()
+			if pipeline.submitReceived(); cap(message.Data) > minCountedBytes {
+				message.Data = nil // The stream may stay idle.
+			}
 		}
 		err := body.receiveMessage(connection, &message)
 		var refusal error

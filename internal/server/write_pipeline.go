@@ -23,6 +23,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
 const (
@@ -67,6 +68,9 @@ type writePipeline struct {
 	isUnordered bool
 	// pendingBytes is the size of the requests whose results have not been released.
 	pendingBytes atomic.Int64
+	// memory is nil for a unary call. It counts the submitted requests until their results are released, because a client that does
+	// not read keeps them in memory after their commit.
+	memory *quota.Account
 	// hasProgress follows each result, and hasCapacity each release after which isFull may have changed.
 	hasProgress, hasCapacity wait.Signal
 	// hasResults is false while takeResults would find nothing new.
@@ -99,7 +103,7 @@ func (s *Server) newWritePipeline(ctx context.Context, mayForward bool) *writePi
 func (p *writePipeline) isFull() bool {
 	pendingBytes, limits := p.pendingBytes.Load(), &p.server.limits
 	return pendingBytes >= maxStreamPendingBytes ||
-		pendingBytes >= minStreamPendingBytes && limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes
+		pendingBytes >= minStreamPendingBytes && (limits.pendingWriteBytes.Usage.Load() >= limits.sharedPendingBytes || p.memory.CheckExhausted())
 }
 
 // acceptRequest adds the request in data to the batch, or its refusal if that is not nil.
@@ -156,10 +160,16 @@ func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	deadline := now + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	size := 0
 	for _, write := range p.batch {
+		size += write.size
 		if write.startTime, write.Deadline = now, deadline; write.Err == nil {
 			admitted = append(admitted, write)
 		}
+	}
+	if p.memory != nil {
+		p.memory.Add(size)
+		p.memory.CheckExhausted()
 	}
 	p.queue = append(p.queue, p.batch...)
 	p.scheduleCheck(now, deadline+expiryDelay)
@@ -230,6 +240,9 @@ func (p *writePipeline) releaseResults(writes []*pendingWrite) {
 	for _, write := range writes {
 		size += int64(write.size)
 		write.release()
+	}
+	if p.memory != nil {
+		p.memory.Add(-int(size))
 	}
 	if p.pendingBytes.Add(-size)+size >= minStreamPendingBytes {
 		p.hasCapacity.Notify()

@@ -56,6 +56,9 @@ func (Binary) Unmarshal(data []byte, message any) error {
 	case *Message:
 		encoded.Data = append(encoded.Data[:0], data...)
 	default:
+		if err := checkEncodedCount(data, message.(proto.Message)); err != nil {
+			return err
+		}
 		return unmarshalGenerated(proto.Unmarshal, data, message.(proto.Message))
 	}
 	return nil
@@ -97,6 +100,9 @@ func (JSON) Unmarshal(data []byte, message any) error {
 	defer limitConcurrency(len(data))()
 	request, isEncoded := message.(*WriteRequest)
 	if !isEncoded {
+		if err := checkJSONCount(data, message.(proto.Message)); err != nil {
+			return err
+		}
 		return unmarshalGenerated(protojson.Unmarshal, data, message.(proto.Message))
 	}
 	generated := new(sheafv1.WriteRequest)

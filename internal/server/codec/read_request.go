@@ -77,8 +77,8 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if len(message.Keys) > maxKeyCount {
-		return nil, newInvalidArgument("the request has %d keys; the limit is %d keys", len(message.Keys), maxKeyCount)
+	if err := checkKeyCount(len(message.Keys)); err != nil {
+		return nil, err
 	}
 	request := &node.ReadTileRequest{Tile: tile, IsLocal: message.Local, Consistency: node.Consistency{AllowsStale: message.AllowStale}}
 	request.Strips, err = resolveDistinct("strips", message.Strips, func(stripName string) (*topology.LocalStrip, error) {

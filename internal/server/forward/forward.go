@@ -61,7 +61,10 @@ const (
 // Config holds what a Forwarder uses of its node.
 type Config struct {
 	Owners *owners.Table
-	Peers  *peer.Client
+	// WatchPeers carries the watches, whose responses wait for their clients, and Peers all other calls.
+	Peers, WatchPeers *peer.Client
+	// WatchWindowBytes is the window of each call of WatchPeers.
+	WatchWindowBytes int
 	// Now returns the node time.
 	Now func() time.Duration
 	// ReportSilence asks the replicas of a tile to check its owner. It must not block.
@@ -96,7 +99,7 @@ func New(config Config) *Forwarder {
 		OwnerTimeout:   max(MinOwnerTimeout, OwnerTimeoutFactor*config.FailureTimeout),
 		suspicionDelay: min(max(config.FailureTimeout/suspicionDivisor, time.Millisecond), maxSuspicionDelay),
 		writes:         NewClient[sheafv1.ForwardWritesRequest, sheafv1.ForwardWritesResponse](config.Peers, sheafv1connect.ForwardServiceForwardWritesProcedure),
-		watch:          NewClient[sheafv1.ForwardWatchRequest, codec.Message](config.Peers, sheafv1connect.ForwardServiceForwardWatchProcedure),
+		watch:          NewClient[sheafv1.ForwardWatchRequest, codec.Message](config.WatchPeers, sheafv1connect.ForwardServiceForwardWatchProcedure),
 		locateTile:     NewClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](config.Peers, sheafv1connect.SheafServiceLocateTileProcedure),
 		readOverlap:    NewClient[codec.Message, codec.Message](config.Peers, sheafv1connect.SheafServiceReadOverlapProcedure),
 		readTile:       NewClient[codec.Message, codec.Message](config.Peers, sheafv1connect.SheafServiceReadTileProcedure),

@@ -26,6 +26,8 @@ type Watch struct {
 	Send func(owner node.Ownership, events []codec.WatchEvent, size int) error
 	// Memory holds a large response from its arrival until the client has it.
 	Memory *quota.Account
+	// ReserveRelay precedes each watch at another node. Its error ends the call.
+	ReserveRelay func() error
 
 	timeout, heartbeatInterval time.Duration
 	// isPartial holds each overlap that has had an event, and that event's flag. It is nil until the first response.
@@ -43,7 +45,7 @@ func (w *Watch) FollowOwner(ctx context.Context) (err error) {
 	return w.callOwner(ctx, w.OwnerTimeout, func(target *topology.Peer) (retry retryKind, err error) {
 		if w.Owners.IsSelfNode(target) {
 			err = w.RunLocally()
-		} else {
+		} else if err = w.ReserveRelay(); err == nil {
 			err = w.relayEvents(ctx, target)
 		}
 		if retry = classifyRetry(err); w.isPartial == nil || ctx.Err() != nil {

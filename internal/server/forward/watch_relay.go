@@ -32,6 +32,8 @@ const (
 	minClockInterval = 10 * time.Millisecond
 	// relayCopyCount is the number of copies in which a relayed response is in memory at once.
 	relayCopyCount = 3
+	// stallDelay is how long a response may wait for its client before the responses behind it count as memory.
+	stallDelay = 100 * time.Millisecond
 )
 
 // ClockPairing holds a reading of another node's clock, and a node time that is no earlier than that reading.
@@ -131,7 +133,16 @@ func (r *watchRelay) sendEvents(events []codec.WatchEvent, size int) error {
 		r.owner = r.attempt.confirmOwner(owners.ParseEpochHeader(r.stream.ResponseHeader()))
 		r.Tile.View.Load().RecordSuccess()
 	}
+	// The owner fills the window of a stalled watch, and thousands of those would use up the window of the connection.
+	windowBytes := r.WatchWindowBytes / r.Memory.Weight
+	stall := time.AfterFunc(stallDelay, func() {
+		r.Memory.Add(windowBytes)
+		r.Memory.CheckExhausted()
+	})
 	err := r.Send(r.owner, events, size)
+	if !stall.Stop() {
+		r.Memory.Add(-windowBytes)
+	}
 	r.recordEvents(events)
 	if r.heardAt, r.responseInterval = r.Now(), r.heartbeatInterval; len(events) == 0 {
 		r.responseInterval = math.MaxInt64 / 2 // An owner of an earlier release sends no heartbeats without overlaps.

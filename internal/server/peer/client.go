@@ -31,8 +31,8 @@ const (
 	pingTimeout      = 2 * time.Second
 	// maxConnectionCount keeps the calls that wait for one silent node from dialing a connection each.
 	maxConnectionCount = 2
-	// streamWindowBytes bounds what a forwarded watch buffers for a client that does not read.
-	streamWindowBytes = 256 << 10
+	// DefaultWindowBytes bounds what is buffered of a response that is not being read.
+	DefaultWindowBytes = 256 << 10
 )
 
 // WithoutCompression is the option of every Connect client on a Client. Nodes never compress a response.
@@ -54,7 +54,7 @@ func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *top
 		MaxConnsPerHost:    maxConnectionCount,
 		DisableCompression: true,
 		Protocols:          new(http.Protocols),
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: streamWindowBytes},
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: DefaultWindowBytes},
 	}}
 	if tlsConfig == nil {
 		client.scheme = "http"
@@ -62,6 +62,15 @@ func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *top
 	client.transport.Protocols.SetHTTP2(tlsConfig != nil)
 	client.transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
 	return client
+}
+
+// NewPartition returns a client with connections of its own, and a window of windowBytes for each call. Its calls cannot use up
+// the flow control window of c's connections.
+func (c *Client) NewPartition(windowBytes int) *Client {
+	partition := *c
+	partition.transport = c.transport.Clone()
+	partition.transport.HTTP2.MaxReceiveBufferPerStream = windowBytes
+	return &partition
 }
 
 // CloseIdleConnections closes the connections that no call is using.

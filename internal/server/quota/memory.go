@@ -18,14 +18,16 @@ const (
 	scanInterval        = 100 * time.Millisecond
 	maxStalledScanCount = 5
 	// MinEvictedBytes spares the accounts whose eviction would free little.
-	MinEvictedBytes = 16 << 10
+	MinEvictedBytes = 8 << 10
+	// An account of up to maxSmallBytes may exceed the capacity by 1/headroomDivisor, so that large messages do not refuse small ones.
+	maxSmallBytes, headroomDivisor = 64 << 10, 4
 	// progressBytes is the part of a response whose transfer counts as progress.
 	progressBytes = 64 << 10
 	// pollInterval is the delay between two attempts of an account that waits for memory.
 	pollInterval = 5 * time.Millisecond
 )
 
-// Memory is a quota on what clients have not received yet. Clients that stop reading cannot keep it from others.
+// Memory is a quota on messages in transit. Clients that stop reading or sending cannot keep it from others.
 type Memory struct {
 	*Limit
 	// encoded is the part of the usage that BeginEncoding has admitted.
@@ -73,12 +75,17 @@ func (m *Memory) NewAccount(getProgress func() uint64, evict func()) *Account {
 
 // Reserve takes size bytes, or returns a refusal.
 func (a *Account) Reserve(size int) error {
-	if err := a.memory.Extend(a.Weight*a.ReservedBytes(), a.Weight*size); err != nil {
+	reservedBytes, capacity := a.ReservedBytes(), a.memory.Capacity
+	if reservedBytes+size <= maxSmallBytes {
+		capacity += capacity / headroomDivisor
+	}
+	if err := a.memory.extendWithin(capacity, a.Weight*reservedBytes, a.Weight*size); err != nil {
 		a.memory.reportContention()
 		return err
 	}
 	a.Add(size)
 	a.memory.Release(a.Weight * size)
+	a.CheckExhausted()
 	return nil
 }
 
@@ -189,13 +196,37 @@ func (m *Memory) evictStalledAccounts() {
 	}
 }
 
+// Progress shows whether a client holds up a transfer.
+type Progress struct {
+	transferCount atomic.Int32
+	stepCount     atomic.Uint64
+}
+
+// Load returns a number that stays the same only while a transfer is blocked.
+func (p *Progress) Load() uint64 {
+	if p.transferCount.Load() == 0 {
+		return p.stepCount.Add(1)
+	}
+	return p.stepCount.Load()
+}
+
+// BeginTransfer precedes a read or write that may wait for the client.
+func (p *Progress) BeginTransfer() { p.transferCount.Add(1) }
+
+// EndTransfer follows it.
+func (p *Progress) EndTransfer() {
+	p.stepCount.Add(1)
+	p.transferCount.Add(-1)
+}
+
 // WriteInParts writes data, and raises progress after each part.
-func WriteInParts(writer io.Writer, data []byte, progress *atomic.Uint64) (writtenCount int, err error) {
+func WriteInParts(writer io.Writer, data []byte, progress *Progress) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		var size int
+		progress.BeginTransfer()
 		size, err = writer.Write(data[writtenCount:min(writtenCount+progressBytes, len(data))])
+		progress.EndTransfer()
 		writtenCount += size
-		progress.Add(1)
 	}
 	return writtenCount, err
 }

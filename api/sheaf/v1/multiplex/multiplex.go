@@ -132,11 +132,16 @@ func (r *Reader) HasFrame() bool {
 	return len(buffered) >= HeaderBytes && getPayloadLength(buffered) <= int64(len(buffered)-HeaderBytes)
 }
 
-// PeekHeader waits for the header of the next frame, and leaves the frame unread.
-func (r *Reader) PeekHeader() (kind Kind, payloadBytes int, err error) {
-	if cap(r.buffer) > maxRetainedBytes {
+// ReleaseBuffer frees the buffer of the last frame if it has more than maxBytes.
+func (r *Reader) ReleaseBuffer(maxBytes int) {
+	if cap(r.buffer) > maxBytes {
 		r.buffer = nil
 	}
+}
+
+// PeekHeader waits for the header of the next frame, and leaves the frame unread.
+func (r *Reader) PeekHeader() (kind Kind, payloadBytes int, err error) {
+	r.ReleaseBuffer(maxRetainedBytes)
 	header, err := r.source.Peek(HeaderBytes)
 	if err != nil {
 		return 0, 0, err

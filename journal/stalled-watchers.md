@@ -6,9 +6,9 @@
 
 **Fix.** Every response of a watch has the deadline of 30 s. While the quota is used up, a stalled watch is evicted whatever its queue holds.
 
-**Cost.** One deadline is set for each response of an ordinary call.
+Forwarded watches also shared one HTTP/2 connection with forwarded writes, and 4,096 stalled ones used up its window. They now have connections of their own.
+The window of one that has waited for 100 ms counts as `watch_event_bytes`, so it is evicted like any other. A paused multiplexed watch has the deadline of 30 s too.
 
-**Not fixed.** Forwarded calls share one HTTP/2 window, so thousands of stalled watchers can block forwarded writes until their deadline.
-A paused multiplexed watch is dropped only under contention.
+**Cost.** One deadline is set for each response of an ordinary call, and one timer for each forwarded response. A node that forwards watches has one more connection to the owner.
 
-**Tests.** `TestResponseWithoutEventsIsAMessageWithAWriteDeadline`, `TestStalledWatchWithFewEventsIsEvictedUnderContention`.
+**Tests.** `TestResponseWithoutEventsIsAMessageWithAWriteDeadline`, `TestStalledWatchWithFewEventsIsEvictedUnderContention`, `TestStalledForwardedWatchIsCountedAndEvicted`, `TestPausedWatchWithUnreadEventsExpires`.

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
@@ -16,6 +18,8 @@ type multiplexedWatch struct {
 	watchSink
 	// isDeferred is set while the watch is paused and has events. An ended watch stays paused.
 	isPaused, isDeferred bool
+	// pauseTimer is nil unless the client has paused the watch.
+	pauseTimer *time.Timer
 }
 
 func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) error {
@@ -89,6 +93,7 @@ func (m *multiplexer) endWatch(callID uint64, cause error) {
 	}
 	delete(m.watches, callID)
 	w.isPaused = true
+	w.stopPauseTimer()
 	m.mutex.Unlock()
 	w.memory.Close()
 	m.server.submitWatchAction(&w.watchSink, (*node.Node).StopWatch)
@@ -136,9 +141,37 @@ func (m *multiplexer) setWatchPaused(callID uint64, isPaused bool) {
 	if w == nil {
 		return
 	}
+	if !isPaused {
+		w.stopPauseTimer()
+	} else if w.pauseTimer == nil {
+		w.pauseTimer = time.AfterFunc(transferTimeout, func() { m.expirePause(w) })
+	}
 	if w.isPaused = isPaused; w.isDeferred && !isPaused {
 		w.isDeferred, m.readyWatches = false, append(m.readyWatches, w)
 		m.hasOutput.Notify()
+	}
+}
+
+var errPausedTooLong = &node.Error{Code: node.CodeUnavailable, Message: fmt.Sprintf("the watch was paused for %v with over %d bytes of events unread", transferTimeout, largeMessageBytes)}
+
+// expirePause ends a watch that has been paused for transferTimeout, once enough events wait for it.
+func (m *multiplexer) expirePause(w *multiplexedWatch) {
+	m.mutex.Lock()
+	isExpired := w.pauseTimer != nil && w.queuedBytes.Load() >= largeMessageBytes
+	if w.pauseTimer != nil && !isExpired {
+		w.pauseTimer.Reset(transferTimeout)
+	}
+	m.mutex.Unlock()
+	if isExpired {
+		m.endWatch(w.callID, errPausedTooLong)
+	}
+}
+
+// stopPauseTimer needs the multiplexer's mutex.
+func (w *multiplexedWatch) stopPauseTimer() {
+	if w.pauseTimer != nil {
+		w.pauseTimer.Stop()
+		w.pauseTimer = nil
 	}
 }
 

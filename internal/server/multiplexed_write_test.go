@@ -97,15 +97,15 @@ func TestMultiplexedWriteDoesNotWaitForAPartialRequest(t *testing.T) {
 	}
 }
 
-func TestMultiplexedConnectionEndsAfterAnOversizedFrame(t *testing.T) {
+func TestMultiplexedConnectionEndsAfterAnOversizedFrameUnlessItIsAWrite(t *testing.T) {
 	t.Parallel()
 	west := startCluster(t).west
-	for _, prefix := range [][]byte{encodeHeader(multiplex.KindReadTile, multiplex.MaxRequestBytes+1), encodeHeader(multiplex.KindWrite, codec.MaxRequestBytes+1)} {
-		stream := west.upgradeConnection(t)
-		stream.sendBytes(t, append(encodeRequest(t, newPositionWrite("k", 1)), prefix...))
-		stream.checkResponse(t, "", 1)
-		stream.checkEnd(t)
-	}
+	stream := west.upgradeConnection(t)
+	stream.sendBytes(t, append(encodeHeader(multiplex.KindWrite, codec.MaxRequestBytes+1), make([]byte, codec.MaxRequestBytes+1)...))
+	stream.checkResponse(t, "invalid_argument", 0)
+	stream.sendBytes(t, append(encodeRequest(t, newPositionWrite("k", 1)), encodeHeader(multiplex.KindReadTile, multiplex.MaxRequestBytes+1)...))
+	stream.checkResponse(t, "", 1)
+	stream.checkEnd(t)
 	west.waitUntilIdle(t)
 }
 

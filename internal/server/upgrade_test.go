@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,14 +40,7 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 	for _, kind := range []multiplex.Kind{multiplex.KindPing, multiplex.KindWrite} {
 		synctest.Test(t, func(t *testing.T) {
 			server := New(Config{Backend: new(testNode), Owners: owners.NewTable(local)})
-			clientEnd, serverEnd := net.Pipe()
-			defer clientEnd.Close()
-			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+multiplex.Path, nil)
-			request.Header.Set("Upgrade", multiplex.Protocol)
-			go server.httpServer.Handler.ServeHTTP(pipeResponseWriter{httptest.NewRecorder(), serverEnd}, request)
-			response, err := http.ReadResponse(bufio.NewReader(clientEnd), request)
-			requireNoError(t, err)
-			requireNoError(t, response.Body.Close())
+			clientEnd := startPipeServer(t, server)
 			requireStreamCount := func(delay time.Duration, expected int64) {
 				time.Sleep(delay)
 				if actual := server.limits.streams.Usage.Load(); actual != expected {
@@ -56,7 +48,7 @@ func TestUpgradedConnectionEndsWhenClientStopsReading(t *testing.T) {
 				}
 			}
 			requireStreamCount(2*transferTimeout, 1)
-			_, err = clientEnd.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind}))
+			_, err := clientEnd.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind}))
 			requireNoError(t, err)
 			requireStreamCount(transferTimeout-time.Second, 1)
 			requireStreamCount(2*time.Second, 0)

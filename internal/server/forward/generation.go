@@ -19,11 +19,12 @@ func (f *Forwarder) ConfirmGeneration(ctx context.Context, local *topology.Local
 	type answer struct{ isConfirmed, isLater bool }
 	answers := make(chan answer, len(replicas))
 	for _, replica := range replicas {
-		if f.Owners.IsSelfNode(replica) {
+		switch {
+		case f.Owners.IsSelfNode(replica):
 			answers <- answer{isConfirmed: true}
-		} else if f.Calls.Reserve(1) != nil {
+		case f.Calls.Reserve(1) != nil:
 			answers <- answer{}
-		} else {
+		default:
 			go func() {
 				defer f.Calls.Release(1)
 				call := &peer.Call{Address: replica.ClientAddress, Authorization: authorization}

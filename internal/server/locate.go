@@ -29,9 +29,10 @@ func (s *Server) reportSilence(tile *owners.Tile) {
 }
 
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(request.Tile)
 	if err != nil {
-		return nil, err
+		return nil, s.confirmNotFound(local, err)
 	}
 	timeout, err := codec.ResolveTimeout(request.TimeoutMs, defaultLocateTimeout)
 	if err != nil {
@@ -52,7 +53,10 @@ func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTi
 	}
 }
 
-func (s *Server) handleWatchOwners(ctx context.Context, _ *sheafv1.WatchOwnersRequest, stream *connect.ServerStream[sheafv1.WatchOwnersResponse]) error {
+func (s *Server) handleWatchOwners(ctx context.Context, request *sheafv1.WatchOwnersRequest, stream *connect.ServerStream[sheafv1.WatchOwnersResponse]) error {
+	if err := getCall(ctx).reserveRequest(request); err != nil {
+		return err
+	}
 	return s.watchOwners(ctx, stream.Send)
 }
 

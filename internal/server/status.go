@@ -36,6 +36,7 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 		return errShuttingDown
 	}
 	reason, err := queryNode(ctx, s, func(n *node.Node) error {
+		s.checkCaughtUp(n)
 		if state, detail := n.State(); state != node.StateReady {
 			return errors.New(stateNames[state] + ": " + detail)
 		}
@@ -129,6 +130,10 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		OwnedTileCount:      uint32(result.OwnedTileCount),
 		FailoverCount:       result.FailoverCount,
 		HandoverCount:       result.HandoverCount,
+		RequiredMachines:    result.RequiredMachines,
+	}
+	if verdict := result.Health.Verdict; verdict != wire.Healthy {
+		status.UnhealthyReason = verdict.String()
 	}
 	status.CpuSeconds, status.ResidentBytes = measureProcess()
 	for _, tile := range result.Tiles {

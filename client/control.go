@@ -11,14 +11,24 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
-// GetTopologyFile returns the cluster's topology as a file in JSON.
+// GetTopologyFile returns the cluster's topology as a file in JSON. Only the controller knows which generation is
+// current, so it fails with unavailable after RetryTimeout without one.
 func (c *Client) GetTopologyFile(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
 	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetTopologyFileResponse, error) {
-		service, err := c.findService(ctx)
+		status, err := c.GetClusterStatus(ctx, nil)
 		if err != nil {
 			return nil, err
 		}
-		response, err := service.GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{})
+		controller, address := status.GetController(), c.router.latestReply.Load().address
+		if controller.GetNode() == "" {
+			c.router.recordFailure(address)
+			return nil, newCodedError(connect.CodeUnavailable, "no controller answers, so the current generation is unknown; it needs two of the nodes %q", controller.GetReplicas())
+		}
+		response, err := c.Service(address).GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{})
+		if err == nil && response.Generation < controller.Generation {
+			c.router.recordFailure(address)
+			return nil, newCodedError(connect.CodeUnavailable, "node at %s has generation %d, expected %d", address, response.Generation, controller.Generation)
+		}
 		return response, normalizeError(ctx, err)
 	})
 }

@@ -69,7 +69,8 @@ type fakeCluster struct {
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
 	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
-	clusterID atomic.Pointer[string]
+	clusterID  atomic.Pointer[string]
+	controller atomic.Pointer[sheafv1.ControllerStatus]
 	// The requests that the nodes have received.
 	readRequests  []*sheafv1.ReadOverlapRequest
 	watchRequests []*sheafv1.WatchRequest
@@ -82,7 +83,8 @@ type fakeNode struct {
 	name, address string
 	server        *http.Server
 	// isFrozen makes the node answer no further write or read.
-	isFrozen atomic.Bool
+	isFrozen       atomic.Bool
+	fileGeneration atomic.Uint64
 }
 
 func startFakeNode(t *testing.T) *fakeNode { return startFakeCluster(t, 1)[0] }

@@ -29,6 +29,8 @@ const (
 	hedgeDelay = 100 * time.Millisecond
 	// probeTimeout is what a firewall in front of the nodes adds to the first refresh.
 	probeTimeout = 250 * time.Millisecond
+	// failurePenalty is how long an address that may be cut off from the cluster is asked last.
+	failurePenalty = 30 * time.Second
 )
 
 // routeTable is immutable.
@@ -61,7 +63,9 @@ type router struct {
 	table             atomic.Pointer[routeTable]
 	ownerWatches      sync.Map // address to *ownerWatch
 	livenessByAddress sync.Map // address to *liveness
-	fetches           singleflight.Group
+	// failureTimes holds when each address last answered with failures that another may not have.
+	failureTimes sync.Map // address to time.Time
+	fetches      singleflight.Group
 	// adoptMutex orders the changes of table. upgradeMutex keeps the owner watches from fetching one generation each.
 	adoptMutex, upgradeMutex sync.Mutex
 	// nextRefreshTime is when requestRefresh acts again, in nanoseconds since startTime.
@@ -130,7 +134,11 @@ func sampleAddresses(addresses []string) []string {
 	return addresses[:min(len(addresses), refreshSampleSize)]
 }
 
-// listCandidates returns a sample of the known nodes and of Config.Routes, and the seeds.
+// recordFailure makes the refreshes within failurePenalty prefer other addresses.
+func (r *router) recordFailure(address string) { r.failureTimes.Store(address, time.Now()) }
+
+// listCandidates returns a sample of the known nodes and of Config.Routes, and the seeds. Those that have failed
+// lately come last, in the order of their failures.
 func (r *router) listCandidates() (candidates []string) {
 	nodes := sampleAddresses(slices.Collect(maps.Keys(r.table.Load().nodeAddresses)))
 	isListed := map[string]bool{}
@@ -139,6 +147,13 @@ func (r *router) listCandidates() (candidates []string) {
 			candidates, isListed[address] = append(candidates, address), true
 		}
 	}
+	failureTimes := map[string]time.Time{}
+	for _, address := range candidates {
+		if failedAt, hasFailed := r.failureTimes.Load(address); hasFailed && time.Since(failedAt.(time.Time)) < failurePenalty {
+			failureTimes[address] = failedAt.(time.Time)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b string) int { return failureTimes[a].Compare(failureTimes[b]) })
 	return candidates
 }
 

@@ -99,12 +99,14 @@ func callTarget[R any](ctx context.Context, route *route, called *target, timeou
 	return result, err
 }
 
-func (c *Client) computeRetryDeadline() time.Time {
+func (c *Client) getRetryTimeout() time.Duration {
 	if c.config.DisableRetries {
-		return time.Now().Add(redirectTimeout)
+		return redirectTimeout
 	}
-	return time.Now().Add(c.config.RetryTimeout)
+	return c.config.RetryTimeout
 }
+
+func (c *Client) computeRetryDeadline() time.Time { return time.Now().Add(c.getRetryTimeout()) }
 
 func (c *Client) newBackoff() backoff {
 	if c.config.DisableRetries {
@@ -145,7 +147,7 @@ func callWithRetries[R any](ctx context.Context, c *Client, route *route, attemp
 		if !c.isRetriable(err) || connect.CodeOf(err) == connect.CodeAborted || c.hasExpired(deadline, called) {
 			return result, err
 		}
-		if retry.waitForRetry(ctx, called); ctx.Err() != nil {
+		if retry.waitForRetry(ctx, called); ctx.Err() != nil || c.hasExpired(deadline, called) {
 			return result, err
 		}
 	}

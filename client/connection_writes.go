@@ -52,8 +52,11 @@ type writeQueue struct {
 	firstIndex, sentCount, answerCount uint64
 	// inFlightBytes is the size of the frames that are sent and unanswered.
 	inFlightBytes int
-	// isMonitored is set while a timer will check answerCount for progress.
+	// isMonitored is set while a timer will call monitorWrites.
 	isMonitored bool
+	// progressTime is that of the last answer, or of the first attempt after an idle time. progressInputCount was then the connection's inputCount.
+	progressTime       time.Time
+	progressInputCount uint64
 	// sentAt is when the last batch left. The next is due batchDelay later, unless that is 0.
 	sentAt     time.Time
 	batchDelay time.Duration
@@ -92,9 +95,12 @@ func (c *connection) startWrite(request *writeRequest) {
 	}
 	q := &c.writes
 	size, _ := q.unsent.Write(appendWriteFrame(q.unsent.AvailableBuffer(), request))
-	q.attempts.push(writeAttempt{request, size})
+	if q.attempts.push(writeAttempt{request, size}); q.attempts.len() == 1 {
+		c.recordWriteProgress()
+	}
 	if c.scheduleSend(maxBatchDelay); !q.isMonitored {
-		c.monitorWrites()
+		q.isMonitored = true
+		time.AfterFunc(c.responseTimeout, c.monitorWrites)
 	}
 }
 
@@ -162,6 +168,7 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 	for ; q.attempts.len() > 0 && q.attempts.peek().size == 0; q.firstIndex++ {
 		q.attempts.pop()
 	}
+	c.recordWriteProgress()
 	if q.answerCount++; q.answerCount == q.sampledCount {
 		// A sample is limited, so that one stall does not start or prolong the batching.
 		q.roundTrip += (min(time.Since(q.sampledAt), 2*max(q.roundTrip, minBatchingRoundTrip)) - q.roundTrip) / 8
@@ -173,27 +180,37 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 	return answered.request, nil
 }
 
-// monitorWrites fails the writes unless one is answered within responseTimeout, and the connection with them
-// unless it has had other input. The caller holds the mutex, and a write is unanswered.
+// monitorWrites fails the writes once none has been answered for responseTimeout, and the connection with them
+// unless it has had other input meanwhile. It runs on a timer while a write is unanswered.
 func (c *connection) monitorWrites() {
+	c.mutex.Lock()
 	q := &c.writes
-	q.isMonitored = true
-	previousCount, previousInputCount := q.answerCount, c.inputCount
-	time.AfterFunc(c.responseTimeout, func() {
-		c.mutex.Lock()
-		isStalled, isSilent := q.answerCount == previousCount, c.inputCount == previousInputCount
-		if q.isMonitored = false; q.attempts.len() > 0 && c.ctx.Err() == nil {
-			c.monitorWrites()
-		}
+	if q.isMonitored = q.attempts.len() > 0 && c.ctx.Err() == nil; !q.isMonitored {
 		c.mutex.Unlock()
-		if err := newCodedError(connect.CodeUnavailable, "node at %s sent no response for %v", c.address, c.responseTimeout); isStalled && isSilent {
-			c.fail(err)
-		} else if isStalled {
-			for _, request := range c.abandonWrites(func(*writeRequest, bool) bool { return true }) {
-				request.writer.finishAttempt(request, nil, err, false)
-			}
-		}
-	})
+		return
+	}
+	remaining, isSilent := c.responseTimeout-time.Since(q.progressTime), c.inputCount == q.progressInputCount
+	if remaining > 0 {
+		time.AfterFunc(remaining, c.monitorWrites)
+		c.mutex.Unlock()
+		return
+	}
+	c.recordWriteProgress()
+	time.AfterFunc(c.responseTimeout, c.monitorWrites)
+	c.mutex.Unlock()
+	err := newCodedError(connect.CodeUnavailable, "node at %s sent no response for %v", c.address, c.responseTimeout)
+	if isSilent {
+		c.fail(err)
+		return
+	}
+	for _, request := range c.abandonWrites(func(*writeRequest, bool) bool { return true }) {
+		request.writer.finishAttempt(request, nil, err, false)
+	}
+}
+
+// recordWriteProgress restarts the timeout of the writes. It needs the mutex.
+func (c *connection) recordWriteProgress() {
+	c.writes.progressTime, c.writes.progressInputCount = time.Now(), c.inputCount
 }
 
 // abandonWrites returns the selected unanswered requests, whose outcomes the connection then no longer reports.

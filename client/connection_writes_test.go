@@ -69,3 +69,20 @@ func TestWritesStayWithinTheWindowAndAreAnsweredInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentWriteFailsAfterOneResponseTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startUnansweredConnection(t)
+		c.startWrite(&writeRequest{})
+		synctest.Wait()
+		if _, err := c.removeAttempt(0); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(c.responseTimeout / 10)
+		start := time.Now()
+		c.startWrite(&writeRequest{})
+		if <-c.ctx.Done(); (time.Since(start) - c.responseTimeout).Abs() > time.Second {
+			t.Errorf("the connection failed after %v, expected %v", time.Since(start), c.responseTimeout)
+		}
+	})
+}

@@ -125,9 +125,12 @@ func runCommand[Request, Response any](ctx context.Context, c *Client, method fu
 		if err := c.checkContext(ctx); err != nil {
 			return err
 		}
-		if err := attempt(); err == nil || !c.isRetriable(err) || time.Now().After(deadline) {
+		err := attempt()
+		if err == nil || !c.isRetriable(err) || time.Now().After(deadline) {
 			return err
 		}
-		retry.waitForRetry(ctx, nil)
+		if retry.waitForRetry(ctx, nil); time.Now().After(deadline) {
+			return err
+		}
 	}
 }

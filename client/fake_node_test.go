@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type fakeCluster struct {
 	// history holds each key's values in the order of their application.
 	history     map[string][]int64
 	commitCount int
+	// refusedStrip is the strip that faultRefuseStrip names. The default is "border".
+	refusedStrip string
 	// watermark is the issue time up to which unknown producers are refused.
 	watermark uint64
 	owner     *sheafv1.TileOwner
@@ -350,7 +353,7 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	case faultRefuse, faultRefuseAfterApply:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
 	case faultRefuseStrip:
-		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, `tile "west" refuses writes to strip "border"`)
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, fmt.Sprintf(`tile "west" refuses writes to strip %q`, cmp.Or(n.refusedStrip, "border")))
 	case faultInvalid:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeInvalidArgument, "injected invalid request")
 	case faultReusedSequence:

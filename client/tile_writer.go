@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -23,7 +24,8 @@ import (
 //     sequences. One whose key a later request may have written meanwhile fails instead, which
 //     happens only to a request with a precondition, or around one that was cancelled or invalid.
 //
-// Requests for other keys still leave while the failed ones may be waiting for a single strip; see writeBypass.
+// Requests for other keys still leave while the failed ones may be waiting for a single strip; see writeBypass and
+// refusingStrips.
 //
 // When the tile's target is replaced, the attempts in flight end at once with an unknown outcome.
 type tileWriter struct {
@@ -46,6 +48,7 @@ type tileWriter struct {
 	// isBackingOff is set while runRetryRound waits, and isRoundDue if it has then found attempts in flight.
 	isRetrying, isBackingOff, isRoundDue bool
 	bypass                               writeBypass
+	refusingStrips                       refusingStrips
 	backoff                              backoff
 }
 
@@ -61,13 +64,13 @@ func newTileWriter(client *Client, route *route) *tileWriter {
 func (w *tileWriter) submit(request *writeRequest) error {
 	w.mutex.Lock()
 	defer w.unlockAndReport()
-	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.bypass.deferred)+len(w.failed)+w.attemptCount >= limit {
+	if limit := w.client.config.MaxQueuedWrites; w.queued.len()+len(w.bypass.deferred)+len(w.refusingStrips.held)+len(w.failed)+w.attemptCount >= limit {
 		return newCodedError(connect.CodeResourceExhausted, "tile %q has %d unfinished write requests (MaxQueuedWrites)", w.route.tile, limit)
 	}
 	w.callCount++
 	request.callIndex = w.callCount
 	w.queued.push(request)
-	w.sendQueued()
+	w.sendQueued(request.callTime)
 	return nil
 }
 
@@ -88,10 +91,25 @@ func (w *tileWriter) abandonRequest(request *writeRequest, err error) {
 	w.abandoned = append(w.abandoned, request)
 }
 
-func (w *tileWriter) sendQueued() {
+// checkQueued returns an error if request must start no attempt at the time now.
+func (w *tileWriter) checkQueued(request *writeRequest, now time.Time) error {
+	if err := w.client.checkContext(request.ctx); err != nil {
+		return err
+	}
+	if timeout := w.client.config.RetryTimeout; now.Sub(request.callTime) > timeout {
+		return cmp.Or(request.lastError, newCodedError(connect.CodeDeadlineExceeded, "earlier writes to tile %q took more than RetryTimeout (%v)", w.route.tile, timeout))
+	}
+	return nil
+}
+
+func (w *tileWriter) sendQueued(now time.Time) {
 	for (!w.isRetrying || w.bypass.isOpen()) && w.queued.len() > 0 {
 		request := w.queued.peek()
-		if w.bypass.deferIfBlocked(request) {
+		if err := w.checkQueued(request, now); err != nil {
+			w.abandonRequest(w.queued.pop(), err)
+			continue
+		}
+		if w.refusingStrips.holdIfBlocked(request) || w.bypass.deferIfBlocked(request) {
 			w.queued.pop()
 			continue
 		}
@@ -106,6 +124,7 @@ func (w *tileWriter) sendQueued() {
 			}
 			return
 		}
+		w.refusingStrips.offerProbe(request)
 		// Under DisableRetries the failure of a predecessor is final, and must not fail the requests behind it.
 		if w.route.isFixed.Load() || w.client.config.DisableRetries {
 			request.predecessors = nil
@@ -127,6 +146,17 @@ func (w *tileWriter) sendFences(request *writeRequest) error {
 	}
 	return nil
 }
+
+// releaseHeld returns the requests that wait for a strip to the queue, in call order.
+func (w *tileWriter) releaseHeld() {
+	if held := w.refusingStrips.takeHeld(); len(held) > 0 {
+		w.queued = queue[*writeRequest]{items: slices.Concat(held, w.bypass.deferred, w.queued.list())}
+		slices.SortFunc(w.queued.items, compareCallOrder)
+		w.bypass.deferred = nil
+	}
+}
+
+func compareCallOrder(a, b *writeRequest) int { return cmp.Compare(a.callIndex, b.callIndex) }
 
 func (w *tileWriter) startAttempt(request *writeRequest) {
 	// A request on a new connection must not pass those whose failure the old one has yet to report.
@@ -191,8 +221,11 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		if err != nil && request.fencedRequest != nil {
 			request.fencedRequest.fenceError = err
 		}
-		w.producers.releaseSequence(request, err == nil)
+		if w.producers.releaseSequence(request, err == nil); w.refusingStrips.forgetStrips(request) {
+			w.releaseHeld()
+		}
 	} else {
+		w.refusingStrips.recordRefusal(request)
 		w.failed = append(w.failed, request)
 		w.isRetrying = true
 		if w.bypass.blockKeys(request); !w.isBackingOff {
@@ -212,7 +245,9 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 	if err == nil && !w.isRetrying {
 		w.backoff = w.client.newBackoff()
 	}
-	w.sendQueued()
+	if w.queued.len() > 0 {
+		w.sendQueued(time.Now())
+	}
 	w.unlockAndReport()
 
 	if err == nil {
@@ -235,13 +270,14 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 		w.mutex.Unlock()
 		return
 	}
+	w.releaseHeld()
 	failed := w.failed
 	w.failed = nil
-	slices.SortFunc(failed, func(a, b *writeRequest) int { return cmp.Compare(a.callIndex, b.callIndex) })
+	slices.SortFunc(failed, compareCallOrder)
 	cause := failed[len(failed)-1].lastError
 	abandonIfExpired := func(request *writeRequest) bool {
 		err := w.client.checkContext(request.ctx)
-		if err == nil && !w.client.hasExpired(request.deadline, cmp.Or(request.target, called)) {
+		if err == nil && !w.client.hasExpired(request.callTime.Add(w.client.getRetryTimeout()), cmp.Or(request.target, called)) {
 			return false
 		}
 		w.abandonRequest(request, cmp.Or(err, request.lastError, cause))
@@ -265,7 +301,7 @@ func (w *tileWriter) runRetryRound(retry backoff, called *target, isDue bool) {
 	for _, request := range queued {
 		w.queued.push(request)
 	}
-	w.sendQueued()
+	w.sendQueued(time.Now())
 	w.unlockAndReport()
 }
 

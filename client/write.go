@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,7 +74,7 @@ func (c *Client) GetSession(tile string) string {
 // writeRequest is one call of WriteAsync. After submit, its writer's mutex guards it.
 type writeRequest struct {
 	ctx      context.Context
-	deadline time.Time
+	callTime time.Time
 	done     WriteCallback
 	writer   *tileWriter
 	// body is the encoded sheafv1.WriteRequest without producer_id and sequence.
@@ -83,6 +84,9 @@ type writeRequest struct {
 	// inlineKeyHash backs keyHashes for a single write.
 	inlineKeyHash   [1]uint64
 	hasPrecondition bool
+	// strips names each strip written, and inlineStrip backs it for a single one.
+	strips      []string
+	inlineStrip [1]string
 	// fencedRequest is nil unless this request is a fence that the client sends ahead of that one.
 	fencedRequest *writeRequest
 	// fenceError is the error of a fence of this request that has failed permanently.
@@ -148,7 +152,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	if size := len(request.body) + maxSequenceFieldsBytes; size > maxRequestBytes {
 		return nil, newCodedError(connect.CodeInvalidArgument, "request size is %d bytes, expected at most %d (4 MiB)", size, maxRequestBytes)
 	}
-	request.deadline = c.computeRetryDeadline()
+	request.callTime, request.strips = time.Now(), request.inlineStrip[:0]
 	request.keyHashes = request.inlineKeyHash[:0]
 	if len(writes) > 1 {
 		request.keyHashes = make([]uint64, 0, len(writes))
@@ -156,16 +160,19 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	for _, write := range writes {
 		key := [3]string{write.GetStrip(), write.GetField(), write.GetKey()}
 		request.keyHashes = append(request.keyHashes, maphash.Comparable(keyHashSeed, key))
+		if !slices.Contains(request.strips, write.GetStrip()) {
+			request.strips = append(request.strips, write.GetStrip())
+		}
 		request.hasPrecondition = request.hasPrecondition || write.GetPrecondition() != nil
 	}
 	return request, nil
 }
 
-// newFence returns a request without writes, which has the context, the deadline and the call order of r.
+// newFence returns a request without writes, which has the context, the time and the call order of r.
 func (r *writeRequest) newFence() *writeRequest {
 	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile}) // The body of r has the same name.
 	return &writeRequest{
-		ctx: r.ctx, deadline: r.deadline, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r,
+		ctx: r.ctx, callTime: r.callTime, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r,
 		done: func([]*sheafv1.WriteResult, error) {},
 	}
 }

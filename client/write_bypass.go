@@ -19,9 +19,9 @@ type writeBypass struct {
 
 func (b *writeBypass) isOpen() bool { return b.blockedKeys != nil }
 
-func (r *writeRequest) isStripRefused() bool {
-	return strings.Contains(r.lastError.Error(), stripRefusalMessage)
-}
+func isStripRefusal(err error) bool { return strings.Contains(err.Error(), stripRefusalMessage) }
+
+func (r *writeRequest) isStripRefused() bool { return isStripRefusal(r.lastError) }
 
 func (b *writeBypass) open(failed []*writeRequest) {
 	b.blockedKeys = map[uint64]bool{}

@@ -31,15 +31,18 @@ func checkWriteError(t *testing.T, err, expectedOutcome error, expectedCode conn
 // Every key's history must equal its requests in call order: nothing refused, lost, duplicated or reordered.
 func TestPipelinedWritesApplyOnceAndInOrderUnderFaults(t *testing.T) {
 	const requestCount = 4000
-	for seed, keyCount := range []int{3, 200, 100_000, 3, 200, 100_000} {
-		isMultiplexed := seed >= 3
-		t.Run(fmt.Sprintf("%d keys, multiplexed %t", keyCount, isMultiplexed), func(t *testing.T) {
+	for seed, keyCount := range []int{3, 200, 100_000, 3, 200, 100_000, 3, 200, 100_000} {
+		isMultiplexed, refusesOwnStrip := seed >= 3, seed >= 6
+		t.Run(fmt.Sprintf("%d keys, multiplexed %t, refuses own strip %t", keyCount, isMultiplexed, refusesOwnStrip), func(t *testing.T) {
 			t.Parallel()
 			nodes := startFakeCluster(t, 3)
 			node := nodes[0]
 			node.acceptsUpgrades.Store(isMultiplexed)
 			faults, keys := rand.New(rand.NewPCG(uint64(seed), 1)), rand.New(rand.NewPCG(uint64(seed), 2))
 			node.update(func() {
+				if refusesOwnStrip {
+					node.refusedStrip = "strip"
+				}
 				node.chooseFault = func(*sheafv1.WriteRequest) fault {
 					if faults.IntN(400) == 0 {
 						go nodes[faults.IntN(len(nodes))].takeOwnership()

@@ -204,6 +204,9 @@ export class Router {
             throw error;
           }
           await waitForRetry(failureCount++, signal);
+          if (performance.now() >= deadline) {
+            throw error;
+          }
         }
       }
     } finally {

@@ -34,8 +34,14 @@ const (
 	bidiStreamCall
 )
 
-// maxDecodingDelay is about the time in which one core commits the largest request.
-const maxDecodingDelay = 50 * time.Millisecond
+const (
+	// maxDecodingDelay is about the time in which one core commits the largest request.
+	maxDecodingDelay = 50 * time.Millisecond
+	// decodingSlotTimeout leaves a write that has waited for its decoding the commit timeout, within writeTimeout.
+	decodingSlotTimeout = 800 * time.Millisecond
+)
+
+var errDecodingOverload = &node.Error{Code: node.CodeResourceExhausted, IsRefused: true, Message: fmt.Sprintf("the node is overloaded: a large request has waited %v for its decoding; retry later", decodingSlotTimeout)}
 
 // call is the HTTP exchange below one RPC. Connect does not expose it, so it travels in the context.
 type call struct {
@@ -48,6 +54,8 @@ type call struct {
 	responseMemory *quota.Account
 	// unreservedBytes is the part of the response that responseMemory does not count.
 	unreservedBytes int
+	// arrivalTime is the node time at which a large unary request had arrived, and otherwise 0.
+	arrivalTime time.Duration
 	// reservedBytes is what the call holds of callBytes, which is limits.callBytes.
 	callBytes     *quota.Limit
 	reservedBytes int
@@ -165,7 +173,11 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			s.refuseRequest(writer, request, err)
 			return
 		} else if kind == unaryCall && size > largeMessageBytes {
-			current.writer.endDecoding = s.beginDecoding()
+			current.arrivalTime = s.backend.Now()
+			if current.writer.endDecoding, err = s.beginDecoding(); err != nil {
+				s.refuseRequest(writer, request, err)
+				return
+			}
 			defer current.writer.endDecoding()
 		} else if kind == bidiStreamCall {
 			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
@@ -182,12 +194,16 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 
 // beginDecoding waits until a large unary request may be decoded, for which Connect copies it. Such a request has no
 // flow control, so it also waits briefly for the pending writes; refusing it afterwards would waste its decoding.
-func (s *Server) beginDecoding() (end func()) {
-	s.decodingSlots <- struct{}{}
+func (s *Server) beginDecoding() (end func(), _ error) {
+	select {
+	case s.decodingSlots <- struct{}{}:
+	case <-time.After(decodingSlotTimeout):
+		return nil, errDecodingOverload
+	}
 	for deadline := time.Now().Add(maxDecodingDelay); s.limits.pendingWriteBytes.Usage.Load() >= s.limits.sharedPendingBytes/2 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	return sync.OnceFunc(func() { <-s.decodingSlots })
+	return sync.OnceFunc(func() { <-s.decodingSlots }), nil
 }
 
 // checkContentType explains two common mistakes with curl, which Connect answers with an empty body.

@@ -187,3 +187,15 @@ func TestUnfinishedStreamMessageHasADeadline(t *testing.T) {
 		t.Errorf("the deadline is %v during the message and %v after it, expected only the first to be set", stream.receiveDeadline, stream.deadline)
 	}
 }
+
+func TestLargeRequestDoesNotWaitForDecodingBeyondItsDeadline(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	for range cap(west.server.decodingSlots) {
+		west.server.decodingSlots <- struct{}{}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
+	defer cancel()
+	_, err := west.client.Write(ctx, newWestRequest(newNoteWrite("k", strings.Repeat("t", largeMessageBytes))))
+	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, "decoding")
+}

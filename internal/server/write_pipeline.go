@@ -11,6 +11,7 @@ package server
 // a write that still has no result, wherever it waits (journal/write-deadline.md).
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -64,6 +65,8 @@ type writePipeline struct {
 	relay *writeRelay
 	// requests is the event loop's buffer in startWrites.
 	requests []*node.WriteRequest
+	// arrivalTime, unless 0, is the node time from which the deadlines count.
+	arrivalTime time.Duration
 	// isUnordered lets a result pass those of earlier requests.
 	isUnordered bool
 	// pendingBytes is the size of the requests whose results have not been released.
@@ -157,7 +160,7 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 // enqueueBatch gives the batch its deadlines, moves it to the queue, and returns the requests that were not refused.
 func (p *writePipeline) enqueueBatch() []*pendingWrite {
 	now, admitted := p.server.backend.Now(), make([]*pendingWrite, 0, len(p.batch))
-	deadline := now + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
+	deadline := cmp.Or(p.arrivalTime, now) + writeTimeout + max(p.server.forwarder.OwnerTimeout-forward.MinOwnerTimeout, 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	size := 0

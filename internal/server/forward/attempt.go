@@ -49,8 +49,9 @@ type remoteAttempt struct {
 	peer.Call
 	caller Call
 	target *topology.Peer
-	// timeout, unless 0, ends the call. Otherwise a silent node is given up with its connection.
-	timeout time.Duration
+	// timeout, unless 0, ends a call of which nothing has arrived for that long. With waitsWhileResponsive, the node must also have missed a probe.
+	timeout              time.Duration
+	waitsWhileResponsive bool
 	// isUnrepeatable makes the call wait for the answer of a former owner, as long as that may still come.
 	isUnrepeatable bool
 }
@@ -68,7 +69,7 @@ func (a *remoteAttempt) run(ctx context.Context, call func(context.Context) erro
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if a.timeout > 0 {
-		defer time.AfterFunc(a.timeout, func() { cancel(errSilent) }).Stop()
+		defer a.cancelWhenSilent(ctx, cancel).Stop()
 	}
 	// A replica may answer whichever node owns the tile.
 	if a.ForwardMode != sheafv1.ForwardReplica {
@@ -78,6 +79,23 @@ func (a *remoteAttempt) run(ctx context.Context, call func(context.Context) erro
 		}).Stop()
 	}
 	return a.convertError(ctx, call(a.Attach(ctx)))
+}
+
+// cancelWhenSilent applies timeout until ctx ends, or until the returned timer is stopped in time.
+func (a *remoteAttempt) cancelWhenSilent(ctx context.Context, cancel context.CancelCauseFunc) *time.Timer {
+	return time.AfterFunc(a.timeout/2, func() {
+		for readCount := uint64(0); ; {
+			probeContext, endProbe := context.WithTimeout(ctx, a.timeout/2)
+			isResponsive := a.waitsWhileResponsive && a.caller.probeNode(probeContext, a.target)
+			<-probeContext.Done()
+			if endProbe(); !isResponsive && a.ReadCount() == readCount {
+				cancel(errSilent)
+			}
+			if readCount = a.ReadCount(); wait.Sleep(ctx, a.timeout/2) != nil {
+				return
+			}
+		}
+	})
 }
 
 // waitUntilSuperseded also returns when ctx ends.

@@ -50,8 +50,9 @@ func newTestCall(t *testing.T, handlersByNode map[string]http.Handler) *testCall
 	local, err := compiled.Localize("n2")
 	requireNoError(t, err)
 	table, c := owners.NewTable(local), &testCall{t: t, handlersByNode: handlersByNode}
+	peers := peer.NewClient(c.dialNode, nil, table.Topology)
 	c.Tile, c.Forwarder = table.Get(local.RoutesByTile["west"]), New(Config{
-		Owners: table, Peers: peer.NewClient(c.dialNode, nil, table.Topology), FailureTimeout: testFailureTimeout,
+		Owners: table, Peers: peers, WatchPeers: peers, FailureTimeout: testFailureTimeout,
 		Now: func() time.Duration { return time.Since(time.Unix(0, 0)) }, ReportSilence: func(*owners.Tile) {},
 		Calls: quota.NewLimit("calls", 10), Requests: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"kind"}),
 	})
@@ -91,7 +92,7 @@ func (c *testCall) setOwner(name string, epoch uint64) {
 	c.Owners.Learn(c.Tile, node.Ownership{Node: c.Owners.Topology().NodesByName[name], Epoch: epoch})
 }
 
-// newFakeOwner returns a node that commits each write after delay.
+// newFakeOwner returns a node that commits each write, and answers each read, after delay.
 func newFakeOwner(delay time.Duration) http.Handler {
 	mux := http.NewServeMux()
 	path := sheafv1connect.ForwardServiceForwardWritesProcedure
@@ -99,6 +100,11 @@ func newFakeOwner(delay time.Duration) http.Handler {
 		time.Sleep(delay)
 		committed, err := proto.Marshal(&sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED})
 		return &sheafv1.ForwardWritesResponse{Responses: slices.Repeat([][]byte{committed}, len(request.Requests))}, err
+	}))
+	path = sheafv1connect.SheafServiceReadTileProcedure
+	mux.Handle(path, connect.NewUnaryHandlerSimple(path, func(context.Context, *sheafv1.ReadTileRequest) (*sheafv1.ReadTileResponse, error) {
+		time.Sleep(delay)
+		return new(sheafv1.ReadTileResponse), nil
 	}))
 	path = sheafv1connect.SheafServiceLocateTileProcedure
 	mux.Handle(path, connect.NewUnaryHandlerSimple(path, func(context.Context, *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {

@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,25 +55,40 @@ func (c Call) Read(ctx context.Context, read *Read) error {
 	if err != nil {
 		return err
 	}
-	ownerTimeout, attemptTimeout := c.OwnerTimeout, time.Duration(0)
-	if read.Request.GetAllowStale() {
-		ownerTimeout, attemptTimeout = staleOwnerTimeout, readTimeout+staleOwnerTimeout
+	ownerTimeout, allowsStale := c.OwnerTimeout, read.Request.GetAllowStale()
+	if allowsStale {
+		ownerTimeout = staleOwnerTimeout
+	}
+	probeContext, endProbes := context.WithCancel(ctx)
+	defer endProbes()
+	var listReplicas func() <-chan *topology.Peer
+	if AcceptsReplica(read.Request) {
+		listReplicas = sync.OnceValue(func() <-chan *topology.Peer { return c.probeReplicas(probeContext) })
+		defer time.AfterFunc(readTimeout+staleOwnerTimeout/2, func() { listReplicas() }).Stop()
 	}
 	var lastTarget *topology.Peer
+	var deadline time.Duration
 	err = c.callOwner(ctx, ownerTimeout, func(target *topology.Peer) (retryKind, error) {
+		// callOwner waits for BriefOwnerTimeout after a timeout. A new owner gets the whole time, unless a replica may answer instead.
+		if lastTarget == nil || target != lastTarget && !allowsStale {
+			deadline = c.Now() + readTimeout + ownerTimeout - BriefOwnerTimeout
+		}
 		lastTarget = target
-		err := c.attemptRead(ctx, read, target, sheafv1.ForwardNever, attemptTimeout)
+		err := c.attemptRead(ctx, read, target, sheafv1.ForwardNever, max(deadline-c.Now(), readTimeout+BriefOwnerTimeout))
 		retry := classifyRetry(err)
 		if retry == retryElsewhere && !c.Owners.IsSelfNode(target) && !isTimeout(err) {
 			retry = retryUntilTimeout // An owner that cannot confirm its ownership is about to be replaced.
 		}
+		if retry == retryUntilTimeout && allowsStale && c.Now() >= deadline {
+			retry = retryElsewhere
+		}
 		return retry, err
 	})
-	if classifyRetry(err) == retryNever || !AcceptsReplica(read.Request) {
+	if classifyRetry(err) == retryNever || listReplicas == nil {
 		return err
 	}
-	for _, replica := range c.rankReplicas(c.Tile.Route.Load(), lastTarget) {
-		// A replica's failure, such as its lack of the session's write, tells less than the owner'c.
+	for replica := range listReplicas() {
+		// A replica's failure, such as its lack of the session's write, tells less than the owner's.
 		if ctx.Err() == nil && c.attemptRead(ctx, read, replica, sheafv1.ForwardReplica, readTimeout+c.OwnerTimeout) == nil {
 			return nil
 		}
@@ -80,14 +96,32 @@ func (c Call) Read(ctx context.Context, read *Read) error {
 	return err
 }
 
-// rankReplicas returns the tile's replicas, this node first and the one that has just failed last.
-func (c Call) rankReplicas(route *topology.Route, failed *topology.Peer) []*topology.Peer {
-	ranks := map[*topology.Peer]int{failed: 1}
-	ranks[c.Owners.Topology().Self] = -1
-	return slices.SortedStableFunc(slices.Values(route.Replicas), func(a, b *topology.Peer) int { return ranks[a] - ranks[b] })
+// probeReplicas yields this node if it is a replica of the tile, and then each other one as it answers a probe. The channel
+// is closed within OwnerTimeout.
+func (c Call) probeReplicas(ctx context.Context) <-chan *topology.Peer {
+	replicas := c.Tile.Route.Load().Replicas
+	responsive := make(chan *topology.Peer, len(replicas))
+	if index := slices.IndexFunc(replicas, c.Owners.IsSelfNode); index >= 0 {
+		responsive <- replicas[index]
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.OwnerTimeout)
+	var probes sync.WaitGroup
+	for _, replica := range replicas {
+		probes.Go(func() {
+			if !c.Owners.IsSelfNode(replica) && c.probeNode(ctx, replica) {
+				responsive <- replica
+			}
+		})
+	}
+	go func() {
+		probes.Wait()
+		cancel()
+		close(responsive)
+	}()
+	return responsive
 }
 
-// attemptRead runs the read once at target, which may be this node. A timeout of 0 means none.
+// attemptRead runs the read once at target, which may be this node.
 func (c Call) attemptRead(ctx context.Context, read *Read, target *topology.Peer, forwardMode string, timeout time.Duration) error {
 	isReplicaRead := forwardMode == sheafv1.ForwardReplica
 	if c.Owners.IsSelfNode(target) {
@@ -103,6 +137,7 @@ func (c Call) attemptRead(ctx context.Context, read *Read, target *topology.Peer
 		client = c.readOverlap
 	}
 	attempt.ForwardMode, attempt.timeout, attempt.OnBytes = forwardMode, timeout, read.Reserve
+	attempt.waitsWhileResponsive = isReplicaRead || !read.Request.GetAllowStale()
 	return attempt.run(ctx, func(ctx context.Context) error {
 		response, err := client.CallUnary(ctx, connect.NewRequest(&codec.Message{Data: data}))
 		if err != nil {

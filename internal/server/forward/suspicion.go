@@ -56,6 +56,12 @@ func (c Call) locateOwner(ctx context.Context, asked *topology.Peer) error {
 	return err
 }
 
+// probeNode reports whether the node asked answers, if only with a refusal, before ctx ends.
+func (c Call) probeNode(ctx context.Context, asked *topology.Peer) bool {
+	err := c.locateOwner(ctx, asked)
+	return err == nil || connect.IsWireError(err)
+}
+
 // suspectOwner asks the tile's replicas to check its owner, unless that was done within minInterval.
 func (f *Forwarder) suspectOwner(tile *owners.Tile, minInterval time.Duration) {
 	if f.claimInterval(&tile.SuspectedAt, minInterval) {

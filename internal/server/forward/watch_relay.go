@@ -54,6 +54,8 @@ type watchRelay struct {
 	downgrades chan []*sheafv1.DowngradedEvent
 	// owner has no node until the first response.
 	owner node.Ownership
+	// endOpening ends the timeout of the first response.
+	endOpening func()
 
 	// mutex guards the Watch and the following fields.
 	mutex sync.Mutex
@@ -76,6 +78,19 @@ func (w *Watch) relayEvents(ctx context.Context, target *topology.Peer) (err err
 	// The transport does not watch the context while it waits for the request's next message.
 	context.AfterFunc(ctx, func() { _ = r.stream.CloseRequest() })
 
+	// Until the client has a response, it cannot be told that the owner is out of reach.
+	openContext, endOpening := context.WithCancel(ctx)
+	defer endOpening()
+	if w.isPartial == nil {
+		r.attempt.timeout, r.attempt.waitsWhileResponsive = w.OwnerTimeout, true
+		defer r.attempt.cancelWhenSilent(openContext, func(cause error) {
+			if openContext.Err() == nil {
+				cancel(cause)
+			}
+		}).Stop()
+	}
+	r.endOpening = endOpening
+
 	var group sync.WaitGroup
 	first := proto.CloneOf(w.Request)
 	group.Go(func() { r.sendClockReadings(ctx, first) })
@@ -96,6 +111,7 @@ func (r *watchRelay) relayResponse(ctx context.Context) error {
 	if r.stream.ResponseHeader(); ctx.Err() != nil { // The transport may still be receiving the headers.
 		return r.attempt.convertError(ctx, ctx.Err())
 	}
+	r.endOpening()
 	if size := r.attempt.PeekMessageSize(); size >= quota.MinEvictedBytes {
 		if err := r.Memory.WaitAndAdd(ctx, relayCopyCount*size); err != nil {
 			return r.attempt.convertError(ctx, err)

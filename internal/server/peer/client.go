@@ -89,6 +89,7 @@ type Call struct {
 	OnHandshake func()
 
 	hasConnection atomic.Bool
+	readCount     atomic.Uint64
 	// body is nil until the response's headers have arrived.
 	body *responseBody
 }
@@ -113,6 +114,9 @@ func (c *Call) Attach(ctx context.Context) context.Context {
 // MayHaveArrived is false while the other node has certainly not seen the request.
 func (c *Call) MayHaveArrived() bool { return c.hasConnection.Load() }
 
+// ReadCount returns a number that rises while the response's body arrives.
+func (c *Call) ReadCount() uint64 { return c.readCount.Load() }
+
 // Do implements connect.HTTPClient. It follows no redirect, so the caller's token goes nowhere else.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	call := request.Context().Value(callKey{}).(*Call)
@@ -125,7 +129,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err == nil {
-		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call.OnBytes}
+		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call}
 		response.Body = call.body
 	}
 	return response, err
@@ -145,14 +149,14 @@ func (c *Call) PeekMessageSize() int {
 
 type responseBody struct {
 	io.Closer
-	reader  *bufio.Reader
-	onBytes func(byteCount int) error
+	reader *bufio.Reader
+	call   *Call
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
 	size, err := b.reader.Read(buffer)
-	if size > 0 && b.onBytes != nil {
-		err = cmp.Or(b.onBytes(size), err)
+	if b.call.readCount.Add(1); size > 0 && b.call.OnBytes != nil {
+		err = cmp.Or(b.call.OnBytes(size), err)
 	}
 	return size, err
 }

@@ -1,0 +1,51 @@
+package forward
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
+)
+
+func TestReadGivesUpAFrozenOwnerButNotASlowOne(t *testing.T) {
+	const readTimeout, slowDelay = 100 * time.Millisecond, 5 * time.Second
+	for name, test := range map[string]struct {
+		handlersByNode          map[string]http.Handler
+		allowsStale, isAnswered bool
+		expectedDuration        time.Duration
+	}{
+		"frozen":                   {nil, false, false, readTimeout + MinOwnerTimeout},
+		"slow":                     {map[string]http.Handler{"n0": newFakeOwner(slowDelay)}, false, true, slowDelay},
+		"frozen, with allow_stale": {map[string]http.Handler{"n1": newFakeOwner(0)}, true, true, readTimeout + staleOwnerTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, startTime := newTestCall(t, test.handlersByNode), time.Now()
+			err := c.Read(t.Context(), &Read{
+				Request:    &sheafv1.ReadTileRequest{Tile: "west", AllowStale: test.allowsStale},
+				RunLocally: func(bool) error { return &node.Error{Code: node.CodeUnavailable, IsNotOwner: true} },
+			})
+			if (err == nil) != test.isAnswered || time.Since(startTime) != test.expectedDuration {
+				t.Errorf("%s: error %v after %v of simulated time, expected %+v", name, err, time.Since(startTime), test)
+			}
+			time.Sleep(time.Minute) // The calls in the background end.
+		})
+	}
+}
+
+func TestWatchGivesUpAFrozenOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		watch := &Watch{
+			Call: newTestCall(t, nil).Call, Request: &sheafv1.WatchRequest{Tile: "west"},
+			Memory: quota.NewMemory("events", 1).NewAccount(nil, nil), ReserveRelay: func() error { return nil },
+		}
+		if err, expected := watch.FollowOwner(t.Context()), MinOwnerTimeout+BriefOwnerTimeout; !IsTransient(err) || time.Since(startTime) != expected {
+			t.Errorf("error %v after %v of simulated time, expected unavailable after %v", err, time.Since(startTime), expected)
+		}
+		time.Sleep(time.Minute) // The calls in the background end.
+	})
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,8 +14,9 @@ import (
 
 // GetTopologyFile returns the cluster's topology as a file in JSON.
 func (c *Client) GetTopologyFile(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
+	calledAddresses := map[string]bool{}
 	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetTopologyFileResponse, error) {
-		service, err := c.findService(ctx)
+		service, err := c.findService(ctx, calledAddresses)
 		if err != nil {
 			return nil, err
 		}
@@ -82,19 +84,27 @@ func adaptCallback[Response commandResponse](onProgress func(*sheafv1.CommandPro
 	}
 }
 
-// findService returns the API of a node that has just answered.
-func (c *Client) findService(ctx context.Context) (sheafv1connect.SheafServiceClient, error) {
-	if err := c.router.refresh(ctx); err != nil {
+// findService returns the API of a node that has just answered, and adds it to calledAddresses. It prefers the seeds that
+// have not been called: a controller at an address that has not been applied yet may be out of the other nodes' reach.
+func (c *Client) findService(ctx context.Context, calledAddresses map[string]bool) (sheafv1connect.SheafServiceClient, error) {
+	seeds := slices.DeleteFunc(slices.Clone(c.config.Seeds), func(seed string) bool { return calledAddresses[seed] })
+	address, err := c.router.fetchTopology(ctx, slices.Concat(sampleAddresses(seeds), c.router.listCandidates()))
+	if err != nil {
 		return nil, err
 	}
-	return c.Service(c.router.latestReply.Load().address), nil
+	if !slices.Contains(seeds, address) {
+		clear(calledAddresses) // No other seed answers, so the next attempt starts again.
+	}
+	calledAddresses[address] = true
+	return c.Service(address), nil
 }
 
 // runCommand repeats a command until its progress is complete. Each response restarts RetryTimeout.
 func runCommand[Request, Response any](ctx context.Context, c *Client, method func(sheafv1connect.SheafServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error), request *Request, handle func(*Response)) error {
 	deadline, retry := c.computeRetryDeadline(), c.newBackoff()
+	calledAddresses := map[string]bool{}
 	attempt := func() error {
-		service, err := c.findService(ctx)
+		service, err := c.findService(ctx, calledAddresses)
 		if err != nil {
 			return err
 		}

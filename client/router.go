@@ -120,7 +120,7 @@ func (r *router) refresh(ctx context.Context) error {
 }
 
 func (r *router) startRefresh() <-chan singleflight.Result {
-	return r.fetches.DoChan("", func() (any, error) { return nil, r.fetchTopology() })
+	return r.fetches.DoChan("", func() (any, error) { return r.fetchTopology(r.ctx, r.listCandidates()) })
 }
 
 func sampleAddresses(addresses []string) []string {
@@ -142,11 +142,10 @@ func (r *router) listCandidates() (candidates []string) {
 }
 
 // fetchTopology asks the candidates in turn, the next one after a failure or hedgeDelay, and adopts
-// the first response.
-func (r *router) fetchTopology() error {
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
+// the first response, whose source it returns.
+func (r *router) fetchTopology(ctx context.Context, candidates []string) (source string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, r.config.ResponseTimeout)
 	defer cancel()
-	candidates := r.listCandidates()
 	replies := make(chan topologyReply, len(candidates))
 	var failures []error
 	for askedCount := 0; len(failures) < len(candidates); {
@@ -162,16 +161,16 @@ func (r *router) fetchTopology() error {
 			if reply.err == nil {
 				r.adoptTopology(reply.address, reply.topology)
 				r.latestReply.Store(&reply)
-				return nil
+				return reply.address, nil
 			}
 			failures = append(failures, fmt.Errorf("node at %s: %w", reply.address, reply.err))
 		case <-time.After(hedgeDelay):
 		}
 	}
 	if len(failures) > 1 {
-		return fmt.Errorf("%w (and %d other nodes failed)", failures[0], len(failures)-1)
+		return "", fmt.Errorf("%w (and %d other nodes failed)", failures[0], len(failures)-1)
 	}
-	return failures[0]
+	return "", failures[0]
 }
 
 // isOutdated reports whether topology is of another generation than current, and precedes it.

@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -63,7 +62,7 @@ func (s *Server) reachNewAddresses(ctx context.Context, present, moved *topology
 	send := func(address string) (*connect.Response[sheafv1.TryAddressesResponse], error) {
 		callContext, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 		defer cancel()
-		call := &peer.Call{Address: address, Authorization: getCall(ctx).authorization}
+		call := &peer.Call{Address: address, Node: moved.Name, Authorization: getCall(ctx).authorization}
 		return client.CallUnary(call.Attach(callContext), connect.NewRequest(request))
 	}
 	if _, err := send(present.ClientAddress); connect.CodeOf(err) == connect.CodeFailedPrecondition {
@@ -98,19 +97,4 @@ func (s *Server) handleTryAddresses(_ context.Context, request *sheafv1.TryAddre
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return &sheafv1.TryAddressesResponse{HasReceivedProbe: hasReceivedProbe}, nil
-}
-
-// findFileAddress returns the client_address that the node's file gives the node at address, or else address. It
-// never returns that of another node, whose answer would pass for the called one's.
-func (s *Server) findFileAddress(address string) string {
-	nodes := s.owners.Topology().Nodes
-	findIndex := func(address string) int {
-		return slices.IndexFunc(nodes, func(node *topology.Peer) bool { return node.ClientAddress == address })
-	}
-	if index := findIndex(address); index >= 0 {
-		if listed := s.fileNodes[nodes[index].ID]; listed != nil && listed.ClientAddress != "" && findIndex(listed.ClientAddress) < 0 {
-			return listed.ClientAddress
-		}
-	}
-	return address
 }

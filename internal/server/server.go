@@ -88,7 +88,6 @@ type Server struct {
 	allowedOrigins  []string
 	softwareVersion string
 	owners          *owners.Table
-	fileNodes       map[topology.NodeID]*topology.Peer
 	tryAddresses    func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
 	checkStorage    func(context.Context) error
 	failureTimeout  time.Duration
@@ -126,7 +125,6 @@ func New(config Config) *Server {
 		allowedOrigins:  config.AllowedOrigins,
 		softwareVersion: config.SoftwareVersion,
 		owners:          config.Owners,
-		fileNodes:       config.FileNodes,
 		tryAddresses:    config.TryAddresses,
 		checkStorage:    config.CheckStorage,
 		failureTimeout:  config.FailureTimeout,
@@ -165,7 +163,8 @@ func New(config Config) *Server {
 		// Each record is a system call, and Go would send a connection's first 128 KiB in small ones.
 		s.httpServer.TLSConfig.DynamicRecordSizingDisabled = true
 	}
-	s.peers = peer.NewClient(peer.DialFunction(s.dialNode).WithAlternative(s.findFileAddress), clientTLS, s.owners.Topology)
+	s.peers = peer.NewClient(s.dialNode, clientTLS, s.owners.Topology)
+	s.peers.FileNodes = config.FileNodes
 	s.watchPeers = s.peers.NewPartition(s.limits.watchWindowBytes)
 	s.httpServer.Handler, s.surveyor = s.newHandler(), survey.NewSurveyor(s.owners.Topology, s.surveyNode, s.peers)
 	s.forwarder = forward.New(forward.Config{

@@ -39,5 +39,5 @@ func LoadClient(directory string) (*Client, error) {
 // NewTLSConfig returns a configuration that accepts only the named node, on whichever host it runs.
 // An empty nodeName accepts any node of the cluster, for the first contact with a seed address.
 func (c *Client) NewTLSConfig(nodeName string) *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: c.roots, ServerName: getServerName(nodeName)}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: c.roots, ServerName: GetServerName(nodeName)}
 }

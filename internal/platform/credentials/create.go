@@ -157,7 +157,7 @@ func (a *authority) issueTLSCertificate(nodeDirectory, nodeName, host string) er
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 		BasicConstraintsValid: true,
-		DNSNames:              []string{getServerName(nodeName), anyNodeServerName},
+		DNSNames:              []string{GetServerName(nodeName), anyNodeServerName},
 	}
 	if ip := net.ParseIP(host); ip != nil {
 		template.IPAddresses = []net.IP{ip}

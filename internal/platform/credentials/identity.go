@@ -13,9 +13,9 @@ import (
 // so neither it nor a node's server name can equal a real host of the topology.
 const anyNodeServerName = "node.sheaf.invalid"
 
-// getServerName returns the DNS name that identifies a node in TLS, whichever host it runs on.
+// GetServerName returns the DNS name that identifies a node in TLS, whichever host it runs on.
 // It is a hash because a node name need not be a valid DNS label.
-func getServerName(nodeName string) string {
+func GetServerName(nodeName string) string {
 	if nodeName == "" {
 		return anyNodeServerName
 	}

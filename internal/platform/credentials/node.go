@@ -119,7 +119,7 @@ func readTLSKeyPair(nodeDirectory, nodeName string, authority *x509.Certificate)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	if leaf.CheckSignatureFrom(authority) != nil || leaf.VerifyHostname(getServerName(nodeName)) != nil || !key.PublicKey.Equal(leaf.PublicKey) {
+	if leaf.CheckSignatureFrom(authority) != nil || leaf.VerifyHostname(GetServerName(nodeName)) != nil || !key.PublicKey.Equal(leaf.PublicKey) {
 		return tls.Certificate{}, fmt.Errorf("%s: not issued by %s for this node and its %s", path, authorityCertificateFile, tlsKeyFile)
 	}
 	return tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}, nil

@@ -40,22 +40,29 @@ var WithoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
 
 // Client is a connect.HTTPClient for requests whose context comes from Call.Attach.
 type Client struct {
-	scheme      string
-	transport   *http.Transport
-	getTopology func() *topology.Local
+	// FileNodes holds the nodes of the topology file. It may be set before the first use.
+	FileNodes map[topology.NodeID]*topology.Peer
+
+	dial         DialFunction
+	tlsConfig    *tls.Config
+	scheme       string
+	transport    *http.Transport
+	getTopology  func() *topology.Local
+	addressIndex *atomic.Pointer[addressIndex]
 }
 
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
-	client := &Client{scheme: "https", getTopology: getTopology, transport: &http.Transport{
-		DialContext:        dial.DialHedged,
-		DialTLSContext:     DialFunction(dial.DialHedged).withTLS(tlsConfig),
+	client := &Client{dial: dial, tlsConfig: tlsConfig, scheme: "https", getTopology: getTopology, addressIndex: new(atomic.Pointer[addressIndex])}
+	client.transport = &http.Transport{
+		DialContext:        client.dialNode,
+		DialTLSContext:     client.dialNode,
 		IdleConnTimeout:    idleConnectionTimeout,
 		MaxConnsPerHost:    maxConnectionCount,
 		DisableCompression: true,
 		Protocols:          new(http.Protocols),
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: DefaultWindowBytes},
-	}}
+	}
 	if tlsConfig == nil {
 		client.scheme = "http"
 	}
@@ -79,6 +86,8 @@ func (c *Client) CloseIdleConnections() { c.transport.CloseIdleConnections() }
 // Call is one request to another node.
 type Call struct {
 	Address string
+	// Node is the name of the node that must answer, by default the one that has Address in the topology.
+	Node string
 	// Authorization is the header of this node's own caller. Nodes hold no token, so a call grants nothing.
 	Authorization string
 	// ForwardMode is the value of sheafv1.ForwardHeader, by default sheafv1.ForwardNever. Calls therefore cannot loop.
@@ -121,7 +130,7 @@ func (c *Call) ReadCount() uint64 { return c.readCount.Load() }
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	call := request.Context().Value(callKey{}).(*Call)
 	request = request.Clone(request.Context())
-	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, call.Address, ""
+	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, c.getPoolKey(call), call.Address
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
 	request.Header.Set(clusterHeader, GetCluster(c.getTopology()).String())
 	if call.Authorization != "" {

@@ -3,8 +3,14 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"net/http"
 	"time"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 )
 
 // TCP repeats a lost SYN after 1 s, which is longer than a survey waits. At 2% loss, a wave without
@@ -53,21 +59,10 @@ func (dial DialFunction) DialHedged(ctx context.Context, network, address string
 	}
 }
 
-// WithAlternative returns a function that dials findAlternative(address) too, unless address connects within
-// dialHedgeInterval.
-func (dial DialFunction) WithAlternative(findAlternative func(address string) string) DialFunction {
+// withAlternative returns a function that dials alternative too, unless address connects within dialHedgeInterval.
+func (dial DialFunction) withAlternative(alternative string) DialFunction {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		alternative := findAlternative(address)
-		if alternative == address {
-			return dial(ctx, network, address)
-		}
-		dialAlternative := func() (net.Conn, error) {
-			connection, err := dial(ctx, network, alternative)
-			if err != nil {
-				return nil, err
-			}
-			return alternativeConnection{connection, alternative}, nil
-		}
+		dialAlternative := func() (net.Conn, error) { return dial(ctx, network, alternative) }
 		firstContext, cancelFirst := context.WithCancel(ctx)
 		defer cancelFirst()
 		second := make(chan dialResult, 1)
@@ -95,25 +90,16 @@ func (dial DialFunction) WithAlternative(findAlternative func(address string) st
 	}
 }
 
-type alternativeConnection struct {
-	net.Conn
-	address string
-}
-
-// withTLS verifies the certificate for the host that was dialed, where net/http would use that of the URL.
-func (dial DialFunction) withTLS(config *tls.Config) DialFunction {
+// withTLS verifies that the named node answers, on whichever host. For a nodeName of "", any node of the cluster will do.
+func (dial DialFunction) withTLS(config *tls.Config, nodeName string) DialFunction {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		if alternative, isAlternative := connection.(alternativeConnection); isAlternative {
-			address = alternative.address
-		}
-		hostConfig := config.Clone()
-		hostConfig.NextProtos = []string{"h2"}
-		hostConfig.ServerName, _, _ = net.SplitHostPort(address) // It has been dialed.
-		secured := tls.Client(connection, hostConfig)
+		nodeConfig := config.Clone()
+		nodeConfig.NextProtos, nodeConfig.ServerName = []string{"h2"}, credentials.GetServerName(nodeName)
+		secured := tls.Client(connection, nodeConfig)
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		if err := secured.HandshakeContext(ctx); err != nil {
@@ -121,5 +107,22 @@ func (dial DialFunction) withTLS(config *tls.Config) DialFunction {
 			return nil, err
 		}
 		return secured, nil
+	}
+}
+
+// withNameCheck takes the place of withTLS in a cluster without credentials. It first asks the node for its name.
+func (dial DialFunction) withNameCheck(nodeName string) DialFunction {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		checkContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		client := &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+		status, err := sheafv1connect.NewSheafServiceClient(client, "http://"+address).GetNodeStatus(checkContext, new(sheafv1.GetNodeStatusRequest))
+		if err != nil {
+			return nil, fmt.Errorf("ask the node at %s for its name: %s", address, err.Error()) // It must not pass for the error of the call.
+		}
+		if status.Node != nodeName {
+			return nil, fmt.Errorf("node %q answers at %s, expected %q", status.Node, address, nodeName)
+		}
+		return dial(ctx, network, address)
 	}
 }

@@ -66,6 +66,26 @@ type peerAddress struct {
 	nextLookupAt     time.Time
 	// unansweredSince is zero unless a handshake waits for this address.
 	unansweredSince time.Time
+	// positionAtSilence is where the peer's packets stood at the last silenceDeadline.
+	positionAtSilence receivePosition
+}
+
+// receivePosition changes with each packet that arrives in order on the sending session.
+type receivePosition struct {
+	session *session
+	counter uint32
+}
+
+// recordSilence reports whether nothing has arrived from the peer since the previous call. One silence says little,
+// because the last packet of an exchange is never answered.
+func (p *peer) recordSilence() (isRepeated bool) {
+	s := p.getSendingSession()
+	if s == nil {
+		return false
+	}
+	previous := p.positionAtSilence
+	p.positionAtSilence = receivePosition{s, s.window.highest}
+	return previous == p.positionAtSilence
 }
 
 type lookupResult struct {
@@ -113,7 +133,8 @@ func (e *endpoint) alternateAddress(p *peer) {
 }
 
 // checkSilence runs before each send. If the session's address stays silent, the peer's address may
-// have changed, or a firewall may reject this node's source address because its own has.
+// have changed, or a firewall may reject this node's source address because its own has. A peer that has restarted may also
+// lack this node's present address, and so cannot start the handshake itself.
 func (e *endpoint) checkSilence(p *peer) {
 	if !p.silenceDeadline.IsZero() {
 		if e.now.Before(p.silenceDeadline) {
@@ -121,7 +142,7 @@ func (e *endpoint) checkSilence(p *peer) {
 		}
 		e.lookUpAddress(p)
 		e.lookUpAddress(e.self)
-		if e.connectIfMoved(p); e.findOtherAddress(p) != "" {
+		if e.connectIfMoved(p); p.recordSilence() || e.findOtherAddress(p) != "" {
 			e.connect(p)
 		}
 	}

@@ -59,6 +59,18 @@ func TestRunningPeerIsReachedAfterLosingAnUnlistedAddress(t *testing.T) {
 	n.expectConnected()
 }
 
+func TestRestartedPeerIsReachedAlthoughItLacksThisNodesAddress(t *testing.T) {
+	n := newConnectedNetwork(t)
+	n.restart(1)
+	n.addresses[0] = netip.MustParseAddrPort("127.0.0.2:1")
+	for range 3 {
+		n.send(0, "lost")
+		n.expectReceived(1)
+		n.advanceClock(silenceTimeout)
+	}
+	n.expectConnected()
+}
+
 func TestPeerWithAnotherSourceAddressKeepsItsSession(t *testing.T) {
 	n := newConnectedNetwork(t)
 	for range 3 {

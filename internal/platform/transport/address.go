@@ -180,6 +180,9 @@ func (e *endpoint) completeLookup(result lookupResult) {
 	}
 	p.isLookingUp, p.nextLookupAt = false, e.now.Add(lookupInterval)
 	if result.err == nil {
+		if p.initiation != nil && p.addresses != result.addresses {
+			p.initiation.nextTransmitAt = e.now // The backoff was that of the former addresses.
+		}
 		p.addresses = result.addresses
 		e.connectIfMoved(p)
 	} else if p != e.self { // behind address translation, a node need not resolve its own name

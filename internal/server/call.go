@@ -20,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
@@ -61,6 +62,8 @@ type call struct {
 	reservedBytes int
 	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
 	authorization, forwardMode string
+	// isForJSON is set if the client gets the response in JSON, from this node or from the one that has forwarded the call.
+	isForJSON bool
 }
 
 func (c *call) mayForward() bool { return c.forwardMode == "" }
@@ -99,7 +102,7 @@ func measureHeaders(request *http.Request) int {
 // newAccount returns a share of memory that the call loses if its client stops reading.
 func (c *call) newAccount(memory *quota.Memory) *quota.Account {
 	account := memory.NewAccount(c.writer.progress.Load, c.writer.interrupt)
-	if strings.Contains(c.request.Header.Get("Content-Type"), "json") {
+	if isJSON(c.request) {
 		account.Weight = codec.JSONExpansion
 	}
 	return account
@@ -107,7 +110,7 @@ func (c *call) newAccount(memory *quota.Memory) *quota.Account {
 
 // newForwardCall prepares to forward the call of ctx to the owner of tile.
 func (s *Server) newForwardCall(ctx context.Context, tile *owners.Tile) forward.Call {
-	return forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: getCall(ctx).authorization}
+	return forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: getCall(ctx).authorization, IsForJSON: getCall(ctx).isForJSON}
 }
 
 type callContextKey struct{}
@@ -147,8 +150,9 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			connection.quota.AddUnadmittedCalls(-1)
 			defer connection.quota.AddUnadmittedCalls(1)
 		}
-		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}}, callBytes: s.limits.callBytes}
+		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}, mayOmitHeaders: mayOmitHeaders(request)}, callBytes: s.limits.callBytes}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
+		current.isForJSON = isJSON(request) || request.Header.Get(peer.JSONHeader) != ""
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit); current.gzipBody != nil {
 			current.body.source, current.gzipBody.onMessage = current.gzipBody, current.body.startDeadline
@@ -275,6 +279,10 @@ func isEnveloped(request *http.Request) bool {
 	return isGRPC(request) || strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
 }
 
+func isJSON(request *http.Request) bool {
+	return strings.Contains(request.Header.Get("Content-Type"), "json")
+}
+
 func isGRPC(request *http.Request) bool {
 	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc")
 }
@@ -299,6 +307,10 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, request *http.Request
 	s.metrics.countFailure(request.Pattern, converted.Code())
 	markRefused(writer, request)
 	discardBody(request)
+	if mayOmitHeaders(request) {
+		writer = headerRecorder{writer}
+		defer moveTrailersToHeaders(writer.Header())
+	}
 	// A failure means that the client has gone.
 	_ = s.errorWriter.Write(writer, request, converted)
 }

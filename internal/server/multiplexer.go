@@ -207,13 +207,13 @@ func (m *multiplexer) reserveCall(request proto.Message) (callBytes int, err err
 }
 
 // startMultiplexedRead applies the limits of a unary read, and submits it.
-func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool) (preparedRead, error)) error {
+func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame multiplex.Frame, message Message, prepare func(Message, bool, bool) (preparedRead, error)) error {
 	if err := decodeRequest(frame, message); err != nil {
 		return err
 	}
 	s, kind, callID := m.server, frame.Kind, frame.CallID
 	local := s.owners.Topology()
-	start, err := prepare(message, false)
+	start, err := prepare(message, false, false)
 	if err != nil {
 		return s.addOwner(message.GetTile(), s.confirmNotFound(local, err))
 	}
@@ -230,7 +230,7 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 		start(n, func(result readResult, err error) {
 			s.limits.nodeCalls.Release(1)
 			response := reply{kind: multiplex.KindResponse, callID: callID, appendPayload: result.appendResponse}
-			if size := codec.EstimateSize(result.cells); size >= minCountedBytes {
+			if size := result.estimateSize(); size >= minCountedBytes {
 				response.responseBytes, err = size, m.responseMemory.Reserve(size)
 			}
 			if err != nil {

@@ -19,20 +19,20 @@ const forwardedCopyCount = 2
 // preparedRead starts a validated read. It runs in the event loop, and so does done.
 type preparedRead func(n *node.Node, done func(readResult, error))
 
-// readResult is the result of a read, not yet encoded. appendResponse releases cells, so it may be called only once.
+// readResult is the result of a read, not yet encoded. appendResponse releases its cells, so it may be called only once.
 type readResult struct {
-	cells          []node.Cell
+	estimateSize   func() int
 	appendResponse func([]byte) ([]byte, error)
 }
 
-func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isReplicaRead bool) (preparedRead, error) {
+func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isReplicaRead, _ bool) (preparedRead, error) {
 	request, err := codec.ResolveReadOverlap(s.owners.Topology(), message)
 	if err != nil {
 		return nil, err
 	}
 	return func(n *node.Node, done func(readResult, error)) {
 		request.IsReplicaRead, request.Done = isReplicaRead, func(result node.OverlapResult, err error) {
-			done(readResult{result.Cells, func(buffer []byte) ([]byte, error) {
+			done(readResult{func() int { return codec.EstimateSize(result.Cells) }, func(buffer []byte) ([]byte, error) {
 				defer result.Release()
 				return codec.AppendReadOverlapResponse(buffer, &result)
 			}}, err)
@@ -41,19 +41,24 @@ func (s *Server) prepareOverlapRead(message *sheafv1.ReadOverlapRequest, isRepli
 	}, nil
 }
 
-func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead bool) (preparedRead, error) {
+func (s *Server) prepareTileRead(message *sheafv1.ReadTileRequest, isReplicaRead, isJSON bool) (preparedRead, error) {
 	request, err := codec.ResolveReadTile(s.owners.Topology(), message)
 	if err != nil {
 		return nil, err
 	}
 	return func(n *node.Node, done func(readResult, error)) {
 		request.IsReplicaRead, request.Done = isReplicaRead, func(result node.TileResult, err error) {
-			done(readResult{result.Cells, func(buffer []byte) ([]byte, error) {
+			unsent := result.Cells
+			if err == nil {
+				unsent, err = request.SkipSentCells(result.Cells)
+			}
+			done(readResult{func() int { return codec.EstimatePageSize(unsent) }, func(buffer []byte) ([]byte, error) {
 				defer result.Release()
-				return codec.AppendReadTileResponse(buffer, request, &result)
+				return codec.AppendReadTileResponse(buffer, request, &result, unsent)
 			}}, err)
 		}
-		n.ReadTile(request)
+		request.IsJSON = isJSON
+		n.ReadTile(request.ReadTileRequest)
 	}, nil
 }
 
@@ -66,7 +71,7 @@ func (s *Server) handleReadTile(ctx context.Context, message *sheafv1.ReadTileRe
 }
 
 // serveRead takes a nil pointer of the response's type as prototype.
-func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, message Message, prepare func(Message, bool) (preparedRead, error), prototype proto.Message) (*codec.Message, error) {
+func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, message Message, prepare func(Message, bool, bool) (preparedRead, error), prototype proto.Message) (*codec.Message, error) {
 	if err := getCall(ctx).reserveRequest(message); err != nil {
 		return nil, err
 	}
@@ -78,7 +83,7 @@ func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, mess
 	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, forwardedCopyCount*size) }}
 	read.RunLocally = func(isReplicaRead bool) error {
 		local := s.owners.Topology()
-		start, err := prepare(message, isReplicaRead)
+		start, err := prepare(message, isReplicaRead, current.isForJSON)
 		if err != nil {
 			return s.confirmNotFound(local, err)
 		}
@@ -113,7 +118,7 @@ func (s *Server) readLocally(ctx context.Context, tile *owners.Tile, read *forwa
 		return err
 	}
 	s.observeRead(read.Request, startTime)
-	size := codec.EstimateSize(result.cells)
+	size := result.estimateSize()
 	if err := s.reserveResponse(ctx, size); err != nil {
 		return err
 	}

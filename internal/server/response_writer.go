@@ -19,6 +19,8 @@ type corkedWriter struct {
 	buffered *codec.Message
 	// endDecoding releases the call's share of Server.decodingSlots, if it has one. A write may block, so it comes first.
 	endDecoding func()
+	// mayOmitHeaders is set while an error may still be sent as a Trailers-Only response.
+	mayOmitHeaders bool
 	// progress rises while the client takes the response.
 	progress quota.Progress
 	// stallTimer interrupts a write or flush that has waited for transferTimeout.
@@ -30,6 +32,7 @@ type corkedWriter struct {
 }
 
 func (w *corkedWriter) Write(data []byte) (int, error) {
+	w.mayOmitHeaders = false
 	if w.endDecoding(); w.buffered == nil {
 		defer w.startStallTimer().Stop()
 		return quota.WriteInParts(w.ResponseWriter, data, &w.progress)
@@ -39,6 +42,11 @@ func (w *corkedWriter) Write(data []byte) (int, error) {
 }
 
 func (w *corkedWriter) Flush() {
+	if w.mayOmitHeaders && w.Header()[http.TrailerPrefix+grpcStatusHeader] != nil {
+		moveTrailersToHeaders(w.Header()) // Connect flushes for the last time.
+		return
+	}
+	w.mayOmitHeaders = false
 	if w.endDecoding(); w.buffered == nil {
 		defer w.startStallTimer().Stop()
 		w.progress.BeginTransfer()

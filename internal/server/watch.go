@@ -68,7 +68,7 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 	defer cancel(nil)
 	hasEvents := wait.NewSignal()
 	request.Sink, sink.backend, sink.hasOutput, sink.onEnd = sink, s.backend, hasEvents, cancel
-	sink.memory = getCall(ctx).newAccount(s.limits.watchEventBytes)
+	sink.memory, sink.isJSON = getCall(ctx).newAccount(s.limits.watchEventBytes), getCall(ctx).isForJSON
 	defer sink.memory.Close()
 	defer s.submitWatchAction(sink, (*node.Node).StopWatch)
 	_, err = callNode(ctx, s, func(n *node.Node, done func(struct{}, error)) { done(struct{}{}, sink.start(n, request)) })

@@ -24,6 +24,7 @@ type watchSink struct {
 	// callID is that of a multiplexed watch.
 	callID  uint64
 	backend Backend
+	isJSON  bool
 	// hasOutput wakes the sender. onEvents, unless nil, runs before each notification, and must not block.
 	hasOutput wait.Signal
 	onEvents  func()
@@ -73,7 +74,7 @@ func (w *watchSink) Deliver(event node.WatchEvent) {
 	w.memory.Add(size)
 	w.snapshotCount = max(w.snapshotCount-1, 0)
 	w.mutex.Lock()
-	w.events = append(w.events, codec.WatchEvent{WatchEvent: event, Size: size})
+	w.events = append(w.events, codec.WatchEvent{WatchEvent: event, Size: size, IsJSON: w.isJSON})
 	isFirst := !w.isSending
 	w.isSending = true
 	w.mutex.Unlock()

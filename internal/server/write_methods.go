@@ -50,6 +50,10 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 			markRefused(current.writer, current.request)
 		}
 	})
+	// A retry policy could apply a write with an unknown outcome twice, or replace its error with a refusal.
+	if _, isRefused := codec.ClassifyError(failure); err != nil || !isRefused {
+		current.writer.mayOmitHeaders = false
+	}
 	return response, cmp.Or(err, failure)
 }
 

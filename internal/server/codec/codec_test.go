@@ -205,13 +205,14 @@ func TestReadTileResponseFlagsAbsentKeysAndCountsConflicts(t *testing.T) {
 	local := loadCentral(t)
 	tile, absent := local.TilesByName["central"], newCell(local, "line-a", "note", "absent")
 	absent.IsSettled = true
-	data, err := AppendReadTileResponse(nil, &node.ReadTileRequest{Tile: tile}, &node.TileResult{
+	result := &node.TileResult{
 		Cells: []node.Cell{absent, newCell(local, "east-bridge", "note", "k", testWrite{"east", 1, cell.Deleted}, testWrite{"central", 2, cell.Deleted})},
 		Overlaps: []node.OverlapState{
 			{Overlap: tile.OverlapsByName["west-central"], Status: node.StatusAgreed, Version: 4},
 			{Overlap: tile.OverlapsByName["central-east"], Status: node.StatusUnsettled, Version: 9, Reason: 3},
 		},
-	})
+	}
+	data, err := AppendReadTileResponse(nil, &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: tile}}, result, result.Cells)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -283,7 +284,7 @@ func TestPageTokenFitsOnlyItsRequest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	message.PageToken = encodePageToken(request, page)
+	message.PageToken = encodePageToken(request.ReadTileRequest, page, pageCursor{})
 	if request, err = ResolveReadTile(local, message); err != nil || request.Page != page {
 		t.Fatalf("request %+v and error %v, expected page %+v", request, err, page)
 	}
@@ -295,12 +296,12 @@ func TestPageTokenFitsOnlyItsRequest(t *testing.T) {
 // FuzzDecodePageToken checks that no token but the issued one is accepted.
 func FuzzDecodePageToken(f *testing.F) {
 	request := &node.ReadTileRequest{Tile: loadCentral(f).TilesByName["central"]}
-	issued := encodePageToken(request, node.Page{Incarnation: 1, StripIndex: 2, CellIndex: 3})
+	issued := encodePageToken(request, node.Page{Incarnation: 1, StripIndex: 2, CellIndex: 3}, pageCursor{})
 	for _, seed := range []string{issued, issued + "A", issued[1:], "\n" + issued, strings.Repeat("A", len(issued))} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, token string) {
-		if _, err := decodePageToken(request, token); (err == nil) != (token == issued || token == "") {
+		if err := (&TileRead{ReadTileRequest: new(*request)}).decodePageToken(token); (err == nil) != (token == issued || token == "") {
 			t.Errorf("token %q gave error %v", token, err)
 		}
 	})

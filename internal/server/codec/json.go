@@ -27,6 +27,11 @@ var errNotTranscoded = errors.New("the message is malformed, repeats a field, or
 // building the generated structs (journal/json-responses.md). Anything else goes through those structs.
 func AppendJSON(buffer []byte, prototype proto.Message, data []byte) ([]byte, error) {
 	defer limitConcurrency(JSONExpansion * len(data))()
+	return transcodeJSON(buffer, prototype, data)
+}
+
+// transcodeJSON is AppendJSON for a caller that has passed limitConcurrency.
+func transcodeJSON(buffer []byte, prototype proto.Message, data []byte) ([]byte, error) {
 	message, t := prototype.ProtoReflect(), transcoderPool.Get().(*transcoder)
 	buffer = slices.Grow(buffer, JSONExpansion*len(data))
 	if output, err := t.appendObject(buffer, getJSONSchema(message.Descriptor()), data); err == nil {

@@ -1,12 +1,7 @@
 package codec
 
 import (
-	"encoding/base64"
-	"encoding/binary"
-	"fmt"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -72,7 +67,7 @@ func ResolveReadOverlap(local *topology.Local, message *sheafv1.ReadOverlapReque
 }
 
 // ResolveReadTile validates message and returns its request, without Done.
-func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*node.ReadTileRequest, error) {
+func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*TileRead, error) {
 	tile, err := resolveTile(local, message.Tile)
 	if err != nil {
 		return nil, err
@@ -96,10 +91,8 @@ func ResolveReadTile(local *topology.Local, message *sheafv1.ReadTileRequest) (*
 	if request.Timeout, request.MinPosition, err = ResolveReadOptions(local.Origin, local.RoutesByID[tile.ID], message); err != nil {
 		return nil, err
 	}
-	if request.Page, err = decodePageToken(request, message.PageToken); err != nil {
-		return nil, err
-	}
-	return request, nil
+	read := &TileRead{ReadTileRequest: request}
+	return read, read.decodePageToken(message.PageToken)
 }
 
 // ResolveWatch validates message and returns its request, without Sink.
@@ -135,47 +128,4 @@ func ResolveWatchDurations(message *sheafv1.WatchRequest) (timeout, heartbeatInt
 		heartbeatInterval, err = resolveDuration("heartbeatIntervalMs", message.HeartbeatIntervalMs, defaultHeartbeatInterval, minHeartbeatInterval)
 	}
 	return timeout, heartbeatInterval, err
-}
-
-// pageToken is what a page token holds, in little-endian base64url. The checksum covers the page and
-// the request's selection, so a damaged or misapplied token is refused instead of skipping cells.
-type pageToken struct {
-	Page     node.Page
-	Checksum uint64
-}
-
-func computePageChecksum(request *node.ReadTileRequest, page node.Page) uint64 {
-	digest := xxhash.New()
-	fmt.Fprintln(digest, page, request.Tile.ID)
-	for _, strip := range request.Strips {
-		fmt.Fprintln(digest, strip.ID)
-	}
-	for _, key := range request.Keys {
-		fmt.Fprintf(digest, "%d %d %q\n", key.Strip.ID, key.Field.ID, key.Name)
-	}
-	return digest.Sum64()
-}
-
-func encodePageToken(request *node.ReadTileRequest, page node.Page) string {
-	if page == (node.Page{}) {
-		return ""
-	}
-	// Append fails only for a type without a fixed size.
-	data, _ := binary.Append(nil, binary.LittleEndian, pageToken{page, computePageChecksum(request, page)})
-	return base64.RawURLEncoding.EncodeToString(data)
-}
-
-func decodePageToken(request *node.ReadTileRequest, text string) (node.Page, error) {
-	if text == "" {
-		return node.Page{}, nil
-	}
-	var token pageToken
-	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err == nil {
-		_, err = binary.Decode(data, binary.LittleEndian, &token)
-	}
-	if err != nil || encodePageToken(request, token.Page) != text {
-		return node.Page{}, newInvalidArgument("pageToken is not a nextPageToken of a read with the same tile, strips and keys")
-	}
-	return token.Page, nil
 }

@@ -58,11 +58,40 @@ func AppendReadOverlapResponse(buffer []byte, result *node.OverlapResult) ([]byt
 	return proto.MarshalOptions{}.MarshalAppend(buffer, response)
 }
 
-// AppendReadTileResponse appends a sheaf.v1.ReadTileResponse with sorted cells and overlaps.
-func AppendReadTileResponse(buffer []byte, request *node.ReadTileRequest, result *node.TileResult) ([]byte, error) {
-	defer limitConcurrency(EstimateSize(result.Cells))()
+// AppendReadTileResponse appends a sheaf.v1.ReadTileResponse with sorted cells and overlaps, below 4 MiB. unsent is
+// what SkipSentCells has returned for result.
+func AppendReadTileResponse(buffer []byte, request *TileRead, result *node.TileResult, unsent []node.Cell) ([]byte, error) {
+	defer limitConcurrency(EstimateSize(unsent))()
+	const maxOverlapStateBytes = 256
+	otherBytes := 0
+	for index := range result.Overlaps {
+		otherBytes += maxOverlapStateBytes + len(result.Overlaps[index].Overlap.Name)
+	}
+	// Most pages fit, and are encoded only once.
+	if EstimateSize(unsent) <= maxPageBytes {
+		output, err := appendPage(buffer, request, result, unsent, result.NextPage, pageCursor{})
+		size := len(output) - len(buffer)
+		if request.IsJSON {
+			size *= maxJSONExpansion
+		}
+		if size+otherBytes <= maxPageBytes {
+			return output, err
+		}
+		buffer = output[:len(buffer)]
+	}
+	count := request.countFittingCells(unsent, otherBytes)
+	if count == len(unsent) {
+		return appendPage(buffer, request, result, unsent, result.NextPage, pageCursor{})
+	}
+	return appendPage(buffer, request, result, unsent[:count], request.Page, request.computeCursor(result.Cells[:len(result.Cells)-len(unsent)+count]))
+}
+
+// EstimatePageSize approximates the size of what AppendReadTileResponse appends.
+func EstimatePageSize(unsent []node.Cell) int { return min(EstimateSize(unsent), maxPageBytes) }
+
+func appendPage(buffer []byte, request *TileRead, result *node.TileResult, cells []node.Cell, nextPage node.Page, cursor pageCursor) ([]byte, error) {
 	conflictCounts := make(map[*topology.LocalOverlap]uint32)
-	for _, content := range sortCells(result.Cells) {
+	for _, content := range sortCells(cells) {
 		var hasConflicts bool
 		if buffer, hasConflicts = appendCell(buffer, tagReadTileCells, content, nil, maxCellTextBytes); hasConflicts {
 			for _, overlap := range content.Strip.Overlaps {
@@ -70,7 +99,7 @@ func AppendReadTileResponse(buffer []byte, request *node.ReadTileRequest, result
 			}
 		}
 	}
-	response := &sheafv1.ReadTileResponse{NextPageToken: encodePageToken(request, result.NextPage)}
+	response := &sheafv1.ReadTileResponse{NextPageToken: encodePageToken(request.ReadTileRequest, nextPage, cursor)}
 	for index := range result.Overlaps {
 		state := ConvertOverlapState(&result.Overlaps[index])
 		state.ConflictCount = conflictCounts[result.Overlaps[index].Overlap]

@@ -15,6 +15,8 @@ type WatchEvent struct {
 	node.WatchEvent
 	// Size is the memory that the event is charged with.
 	Size int
+	// IsJSON is set if the event will reach the client in JSON.
+	IsJSON bool
 	// isPartial is set if another node has announced further cells of this event.
 	isPartial bool
 	// omittedCount is the number of cells that did not fit in the last Append.
@@ -62,6 +64,9 @@ func ListDowngrades(events []WatchEvent) (downgrades []*sheafv1.DowngradedEvent)
 // for one more cell below the 4 MiB that gRPC libraries accept by default.
 const MaxEventBytes = 3 << 20
 
+// minSplitBytes is a WatchEvent.Size below which the longest names and the worst escapes stay below MaxEventBytes in JSON.
+const minSplitBytes = 64 << 10
+
 // AppendWatchElapsed appends sheaf.v1.WatchResponse.elapsed_ms.
 func AppendWatchElapsed(buffer []byte, elapsed time.Duration) []byte {
 	return appendUnlessZero(buffer, tagWatchElapsed, uint64(elapsed.Milliseconds()))
@@ -96,8 +101,16 @@ func (e *WatchEvent) Append(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer, tagWatchEvents)
 	buffer = append(appendString(buffer, tagEventOverlap, state.Overlap.Name), e.encodedCells...)
 	remaining := e.Cells
-	for ; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
-		buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes)
+	var scratch []byte
+	for jsonBytes := 0; len(remaining) > 0 && len(buffer)-start < MaxEventBytes; remaining = remaining[1:] {
+		cellOffset := len(buffer)
+		if buffer, _ = appendCell(buffer, tagEventCells, &remaining[0], state.Overlap, maxCellTextBytes); !e.IsJSON || e.Size < minSplitBytes {
+			continue
+		}
+		if jsonBytes += measureField((*sheafv1.WatchEvent)(nil), buffer[cellOffset:], true, &scratch); jsonBytes > MaxEventBytes && len(remaining) < len(e.Cells) {
+			buffer = buffer[:cellOffset]
+			break
+		}
 	}
 	if e.omittedCount = len(remaining); e.omittedCount > 0 {
 		e.downgrade(agreement.ReasonBacklog)

@@ -57,7 +57,7 @@ type remoteAttempt struct {
 }
 
 func (c Call) newAttempt(target *topology.Peer) *remoteAttempt {
-	return &remoteAttempt{Call: peer.Call{Address: target.ClientAddress, Node: target.Name, Authorization: c.Authorization}, caller: c, target: target}
+	return &remoteAttempt{Call: peer.Call{Address: target.ClientAddress, Node: target.Name, Authorization: c.Authorization, IsForJSON: c.IsForJSON}, caller: c, target: target}
 }
 
 // run runs a unary call, and suspects the owner for as long as that takes more than suspicionDelay.

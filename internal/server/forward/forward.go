@@ -117,6 +117,8 @@ type Call struct {
 	Tile *owners.Tile
 	// Authorization is the client's header, since nodes hold no token.
 	Authorization string
+	// IsForJSON is set if the client gets the response in JSON.
+	IsForJSON bool
 }
 
 // callOwner runs attempt with the tile's owner, which may be this node, and again with each later one, until

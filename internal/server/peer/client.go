@@ -22,6 +22,8 @@ import (
 const (
 	// BaseURL is the URL for a Connect client on a Client. Each Call replaces its host.
 	BaseURL = "http://peer"
+	// JSONHeader tells the called node that its response will be converted to JSON, in which it must stay below 4 MiB too.
+	JSONHeader = "Sheaf-For-Json"
 
 	// idleConnectionTimeout keeps connections while someone polls, and frees them afterwards.
 	idleConnectionTimeout = 30 * time.Second
@@ -92,6 +94,8 @@ type Call struct {
 	Authorization string
 	// ForwardMode is the value of sheafv1.ForwardHeader, by default sheafv1.ForwardNever. Calls therefore cannot loop.
 	ForwardMode string
+	// IsForJSON sets JSONHeader.
+	IsForJSON bool
 	// OnBytes, unless nil, runs when bytes of the response arrive, and its error ends the call.
 	OnBytes func(byteCount int) error
 	// OnHandshake, unless nil, runs after a TLS handshake. A TCP handshake proves nothing: the kernel answers for a paused process.
@@ -133,6 +137,9 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, c.getPoolKey(call), call.Address
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
 	request.Header.Set(clusterHeader, GetCluster(c.getTopology()).String())
+	if call.IsForJSON {
+		request.Header.Set(JSONHeader, "true")
+	}
 	if call.Authorization != "" {
 		request.Header.Set("Authorization", call.Authorization)
 	}

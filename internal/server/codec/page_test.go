@@ -1,0 +1,26 @@
+package codec
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+)
+
+func TestPartOfAPageIsRefusedIfEarlierCellsHaveMoved(t *testing.T) {
+	local := loadCentral(t)
+	var cells []node.Cell
+	for _, name := range []string{"a", "b", "c", "d"} {
+		cells = append(cells, newCell(local, "line-a", "note", name))
+	}
+	read := &TileRead{ReadTileRequest: &node.ReadTileRequest{Tile: local.TilesByName["central"]}}
+	read.cursor = read.computeCursor(cells[:2])
+	if unsent, err := read.SkipSentCells(cells); err != nil || len(unsent) != 2 || unsent[0].Name != "c" {
+		t.Errorf("unsent cells %v and error %v, expected c and d", unsent, err)
+	}
+	_, err := read.SkipSentCells(cells[1:])
+	if code, _ := ClassifyError(err); code != connect.CodeAborted {
+		t.Errorf("after a purge of the first cell the error is %v, expected aborted", err)
+	}
+}

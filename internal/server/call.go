@@ -20,6 +20,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
 
@@ -34,8 +35,14 @@ const (
 	bidiStreamCall
 )
 
-// maxDecodingDelay is about the time in which one core commits the largest request.
-const maxDecodingDelay = 50 * time.Millisecond
+const (
+	// maxDecodingDelay is about the time in which one core commits the largest request.
+	maxDecodingDelay = 50 * time.Millisecond
+	// decodingSlotTimeout leaves a write that has waited for its decoding the commit timeout, within writeTimeout.
+	decodingSlotTimeout = 800 * time.Millisecond
+)
+
+var errDecodingOverload = &node.Error{Code: node.CodeResourceExhausted, IsRefused: true, Message: fmt.Sprintf("the node is overloaded: a large request has waited %v for its decoding; retry later", decodingSlotTimeout)}
 
 // call is the HTTP exchange below one RPC. Connect does not expose it, so it travels in the context.
 type call struct {
@@ -48,11 +55,15 @@ type call struct {
 	responseMemory *quota.Account
 	// unreservedBytes is the part of the response that responseMemory does not count.
 	unreservedBytes int
+	// arrivalTime is the node time at which a large unary request had arrived, and otherwise 0.
+	arrivalTime time.Duration
 	// reservedBytes is what the call holds of callBytes, which is limits.callBytes.
 	callBytes     *quota.Limit
 	reservedBytes int
 	// authorization and forwardMode are request headers, which goroutines may read after the call has ended.
 	authorization, forwardMode string
+	// isForJSON is set if the client gets the response in JSON, from this node or from the one that has forwarded the call.
+	isForJSON bool
 }
 
 func (c *call) mayForward() bool { return c.forwardMode == "" }
@@ -91,7 +102,7 @@ func measureHeaders(request *http.Request) int {
 // newAccount returns a share of memory that the call loses if its client stops reading.
 func (c *call) newAccount(memory *quota.Memory) *quota.Account {
 	account := memory.NewAccount(c.writer.progress.Load, c.writer.interrupt)
-	if strings.Contains(c.request.Header.Get("Content-Type"), "json") {
+	if isJSON(c.request) {
 		account.Weight = codec.JSONExpansion
 	}
 	return account
@@ -99,7 +110,7 @@ func (c *call) newAccount(memory *quota.Memory) *quota.Account {
 
 // newForwardCall prepares to forward the call of ctx to the owner of tile.
 func (s *Server) newForwardCall(ctx context.Context, tile *owners.Tile) forward.Call {
-	return forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: getCall(ctx).authorization}
+	return forward.Call{Forwarder: s.forwarder, Tile: tile, Authorization: getCall(ctx).authorization, IsForJSON: getCall(ctx).isForJSON}
 }
 
 type callContextKey struct{}
@@ -139,8 +150,9 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			connection.quota.AddUnadmittedCalls(-1)
 			defer connection.quota.AddUnadmittedCalls(1)
 		}
-		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}}, callBytes: s.limits.callBytes}
+		current := &call{writer: &corkedWriter{ResponseWriter: writer, endDecoding: func() {}, mayOmitHeaders: mayOmitHeaders(request)}, callBytes: s.limits.callBytes}
 		current.authorization, current.forwardMode = request.Header.Get("Authorization"), request.Header.Get(sheafv1.ForwardHeader)
+		current.isForJSON = isJSON(request) || request.Header.Get(peer.JSONHeader) != ""
 		current.body = &meteredBody{source: request.Body, maxBytes: getRequestLimit(request), quota: s.limits.receivingBytes, writer: current.writer, hasDeadline: true}
 		if current.gzipBody = newGzipBody(request, s.limits.receivingBytes.Limit); current.gzipBody != nil {
 			current.body.source, current.gzipBody.onMessage = current.gzipBody, current.body.startDeadline
@@ -165,7 +177,11 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 			s.refuseRequest(writer, request, err)
 			return
 		} else if kind == unaryCall && size > largeMessageBytes {
-			current.writer.endDecoding = s.beginDecoding()
+			current.arrivalTime = s.backend.Now()
+			if current.writer.endDecoding, err = s.beginDecoding(); err != nil {
+				s.refuseRequest(writer, request, err)
+				return
+			}
 			defer current.writer.endDecoding()
 		} else if kind == bidiStreamCall {
 			// Connect refuses a bidirectional stream over HTTP/1, which is safe once its requests have all arrived.
@@ -182,12 +198,16 @@ func (s *Server) admitCall(kind callKind, next http.Handler) http.Handler {
 
 // beginDecoding waits until a large unary request may be decoded, for which Connect copies it. Such a request has no
 // flow control, so it also waits briefly for the pending writes; refusing it afterwards would waste its decoding.
-func (s *Server) beginDecoding() (end func()) {
-	s.decodingSlots <- struct{}{}
+func (s *Server) beginDecoding() (end func(), _ error) {
+	select {
+	case s.decodingSlots <- struct{}{}:
+	case <-time.After(decodingSlotTimeout):
+		return nil, errDecodingOverload
+	}
 	for deadline := time.Now().Add(maxDecodingDelay); s.limits.pendingWriteBytes.Usage.Load() >= s.limits.sharedPendingBytes/2 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	return sync.OnceFunc(func() { <-s.decodingSlots })
+	return sync.OnceFunc(func() { <-s.decodingSlots }), nil
 }
 
 // checkContentType explains two common mistakes with curl, which Connect answers with an empty body.
@@ -259,6 +279,10 @@ func isEnveloped(request *http.Request) bool {
 	return isGRPC(request) || strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
 }
 
+func isJSON(request *http.Request) bool {
+	return strings.Contains(request.Header.Get("Content-Type"), "json")
+}
+
 func isGRPC(request *http.Request) bool {
 	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc")
 }
@@ -283,6 +307,10 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, request *http.Request
 	s.metrics.countFailure(request.Pattern, converted.Code())
 	markRefused(writer, request)
 	discardBody(request)
+	if mayOmitHeaders(request) {
+		writer = headerRecorder{writer}
+		defer moveTrailersToHeaders(writer.Header())
+	}
 	// A failure means that the client has gone.
 	_ = s.errorWriter.Write(writer, request, converted)
 }

@@ -65,12 +65,15 @@ func callReplicas[R any](ctx context.Context, route *route, called *target, owne
 		err    error
 	}
 	replies := make(chan reply, len(backups))
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		ctx = withReplicaRead(ctx) // A backup that forwards the read would wait for the owner as long again.
+	}
 	for _, address := range backups {
 		go func() {
-			result, err := call(ctx, endpoint{address, true}, "")
-			replies <- reply{result, normalizeError(ctx, err)}
+			result, err := callWithTimeout(ctx, timeout, func(ctx context.Context) (R, error) { return call(ctx, endpoint{address, true}, "") })
+			replies <- reply{result, err}
 		}()
 	}
 	for range backups {
@@ -83,12 +86,12 @@ func callReplicas[R any](ctx context.Context, route *route, called *target, owne
 
 // callTarget makes one attempt, which ends early if called is replaced.
 func callTarget[R any](ctx context.Context, route *route, called *target, timeout time.Duration, session string, call tileCall[R]) (R, error) {
-	attemptContext, cancel := context.WithTimeout(ctx, timeout)
+	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(called.ctx, cancel)()
 	route.beginAttempt()
-	result, err := call(attemptContext, called.endpoint, session)
-	if err = normalizeError(attemptContext, err); err != nil && called.ctx.Err() != nil && !connect.IsWireError(err) {
+	result, err := callWithTimeout(attemptContext, timeout, func(ctx context.Context) (R, error) { return call(ctx, called.endpoint, session) })
+	if err != nil && called.ctx.Err() != nil && !connect.IsWireError(err) {
 		err = newReplacedError(called)
 	}
 	if err != nil && ctx.Err() != nil {
@@ -151,11 +154,4 @@ func callWithRetries[R any](ctx context.Context, c *Client, route *route, attemp
 			return result, err
 		}
 	}
-}
-
-func callWithTimeout[R any](ctx context.Context, timeout time.Duration, call func(context.Context) (R, error)) (R, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	result, err := call(ctx)
-	return result, normalizeError(ctx, err)
 }

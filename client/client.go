@@ -53,8 +53,8 @@ type Config struct {
 	DisableRetries bool
 	// RetryTimeout is the time after which a call starts no further attempt. Default 10 s.
 	RetryTimeout time.Duration
-	// ResponseTimeout is how long a node may stay silent, beyond a request's own timeout, before the
-	// attempt fails. Default 3 s.
+	// ResponseTimeout is how long a node may stay silent, beyond a request's own timeout and a write's
+	// upload at 150 kB/s, before the attempt fails. Default 3 s.
 	ResponseTimeout time.Duration
 	// MaxQueuedWrites limits the unfinished write requests of one tile. Further ones are refused with
 	// resource_exhausted. Default 65,536.

@@ -204,6 +204,8 @@ func (c *connection) monitorSilence() {
 		c.mutex.Lock()
 		silence, isIdle := time.Since(c.silentSince), len(c.calls) == 0 && !c.isAwaitingInput
 		switch delay = c.responseTimeout; {
+		case c.writes.attempts.len() > 0 && time.Now().Before(c.writes.estimateUploadEnd()):
+			pingTime = time.Time{} // A ping waits behind the upload.
 		case pingTime.After(c.silentSince):
 			c.fail(fmt.Errorf("no response to a ping within %v", c.responseTimeout))
 		case isIdle && c.writes.attempts.len() == 0 && silence >= connectionIdleTimeout:

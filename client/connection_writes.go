@@ -180,8 +180,8 @@ func (c *connection) removeAttempt(index uint64) (*writeRequest, error) {
 	return answered.request, nil
 }
 
-// monitorWrites fails the writes once none has been answered for responseTimeout, and the connection with them
-// unless it has had other input meanwhile. It runs on a timer while a write is unanswered.
+// monitorWrites fails the writes once none has been answered for responseTimeout beyond its upload, and the connection with
+// them unless it has had other input meanwhile. It runs on a timer while a write is unanswered.
 func (c *connection) monitorWrites() {
 	c.mutex.Lock()
 	q := &c.writes
@@ -189,9 +189,9 @@ func (c *connection) monitorWrites() {
 		c.mutex.Unlock()
 		return
 	}
-	remaining, isSilent := c.responseTimeout-time.Since(q.progressTime), c.inputCount == q.progressInputCount
+	remaining, isSilent := c.responseTimeout+time.Until(q.estimateUploadEnd()), c.inputCount == q.progressInputCount
 	if remaining > 0 {
-		time.AfterFunc(remaining, c.monitorWrites)
+		time.AfterFunc(min(remaining, c.responseTimeout), c.monitorWrites)
 		c.mutex.Unlock()
 		return
 	}
@@ -206,6 +206,15 @@ func (c *connection) monitorWrites() {
 	for _, request := range c.abandonWrites(func(*writeRequest, bool) bool { return true }) {
 		request.writer.finishAttempt(request, nil, err, false)
 	}
+}
+
+// estimateUploadEnd returns the time by which the node has the request or the batch that it will answer next.
+func (q *writeQueue) estimateUploadEnd() time.Time {
+	size := min(q.inFlightBytes, maxBatchBytes)
+	if q.attempts.len() > 0 {
+		size = max(size, q.attempts.peek().size)
+	}
+	return q.progressTime.Add(estimateUploadTime(size))
 }
 
 // recordWriteProgress restarts the timeout of the writes. It needs the mutex.

@@ -86,3 +86,23 @@ func TestSilentWriteFailsAfterOneResponseTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeWriteHasTimeForItsUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, bytesPerSecond = 3_600_000, 200_000
+		c := newConnection(endpoint{}, 3*time.Second)
+		defer c.fail(ErrClosed)
+		go c.sendFrames(io.Discard)
+		go c.monitorSilence()
+		if _, err := c.startCall(multiplex.KindWatchOwners, nil); err != nil {
+			t.Fatal(err)
+		}
+		c.startWrite(&writeRequest{body: make([]byte, size)})
+		if time.Sleep(size / bytesPerSecond * time.Second); c.ctx.Err() != nil {
+			t.Error("the connection failed during the upload")
+		}
+		if time.Sleep(time.Minute); c.ctx.Err() == nil {
+			t.Error("the connection outlasted a minute of silence")
+		}
+	})
+}

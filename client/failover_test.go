@@ -171,6 +171,11 @@ func TestStaleReadTurnsToABackup(t *testing.T) {
 	nodes[0].isFrozen.Store(true)
 	nodes[1].isFrozen.Store(true)
 	checkReadSucceeds(t, store, &sheafv1.ReadOverlapRequest{AllowStale: true})
+	nodes[2].update(func() {
+		if actual := nodes[2].lastReadMode; actual != sheafv1.ForwardReplica {
+			t.Errorf("%s is %q, expected %q, with which the backup does not wait for the owner again", sheafv1.ForwardHeader, actual, sheafv1.ForwardReplica)
+		}
+	})
 }
 
 func TestClientThatReachesOnlyAGatewayUsesIt(t *testing.T) {

@@ -74,6 +74,8 @@ type fakeCluster struct {
 	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
 	clusterID  atomic.Pointer[string]
 	controller atomic.Pointer[sheafv1.ControllerStatus]
+	// lastReadMode is the ForwardHeader of the last read that a node has answered.
+	lastReadMode string
 	// The requests that the nodes have received.
 	readRequests  []*sheafv1.ReadOverlapRequest
 	watchRequests []*sheafv1.WatchRequest
@@ -86,7 +88,9 @@ type fakeNode struct {
 	name, address string
 	server        *http.Server
 	// isFrozen makes the node answer no further write or read.
-	isFrozen       atomic.Bool
+	isFrozen atomic.Bool
+	// isIsolated makes the node answer writes and watches as if it were cut off from the others.
+	isIsolated     atomic.Bool
 	fileGeneration atomic.Uint64
 }
 
@@ -176,6 +180,9 @@ func (n *fakeNode) getOwner() (owner *sheafv1.TileOwner, changed <-chan struct{}
 
 // checkOwnership returns the refusal of a node that neither owns the tile nor is allowed to forward.
 func (n *fakeNode) checkOwnership(ctx context.Context) *sheafv1.WriteError {
+	if n.isIsolated.Load() {
+		return &sheafv1.WriteError{Code: connect.CodeUnavailable.String(), Message: "no owner answers"}
+	}
 	if n.isFrozen.Load() {
 		<-ctx.Done()
 	}
@@ -263,13 +270,18 @@ func (n *fakeNode) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlap
 		return nil, convertRefusal(refusal)
 	}
 	n.mutex.Lock()
-	n.readRequests = append(n.readRequests, request)
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	n.readRequests, n.lastReadMode = append(n.readRequests, request), call.RequestHeader().Get(sheafv1.ForwardHeader)
 	serve := n.serveRead
 	n.mutex.Unlock()
 	return serve(), nil
 }
 
 func (n *fakeNode) Watch(ctx context.Context, request *sheafv1.WatchRequest, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
+	for ; n.isIsolated.Load() && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		event := &sheafv1.WatchEvent{Overlap: "a", Status: unsettled, Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE}
+		_ = stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{event}}) // The context ends after a failure.
+	}
 	if refusal := n.checkOwnership(ctx); refusal != nil {
 		return convertRefusal(refusal)
 	}

@@ -137,6 +137,7 @@ func (c *multiplexedCall) receiveResponse(ctx context.Context, codec connect.Cod
 	frame, err := c.receiveFrame(ctx)
 	for ; err == nil && frame.Kind == multiplex.KindFragment; frame, err = c.receiveFrame(ctx) {
 		fragments.Write(frame.Payload)
+		reportProgress(ctx)
 	}
 	switch {
 	case err != nil:

@@ -258,12 +258,17 @@ func (r *route) reportFailure(called *target, err error) {
 		// The cluster may have been created anew, with lower epochs and revisions.
 		r.epoch, r.revision, r.failingSince = 0, 0, time.Now()
 	}
+	// A node that is cut off from the cluster still answers. Only the owner refuses a strip, and does so on any path.
+	isPathBroken := isUnreachable || isLasting && !isStripRefusal(err)
+	if isLasting && isPathBroken {
+		r.router.recordFailure(called.address)
+	}
 	if isLasting || len(r.replicas) == 0 || r.isIndirect() && isUnreachable {
-		r.needsGateway = r.needsGateway || isUnreachable && len(r.replicas) > 0
+		r.needsGateway = r.needsGateway || isPathBroken && len(r.replicas) > 0
 		r.router.requestRefresh()
 	}
 	switch {
-	case r.isIndirect() && isUnreachable && r.router.isConnected(r.owner):
+	case r.isIndirect() && isPathBroken && r.router.isConnected(r.owner):
 		r.setTarget(endpoint{r.owner, false})
 	case r.usesProxy && !called.isGateway && getNotOwnerMetadata(err) != nil:
 		r.setTarget(endpoint{called.address, true})

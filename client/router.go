@@ -160,7 +160,7 @@ func (r *router) listCandidates() (candidates []string) {
 // fetchTopology asks the candidates in turn, the next one after a failure or hedgeDelay, and adopts
 // the first response, whose source it returns.
 func (r *router) fetchTopology(ctx context.Context, candidates []string) (source string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, r.config.ResponseTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan topologyReply, len(candidates))
 	var failures []error
@@ -191,9 +191,11 @@ func (r *router) fetchTopology(ctx context.Context, candidates []string) (source
 
 // requestTopology asks one address. The first response decides which cluster the client belongs to.
 func (r *router) requestTopology(ctx context.Context, address string) (*sheafv1.GetTopologyResponse, error) {
-	topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+	topology, err := callWithTimeout(ctx, r.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
+		return r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+	})
 	if err != nil {
-		return nil, normalizeError(ctx, err)
+		return nil, err
 	}
 	clusterID := url.PathEscape(topology.ClusterId)
 	r.client.transport.clusterID.CompareAndSwap(nil, &clusterID)
@@ -265,9 +267,7 @@ func (r *router) fetchGeneration(address string, generation uint64, tiles []*she
 	r.upgradeMutex.Lock()
 	defer r.upgradeMutex.Unlock()
 	if generation > r.table.Load().topology.GetGeneration() {
-		ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
-		defer cancel()
-		if topology, err := r.requestTopology(ctx, address); err == nil {
+		if topology, err := r.requestTopology(r.ctx, address); err == nil {
 			r.adoptTopology(address, topology)
 		} else {
 			r.requestRefresh()

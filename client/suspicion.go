@@ -70,6 +70,11 @@ func (r *route) checkSilence() {
 	default:
 		s.suspectedAt = cmp.Or(s.suspectedAt, now)
 		timeout := min(max(silence, minLocateTimeout), maxLocateTimeout)
+		// Dropped packets fail no call until ResponseTimeout.
+		if silence >= rerouteDelay && len(r.replicas) > 0 && !r.isIndirect() && !r.router.isConnected(r.owner) {
+			r.needsGateway = true
+			r.router.requestRefresh()
+		}
 		r.startLocating(timeout)
 		s.timer.Reset(timeout)
 	}

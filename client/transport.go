@@ -98,7 +98,11 @@ type endpointClient struct {
 // Do implements connect.HTTPClient.
 func (c endpointClient) Do(request *http.Request) (*http.Response, error) {
 	c.transport.addHeaders(request, c.destination)
-	return c.transport.checkResponse(c.transport.roundTrip(request))
+	response, err := c.transport.checkResponse(c.transport.roundTrip(request))
+	if err == nil {
+		response.Body = progressBody{response.Body, request.Context()}
+	}
+	return response, err
 }
 
 // checkCluster returns an error if encodedID, a percent-encoded cluster_id, is that of another cluster than the client's.
@@ -160,9 +164,18 @@ func (t *transport) closeIdleConnections() {
 	t.http1Pool.CloseIdleConnections()
 }
 
+type replicaReadKey struct{}
+
+// withReplicaRead makes a gateway answer the reads with the returned context from its own replica.
+func withReplicaRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, replicaReadKey{}, true)
+}
+
 func (t *transport) addHeaders(request *http.Request, destination endpoint) {
 	if !destination.isGateway {
 		request.Header.Set(sheafv1.ForwardHeader, sheafv1.ForwardNever)
+	} else if request.Context().Value(replicaReadKey{}) != nil {
+		request.Header.Set(sheafv1.ForwardHeader, sheafv1.ForwardReplica)
 	}
 	if clusterID := t.clusterID.Load(); clusterID != nil {
 		request.Header.Set(sheafv1.ClusterIDHeader, *clusterID)

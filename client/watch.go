@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -169,7 +170,8 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		requestTime.Store(&now)
 	}
 	recordRequestTime(httptrace.GotConnInfo{})
-	stream, err := openStream(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: recordRequestTime}), w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
+	streamContext := withProgressHandler(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: recordRequestTime}), monitor.postponeReconnect)
+	stream, err := openStream(streamContext, w.client, called.endpoint, multiplex.KindWatch, w.request, sheafv1connect.SheafServiceClient.Watch)
 	if err != nil {
 		return convertError(err)
 	}
@@ -179,7 +181,7 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 	}()
 	w.clock.startStream(*requestTime.Load(), w.readClock())
 	parts := partialEvents{}
-	for isFirst := true; stream.Receive(); {
+	for hasOwner := false; stream.Receive(); {
 		events := parts.joinEvents(stream.Msg().Events)
 		if len(events) == 0 && len(stream.Msg().Events) > 0 {
 			monitor.postponeReconnect()
@@ -190,8 +192,12 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		}
 		now, elapsed := w.readClock(), time.Duration(stream.Msg().ElapsedMs)*time.Millisecond
 		needsBaseline := w.clock.recordResponse(now, elapsed, len(parts) > 0 || slices.ContainsFunc(events, (*sheafv1.WatchEvent).GetSnapshot))
-		if isFirst {
-			isFirst, w.backoff = false, backoff{}
+		// A node that is cut off from the cluster keeps sending events, although another address may reach the owner.
+		if w.backoff = (backoff{}); slices.ContainsFunc(events, lacksOwner) {
+			hasOwner = false
+			w.route.reportFailure(called, connect.NewWireError(connect.CodeUnavailable, errNoOwner))
+		} else if !hasOwner {
+			hasOwner = true
 			w.route.recordSuccess()
 		}
 		if err := w.deliverEvents(events, now); err != nil || needsBaseline {
@@ -200,6 +206,12 @@ func (w *watch) receiveEvents(ctx context.Context, called *target, openTimeout t
 		monitor.resume()
 	}
 	return convertError(stream.Err())
+}
+
+var errNoOwner = errors.New("the node reaches no confirmed owner of the tile")
+
+func lacksOwner(event *sheafv1.WatchEvent) bool {
+	return event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE || event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_OWNER_UNCONFIRMED
 }
 
 // partialEvents holds, by overlap, the parts of a large event that have arrived.

@@ -162,6 +162,12 @@ export class Router {
     }
   }
 
+  /** Records a failure of url, and reports whether the tile's calls now go to another. */
+  avoidUrl(tile: string, url: string): boolean {
+    this.#failureTimesByUrl.set(url, performance.now());
+    return this.chooseUrl(tile) !== url;
+  }
+
   /** Returns the error of a failed attempt at url, and makes the next attempt prefer another node if that may help. */
   recordFailure(url: string, cause: unknown): ConnectError {
     const error = normalizeError(url, cause);

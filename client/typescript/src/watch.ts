@@ -9,6 +9,8 @@ const defaultHeartbeatIntervalMs = 250;
 export const defaultReadTimeoutMs = 100;
 /** The time after which a stream whose responses are all late is replaced. A backlog that drains ends sooner. */
 const maxLateDurationMs = 2_000;
+/** The time after which a watch leaves a node that reaches no owner. A failover ends sooner. */
+const rerouteDelayMs = 1_000;
 
 /** Returns the key of a cell in the map that applyEvent maintains. */
 export function formatCellKey({ strip, field, key }: Pick<Cell, "strip" | "field" | "key">): string {
@@ -92,7 +94,7 @@ export class Watch {
     signal?.addEventListener("abort", closeStream);
     // The node started the stream no earlier than startTime, so a response left at or after startTime + elapsedMs.
     let startTime = readClockMs();
-    let lateSince = Infinity;
+    let [lateSince, ownerlessSince] = [Infinity, Infinity];
     const openTime = performance.now();
     try {
       const service = router.createAttempt(request.tile, url, { intervalMs: this.#heartbeatIntervalMs, serverTimeoutMs: this.#maxAgeMs, onRedirect: closeStream });
@@ -130,6 +132,12 @@ export class Watch {
           this.#nextExpiryTime = Math.min(this.#nextExpiryTime, expiryTime);
           yield isStale ? { ...event, status: OverlapStatus.UNSETTLED, reason: UnsettledReason.TIMEOUT, version: 0n } : event;
           yield* this.#expireOverlaps(UnsettledReason.TIMEOUT);
+        }
+        // A node that is cut off from the cluster keeps sending events, although another may reach the owner.
+        const lacksOwner = events.some(({ reason }) => reason === UnsettledReason.NODE_UNREACHABLE || reason === UnsettledReason.OWNER_UNCONFIRMED);
+        ownerlessSince = lacksOwner ? Math.min(ownerlessSince, readClockMs()) : Infinity;
+        if (readClockMs() - ownerlessSince >= rerouteDelayMs && router.avoidUrl(request.tile, url)) {
+          return;
         }
         if (!events.some((event) => event.partial) && router.canReachOwner(request.tile, url, openTime)) {
           return;

@@ -225,6 +225,22 @@ test("a client stays with the cluster that answered first", async (t) => {
   assert.deepEqual(appliedClusterIds, ["own", "own"]);
 });
 
+for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {
+  test(`a watch leaves a node that keeps reporting ${sheaf.UnsettledReason[reason]}`, { timeout: hangTimeoutMs }, async (t) => {
+    const isolatedUrl = await startNode(t, (response) => {
+      const heartbeat = encodeMessage(sheaf.WatchResponseSchema, { events: [{ overlap: overlap.overlap, status: OverlapStatus.UNSETTLED, reason }] });
+      const timer = setInterval(() => response.write(encodeEnvelope(0, heartbeat)), 20);
+      response.on("close", () => clearInterval(timer));
+    });
+    const seeds = [isolatedUrl, await startNode(t, (response) => response.write(encodeAgreedEvent()))];
+    for await (const event of new Client({ seeds }).watch({ tile: "west", heartbeatIntervalMs: hangTimeoutMs }, { signal: t.signal })) {
+      if (event.status === OverlapStatus.AGREED) {
+        break;
+      }
+    }
+  });
+}
+
 test("package.json names the type declarations, for compilers that ignore exports", () => {
   assert(existsSync(JSON.parse(readFileSync("package.json", "utf8")).types));
 });

@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
+)
+
+// connectThroughIsolatedGateway returns a client that reaches only its two seeds, of which the first reaches no owner.
+func connectThroughIsolatedGateway(t *testing.T) *client.Client {
+	t.Parallel()
+	node := startFakeNode(t)
+	node.update(func() {
+		node.serveWatch = func(ctx context.Context, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
+			err := stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{{Overlap: "a", Status: agreed}}})
+			<-ctx.Done()
+			return err
+		}
+	})
+	isolated, healthy := node.startNode(t, "isolated"), node.startNode(t, "healthy")
+	_ = node.server.Close()
+	isolated.isIsolated.Store(true)
+	return healthy.connect(t, client.Config{Seeds: []string{isolated.address}, RetryTimeout: 20 * time.Second})
+}
+
+func TestWriteLeavesAnIsolatedGateway(t *testing.T) {
+	checkWriteSucceeds(t, connectThroughIsolatedGateway(t), 1)
+}
+
+func TestWatchLeavesAnIsolatedGateway(t *testing.T) {
+	watchUntil(t, connectThroughIsolatedGateway(t), &sheafv1.WatchRequest{HeartbeatIntervalMs: 60_000}, func(event *sheafv1.WatchEvent) bool { return event.Status == agreed })
+}
+
+func TestCallLeavesAnOwnerThatNeverAnswers(t *testing.T) {
+	nodes := startReadableCluster(t)
+	store := nodes[2].connect(t, withoutTimeouts)
+	_ = nodes[0].server.Close()
+	// Like a packet filter, it neither answers nor refuses.
+	listener, err := net.Listen("tcp", nodes[0].address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := store.Write(ctx, tileName, newWrite("k", 1)); err != nil {
+		t.Error(err)
+	}
+}

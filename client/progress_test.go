@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/multiplex"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/client"
+)
+
+func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
+	const responseTimeout, cellCount = time.Second, 200
+	// Concatenated messages decode as one with all their cells.
+	part, _ := proto.Marshal(&sheafv1.ReadTileResponse{Cells: []*sheafv1.Cell{{Key: "k"}}})
+	sendParts := func(send func()) {
+		for range cellCount {
+			send()
+			time.Sleep(2 * responseTimeout / cellCount)
+		}
+	}
+	for name, isMultiplexed := range map[string]bool{"multiplexed": true, "ordinary": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// A failed write to the client shows in the result of its read.
+			node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				switch controller := http.NewResponseController(writer); {
+				case request.URL.Path == sheafv1connect.SheafServiceReadTileProcedure:
+					writer.Header().Set("Content-Type", "application/proto")
+					sendParts(func() { _, _ = writer.Write(part); _ = controller.Flush() })
+				case request.URL.Path == multiplex.Path && isMultiplexed:
+					connection, buffers, _ := controller.Hijack()
+					defer connection.Close()
+					_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", multiplex.Protocol)
+					call, _ := multiplex.NewReader(buffers, multiplex.MaxRequestBytes).ReadFrame()
+					sendFrame := func(kind multiplex.Kind, payload []byte) {
+						_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind, CallID: call.CallID, Payload: payload}))
+					}
+					sendParts(func() { sendFrame(multiplex.KindFragment, part) })
+					sendFrame(multiplex.KindResponse, nil)
+				default:
+					http.NotFound(writer, request)
+				}
+			}))
+			defer node.Close()
+			store, err := client.Connect(t.Context(), client.Config{
+				Routes: map[string]string{tileName: strings.TrimPrefix(node.URL, "http://")}, ResponseTimeout: responseTimeout, DisableRetries: true,
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer store.Close()
+			if response, err := store.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: tileName}); len(response.GetCells()) != cellCount {
+				t.Errorf("the read has %d cells and the error %v, expected %d cells", len(response.GetCells()), err, cellCount)
+			}
+		})
+	}
+}

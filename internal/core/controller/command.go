@@ -217,7 +217,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if err := p.checkRemoval(change); err != nil {
 		return nil, "", err
 	}
-	if detail := c.describeReusedNames(change); detail != "" {
+	if detail := cmp.Or(c.describeReusedTiles(change), c.describeReusedNames(change)); detail != "" {
 		return nil, detail, nil
 	}
 	next, c.changeRequestedAt = c.state.BeginRevision(), c.Clock.Now
@@ -237,6 +237,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	}
 	next.ApplyChange(change)
 	c.recordRemovedTiles(next)
+	c.recordRemovedNames(next, change)
 	if err := c.retireVersions(next, change); err != nil {
 		return nil, "", err
 	}

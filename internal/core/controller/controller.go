@@ -281,6 +281,7 @@ func (c *Controller) planRevision() *clusterstate.State {
 	if !c.DisableBalancing {
 		c.balancer.balance(p)
 	}
+	p.forgetFencedNames()
 	p.forgetFencedTiles()
 	c.activities = p.listActivities()
 	return p.next

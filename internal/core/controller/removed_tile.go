@@ -59,8 +59,8 @@ func (p *plan) forgetFencedTiles() {
 	}
 }
 
-// describeReusedNames returns "" unless change adds a tile whose predecessor may still be served.
-func (c *Controller) describeReusedNames(change *clusterstate.Change) (detail string) {
+// describeReusedTiles returns "" unless change adds a tile whose predecessor may still be served.
+func (c *Controller) describeReusedTiles(change *clusterstate.Change) (detail string) {
 	isPinged := map[topology.NodeID]bool{}
 	for _, tile := range c.listUnfencedTiles() {
 		if !change.TileNames[tile.Name] {

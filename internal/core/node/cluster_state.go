@@ -33,6 +33,8 @@ type clusterState struct {
 	startRevision uint64
 	// placed lists the routes of the tiles that local places on the node.
 	placed []*topology.Route
+	// endedStrips holds the strips of outdated definitions that the installed generation has taken from their tiles.
+	endedStrips map[*topology.LocalStrip]bool
 	// isDefining is set while definitions are compiled.
 	isDefining bool
 
@@ -148,13 +150,31 @@ func (n *Node) installState(state *clusterstate.State, outline *topology.Local, 
 		n.config.Logger.Info("using the cluster's topology", "generation", local.Generation, "revision", local.Revision, "previous_generation", n.local.Generation)
 	}
 	previous := n.local
-	n.state = state
+	if n.state = state; outline != previous && previous.Revision != 0 {
+		n.endedStrips = findEndedStrips(previous.Tiles, outline, local)
+	}
 	n.setTopology(local, defined)
 	n.syncer.SetState(state, local, previous)
 	if n.reporter.HandleState(state); n.controller != nil {
 		n.controller.NotifyOwners(previous.Revision)
 	}
 	n.directory.Observe(topology.StateTile, state.Controller, state.ControllerEpoch)
+}
+
+// findEndedStrips examines those of tiles for which local, which comes from outline, prescribes another definition.
+func findEndedStrips(tiles []*topology.LocalTile, outline, local *topology.Local) map[*topology.LocalStrip]bool {
+	ended := map[*topology.LocalStrip]bool{}
+	for _, tile := range tiles {
+		if route := local.RoutesByID[tile.ID]; route == nil || route.Definition == tile.Definition {
+			continue
+		}
+		for _, strip := range tile.Strips {
+			if outline.HasEnded(strip) {
+				ended[strip] = true
+			}
+		}
+	}
+	return ended
 }
 
 // setTopology completes local with the definitions that the node has, and with those of defined that are current.
@@ -170,6 +190,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 		}
 	}
 	maps.DeleteFunc(byID, func(tile cell.TileID, _ *topology.LocalTile) bool { return !local.IsPlaced(tile) })
+	maps.DeleteFunc(n.endedStrips, func(strip *topology.LocalStrip, _ bool) bool { return byID[strip.Tile.ID] != strip.Tile })
 	local.SetTiles(slices.Collect(maps.Values(byID)))
 	if n.local, n.store.Local = local, local; n.config.OnTopologyChange != nil {
 		n.config.OnTopologyChange(local)

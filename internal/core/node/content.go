@@ -40,10 +40,15 @@ func (c *tileContent) isOutdated() bool {
 	return c.section.LocalTile != c.node.local.TilesByID[c.section.ID]
 }
 
+// hasCurrentDefinition reports that the installed cluster state prescribes the tile's definition.
+func (c *tileContent) hasCurrentDefinition() bool {
+	return !c.isOutdated() && c.node.hasDefinition(c.section.ID)
+}
+
 // followTopology takes the node's fields and departure, unless its topology prescribes another definition of the tile.
 func (c *tileContent) followTopology() {
-	if n := c.node; !c.isOutdated() && n.hasDefinition(c.section.ID) {
-		c.section.Local = n.local
+	if c.hasCurrentDefinition() {
+		c.section.Local = c.node.local
 	}
 }
 

@@ -120,7 +120,9 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 	}
 	for t := range (*Node)(n).listOwnedTiles() {
 		report := t.Describe()
-		report.DepartureRevision = t.departure.getCompletedRevision()
+		if report.DepartureRevision = t.departure.getCompletedRevision(); !t.hasCurrentDefinition() {
+			report.Revision = 0
+		}
 		// A request and its response, and an append or a probe and its answer.
 		report.Load = 4 * t.requestCount
 		for _, endpoint := range t.endpoints.Endpoints {

@@ -56,7 +56,8 @@ func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Endpoint) bo
 // openStrip lets the following cells of strip from source be shown at once, if that is worth a marker.
 func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Endpoint) {
 	switch logging := &t.strips[strip.Index]; {
-	case source == nil || t.isClosing() || logging.isSealing:
+	// An owner with an outdated definition may have missed the departure that has sealed the strip.
+	case source == nil || t.isClosing() || logging.isSealing || logging.state != stripOpen && !t.hasCurrentDefinition():
 	case !isWide(strip):
 		if logging.state == stripSealed || logging.state == stripUncertain {
 			t.appendMarker(strip, stored.Record{Type: stored.RecordOpen}, stripOpening)

@@ -109,13 +109,16 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	return nil
 }
 
-// checkDefined refuses the writes that a change of the topology has overtaken.
+// checkDefined refuses the writes that a change of the topology has overtaken. The owner may never have seen the departure.
 func (t *ownedTile) checkDefined(request *WriteRequest) *Error {
+	if t.isOutdated() {
+		return t.node.newNotOwnerError(request.Tile)
+	}
 	for index := range request.Writes {
 		switch write := &request.Writes[index]; {
-		case t.strips[write.Strip.Index].isLeaving:
+		case t.strips[write.Strip.Index].isLeaving || t.node.endedStrips[write.Strip]:
 			return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q, which a running 'sheaf topology apply' takes from it", request.Tile.Name, write.Strip.Name)
-		case t.findField(write.Key) == nil:
+		case t.findField(write.Key) == nil || t.node.local.FieldsByID[write.Field.ID] == nil:
 			return t.newUndefinedFieldError(write.Key)
 		}
 	}

@@ -51,7 +51,8 @@ type Report struct {
 //	| MinEpoch: v | DepartureRevision: v | count: v | (Voter: 8, IsReady: 1) ... |
 type TileReport struct {
 	Tile cell.TileID
-	// Revision is that of the placement which the owner follows. Load is the tile's part of Report.Load.
+	// Revision is that of the placement which the owner follows, or 0 while it serves an outdated definition.
+	// Load is the tile's part of Report.Load.
 	OwnerEpoch, Revision, Load uint64
 	// Silent, unless 0, is the placed replica that has not answered for longest.
 	Silent    topology.NodeID

@@ -28,6 +28,8 @@ type Change struct {
 	Placements []Placement
 	Nodes      map[topology.NodeID]bool
 	TileNames  map[string]bool
+	// RemovedNames and AddedNames are those of the topology.Difference.
+	RemovedNames, AddedNames topology.NamesByTile
 	// Departure must be complete before the change is applied, unless AbandonsWrites is set.
 	Departure      topology.Departure
 	AbandonsWrites bool
@@ -93,7 +95,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	}
 	change.BaseRevision, change.Document.FieldsRevision, change.Document.OwnerEpochOffset = current.Revision, current.FieldsRevision, succession.OwnerEpochOffset
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
-	change.RemovedOffsets = findRemovedOffsets(previous, next)
+	change.RemovedOffsets, change.RemovedNames, change.AddedNames = findRemovedOffsets(previous, next), difference.RemovedNames, difference.AddedNames
 	change.Document.Reversals = hashReversals(previous, next)
 	return change, difference, nil
 }

@@ -14,7 +14,7 @@ import (
 // cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 3.
 //
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
-//	| RemovedTiles, unless empty |
+//	| RemovedTiles and RemovedNames, unless both are empty |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerEpoch: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
 //	           | QuorumMinEpoch*: v | Departure* |
@@ -74,7 +74,7 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 	for index := range placements {
 		buffer = appendPlacement(buffer, &placements[index])
 	}
-	return appendRemovedTiles(buffer, s.RemovedTiles)
+	return appendRemovals(buffer, s.RemovedTiles, s.RemovedNames)
 }
 
 // ApplyDelta returns the state after delta, which is s itself if s is as new. s may be nil. It does not retain delta.
@@ -115,7 +115,7 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 			d.Fail()
 		}
 	}
-	if next.RemovedTiles = readRemovedTiles(&d); d.Err != nil {
+	if next.RemovedTiles, next.RemovedNames = readRemovals(&d); d.Err != nil {
 		return s, d.Err
 	}
 	if s != nil && next.Document.Revision == s.Document.Revision {

@@ -1,6 +1,10 @@
 package clusterstate
 
 import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -13,25 +17,56 @@ type RemovedTile struct {
 	Holders  []topology.NodeID
 }
 
-// appendRemovedTiles appends the last part of a delta, which is absent if tiles is empty:
+// RemovedNames lists strips or fields that a tile may still serve with an outdated definition.
+type RemovedNames struct {
+	// Tile is a name or topology.AllTiles.
+	Tile string
+	// Revision removed them. Hashes holds the HashName of each.
+	Revision uint64
+	Hashes   []uint64
+}
+
+// HashName hashes an entry of a topology.NamesByTile. The result is part of the stored format.
+func HashName(description string) uint64 { return xxh3.HashString(description) }
+
+// removedNamesPrefix begins no tile's name. A release that does not know it discards the entry, whose hashes are not nodes.
+const removedNamesPrefix = "\x00"
+
+// appendRemovals appends the last part of a delta, which is absent if it has no entry:
 //
 //	| count: v | (Name: bytes, Revision: v, count: v, Holders: 8 ...) ... |
-func appendRemovedTiles(buffer []byte, tiles []RemovedTile) []byte {
-	if len(tiles) > 0 {
-		buffer = codec.AppendVarints(buffer, uint64(len(tiles)))
+//	| (removedNamesPrefix and Tile: bytes, Revision: v, count: v, Hashes: 8 ...) ... |
+func appendRemovals(buffer []byte, tiles []RemovedTile, names []RemovedNames) []byte {
+	if count := len(tiles) + len(names); count > 0 {
+		buffer = codec.AppendVarints(buffer, uint64(count))
 	}
 	for _, tile := range tiles {
 		buffer = appendNodes(codec.AppendVarints(codec.AppendBytes(buffer, tile.Name), tile.Revision), tile.Holders)
 	}
+	for _, entry := range names {
+		buffer = codec.AppendVarints(codec.AppendBytes(buffer, removedNamesPrefix+entry.Tile), entry.Revision, uint64(len(entry.Hashes)))
+		for _, hash := range entry.Hashes {
+			buffer = codec.AppendFixed(buffer, hash)
+		}
+	}
 	return buffer
 }
 
-func readRemovedTiles(d *deltaDecoder) (tiles []RemovedTile) {
+func readRemovals(d *deltaDecoder) (tiles []RemovedTile, names []RemovedNames) {
 	if len(d.Input) == 0 {
-		return nil
+		return nil, nil
 	}
 	for range d.ReadCount(3) {
-		tiles = append(tiles, RemovedTile{string(d.ReadBytes()), d.ReadVarint(), readNodes(d)})
+		name, isNames := strings.CutPrefix(string(d.ReadBytes()), removedNamesPrefix)
+		if !isNames {
+			tiles = append(tiles, RemovedTile{name, d.ReadVarint(), readNodes(d)})
+			continue
+		}
+		entry := RemovedNames{Tile: name, Revision: d.ReadVarint()}
+		for range d.ReadCount(8) {
+			entry.Hashes = append(entry.Hashes, d.ReadFixed())
+		}
+		names = append(names, entry)
 	}
-	return tiles
+	return tiles, names
 }

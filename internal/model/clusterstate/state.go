@@ -31,6 +31,7 @@ type State struct {
 	Departure         topology.Departure
 	DepartureRevision uint64
 	RemovedTiles      []RemovedTile
+	RemovedNames      []RemovedNames
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.
@@ -75,7 +76,7 @@ func (s *State) BeginRevision() *State {
 // the state's document. Nodes and fields that previous has alike keep their identity.
 func (s *State) Localize(outline, previous *topology.Local) *topology.Local {
 	local := *outline
-	local.Origin, local.Revision, local.DrainedMachines = s.Origin, s.Revision, s.Drained
+	local.Origin, local.Revision, local.DrainedMachines, local.StripLineages = s.Origin, s.Revision, s.Drained, nil
 	local.OverlapCount, local.FieldsRevision = int(s.Document.OverlapCount), s.Document.FieldsRevision
 	local.Departure, local.DepartureRevision = s.Departure, s.DepartureRevision
 	if outline != previous {

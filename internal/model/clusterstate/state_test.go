@@ -49,6 +49,8 @@ func makeHistory(t testing.TB) []*State {
 	applied.ApplyChange(change)
 	drained := applied.BeginRevision()
 	drained.Drained = []string{"m"}
+	drained.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}}}
+	drained.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: 3, Hashes: []uint64{4}}, {Tile: "tile", Revision: 3, Hashes: []uint64{5, 6}}}
 	return []*State{first, moved, applied, drained}
 }
 

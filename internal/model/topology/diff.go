@@ -23,6 +23,22 @@ type Difference struct {
 	// ChangesFields is set if an existing field changes or is removed, and AddsFields if one is added.
 	ChangesFields bool `json:"-"`
 	AddsFields    bool `json:"-"`
+	// RemovedNames and AddedNames hold the strips that tiles lose and gain. Under AllTiles, they hold the fields, and
+	// AddedNames also the strips that begin empty.
+	RemovedNames, AddedNames NamesByTile `json:"-"`
+}
+
+// AllTiles is the key of a NamesByTile that stands for every tile.
+const AllTiles = ""
+
+// NamesByTile holds descriptions such as `strip "line"` by the name of a tile.
+type NamesByTile map[string][]string
+
+func (n *NamesByTile) addName(tile, kind, name string) {
+	if *n == nil {
+		*n = NamesByTile{}
+	}
+	(*n)[tile] = append((*n)[tile], fmt.Sprintf("%s %q", kind, name))
 }
 
 type differ struct {
@@ -105,9 +121,11 @@ func (d *differ) compareFields() {
 		switch {
 		case previous == nil:
 			d.AddsFields = true
+			d.AddedNames.addName(AllTiles, "field", name)
 			d.addChange("field %q is added", name)
 		case next == nil:
 			d.ChangesFields = true
+			d.RemovedNames.addName(AllTiles, "field", name)
 			d.addDeletion("field %q is removed, which drops its values", name)
 		case previous.Type != next.Type:
 			d.addRefusal("field %q: type changes, but stored values have the old type", name)
@@ -168,8 +186,12 @@ func (d *differ) compareTiles() {
 			d.addChange("tile %q: labels change from %q to %q", name, previous.Labels, next.Labels)
 		}
 		for _, strip := range listNames(previousStrips[name], nextStrips[name]) {
+			if !nextStrips[name][strip] {
+				d.RemovedNames.addName(name, "strip", strip)
+			}
 			switch {
 			case !previousStrips[name][strip]:
+				d.AddedNames.addName(name, "strip", strip)
 				d.addChange("tile %q gains strip %q", name, strip)
 			case nextStrips[name][strip]:
 			case newStripStep(d.previous, d.next, strip).hasRemainingMember():
@@ -185,10 +207,13 @@ func (d *differ) compareTiles() {
 func (d *differ) compareStrips() {
 	var steps []stripStep
 	for _, record := range d.next.strips {
-		if step := newStripStep(d.previous, d.next, record.name); len(step.before) > 0 && !step.hasRemainingMember() {
+		if step := newStripStep(d.previous, d.next, record.name); len(step.before) == 0 {
+			d.AddedNames.addName(AllTiles, "strip", step.name)
+		} else if !step.hasRemainingMember() {
 			steps = append(steps, step)
 		}
 	}
+	slices.Sort(d.AddedNames[AllTiles])
 	slices.SortFunc(steps, func(a, b stripStep) int { return cmp.Compare(a.name, b.name) })
 	for _, step := range steps {
 		if len(step.before) == 1 {

@@ -30,6 +30,8 @@ type Local struct {
 	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.
 	Departure         Departure
 	DepartureRevision uint64
+	// StripLineages is set only in an outline; see HasEnded.
+	StripLineages map[StripID]StripLineage
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer

@@ -198,7 +198,7 @@ func TestTileThatJoinsAgainLoadsNoOldCell(t *testing.T) {
 	s.applyAbandoning(makeLineOfTiles(2, 3, 2))
 	s.writeValue("t1/line/note/k", cell.Deleted)
 	s.RunFor(time.Minute)
-	s.applyFile(makeLineOfTiles(3, 3, 3))
+	s.applyWithoutNameFence(makeLineOfTiles(3, 3, 3))
 	intercept[wire.Exchange](s.scenario, nil, nil)
 	s.Network.Heal()
 	s.RunFor(5 * settleTime)

@@ -85,9 +85,14 @@ var lineageMutations = []mutation{
 		"TestRemovedTilesLeaveTheirWrites",
 	},
 	{
-		"unverified-final-cells", "A leaving tile's last bound counts although the digests differ", agreementDirectory + "watermark.go",
-		"isVerified && bound.DepartureRevision", "bound.DepartureRevision",
+		"unverified-final-cells", "A leaving tile's last bound counts although the digests differ", agreementDirectory + "departure.go",
+		"case !isVerified:", "case !isVerified && false:",
 		"TestRemovalWaitsForTheWholeBacklog",
+	},
+	{
+		"leave-before-watermark", "A tile leaves before a remaining one has its watermark", agreementDirectory + "departure.go",
+		"hasPurged := bound.Timestamp > 1;", "hasPurged := false;",
+		"TestDepartureWaitsUntilRemainingTileRejectsPurgedValue",
 	},
 	{
 		"part-without-seal", "A tile loses its neighbour while their strip is open", nodeDirectory + "departure.go",

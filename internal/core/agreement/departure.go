@@ -3,6 +3,7 @@ package agreement
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -17,6 +18,10 @@ import (
 //	A                 logs them and seals the strip
 //	A -> controller   Report(DepartureRevision R)
 //	controller        commits the generation          B and C are former members
+//
+// A purged delete outlives its tiles too, although only their watermarks record it. Such a bound therefore has the sender's
+// watermark as its timestamp. It counts only once the receiver has committed that watermark, so that it rejects the dead
+// writes, and the digests have matched since, so that it holds none of them.
 
 // departure is a tree's part of the cluster state's topology.Departure.
 type departure struct {
@@ -43,6 +48,27 @@ func (l *treeLink) lacksFinalCells() bool {
 		return false
 	}
 	return topology.Membership{Tile: l.endpoint.Overlap.NeighbourID, Strip: l.tree.strip.ID}.IsIn(l.tree.departure.leaving)
+}
+
+func (l *treeLink) followWatermark() {
+	if watermark := l.tree.strip.Watermark; watermark > l.watermark {
+		l.watermark, l.minEchoID = watermark, l.endpoint.nextID
+	}
+}
+
+// applyFinalBound handles a bound with a new DepartureRevision. isVerified reports that the tile holds its view.
+func (l *treeLink) applyFinalBound(bound wire.Bound, isVerified bool) {
+	// No write has a timestamp of 1 or less.
+	switch hasPurged := bound.Timestamp > 1; {
+	case hasPurged && l.watermark < bound.Timestamp:
+		l.tree.RaiseTarget(bound.Timestamp)
+	case !isVerified:
+	case hasPurged && l.endpoint.received.Echo < l.minEchoID:
+		l.send()
+	default:
+		l.finalRevision = bound.DepartureRevision
+		l.tree.sendFinalCells()
+	}
 }
 
 func (l *treeLink) hasFinalCellsToSend() bool {

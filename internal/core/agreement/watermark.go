@@ -50,7 +50,9 @@ type treeLink struct {
 	received, sent uint64
 	// finalRevision is the highest wire.Bound.DepartureRevision of a view that the tile holds.
 	finalRevision uint64
-	isDue         bool
+	// The messages from minEchoID on have views that the committed watermark has filtered.
+	watermark, minEchoID uint64
+	isDue                bool
 }
 
 // NewTree returns the tree of a strip, which must not have one. lacksCells reports that the tile is joining it.
@@ -61,6 +63,7 @@ func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *St
 	}
 	for _, overlap := range strip.ListTreeOverlaps() {
 		link := &treeLink{tree: tree, endpoint: t.Endpoints[overlap.Index], stripIndex: uint64(slices.Index(overlap.Strips, strip.LocalStrip))}
+		link.followWatermark()
 		tree.links, link.endpoint.links = append(tree.links, link), append(link.endpoint.links, link)
 	}
 	return tree
@@ -147,10 +150,10 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
 		}
-		if link.hasFinalCellsToSend() {
-			bound.DepartureRevision = tree.departure.revision
+		if bounds = append(bounds, bound); link.hasFinalCellsToSend() {
+			bound.Timestamp, bound.DepartureRevision = tree.strip.Watermark, tree.departure.revision
+			bounds = append(bounds, bound)
 		}
-		bounds = append(bounds, bound)
 	}
 	e.dueLinks = nil
 	return bounds
@@ -173,9 +176,8 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		if bound.HasCells && tree.lacksCells && !slices.Contains(e.arrivingTrees, tree) {
 			e.arrivingTrees = append(e.arrivingTrees, tree)
 		}
-		if isVerified && bound.DepartureRevision > link.finalRevision {
-			link.finalRevision = bound.DepartureRevision
-			tree.sendFinalCells()
+		if link.followWatermark(); bound.DepartureRevision > link.finalRevision {
+			link.applyFinalBound(bound, isVerified)
 		}
 		if isVerified && bound.Timestamp > link.received {
 			link.received = bound.Timestamp

@@ -1,0 +1,79 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+func makeOverlapsFile(generation uint64, overlaps ...string) *topology.File {
+	return addOverlaps(makeLineOfTiles(generation, 4, 1), "line", overlaps...)
+}
+
+// cutGossip drops the exchanges and broadcasts of the named node.
+func (s uncheckedScenario) cutGossip(name string) *rule {
+	n := s.GetNode(name)
+	r := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		isGossip := packet.MessageType() == wire.TypeExchange || packet.MessageType() == wire.TypeBroadcast
+		return isGossip && (packet.From == n || packet.To == n)
+	}}
+	s.rules = append(s.rules, r)
+	return r
+}
+
+// startWithPurgedValue returns the line t1 - t2 - t3. t1 and t2 have forgotten a deleted key, whose value t3 holds behind partition.
+func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
+	t.Helper()
+	s = startUnchecked(t, makeOverlapsFile(1, "t1-t2", "t2-t3"), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.RunFor(settleTime)
+	partition = s.cutGossip("a")
+	s.writeValue("t1/line/note/k", cell.Deleted)
+	s.writeValue("t2/line/note/raises_the_target", cell.Deleted)
+	s.RunFor(time.Minute)
+	s.remove(partition)
+	partition = s.cutGossip("g")
+	s.RunFor(time.Minute)
+	s.requireShownValue("t2/line/note/k", "absent")
+	s.requireShownValue("t3/line/note/k", "old")
+	return s, partition
+}
+
+func TestDepartureWaitsUntilRemainingTileRejectsPurgedValue(t *testing.T) {
+	for _, hasDeadValue := range []bool{false, true} {
+		t.Run(fmt.Sprint("joining tile receives the dead value: ", hasDeadValue), func(t *testing.T) {
+			s, partition := startWithPurgedValue(t)
+			s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+			if hasDeadValue {
+				s.remove(partition)
+				partition = s.cutGossip("d")
+				s.RunFor(5 * settleTime)
+				s.requireShownValue("t4/line/note/k", "old")
+			}
+			removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
+			s.RunFor(time.Minute)
+			s.require(!removal.IsDone, "the removal to wait for the watermark of t4")
+			s.remove(partition)
+			s.awaitOperation(removal)
+			s.RunFor(5 * settleTime)
+			s.requireShownValue("t3/line/note/k", "absent")
+			s.requireShownValue("t4/line/note/k", "absent")
+		})
+	}
+}
+
+// t2 has the watermark of t1, although the cutoffs of both have risen since.
+func TestDepartureDoesNotWaitForUnreachableTileIfWatermarksAreEqual(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.writeValue("t1/line/note/raises_the_cutoffs", cell.Deleted)
+	s.RunFor(time.Minute)
+	s.applyFile(makeOverlapsFile(2, "t2-t3"))
+	s.remove(partition)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+}

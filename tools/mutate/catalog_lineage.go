@@ -101,12 +101,12 @@ var lineageMutations = []mutation{
 	},
 	{
 		"write-while-leaving", "A leaving tile accepts writes", nodeDirectory + "write.go",
-		"case t.strips[write.Strip.Index].isLeaving:", "case false:",
+		"case t.strips[write.Strip.Index].isLeaving || t.node.endedStrips[write.Strip]:", "case false:",
 		"TestLeavingTileRefusesWritesUntilItHasTheNewDefinition",
 	},
 	{
 		"new-fields-in-old-owner-epoch", "A tile uses a new merge rule with its old definition", nodeDirectory + "content.go",
-		"!c.isOutdated() && n.hasDefinition(c.section.ID)", "true",
+		"if c.hasCurrentDefinition() {", "if true {",
 		"TestAgreedVersionHasOneValueWhileMergeRuleChanges",
 	},
 	{

@@ -49,8 +49,6 @@ func makeHistory(t testing.TB) []*State {
 	applied.ApplyChange(change)
 	drained := applied.BeginRevision()
 	drained.Drained = []string{"m"}
-	drained.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}}}
-	drained.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: 3, Hashes: []uint64{4}}, {Tile: "tile", Revision: 3, Hashes: []uint64{5, 6}}}
 	return []*State{first, moved, applied, drained}
 }
 
@@ -114,5 +112,15 @@ func TestDocumentReturnsItsFile(t *testing.T) {
 	}
 	if err := errors.Join(file.Write(&actual), compileCity(t, 2, addField).File.Write(&expected)); err != nil || actual.String() != expected.String() {
 		t.Errorf("the file is\n%s\nwith error %v, expected\n%s", &actual, err, &expected)
+	}
+}
+
+func TestDeltaKeepsRemovedTilesAndNames(t *testing.T) {
+	state := makeHistory(t)[0]
+	state.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}}}
+	state.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: 3, Hashes: []uint64{4}}, {Tile: "tile", Revision: 3, Hashes: []uint64{5, 6}}}
+	actual, err := (*State)(nil).ApplyDelta(state.AppendDelta(nil, 0))
+	if err != nil || !reflect.DeepEqual(actual, state) {
+		t.Errorf("the delta gives %+v and the error %v, expected %+v", actual, err, state)
 	}
 }

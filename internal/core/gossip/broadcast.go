@@ -147,7 +147,9 @@ func (b *Broadcaster) Flush() {
 		message := wire.Broadcast{BroadcastID: wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}}
 		for _, update := range updates {
 			// A write's delta names only its direct predecessors, so a tile that had missed one would show an older value.
-			message.Cells = section.AppendCell(message.Cells, update.Cell, update.Cell.Register())
+			if message.Cells = section.AppendCell(message.Cells, update.Cell, update.Cell.Register()); len(message.Cells) > maxBroadcastBytes {
+				break
+			}
 		}
 		if len(message.Cells) > maxBroadcastBytes {
 			b.relay.FallBack(updates)

@@ -3,7 +3,9 @@ package gossip
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -192,5 +194,24 @@ func TestHintReachesOnlyTheOtherNeighbourAndIsNotAcknowledged(t *testing.T) {
 	l.runUntilIdle()
 	if next := l.members[m.strip.MemberIndexes[m.strip.Overlaps[1].NeighbourID]]; next.learnedCount != 1 || l.messageCount != 1 {
 		t.Errorf("the other neighbour learned %d hints from %d messages, expected 1 and 1", next.learnedCount, l.messageCount)
+	}
+}
+
+func TestRepeatedWritesOfLargeCellAllocateAboutOneBroadcast(t *testing.T) {
+	const writeCount, textBytes = 1000, 64 << 10
+	l := newTestLine(t, 3)
+	root := l.members[0]
+	update := root.makeUpdate()
+	update.Register, _ = update.Register.Write(root.strip.Origin, 2, cell.NewText(strings.Repeat("v", textBytes)))
+	section.NewStore(root.strip.Section.Local, &l.clock).Join(update)
+	for range writeCount {
+		root.Add(update)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	root.Flush()
+	runtime.ReadMemStats(&after)
+	if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(16*(maxBroadcastBytes+textBytes)); allocated > limit || root.fallBackCount != 1 {
+		t.Errorf("Flush allocated %d bytes and fell back %d times, expected at most %d bytes and 1 time", allocated, root.fallBackCount, limit)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // answerRetry handles a request whose sequence is not above all that its producer has used, and
@@ -61,9 +62,15 @@ func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
 		return newRefusal(admissionCodes[admission], "%s", message)
 	}
 	for _, sequence := range request.AfterSequences {
-		if !t.producers.Find(request.Producer).HasAccepted(sequence) {
-			return newRefusal(CodeUnavailable, "producer %q: sequence %d must follow sequence %d, which is neither committed nor pending", request.Producer, request.Sequence, sequence)
+		p := t.producers.Find(request.Producer)
+		if p.HasAccepted(sequence) {
+			continue
 		}
+		if status, _, _ := p.Classify(sequence); status == producer.StatusDropped {
+			return newRefusal(CodeOutOfRange, "producer %q: sequence %d must follow sequence %d, whose outcome is no longer known; omit it from afterSequences if it has committed",
+				request.Producer, request.Sequence, sequence)
+		}
+		return newRefusal(CodeUnavailable, "producer %q: sequence %d must follow sequence %d, which is neither committed nor pending", request.Producer, request.Sequence, sequence)
 	}
 	return nil
 }
@@ -85,7 +92,7 @@ func (t *ownedTile) forgetProducers() {
 // matchesReceipt compares only the number of writes with a receipt that stored format 1 left without a digest.
 func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
 	if receipt.Digest != 0 {
-		return receipt.Digest == computeRequestDigest(request)
+		return receipt.Digest == computeRequestDigest(request) || receipt.Digest == hashWrites(request, getIdentities)
 	}
 	count := 0
 	for range receipt.Results.All() {
@@ -94,12 +101,23 @@ func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
 	return count == len(request.Writes)
 }
 
-// computeRequestDigest hashes the keys, values and preconditions. It is never 0, and is part of the stored format.
-func computeRequestDigest(request *WriteRequest) (digest uint64) {
+// computeRequestDigest hashes names, so that a retry has the same digest after its strips or fields were removed.
+func computeRequestDigest(request *WriteRequest) uint64 {
+	return hashWrites(request, func(key Key) (topology.StripID, topology.FieldID) {
+		return topology.NewStripID(key.Strip.Name), topology.NewFieldID(key.Field.Name)
+	})
+}
+
+// getIdentities returns what the receipts of stored format 3 have hashed. It differs only for names that a later generation has added.
+func getIdentities(key Key) (topology.StripID, topology.FieldID) { return key.Strip.ID, key.Field.ID }
+
+// hashWrites hashes the keys, values and preconditions. It is never 0, and is part of the stored format.
+func hashWrites(request *WriteRequest, getIDs func(Key) (topology.StripID, topology.FieldID)) (digest uint64) {
 	buffer := make([]byte, 0, 128)
 	for index := range request.Writes {
 		write := &request.Writes[index]
-		buffer = codec.AppendVarints(codec.AppendFixed(buffer[:0], write.Strip.ID), uint64(write.Field.ID), uint64(write.Value.Kind), uint64(write.Value.Integer()))
+		strip, field := getIDs(write.Key)
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer[:0], strip), uint64(field), uint64(write.Value.Kind), uint64(write.Value.Integer()))
 		buffer = codec.AppendFlags(codec.AppendBytes(buffer, write.Name), write.HasPrecondition)
 		var versionSum uint64
 		for _, version := range write.Precondition {

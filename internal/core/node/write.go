@@ -98,6 +98,9 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	if err := t.checkProducer(request); err != nil {
 		return err
 	}
+	if err := checkRepeatedKeys(request.Writes); err != nil {
+		return err
+	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.HasPrecondition {
 			if register := t.getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(write.Strip, register, write.Precondition) {
@@ -105,6 +108,22 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 					index, write.Name, describeSiblings(write.Key, register))
 			}
 		}
+	}
+	return nil
+}
+
+// checkRepeatedKeys refuses a precondition on a key that an earlier write of the request gives a version which it cannot name.
+func checkRepeatedKeys(writes []Write) *Error {
+	if len(writes) < 2 || !slices.ContainsFunc(writes[1:], func(write Write) bool { return write.HasPrecondition }) {
+		return nil
+	}
+	indexes := make(map[Key]int, len(writes))
+	for index := range writes {
+		write := &writes[index]
+		if earlierIndex, isRepeated := indexes[write.Key]; isRepeated && write.HasPrecondition {
+			return newRefusal(CodeInvalidArgument, "writes[%d]: the precondition on key %q can never hold, because writes[%d] changes that key first", index, write.Name, earlierIndex)
+		}
+		indexes[write.Key] = index
 	}
 	return nil
 }

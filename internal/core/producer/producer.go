@@ -37,6 +37,8 @@ type Producer struct {
 	receipts                  []receipt
 	HighestSequence           uint64
 	firstPending, lastPending *Pending
+	// Every sequence from contiguousSequence to HighestSequence has committed, even if its receipt was dropped.
+	contiguousSequence uint64
 	// time is the wall clock of its latest request, and usedAt the node time, which is never stored.
 	time    uint64
 	usedAt  time.Duration
@@ -106,10 +108,10 @@ func (p *Producer) Classify(sequence uint64) (Status, stored.Receipt, *Pending) 
 	return StatusPending, stored.Receipt{}, next
 }
 
-// HasAccepted reports that sequence is pending or committed, or too old to tell.
+// HasAccepted reports that sequence is certainly pending or committed.
 func (p *Producer) HasAccepted(sequence uint64) bool {
 	status, _, pending := p.Classify(sequence)
-	return status == StatusCommitted || status == StatusDropped || status == StatusPending && pending.Sequence == sequence
+	return status == StatusCommitted || status == StatusDropped && sequence >= p.contiguousSequence || status == StatusPending && pending.Sequence == sequence
 }
 
 // findReceipt returns the index of the first receipt at or above sequence, and whether it has that sequence.

@@ -135,3 +135,18 @@ func TestFullTableRefusesOnlyNewProducersOfTheSameKind(t *testing.T) {
 	}
 	checkAdmissions(t, table, map[string]Admission{"p0": AdmissionGranted, "new": AdmissionFull, "@1:new": AdmissionGranted, "@2000000000000000:new": AdmissionInvalid})
 }
+
+func TestDroppedSequenceIsAcceptedOnlyIfItHasCertainlyCommitted(t *testing.T) {
+	table := NewTable(limits)
+	for _, sequence := range []uint64{2, 4, 5, 6} {
+		commitRequest(table, "p", sequence)
+	}
+	table.dropReceipts(table.addedBytes + 1)
+	p := table.Find("p")
+	checkStatuses(t, p, map[uint64]Status{1: StatusDropped, 6: StatusDropped})
+	for sequence, expected := range map[uint64]bool{1: false, 3: false, 4: true, 5: true, 6: true, 7: false} {
+		if p.HasAccepted(sequence) != expected {
+			t.Errorf("HasAccepted(%d) is %t, expected %t", sequence, !expected, expected)
+		}
+	}
+}

@@ -162,6 +162,9 @@ func (t *Table) addReceipt(p *Producer, content stored.Receipt, isNew bool) {
 	if p.isDropped(content.Sequence) || isPresent && content.Results != "" {
 		return
 	}
+	if len(p.receipts) == 0 || content.Sequence > p.HighestSequence && content.Sequence-p.HighestSequence > 1 {
+		p.contiguousSequence = content.Sequence
+	}
 	added := receipt{Receipt: content}
 	if content.Results == "" {
 		if isPresent {

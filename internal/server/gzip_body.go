@@ -12,15 +12,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/envelope"
-	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
 )
-
-var errExpandsTooFar = &node.Error{
-	Code: node.CodeResourceExhausted, IsRefused: true, Message: fmt.Sprintf("the request expands past the limit of %d bytes", codec.MaxRequestBytes),
-}
 
 // gzipBody is a compressed request body, expanded. Connect would expand each message outside every limit,
 // and 4 KiB of gzip can hold a request of the largest size.
@@ -30,6 +24,8 @@ type gzipBody struct {
 	isEnveloped bool
 	// maxBytes limits an enveloped message.
 	maxBytes int
+	// onMessage runs when an enveloped message begins to arrive.
+	onMessage func()
 	// message yields the rest of the current message, for which reservedBytes of quota are held.
 	message       io.Reader
 	reservedBytes int
@@ -73,6 +69,7 @@ func (b *gzipBody) openMessage() (io.Reader, error) {
 	if _, err := io.ReadFull(b.ReadCloser, prefix); err != nil {
 		return nil, err
 	}
+	b.onMessage()
 	flags, compressedLength := envelope.ParsePrefix(prefix)
 	payload := io.LimitReader(b.ReadCloser, compressedLength)
 	if flags&envelope.FlagCompressed == 0 {

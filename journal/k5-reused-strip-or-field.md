@@ -11,8 +11,7 @@ acknowledged a write that its next definition dropped.
 no outdated replica can undo. An owner with an outdated definition reports the revision 0. One dead replica therefore delays nothing.
 
 **Cost.** Reusing a name waits for a tile without an owner; for a field, that is any tile. The controller does not move the replicas of a tile that is
-loading a new definition. The entries use the encoding of removed tiles, so no version changes. A controller of 94a9312 discards them, and an owner of
-that release reports too early, so the fix holds once all nodes are upgraded.
+loading a new definition. The entries extend the stored list of removed tiles. Names that were removed before the upgrade have no entry.
 
 **Tests.** `TestNameIsNotAddedAgainWhileCutOffTileMayServeIt`, `TestCutOffTileDelaysOnlyItsOwnReturnToStrip` and
 `TestNameIsNotAddedAgainWhileOwnerCompilesItsDefinition`. Four earlier tests reuse a name during a partition to check the identities of strips and

@@ -6,12 +6,12 @@
 
 **Cause.** Only a tile's watermark records a purged delete. A leaving tile passed on its cells, but nothing made a remaining tile reach its watermark.
 
-**Fix.** A leaving tile's last bound carries its watermark. The receiver asks the strip for that watermark, and accepts the bound only after it has committed it and the
-digests have matched again. It then holds no dead write and rejects each that arrives.
+**Fix.** A leaving tile's last bound carries its watermark. A receiver that holds the sender's view adopts it. It accepts the bound only after it has committed
+that watermark and the digests have matched again, since a dead write may have arrived meanwhile. It then holds no dead write and rejects each that arrives.
 
-**Rejected.** Waiting for the lower of both cutoffs needs no new meaning of a bound, but stops every departure while any tile of a strip with deletes is unreachable.
+**Rejected.** Waiting for the strip's tree to raise the receiver's watermark also passed the tests, but could stop a departure while an unrelated tile was unreachable.
 
-**Cost.** A departure waits for the whole strip if the remaining tile's watermark is lower, as after a join during a partition. `--abandon-writes` skips that wait, and
-can then still lose the deletes. The encoding is unchanged: a last bound of 94a9312 has a higher timestamp, which only waits longer. A receiver of that release does not wait.
+**Cost.** One more commit and exchange if the remaining tile's watermark is lower. The bound's timestamp has a new meaning in the peer protocol.
+`--abandon-writes` for an unreachable tile can still lose the purged deletes that only it records.
 
-**Tests.** `TestDepartureWaitsUntilRemainingTileRejectsPurgedValue`, and `TestDepartureDoesNotWaitForUnreachableTileIfWatermarksAreEqual` for the cost.
+**Tests.** `TestRemainingTileRejectsValueThatDepartedTilesHavePurged` and `TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue`.

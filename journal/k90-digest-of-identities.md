@@ -8,6 +8,6 @@
 
 **Fix.** The digest covers the hashes of the names, which are the IDs of a first generation. A retry also matches the earlier kind of digest.
 
-**Cost.** During a rolling upgrade, an owner of 94a9312 answers `already_exists` to a retry that an upgraded owner has committed to a strip or field of a later generation.
+**Cost.** Each write of a producer hashes two names. The stored digest changes for strips and fields that a later generation has added.
 
 **Tests.** `TestRetryAfterNameIsAddedAgainGetsFirstResult` and `TestRetryMatchesReceiptOfStoredFormat3`.

@@ -92,7 +92,7 @@ var lineageMutations = []mutation{
 	{
 		"leave-before-watermark", "A tile leaves before a remaining one has its watermark", agreementDirectory + "departure.go",
 		"hasPurged := bound.Timestamp > 1;", "hasPurged := false;",
-		"TestDepartureWaitsUntilRemainingTileRejectsPurgedValue",
+		"TestRemainingTileRejectsValueThatDepartedTilesHavePurged",
 	},
 	{
 		"part-without-seal", "A tile loses its neighbour while their strip is open", nodeDirectory + "departure.go",

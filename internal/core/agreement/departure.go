@@ -20,7 +20,7 @@ import (
 //	controller        commits the generation          B and C are former members
 //
 // A purged delete outlives its tiles too, although only their watermarks record it. Such a bound therefore has the sender's
-// watermark as its timestamp. It counts only once the receiver has committed that watermark, so that it rejects the dead
+// watermark as its timestamp. It counts only once the receiver has adopted and committed it, so that it rejects the dead
 // writes, and the digests have matched since, so that it holds none of them.
 
 // departure is a tree's part of the cluster state's topology.Departure.
@@ -29,11 +29,13 @@ type departure struct {
 	leaving  []topology.Membership
 	// hasStopped reports that this tile is leaving, and that none of its owners will write the strip again.
 	hasStopped bool
+	// watermark is the highest of a leaving neighbour whose view the tile holds, and with it every write that this covers.
+	watermark uint64
 }
 
 // SetDeparture follows the departure of local, which may have none.
 func (tree *StripTree) SetDeparture(local *topology.Local, hasStopped bool) {
-	tree.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped}
+	tree.departure = departure{local.DepartureRevision, local.Departure.Leaving, hasStopped, tree.departure.watermark}
 	tree.Poll()
 	tree.sendFinalCells()
 }
@@ -60,9 +62,10 @@ func (l *treeLink) followWatermark() {
 func (l *treeLink) applyFinalBound(bound wire.Bound, isVerified bool) {
 	// No write has a timestamp of 1 or less.
 	switch hasPurged := bound.Timestamp > 1; {
-	case hasPurged && l.watermark < bound.Timestamp:
-		l.tree.RaiseTarget(bound.Timestamp)
 	case !isVerified:
+	case hasPurged && l.watermark < bound.Timestamp:
+		l.tree.departure.watermark = max(l.tree.departure.watermark, bound.Timestamp)
+		l.tree.RaiseTarget(bound.Timestamp)
 	case hasPurged && l.endpoint.received.Echo < l.minEchoID:
 		l.send()
 	default:

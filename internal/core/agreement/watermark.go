@@ -77,7 +77,7 @@ func (tree *StripTree) getBound(excluded *treeLink) uint64 {
 			bound = min(bound, link.received)
 		}
 	}
-	return max(bound, tree.strip.Watermark)
+	return max(bound, tree.strip.Watermark, min(tree.departure.watermark, tree.cutoff))
 }
 
 // GetWatermark returns the watermark that the tile may log, after all cells that it now holds.

@@ -44,7 +44,7 @@ func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 	if leaving := c.listIncompleteTiles(change.Departure.Leaving); len(leaving) > 0 {
 		return fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips%s", leaving, advice)
 	}
-	return fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose, which may need every tile of the strip%s", sealing, advice)
+	return fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose%s", sealing, advice)
 }
 
 // cancelUnattendedChange returns next, which may be nil, without the preparations of a command that was interrupted.

@@ -164,8 +164,8 @@ type Bound struct {
 	// Cutoff is at least the sender's, or 0 if it has joined the strip and has not inherited one yet.
 	Cutoff uint64
 	// DepartureRevision, unless 0, names a departure in which the sender leaves the strip. The view then holds its
-	// last write, and those of the leaving tiles that adjoin it on its side of the tree. Timestamp is then at least the
-	// sender's watermark, and an ordinary Bound for the same strip may precede this one.
+	// last write, and those of the leaving tiles that adjoin it on its side of the tree. Timestamp is then the sender's
+	// watermark, and an ordinary Bound for the same strip precedes this one.
 	DepartureRevision uint64
 	// IsRequest asks for the receiver's Bound.
 	IsRequest bool

@@ -29,7 +29,7 @@ type RemovedNames struct {
 // HashName hashes an entry of a topology.NamesByTile. The result is part of the stored format.
 func HashName(description string) uint64 { return xxh3.HashString(description) }
 
-// removedNamesPrefix begins no tile's name. A release that does not know it discards the entry, whose hashes are not nodes.
+// removedNamesPrefix begins no tile's name.
 const removedNamesPrefix = "\x00"
 
 // appendRemovals appends the last part of a delta, which is absent if it has no entry:

@@ -1,7 +1,7 @@
 package scenario
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,36 +44,34 @@ func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
 	return s, partition
 }
 
-func TestDepartureWaitsUntilRemainingTileRejectsPurgedValue(t *testing.T) {
-	for _, hasDeadValue := range []bool{false, true} {
-		t.Run(fmt.Sprint("joining tile receives the dead value: ", hasDeadValue), func(t *testing.T) {
-			s, partition := startWithPurgedValue(t)
-			s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
-			if hasDeadValue {
-				s.remove(partition)
-				partition = s.cutGossip("d")
-				s.RunFor(5 * settleTime)
-				s.requireShownValue("t4/line/note/k", "old")
-			}
-			removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
-			s.RunFor(time.Minute)
-			s.require(!removal.IsDone, "the removal to wait for the watermark of t4")
-			s.remove(partition)
-			s.awaitOperation(removal)
-			s.RunFor(5 * settleTime)
-			s.requireShownValue("t3/line/note/k", "absent")
-			s.requireShownValue("t4/line/note/k", "absent")
-		})
-	}
-}
-
-// t2 has the watermark of t1, although the cutoffs of both have risen since.
-func TestDepartureDoesNotWaitForUnreachableTileIfWatermarksAreEqual(t *testing.T) {
+// t4 joins behind the partition, so the strip's tree gives it no watermark.
+func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
 	s, partition := startWithPurgedValue(t)
-	s.writeValue("t1/line/note/raises_the_cutoffs", cell.Deleted)
-	s.RunFor(time.Minute)
-	s.applyFile(makeOverlapsFile(2, "t2-t3"))
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s.applyFile(makeOverlapsFile(3, "t4-t3"))
 	s.remove(partition)
 	s.RunFor(5 * settleTime)
 	s.requireShownValue("t3/line/note/k", "absent")
+	s.requireShownValue("t4/line/note/k", "absent")
+}
+
+// The value may reach t4 after the last bound of t2, but before t4 has committed the watermark.
+func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	d, j := s.GetNode("d"), s.GetNode("j")
+	lastBounds := observe(s.scenario, d, j, func(m *wire.Exchange) bool {
+		return slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
+	})
+	removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
+	s.waitUntil("the last bound of t2", lastBounds.hasMatched)
+	leavingPartition := s.cutGossip("d")
+	s.remove(partition)
+	s.RunFor(time.Minute)
+	s.require(!removal.IsDone, "the removal to wait until t4 has compared its cells with those of t2 again")
+	s.remove(leavingPartition)
+	s.awaitOperation(removal)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+	s.requireShownValue("t4/line/note/k", "absent")
 }

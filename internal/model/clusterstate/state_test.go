@@ -114,3 +114,13 @@ func TestDocumentReturnsItsFile(t *testing.T) {
 		t.Errorf("the file is\n%s\nwith error %v, expected\n%s", &actual, err, &expected)
 	}
 }
+
+func TestDeltaKeepsRemovedTilesAndNames(t *testing.T) {
+	state := makeHistory(t)[0]
+	state.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}}}
+	state.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: 3, Hashes: []uint64{4}}, {Tile: "tile", Revision: 3, Hashes: []uint64{5, 6}}}
+	actual, err := (*State)(nil).ApplyDelta(state.AppendDelta(nil, 0))
+	if err != nil || !reflect.DeepEqual(actual, state) {
+		t.Errorf("the delta gives %+v and the error %v, expected %+v", actual, err, state)
+	}
+}

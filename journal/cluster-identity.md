@@ -28,7 +28,7 @@ A directory that format 1 wrote, or format 2 before its node had a state, has no
 
 An empty node has no ID either. If a running cluster with the same names and credentials listed its address, it could join that one, and pass it
 the writes of this cluster's clients. It now answers a peer with a state only at the address in its file, and otherwise dials that address itself.
-Another peer counts after 5 s, and only with a later generation than the file's. Waiting to hear every origin was rejected, because it delays each wiped node:
+No other peer counts ([K13](k13-foreign-cluster.md)). Waiting to hear every origin was rejected, because it delays each wiped node:
 one that joins a foreign *directory* at a listed address serves nothing, since the floor check needs a majority of that cluster's machines.
 
 ## Creation

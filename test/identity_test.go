@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
@@ -56,4 +57,43 @@ func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
 	f.runCommand("status", "--address", f.Node("n0").ClientAddress()).checkSuccess("n2")
 	f.checkKeys("west", "west-depot", 10)
 	checkEqual(t, 10, len(f.readLocalCells("west")))
+}
+
+// The two directories hold a quorum of the earlier cluster, whose third replica was excluded.
+func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.write("west", newPositionWrite("west-depot", "trial", 1))
+	f.waitUntilRedundant()
+	checkNoError(t, f.selectNodes("n0").Stop())
+	time.Sleep(4 * time.Second) // The exclusion begins after 2 s.
+	pair := f.selectNodes("n1", "n2")
+	pair.Kill()
+	restoreTrial := copyDirectories(t, pair)
+	checkNoError(t, f.Nodes().Wipe())
+	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.waitUntilRedundant()
+
+	pair.Kill()
+	restoreTrial()
+	checkNoError(t, pair.Start(f.ctx))
+	for _, name := range pair.Names() {
+		f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool {
+			return strings.Contains(status.Detail, `belongs to another cluster than that of node "n0"`)
+		})
+		checkContains(t, f.postJSON(name, "ReadTile", `{"tile": "west", "allowStale": true}`).body, `"unavailable"`)
+	}
+}
+
+// copyDirectories copies the data directories of stopped nodes. The result puts the copies in their place.
+func copyDirectories(t *testing.T, nodes localcluster.Group) (restore func()) {
+	root := t.TempDir()
+	for _, node := range nodes {
+		checkNoError(t, os.CopyFS(filepath.Join(root, node.Name()), os.DirFS(node.DataDirectory())))
+	}
+	return func() {
+		checkNoError(t, nodes.Wipe())
+		for _, node := range nodes {
+			checkNoError(t, os.CopyFS(node.DataDirectory(), os.DirFS(filepath.Join(root, node.Name()))))
+		}
+	}
 }

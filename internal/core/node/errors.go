@@ -43,6 +43,8 @@ func (n *Node) newNotOwnerError(tile *topology.LocalTile) *Error {
 	err := newRefusal(CodeUnavailable, "node %q does not own tile %q", name, tile.Name)
 	if err.IsNotOwner = true; n.err != nil {
 		err.Message = fmt.Sprintf("node %q has stopped: %v", name, n.err)
+	} else if n.quarantineReason != "" {
+		err.Message += ": " + n.quarantineReason
 	} else if n.creator != nil {
 		err.Message += ": " + n.creator.DescribeWait()
 	} else if detail := n.host.GetLog(tile.ID).DescribeWait(); detail != "" {

@@ -63,6 +63,7 @@ type Node struct {
 	tiles      map[cell.TileID]*ownedTile
 	controller *ownedState
 	clusterState
+	quarantine
 	// replicaViews holds the cells of tiles that were recently read from their replicas.
 	replicaViews []*replicaView
 
@@ -261,7 +262,7 @@ func (n *Node) Stop(cause error) {
 
 // Receive handles an authenticated datagram. It does not retain payload.
 func (n *Node) Receive(peer topology.NodeID, payload []byte) {
-	if n.err != nil || peer == n.local.Self.ID {
+	if n.err != nil || n.quarantineReason != "" || peer == n.local.Self.ID {
 		return
 	}
 	if err := n.link.Receive(peer, payload); err != nil {

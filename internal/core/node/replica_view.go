@@ -30,7 +30,7 @@ type replicaView struct {
 func (n *Node) readReplica(tile *topology.LocalTile, consistency Consistency, contentID uint64, done func(*tileContent, error)) {
 	log := n.host.GetLog(tile.ID)
 	commitEnd, exists := log.GetCommitEnd()
-	if !consistency.IsReplicaRead || !exists || n.err != nil || !n.hasDefinition(tile.ID) || n.local.TilesByID[tile.ID] != tile || !consistency.accepts(commitEnd) {
+	if !consistency.IsReplicaRead || !exists || n.err != nil || n.isDirectoryDisputed() || !n.hasDefinition(tile.ID) || n.local.TilesByID[tile.ID] != tile || !consistency.accepts(commitEnd) {
 		done(nil, n.newNotOwnerError(tile))
 		return
 	}

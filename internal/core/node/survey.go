@@ -91,6 +91,9 @@ func (n *Node) State() (State, string) {
 	if n.err != nil {
 		return StateRecovering, n.err.Error()
 	}
+	if n.quarantineReason != "" {
+		return StateRecovering, n.quarantineReason
+	}
 	if n.creator != nil {
 		return StateRecovering, n.creator.DescribeWait()
 	}

@@ -26,7 +26,7 @@ func (l *Local) IsForeign(origin uint64) bool {
 }
 
 // AdmitsPeer reports whether the node exchanges datagrams with peer. A peer that it does not know may have been
-// added by a later generation, and may be the only source of that.
+// added by a later generation, and may be the only source of that. A node without a state trusts only its file.
 func (l *Local) AdmitsPeer(peer NodeID, version ClusterVersion) bool {
-	return !l.IsForeign(version.Origin) && (l.NodesByID[peer] != nil || version.Generation > l.GetClusterVersion().Generation)
+	return !l.IsForeign(version.Origin) && (l.NodesByID[peer] != nil || l.Origin != 0 && version.Generation > l.Generation)
 }

@@ -261,7 +261,7 @@ func (d *daemon) openTransport(local *topology.Local, identity *credentials.Peer
 	if address := d.config.PeerListenAddress; address != "" && d.config.CredentialsDirectory == "" && !topology.IsLoopbackAddress(address) {
 		return fmt.Errorf("--peer-listen-address is %q, expected a loopback address unless --credentials is given", address)
 	}
-	d.peerPorts = d.newPeerPorts(transport.Config{Topology: local, FileNodes: d.listFileNodes(), Identity: identity, Logger: d.logger})
+	d.peerPorts = d.newPeerPorts(transport.Config{Topology: local, FileNodes: d.listFileNodes(), Identity: identity, Logger: d.logger, Conflicts: d.loop.node})
 	return d.peerPorts.start(local, d.config.File.Local)
 }
 

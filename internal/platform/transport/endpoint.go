@@ -40,8 +40,8 @@ type endpoint struct {
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
 	startLookup func(peer topology.NodeID, hostPort string)
 	fileNodes   map[topology.NodeID]*topology.Peer
-	// firstUnlistedAt is when an empty node first refused a peer at an address that its file lacks.
-	firstUnlistedAt time.Time
+	// conflicts may be nil.
+	conflicts ConflictHandler
 
 	now    time.Time
 	outbox outbox
@@ -208,6 +208,8 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 		e.receiveInitiation(p, h, packet, source)
 	case p != nil && h.kind == kindResponse:
 		e.receiveResponse(p, h, packet, source)
+	case p != nil && h.kind == kindRefusal:
+		e.receiveRefusal(p, h, packet)
 	default:
 		e.counters.drop(dropUnauthenticated, 1)
 	}

@@ -152,6 +152,13 @@ func (e *endpoint) newInitiation(p *peer) *initiation {
 	return &initiation{index: request.sessionIndex, state: state, packet: packet, retransmitInterval: minRetransmitInterval}
 }
 
+// replaceInitiation keeps the backoff, so that a peer that always fails does not cause a loop of handshakes.
+func (e *endpoint) replaceInitiation(p *peer) {
+	previous := p.initiation
+	p.initiation = e.newInitiation(p)
+	p.initiation.nextTransmitAt, p.initiation.retransmitInterval = previous.nextTransmitAt, previous.retransmitInterval
+}
+
 // reconnect reacts to a data packet that no session decrypts, usually because this node has restarted.
 // The packet is unauthenticated, so it ends no session, and its source address is not used.
 func (e *endpoint) reconnect(p *peer) {
@@ -191,6 +198,7 @@ func (e *endpoint) receiveInitiation(p *peer, h header, packet []byte, source ne
 	}
 	if e.topology.IsForeign(sender.Origin) {
 		e.rejectForeignPeer(p, sender.Origin, source)
+		e.sendRefusal(p, h, state, &sender, source)
 		return
 	}
 	if !e.mayJoinThrough(p, &sender, source) {
@@ -242,10 +250,8 @@ func (e *endpoint) receiveResponse(p *peer, h header, packet []byte, source neti
 		err = errInvalidCertificate
 	}
 	if err != nil {
-		// ReadMessage does not restore its state after every kind of failure. The replacement inherits
-		// the backoff, so that a peer that always fails does not cause a loop of handshakes.
-		p.initiation = e.newInitiation(p)
-		p.initiation.nextTransmitAt, p.initiation.retransmitInterval = i.nextTransmitAt, i.retransmitInterval
+		// ReadMessage does not restore its state after every kind of failure.
+		e.replaceInitiation(p)
 		e.rejectHandshake(p, source, err)
 		return
 	}

@@ -31,6 +31,8 @@ const (
 	kindInitiation packetKind = iota + 1
 	kindResponse
 	kindData
+	// kindRefusal answers an initiation from another cluster, and creates no session.
+	kindRefusal
 )
 
 const (

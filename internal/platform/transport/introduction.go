@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -63,18 +62,9 @@ func (e *endpoint) rejectForeignPeer(p *peer, origin uint64, source netip.AddrPo
 		"peer", p.Name, "source", source, "peer_origin", fmt.Sprintf("%016x", origin), "origin", fmt.Sprintf("%016x", e.topology.Origin))
 }
 
-// unlistedPeerDelay is how long an empty node looks for a cluster at the addresses of its file alone.
-const unlistedPeerDelay = 5 * time.Second
-
 // mayJoinThrough reports whether an empty node answers an initiation. It joins the cluster of the first peer with a
-// state, and another cluster with the same names and credentials may list this node's address. It therefore prefers the
-// peers that are where its file says. Any other needs a later generation, since only that can have changed the addresses.
+// state, and another cluster with the same names and credentials may list this node's address. Only a peer that is where
+// the node's file says therefore counts.
 func (e *endpoint) mayJoinThrough(p *peer, sender *introduction, source netip.AddrPort) bool {
-	if e.topology.Origin != 0 || sender.Origin == 0 || slices.Contains(p.addresses[:], source) {
-		return true
-	}
-	if e.firstUnlistedAt.IsZero() {
-		e.firstUnlistedAt = e.now
-	}
-	return sender.Generation > e.topology.Generation && e.now.Sub(e.firstUnlistedAt) >= unlistedPeerDelay
+	return e.topology.Origin != 0 || sender.Origin == 0 || slices.Contains(p.addresses[:], source)
 }

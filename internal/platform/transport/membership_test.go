@@ -2,7 +2,9 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -123,13 +125,43 @@ func TestEmptyNodeJoinsOnlyTheClusterAtTheAddressesOfItsFile(t *testing.T) {
 	n.setVersion(0, 0, 2)
 	n.setVersion(1, 7, 3)
 	n.expectDisconnected()
-	n.advanceClock(unlistedPeerDelay)
-	n.setVersion(1, 7, 2)
+	n.advanceClock(time.Hour)
 	n.expectDisconnected()
 
-	n.setVersion(1, 7, 3)
-	n.send(1, "the file may be out of date")
-	n.expectReceived(0, "the file may be out of date")
+	n.setAddresses(n.addresses[0].String(), n.addresses[1].String())
+	n.send(1, "listed")
+	n.expectReceived(0, "listed")
+}
+
+type conflictRecorder struct {
+	hasCurrentState bool
+	// refusals holds isPeerConfirmed of each call.
+	refusals []bool
+}
+
+func (r *conflictRecorder) HasCurrentState() bool { return r.hasCurrentState }
+
+func (r *conflictRecorder) HandleForeignPeer(_ string, isPeerConfirmed bool) {
+	r.refusals = append(r.refusals, isPeerConfirmed)
+}
+
+func TestForeignPeerIsToldOnlyAtItsListedAddress(t *testing.T) {
+	for _, test := range []struct {
+		isListed, isConfirmed bool
+		expected              []bool
+	}{{true, true, []bool{true}}, {true, false, []bool{false}}, {false, true, nil}} {
+		n, initiator := newTestNetwork(t), new(conflictRecorder)
+		if !test.isListed {
+			n.setAddresses(n.addresses[0].String(), "127.0.0.2:2")
+		}
+		n.setVersion(0, 7, 1)
+		n.setVersion(1, 9, 1)
+		n.endpoints[0].conflicts, n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: test.isConfirmed}, initiator
+		n.send(1, "refused")
+		if n.expectReceived(0); !slices.Equal(initiator.refusals, test.expected) {
+			t.Errorf("%+v: the initiator got the refusals %v", test, initiator.refusals)
+		}
+	}
 }
 
 func TestFirstStateEndsThePeersThatOnlyTheFileListed(t *testing.T) {

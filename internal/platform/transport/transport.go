@@ -38,6 +38,8 @@ type Config struct {
 	FileNodes map[topology.NodeID]*topology.Peer
 	Identity  *credentials.PeerIdentity
 	Logger    *slog.Logger
+	// Conflicts, unless nil, is called during Receive.
+	Conflicts ConflictHandler
 }
 
 // Transport is a node's socket and its sessions with other nodes.
@@ -86,7 +88,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 		config.Logger.Info("the peer socket's receive buffer is small, so a pause under load will drop packets; raise net.core.rmem_max",
 			"actual_bytes", t.socket.receiveBufferBytes, "requested_bytes", socketBufferBytes)
 	}
-	t.sockets, t.endpoint.fileNodes = []*socket{t.socket}, config.FileNodes
+	t.sockets, t.endpoint.fileNodes, t.endpoint.conflicts = []*socket{t.socket}, config.FileNodes, config.Conflicts
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil
 }

@@ -334,10 +334,15 @@ func TestNodeRejoinsAfterAllOtherNodesWereReplaced(t *testing.T) {
 		s.applyFile(makeGroupFile(2, "abcde", "first@a"))
 		s.applyFile(makeGroupFile(3, "ade", "first@a"))
 		if a.Machine.RollBack(image); isWiped {
+			// The file lists no present peer, so nothing distinguishes this cluster from another that lists a.
 			a.Machine.Wipe()
+			s.startAndSettle("a")
+			s.require(a.Local.Revision == 0, "a to take no state from a peer that its file lacks")
+			a.Stop()
+			a.Machine.InstallTopology()
 		}
 		s.startAndSettle("a")
-		s.require(a.Local.Generation == 3, fmt.Sprintf("a to install generation 3, but it has generation %d", a.Local.Generation))
+		s.require(a.Local.Revision != 0 && a.Local.Generation == 3, fmt.Sprintf("a to install generation 3, but it has generation %d", a.Local.Generation))
 	}
 }
 

@@ -72,12 +72,13 @@ func TestReplicaOfBothAttemptsDropsItsFirstLog(t *testing.T) {
 	s.writeValue(addedTilePath, cell.NewText("v"))
 }
 
-// a has no replica, and knows only nodes that have been removed.
+// a is placed nowhere, and its old disk knows only nodes that have been removed.
 func TestControllerFindsASpareNodeThatKnowsNoPeer(t *testing.T) {
 	s := startUnchecked(t, makeGroupFile(1, "abc", "first@b"), 1)
 	a := s.GetNode("a")
+	image := a.Machine.TakeImage()
 	s.applyFile(makeGroupFile(2, "abcdef", "first@b"))
-	a.Machine.Wipe()
+	a.Machine.RollBack(image)
 	s.RunFor(2 * time.Minute)
 	s.applyFile(makeGroupFile(3, "adef", "first@d"))
 	s.startAndSettle("a")

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+)
+
+// quarantine keeps a node whose directory conflicts with its peers' from serving that directory.
+//
+// Neither side of a conflict can prove that its directory is the right one. The side that a controller had confirmed
+// first has been serving clients, so it continues, and a process that starts later gives way. Both directories are kept.
+type quarantine struct {
+	// quarantineReason, unless empty, makes the node ignore its peers until it restarts.
+	quarantineReason string
+	// hasConflict reports that some peer, confirmed or not, has a conflicting directory.
+	hasConflict bool
+}
+
+// HasCurrentState reports that a controller has confirmed the node's cluster state since the process started.
+func (n *Node) HasCurrentState() bool { return n.reporter.HasCurrentState }
+
+// HandleForeignPeer reports that the named node, at its address in the topology, has refused this one as part of
+// another cluster. isPeerConfirmed is its HasCurrentState.
+func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {
+	n.handleConflict(isPeerConfirmed, fmt.Sprintf("the data directory belongs to another cluster than that of node %q", name))
+}
+
+func (n *Node) handleConflict(isPeerConfirmed bool, description string) {
+	if n.hasConflict = true; !isPeerConfirmed || n.HasCurrentState() || n.quarantineReason != "" {
+		return
+	}
+	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own or an empty directory"
+	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
+	if len(n.tiles) > 0 {
+		n.Stop(errors.New(n.quarantineReason))
+	}
+}
+
+// isDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.
+func (n *Node) isDirectoryDisputed() bool {
+	return n.quarantineReason != "" || n.hasConflict && !n.HasCurrentState()
+}

@@ -31,6 +31,11 @@ func TestUpgradeOfALoadedClusterKeepsEveryAcknowledgedWrite(t *testing.T) {
 			f.changeCluster()
 			return f
 		},
+		"format 3 after changes": func(t *testing.T) *releaseFixture {
+			f := startReleasedCity(t, format3Commit, "--purge-delay", "200ms")
+			f.changeCluster()
+			return f
+		},
 	}
 	stops := map[string]func(*releaseFixture){
 		"stopped": func(f *releaseFixture) { checkNoError(f.t, f.Nodes().Stop()) },

@@ -21,6 +21,7 @@ import (
 const (
 	format1Commit = "dc5f4d6"
 	format2Commit = "c8d0076"
+	format3Commit = "94a9312"
 )
 
 // releaseFixture is a cluster that an earlier release has created.
@@ -59,7 +60,9 @@ func (f *fixture) waitForLogText(node string, expectedParts ...string) {
 
 func TestUpgradeIsRefusedUntilTheWholeClusterStops(t *testing.T) {
 	t.Parallel()
-	for commit, refusal := range map[string]string{format1Commit: "rejected a peer handshake", format2Commit: "needs a stop of the whole cluster"} {
+	for commit, refusal := range map[string]string{
+		format1Commit: "rejected a peer handshake", format2Commit: "needs a stop of the whole cluster", format3Commit: "needs a stop of the whole cluster",
+	} {
 		t.Run(commit, func(t *testing.T) { checkPartialUpgrade(t, startRelease(t, commit, localcluster.Options{}), refusal) })
 	}
 }
@@ -111,6 +114,6 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
 	}
 	expected := readFiles()
 	runProgram(t, f.releasePath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
-		checkFailure("unsupported format", "version 3")
+		checkFailure("unsupported format", "version 4")
 	checkEqual(t, expected, readFiles())
 }

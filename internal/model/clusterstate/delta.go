@@ -11,7 +11,7 @@ import (
 )
 
 // A delta takes a state from any revision at or above From to Revision. The same encoding is a record of the
-// cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 3.
+// cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 4.
 //
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
 //	| RemovedTiles and RemovedNames, unless both are empty |

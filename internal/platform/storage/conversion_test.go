@@ -16,6 +16,7 @@ import (
 func TestConversionIsAtomicUnderEveryFault(t *testing.T) {
 	t.Run("format 1", func(t *testing.T) { checkConversion(t, 1, storage.Identity{ClusterID: "example", NodeName: "n0"}) })
 	t.Run("format 2", func(t *testing.T) { checkConversion(t, 2, storage.Identity{ClusterID: "line", NodeName: "n003"}) })
+	t.Run("format 3", func(t *testing.T) { checkConversion(t, 3, storage.Identity{ClusterID: "line", NodeName: "n003"}) })
 }
 
 func checkConversion(t *testing.T, version int, identity storage.Identity) {

@@ -22,6 +22,8 @@ import (
 const (
 	// BaseURL is the URL for a Connect client on a Client. Each Call replaces its host.
 	BaseURL = "http://peer"
+	// JSONHeader tells the called node that its response will be converted to JSON, in which it must stay below 4 MiB too.
+	JSONHeader = "Sheaf-For-Json"
 
 	// idleConnectionTimeout keeps connections while someone polls, and frees them afterwards.
 	idleConnectionTimeout = 30 * time.Second
@@ -40,22 +42,29 @@ var WithoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
 
 // Client is a connect.HTTPClient for requests whose context comes from Call.Attach.
 type Client struct {
-	scheme      string
-	transport   *http.Transport
-	getTopology func() *topology.Local
+	// FileNodes holds the nodes of the topology file. It may be set before the first use.
+	FileNodes map[topology.NodeID]*topology.Peer
+
+	dial         DialFunction
+	tlsConfig    *tls.Config
+	scheme       string
+	transport    *http.Transport
+	getTopology  func() *topology.Local
+	addressIndex *atomic.Pointer[addressIndex]
 }
 
 // NewClient returns a client that speaks cleartext if tlsConfig is nil.
 func NewClient(dial DialFunction, tlsConfig *tls.Config, getTopology func() *topology.Local) *Client {
-	client := &Client{scheme: "https", getTopology: getTopology, transport: &http.Transport{
-		DialContext:        dial.DialHedged,
-		DialTLSContext:     DialFunction(dial.DialHedged).withTLS(tlsConfig),
+	client := &Client{dial: dial, tlsConfig: tlsConfig, scheme: "https", getTopology: getTopology, addressIndex: new(atomic.Pointer[addressIndex])}
+	client.transport = &http.Transport{
+		DialContext:        client.dialNode,
+		DialTLSContext:     client.dialNode,
 		IdleConnTimeout:    idleConnectionTimeout,
 		MaxConnsPerHost:    maxConnectionCount,
 		DisableCompression: true,
 		Protocols:          new(http.Protocols),
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: DefaultWindowBytes},
-	}}
+	}
 	if tlsConfig == nil {
 		client.scheme = "http"
 	}
@@ -79,16 +88,21 @@ func (c *Client) CloseIdleConnections() { c.transport.CloseIdleConnections() }
 // Call is one request to another node.
 type Call struct {
 	Address string
+	// Node is the name of the node that must answer, by default the one that has Address in the topology.
+	Node string
 	// Authorization is the header of this node's own caller. Nodes hold no token, so a call grants nothing.
 	Authorization string
 	// ForwardMode is the value of sheafv1.ForwardHeader, by default sheafv1.ForwardNever. Calls therefore cannot loop.
 	ForwardMode string
+	// IsForJSON sets JSONHeader.
+	IsForJSON bool
 	// OnBytes, unless nil, runs when bytes of the response arrive, and its error ends the call.
 	OnBytes func(byteCount int) error
 	// OnHandshake, unless nil, runs after a TLS handshake. A TCP handshake proves nothing: the kernel answers for a paused process.
 	OnHandshake func()
 
 	hasConnection atomic.Bool
+	readCount     atomic.Uint64
 	// body is nil until the response's headers have arrived.
 	body *responseBody
 }
@@ -113,19 +127,25 @@ func (c *Call) Attach(ctx context.Context) context.Context {
 // MayHaveArrived is false while the other node has certainly not seen the request.
 func (c *Call) MayHaveArrived() bool { return c.hasConnection.Load() }
 
+// ReadCount returns a number that rises while the response's body arrives.
+func (c *Call) ReadCount() uint64 { return c.readCount.Load() }
+
 // Do implements connect.HTTPClient. It follows no redirect, so the caller's token goes nowhere else.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	call := request.Context().Value(callKey{}).(*Call)
 	request = request.Clone(request.Context())
-	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, call.Address, ""
+	request.URL.Scheme, request.URL.Host, request.Host = c.scheme, c.getPoolKey(call), call.Address
 	request.Header.Set(sheafv1.ForwardHeader, cmp.Or(call.ForwardMode, sheafv1.ForwardNever))
 	request.Header.Set(clusterHeader, GetCluster(c.getTopology()).String())
+	if call.IsForJSON {
+		request.Header.Set(JSONHeader, "true")
+	}
 	if call.Authorization != "" {
 		request.Header.Set("Authorization", call.Authorization)
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err == nil {
-		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call.OnBytes}
+		call.body = &responseBody{response.Body, bufio.NewReaderSize(response.Body, envelope.PrefixBytes), call}
 		response.Body = call.body
 	}
 	return response, err
@@ -145,14 +165,14 @@ func (c *Call) PeekMessageSize() int {
 
 type responseBody struct {
 	io.Closer
-	reader  *bufio.Reader
-	onBytes func(byteCount int) error
+	reader *bufio.Reader
+	call   *Call
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
 	size, err := b.reader.Read(buffer)
-	if size > 0 && b.onBytes != nil {
-		err = cmp.Or(b.onBytes(size), err)
+	if b.call.readCount.Add(1); size > 0 && b.call.OnBytes != nil {
+		err = cmp.Or(b.call.OnBytes(size), err)
 	}
 	return size, err
 }

@@ -11,6 +11,9 @@ Nothing deleted the files that were set aside.
 **Fix.** The daemon retries the same checkpoint until it succeeds, and meanwhile the log stays within its allocated segments.
 A block that cannot be appended is stored through its checkpoint, if it has one. A shortage of space first deletes the `damaged-*` files, which no node ever reads.
 
+**Failed attempt.** At first only a full disk suspended the log's growth. Another independent model-run test postponed a checkpoint with a shortage of file descriptors, and the log took its space.
+Growth now also stops when less than a checkpoint and 64 MiB are free, and a block counts against the space of the checkpoint that begins with it.
+
 **Cost.** A node without room for a checkpoint refuses writes sooner, and keeps that checkpoint's copy of the logs in memory. On a full disk, damaged files cannot be inspected.
 
-**Tests.** `TestPostponedCheckpointSuspendsGrowthAndIsRetried` and `TestSetAsideFilesAreDeletedForACheckpoint`.
+**Tests.** `daemon/disk_test.go`.

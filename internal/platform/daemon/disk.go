@@ -23,6 +23,8 @@ const (
 	// duration, and at most by maxRetryDelay. It is random, since nodes that share a disk may fit only in turn.
 	retryDelayFactor = 20
 	maxRetryDelay    = 5 * time.Second
+	// postponedGrowthBytes allows for the appends between two attempts of a checkpoint that lacks a file descriptor.
+	postponedGrowthBytes = 64 << 20
 )
 
 // maxRingProcessorCount is the most processors with which appends use io_uring. With more, a thread that
@@ -170,7 +172,7 @@ func (w *diskWriter) tryStoreBlock(write *diskWrite) error {
 		return w.appendBlock(write.block)
 	}
 	if damage == nil {
-		if !w.store.HasCheckpointSpace() {
+		if !w.store.HasCheckpointSpace(uint64(len(write.block))) {
 			w.store.SuspendGrowth()
 		}
 		if err := w.appendBlock(write.block); !errors.Is(err, storage.ErrDiskFull) {
@@ -206,7 +208,7 @@ func (w *diskWriter) writeCheckpoint(position storage.Position, blocks iter.Seq[
 		size, err = w.store.WriteCheckpoint(position, blocks)
 		return err
 	}, func(err error) {
-		if errors.Is(err, storage.ErrDiskFull) {
+		if errors.Is(err, storage.ErrDiskFull) || !w.store.HasCheckpointSpace(postponedGrowthBytes) {
 			w.store.SuspendGrowth()
 		}
 		warning.Do(func() { w.logger.Warn("a checkpoint was postponed, and is retried until it succeeds", "error", err) })

@@ -74,6 +74,58 @@ func TestPostponedCheckpointSuspendsGrowthAndIsRetried(t *testing.T) {
 	})
 }
 
+// smallDisk reports freeBytes as its free space. While lacksDescriptors is set, it creates no file.
+type smallDisk struct {
+	*memdisk.Disk
+	freeBytes        uint64
+	lacksDescriptors atomic.Bool
+}
+
+func (d *smallDisk) HasFreeSpace(byteCount uint64) bool { return byteCount <= d.freeBytes }
+
+func (d *smallDisk) Create(name string) (storage.File, error) {
+	if d.lacksDescriptors.Load() {
+		return nil, syscall.EMFILE
+	}
+	return d.Disk.Create(name)
+}
+
+func TestCheckpointWithoutDescriptorSuspendsGrowthOnlyOnASmallDisk(t *testing.T) {
+	for freeBytes, expectedIsSuspended := range map[uint64]bool{1 << 20: true, 1 << 30: false} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := &smallDisk{Disk: memdisk.New(), freeBytes: freeBytes}
+			w := startDetachedWriter(t, disk)
+			disk.lacksDescriptors.Store(true)
+			w.startWrite(&checkpointOutput)
+			blockCount := 0
+			for ; w.waitForCompletion() && blockCount < 100; blockCount++ {
+				synctest.Wait()
+				w.startWrite(&node.Output{DiskWrite: make([]byte, 4<<10)})
+			}
+			if isSuspended := blockCount < 100; isSuspended != expectedIsSuspended {
+				t.Errorf("%d blocks were appended with %d free bytes, expected a suspension: %t", blockCount, freeBytes, expectedIsSuspended)
+			}
+			disk.lacksDescriptors.Store(false)
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestBlockThatWouldTakeItsCheckpointsSpaceIsNotAppended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &smallDisk{Disk: memdisk.New(), freeBytes: 1 << 20}
+		w := startDetachedWriter(t, disk)
+		w.startWrite(&node.Output{DiskWrite: make([]byte, 2<<20), Checkpoint: checkpointOutput.Checkpoint})
+		time.Sleep(time.Minute)
+		names, _ := disk.List()
+		for _, name := range names {
+			if content, _ := disk.ReadFile(name); len(content) > 1<<20 {
+				t.Errorf("%s has %d bytes, expected the checkpoint to store the block", name, len(content))
+			}
+		}
+	})
+}
+
 func TestSetAsideFilesAreDeletedForACheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := memdisk.New()

@@ -46,12 +46,13 @@ func (s *Store) WriteCheckpoint(position Position, blocks iter.Seq[[]byte]) (int
 // which that checkpoint needs to free it. Append returns ErrDiskFull once they are full.
 func (s *Store) SuspendGrowth() { s.isGrowthSuspended.Store(true) }
 
-// HasCheckpointSpace reports whether a checkpoint of the present one's size may fit on the disk.
-func (s *Store) HasCheckpointSpace() bool {
+// HasCheckpointSpace reports whether a checkpoint of the present one's size may fit on the disk, after
+// the log has grown by growthBytes.
+func (s *Store) HasCheckpointSpace(growthBytes uint64) bool {
 	s.durable.mutex.Lock()
 	size := s.durable.manifest.checkpointSize
 	s.durable.mutex.Unlock()
-	return s.directory.HasFreeSpace(size)
+	return s.directory.HasFreeSpace(size + growthBytes)
 }
 
 func (s *Store) createCheckpoint(number uint64, blocks iter.Seq[[]byte]) (size uint64, err error) {

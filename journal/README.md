@@ -143,6 +143,41 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |
 | [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
 | [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
+| [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
+| [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
+| [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
+| [k16-calls-without-token](k16-calls-without-token.md) | Calls without a token exhausted memory |
+| [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
+| [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
+| [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |
+| [k25-browser-repeated-write](k25-browser-repeated-write.md) | K25: a committed write was reported as refused in a browser |
+| [k27-dropped-predecessor](k27-dropped-predecessor.md) | K27: a request overtook a refused predecessor |
+| [k28-precondition-within-request](k28-precondition-within-request.md) | K28: a precondition ignored the earlier writes of its request |
+| [k30-stop-advice](k30-stop-advice.md) | K30: advice to stop a machine that a tile needed |
+| [k33-readiness](k33-readiness.md) | K33: ready without an owner |
+| [k38-repeated-key-broadcast](k38-repeated-key-broadcast.md) | K38: a request that repeated one key allocated 1.4 GB |
+| [k39-format-1-copy-stops-nodes](k39-format-1-copy-stops-nodes.md) | K39: a format 1 copy stopped the healthy nodes |
+| [k4-abandoned-write-overwrote-batch](k4-abandoned-write-overwrote-batch.md) | K4: an abandoned write overwrote a later batch |
+| [k40-format-2-min-epoch](k40-format-2-min-epoch.md) | K40: a minimum epoch of format 2 stopped a tile with a reused name |
+| [k43-readded-node-exits](k43-readded-node-exits.md) | K43: a node that was added again exited as removed |
+| [k5-reused-strip-or-field](k5-reused-strip-or-field.md) | K5: a write to a strip or field that was added again vanished |
+| [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | Clients held memory outside every limit |
+| [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | Nodes were out of reach after a change of addresses |
+| [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | Nodes verified each other by host |
+| [k6-departure-loses-watermark](k6-departure-loses-watermark.md) | K6: a purged value returned after tiles left its strip |
+| [k63-forwarding-deadlines](k63-forwarding-deadlines.md) | Forwarded reads and large writes outlasted their deadlines |
+| [k69-oversized-responses](k69-oversized-responses.md) | Responses exceeded 4 MiB |
+| [k7-declare-lost-during-upgrade](k7-declare-lost-during-upgrade.md) | K7: `declare-lost` during an upgrade from format 1 created tiles empty |
+| [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | gRPC retry policies never applied |
+| [k77-gzip-code-and-old-listener](k77-gzip-code-and-old-listener.md) | An oversized gzip request looked like overload, and a new address evicted active connections |
+| [k8-upgrade-with-edited-file](k8-upgrade-with-edited-file.md) | K8: an upgrade from format 1 with an edited file dropped cells |
+| [k83-disable-retries-reordered-writes](k83-disable-retries-reordered-writes.md) | K83: with DisableRetries, an earlier write overwrote a later one |
+| [k84-proxy-repeated-go-write](k84-proxy-repeated-go-write.md) | K84: a proxy's repetition applied a Go write twice |
+| [k86-paused-go-watch](k86-paused-go-watch.md) | K86: a Go client that was paused while its watch opened agreed on old events |
+| [k87-owner-misses-departure](k87-owner-misses-departure.md) | K87: a new owner accepted writes to a strip that its tile had left |
+| [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |
+| [k90-digest-of-identities](k90-digest-of-identities.md) | K90: an identical retry was refused as other writes |
+| [kt3-forwarding-races](kt3-forwarding-races.md) | Two data races in forwarding |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |

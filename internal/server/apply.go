@@ -85,7 +85,7 @@ func (s *Server) compileFile(content []byte) (*topology.Topology, error) {
 
 // prepareChange returns no change if the difference has refusals.
 func (s *Server) prepareChange(state *clusterstate.State, next *topology.Topology, request *sheafv1.ApplyTopologyRequest) (*clusterstate.Change, *sheafv1.TopologyDifference, error) {
-	change, difference, err := clusterstate.PrepareChange(state, next, clusterstate.Permissions{DeletesData: request.DeleteData, AbandonsWrites: request.AbandonWrites})
+	change, difference, err := clusterstate.PrepareChange(state, next, clusterstate.Permissions{DeletesData: request.DeleteData, AbandonsWrites: request.AbandonWrites}, time.Now())
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInternal, err)
 	}

@@ -84,10 +84,11 @@ func (s *Server) admitWrite(routing *owners.Routing, pending *pendingWrite, data
 	if pending.request.Writes == nil {
 		pending.request.Writes = pending.firstWrite[:0]
 	}
-	if err := codec.DecodeWriteRequest(routing.Local, data, &pending.request); err == nil {
+	err := s.confirmNotFound(routing.Local, codec.DecodeWriteRequest(routing.Local, data, &pending.request))
+	if refusal, _ := errors.AsType[*node.Error](err); err == nil || refusal != nil && refusal == pending.request.Refusal {
 		pending.tile = routing.Hosted[pending.request.Tile.ID]
 	} else if unhosted, isUnhosted := errors.AsType[*codec.NotOwnerError](err); !isUnhosted {
-		return s.confirmNotFound(routing.Local, err)
+		return err
 	} else if pending.tile, pending.request.Tile = s.owners.Get(unhosted.Route), nil; !mayForward {
 		return s.addOwner(pending.tile.Name, err)
 	}

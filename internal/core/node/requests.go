@@ -42,6 +42,9 @@ type WriteRequest struct {
 	Sequence uint64
 	// AfterSequences refuses the request unless each of these sequences of Producer is committed or pending.
 	AfterSequences []uint64
+	// Refusal, unless nil, says why the present topology does not admit Writes, whose keys may then have only names.
+	// It answers the request unless Sequence has an outcome already.
+	Refusal *Error
 	// Position is set before Done reports a commit. A replica that knows its log to be committed up to there has the request.
 	Position uint64
 	// Done receives an *Error unless the request committed.

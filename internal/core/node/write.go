@@ -35,7 +35,7 @@ type pendingWrite struct {
 func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 	for _, request := range requests {
 		t := n.getTile(request.Tile)
-		for index := 0; t != nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
+		for index := 0; t != nil && request.Refusal == nil && index < min(len(request.Writes), MaxPrefetchCount); index++ {
 			write := &request.Writes[index]
 			n.key = section.AppendKey(n.key[:0], write.Field, write.Name)
 			n.prefetcher.AddKey(t.section.Strips[write.Strip.Index], n.key)
@@ -46,10 +46,13 @@ func (n *Node) PrefetchWrites(requests []*WriteRequest) {
 
 // Write submits a write request.
 func (n *Node) Write(request *WriteRequest) {
-	if t := n.getTile(request.Tile); t != nil {
-		t.admitWrite(request)
-	} else {
+	switch t := n.getTile(request.Tile); {
+	case t == nil:
 		request.Done("", n.newNotOwnerError(request.Tile))
+	case request.Refusal == nil:
+		t.admitWrite(request)
+	case !t.answerRetry(request):
+		t.refuseWriteIfConfirmed(request, request.Refusal)
 	}
 }
 

@@ -50,14 +50,21 @@ const (
 	AdmissionFull
 )
 
+// SucceedRemovedTile makes the table treat the producers of a removed tile with the same name as forgotten at reuseTime, in Unix milliseconds.
+func (t *Table) SucceedRemovedTile(reuseTime uint64) {
+	t.reuseTime, t.watermark = reuseTime, max(t.watermark, reuseTime)
+}
+
 // CheckAdmission refuses a new request of a producer that the tile has forgotten, or has no room for. message is for the client.
-func (t *Table) CheckAdmission(tileName, name string) (admission Admission, message string) {
+func (t *Table) CheckAdmission(tileName, name string, wallClock uint64) (admission Admission, message string) {
 	p := t.Find(name)
 	if name == "" || p != nil && !p.isForgotten {
 		return AdmissionGranted, ""
 	}
+	// An ID without an issue time may be retrying a request of the removed tile for Limits.Retention.
+	mayBeRetry := t.reuseTime != 0 && wallClock/1000 < t.reuseTime+uint64(t.limits.Retention.Milliseconds())
 	switch issueTime := parseIssueTime(name); {
-	case p == nil && issueTime != 0 && issueTime <= t.watermark:
+	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && mayBeRetry):
 		// Clients parse the end of this message.
 		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.watermark)
 	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:

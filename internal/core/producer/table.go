@@ -38,6 +38,8 @@ type Table struct {
 	watermark  uint64
 	forgetting *forgetting
 	nameBytes  uint64
+	// reuseTime is the argument of SucceedRemovedTile, or 0.
+	reuseTime uint64
 	// markedBytes was addedBytes at markedAt.
 	markedBytes uint64
 	markedAt    time.Duration

@@ -3,6 +3,7 @@ package clusterstate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -66,14 +67,16 @@ func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
 
 // PrepareChange checks next against the state's topology. It returns no change if the difference has refusals.
 // The state's own generation with equal content gives an empty difference, so that a command can be repeated.
-func PrepareChange(state *State, next *topology.Topology, permissions Permissions) (*Change, *topology.Difference, error) {
+func PrepareChange(state *State, next *topology.Topology, permissions Permissions, now time.Time) (*Change, *topology.Difference, error) {
 	current := state.Document
 	previous, err := current.Compile()
 	if err != nil {
 		return nil, nil, err
 	}
 	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
-	succession := topology.Succession{Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, AbandonsWrites: permissions.AbandonsWrites}
+	succession := topology.Succession{
+		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)), AbandonsWrites: permissions.AbandonsWrites,
+	}
 	next, departure, err := previous.DeriveSuccessor(next, succession)
 	if err != nil {
 		return nil, nil, err

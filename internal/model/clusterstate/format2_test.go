@@ -2,6 +2,7 @@ package clusterstate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -17,7 +18,7 @@ func TestRemovalsOfFormat2OutliveLaterGenerations(t *testing.T) {
 		state.Document = readDocument(&deltaDecoder{Decoder: codec.Decoder{Input: encoded}, isFormat2: true})
 		change, _, err := PrepareChange(state, compileCity(t, 2, func(file *topology.File) {
 			file.Tiles = append(file.Tiles, topology.TileSpec{Name: "added", Node: file.Nodes[0].Name})
-		}), Permissions{})
+		}), Permissions{}, time.Time{})
 		if err != nil {
 			t.Fatal(err)
 		}

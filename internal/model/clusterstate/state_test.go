@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -41,7 +42,7 @@ func makeHistory(t testing.TB) []*State {
 	placement := &moved.Placements[1]
 	placement.Revision, placement.Replicas = moved.Revision, slices.Clone(placement.Replicas)
 	slices.Reverse(placement.Replicas)
-	change, _, err := PrepareChange(moved, compileCity(t, 2, addField), Permissions{})
+	change, _, err := PrepareChange(moved, compileCity(t, 2, addField), Permissions{}, time.Time{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,11 +96,11 @@ func TestChangeKeepsPlacementsAndAnAddedFieldKeepsDefinitions(t *testing.T) {
 
 func TestPresentGenerationCanBeAppliedAgainOnlyWithEqualContent(t *testing.T) {
 	state := makeHistory(t)[3]
-	change, difference, err := PrepareChange(state, compileCity(t, 2, addField), Permissions{})
+	change, difference, err := PrepareChange(state, compileCity(t, 2, addField), Permissions{}, time.Time{})
 	if err != nil || change == nil || len(difference.Changes) > 0 || !change.Document.HasContentOf(state.Document) {
 		t.Errorf("an equal file gives change %+v, difference %+v and error %v, expected an empty change", change, difference, err)
 	}
-	if change, _, _ = PrepareChange(state, compileCity(t, 2, nil), Permissions{DeletesData: true}); change != nil {
+	if change, _, _ = PrepareChange(state, compileCity(t, 2, nil), Permissions{DeletesData: true}, time.Time{}); change != nil {
 		t.Error("another file of the same generation was accepted")
 	}
 }

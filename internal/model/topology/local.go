@@ -146,6 +146,8 @@ type LocalTile struct {
 	Name string
 	// IdentityRevision is that of the tile's Route.
 	IdentityRevision uint64
+	// ReuseTime, unless 0, is when the tile was given the name of a removed one, in Unix milliseconds.
+	ReuseTime uint64
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64
 	Strips         []*LocalStrip

@@ -15,6 +15,8 @@ type Succession struct {
 	Revision uint64
 	// OwnerEpochOffset is that of the overlaps which it adds.
 	OwnerEpochOffset uint64
+	// Time is the wall clock in Unix milliseconds.
+	Time uint64
 	// AbandonsWrites reports that the Departure may be left incomplete.
 	AbandonsWrites bool
 }
@@ -52,7 +54,7 @@ func inheritEntry[Key comparable](next, previous map[Key]uint64, key Key, wasInU
 func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topology, Departure, error) {
 	lineage := Lineage{
 		Tiles: map[cell.TileID]uint64{}, Fields: map[FieldID]uint64{}, Strips: map[StripID]StripLineage{}, OwnerEpochOffsets: map[OverlapID]uint64{},
-		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals,
+		Format2Revision: t.Lineage.Format2Revision, HasFormat2Removals: t.Lineage.HasFormat2Removals, ReuseTimes: t.deriveReuseTimes(next, succession),
 	}
 	for name := range next.RoutesByTile {
 		inheritEntry(lineage.Tiles, t.Lineage.Tiles, NewTileID(name), t.RoutesByTile[name] != nil, succession.Revision)
@@ -77,6 +79,20 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 	slices.SortFunc(departure.Sealing, Membership.Compare)
 	successor, err := next.WithLineage(lineage)
 	return successor, departure, err
+}
+
+func (t *Topology) deriveReuseTimes(next *Topology, succession Succession) map[cell.TileID]uint64 {
+	times := map[cell.TileID]uint64{}
+	maps.Copy(times, t.Lineage.ReuseTimes)
+	for _, name := range listNames(t.RoutesByTile, next.RoutesByTile) {
+		id := NewTileID(name)
+		if time, wasRemoved := times[id]; next.RoutesByTile[name] == nil {
+			times[id] = time
+		} else if wasRemoved && t.RoutesByTile[name] == nil {
+			times[id] = max(time, succession.Time)
+		}
+	}
+	return times
 }
 
 // listNeighbours returns the names of each member's neighbours on the named strip, by the member's name.

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 // DecodeWriteRequest decodes and validates a sheaf.v1.WriteRequest into request, all but its Done.
 // It uses the capacity of request.Writes, and does not retain data. With a *NotOwnerError it still sets Producer.
+// If an earlier topology may have committed the request, it decodes all of it, and returns request.Refusal.
 func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteRequest) error {
 	// Fields may come in any order, so a first pass finds the tile and counts the writes.
 	var tileName, producer []byte
@@ -66,14 +68,26 @@ func DecodeWriteRequest(local *topology.Local, data []byte, request *node.WriteR
 		}
 		index := len(request.Writes)
 		request.Writes = append(request.Writes, node.Write{})
-		if err := decodeWrite(local, request.Tile, reader.bytes, &request.Writes[index]); err != nil {
+		mismatch, err := decodeWrite(local, request.Tile, reader.bytes, &request.Writes[index])
+		if mismatch != nil && request.Refusal == nil {
+			request.Refusal = &node.Error{Code: mismatch.Code, IsRefused: true, Message: fmt.Sprintf("writes[%d]: %s", index, mismatch.Message)}
+		}
+		if refusal := request.Refusal; refusal != nil && (err != nil || !hasSequence) {
+			request.Refusal = nil
+			return refusal
+		}
+		if err != nil {
 			return fmt.Errorf("writes[%d]: %w", index, err)
 		}
+	}
+	if request.Refusal != nil {
+		return request.Refusal
 	}
 	return nil
 }
 
-func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, write *node.Write) error {
+// decodeWrite returns as mismatch a refusal that an earlier topology may not have given. write then has the names of its key.
+func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, write *node.Write) (mismatch *node.Error, _ error) {
 	var stripName, fieldName, keyName, precondition []byte
 	var err error
 	isDelete, hasValue := false, false
@@ -89,36 +103,49 @@ func decodeWrite(local *topology.Local, tile *topology.LocalTile, data []byte, w
 		case tagWriteValue:
 			hasValue = true
 			if err = decodeValue(reader.bytes, &write.Value); err != nil {
-				return err
+				return nil, err
 			}
 		case tagWriteDelete:
 			isDelete = reader.scalar != 0
 		case tagWritePrecondition:
 			if write.HasPrecondition {
-				return newInvalidArgument("precondition is set twice")
+				return nil, newInvalidArgument("precondition is set twice")
 			}
 			precondition, write.HasPrecondition = reader.bytes, true
 		default:
-			return reader.refuseField("Write")
+			return nil, reader.refuseField("Write")
 		}
 	}
 	if err = reader.checkEnd("Write"); err != nil {
-		return err
+		return nil, err
 	}
 	if write.Key, err = resolveKey(local, tile, stripName, fieldName, keyName); err != nil {
-		return err
+		if mismatch, _ = errors.AsType[*node.Error](err); mismatch == nil || mismatch.Code != node.CodeNotFound {
+			return nil, err
+		}
+		write.Key = node.Key{Strip: tile.StripsByName[string(stripName)], Field: &topology.Field{Name: string(fieldName)}, Name: string(keyName)}
+		if write.Strip == nil {
+			write.Strip = &topology.LocalStrip{Strip: &topology.Strip{Name: string(stripName)}, Tile: tile}
+		}
 	}
 	if write.Precondition, err = decodePrecondition(write.Strip, precondition); err != nil {
-		return err
+		return mismatch, err
 	}
 	if isDelete == hasValue {
-		return newInvalidArgument("exactly one of value and delete must be set")
+		return mismatch, newInvalidArgument("exactly one of value and delete must be set")
 	}
 	if isDelete {
 		write.Value = cell.Deleted
-		return nil
 	}
-	return validateValue(write.Field, write.Value)
+	if isDelete || mismatch != nil {
+		return mismatch, nil
+	}
+	// A field that a later generation has added may have had a predecessor with another type or modulus.
+	if err = validateValue(write.Field, write.Value); err != nil && write.Field.ID != topology.NewFieldID(write.Field.Name) {
+		mismatch, _ = errors.AsType[*node.Error](err)
+		return mismatch, nil
+	}
+	return nil, err
 }
 
 func decodeValue(data []byte, value *cell.Value) error {
@@ -182,6 +209,9 @@ func validateValue(field *topology.Field, value cell.Value) error {
 	return nil
 }
 
+// minPreconditionLimit keeps the whole precondition of a retry whose strip has been removed since, for its digest.
+const minPreconditionLimit = 64
+
 // decodePrecondition returns the expected siblings. An origin that does not share the strip is kept,
 // with its ID, so that the node fails the precondition only after it has checked the sequence.
 func decodePrecondition(strip *topology.LocalStrip, data []byte) ([]cell.Version, error) {
@@ -196,7 +226,7 @@ func decodePrecondition(strip *topology.LocalStrip, data []byte) ([]cell.Version
 			return nil, err
 		}
 		// A cell has at most one sibling for each origin, so a longer list fails however it continues.
-		if len(versions) <= strip.CountOrigins() && !slices.Contains(versions, version) {
+		if len(versions) <= max(strip.CountOrigins(), minPreconditionLimit) && !slices.Contains(versions, version) {
 			versions = append(versions, version)
 		}
 	}

@@ -93,7 +93,7 @@ func (c *Cluster) ApplyWith(next *topology.Topology, permissions clusterstate.Pe
 	if c.State == nil {
 		return nil, errors.New("the cluster has no state yet")
 	}
-	change, difference, err := clusterstate.PrepareChange(c.State, next, permissions)
+	change, difference, err := clusterstate.PrepareChange(c.State, next, permissions, wallClockOrigin.Add(c.now))
 	if change == nil {
 		return nil, fmt.Errorf("apply generation %d: %w", next.File.Generation, errors.Join(err, fmt.Errorf("%+v", difference)))
 	}

@@ -18,7 +18,7 @@ import (
 // applyWithoutNameFence reuses the names of strips and fields at once, as the controller of 94a9312 does.
 func (s uncheckedScenario) applyWithoutNameFence(file *topology.File) {
 	s.t.Helper()
-	change, _, err := clusterstate.PrepareChange(s.State, s.compile(file), clusterstate.Permissions{DeletesData: true})
+	change, _, err := clusterstate.PrepareChange(s.State, s.compile(file), clusterstate.Permissions{DeletesData: true}, time.Time{})
 	s.require(change != nil, fmt.Sprint("a valid change, but: ", err))
 	change.AddedNames = nil
 	s.awaitOperation(s.Control(controller.Command{Change: change}))

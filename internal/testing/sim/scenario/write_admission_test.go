@@ -3,7 +3,9 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -69,4 +71,33 @@ func TestRetryAfterNameIsAddedAgainGetsFirstResult(t *testing.T) {
 			s.requireShownValue("west/border/note/k", "absent")
 		})
 	}
+}
+
+func TestRetryDoesNotCommitAgainOnTileThatIsAddedAgain(t *testing.T) {
+	const path = "t3/line/note/k"
+	s := startUnchecked(t, makeLineOfTiles(1, 3, 3), 1)
+	producers := []string{"@1000:dated", "undated"}
+	for _, producer := range producers {
+		_, err := s.writeFirstSequence(producer, path, "first")
+		s.require(err == nil, fmt.Sprint("a commit, but: ", err))
+	}
+	s.RunFor(settleTime)
+	s.writeValue("t2/line/note/k", cell.NewText("later"))
+	s.applyFile(makeLineOfTiles(2, 2, 2))
+	s.applyFile(makeLineOfTiles(3, 3, 3))
+	s.applyFile(makeLineOfTiles(4, 4, 4))
+	var err error
+	for _, producer := range producers {
+		_, err = s.writeFirstSequence(producer, path, "first")
+		s.requireRefusalCode(err, node.CodeOutOfRange)
+	}
+	s.requireShownValue(path, "later")
+
+	_, stamp, _ := strings.Cut(err.Error(), "a stamp above ")
+	_, datedErr := s.writeFirstSequence("@"+stamp+"0:new", path, "v")
+	_, newTileErr := s.writeFirstSequence(producers[0], "t4/line/note/k", "v")
+	s.RunFor(10 * time.Minute)
+	_, undatedErr := s.writeFirstSequence("new", path, "v")
+	err = errors.Join(datedErr, newTileErr, undatedErr)
+	s.require(err == nil, fmt.Sprint("the producers that cannot be retrying to commit, but: ", err))
 }

@@ -1,0 +1,13 @@
+# K26: the retry of a committed request was reported as refused
+
+**Found by** an independent model-run check of request histories.
+
+**Symptom.** A request committed, and its tile then left one of its strips. The retry got `not_found`, marked as refused, while other tiles showed the write.
+
+**Cause.** The server resolved the names before the owner had looked up the sequence. A removed field, or one that was added again with another type, had the same effect.
+
+**Fix.** A request with a sequence goes to the owner with its names and the pending refusal. The owner answers a known sequence as usual, and gives the refusal only to a new one.
+
+**Cost.** Such a refusal takes a confirmation of the owner. In the first result for a removed strip, a superseded version lacks its origin's name if that tile had joined the strip later or is removed.
+
+**Test.** `TestRetryGetsItsFirstResultAfterItsNamesAreRemoved`.

@@ -20,9 +20,8 @@ A file that only reverts is always accepted, so a rollback needs no flag.
 
 In these cases the file is applied, and the reversal is only listed as a warning:
 
-- The controller has changed since the conflict, which it keeps in memory.
-- The second operator chose a higher number at once, or edited only entries that the first had changed.
-- The first generation has 1,024 changes or more.
+- The file keeps a part of the last generation, and this controller has seen no conflict. [K15](k15-outdated-file.md) refuses one that keeps nothing.
+- The second operator gave a value of their own to every entry that the first had changed.
 
 Only the last generation's changes are known. A file that is older reverts those too, so it is still noticed. The stored hashes are of the
 changes' descriptions, so a release that rewords one does not recognize it in the generation that was applied before the upgrade.

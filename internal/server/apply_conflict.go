@@ -6,6 +6,8 @@ package server
 //	B: apply 2, with change b  ->  refused as outdated; the controller records the conflict
 //	B: apply 3, with change b  ->  refused, because it would revert a
 //	B: apply 3, with a and b   ->  applied
+//
+// The record matters only if the file keeps a part of a, as when both operators have made the same edit.
 
 import (
 	"fmt"
@@ -26,11 +28,11 @@ const (
 // checkReversals adds to difference a warning for each change of current that a file of the given generation would revert.
 // It adds a refusal if the file is evidently an edit of an earlier generation.
 func (s *Server) checkReversals(current *clusterstate.Document, generation uint64, difference *topology.Difference) {
-	reversals, hasOtherChanges := current.ListReversals(difference)
-	if len(reversals) == 0 {
+	found := current.FindReversal(difference)
+	if len(found.Changes) == 0 {
 		return
 	}
-	for _, reversal := range reversals[:min(len(reversals), maxListedReversalCount)] {
+	for _, reversal := range found.Changes[:min(len(found.Changes), maxListedReversalCount)] {
 		difference.Warnings = append(difference.Warnings, fmt.Sprintf("this reverts or replaces a change of generation %d: %s", current.Generation, reversal))
 	}
 	var refusal string
@@ -38,8 +40,8 @@ func (s *Server) checkReversals(current *clusterstate.Document, generation uint6
 	case generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s", current.Generation, rebaseAdvice)
-	case hasOtherChanges && s.conflictGeneration.Load() == current.Generation:
-		refusal = fmt.Sprintf("the file still lacks changes of generation %d: %s; to revert them on purpose, apply a generation that does nothing else", current.Generation, rebaseAdvice)
+	case found.IsOutdated || found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
+		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, apply a generation that does nothing else", current.Generation, rebaseAdvice)
 	default:
 		return
 	}

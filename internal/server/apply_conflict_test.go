@@ -93,15 +93,23 @@ func TestRaisingTheNumberOfAConflictingFileDoesNotRevertTheOther(t *testing.T) {
 	}
 }
 
-func TestReversalWithoutAConflictIsAppliedWithAWarning(t *testing.T) {
+func TestOutdatedFileIsRefusedWithoutAnEarlierConflict(t *testing.T) {
 	entry, first := startWithFirstGeneration(t)
-	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0))
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), addWestStrip("yard"))
+	requireNoError(t, err)
+	_, err = entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1))
+	requireRebaseAdvice(t, err)
+}
+
+func TestPartialReversalWithoutAConflictIsAppliedWithAWarning(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), labelTile(2))
 	requireNoError(t, err)
 	// This edit of the live generation only lacks the new number, which is no conflict.
-	if _, err = entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), labelTile(1)); err == nil || strings.Contains(err.Error(), rebaseAdvice) {
+	if _, err = entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), labelTile(1), labelTile(2)); err == nil || strings.Contains(err.Error(), rebaseAdvice) {
 		t.Fatalf("error %v, expected only a refusal of the number", err)
 	}
-	warnings, err := entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1))
+	warnings, err := entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1), labelTile(2))
 	requireNoError(t, err)
 	requireReversalWarning(t, warnings, "generation 2: tile")
 }

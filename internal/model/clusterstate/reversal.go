@@ -6,13 +6,14 @@ package clusterstate
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// maxReversalCount limits Document.Reversals to 8 KiB. An outdated file reverts every change, so any part reveals it.
+// maxReversalCount limits Document.Reversals to about 8 KiB. An outdated file reverts every change, so any part reveals it.
 const maxReversalCount = 1024
 
 // detailPattern matches the values of a change and the advice of a refusal. What remains says what is changed.
@@ -22,25 +23,68 @@ func hashSubject(change string) uint64 {
 	return xxh3.HashString(detailPattern.ReplaceAllString(change, ""))
 }
 
-// hashReversals returns the Document.Reversals of next.
+// hashChange includes the values. It equals hashSubject for a change without any.
+func hashChange(change string) uint64 {
+	change, _, _ = strings.Cut(change, "; pass --")
+	return xxh3.HashString(change)
+}
+
+func sumChanges(changes []string) (sum uint64) {
+	for _, change := range changes {
+		sum += hashChange(change)
+	}
+	return sum
+}
+
+// hashReversals returns the Document.Reversals of next: both hashes of each change. A list that is cut
+// off has more than maxReversalCount entries, one of which is the sum of all changes.
 func hashReversals(previous, next *topology.Topology) (hashes []uint64) {
 	changes := topology.Diff(next, previous, true).Changes
-	for _, change := range changes[:min(len(changes), maxReversalCount)] {
-		hashes = append(hashes, hashSubject(change))
+	for _, change := range changes {
+		if hashes = append(hashes, slices.Compact([]uint64{hashSubject(change), hashChange(change)})...); len(hashes) > maxReversalCount {
+			hashes = append(hashes, sumChanges(changes))
+			break
+		}
 	}
 	slices.Sort(hashes)
 	return hashes
 }
 
-// ListReversals returns the changes and refusals of difference that revert or replace a change that d made, and
-// reports whether difference certainly has other changes too.
-func (d *Document) ListReversals(difference *topology.Difference) (reversals []string, hasOtherChanges bool) {
+// Reversal describes what a file does to the changes of the present generation.
+type Reversal struct {
+	// Changes lists the changes and refusals that revert or replace one.
+	Changes []string
+	// HasOtherChanges reports that the file certainly changes something else too.
+	HasOtherChanges bool
+	// IsOutdated reports that the file keeps none, restores at least one entry, and is not the previous generation.
+	IsOutdated bool
+}
+
+func (d *Document) hasReversal(hash uint64) bool {
+	_, isFound := slices.BinarySearch(d.Reversals, hash)
+	return isFound
+}
+
+// FindReversal compares difference, which leads from d to a file, with the changes that d made.
+func (d *Document) FindReversal(difference *topology.Difference) (reversal Reversal) {
+	hashCount, restoredCount := 0, 0
 	for index, change := range slices.Concat(difference.Changes, difference.Refusals) {
-		if _, isReversal := slices.BinarySearch(d.Reversals, hashSubject(change)); isReversal {
-			reversals = append(reversals, change)
-		} else if index < len(difference.Changes) && len(d.Reversals) < maxReversalCount {
-			hasOtherChanges = true
+		subject, exact := hashSubject(change), hashChange(change)
+		if !d.hasReversal(subject) {
+			reversal.HasOtherChanges = reversal.HasOtherChanges || index < len(difference.Changes) && len(d.Reversals) < maxReversalCount
+			continue
+		}
+		if reversal.Changes, hashCount = append(reversal.Changes, change), hashCount+1; subject != exact {
+			hashCount++
+		}
+		if d.hasReversal(exact) {
+			restoredCount++
 		}
 	}
-	return reversals, hasOtherChanges
+	isRollback := !reversal.HasOtherChanges && restoredCount == len(reversal.Changes)
+	if len(d.Reversals) > maxReversalCount {
+		hashCount, isRollback = hashCount+1, d.hasReversal(sumChanges(difference.Changes))
+	}
+	reversal.IsOutdated = hashCount >= len(d.Reversals) && restoredCount > 0 && !isRollback
+	return reversal
 }

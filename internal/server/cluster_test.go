@@ -90,7 +90,7 @@ func (n *testNode) runEventLoop(ctx context.Context, machine *node.Node, peers m
 		output := machine.Flush()
 		n.signals.NotifyAll()
 		for _, datagram := range output.Datagrams {
-			if peer, payload := peers[datagram.Peer], slices.Clone(datagram.Payload); !n.isIsolated.Load() && !peer.isIsolated.Load() {
+			if peer, payload := peers[datagram.Peer], slices.Clone(datagram.Payload); peer != nil && !n.isIsolated.Load() && !peer.isIsolated.Load() {
 				peer.Submit(func(receiver *node.Node) { receiver.Receive(n.local.Self.ID, payload) })
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 	"github.com/sarnhold-transit/sheafstore/internal/server/survey"
 )
 
@@ -30,12 +31,15 @@ const (
 
 // newCommandHandler returns the handler of a command, whose function run is called at the controller only.
 func newCommandHandler[Request, Response any](s *Server, procedure string, run func(context.Context, *Request, func(*Response) error) error, options ...connect.HandlerOption) http.Handler {
-	client := forward.NewClient[Request, Response](s.peers, procedure)
+	client := connect.NewClient[Request, Response](relayClient{s}, peer.BaseURL+procedure, connect.WithCodec(codec.Binary{}), peer.WithoutCompression)
 	return connect.NewServerStreamHandlerSimple(procedure, func(ctx context.Context, request *Request, stream *connect.ServerStream[Response]) error {
 		ctx, cancel := s.withLifetime(ctx)
 		defer cancel(nil)
 		tile := s.getStateTile()
 		if !getCall(ctx).mayForward() {
+			if info, exists := connect.CallInfoForHandlerContext(ctx); exists && info.RequestHeader().Get(relayHeader) != "" {
+				go s.watchRelay(ctx, cancel, info.RequestHeader().Get(relayHeader), getCall(ctx).authorization)
+			}
 			return s.addRouteOwner(tile.Route.Load(), run(ctx, request, stream.Send))
 		}
 		err := forward.RelayStream(ctx, s.newForwardCall(ctx, tile), client, request, stream.Send, func() error { return run(ctx, request, stream.Send) })

@@ -210,7 +210,11 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 	return p.next, "", nil
 }
 
-// examineChange first empties the nodes that the change removes, and then completes its departure.
+// otherChangeDetail ends the description of a wait for the preparations of another command.
+const otherChangeDetail = " for another 'sheaf topology apply'; waiting until that ends, or until 5 s after it is interrupted"
+
+// examineChange first empties the nodes that the change removes, and then completes its departure. It neither
+// replaces nor prolongs the preparations of another change.
 func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterstate.State, detail string, err error) {
 	if change.BaseRevision != c.state.Document.Revision {
 		return nil, "", fmt.Errorf("%w: generation %d has been applied since this one was checked", ErrImpossible, c.state.Document.Generation)
@@ -229,15 +233,28 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if detail := cmp.Or(c.describeReusedTiles(change), c.describeReusedNames(change)); detail != "" {
 		return nil, detail, nil
 	}
-	next, c.changeRequestedAt = c.state.BeginRevision(), c.Clock.Now
+	next = c.state.BeginRevision()
+	isRetiring := slices.Equal(retiring, c.state.Retiring)
+	if isRetiring {
+		c.retiringNeededAt = c.Clock.Now
+	}
 	switch count := c.countRetiringReplicas(change, retiring); {
-	case count > 0 && slices.Equal(retiring, c.state.Retiring):
+	case count == 0:
+	case isRetiring:
 		return nil, fmt.Sprintf("%d tiles still have a replica on a node that is being removed", count), nil
-	case count > 0:
-		next.Retiring = retiring
+	case len(c.state.Retiring) > 0:
+		return nil, "nodes are being removed" + otherChangeDetail, nil
+	default:
+		next.Retiring, c.retiringNeededAt = retiring, c.Clock.Now
 		return next, "", nil
 	}
-	if departure := change.Departure; len(departure.Sealing) > 0 && !reflect.DeepEqual(departure, c.state.Departure) {
+	switch departure := change.Departure; {
+	case len(departure.Sealing) == 0:
+	case reflect.DeepEqual(departure, c.state.Departure):
+		c.departureNeededAt = c.Clock.Now
+	case c.state.DepartureRevision != 0:
+		return nil, "tiles are leaving strips" + otherChangeDetail, nil
+	default:
 		next.SetDeparture(departure)
 		return next, "", nil
 	}

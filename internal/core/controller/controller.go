@@ -72,8 +72,8 @@ type Controller struct {
 	rewriteStart, stateBytes uint64
 	isRewrite                bool
 
-	// changeRequestedAt is when a command last asked for a new topology.
-	startedAt, departureBeganAt, changeRequestedAt time.Duration
+	// A command last needed the state's retiring nodes at retiringNeededAt, and its departure at departureNeededAt.
+	startedAt, departureBeganAt, retiringNeededAt, departureNeededAt time.Duration
 
 	nodes    map[topology.NodeID]*nodeRecord
 	tiles    map[cell.TileID]*tileRecord

@@ -49,13 +49,17 @@ func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 
 // cancelUnattendedChange returns next, which may be nil, without the preparations of a command that was interrupted.
 func (c *Controller) cancelUnattendedChange(next *clusterstate.State) *clusterstate.State {
-	if !c.state.IsPreparingChange() || c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.changeRequestedAt) < changeTimeout {
-		return next
-	}
-	if next == nil {
+	endsRetiring := len(c.state.Retiring) > 0 && c.Clock.Now-max(c.startedAt, c.retiringNeededAt) >= changeTimeout
+	endsDeparture := c.state.DepartureRevision != 0 && c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.departureNeededAt) >= changeTimeout
+	if next == nil && (endsRetiring || endsDeparture) {
 		next = c.state.BeginRevision()
 	}
-	next.EndPreparation()
+	if endsRetiring {
+		next.Retiring = nil
+	}
+	if endsDeparture {
+		next.SetDeparture(topology.Departure{})
+	}
 	return next
 }
 

@@ -1,0 +1,56 @@
+package server
+
+// A frozen node keeps its connections open, and cannot pass on that the operator has interrupted a command. The controller
+// therefore runs a relayed command only while its relay answers.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
+)
+
+const (
+	// relayHeader names the node that relays a command.
+	relayHeader = "Sheaf-Relay"
+	// relayProbeTimeout is below the timeouts of a peer.Client, so that a silent relay fails a probe in only one way.
+	relayProbeInterval = 250 * time.Millisecond
+	relayProbeTimeout  = 1500 * time.Millisecond
+)
+
+// relayClient is the connect.HTTPClient of relayed commands.
+type relayClient struct{ server *Server }
+
+func (c relayClient) Do(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(relayHeader, c.server.owners.Topology().Self.Name)
+	return c.server.peers.Do(request)
+}
+
+// watchRelay cancels ctx once the named node leaves a probe unanswered. Any other failure of a probe is ignored, since
+// the end of the relay's process also ends the command's stream.
+func (s *Server) watchRelay(ctx context.Context, cancel context.CancelCauseFunc, name, authorization string) {
+	client := forward.NewClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](s.peers, sheafv1connect.SheafServiceLocateTileProcedure)
+	for wait.Sleep(ctx, relayProbeInterval) == nil {
+		local := s.owners.Topology()
+		relay := local.NodesByName[name]
+		if relay == nil || len(local.Routes) == 0 {
+			return
+		}
+		probeContext, cancelProbe := context.WithTimeout(ctx, relayProbeTimeout)
+		call := &peer.Call{Address: relay.ClientAddress, Authorization: authorization}
+		_, err := client.CallUnary(call.Attach(probeContext), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: local.Routes[0].Tile, TimeoutMs: 1}))
+		if cancelProbe(); connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+			cancel(&node.Error{Code: node.CodeUnavailable, Message: fmt.Sprintf("node %q, which relays the command, has not answered for %v", name, relayProbeTimeout)})
+		}
+	}
+}

@@ -85,9 +85,14 @@ var lineageMutations = []mutation{
 		"TestRemovedTilesLeaveTheirWrites",
 	},
 	{
-		"unverified-final-cells", "A leaving tile's last bound counts although the digests differ", agreementDirectory + "watermark.go",
-		"isVerified && bound.DepartureRevision", "bound.DepartureRevision",
+		"unverified-final-cells", "A leaving tile's last bound counts although the digests differ", agreementDirectory + "departure.go",
+		"case !isVerified:", "case !isVerified && false:",
 		"TestRemovalWaitsForTheWholeBacklog",
+	},
+	{
+		"leave-before-watermark", "A tile leaves before a remaining one has its watermark", agreementDirectory + "departure.go",
+		"hasPurged := bound.Timestamp > 1;", "hasPurged := false;",
+		"TestRemainingTileRejectsValueThatDepartedTilesHavePurged",
 	},
 	{
 		"part-without-seal", "A tile loses its neighbour while their strip is open", nodeDirectory + "departure.go",
@@ -96,12 +101,12 @@ var lineageMutations = []mutation{
 	},
 	{
 		"write-while-leaving", "A leaving tile accepts writes", nodeDirectory + "write.go",
-		"case t.strips[write.Strip.Index].isLeaving:", "case false:",
+		"case t.strips[write.Strip.Index].isLeaving || t.node.endedStrips[write.Strip]:", "case false:",
 		"TestLeavingTileRefusesWritesUntilItHasTheNewDefinition",
 	},
 	{
 		"new-fields-in-old-owner-epoch", "A tile uses a new merge rule with its old definition", nodeDirectory + "content.go",
-		"!c.isOutdated() && n.hasDefinition(c.section.ID)", "true",
+		"if c.hasCurrentDefinition() {", "if true {",
 		"TestAgreedVersionHasOneValueWhileMergeRuleChanges",
 	},
 	{

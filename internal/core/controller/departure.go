@@ -44,18 +44,22 @@ func (c *Controller) describeDeparture(change *clusterstate.Change) string {
 	if leaving := c.listIncompleteTiles(change.Departure.Leaving); len(leaving) > 0 {
 		return fmt.Sprintf("waiting for the tiles %q to pass their writes to the tiles that keep their strips%s", leaving, advice)
 	}
-	return fmt.Sprintf("waiting for the tiles %q to commit the cells of the neighbours that they lose%s", sealing, advice)
+	return fmt.Sprintf("waiting for the tiles %q to commit the cells and purges of the neighbours that they lose%s", sealing, advice)
 }
 
 // cancelUnattendedChange returns next, which may be nil, without the preparations of a command that was interrupted.
 func (c *Controller) cancelUnattendedChange(next *clusterstate.State) *clusterstate.State {
-	if !c.state.IsPreparingChange() || c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.changeRequestedAt) < changeTimeout {
-		return next
-	}
-	if next == nil {
+	endsRetiring := len(c.state.Retiring) > 0 && c.Clock.Now-max(c.startedAt, c.retiringNeededAt) >= changeTimeout
+	endsDeparture := c.state.DepartureRevision != 0 && c.Clock.Now-max(c.startedAt, c.departureBeganAt, c.departureNeededAt) >= changeTimeout
+	if next == nil && (endsRetiring || endsDeparture) {
 		next = c.state.BeginRevision()
 	}
-	next.EndPreparation()
+	if endsRetiring {
+		next.Retiring = nil
+	}
+	if endsDeparture {
+		next.SetDeparture(topology.Departure{})
+	}
 	return next
 }
 

@@ -29,8 +29,10 @@ type tileContent struct {
 
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	cells, limits := n.store.NewTile(tile), producer.Limits{Retention: n.config.ProducerRetention, MaxCount: n.config.MaxProducerCount, ReceiptBytes: n.config.ReceiptBytes}
+	producers := producer.NewTable(limits)
+	producers.SucceedRemovedTile(tile.ReuseTime)
 	return tileContent{
-		node: n, id: n.random.Uint64()>>16 + 1, section: cells, producers: producer.NewTable(limits), purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
+		node: n, id: n.random.Uint64()>>16 + 1, section: cells, producers: producers, purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
 		openNeighbours: map[int][]cell.TileID{},
 	}
 }
@@ -40,10 +42,15 @@ func (c *tileContent) isOutdated() bool {
 	return c.section.LocalTile != c.node.local.TilesByID[c.section.ID]
 }
 
+// hasCurrentDefinition reports that the installed cluster state prescribes the tile's definition.
+func (c *tileContent) hasCurrentDefinition() bool {
+	return !c.isOutdated() && c.node.hasDefinition(c.section.ID)
+}
+
 // followTopology takes the node's fields and departure, unless its topology prescribes another definition of the tile.
 func (c *tileContent) followTopology() {
-	if n := c.node; !c.isOutdated() && n.hasDefinition(c.section.ID) {
-		c.section.Local = n.local
+	if c.hasCurrentDefinition() {
+		c.section.Local = c.node.local
 	}
 }
 

@@ -38,6 +38,8 @@ type Table struct {
 	watermark  uint64
 	forgetting *forgetting
 	nameBytes  uint64
+	// reuseTime is the argument of SucceedRemovedTile, or 0.
+	reuseTime uint64
 	// markedBytes was addedBytes at markedAt.
 	markedBytes uint64
 	markedAt    time.Duration
@@ -161,6 +163,9 @@ func (t *Table) addReceipt(p *Producer, content stored.Receipt, isNew bool) {
 	index, isPresent := p.findReceipt(content.Sequence)
 	if p.isDropped(content.Sequence) || isPresent && content.Results != "" {
 		return
+	}
+	if len(p.receipts) == 0 || content.Sequence > p.HighestSequence && content.Sequence-p.HighestSequence > 1 {
+		p.contiguousSequence = content.Sequence
 	}
 	added := receipt{Receipt: content}
 	if content.Results == "" {

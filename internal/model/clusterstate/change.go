@@ -3,6 +3,7 @@ package clusterstate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -28,6 +29,8 @@ type Change struct {
 	Placements []Placement
 	Nodes      map[topology.NodeID]bool
 	TileNames  map[string]bool
+	// RemovedNames and AddedNames are those of the topology.Difference.
+	RemovedNames, AddedNames topology.NamesByTile
 	// Departure must be complete before the change is applied, unless AbandonsWrites is set.
 	Departure      topology.Departure
 	AbandonsWrites bool
@@ -64,14 +67,16 @@ func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
 
 // PrepareChange checks next against the state's topology. It returns no change if the difference has refusals.
 // The state's own generation with equal content gives an empty difference, so that a command can be repeated.
-func PrepareChange(state *State, next *topology.Topology, permissions Permissions) (*Change, *topology.Difference, error) {
+func PrepareChange(state *State, next *topology.Topology, permissions Permissions, now time.Time) (*Change, *topology.Difference, error) {
 	current := state.Document
 	previous, err := current.Compile()
 	if err != nil {
 		return nil, nil, err
 	}
 	// The hash of a tile covers the offsets of its overlaps but not their names, so an added overlap needs an unused offset.
-	succession := topology.Succession{Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, AbandonsWrites: permissions.AbandonsWrites}
+	succession := topology.Succession{
+		Revision: current.Revision + 1, OwnerEpochOffset: current.OwnerEpochOffset + 1, Time: uint64(max(now.UnixMilli(), 1)), AbandonsWrites: permissions.AbandonsWrites,
+	}
 	next, departure, err := previous.DeriveSuccessor(next, succession)
 	if err != nil {
 		return nil, nil, err
@@ -93,7 +98,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	}
 	change.BaseRevision, change.Document.FieldsRevision, change.Document.OwnerEpochOffset = current.Revision, current.FieldsRevision, succession.OwnerEpochOffset
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
-	change.RemovedOffsets = findRemovedOffsets(previous, next)
+	change.RemovedOffsets, change.RemovedNames, change.AddedNames = findRemovedOffsets(previous, next), difference.RemovedNames, difference.AddedNames
 	change.Document.Reversals = hashReversals(previous, next)
 	return change, difference, nil
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -41,7 +42,7 @@ func makeHistory(t testing.TB) []*State {
 	placement := &moved.Placements[1]
 	placement.Revision, placement.Replicas = moved.Revision, slices.Clone(placement.Replicas)
 	slices.Reverse(placement.Replicas)
-	change, _, err := PrepareChange(moved, compileCity(t, 2, addField), Permissions{})
+	change, _, err := PrepareChange(moved, compileCity(t, 2, addField), Permissions{}, time.Time{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,11 +96,11 @@ func TestChangeKeepsPlacementsAndAnAddedFieldKeepsDefinitions(t *testing.T) {
 
 func TestPresentGenerationCanBeAppliedAgainOnlyWithEqualContent(t *testing.T) {
 	state := makeHistory(t)[3]
-	change, difference, err := PrepareChange(state, compileCity(t, 2, addField), Permissions{})
+	change, difference, err := PrepareChange(state, compileCity(t, 2, addField), Permissions{}, time.Time{})
 	if err != nil || change == nil || len(difference.Changes) > 0 || !change.Document.HasContentOf(state.Document) {
 		t.Errorf("an equal file gives change %+v, difference %+v and error %v, expected an empty change", change, difference, err)
 	}
-	if change, _, _ = PrepareChange(state, compileCity(t, 2, nil), Permissions{DeletesData: true}); change != nil {
+	if change, _, _ = PrepareChange(state, compileCity(t, 2, nil), Permissions{DeletesData: true}, time.Time{}); change != nil {
 		t.Error("another file of the same generation was accepted")
 	}
 }
@@ -112,5 +113,15 @@ func TestDocumentReturnsItsFile(t *testing.T) {
 	}
 	if err := errors.Join(file.Write(&actual), compileCity(t, 2, addField).File.Write(&expected)); err != nil || actual.String() != expected.String() {
 		t.Errorf("the file is\n%s\nwith error %v, expected\n%s", &actual, err, &expected)
+	}
+}
+
+func TestDeltaKeepsRemovedTilesAndNames(t *testing.T) {
+	state := makeHistory(t)[0]
+	state.RemovedTiles = []RemovedTile{{Name: "tile", Revision: 3, Holders: []topology.NodeID{1, 2}}}
+	state.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: 3, Hashes: []uint64{4}}, {Tile: "tile", Revision: 3, Hashes: []uint64{5, 6}}}
+	actual, err := (*State)(nil).ApplyDelta(state.AppendDelta(nil, 0))
+	if err != nil || !reflect.DeepEqual(actual, state) {
+		t.Errorf("the delta gives %+v and the error %v, expected %+v", actual, err, state)
 	}
 }

@@ -24,6 +24,8 @@ type Lineage struct {
 	Strips map[StripID]StripLineage `json:"strips,omitempty"`
 	// OwnerEpochOffsets holds each LocalOverlap.OwnerEpochOffset, which tells an overlap from its predecessors.
 	OwnerEpochOffsets map[OverlapID]uint64 `json:"tenure_offsets,omitempty"`
+	// ReuseTimes has an entry for each tile that has ever been removed. It holds the LocalTile.ReuseTime of its latest successor.
+	ReuseTimes map[cell.TileID]uint64 `json:"reuse_times,omitempty"`
 	// Format2Revision is the last revision whose topology stored format 2 applied. A membership that began at or
 	// before it keeps the IDs of its tile and its strip.
 	Format2Revision uint64 `json:"format_2_revision,omitzero"`
@@ -57,6 +59,14 @@ type FormerMember struct {
 	// moves its values with those of Anchor. The keys are Field.ID.
 	Anchor   string                `json:"anchor"`
 	ToAnchor map[FieldID]sheaf.Map `json:"to_anchor,omitempty"`
+}
+
+// HasEnded reports that the generation of outline l has removed strip, or its tile from it. strip must be of an earlier generation.
+func (l *Local) HasEnded(strip *LocalStrip) bool {
+	nameID := NewStripID(strip.Name)
+	lineage, isPresent := l.StripLineages[nameID]
+	return !isPresent || deriveID(nameID, lineage.Revision) != strip.ID ||
+		slices.ContainsFunc(lineage.FormerMembers, func(former FormerMember) bool { return former.Origin == strip.GetMember().Origin })
 }
 
 // deriveID returns the ID of what revision has created, given the ID that revision 0 would have. Logs store the result,

@@ -30,6 +30,8 @@ type Local struct {
 	// Departure prepares the next generation. DepartureRevision is the revision that began it, or 0 if there is none.
 	Departure         Departure
 	DepartureRevision uint64
+	// StripLineages is set only in an outline; see HasEnded.
+	StripLineages map[StripID]StripLineage
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer
@@ -144,6 +146,8 @@ type LocalTile struct {
 	Name string
 	// IdentityRevision is that of the tile's Route.
 	IdentityRevision uint64
+	// ReuseTime, unless 0, is when the tile was given the name of a removed one, in Unix milliseconds.
+	ReuseTime uint64
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64
 	Strips         []*LocalStrip

@@ -40,7 +40,7 @@ func (t *Topology) LocalizeOutline(node string) (*Local, error) {
 	local := &Local{
 		ClusterID: t.File.ClusterID, Generation: t.File.Generation, OverlapCount: len(t.File.Overlaps),
 		Self: self, Nodes: t.Nodes, NodesByID: t.NodesByID, NodesByName: t.NodesByName,
-		Fields: t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName,
+		Fields: t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, StripLineages: t.Lineage.Strips,
 	}
 	local.SetRoutes(t.Routes, t.PlaceState())
 	return local, nil
@@ -102,7 +102,7 @@ func (t *Topology) DefineTiles(isSelected func(cell.TileID) bool, fieldVersion u
 	for index, spec := range t.File.Tiles {
 		if route := t.RoutesByTile[spec.Name]; isSelected(route.ID) {
 			tiles[index] = &LocalTile{
-				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision,
+				ID: route.ID, Name: spec.Name, IdentityRevision: route.IdentityRevision, ReuseTime: t.Lineage.ReuseTimes[NewTileID(spec.Name)],
 				StripsByName: map[string]*LocalStrip{}, OverlapsByName: map[string]*LocalOverlap{},
 			}
 			for _, name := range spec.PrivateStrips {

@@ -1,0 +1,77 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+func makeOverlapsFile(generation uint64, overlaps ...string) *topology.File {
+	return addOverlaps(makeLineOfTiles(generation, 4, 1), "line", overlaps...)
+}
+
+// cutGossip drops the exchanges and broadcasts of the named node.
+func (s uncheckedScenario) cutGossip(name string) *rule {
+	n := s.GetNode(name)
+	r := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+		isGossip := packet.MessageType() == wire.TypeExchange || packet.MessageType() == wire.TypeBroadcast
+		return isGossip && (packet.From == n || packet.To == n)
+	}}
+	s.rules = append(s.rules, r)
+	return r
+}
+
+// startWithPurgedValue returns the line t1 - t2 - t3. t1 and t2 have forgotten a deleted key, whose value t3 holds behind partition.
+func startWithPurgedValue(t *testing.T) (s uncheckedScenario, partition *rule) {
+	t.Helper()
+	s = startUnchecked(t, makeOverlapsFile(1, "t1-t2", "t2-t3"), 1)
+	s.writeValue("t1/line/note/k", cell.NewText("old"))
+	s.RunFor(settleTime)
+	partition = s.cutGossip("a")
+	s.writeValue("t1/line/note/k", cell.Deleted)
+	s.writeValue("t2/line/note/raises_the_target", cell.Deleted)
+	s.RunFor(time.Minute)
+	s.remove(partition)
+	partition = s.cutGossip("g")
+	s.RunFor(time.Minute)
+	s.requireShownValue("t2/line/note/k", "absent")
+	s.requireShownValue("t3/line/note/k", "old")
+	return s, partition
+}
+
+// t4 joins behind the partition, so the strip's tree gives it no watermark.
+func TestRemainingTileRejectsValueThatDepartedTilesHavePurged(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	s.applyFile(makeOverlapsFile(3, "t4-t3"))
+	s.remove(partition)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+	s.requireShownValue("t4/line/note/k", "absent")
+}
+
+// The value may reach t4 after the last bound of t2, but before t4 has committed the watermark.
+func TestDepartureWaitsUntilRemainingTileHoldsNoPurgedValue(t *testing.T) {
+	s, partition := startWithPurgedValue(t)
+	s.applyFile(makeOverlapsFile(2, "t1-t2", "t2-t4", "t4-t3"))
+	d, j := s.GetNode("d"), s.GetNode("j")
+	lastBounds := observe(s.scenario, d, j, func(m *wire.Exchange) bool {
+		return slices.ContainsFunc(m.Bounds, func(bound wire.Bound) bool { return bound.DepartureRevision != 0 })
+	})
+	removal := s.beginApply(makeOverlapsFile(3, "t4-t3"))
+	s.waitUntil("the last bound of t2", lastBounds.hasMatched)
+	leavingPartition := s.cutGossip("d")
+	s.remove(partition)
+	s.RunFor(time.Minute)
+	s.require(!removal.IsDone, "the removal to wait until t4 has compared its cells with those of t2 again")
+	s.remove(leavingPartition)
+	s.awaitOperation(removal)
+	s.RunFor(5 * settleTime)
+	s.requireShownValue("t3/line/note/k", "absent")
+	s.requireShownValue("t4/line/note/k", "absent")
+}

@@ -12,26 +12,48 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
-// GetTopologyFile returns the cluster's topology as a file in JSON. Only the controller knows which generation is
-// current, so it fails with unavailable after RetryTimeout without one.
+// GetTopologyFile returns the cluster's topology as a file in JSON, of the controller's generation. Without a controller it
+// returns the highest generation in reach, and fails with unavailable if fewer than half of the nodes answer.
 func (c *Client) GetTopologyFile(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
 	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetTopologyFileResponse, error) {
-		status, err := c.GetClusterStatus(ctx, nil)
+		generation, err := c.findCurrentGeneration(ctx)
 		if err != nil {
 			return nil, err
 		}
-		controller, address := status.GetController(), c.router.latestReply.Load().address
-		if controller.GetNode() == "" {
-			c.router.recordFailure(address)
-			return nil, newCodedError(connect.CodeUnavailable, "no controller answers, so the current generation is unknown; it needs two of the nodes %q", controller.GetReplicas())
-		}
+		address := c.router.latestReply.Load().address
 		response, err := c.Service(address).GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{})
-		if err == nil && response.Generation < controller.Generation {
+		if err == nil && response.Generation < generation {
 			c.router.recordFailure(address)
-			return nil, newCodedError(connect.CodeUnavailable, "node at %s has generation %d, expected %d", address, response.Generation, controller.Generation)
+			return nil, newCodedError(connect.CodeUnavailable, "node at %s has generation %d, expected %d", address, response.Generation, generation)
 		}
 		return response, normalizeError(ctx, err)
 	})
+}
+
+// findCurrentGeneration surveys the cluster, since any one node may be cut off with an old generation.
+func (c *Client) findCurrentGeneration(ctx context.Context) (generation uint64, _ error) {
+	status, err := c.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{IncludeNodes: true})
+	if err != nil {
+		return 0, err
+	}
+	for _, node := range status.Nodes {
+		generation = max(generation, node.Generation)
+	}
+	if status.Controller.GetNode() != "" {
+		return max(generation, status.Controller.Generation), nil
+	}
+	if 2*len(status.Nodes) < int(status.NodeCount) {
+		c.router.recordFailure(c.router.latestReply.Load().address)
+		return 0, newCodedError(connect.CodeUnavailable, "no controller and only %d of %d nodes answer, so the current generation is unknown", len(status.Nodes), status.NodeCount)
+	}
+	// The client may reach replicas of the cluster state that the surveyor does not.
+	for _, node := range status.Controller.GetReplicas() {
+		if address := c.router.table.Load().addressesByNode[node]; address != "" && slices.Contains(status.UnreachableNodes, node) {
+			topology, _ := c.router.requestTopology(ctx, address) // nil after an error
+			generation = max(generation, topology.GetGeneration())
+		}
+	}
+	return generation, nil
 }
 
 // ApplyOptions holds the options of ApplyTopology.

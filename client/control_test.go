@@ -13,27 +13,41 @@ import (
 )
 
 func (n *fakeNode) GetClusterStatus(context.Context, *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
-	return &sheafv1.GetClusterStatusResponse{Controller: n.controller.Load()}, nil
+	return n.clusterStatus.Load(), nil
 }
 
 func (n *fakeNode) GetTopologyFile(context.Context, *sheafv1.GetTopologyFileRequest) (*sheafv1.GetTopologyFileResponse, error) {
 	return &sheafv1.GetTopologyFileResponse{Generation: n.fileGeneration.Load()}, nil
 }
 
-func TestTopologyFileIsOfTheControllersGeneration(t *testing.T) {
-	nodes := startFakeCluster(t, 3)
-	for index, generation := range []uint64{2, 1, 1} {
-		nodes[index].fileGeneration.Store(generation)
-	}
-	_, err := nodes[0].connect(t, client.Config{RetryTimeout: 50 * time.Millisecond}).GetTopologyFile(t.Context())
-	if connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("error without a controller is %v, expected unavailable", err)
-	}
-	nodes[0].controller.Store(&sheafv1.ControllerStatus{Node: "n0", Generation: 2})
-	for range 20 {
-		if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFile(t.Context()); file.GetGeneration() != 2 {
-			t.Fatalf("generation is %d and error is %v, expected 2", file.GetGeneration(), err)
+func TestTopologyFileIsOfTheCurrentGeneration(t *testing.T) {
+	answers := []*sheafv1.GetNodeStatusResponse{{Generation: 1}, {Generation: 1}}
+	for name, status := range map[string]*sheafv1.GetClusterStatusResponse{
+		"controller":    {NodeCount: 3, Controller: &sheafv1.ControllerStatus{Node: "n0", Generation: 2}},
+		"no controller": {NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{{Generation: 1}, {Generation: 2}}},
+		"replica out of the surveyor's reach": {
+			NodeCount: 3, Nodes: answers, UnreachableNodes: []string{"n0"}, Controller: &sheafv1.ControllerStatus{Replicas: []string{"n0"}},
+		},
+	} {
+		nodes := startFakeCluster(t, 3)
+		nodes[0].update(func() { nodes[0].topology.Generation = 2 })
+		nodes[0].clusterStatus.Store(status)
+		for index, generation := range []uint64{2, 1, 1} {
+			nodes[index].fileGeneration.Store(generation)
 		}
+		for range 20 {
+			if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFile(t.Context()); file.GetGeneration() != 2 {
+				t.Fatalf("%s: generation is %d and error is %v, expected 2", name, file.GetGeneration(), err)
+			}
+		}
+	}
+}
+
+func TestTopologyFileOfAMinorityIsNotReturned(t *testing.T) {
+	node := startFakeNode(t)
+	node.clusterStatus.Store(&sheafv1.GetClusterStatusResponse{NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{{}}})
+	if _, err := node.connect(t, client.Config{RetryTimeout: 50 * time.Millisecond}).GetTopologyFile(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("error is %v, expected unavailable", err)
 	}
 }
 

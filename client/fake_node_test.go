@@ -72,8 +72,8 @@ type fakeCluster struct {
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
 	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
-	clusterID  atomic.Pointer[string]
-	controller atomic.Pointer[sheafv1.ControllerStatus]
+	clusterID     atomic.Pointer[string]
+	clusterStatus atomic.Pointer[sheafv1.GetClusterStatusResponse]
 	// lastReadMode is the ForwardHeader of the last read that a node has answered.
 	lastReadMode string
 	// The requests that the nodes have received.

@@ -7,6 +7,11 @@
 **Fix.** `GetTopologyFile` first learns the controller's generation from a survey. It accepts no older file, and asks another node next. Preferring `--address`
 would still have printed an old file whenever that node is the one that is cut off.
 
-**Cost.** One survey for each call. Without a controller the command fails; the API's `GetTopologyFile` still returns one node's copy.
+**Failed attempt.** Requiring a controller broke `TestTilesDoNotNeedTheController`: the command must work after the controller's loss. It then takes the highest
+generation of the surveyed nodes and of the cluster state's replicas, and fails if fewer than half of the nodes answer.
 
-**Test.** `TestTopologyFileIsOfTheControllersGeneration`.
+**Cost.** One survey for each call.
+
+**Limit.** Without a controller, a generation that only unreachable nodes have is missed.
+
+**Test.** `TestTopologyFileIsOfTheCurrentGeneration` and `TestTopologyFileOfAMinorityIsNotReturned`.

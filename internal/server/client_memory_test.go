@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -198,4 +199,27 @@ func TestLargeRequestDoesNotWaitForDecodingBeyondItsDeadline(t *testing.T) {
 	defer cancel()
 	_, err := west.client.Write(ctx, newWestRequest(newNoteWrite("k", strings.Repeat("t", largeMessageBytes))))
 	checkGRPCRefusal(t, err, connect.CodeResourceExhausted, "decoding")
+}
+
+func TestIdleMultiplexedConnectionKeepsNoLargeBuffer(t *testing.T) {
+	local := loadExampleTopology(t)
+	synctest.Test(t, func(t *testing.T) {
+		socket := startPipeServer(t, New(Config{Backend: new(testNode), Owners: owners.NewTable(local)}))
+		go func() { _, _ = io.Copy(io.Discard, socket) }()
+		measureHeap := func() int64 {
+			synctest.Wait()
+			runtime.GC()
+			runtime.GC() // The second one empties the pools.
+			var statistics runtime.MemStats
+			runtime.ReadMemStats(&statistics)
+			return int64(statistics.HeapAlloc)
+		}
+		const payloadBytes = 240 << 10
+		initialBytes := measureHeap()
+		_, err := socket.Write(append(encodeHeader(multiplex.KindWrite, payloadBytes), make([]byte, payloadBytes)...))
+		requireNoError(t, err)
+		if growth := measureHeap() - initialBytes; growth > payloadBytes*3/4 {
+			t.Errorf("the heap has grown by %d bytes, expected that the frame of %d bytes is freed", growth, payloadBytes)
+		}
+	})
 }

@@ -164,7 +164,7 @@ func TestMultiplexedEventThatExpiresDuringEncodingIsUnsettled(t *testing.T) {
 
 // followNote watches the tile west, and sends each version of a note without its padding.
 func followNote(ctx context.Context, store *client.Client, notes chan<- string) error {
-	request := &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs}
+	request := &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: testTimeoutMs}
 	return store.Watch(ctx, request, func(event *sheafv1.WatchEvent) error {
 		for _, content := range event.Cells {
 			select {
@@ -223,7 +223,7 @@ func TestMultiplexedSnapshotArrivesInParts(t *testing.T) {
 	}
 	var actual []string
 	errAgreed := errors.New("agreed")
-	err := west.connectClient(t).Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs}, func(event *sheafv1.WatchEvent) error {
+	err := west.connectClient(t).Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west", TimeoutMs: testTimeoutMs, HeartbeatIntervalMs: testTimeoutMs}, func(event *sheafv1.WatchEvent) error {
 		if actual = append(actual, fmt.Sprint(event.Snapshot, len(event.Cells))); event.Version != 0 {
 			return errAgreed
 		}

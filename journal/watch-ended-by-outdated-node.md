@@ -9,6 +9,6 @@ A watch, which `not_found` ends for good, also needs the word of a majority of t
 
 **Cost.** A misspelt name is retried at such a node. A watch of an unknown name costs a call to each replica, and waits up to 1 s for a silent one.
 
-**Not fixed.** A read or write at a running node that was cut off during the addition gets `not_found`.
+**Not fixed.** A read or write still gets `not_found` at a running node that was cut off during the addition, and at one that has heard only an equally outdated replica.
 
 **Tests.** `TestStateIsUnconfirmedAfterARestartWithoutPeers`, `TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp`, `TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff`.

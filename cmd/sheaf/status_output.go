@@ -18,6 +18,8 @@ func printClusterStatus(output io.Writer, status *sheafv1.GetClusterStatusRespon
 	energy := formatResidual(&status.Energy)
 	if status.UnknownResidualCount > 0 {
 		energy = fmt.Sprintf("at least %s (%d residuals unknown)", energy, status.UnknownResidualCount)
+	} else if status.UnsettledOverlapCount > 0 {
+		energy = fmt.Sprintf("at least %s (%d residuals estimated)", energy, status.UnsettledOverlapCount)
 	}
 	rows := [][]string{
 		{"settled", formatYesNo(status.Settled)},

@@ -65,3 +65,11 @@ func TestStatusWithoutAControllerDoesNotCallTilesServed(t *testing.T) {
 		t.Errorf("status gave error %v and %s, expected the controller's nodes and no claim that tiles are served", err, actual)
 	}
 }
+
+func TestEnergyOfUnsettledOverlapsIsALowerBound(t *testing.T) {
+	var output strings.Builder
+	err := printClusterStatus(&output, &sheafv1.GetClusterStatusResponse{OverlapCount: 2, UnsettledOverlapCount: 2, Energy: 9})
+	if err != nil || !strings.Contains(output.String(), "at least 9 ") {
+		t.Errorf("error is %v and output is\n%s\nexpected an energy of at least 9", err, &output)
+	}
+}

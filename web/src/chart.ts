@@ -41,12 +41,12 @@ export class Chart {
     this.samples = [];
   }
 
-  /** values is parallel to the series; NaN is unknown. */
-  addSample(values: number[], intervalMs: number): void {
+  /** values is parallel to the series; NaN is unknown. With isLowerBound, the known values are labelled "at least". */
+  addSample(values: number[], intervalMs: number, isLowerBound: boolean): void {
     const timeMs = Date.now();
     const windowMs = windowIntervalCount * intervalMs;
     this.samples = [...this.samples.filter((sample) => timeMs - sample.timeMs <= windowMs), { timeMs, values }];
-    this.valueLabels.forEach((label, index) => (label.textContent = this.formatValue(values[index])));
+    this.valueLabels.forEach((label, index) => (label.textContent = `${isLowerBound && !Number.isNaN(values[index]) ? "at least " : ""}${this.formatValue(values[index])}`));
     this.drawSamples(timeMs, Math.max(windowMs / 4, timeMs - this.samples[0].timeMs), intervalMs);
   }
 

@@ -11,8 +11,12 @@ function createChart(title: string, series: Record<string, string>, formatValue:
   return new Chart(findElement("charts"), title, entries, formatValue, minTop);
 }
 
-const charts: [Chart, (state: ClusterState) => number[]][] = [
-  [createChart("Energy", { "Σ residual²": colours.warning }, formatNumber, 10), ({ metrics }) => [metrics.energy]],
+const charts: [chart: Chart, selectValues: (state: ClusterState) => number[], isLowerBound?: (state: ClusterState) => boolean][] = [
+  [
+    createChart("Energy", { "Σ residual²": colours.warning }, formatNumber, 10),
+    ({ metrics }) => [metrics.energy],
+    ({ metrics, agreedCount, overlapCount }) => metrics.isEnergyPartial || agreedCount < overlapCount,
+  ],
   [createChart("Overlaps", { unsettled: colours.warning }, formatNumber, 5), ({ agreedCount, overlapCount }) => [overlapCount - agreedCount]],
   [
     createChart("Top budget use", { gossip: colours.accent, agreement: colours.text }, formatPercent, 0.01),
@@ -26,7 +30,7 @@ const charts: [Chart, (state: ClusterState) => number[]][] = [
 ];
 
 export function addToHistory(state: ClusterState, intervalMs: number): void {
-  for (const [chart, selectValues] of charts) chart.addSample(selectValues(state), intervalMs);
+  for (const [chart, selectValues, isLowerBound] of charts) chart.addSample(selectValues(state), intervalMs, isLowerBound?.(state) ?? false);
 }
 
 export function clearHistory(): void {

@@ -5,6 +5,8 @@ import type { GetClusterStatusResponse, GetNodeStatusResponse, LatencyHistogram 
 /** NaN means unknown and is drawn as a gap. */
 export interface Metrics {
   energy: number;
+  /** An overlap is unsettled or its residual is unknown, so energy may omit differences. */
+  isEnergyPartial: boolean;
   writesPerSecond: number;
   /** The share of its budget that the busiest node used, from 0 to 1. Budgets are per node. */
   gossipBudgetUse: number;
@@ -29,6 +31,7 @@ export function computeMetrics(previous: GetClusterStatusResponse | undefined, c
   const hasKnownResidual = current.overlaps.some((overlap) => overlap.residual !== undefined);
   return {
     energy: hasKnownResidual || current.overlapCount === 0 ? current.energy : NaN,
+    isEnergyPartial: current.unsettledOverlapCount + current.unknownResidualCount > 0,
     writesPerSecond: pairs.length === 0 ? NaN : writeCount / seconds,
     gossipBudgetUse: computeBusiestUse("gossip"),
     agreementBudgetUse: computeBusiestUse("agreement"),

@@ -117,3 +117,12 @@ test("after a suspension, a new survey does not show the cells of an old read as
   await page.clock.runFor(1000);
   await waitForText(".sides thead", /agreed.*agreed/);
 });
+
+test("the energy is a lower bound while an overlap is unsettled", async (context) => {
+  const cluster = Object.assign(new MockCluster(3, 2), { status: { energy: 100 }, cutOverlaps: new Set(["o1"]) });
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText(".chart-values", /^at least 100 Σ/);
+  [cluster.status, cluster.cutOverlaps] = [{ energy: 0 }, new Set()];
+  await page.clock.runFor(1000);
+  await waitForText(".chart-values", /^0 Σ/);
+});

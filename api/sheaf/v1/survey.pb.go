@@ -157,8 +157,9 @@ type SubtreeReport struct {
 	// One for each tile that a node of the set owns. A deposed owner may report a tile too.
 	Tiles         []*TileReport   `protobuf:"bytes,19,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	WorstOverlaps []*OverlapState `protobuf:"bytes,10,rep,name=worst_overlaps,json=worstOverlaps,proto3" json:"worst_overlaps,omitempty"`
-	Overlaps      []*OverlapState `protobuf:"bytes,11,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
-	// Unsettled overlaps as their followers see them. They stand in for silent coordinators.
+	// The unsettled overlaps, or with include_overlaps all, as their coordinators see them.
+	Overlaps []*OverlapState `protobuf:"bytes,11,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// Unsettled overlaps as their followers see them. They stand in for silent coordinators, and for lower residuals.
 	FollowerOverlaps    []*OverlapState          `protobuf:"bytes,12,rep,name=follower_overlaps,json=followerOverlaps,proto3" json:"follower_overlaps,omitempty"`
 	Nodes               []*GetNodeStatusResponse `protobuf:"bytes,13,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Traffic             []*TrafficStatus         `protobuf:"bytes,14,rep,name=traffic,proto3" json:"traffic,omitempty"`

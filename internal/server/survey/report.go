@@ -103,7 +103,8 @@ func addOverlap(report *sheafv1.SubtreeReport, tile *sheafv1.TileReport, state *
 	if !isGlued {
 		report.WorstOverlaps = append(report.WorstOverlaps, message)
 	}
-	if includesOverlaps {
+	// The root compares the residual of an unsettled overlap with that of its follower.
+	if includesOverlaps || !isAgreed {
 		report.Overlaps = append(report.Overlaps, message)
 	}
 }
@@ -210,11 +211,20 @@ func addTraffic(sums, classes []*sheafv1.TrafficStatus) []*sheafv1.TrafficStatus
 	return sums
 }
 
-// truncateLists keeps a report small at every level of the tree, unless options ask for every overlap.
+// truncateLists shortens the lists at every level of the tree, unless options ask for every overlap. It keeps each
+// follower's residual, which the energy needs.
 func truncateLists(report *sheafv1.SubtreeReport, options *sheafv1.GetClusterStatusRequest) {
 	report.WorstOverlaps = selectWorst(report.WorstOverlaps)
 	if !options.GetIncludeOverlaps() {
-		report.FollowerOverlaps = selectWorst(report.FollowerOverlaps)
+		var known, unknown []*sheafv1.OverlapState
+		for _, overlap := range report.FollowerOverlaps {
+			if overlap.Residual != nil {
+				known = append(known, overlap)
+			} else {
+				unknown = append(unknown, overlap)
+			}
+		}
+		report.FollowerOverlaps = append(known, selectWorst(unknown)...)
 	}
 }
 

@@ -80,15 +80,15 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 	local, report := r.local, r.report
 	slices.Sort(report.UnreachableNodes)
 	slices.SortFunc(report.Nodes, func(a, b *sheafv1.GetNodeStatusResponse) int { return strings.Compare(a.Node, b.Node) })
-	substitutes := r.selectSubstitutes()
+	overlaps, energy, knownResidualCount := r.combineSides()
 	overlapCount := uint32(local.OverlapCount)
 	response := &sheafv1.GetClusterStatusResponse{
-		Energy:       r.total.Energy,
+		Energy:       energy,
 		OverlapCount: overlapCount,
 		// Nodes of another generation may coordinate more overlaps than this one knows.
 		UnsettledOverlapCount: overlapCount - min(r.total.AgreedOverlapCount, overlapCount),
-		UnknownResidualCount:  overlapCount - min(r.total.KnownResidualCount, overlapCount),
-		WorstOverlaps:         selectWorst(append(r.selectCurrent(report.WorstOverlaps, 0), substitutes...)),
+		UnknownResidualCount:  overlapCount - min(knownResidualCount, overlapCount),
+		WorstOverlaps:         selectWorst(slices.DeleteFunc(slices.Clone(overlaps), isGlued)),
 		NodeCount:             uint32(len(local.Nodes)),
 		MachineCount:          uint32(topology.CountMachines(local.Nodes)),
 		UnreachableNodes:      report.UnreachableNodes,
@@ -124,7 +124,7 @@ func (r *waveResult) newResponse(options *sheafv1.GetClusterStatusRequest) *shea
 		}
 	}
 	if options.GetIncludeOverlaps() {
-		response.Overlaps = append(r.selectCurrent(report.Overlaps, 0), substitutes...)
+		response.Overlaps = overlaps
 	}
 	return response
 }
@@ -146,14 +146,39 @@ func (r *waveResult) selectCurrent(overlaps []*sheafv1.OverlapState, side int) (
 	return current
 }
 
-// selectSubstitutes returns the followers' views of the overlaps whose coordinators have no owner.
-// Their residuals are unknown, as the counts say.
-func (r *waveResult) selectSubstitutes() (substitutes []*sheafv1.OverlapState) {
-	for _, overlap := range r.selectCurrent(r.report.FollowerOverlaps, 1) {
-		if coordinator := overlap.Tiles[0]; r.local.RoutesByTile[coordinator] != nil && r.owners[coordinator] == nil {
-			overlap.Residual, overlap.ResidualAgeMs = nil, 0
-			substitutes = append(substitutes, overlap)
+func isGlued(overlap *sheafv1.OverlapState) bool {
+	return overlap.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED && overlap.Residual != nil && *overlap.Residual == 0
+}
+
+// combineSides returns one state for each listed overlap, and the energy and the number of known residuals of the cluster.
+// A side that is cut off knows only its own unsent changes, so an unsettled overlap has the greater residual of its two sides.
+// The follower's state stands in for a coordinator without an owner. combineSides modifies the states of r.report.
+func (r *waveResult) combineSides() (overlaps []*sheafv1.OverlapState, energy float64, knownResidualCount uint32) {
+	energy, knownResidualCount = r.total.Energy, r.total.KnownResidualCount
+	coordinatorStates := make(map[string]*sheafv1.OverlapState)
+	for _, overlap := range r.selectCurrent(slices.Concat(r.report.Overlaps, r.report.WorstOverlaps), 0) {
+		if coordinatorStates[overlap.Overlap] == nil {
+			coordinatorStates[overlap.Overlap] = overlap
+			overlaps = append(overlaps, overlap)
 		}
 	}
-	return substitutes
+	for _, follower := range r.selectCurrent(r.report.FollowerOverlaps, 1) {
+		var countedResidual *float64
+		if state := coordinatorStates[follower.Overlap]; state != nil {
+			if state.Status == sheafv1.OverlapStatus_OVERLAP_STATUS_AGREED || follower.GetResidual() <= state.GetResidual() {
+				continue
+			}
+			countedResidual, state.Residual, state.ResidualAgeMs = state.Residual, follower.Residual, follower.ResidualAgeMs
+		} else if coordinator := follower.Tiles[0]; r.local.RoutesByTile[coordinator] != nil && r.owners[coordinator] == nil {
+			overlaps = append(overlaps, follower)
+		} else {
+			continue
+		}
+		if residual := follower.GetResidual(); countedResidual != nil {
+			energy = addEnergy(energy, (residual-*countedResidual)*(residual+*countedResidual))
+		} else if follower.Residual != nil {
+			energy, knownResidualCount = addEnergy(energy, residual*residual), knownResidualCount+1
+		}
+	}
+	return overlaps, energy, knownResidualCount
 }

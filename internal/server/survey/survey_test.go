@@ -49,7 +49,9 @@ type testNode struct {
 	fault                             fault
 	surveyCount, dialCount, callCount atomic.Uint64
 	// getVersion, unless nil, gives the version of the node's overlaps in each survey.
-	getVersion  func(surveyCount uint64) uint64
+	getVersion func(surveyCount uint64) uint64
+	// getResidual, unless nil, makes the node's overlaps unsettled and gives their residuals. 0 is unknown.
+	getResidual func(*topology.LocalOverlap) float64
 	connections chan net.Conn
 	// tile prefers this node. claims lists the tiles that the node believes to own.
 	tile   *topology.LocalTile
@@ -188,6 +190,10 @@ func (n *testNode) surveyNode(_ context.Context, _ time.Duration, readsOverlaps 
 			state := node.OverlapState{Overlap: overlap, Status: node.StatusAgreed, Version: version, HasResidual: true}
 			if owned.isDeposed || !n.cluster.isServed(n.local.RoutesByID[overlap.NeighbourID]) {
 				state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable}
+			}
+			if n.getResidual != nil {
+				residual := n.getResidual(overlap)
+				state = node.OverlapState{Overlap: overlap, Status: node.StatusUnsettled, Reason: agreement.ReasonNeighbourUnreachable, HasResidual: residual > 0, Residual: residual}
 			}
 			if readsOverlaps {
 				result.Overlaps = append(result.Overlaps, state)
@@ -374,6 +380,37 @@ func TestFollowersReportTheOverlapsOfSilentCoordinators(t *testing.T) {
 
 func (c *testCluster) findCoordinator(startIndex int) *testNode {
 	return c.nodes[startIndex+slices.IndexFunc(c.nodes[startIndex:], func(member *testNode) bool { return member.tile.Overlaps[0].IsCoordinator })]
+}
+
+func TestEnergyCountsTheGreaterResidualOfTheTwoSides(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testCluster) {
+		for _, test := range []struct {
+			coordinatorResidual, followerResidual, expected float64
+			pausedNodeCount                                 int
+		}{{0, 3, 3, 0}, {2, 3, 3, 0}, {3, 2, 3, 0}, {3, 0, 3, 0}, {3, 3, 3, 1}} {
+			for _, member := range cluster.nodes {
+				member.getResidual = func(overlap *topology.LocalOverlap) float64 {
+					if overlap.IsCoordinator {
+						return test.coordinatorResidual
+					}
+					return test.followerResidual
+				}
+			}
+			for _, member := range cluster.nodes[:test.pausedNodeCount] {
+				member.fault = faultPaused
+			}
+			for _, includesOverlaps := range []bool{false, true} {
+				status := cluster.nodes[callerIndex].getStatus(t, &sheafv1.GetClusterStatusRequest{IncludeOverlaps: includesOverlaps})
+				if expected := testOverlapCount * test.expected * test.expected; status.Energy != expected || status.UnknownResidualCount != 0 {
+					t.Errorf("%+v: energy is %v with %d unknown residuals, expected %v with none", test, status.Energy, status.UnknownResidualCount, expected)
+				}
+				hasOtherResidual := func(overlap *sheafv1.OverlapState) bool { return overlap.GetResidual() != test.expected }
+				if len(status.WorstOverlaps) != worstOverlapCount || slices.ContainsFunc(slices.Concat(status.WorstOverlaps, status.Overlaps), hasOtherResidual) {
+					t.Errorf("%+v: a listed overlap has another residual; the worst are %v", test, status.WorstOverlaps)
+				}
+			}
+		}
+	})
 }
 
 func TestMovedTileCountsOnceAtItsNewestOwner(t *testing.T) {

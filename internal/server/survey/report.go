@@ -224,7 +224,7 @@ func truncateLists(report *sheafv1.SubtreeReport, options *sheafv1.GetClusterSta
 				unknown = append(unknown, overlap)
 			}
 		}
-		report.FollowerOverlaps = append(known, selectWorst(unknown)...)
+		report.FollowerOverlaps = slices.Concat(known, selectWorst(unknown))
 	}
 }
 

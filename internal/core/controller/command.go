@@ -230,7 +230,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if err := p.checkRemoval(change); err != nil {
 		return nil, "", err
 	}
-	if detail := cmp.Or(c.describeReusedTiles(change), c.describeReusedNames(change)); detail != "" {
+	if detail := cmp.Or(c.describeUnfencedTiles(change), c.describeReusedNames(change)); detail != "" {
 		return nil, detail, nil
 	}
 	next = c.state.BeginRevision()
@@ -238,8 +238,10 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if isRetiring {
 		c.retiringNeededAt = c.Clock.Now
 	}
-	switch count := c.countRetiringReplicas(change, retiring); {
-	case count == 0:
+	switch count, removedTile := c.countRetiringReplicas(change, retiring), c.findUnevacuatedTile(change, retiring); {
+	case count == 0 && removedTile == "":
+	case count == 0 && isRetiring:
+		return nil, fmt.Sprintf("tile %q moves off the removed nodes first, or they could go on serving it; pass --abandon-writes if they are lost for good", removedTile), nil
 	case isRetiring:
 		return nil, fmt.Sprintf("%d tiles still have a replica on a node that is being removed", count), nil
 	case len(c.state.Retiring) > 0:
@@ -262,7 +264,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		return nil, detail, nil
 	}
 	next.ApplyChange(change)
-	c.recordRemovedTiles(next)
+	c.recordRemovedTiles(next, change)
 	c.recordRemovedNames(next, change)
 	if err := c.retireVersions(next, change); err != nil {
 		return nil, "", err

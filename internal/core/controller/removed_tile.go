@@ -16,34 +16,35 @@ import (
 //	controller -> A, B, C   Ping                               while a change that adds the name waits
 //	A, B -> controller      Pong(revision R)                   both have dropped the log, so C has no quorum
 //	controller          commits the successor
+//
+// A removed node may never learn of the removal, and never shows it. At most one holder may therefore leave the
+// topology, unless the operator abandons its writes.
 
-// recordRemovedTiles lists in next the tiles that it removes, and the earlier ones that may still be served.
-func (c *Controller) recordRemovedTiles(next *clusterstate.State) {
+// recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served.
+func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change) {
 	next.RemovedTiles = c.listUnfencedTiles()
 	for _, placement := range c.state.Placements {
 		if next.Find(placement.Tile) != nil {
 			continue
 		}
-		holders := slices.Clone(placement.Replicas)
-		if report := c.tiles[placement.Tile]; report != nil {
-			// A move may not have replaced its outgoing voter yet.
-			for _, voter := range report.Voters {
-				holders = append(holders, voter.Node)
-			}
-		}
-		slices.Sort(holders)
 		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{
-			Name: c.Host.Topology().RoutesByID[placement.Tile].Tile, Revision: next.Revision, Holders: slices.Compact(holders),
+			Name: c.Host.Topology().RoutesByID[placement.Tile].Tile, Revision: next.Revision, Holders: c.listHolders(&placement),
+		})
+	}
+	for index := 0; change.AbandonsWrites && index < len(next.RemovedTiles); index++ {
+		tile := &next.RemovedTiles[index]
+		tile.Holders = slices.DeleteFunc(tile.Holders, func(node topology.NodeID) bool {
+			return !change.Nodes[node] && c.Host.Topology().NodesByID[node] != nil
 		})
 	}
 }
 
-// listUnfencedTiles returns the removed tiles that two nodes of the topology may still serve.
+// listUnfencedTiles returns the removed tiles that two nodes may still serve.
 func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
 	local := c.Host.Topology()
 	for _, tile := range c.state.RemovedTiles {
 		tile.Holders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
-			return local.NodesByID[node] == nil || node == local.Self.ID || c.Link.GetPeer(node).Revision >= tile.Revision
+			return node == local.Self.ID || local.NodesByID[node] != nil && c.Link.GetPeer(node).Revision >= tile.Revision
 		})
 		if len(tile.Holders) >= 2 {
 			tiles = append(tiles, tile)
@@ -54,26 +55,68 @@ func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
 
 // forgetFencedTiles keeps the list out of later deltas once the periodic reports have shown the revision.
 func (p *plan) forgetFencedTiles() {
-	if tiles := p.listUnfencedTiles(); len(tiles) < len(p.state.RemovedTiles) && p.next != nil {
-		p.next.RemovedTiles = tiles
+	if tiles := p.listUnfencedTiles(); len(tiles) < len(p.state.RemovedTiles) {
+		p.editState().RemovedTiles = tiles
 	}
 }
 
-// describeReusedTiles returns "" unless change adds a tile whose predecessor may still be served.
-func (c *Controller) describeReusedTiles(change *clusterstate.Change) (detail string) {
+func countRemovedNodes(change *clusterstate.Change, nodes []topology.NodeID) (count int) {
+	for _, node := range nodes {
+		if !change.Nodes[node] {
+			count++
+		}
+	}
+	return count
+}
+
+// describeUnfencedTiles returns "" unless a removed tile may still be served, and change reuses its name or removes a quorum of its holders.
+func (c *Controller) describeUnfencedTiles(change *clusterstate.Change) (detail string) {
 	isPinged := map[topology.NodeID]bool{}
 	for _, tile := range c.listUnfencedTiles() {
-		if !change.TileNames[tile.Name] {
+		advice := "reconnect them, or pass --abandon-writes if they are lost for good"
+		if change.TileNames[tile.Name] {
+			advice = "reconnect them, remove them in a generation of their own, or use another name"
+		} else if change.AbandonsWrites || countRemovedNodes(change, tile.Holders) < 2 {
 			continue
 		}
 		var names []string
-		for _, node := range tile.Holders {
-			if names = append(names, c.Host.Topology().NodesByID[node].Name); !isPinged[node] {
-				isPinged[node] = true
-				c.sendPing(node)
+		for _, id := range tile.Holders {
+			node := c.Host.Topology().NodesByID[id]
+			if node == nil {
+				continue
+			}
+			if names = append(names, node.Name); !isPinged[id] {
+				isPinged[id] = true
+				c.sendPing(id)
 			}
 		}
-		detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q; reconnect them, remove them in a generation of their own, or use another name", names, tile.Name)
+		if names != nil {
+			detail = fmt.Sprintf("the nodes %q may still serve the removed tile %q; %s", names, tile.Name, advice)
+		}
 	}
 	return detail
+}
+
+// findUnevacuatedTile returns the name of a tile that change removes together with a quorum of its replicas, or "".
+func (c *Controller) findUnevacuatedTile(change *clusterstate.Change, retiring []topology.NodeID) string {
+	for index := 0; len(retiring) > 0 && !change.AbandonsWrites && index < len(c.state.Placements); index++ {
+		placement := &c.state.Placements[index]
+		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
+		if placement.Tile != topology.StateTile && !change.TileNames[name] && countRemovedNodes(change, c.listHolders(placement)) >= 2 {
+			return name
+		}
+	}
+	return ""
+}
+
+func (c *Controller) listHolders(placement *clusterstate.Placement) []topology.NodeID {
+	holders := slices.Clone(placement.Replicas)
+	if report := c.tiles[placement.Tile]; report != nil {
+		// A move may not have replaced its outgoing voter yet.
+		for _, voter := range report.Voters {
+			holders = append(holders, voter.Node)
+		}
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
 }

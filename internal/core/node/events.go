@@ -17,7 +17,11 @@ import (
 type eventHandler Node
 
 func (n *eventHandler) HandleMessage(message link.Message) error {
-	if n.err != nil || !n.syncer.AdmitsMessage(message) {
+	if n.err != nil {
+		return nil
+	}
+	if !n.syncer.AdmitsMessage(message) {
+		n.syncer.NotifyRemovedPeer(message.Peer)
 		return nil
 	}
 	if n.creator != nil {

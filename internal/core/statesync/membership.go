@@ -41,6 +41,13 @@ func (s *Syncer) AdmitsMessage(message link.Message) bool {
 	return message.Type == wire.TypeStateRequest || message.Type == wire.TypeStateDelta || s.isMember(message.Peer)
 }
 
+// NotifyRemovedPeer shows the revision to a peer whose message was not admitted, which then asks for the state and exits.
+func (s *Syncer) NotifyRemovedPeer(peer *link.Peer) {
+	if removed := s.removedPeers[peer.ID]; removed != nil && s.clock.Now < removed.expiresAt {
+		s.link.SendPong(peer)
+	}
+}
+
 // answerRemovedPeer sends the state only once the controller has confirmed it, because the peer then exits, and a
 // later generation may have added it again.
 func (s *Syncer) answerRemovedPeer(peer *link.Peer, request wire.StateRequest) {

@@ -48,8 +48,7 @@ func decodeSession(origin uint64, route *topology.Route, text string) (uint64, e
 		origin != 0 && !slices.Contains([]uint32{uint32(origin), 0}, binary.BigEndian.Uint32(session[8:])^uint32(topology.NewTileID(route.Tile))):
 		return 0, newInvalidArgument("session %.80q is not from a write to tile %q of this cluster", text, route.Tile)
 	case revision < route.IdentityRevision:
-		// The write went to a removed tile, so any log of its successor will do.
-		return 1, nil
+		return 0, newInvalidArgument("session %.80q is from a removed tile %q, whose writes the present one may lack; read without it", text, route.Tile)
 	case revision > route.IdentityRevision:
 		return 0, &node.Error{Code: node.CodeUnavailable, IsRefused: true,
 			Message: fmt.Sprintf("session %.80q is from a later tile %q than this node's topology has; retry", text, route.Tile)}

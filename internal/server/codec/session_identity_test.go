@@ -20,10 +20,12 @@ func TestSessionIsNotAnsweredFromRemovedTile(t *testing.T) {
 		if refusal, _ := errors.AsType[*node.Error](err); refusal == nil || refusal.Code != node.CodeUnavailable {
 			t.Errorf("the removed tile of revision %d answers its successor's session with %v, expected unavailable", removedRevision, err)
 		}
-		for session, expected := range map[string]uint64{earlier: 1, later: 30} {
-			if position, err := decodeSession(origin, successor, session); position != expected || err != nil {
-				t.Errorf("session %s gives position %d and error %v at the successor, expected %d", session, position, err, expected)
-			}
+		_, err = decodeSession(origin, successor, earlier)
+		if refusal, _ := errors.AsType[*node.Error](err); refusal == nil || refusal.Code != node.CodeInvalidArgument {
+			t.Errorf("the successor answers the session of the removed tile of revision %d with %v, expected invalid_argument", removedRevision, err)
+		}
+		if position, err := decodeSession(origin, successor, later); position != 30 || err != nil {
+			t.Errorf("session %s gives position %d and error %v at the successor, expected 30", later, position, err)
 		}
 		if earlier >= later {
 			t.Errorf("session %s sorts after %s, which is later", earlier, later)

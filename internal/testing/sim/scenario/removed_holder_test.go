@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+func makeDepotFile(generation uint64) *topology.File {
+	return makeGroupFile(generation, "abc def xyz", "other@a", "depot@d")
+}
+
+func (s uncheckedScenario) requireStoppedNodes(letters string) {
+	s.t.Helper()
+	for _, n := range s.listNodes(letters) {
+		s.require(!n.IsRunning(), fmt.Sprintf("the removed node %s to have stopped", n))
+	}
+}
+
+func TestNodesThatMayServeRemovedTileAreNotRemoved(t *testing.T) {
+	for _, isOneGeneration := range []bool{false, true} {
+		t.Run(fmt.Sprint("one generation: ", isOneGeneration), func(t *testing.T) {
+			s := startUnchecked(t, makeDepotFile(1), 1)
+			s.isolate(s.listNodes("def")...)
+			if !isOneGeneration {
+				s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+			}
+			removal := s.beginApply(makeGroupFile(3, "abc xyz", "other@a"))
+			s.RunFor(stallTimeout)
+			s.requireWait(removal, "--abandon-writes")
+			s.Network.Heal()
+			s.awaitOperation(removal)
+			s.RunFor(settleTime)
+			s.requireStoppedNodes("def")
+			s.applyFile(makeGroupFile(4, "abc xyz", "other@a", "depot@b"))
+		})
+	}
+}
+
+// f has been removed without learning of it, and has a quorum together with e.
+func TestRemovedNodeStillCountsAsHolderOfRemovedTile(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(1), 1)
+	s.isolate(s.listNodes("ef")...)
+	s.RunFor(settleTime)
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
+	s.applyFile(makeGroupFile(3, "abcde xyz", "other@a"))
+	addition := s.beginApply(makeGroupFile(4, "abcde xyz", "other@a", "depot@b"))
+	s.RunFor(stallTimeout)
+	s.requireWait(addition, "may still serve the removed tile")
+	s.isolate(s.GetNode("f"))
+	s.awaitOperation(addition)
+}
+
+func TestAbandonedNodesStopAtTheirFirstContact(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(1), 1)
+	s.isolate(s.listNodes("def")...)
+	s.applyAbandoning(makeGroupFile(2, "abc xyz", "other@a"))
+	s.applyFile(makeGroupFile(3, "abc xyz", "other@a", "depot@b"))
+	s.Network.Heal()
+	s.RunFor(15 * time.Second)
+	s.requireStoppedNodes("def")
+}

@@ -40,6 +40,10 @@ const (
 	faultStall
 	faultReusedSequence
 	faultRefuseStrip
+	faultInvalid
+	// faultRefuseAfterApply is a proxy that repeats a committed request at a node that refuses it.
+	faultRefuseAfterApply
+	faultFailPrecondition
 )
 
 // fakeCluster is the state that the replicas of one tile share.
@@ -64,6 +68,8 @@ type fakeCluster struct {
 	handleLocate func(*fakeNode)
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
+	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
+	clusterID atomic.Pointer[string]
 	// The requests that the nodes have received.
 	readRequests  []*sheafv1.ReadOverlapRequest
 	watchRequests []*sheafv1.WatchRequest
@@ -111,6 +117,12 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 	node := &fakeNode{fakeCluster: c, name: name, address: listener.Addr().String()}
 	_, handler := sheafv1connect.NewSheafServiceHandler(node)
 	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if expected, actual := request.Header.Get(sheafv1.ClusterIDHeader), c.clusterID.Load(); actual != nil {
+			if writer.Header().Set(sheafv1.ClusterIDHeader, *actual); expected != "" && expected != *actual {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+		}
 		if request.URL.Path == multiplex.Path && c.acceptsUpgrades.Load() {
 			node.serveMultiplexedWrites(writer)
 			return
@@ -327,14 +339,18 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	if n.chooseFault != nil {
 		injected = n.chooseFault(request)
 	}
-	if injected == faultNone || injected == faultFailAfterApply || injected == faultDisconnectAfterApply {
+	if injected == faultNone || injected == faultFailAfterApply || injected == faultDisconnectAfterApply || injected == faultRefuseAfterApply {
 		response = n.applyWrite(request)
 	}
 	switch injected {
-	case faultRefuse:
+	case faultFailPrecondition:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeFailedPrecondition, "injected failure of a precondition")
+	case faultRefuse, faultRefuseAfterApply:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
 	case faultRefuseStrip:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, `tile "west" refuses writes to strip "border"`)
+	case faultInvalid:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeInvalidArgument, "injected invalid request")
 	case faultReusedSequence:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeAlreadyExists, "injected reuse")
 	case faultFailBeforeApply, faultFailAfterApply:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,7 +121,7 @@ func (r *router) refresh(ctx context.Context) error {
 }
 
 func (r *router) startRefresh() <-chan singleflight.Result {
-	return r.fetches.DoChan("", func() (any, error) { return nil, r.fetchTopology() })
+	return r.fetches.DoChan("", func() (any, error) { return r.fetchTopology(r.ctx, r.listCandidates()) })
 }
 
 func sampleAddresses(addresses []string) []string {
@@ -142,18 +143,17 @@ func (r *router) listCandidates() (candidates []string) {
 }
 
 // fetchTopology asks the candidates in turn, the next one after a failure or hedgeDelay, and adopts
-// the first response.
-func (r *router) fetchTopology() error {
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
+// the first response, whose source it returns.
+func (r *router) fetchTopology(ctx context.Context, candidates []string) (source string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, r.config.ResponseTimeout)
 	defer cancel()
-	candidates := r.listCandidates()
 	replies := make(chan topologyReply, len(candidates))
 	var failures []error
 	for askedCount := 0; len(failures) < len(candidates); {
 		if askedCount < len(candidates) {
 			go func(address string) {
-				topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
-				replies <- topologyReply{address, topology, normalizeError(ctx, err)}
+				topology, err := r.requestTopology(ctx, address)
+				replies <- topologyReply{address, topology, err}
 			}(candidates[askedCount])
 			askedCount++
 		}
@@ -162,16 +162,30 @@ func (r *router) fetchTopology() error {
 			if reply.err == nil {
 				r.adoptTopology(reply.address, reply.topology)
 				r.latestReply.Store(&reply)
-				return nil
+				return reply.address, nil
 			}
 			failures = append(failures, fmt.Errorf("node at %s: %w", reply.address, reply.err))
 		case <-time.After(hedgeDelay):
 		}
 	}
 	if len(failures) > 1 {
-		return fmt.Errorf("%w (and %d other nodes failed)", failures[0], len(failures)-1)
+		return "", fmt.Errorf("%w (and %d other nodes failed)", failures[0], len(failures)-1)
 	}
-	return failures[0]
+	return "", failures[0]
+}
+
+// requestTopology asks one address. The first response decides which cluster the client belongs to.
+func (r *router) requestTopology(ctx context.Context, address string) (*sheafv1.GetTopologyResponse, error) {
+	topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})
+	if err != nil {
+		return nil, normalizeError(ctx, err)
+	}
+	clusterID := url.PathEscape(topology.ClusterId)
+	r.client.transport.clusterID.CompareAndSwap(nil, &clusterID)
+	if err := r.client.transport.checkCluster(clusterID); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return topology, nil
 }
 
 // isOutdated reports whether topology is of another generation than current, and precedes it.
@@ -238,7 +252,7 @@ func (r *router) fetchGeneration(address string, generation uint64, tiles []*she
 	if generation > r.table.Load().topology.GetGeneration() {
 		ctx, cancel := context.WithTimeout(r.ctx, r.config.ResponseTimeout)
 		defer cancel()
-		if topology, err := r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{}); err == nil {
+		if topology, err := r.requestTopology(ctx, address); err == nil {
 			r.adoptTopology(address, topology)
 		} else {
 			r.requestRefresh()

@@ -314,7 +314,11 @@ func TestNodeThatIsAddedAgainUsesItsOldDirectory(t *testing.T) {
 	_, err = store.Write(t.Context(), tile.Name, client.Put(tile.PrivateStrips[0], "note", "key", client.Text("written meanwhile")))
 	clustertest.RequireNoError(t, err)
 
-	file.Generation, tile.Pinned = 3, true
+	// With the pin, the file would be an outdated edit of generation 1.
+	file.Generation = 3
+	machines[0].reload(t, path, file)
+	machines[0].waitUntilLogged(t, "reload complete")
+	file.Generation, tile.Pinned = 4, true
 	machines[0].reload(t, path, file)
 	checkPlacement(t, file)
 	// The directory is no longer marked as removed, so a stale file starts the node too.

@@ -144,17 +144,22 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
 | [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
 | [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
+| [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
+| [k15-outdated-file](k15-outdated-file.md) | K15: a second operator's file reverted the first one's change |
 | [k16-calls-without-token](k16-calls-without-token.md) | Calls without a token exhausted memory |
 | [k17-removed-node-readmitted](k17-removed-node-readmitted.md) | K17: a recovering node admitted a node that was removed long before |
 | [k23-renamed-overlap](k23-renamed-overlap.md) | K23: a renamed overlap kept its old definition |
 | [k24-cut-response-through-nginx](k24-cut-response-through-nginx.md) | K24: a cut response through nginx counted as complete |
 | [k25-browser-repeated-write](k25-browser-repeated-write.md) | K25: a committed write was reported as refused in a browser |
+| [k26-retry-after-removed-name](k26-retry-after-removed-name.md) | K26: the retry of a committed request was reported as refused |
 | [k27-dropped-predecessor](k27-dropped-predecessor.md) | K27: a request overtook a refused predecessor |
 | [k28-precondition-within-request](k28-precondition-within-request.md) | K28: a precondition ignored the earlier writes of its request |
 | [k30-stop-advice](k30-stop-advice.md) | K30: advice to stop a machine that a tile needed |
 | [k33-readiness](k33-readiness.md) | K33: ready without an owner |
+| [k34-follower-residuals](k34-follower-residuals.md) | The energy omitted what only a follower knew |
+| [k36-topology-get-printed-old-generation](k36-topology-get-printed-old-generation.md) | K36: topology get printed a cut-off node's old generation |
 | [k38-repeated-key-broadcast](k38-repeated-key-broadcast.md) | K38: a request that repeated one key allocated 1.4 GB |
 | [k39-format-1-copy-stops-nodes](k39-format-1-copy-stops-nodes.md) | K39: a format 1 copy stopped the healthy nodes |
 | [k4-abandoned-write-overwrote-batch](k4-abandoned-write-overwrote-batch.md) | K4: an abandoned write overwrote a later batch |
@@ -164,8 +169,13 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | Clients held memory outside every limit |
 | [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | Nodes were out of reach after a change of addresses |
 | [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | Nodes verified each other by host |
+| [k56-interrupted-apply](k56-interrupted-apply.md) | K56: an interrupted change took effect, and two changes delayed each other |
 | [k6-departure-loses-watermark](k6-departure-loses-watermark.md) | K6: a purged value returned after tiles left its strip |
+| [k61-clients-kept-isolated-node](k61-clients-kept-isolated-node.md) | K61: clients stayed at a node that was cut off |
+| [k62-slow-transfers-aborted](k62-slow-transfers-aborted.md) | K62: the Go client aborted transfers that were progressing |
 | [k63-forwarding-deadlines](k63-forwarding-deadlines.md) | Forwarded reads and large writes outlasted their deadlines |
+| [k66-late-go-writes](k66-late-go-writes.md) | K66: queued Go writes started after their cancellation and after RetryTimeout |
+| [k67-refusing-strip-blocked-others](k67-refusing-strip-blocked-others.md) | K67: a refusing strip held up a Go client's other strips |
 | [k69-oversized-responses](k69-oversized-responses.md) | Responses exceeded 4 MiB |
 | [k7-declare-lost-during-upgrade](k7-declare-lost-during-upgrade.md) | K7: `declare-lost` during an upgrade from format 1 created tiles empty |
 | [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | gRPC retry policies never applied |
@@ -173,6 +183,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k8-upgrade-with-edited-file](k8-upgrade-with-edited-file.md) | K8: an upgrade from format 1 with an edited file dropped cells |
 | [k83-disable-retries-reordered-writes](k83-disable-retries-reordered-writes.md) | K83: with DisableRetries, an earlier write overwrote a later one |
 | [k84-proxy-repeated-go-write](k84-proxy-repeated-go-write.md) | K84: a proxy's repetition applied a Go write twice |
+| [k85-retry-on-reused-tile](k85-retry-on-reused-tile.md) | K85: a retry committed again on a tile that was added again |
 | [k86-paused-go-watch](k86-paused-go-watch.md) | K86: a Go client that was paused while its watch opened agreed on old events |
 | [k87-owner-misses-departure](k87-owner-misses-departure.md) | K87: a new owner accepted writes to a strip that its tile had left |
 | [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |

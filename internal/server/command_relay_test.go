@@ -3,13 +3,16 @@ package server
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -42,4 +45,34 @@ func TestCommandEndsOnlyIfItsRelayIsSilent(t *testing.T) {
 	if err := drainStream(cluster.west.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeDeadlineExceeded {
 		t.Errorf("the command of a running relay ended with %v, expected it to last until its deadline", err)
 	}
+}
+
+func TestCommandEndsIfItsCallerIsCutOff(t *testing.T) {
+	t.Parallel()
+	controller := startCluster(t).east
+	controller.waitForClusterState(t)
+	requireNoError(t, controller.applyChange(t.Context(), func(file *topology.File) {
+		file.Nodes = append(file.Nodes, topology.NodeSpec{Name: "absent", Machine: "m3", PeerAddress: "127.0.0.1:7003", ClientAddress: "127.0.0.1:1"})
+	}))
+	connection, err := net.Dial("tcp", strings.TrimPrefix(controller.url, "http://"))
+	requireNoError(t, err)
+	defer connection.Close()
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil }}
+	client := sheafv1connect.NewSheafServiceClient(&http.Client{Transport: transport}, controller.url)
+	// A move to that node waits for ever.
+	stream, err := client.MoveTile(t.Context(), &sheafv1.MoveTileRequest{Tile: "west", Node: "absent"})
+	requireNoError(t, err)
+	if !stream.Receive() {
+		t.Fatal(stream.Err())
+	}
+	streamCount := &controller.server.limits.connectionPool.Streams.Usage
+	initialCount := streamCount.Load()
+
+	raw, err := connection.(*net.TCPConn).SyscallConn()
+	requireNoError(t, err)
+	requireNoError(t, raw.Control(func(descriptor uintptr) {
+		dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+		requireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+	}))
+	waitUntil(t, "the command has ended", func() bool { return streamCount.Load() < initialCount })
 }

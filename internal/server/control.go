@@ -27,6 +27,9 @@ const (
 	commandPollInterval = 50 * time.Millisecond
 	// progressInterval is the longest time for which unchanged progress is not sent.
 	progressInterval = time.Second
+	// progressAckTimeout ends a command whose caller is cut off, and so cannot report an interruption. A caller that still
+	// runs repeats the command.
+	progressAckTimeout = 2 * time.Second
 )
 
 // newCommandHandler returns the handler of a command, whose function run is called at the controller only.
@@ -36,10 +39,12 @@ func newCommandHandler[Request, Response any](s *Server, procedure string, run f
 		ctx, cancel := s.withLifetime(ctx)
 		defer cancel(nil)
 		tile := s.getStateTile()
+		if info, exists := connect.CallInfoForHandlerContext(ctx); exists && info.RequestHeader().Get(relayHeader) != "" {
+			go s.watchRelay(ctx, cancel, info.RequestHeader().Get(relayHeader), getCall(ctx).authorization)
+		} else if connection := getConnection(ctx); connection != nil {
+			defer connection.quota.SetUserTimeout(progressAckTimeout)()
+		}
 		if !getCall(ctx).mayForward() {
-			if info, exists := connect.CallInfoForHandlerContext(ctx); exists && info.RequestHeader().Get(relayHeader) != "" {
-				go s.watchRelay(ctx, cancel, info.RequestHeader().Get(relayHeader), getCall(ctx).authorization)
-			}
 			return s.addRouteOwner(tile.Route.Load(), run(ctx, request, stream.Send))
 		}
 		err := forward.RelayStream(ctx, s.newForwardCall(ctx, tile), client, request, stream.Send, func() error { return run(ctx, request, stream.Send) })

@@ -62,7 +62,7 @@ func (p *ConnectionPool) Add(accepted net.Conn) *Connection {
 			}
 		}
 	}
-	limitUnsentBytes(accepted)
+	setTCPOption(accepted, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	connection := &Connection{Conn: accepted, pool: p}
 	connection.recordActivity()
 	p.All.Usage.Add(1)
@@ -73,12 +73,12 @@ func (p *ConnectionPool) Add(accepted net.Conn) *Connection {
 	return connection
 }
 
-// limitUnsentBytes leaves the kernel's default after a failure.
-func limitUnsentBytes(connection net.Conn) {
+// setTCPOption leaves the option unchanged after a failure.
+func setTCPOption(connection net.Conn, option, value int) {
 	if socket, isSocket := connection.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 			})
 		}
 	}
@@ -118,6 +118,23 @@ type Connection struct {
 	isAuthenticated              atomic.Bool
 	isClosed                     bool
 	streamCount, unadmittedCount int
+	userTimeoutCount             int
+}
+
+// SetUserTimeout makes the kernel close the connection when sent data stays unacknowledged for timeout, until every
+// caller has called its restore.
+func (c *Connection) SetUserTimeout(timeout time.Duration) (restore func()) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	c.userTimeoutCount++
+	setTCPOption(c.Conn, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	return func() {
+		c.pool.mutex.Lock()
+		defer c.pool.mutex.Unlock()
+		if c.userTimeoutCount--; c.userTimeoutCount == 0 {
+			setTCPOption(c.Conn, unix.TCP_USER_TIMEOUT, 0)
+		}
+	}
 }
 
 func (c *Connection) recordActivity() {

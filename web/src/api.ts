@@ -5,6 +5,7 @@ import { Code, ConnectError } from "../../client/typescript/src/index";
 import { createService, type Service } from "../../client/typescript/src/transport";
 
 export * from "../../client/typescript/src/gen/sheaf/v1/sheaf_pb";
+export type { Service };
 
 export function createNodeService(token: string): Service {
   return createService("/", { token });

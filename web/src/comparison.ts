@@ -22,8 +22,8 @@ function encodeSiblings(cell: Cell | undefined): string {
   return JSON.stringify(siblings.map(({ version, deleted, overlapValue }) => [`${version?.timestamp}`, version?.origin, deleted, formatValue(overlapValue)]));
 }
 
-/** A side is undefined if it could not be read. Differences come first, then conflicts, and deleted keys last. */
-export function compareSides(sides: (Cell[] | undefined)[]): Row[] {
+/** A side is undefined if it could not be read. No row differs unless isComparable. Differences come first, then conflicts, and deleted keys last. */
+export function compareSides(sides: (Cell[] | undefined)[], isComparable = true): Row[] {
   const rows = new Map<string, Row>();
   sides.forEach((cells, side) => {
     for (const cell of cells ?? []) {
@@ -34,7 +34,7 @@ export function compareSides(sides: (Cell[] | undefined)[]): Row[] {
       rows.set(key, row);
     }
   });
-  if (!sides.includes(undefined)) for (const row of rows.values()) row.differs = encodeSiblings(row.cells[0]) !== encodeSiblings(row.cells[1]);
+  if (isComparable && !sides.includes(undefined)) for (const row of rows.values()) row.differs = encodeSiblings(row.cells[0]) !== encodeSiblings(row.cells[1]);
   const computeRank = (row: Row) => (row.differs ? 0 : row.hasConflict ? 1 : row.identity.deleted ? 3 : 2);
   return [...rows].sort(([leftKey, left], [rightKey, right]) => computeRank(left) - computeRank(right) || (leftKey < rightKey ? -1 : 1)).map(([, row]) => row);
 }

@@ -6,9 +6,11 @@
 //
 //   1. a probe or survey was requested within maxProbeAgeMs, and a survey within its own maximum age, and
 //   2. the overlap's latest agreement is later than every failure of the overlap, and than every probe
-//      that found one of its two tiles without an owner.
+//      that found one of its two tiles without an owner, and
+//   3. the page does not display cells of the overlap from a read that was not agreed.
 //
-// Without 1 there is no state at all, and everything is unknown. Without 2 the overlap is unsettled.
+// Without 1 there is no state at all, and everything is unknown. Without 2 or 3 the overlap is unsettled.
+// No agreement is older than the request of the last survey, and the page shows that age with each.
 
 import type { Timing } from "./clock";
 import { UnsettledReason } from "./api";
@@ -50,6 +52,7 @@ export class Evidence {
   private foreignResponseMs = -Infinity;
   private readonly overlaps: (Observation & { agreedMs: number; failedMs: number })[] = [];
   private readonly tileFailedMs: Float64Array;
+  private displayedFailure?: { overlap: number; observation: Observation };
   private state?: ClusterState;
   private isStateCurrent = false;
 
@@ -112,6 +115,11 @@ export class Evidence {
     if (!observation.isAgreed || record.agreedMs > record.failedMs) Object.assign(record, observation);
   }
 
+  /** Keeps an overlap unsettled while the page displays the read that observation describes. undefined ends that. */
+  setDisplayedFailure(failure: { overlap: number; observation: Observation } | undefined): void {
+    [this.displayedFailure, this.isStateCurrent] = [failure, false];
+  }
+
   /** Returns undefined if the evidence is too old, and the same object for as long as nothing has changed. */
   getState(nowMs: number): ClusterState | undefined {
     const isFresh = nowMs - this.probeRequestMs < maxProbeAgeMs && nowMs - this.surveyRequestMs < computeMaxSurveyAgeMs(this.probe);
@@ -129,12 +137,13 @@ export class Evidence {
   }
 
   private computeState(): ClusterState {
-    const { graph, probe, survey, tileFailedMs } = this;
+    const { graph, probe, survey, tileFailedMs, displayedFailure } = this;
     const size = this.overlaps.length;
     const [conditions, reasons, residuals] = [new Uint8Array(size), new Uint8Array(size), new Float32Array(size)];
     let agreedCount = 0;
-    this.overlaps.forEach(({ isAgreed, agreedMs, reason, residual }, overlap) => {
-      const haveTilesFailed = agreedMs <= Math.max(tileFailedMs[graph.endpoints[2 * overlap]], tileFailedMs[graph.endpoints[2 * overlap + 1]]);
+    this.overlaps.forEach((record, overlap) => {
+      const { isAgreed, reason, residual } = record.isAgreed && overlap === displayedFailure?.overlap ? displayedFailure.observation : record;
+      const haveTilesFailed = record.agreedMs <= Math.max(tileFailedMs[graph.endpoints[2 * overlap]], tileFailedMs[graph.endpoints[2 * overlap + 1]]);
       const isRefuted = isAgreed && haveTilesFailed;
       conditions[overlap] = isAgreed && !isRefuted ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
       reasons[overlap] = isRefuted ? UnsettledReason.NODE_UNREACHABLE : reason;

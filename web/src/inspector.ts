@@ -5,7 +5,7 @@ import { readClockMs, type Timing } from "./clock";
 import { compareSides, formatValue, type Row } from "./comparison";
 import { createElement, type Child } from "./dom";
 import { maxProbeAgeMs, type Observation } from "./evidence";
-import { formatCount, formatReason } from "./format";
+import { formatAgreementAge, formatCount, formatReason } from "./format";
 import { selectPage } from "./list";
 import { OverlapCondition, type ClusterState, type Graph } from "./model";
 import { foldText, listFoldedForms } from "./search";
@@ -35,6 +35,16 @@ export function hasExpired(reading: Reading | undefined): boolean {
   return reading !== undefined && readClockMs() - reading.requestMs > refreshIntervalMs + maxProbeAgeMs;
 }
 
+function describeResult(result: SideResult): Observation {
+  const { reason, residual = NaN } = typeof result === "string" ? { reason: UnsettledReason.NODE_UNREACHABLE } : result;
+  return { isAgreed: isAgreed(result), reason, residual };
+}
+
+/** Returns what the first side that is not agreed reported, if there is one. */
+export function findFailure(reading: Reading | undefined): Observation | undefined {
+  return reading?.results.map(describeResult).find((observation) => !observation.isAgreed);
+}
+
 /** Reads both sides until signal is aborted. A failure is reported at once, and an agreement when both sides have confirmed it. */
 export async function inspectOverlap(graph: Graph, overlap: number, listener: InspectionListener, signal: AbortSignal): Promise<void> {
   const sides = listOverlapTiles(graph, overlap).map((tile) => graph.tiles[tile].name);
@@ -48,8 +58,7 @@ export async function inspectOverlap(graph: Graph, overlap: number, listener: In
 
   async function readBothSides(requestMs: number): Promise<SideResult[]> {
     const reportResult = (result: SideResult) => {
-      const { reason, residual = NaN } = typeof result === "string" ? { reason: UnsettledReason.NODE_UNREACHABLE } : result;
-      if (!signal.aborted) listener.onObservation({ isAgreed: isAgreed(result), reason, residual }, { requestMs, responseMs: readClockMs() });
+      if (!signal.aborted) listener.onObservation(describeResult(result), { requestMs, responseMs: readClockMs() });
     };
     const results = await Promise.all(
       sides.map(async (side) => {
@@ -80,23 +89,36 @@ function isAgreed(result: SideResult): result is ReadOverlapResponse & { version
   return typeof result !== "string" && (result.status === OverlapStatus.AGREED || result.status === OverlapStatus.HISTORICAL);
 }
 
+/** Any other response holds the cells of a replica, which may be older than the tile's. */
+function isFromOwner(result: SideResult): boolean {
+  return typeof result !== "string" && result.reason !== UnsettledReason.OWNER_UNCONFIRMED;
+}
+
+/** Two agreed versions differ by the writes between them, which is no disagreement. */
+function areComparable([first, second]: SideResult[]): boolean {
+  return isAgreed(first) && isAgreed(second) ? first.version === second.version : isFromOwner(first) && isFromOwner(second);
+}
+
 /** Shows the rows whose key, field or strip contains filter. */
 export function renderComparison(graph: Graph, state: ClusterState | undefined, overlap: number, reading: Reading | undefined, filter: string): Child[] {
   if (state === undefined || reading === undefined) return [createElement("p", "note", "Reading both sides…")];
   const { results } = reading;
-  const rows = compareSides(results.map((result) => (typeof result === "string" ? undefined : result.cells)));
+  const isComparable = areComparable(results);
+  const rows = compareSides(results.map((result) => (typeof result === "string" ? undefined : result.cells)), isComparable);
   const headings = listOverlapTiles(graph, overlap).map((index, side) => {
     const [tile, { owner }] = [{ kind: "tile", index } as const, state.tiles[index]];
     const link = createElement("a", "", renderText(getTitle(graph, tile)));
     link.href = link.dataset.key = formatFragment(graph, tile);
-    return createElement("th", "", link, createElement("small", "", owner === undefined ? "no owner" : `on ${graph.nodes[owner].name}`), ...renderStatus(state, overlap, results[side], hasExpired(reading)));
+    const isReplicaCopy = typeof results[side] !== "string" && !isFromOwner(results[side]);
+    const source = isReplicaCopy ? "a replica's copy, which may be old" : owner === undefined ? "no owner" : `on ${graph.nodes[owner].name}`;
+    return createElement("th", "", link, createElement("small", "", source), ...renderStatus(state, overlap, results[side], reading));
   });
   const folded = foldText(filter);
   const isMatch = (text: string) => (folded === "" ? text.includes(filter) : listFoldedForms(text).some((form) => form.includes(folded)));
   const matches = rows.filter(({ identity: { key, field, strip } }) => [key, field, strip].some(isMatch));
   const summary = [
     `${formatCount(rows.length)} keys`,
-    results.some((result) => typeof result === "string") ? "differences unknown" : `${formatCount(rows.filter((row) => row.differs).length)} differ`,
+    isComparable ? `${formatCount(rows.filter((row) => row.differs).length)} differ` : "differences unknown",
     `${formatCount(rows.filter((row) => row.hasConflict).length)} with conflicts`,
     ...(filter === "" ? [] : [`${formatCount(matches.length)} match the filter`]),
   ];
@@ -114,12 +136,12 @@ export function renderComparison(graph: Graph, state: ClusterState | undefined, 
 }
 
 /** A side is agreed only while the whole overlap is. */
-function renderStatus(state: ClusterState, overlap: number, result: SideResult, isExpired: boolean): Child[] {
+function renderStatus(state: ClusterState, overlap: number, result: SideResult, reading: Reading): Child[] {
   if (typeof result === "string") return [createElement("span", "badge failure", "no answer"), createElement("small", "", result)];
   const { version, reason } = result;
-  if (isAgreed(result) && isExpired) return [createElement("span", "badge unknown", "stale"), createElement("small", "", "reading again")];
+  if (isAgreed(result) && hasExpired(reading)) return [createElement("span", "badge unknown", "stale"), createElement("small", "", "reading again")];
   if (isAgreed(result) && state.conditions[overlap] === OverlapCondition.Agreed) {
-    return [createElement("span", "badge agreed", "agreed"), createElement("small", "", `version ${version}`)];
+    return [createElement("span", "badge agreed", `agreed ${formatAgreementAge(readClockMs() - reading.requestMs)}`), createElement("small", "", `version ${version}`)];
   }
   return [createElement("span", "badge unsettled", "unsettled"), createElement("small", "", formatReason(reason || state.reasons[overlap]))];
 }
@@ -130,7 +152,7 @@ function renderRow({ identity, cells, differs }: Row, results: SideResult[]): HT
     differs ? "differs" : "",
     createElement("th", "", renderText(identity.key), createElement("small", "", identity.field), createElement("small", "", identity.strip)),
     ...cells.map((cell, side) => {
-      if (cell === undefined) return createElement("td", "note", typeof results[side] === "string" ? "unknown" : "absent");
+      if (cell === undefined) return createElement("td", "note", isFromOwner(results[side]) ? "absent" : "unknown");
       return createElement("td", "", renderSibling(cell, ""), ...cell.conflicts.map((conflict) => renderSibling(conflict, "conflict")));
     }),
   );

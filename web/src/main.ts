@@ -5,9 +5,9 @@ import { ControllerPanel } from "./controller_panel";
 import { createElement, findElement, updateChildren, type Child } from "./dom";
 import { Evidence } from "./evidence";
 import { FaultControls } from "./faults";
-import { formatAge, formatCount } from "./format";
+import { formatAge, formatAgreementAge, formatCount, missingNamesText } from "./format";
 import { addToHistory, clearHistory } from "./history";
-import { hasExpired, inspectOverlap, renderComparison, type InspectionListener, type Reading } from "./inspector";
+import { findFailure, hasExpired, inspectOverlap, renderComparison, type InspectionListener, type Reading } from "./inspector";
 import { listenToPagers, resetPage } from "./list";
 import { MapView } from "./map";
 import type { ClusterState, Graph, SurveyResult } from "./model";
@@ -32,9 +32,13 @@ let selection: Selection | undefined;
 let scrolledFragment = "";
 let inspection = new AbortController();
 let reading: Reading | undefined;
-let showsExpiredReading = false;
+/** The age of the last survey, as it is displayed with every agreement. */
+let agreementAge = "";
+/** What describeReadingAge returned when the selection was rendered. */
+let displayedReadingAge = "";
 
-const createPanels = () => new Panels(graph!, state);
+const createPanels = () => new Panels(graph!, state, agreementAge);
+const describeReadingAge = () => (reading === undefined ? "" : hasExpired(reading) ? "expired" : formatAgreementAge(readClockMs() - reading.requestMs));
 const controllerPanel = new ControllerPanel();
 const tokenDialog = new TokenDialog(() => poller.pollSoon());
 const poller = new Poller({
@@ -92,26 +96,32 @@ function handleSurvey(result: SurveyResult, timing: Timing): void {
 function refreshState(): void {
   const [previous, nowMs] = [state, readClockMs()];
   state = evidence?.getState(nowMs);
-  const age = formatAge(nowMs - (evidence?.surveyRequestMs ?? nowMs));
+  const [previousAge, surveyAgeMs] = [agreementAge, nowMs - (evidence?.surveyRequestMs ?? nowMs)];
+  const age = formatAge(surveyAgeMs);
+  agreementAge = state === undefined ? "" : formatAgreementAge(surveyAgeMs);
   document.body.classList.toggle("stale", state === undefined);
-  updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${age} ago`]);
+  updateChildren(findElement("freshness"), [state === undefined ? "Not live" : `Surveyed ${agreementAge}`]);
   const banner = findElement("banner");
   banner.hidden = state !== undefined;
   const cause = evidence?.isSuperseded ? "The topology has changed" : "Stale";
   const text = evidence === undefined ? "Waiting for the first survey." : `${cause}: no overlap is known to be agreed. The last survey was requested ${age} ago.`;
   updateChildren(banner, [failureMessage === "" ? text : `${text} The request failed: ${failureMessage}`]);
   controllerPanel.setState(state && evidence!.probe, state?.tiles ?? []);
-  if (hasExpired(reading) !== showsExpiredReading) renderSelection();
-  if (state === previous) return;
-  if (state !== undefined) ownerLog.addState(graph!, state);
-  renderCluster();
+  if (state !== previous) {
+    if (state !== undefined) ownerLog.addState(graph!, state);
+    renderCluster();
+  } else if (agreementAge !== previousAge) {
+    map.refreshTooltip();
+    renderLists();
+  } else if (describeReadingAge() !== displayedReadingAge) {
+    renderSelection();
+  }
 }
 
 function renderCluster(): void {
   if (graph === undefined) return;
   document.title = `${graph.clusterId} · Sheafstore`;
   findElement("cluster").textContent = `${graph.clusterId} · generation ${graph.generation} · ${formatCount(graph.tiles.length)} tiles`;
-  updateChildren(findElement("summary"), renderSummary(state));
   map.setData(graph, state);
   renderLists();
 }
@@ -119,6 +129,8 @@ function renderCluster(): void {
 function renderLists(): void {
   if (graph === undefined) return;
   const panels = createPanels();
+  updateChildren(findElement("summary"), renderSummary(state, agreementAge));
+  updateChildren(findElement("legend-agreed"), [`agreed ${agreementAge}`]);
   updateChildren(findElement("failing-nodes"), panels.renderFailingNodes());
   updateChildren(findElement("failing-tiles"), panels.renderFailingTiles());
   updateChildren(findElement("owner-changes"), panels.renderOwnerChanges(ownerLog.changes));
@@ -129,7 +141,7 @@ function renderLists(): void {
 
 function renderSelection(): void {
   if (graph === undefined) return;
-  showsExpiredReading = hasExpired(reading);
+  displayedReadingAge = describeReadingAge();
   const hasFragment = location.hash !== "";
   findElement("selection").hidden = !hasFragment;
   findElement("overview").hidden = hasFragment;
@@ -138,10 +150,10 @@ function renderSelection(): void {
   const node = selection?.kind === "node" ? selection.index : tile === undefined ? undefined : (state?.tiles[tile].owner ?? graph.tiles[tile].nodeIndex);
   faultControls.setTarget({ tile: tile === undefined ? undefined : graph.tiles[tile].name, node: node === undefined ? undefined : graph.nodes[node].name });
   const panels = createPanels();
-  let body: Child[] = [createElement("p", "note", "This cluster has nothing with the name in the URL.")];
+  let body: Child[] = [createElement("p", "note", graph.hasAllNames ? "This cluster has nothing with the name in the URL." : missingNamesText)];
   if (selection?.kind === "overlap") body = renderComparison(graph, state, selection.index, reading, keyFilter.value);
   else if (selection !== undefined) body = panels.renderMembers(selection);
-  updateChildren(findElement("selection-kind"), [selection?.kind ?? "Not found"]);
+  updateChildren(findElement("selection-kind"), [selection?.kind ?? (graph.hasAllNames ? "Not found" : "Unknown")]);
   updateChildren(findElement("selection-name"), selection ? [renderText(getTitle(graph, selection))] : []);
   updateChildren(findElement("selection-state"), selection ? [panels.describeSelection(selection)] : []);
   updateChildren(findElement("selection-body"), body);
@@ -165,6 +177,7 @@ function applyFragment(revealsSelection: boolean): void {
   const target = parseFragment(graph, location.hash);
   [selection, reading, keyFilter.value] = [target, undefined, ""];
   inspection.abort();
+  evidence?.setDisplayedFailure(undefined);
   resetPage("selection");
   map.setSelection(target, revealsSelection);
   renderSelection();
@@ -178,6 +191,9 @@ function applyFragment(revealsSelection: boolean): void {
     },
     onReading(nextReading) {
       reading = nextReading;
+      const observation = findFailure(reading);
+      evidence?.setDisplayedFailure(observation && { overlap: target.index, observation });
+      refreshState();
       renderSelection();
     },
   };

@@ -74,6 +74,10 @@ export class MapView {
       .slice(0, maxPulseCount);
     if (hasNewGraph && this.isFitted) this.fitAll();
     else this.setView(this.view, this.isFitted);
+    this.refreshTooltip();
+  }
+
+  refreshTooltip(): void {
     this.setHover(this.hoverPoint);
   }
 

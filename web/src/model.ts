@@ -37,7 +37,7 @@ export interface Geometry {
   parallelIndexes: Uint16Array;
 }
 
-/** What changes only with the topology, or when a node reports an overlap for the first time. */
+/** What changes only with the topology, when its file arrives, or when a node reports an overlap for the first time. */
 export interface Graph extends Geometry {
   clusterId: string;
   generation: bigint;
@@ -48,8 +48,10 @@ export interface Graph extends Geometry {
   tiles: { name: string; nodeIndex: number; replicas: string[]; labels: Record<string, string> }[];
   nodes: { name: string; machine: string }[];
   overlapNames: string[];
-  /** The strips that overlaps carry. */
-  strips: { name: string; overlaps: number[] }[];
+  /** A private strip has a privateTile and no overlaps. */
+  strips: { name: string; overlaps: number[]; privateTile: number | undefined }[];
+  /** Until the topology file has arrived, overlapNames and strips hold only what nodes have reported. */
+  hasAllNames: boolean;
 }
 
 export interface NodeReport {

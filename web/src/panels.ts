@@ -12,21 +12,20 @@ import { escapeText, renderText } from "./text";
 type Badge = readonly [string, string];
 
 const unknownBadge: Badge = ["unknown", "unknown"];
-const overlapBadges: Badge[] = [unknownBadge, ["agreed", "agreed"], ["unsettled", "unsettled"]];
 const nodeBadges: Badge[] = [["unreachable", "failure"], ["ready", ""], ["recovering", "unsettled"], ["read-only", "unsettled"], ["unhealthy", "failure"]];
 const tileBadges: Badge[] = [["no owner", "failure"], ["read-only", "unsettled"], ["moved", "moved"], ["on preferred node", ""]];
 
 const renderNote = (text: string) => [createElement("p", "note", text)];
 const joinParts = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join(" · ");
 
-export function renderSummary(state: ClusterState | undefined): Child[] {
+export function renderSummary(state: ClusterState | undefined, age: string): Child[] {
   const renderFigure = (className: string, value: string, label: string) => createElement("div", `figure ${className}`, createElement("b", "", value), label);
   const renderCount = (className: string, count: number, label: string) => renderFigure(count > 0 ? className : "", formatCount(count), label);
   if (state === undefined) return [renderFigure("unknown", "–", "state unknown")];
   const { agreedCount, overlapCount, nodes, tiles, probe } = state;
   const readyCount = nodes.filter((node) => node.condition === NodeCondition.Ready).length;
   return [
-    renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed`),
+    renderCount("agreed", agreedCount, `of ${formatCount(overlapCount)} overlaps agreed ${age}`),
     renderCount("unsettled", overlapCount - agreedCount, "unsettled"),
     renderFigure(readyCount < nodes.length ? "failure" : "", `${formatCount(readyCount)}/${formatCount(nodes.length)}`, "nodes ready"),
     renderFigure(probe.redundancy === "Full" ? "" : "unsettled", probe.redundancy, "redundancy"),
@@ -38,11 +37,12 @@ export function renderSummary(state: ClusterState | undefined): Child[] {
   ];
 }
 
-/** Renders what one state says about the parts of one graph. */
+/** Renders what one state says about the parts of one graph. No agreement of state is older than age. */
 export class Panels {
   constructor(
     private readonly graph: Graph,
     private readonly state: ClusterState | undefined,
+    private readonly age: string,
   ) {}
 
   describeSelection(selection: Selection): string {
@@ -78,7 +78,7 @@ export class Panels {
     if (state === undefined) return renderNote("Unknown.");
     const overlaps = [...state.conditions.keys()].filter((overlap) => state.conditions[overlap] !== OverlapCondition.Agreed || state.residuals[overlap] > 0);
     const missingCount = state.overlapCount - graph.overlapNames.length;
-    return this.renderOverlaps("worst overlaps", overlaps, missingCount > 0 ? `No node has reported ${formatAmount(missingCount, "overlap")}.` : "Every overlap is agreed.");
+    return this.renderOverlaps("worst overlaps", overlaps, missingCount > 0 ? `No node has reported ${formatAmount(missingCount, "overlap")}.` : `Every overlap was agreed ${this.age}.`);
   }
 
   renderOwnerChanges(changes: OwnerChange[]): Child[] {
@@ -91,7 +91,10 @@ export class Panels {
   /** Lists the overlaps of a tile or a strip, or the tiles of a node. */
   renderMembers({ kind, index }: Selection): Child[] {
     const { graph, state } = this;
-    if (kind === "strip") return this.renderOverlaps("selection", [...graph.strips[index].overlaps], "");
+    if (kind === "strip") {
+      const { overlaps, privateTile } = graph.strips[index];
+      return privateTile === undefined ? this.renderOverlaps("selection", [...overlaps], "") : this.renderTiles("selection", [privateTile], "");
+    }
     if (kind === "node") {
       const tiles = [...graph.tiles.keys()].filter((tile) => graph.tiles[tile].nodeIndex === index || state?.tiles[tile].owner === index);
       return this.renderTiles("selection", tiles, "This node owns no tile, and no tile prefers it.");
@@ -126,14 +129,18 @@ export class Panels {
     const { state } = this;
     if (kind === "strip") return ["", ""];
     if (state === undefined) return unknownBadge;
-    if (kind === "overlap") return overlapBadges[state.conditions[index]];
+    if (kind === "overlap") return state.conditions[index] === OverlapCondition.Agreed ? [`agreed ${this.age}`, "agreed"] : ["unsettled", "unsettled"];
     return kind === "tile" ? tileBadges[state.tiles[index].condition] : nodeBadges[state.nodes[index].condition];
   }
 
   private describeDetails(selection: Selection): string {
     const { graph, state } = this;
     const { kind, index } = selection;
-    if (kind === "strip") return formatAmount(graph.strips[index].overlaps.length, "overlap");
+    if (kind === "strip") {
+      const { overlaps, privateTile } = graph.strips[index];
+      if (privateTile !== undefined) return `private to ${escapeText(getTitle(graph, { kind: "tile", index: privateTile }))}`;
+      return `${graph.hasAllNames ? "" : "at least "}${formatAmount(overlaps.length, "overlap")}`;
+    }
     if (kind === "node") {
       const { machine } = graph.nodes[index];
       return joinParts(`machine ${machine}`, state?.probe.drainStates.get(machine), state?.nodes[index].detail);

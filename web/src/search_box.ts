@@ -1,6 +1,7 @@
 // The search field and its list of matches.
 
 import { createElement, findElement, updateChildren, type Child } from "./dom";
+import { missingNamesText } from "./format";
 import { renderList, resetPage } from "./list";
 import type { Graph } from "./model";
 import { SearchIndex } from "./search";
@@ -47,7 +48,8 @@ export class SearchBox {
   renderMatches(): void {
     if (this.list.hidden) return;
     if (this.index?.graph !== this.getGraph()) this.updateMatches();
-    const children = this.index === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, "Nothing has this name or label.", this.renderMatch);
+    const emptyText = this.index?.graph.hasAllNames ? "Nothing has this name or label." : missingNamesText;
+    const children = this.index === undefined ? [createElement("p", "note", "Loading the names…")] : renderList("matches", this.matches, emptyText, this.renderMatch);
     updateChildren(this.list, children);
   }
 

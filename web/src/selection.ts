@@ -43,5 +43,7 @@ export function listOverlapTiles({ endpoints }: Graph, overlap: number): number[
 export function listTiles(graph: Graph, { kind, index }: Selection): number[] {
   if (kind === "tile") return [index];
   if (kind === "node") return [...graph.tiles.keys()].filter((tile) => graph.tiles[tile].nodeIndex === index);
+  const privateTile = kind === "strip" ? graph.strips[index].privateTile : undefined;
+  if (privateTile !== undefined) return [privateTile];
   return [...new Set((kind === "strip" ? graph.strips[index].overlaps : [index]).flatMap((overlap) => listOverlapTiles(graph, overlap)))];
 }

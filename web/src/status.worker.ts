@@ -1,10 +1,28 @@
 // Surveys the cluster once for each message. Decoding 40,000 overlaps takes many frames, so it runs here.
 
-import { createNodeService, describeFailure } from "./api";
+import { createNodeService, describeFailure, type Service } from "./api";
 import type { SurveyRequest, SurveyResult } from "./model";
 import { Surveyor } from "./surveyor";
+import { parseTopologyFile } from "./topology_file";
+
+/** A survey waits this long for the topology file. One that takes longer is part of a later survey's result. */
+const maxFileWaitMs = 500;
+const fileTimeoutMs = 120_000;
 
 let surveyor: Surveyor | undefined;
+let isFileInFlight = false;
+
+/** After a failure, such as before the cluster state exists, the next survey calls this again. */
+async function loadFile(service: Service, target: Surveyor): Promise<void> {
+  isFileInFlight = true;
+  try {
+    target.addFile(parseTopologyFile(await service.getTopologyFile({}, { timeoutMs: fileTimeoutMs }), target.topology));
+  } catch (cause) {
+    console.warn(`load the topology file: ${describeFailure(cause).message}`);
+  } finally {
+    isFileInFlight = false;
+  }
+}
 
 async function surveyCluster({ token, timeoutMs, roundTimeoutMs }: SurveyRequest): Promise<SurveyResult> {
   const [service, options] = [createNodeService(token), { timeoutMs }];
@@ -18,6 +36,7 @@ async function surveyCluster({ token, timeoutMs, roundTimeoutMs }: SurveyRequest
     if (surveyor === undefined) surveyor = new Surveyor(topology);
     else surveyor.updatePlacements(topology);
   }
+  if (surveyor.needsFile && !isFileInFlight) await Promise.race([loadFile(service, surveyor), new Promise((resolve) => setTimeout(resolve, maxFileWaitMs))]);
   return surveyor.addStatus(status, timeMs);
 }
 

@@ -5,10 +5,11 @@ import { computePositions } from "./layout";
 import { computeMetrics } from "./metrics";
 import { OverlapCondition, type Graph, type Survey, type SurveyResult } from "./model";
 import { createProbe } from "./probe";
+import type { TopologyFile } from "./topology_file";
 
 /**
- * Holds what one topology generation needs between surveys. It keeps every overlap that was ever
- * reported, so that those of a node that stops answering stay on the map.
+ * Holds what one topology generation needs between surveys. It keeps the overlaps of the topology file and every
+ * one that was ever reported, so that those of a node that does not answer are on the map.
  */
 export class Surveyor {
   private readonly tileIndexes: Map<string, number>;
@@ -16,11 +17,15 @@ export class Surveyor {
   private readonly endpoints: number[] = [];
   private readonly stripOverlaps = new Map<string, number[]>();
   private readonly overlapsWithoutStrips = new Set<number>();
+  private readonly reportedOverlaps = new Set<string>();
+  /** By name, the tile of each private strip. */
+  private readonly privateStripTiles = new Map<string, number>();
+  private hasAllNames = false;
   private positions?: Float32Array;
   private isGraphCurrent = false;
   private previous?: { status: GetClusterStatusResponse; timeMs: number; messageCounts: Float64Array };
 
-  constructor(private topology: GetTopologyResponse) {
+  constructor(public topology: GetTopologyResponse) {
     this.tileIndexes = new Map(topology.tiles.map((tile, index) => [tile.name, index]));
   }
 
@@ -33,6 +38,21 @@ export class Surveyor {
     return this.topology.revision;
   }
 
+  get needsFile(): boolean {
+    return !this.hasAllNames;
+  }
+
+  /** file must have the generation of the topology. */
+  addFile({ tiles, overlaps }: TopologyFile): void {
+    for (const { name, tiles, strips } of overlaps ?? []) this.registerOverlap({ overlap: name, tiles, strips: strips.map((strip) => strip.name) });
+    for (const { name, private_strips: strips = [] } of tiles) {
+      const tile = this.tileIndexes.get(name);
+      if (tile !== undefined) for (const strip of strips) this.privateStripTiles.set(strip, tile);
+    }
+    for (const strip of this.privateStripTiles.keys()) if (!this.stripOverlaps.has(strip)) this.stripOverlaps.set(strip, []);
+    [this.hasAllNames, this.isGraphCurrent] = [true, false];
+  }
+
   /** topology must have the same digest, so that only its placements differ. */
   updatePlacements(topology: GetTopologyResponse): void {
     [this.topology, this.isGraphCurrent] = [topology, false];
@@ -41,11 +61,11 @@ export class Surveyor {
   /** The digest covers only the number of overlaps, so their names and tiles are compared here. */
   isSameCluster(status: GetClusterStatusResponse): boolean {
     if (status.topologyDigest !== this.topology.topologyDigest) return false;
-    let overlapCount = this.overlapIndexes.size;
+    let overlapCount = this.reportedOverlaps.size;
     for (const { overlap, tiles } of status.overlaps) {
       const index = this.overlapIndexes.get(overlap);
-      if (index === undefined) overlapCount++;
-      else if (tiles.some((tile, side) => this.tileIndexes.get(tile) !== this.endpoints[2 * index + side])) return false;
+      if (!this.reportedOverlaps.has(overlap)) overlapCount++;
+      if (index !== undefined && tiles.some((tile, side) => this.tileIndexes.get(tile) !== this.endpoints[2 * index + side])) return false;
     }
     // During a roll-out, nodes of the next generation report more overlaps than overlapCount.
     return overlapCount <= Math.max(status.overlapCount, status.overlaps.length);
@@ -67,6 +87,7 @@ export class Surveyor {
     for (const overlap of status.overlaps) {
       const index = this.overlapIndexes.get(overlap.overlap);
       if (index === undefined) continue;
+      this.reportedOverlaps.add(overlap.overlap);
       survey.conditions[index] = overlap.status === OverlapStatus.AGREED ? OverlapCondition.Agreed : OverlapCondition.Unsettled;
       survey.residuals[index] = overlap.residual ?? NaN;
       survey.reasons[index] = overlap.reason;
@@ -79,7 +100,7 @@ export class Surveyor {
     return { graph: this.isGraphCurrent ? undefined : this.buildGraph(), isNewCluster, survey };
   }
 
-  private registerOverlap({ overlap, tiles, strips }: OverlapState): void {
+  private registerOverlap({ overlap, tiles, strips }: Pick<OverlapState, "overlap" | "tiles" | "strips">): void {
     const index = this.overlapIndexes.get(overlap) ?? this.overlapIndexes.size;
     if (index === this.overlapIndexes.size) {
       const endpoints = tiles.flatMap((tile) => this.tileIndexes.get(tile) ?? []);
@@ -113,7 +134,8 @@ export class Surveyor {
       nodes: nodes.map(({ name, machine }) => ({ name, machine })),
       overlapNames: [...this.overlapIndexes.keys()],
       endpoints,
-      strips: Array.from(this.stripOverlaps, ([name, overlaps]) => ({ name, overlaps })),
+      strips: Array.from(this.stripOverlaps, ([name, overlaps]) => ({ name, overlaps, privateTile: this.privateStripTiles.get(name) })),
+      hasAllNames: this.hasAllNames,
       positions: this.positions,
       parallelIndexes: Uint16Array.from({ length: this.overlapIndexes.size }, (_, overlap) => {
         const [first, second] = endpoints.subarray(2 * overlap);

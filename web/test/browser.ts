@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { API_ADDRESS, DASHBOARD_URL, SHEAF_PATH, SHEAF_TOKEN, page, postFault, putValue, runSheaf, waitForText } from "./dev_cluster";
+import { API_ADDRESS, DASHBOARD_URL, SHEAF_PATH, SHEAF_TOKEN, findNodeProcess, page, postFault, putValue, runSheaf, waitForText } from "./dev_cluster";
 import { hasAgreedPixel, submitInput, waitUntil } from "./page";
 
 const markupText = "<img src=x>";
@@ -36,6 +36,12 @@ test("an overlap shows both sides in their own coordinates, and text stays text"
   await waitForText(".sides .value", markupText);
   assert.equal(await page.locator(".sides img").count(), 0);
   await waitForText(".sides thead", /agreed.*agreed/);
+});
+
+test("a search finds a private strip", async () => {
+  await page.fill("#search", "west-depot");
+  await waitForText("#matches", "private to west");
+  await page.press("#search", "Escape");
 });
 
 test("the page's own reads stay out of the latency chart", async () => {
@@ -79,6 +85,18 @@ test("healing works on a page that is opened while every node is paused", async 
   await waitUntilAgreed();
 });
 
+test("a page that is opened while two tiles have no owner shows their overlap", async () => {
+  for (const node of ["n1", "n2"]) {
+    await postFault({ action: "pause", node });
+  }
+  await page.goto(`${DASHBOARD_URL}#overlap=central-east`);
+  await page.reload();
+  await waitForText("#selection-name", "central-east");
+  await waitForText("#selection-state", "unsettled");
+  await page.click("button[value=heal]");
+  await waitUntilAgreed();
+});
+
 test("a wiped node recovers its values", async () => {
   await submitInput(page, "#search", "west");
   await page.click("text=Wipe node");
@@ -86,6 +104,17 @@ test("a wiped node recovers its values", async () => {
   await page.click("#selection .entry");
   await waitForText(".sides tr", /train-7.*2000.*50000/);
   await page.click("#selection-close");
+  await waitUntilAgreed();
+});
+
+test("the page stays live while the node that answered it is frozen from outside", async (context) => {
+  const { node } = await (await page.request.post(`${DASHBOARD_URL}sheaf.v1.SheafService/GetTopology`, { headers: { Authorization: `Bearer ${SHEAF_TOKEN}` }, data: {} })).json();
+  const pid = findNodeProcess(node);
+  process.kill(pid, "SIGSTOP");
+  context.after(() => process.kill(pid, "SIGCONT"));
+  await waitForText("#failing-nodes", `${node}unreachable`);
+  await waitForText("#summary", /^2of 2.*2\/3nodes ready/);
+  process.kill(pid, "SIGCONT");
   await waitUntilAgreed();
 });
 

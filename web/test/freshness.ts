@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
+import { OverlapStatus, UnsettledReason } from "../src/api";
 import { MockCluster, openDashboard } from "./mock_cluster";
 import { hasAgreedPixel, submitInput, waitUntil } from "./page";
 
 /** Opens a dashboard with overlap o0 selected, and waits until everything is agreed. */
 async function openAgreedDashboard(context: TestContext, cluster: MockCluster) {
   const dashboard = await openDashboard(context, cluster);
-  await dashboard.waitForText("#summary", /agreed0unsettled/);
+  await dashboard.waitForText("#summary", /agreed \d+ s ago0unsettled/);
   await submitInput(dashboard.page, "#search", "o0");
   await dashboard.waitForText(".sides thead", /agreed.*agreed/);
   return dashboard;
@@ -62,7 +63,7 @@ test("city: a read that finds a cut overrides the last survey everywhere", async
   cluster.heldKinds = ["survey"];
   cluster.cutOverlaps.add("o0");
   await page.clock.runFor(1000);
-  await waitForText("#summary", "agreed1unsettled");
+  await waitForText("#summary", /agreed \d+ s ago1unsettled/);
   await assertSelectionNotAgreed(page);
 });
 
@@ -125,4 +126,64 @@ test("the energy is a lower bound while an overlap is unsettled", async (context
   [cluster.status, cluster.cutOverlaps] = [{ energy: 0 }, new Set()];
   await page.clock.runFor(1000);
   await waitForText(".chart-values", /^0 Σ/);
+});
+
+test("every agreement is shown with its age", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  await hoverOverMapCentre(page);
+  cluster.heldKinds = ["survey", "read"];
+  for (let probeCount = 0; probeCount < 2; probeCount++) {
+    const response = page.waitForResponse("**/GetClusterStatus");
+    await page.clock.runFor(1000);
+    await response;
+  }
+  await page.clock.runFor(100);
+  for (const selector of ["#summary", "#legend", "#map-tooltip", "#selection-state", ".sides th:nth-child(2)", ".sides th:nth-child(3)"]) {
+    await waitForText(selector, /agreed 3 s ago/);
+  }
+  await page.fill("#search", "o0");
+  await waitForText("#matches", "agreed 3 s ago");
+  await page.click("#selection-close");
+  await waitForText("#worst-overlaps", "Every overlap was agreed 3 s ago");
+});
+
+const createCell = (key: string) => ({ strip: "s0", field: "note", key, value: { kind: { case: "text", value: key } } }) as const;
+
+test("a later survey does not show an overlap as agreed above the differences of an earlier read", async (context) => {
+  const cluster = new MockCluster(3, 2);
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  [cluster.cutOverlaps, cluster.sides] = [new Set(["o0", "o1"]), { t0: { cells: [createCell("new")] } }];
+  await page.clock.runFor(1000);
+  await waitForText("#selection-body", "1 differ");
+  await waitForText("#summary", /^0of 2/);
+  [cluster.cutOverlaps, cluster.sides, cluster.heldKinds] = [new Set(), {}, ["read"]];
+  await page.clock.runFor(1000);
+  await waitForText("#summary", /^[12]of 2/);
+  assert.match(await page.innerText("#selection"), /1 differ/);
+  await assertSelectionNotAgreed(page);
+  cluster.releaseResponses();
+  await waitForText("#selection", /agreed.*0 differ/s);
+});
+
+test("two agreed versions are not compared", async (context) => {
+  const cluster = new MockCluster();
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  cluster.sides = { t0: { version: 2n, cells: [createCell("new")] } };
+  await page.clock.runFor(1000);
+  await waitForText(".sides", "version 2");
+  assert.match(await page.innerText("#selection-body"), /differences unknown/);
+  assert.equal(await page.locator(".sides .differs").count(), 0);
+});
+
+test("the cells of a replica that is not the confirmed owner are not compared as the tile's", async (context) => {
+  const cluster = Object.assign(new MockCluster(), { cells: [createCell("new"), createCell("old")] });
+  const { page, waitForText } = await openAgreedDashboard(context, cluster);
+  cluster.sides = { t1: { status: OverlapStatus.UNSETTLED, reason: UnsettledReason.OWNER_UNCONFIRMED, cells: [createCell("old")] } };
+  await page.clock.runFor(1000);
+  await waitForText(".sides thead", "owner unconfirmed");
+  const text = await page.innerText("#selection-body");
+  assert.match(text, /differences unknown.*may be old/s);
+  assert.doesNotMatch(text, /absent/);
+  assert.equal(await page.locator(".sides .differs").count(), 0);
 });

@@ -194,3 +194,30 @@ test("a fault's message clears", async (context) => {
   await page.clock.runFor(10_000);
   assert.equal(await page.textContent("#fault-message"), "");
 });
+
+test("an overlap that no node reports, and its strip, can be found", async (context) => {
+  const cluster = Object.assign(new MockCluster(3, 2), { unreportedOverlaps: new Set(["o1"]), cutOverlaps: new Set(["o1"]) });
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#summary", /^1of 2/);
+  await page.clock.runFor(1000);
+  await waitForText("#worst-overlaps", "o1unsettled");
+  await submitInput(page, "#search", "s1");
+  await waitForText("#selection-body", "o1unsettled");
+});
+
+test("a name is not denied before the topology file has arrived, and a private strip is found then", async (context) => {
+  const cluster = Object.assign(new MockCluster(), { privateStrips: ["depot"], heldKinds: ["file"] });
+  const { page, waitForText } = await openDashboard(context, cluster);
+  await waitForText("#summary", /^1of 1/);
+  await page.evaluate(() => (location.hash = "strip=depot"));
+  await waitForText("#selection", /^\s*✕\s*Unknown.*names have not arrived/s);
+  await page.fill("#search", "depot");
+  await waitForText("#matches", "names have not arrived");
+  cluster.releaseResponses();
+  await waitUntil("the strip is selected", async () => {
+    await page.clock.runFor(1000);
+    return (await page.innerText("#selection-name")) === "depot";
+  });
+  await waitForText("#matches", "stripdepotprivate to t0");
+  await waitForText("#selection-body", "t0");
+});

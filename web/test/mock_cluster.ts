@@ -9,7 +9,7 @@ import type { TestContext } from "node:test";
 import * as api from "../src/api";
 import { createPage, waitUntil } from "./page";
 
-type CallKind = "probe" | "survey" | "read";
+type CallKind = "probe" | "survey" | "read" | "file";
 const contentTypes: Record<string, string> = { html: "text/html", js: "text/javascript", css: "text/css", svg: "image/svg+xml" };
 
 /** Tile i is PREFIXi on node n(i mod nodeCount). Overlap oi joins tile i mod tileCount to a later one, and carries strip si. */
@@ -35,6 +35,12 @@ export class MockCluster {
   failoverCount = 0n;
   /** The overlaps that surveys and reads report as unsettled. */
   cutOverlaps = new Set<string>();
+  /** The overlaps that no survey lists, as if neither tile had an owner. */
+  unreportedOverlaps = new Set<string>();
+  /** The private strips of the first tile. */
+  privateStrips: string[] = [];
+  /** By tile, fields that replace those of every ReadOverlap response. */
+  sides: Record<string, Pick<MessageInitShape<typeof api.ReadOverlapResponseSchema>, "cells" | "status" | "reason" | "version">> = {};
   /** The responses to calls of these kinds are queued in heldResponses. */
   heldKinds: CallKind[] = [];
   heldResponses: (() => void)[] = [];
@@ -63,16 +69,30 @@ export class MockCluster {
     const body = await buffer(request);
     if (name === "GetTopology") return respond(api.GetTopologyResponseSchema, this.describeTopology());
     if (name === "ReadOverlap") {
-      return respond(api.ReadOverlapResponseSchema, { cells: this.cells, ...this.describeOverlap(fromBinary(api.ReadOverlapRequestSchema, body).overlap) }, "read");
+      const { tile, overlap, atVersion } = fromBinary(api.ReadOverlapRequestSchema, body);
+      if (atVersion !== 0n) return void response.writeHead(404).end();
+      return respond(api.ReadOverlapResponseSchema, { cells: this.cells, ...this.describeOverlap(overlap), ...this.sides[tile] }, "read");
     }
+    if (name === "GetTopologyFile") return respond(api.GetTopologyFileResponseSchema, { generation: this.generation, file: Buffer.from(this.formatTopologyFile()) }, "file");
     const { nodesOnly, includeStrips } = fromBinary(api.GetClusterStatusRequestSchema, body);
     const { topologyDigest, revision, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount } = this;
     const overlaps = Array.from({ length: nodesOnly ? 0 : overlapCount }, (_, index) => {
-      const tiles = [index, index + 1 + Math.floor(index / this.tileCount)].map((tile) => `${this.prefix}${tile % this.tileCount}`);
-      return { overlap: `o${index}`, tiles, strips: includeStrips ? [`s${index}`] : [], ...this.describeOverlap(`o${index}`) };
-    });
+      return { overlap: `o${index}`, tiles: this.listOverlapTiles(index), strips: includeStrips ? [`s${index}`] : [], ...this.describeOverlap(`o${index}`) };
+    }).filter(({ overlap }) => !this.unreportedOverlaps.has(overlap));
     const status = { ...this.status, topologyDigest, revision, overlapCount, nodeCount, unreachableNodes, ownerlessTiles, movedTiles, failoverCount, overlaps };
     respond(api.GetClusterStatusResponseSchema, status, nodesOnly ? "probe" : "survey");
+  }
+
+  private listOverlapTiles(index: number): string[] {
+    return [index, index + 1 + Math.floor(index / this.tileCount)].map((tile) => `${this.prefix}${tile % this.tileCount}`);
+  }
+
+  private formatTopologyFile(): string {
+    return JSON.stringify({
+      cluster_id: "mock",
+      tiles: this.describeTopology().tiles!.map(({ name }, index) => ({ name, private_strips: index === 0 ? this.privateStrips : undefined })),
+      overlaps: Array.from({ length: this.overlapCount }, (_, index) => ({ name: `o${index}`, tiles: this.listOverlapTiles(index), strips: [{ name: `s${index}` }] })),
+    });
   }
 
   private describeTopology(): MessageInitShape<typeof api.GetTopologyResponseSchema> {

@@ -139,7 +139,7 @@ func serveCluster(ctx context.Context, options Options, compiled *topology.Topol
 	config := client.Config{
 		Routes:               make(map[string]string, len(compiled.Routes)),
 		CredentialsDirectory: options.CredentialsDirectory,
-		// The next position replaces a lost one, and a reused data directory collects no producers.
+		// The next position replaces a lost one, so a write needs no retry.
 		DisableRetries: true,
 	}
 	for _, route := range compiled.Routes {

@@ -350,7 +350,7 @@ func runBrowserTests(t *testing.T, script string, options Options) {
 	run := startDev(t, options)
 	command := exec.CommandContext(t.Context(), "npm", "--prefix", webDirectory, "--silent", "run", script)
 	command.Env = append(os.Environ(), "CHROMIUM_PATH="+chromiumPath, "DASHBOARD_URL="+run.dashboardURL, "API_ADDRESS="+run.apiAddress,
-		"SHEAF_PATH="+clustertest.BuildBinary(t), "SHEAF_CREDENTIALS="+options.CredentialsDirectory, "SHEAF_TOKEN="+token)
+		"DATA_DIRECTORY="+options.DataDirectory, "SHEAF_PATH="+clustertest.BuildBinary(t), "SHEAF_CREDENTIALS="+options.CredentialsDirectory, "SHEAF_TOKEN="+token)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

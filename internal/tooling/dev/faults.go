@@ -81,8 +81,10 @@ func (f *faultInjector) selectObserver(excluded ...*localcluster.Node) *localclu
 	defer f.mutex.Unlock()
 	isEligible := func(node *localcluster.Node) bool { return isResponsive(node) && !slices.Contains(excluded, node) }
 	if f.observer == nil || !isEligible(f.observer) {
-		f.observer = nil
+		// The search begins after the previous observer, so that two frozen nodes do not replace each other for ever.
 		nodes := f.cluster.Nodes()
+		start := slices.Index(nodes, f.observer) + 1
+		nodes, f.observer = slices.Concat(nodes[start:], nodes[:start]), nil
 		if index := slices.IndexFunc(nodes, isEligible); index >= 0 {
 			f.observer = nodes[index]
 		}

@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -8,12 +9,14 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
 	"github.com/sarnhold-transit/sheafstore/web"
 )
 
@@ -21,6 +24,9 @@ const (
 	faultsPath = "/dev/faults"
 	// maxFaultMessageBytes is ample for a Fault and for its response.
 	maxFaultMessageBytes = 4096
+	// A call that has lasted for livenessInterval checks the observer, which must answer within livenessTimeout.
+	livenessInterval = 200 * time.Millisecond
+	livenessTimeout  = time.Second
 )
 
 // newHandler serves the dashboard, passes its API calls to a healthy node, and takes its faults.
@@ -38,14 +44,15 @@ func newHandler(faults *faultInjector, credentialsDirectory string) (http.Handle
 	mux.Handle("GET "+faultsPath, requireAccess(authorizer, credentials.AccessRead, faults.handleActiveFaults))
 	mux.Handle("POST "+faultsPath, requireAccess(authorizer, credentials.AccessWrite, faults.handleFault))
 	for _, path := range []string{
-		sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetClusterStatusProcedure, sheafv1connect.SheafServiceReadOverlapProcedure,
+		sheafv1connect.SheafServiceGetTopologyProcedure, sheafv1connect.SheafServiceGetTopologyFileProcedure,
+		sheafv1connect.SheafServiceGetClusterStatusProcedure, sheafv1connect.SheafServiceReadOverlapProcedure,
 	} {
 		mux.HandleFunc("POST "+path, faults.handleCall)
 	}
 	return requireLoopbackHost(http.NewCrossOriginProtection().Handler(mux)), nil
 }
 
-// handleCall passes an API call to the observer.
+// handleCall passes an API call to the observer. It fails the call if the observer is frozen.
 func (f *faultInjector) handleCall(writer http.ResponseWriter, request *http.Request) {
 	writeError := func(writer http.ResponseWriter, request *http.Request, err error) {
 		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, err))
@@ -64,7 +71,30 @@ func (f *faultInjector) handleCall(writer http.ResponseWriter, request *http.Req
 			request.Out.Header.Del("Origin") // Checked here, and foreign to the node.
 		},
 	}
-	proxy.ServeHTTP(writer, request)
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	go func() { cancel(f.monitorObserver(ctx, observer)) }()
+	proxy.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+// monitorObserver returns when ctx ends, or when observer does not answer a liveness check, in which case another node
+// replaces it. That finds a node which something other than a Fault has stopped.
+func (f *faultInjector) monitorObserver(ctx context.Context, observer *localcluster.Node) error {
+	checker := &http.Client{Transport: f.cluster.Transport(), Timeout: livenessTimeout}
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(livenessInterval):
+		}
+		// The check outlives the call, which the page may abandon sooner. A static file needs no token and no work of the node.
+		response, err := checker.Head(observer.URL() + "/icon.svg")
+		if err != nil {
+			f.selectObserver(observer)
+			return fmt.Errorf("node %s does not answer: %w", observer.Name(), err)
+		}
+		response.Body.Close()
+	}
 }
 
 // requireLoopbackHost stops DNS rebinding, in which another site's page becomes same-origin.

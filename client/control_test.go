@@ -4,12 +4,52 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 )
+
+func (n *fakeNode) GetClusterStatus(context.Context, *sheafv1.GetClusterStatusRequest) (*sheafv1.GetClusterStatusResponse, error) {
+	return n.clusterStatus.Load(), nil
+}
+
+func (n *fakeNode) GetTopologyFile(context.Context, *sheafv1.GetTopologyFileRequest) (*sheafv1.GetTopologyFileResponse, error) {
+	return &sheafv1.GetTopologyFileResponse{Generation: n.fileGeneration.Load()}, nil
+}
+
+func TestTopologyFileIsOfTheCurrentGeneration(t *testing.T) {
+	answers := []*sheafv1.GetNodeStatusResponse{{Generation: 1}, {Generation: 1}}
+	for name, status := range map[string]*sheafv1.GetClusterStatusResponse{
+		"controller":    {NodeCount: 3, Controller: &sheafv1.ControllerStatus{Node: "n0", Generation: 2}},
+		"no controller": {NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{{Generation: 1}, {Generation: 2}}},
+		"replica out of the surveyor's reach": {
+			NodeCount: 3, Nodes: answers, UnreachableNodes: []string{"n0"}, Controller: &sheafv1.ControllerStatus{Replicas: []string{"n0"}},
+		},
+	} {
+		nodes := startFakeCluster(t, 3)
+		nodes[0].update(func() { nodes[0].topology.Generation = 2 })
+		nodes[0].clusterStatus.Store(status)
+		for index, generation := range []uint64{2, 1, 1} {
+			nodes[index].fileGeneration.Store(generation)
+		}
+		for range 20 {
+			if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFile(t.Context()); file.GetGeneration() != 2 {
+				t.Fatalf("%s: generation is %d and error is %v, expected 2", name, file.GetGeneration(), err)
+			}
+		}
+	}
+}
+
+func TestTopologyFileOfAMinorityIsNotReturned(t *testing.T) {
+	node := startFakeNode(t)
+	node.clusterStatus.Store(&sheafv1.GetClusterStatusResponse{NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{{}}})
+	if _, err := node.connect(t, client.Config{RetryTimeout: 50 * time.Millisecond}).GetTopologyFile(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("error is %v, expected unavailable", err)
+	}
+}
 
 // Drain succeeds only at the node named "controller", which the others do not reach.
 func (n *fakeNode) Drain(_ context.Context, _ *sheafv1.DrainRequest, stream *connect.ServerStream[sheafv1.DrainResponse]) error {

@@ -44,6 +44,8 @@ const (
 	faultInvalid
 	// faultRefuseAfterApply is a proxy that repeats a committed request at a node that refuses it.
 	faultRefuseAfterApply
+	// faultNotFoundAfterApply is the same at a node with an old topology.
+	faultNotFoundAfterApply
 	faultFailPrecondition
 )
 
@@ -356,7 +358,7 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	if n.chooseFault != nil {
 		injected = n.chooseFault(request)
 	}
-	if injected == faultNone || injected == faultFailAfterApply || injected == faultDisconnectAfterApply || injected == faultRefuseAfterApply {
+	if injected == faultNone || injected == faultFailAfterApply || injected == faultDisconnectAfterApply || injected == faultRefuseAfterApply || injected == faultNotFoundAfterApply {
 		response = n.applyWrite(request)
 	}
 	switch injected {
@@ -364,6 +366,8 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeFailedPrecondition, "injected failure of a precondition")
 	case faultRefuse, faultRefuseAfterApply:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
+	case faultNotFoundAfterApply:
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeNotFound, "injected unknown tile")
 	case faultRefuseStrip:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, fmt.Sprintf(`tile "west" refuses writes to strip %q`, cmp.Or(n.refusedStrip, "border")))
 	case faultInvalid:

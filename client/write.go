@@ -117,10 +117,13 @@ func (r *writeRequest) isProxied() bool {
 	return r.connection.isDeclined.Load() && !r.writer.client.router.table.Load().hasNode(r.connection.address)
 }
 
+// nodeDependentCodes holds the permanent refusals that one node may send for a request that another accepts.
+var nodeDependentCodes = []connect.Code{connect.CodeOutOfRange, connect.CodeNotFound, connect.CodeUnauthenticated, connect.CodePermissionDenied}
+
 // recordFailure takes the error of an attempt.
 //
-// A proxy may deliver an attempt twice and pass on only the second answer. A transient refusal says nothing of the
-// first delivery, whereas a node looks the sequence up before it refuses a request for its content.
+// A proxy may deliver an attempt twice and pass on only the second answer. A refusal that depends on the node's state,
+// topology or tokens says nothing of the first delivery, whereas an owner looks the sequence up before it refuses the content.
 func (r *writeRequest) recordFailure(err error, isRefused bool) {
 	// A refusal covers only its own attempt, but aborted says that the sequence never committed.
 	code := connect.CodeOf(err)
@@ -130,7 +133,7 @@ func (r *writeRequest) recordFailure(err error, isRefused bool) {
 	case r.hasUnrefusedAttempt:
 		r.mayHaveCommitted = true
 	case !connect.IsWireError(err) || isExpiry:
-	case code == connect.CodeOutOfRange || code != connect.CodeAborted && isTransient(err):
+	case slices.Contains(nodeDependentCodes, code) || code != connect.CodeAborted && isTransient(err):
 		r.mayHaveCommitted = r.mayHaveCommitted || r.isProxied()
 	default:
 		r.mayHaveCommitted = false

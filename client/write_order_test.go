@@ -121,6 +121,7 @@ func TestTransientRefusalThroughAProxyProvesNothing(t *testing.T) {
 	}{
 		"retry":               {client.Config{}, []fault{faultRefuseAfterApply}, nil, []int64{1}},
 		"DisableRetries":      {client.Config{DisableRetries: true}, []fault{faultRefuseAfterApply}, client.ErrUnknownOutcome, []int64{1}},
+		"old topology":        {client.Config{}, []fault{faultNotFoundAfterApply}, client.ErrUnknownOutcome, []int64{1}},
 		"failed precondition": {client.Config{}, []fault{faultRefuse, faultFailPrecondition}, client.ErrRefused, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,7 +32,7 @@ func (m *multiplexer) startWatch(ctx context.Context, frame multiplex.Frame) err
 	if isNotFound(err) {
 		authorization := m.connection.request.Header.Get("Authorization")
 		return m.replyLater(message, func() reply {
-			return m.newErrorReply(frame.Kind, frame.CallID, s.confirmWatchNotFound(ctx, local, authorization, tile, err))
+			return m.newErrorReply(frame.Kind, frame.CallID, s.confirmNotFoundByMajority(ctx, local, authorization, tile, err))
 		})
 	} else if err != nil {
 		return s.addOwner(tile, err)

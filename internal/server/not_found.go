@@ -70,9 +70,9 @@ func (s *Server) confirmNotFound(local *topology.Local, err error) error {
 	return err
 }
 
-// confirmWatchNotFound is confirmNotFound for a watch, which not_found ends for good. It also asks other nodes, since this
-// one may have been cut off, or have started together with an equally outdated one.
-func (s *Server) confirmWatchNotFound(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
+// confirmNotFoundByMajority is confirmNotFound for a call that delays no other while it waits. It also asks other nodes,
+// since this one may have been cut off, or have started together with an equally outdated one.
+func (s *Server) confirmNotFoundByMajority(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
 	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.forwarder.ConfirmGeneration(ctx, local, authorization, tile) {
 		return newOutdatedError(err)
 	}

@@ -48,3 +48,19 @@ func TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
 	requireNoError(t, cluster.central.server.httpServer.Close())
 	checkCodes(connect.CodeUnavailable)
 }
+
+func TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	checkCodes := func(expected connect.Code) {
+		_, readErr := cluster.west.client.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "new"})
+		_, writeErr := cluster.west.client.Write(t.Context(), &sheafv1.WriteRequest{Tile: "new", Writes: []*sheafv1.Write{newPositionWrite("k", 1)}})
+		if connect.CodeOf(readErr) != expected || connect.CodeOf(writeErr) != expected {
+			t.Errorf("the read failed with %v and the write with %v, expected %v", readErr, writeErr, expected)
+		}
+	}
+	requireNoError(t, cluster.east.server.httpServer.Close())
+	checkCodes(connect.CodeNotFound)
+	requireNoError(t, cluster.central.server.httpServer.Close())
+	checkCodes(connect.CodeUnavailable)
+}

@@ -77,7 +77,10 @@ func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, mess
 	}
 	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(message.GetTile())
-	if err != nil {
+	if err != nil && getCall(ctx).mayForward() {
+		return nil, s.confirmNotFoundByMajority(ctx, local, getCall(ctx).authorization, message.GetTile(), err)
+	} else if err != nil {
+		// The forwarding node would take a wait for this node's silence.
 		return nil, s.confirmNotFound(local, err)
 	}
 	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, forwardedCopyCount*size) }}

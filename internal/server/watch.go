@@ -51,7 +51,7 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 func (s *Server) resolveWatchedTile(ctx context.Context, name string) (*owners.Tile, error) {
 	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(name)
-	return tile, s.confirmWatchNotFound(ctx, local, getCall(ctx).authorization, name, err)
+	return tile, s.confirmNotFoundByMajority(ctx, local, getCall(ctx).authorization, name, err)
 }
 
 // runLocalWatch watches on this node until that fails. The heartbeats of a watch without overlaps
@@ -62,7 +62,7 @@ func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *
 	if isRemoved := local.RoutesByID[tile.Route.Load().ID] == nil; err != nil && isRemoved {
 		return err
 	} else if err != nil {
-		return s.confirmWatchNotFound(ctx, local, getCall(ctx).authorization, tile.Name, err)
+		return s.confirmNotFoundByMajority(ctx, local, getCall(ctx).authorization, tile.Name, err)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

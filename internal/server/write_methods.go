@@ -40,7 +40,7 @@ func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]by
 }
 
 func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (response *codec.Message, failure error) {
-	current := getCall(ctx)
+	current, local := getCall(ctx), s.owners.Topology()
 	current.clearRefused()
 	err := s.runWrites(ctx, current.mayForward(), [][]byte{message.Data}, func(write *pendingWrite) {
 		if failure = write.Err; failure == nil {
@@ -50,6 +50,9 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 			markRefused(current.writer, current.request)
 		}
 	})
+	if isNotFound(failure) {
+		failure = s.confirmNotFoundByMajority(ctx, local, current.authorization, codec.FindWriteTile(message.Data), failure)
+	}
 	// A retry policy could apply a write with an unknown outcome twice, or replace its error with a refusal.
 	if _, isRefused := codec.ClassifyError(failure); err != nil || !isRefused {
 		current.writer.mayOmitHeaders = false

@@ -178,6 +178,7 @@ for (const [codes, expectedOutcome] of [
   [["unavailable"], "unknown"],
   [["resource_exhausted"], "unknown"],
   [["out_of_range"], "unknown"],
+  [["unauthenticated"], "unknown"],
   [["unavailable", "failed_precondition"], "refused"],
 ] as const) {
   test(`a write that is refused as ${codes.join(" and then ")} is ${expectedOutcome}, since a browser may have repeated it`, async (t) => {

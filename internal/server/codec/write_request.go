@@ -12,6 +12,17 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
+// FindWriteTile returns the tile of an encoded sheaf.v1.WriteRequest.
+func FindWriteTile(data []byte) string {
+	var tileName []byte
+	for reader := (fieldReader{remaining: data}); reader.readField(); {
+		if reader.tag == tagRequestTile {
+			tileName = reader.bytes
+		}
+	}
+	return string(tileName)
+}
+
 // DecodeWriteRequest decodes and validates a sheaf.v1.WriteRequest into request, all but its Done.
 // It uses the capacity of request.Writes, and does not retain data. With a *NotOwnerError it still sets Producer.
 // If an earlier topology may have committed the request, it decodes all of it, and returns request.Refusal.

@@ -44,6 +44,8 @@ type Config struct {
 	Seeds []string
 	// Routes maps tiles to the client addresses of their nodes, or to proxies. With it, Connect contacts no node.
 	Routes map[string]string
+	// ClusterID is the expected cluster_id. Without it, the client takes that of the first node that answers.
+	ClusterID string
 	// CredentialsDirectory is the output of 'sheaf credentials create', or a copy of its client files.
 	// Without it, the client uses no TLS and no token.
 	CredentialsDirectory string

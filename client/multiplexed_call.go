@@ -29,9 +29,11 @@ type multiplexedCall struct {
 	id         uint64
 	isWatch    bool
 	hasFrames  wait.Signal
-	// The connection's mutex guards received and isPaused.
+	// The connection's mutex guards received, isPaused and isBehindFragment.
 	received []byte
 	isPaused bool
+	// isBehindFragment reports that a part of any read's response has arrived since takeFrames.
+	isBehindFragment bool
 	// taken is an earlier content of received, and unconsumed is its end.
 	taken, unconsumed []byte
 }
@@ -84,6 +86,15 @@ func (c *connection) deliverFrame(frame multiplex.Frame) {
 	defer c.mutex.Unlock()
 	// A ping has the call ID 0, and a cancelled call is no longer listed.
 	call := c.calls[frame.CallID]
+	if frame.Kind == multiplex.KindFragment && (call == nil || !call.isWatch) {
+		// A node sends one large response at a time, also for a read that has ended, so the other reads may wait for it.
+		for _, other := range c.calls {
+			if !other.isWatch {
+				other.isBehindFragment = true
+				other.hasFrames.Notify()
+			}
+		}
+	}
 	if call == nil {
 		return
 	}
@@ -95,7 +106,7 @@ func (c *connection) deliverFrame(frame multiplex.Frame) {
 	}
 }
 
-func (c *multiplexedCall) takeFrames() {
+func (c *multiplexedCall) takeFrames() (isBehindFragment bool) {
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
 	c.taken, c.received = c.received, recycleBuffer(c.taken)
@@ -104,6 +115,8 @@ func (c *multiplexedCall) takeFrames() {
 		c.isPaused = false
 		c.connection.queueFrame(multiplex.Frame{Kind: multiplex.KindResumeWatch, CallID: c.id})
 	}
+	isBehindFragment, c.isBehindFragment = c.isBehindFragment, false
+	return isBehindFragment
 }
 
 func recycleBuffer(buffer []byte) []byte {
@@ -118,7 +131,9 @@ func (c *multiplexedCall) receiveFrame(ctx context.Context) (frame multiplex.Fra
 	for len(c.unconsumed) == 0 {
 		select {
 		case <-c.hasFrames:
-			c.takeFrames()
+			if c.takeFrames() {
+				reportProgress(ctx)
+			}
 		case <-c.connection.ctx.Done():
 			if c.takeFrames(); len(c.unconsumed) == 0 {
 				return frame, context.Cause(c.connection.ctx)

@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -26,7 +29,7 @@ func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
 			time.Sleep(2 * responseTimeout / cellCount)
 		}
 	}
-	for name, isMultiplexed := range map[string]bool{"multiplexed": true, "ordinary": false} {
+	for _, name := range []string{"multiplexed", "behind another response", "ordinary"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// A failed write to the client shows in the result of its read.
@@ -35,7 +38,7 @@ func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
 				case request.URL.Path == sheafv1connect.SheafServiceReadTileProcedure:
 					writer.Header().Set("Content-Type", "application/proto")
 					sendParts(func() { _, _ = writer.Write(part); _ = controller.Flush() })
-				case request.URL.Path == multiplex.Path && isMultiplexed:
+				case request.URL.Path == multiplex.Path && name != "ordinary":
 					connection, buffers, _ := controller.Hijack()
 					defer connection.Close()
 					_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", multiplex.Protocol)
@@ -43,7 +46,14 @@ func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
 					sendFrame := func(kind multiplex.Kind, payload []byte) {
 						_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: kind, CallID: call.CallID, Payload: payload}))
 					}
-					sendParts(func() { sendFrame(multiplex.KindFragment, part) })
+					if name == "multiplexed" {
+						sendParts(func() { sendFrame(multiplex.KindFragment, part) })
+					} else {
+						sendParts(func() {
+							_, _ = connection.Write(multiplex.AppendFrame(nil, multiplex.Frame{Kind: multiplex.KindFragment, CallID: call.CallID + 100, Payload: part}))
+						})
+						sendFrame(multiplex.KindFragment, bytes.Repeat(part, cellCount))
+					}
 					sendFrame(multiplex.KindResponse, nil)
 				default:
 					http.NotFound(writer, request)
@@ -61,5 +71,26 @@ func TestSteadyResponseOutlastsResponseTimeout(t *testing.T) {
 				t.Errorf("the read has %d cells and the error %v, expected %d cells", len(response.GetCells()), err, cellCount)
 			}
 		})
+	}
+}
+
+func TestCallOfAFrozenNodeIsNotRepeatedOverHTTP1(t *testing.T) {
+	t.Parallel()
+	// The kernel accepts the connections of this listener, as it does for a frozen process.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	address := listener.Addr().String()
+	store, err := client.Connect(t.Context(), client.Config{Routes: map[string]string{tileName: address}, ResponseTimeout: 200 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := store.Service(address).GetTopologyFile(ctx, &sheafv1.GetTopologyFileRequest{}); err == nil || ctx.Err() != nil {
+		t.Errorf("the call ended with %v, expected a failure after the unanswered ping", err)
 	}
 }

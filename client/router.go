@@ -189,7 +189,7 @@ func (r *router) fetchTopology(ctx context.Context, candidates []string) (source
 	return "", failures[0]
 }
 
-// requestTopology asks one address. The first response decides which cluster the client belongs to.
+// requestTopology asks one address. Without Config.ClusterID, the first response decides which cluster the client belongs to.
 func (r *router) requestTopology(ctx context.Context, address string) (*sheafv1.GetTopologyResponse, error) {
 	topology, err := callWithTimeout(ctx, r.config.ResponseTimeout, func(ctx context.Context) (*sheafv1.GetTopologyResponse, error) {
 		return r.client.Service(address).GetTopology(ctx, &sheafv1.GetTopologyRequest{})

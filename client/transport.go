@@ -37,7 +37,7 @@ type transport struct {
 	scheme   string
 	// authorization is the value of the Authorization header, or "".
 	authorization string
-	// clusterID is nil until the first topology, and then holds the value of ClusterIDHeader.
+	// clusterID holds the value of ClusterIDHeader. Without Config.ClusterID, it is nil until the first topology.
 	clusterID   atomic.Pointer[string]
 	callOptions []connect.ClientOption
 	codec       connect.Codec
@@ -70,6 +70,9 @@ func newTransport(config Config) (*transport, error) {
 		TLSHandshakeTimeout:   config.ResponseTimeout,
 		ResponseHeaderTimeout: config.ResponseTimeout,
 		DisableKeepAlives:     true,
+	}
+	if config.ClusterID != "" {
+		t.clusterID.Store(new(url.PathEscape(config.ClusterID)))
 	}
 	t.http1Pool = &http.Transport{DialContext: t.pool.DialContext, DisableCompression: true, MaxIdleConnsPerHost: maxIdleHTTP1ConnectionCount}
 	if config.CredentialsDirectory == "" {
@@ -135,13 +138,16 @@ func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
 	if isHTTP1 {
 		first, second = second, first
 	}
+	startTime := time.Now()
 	response, err := first.RoundTrip(request)
+	// A proxy rejects HTTP/2 at once. A later failure may be a frozen node's, which HTTP/1 has no ping to detect.
+	isLate := time.Since(startTime) >= t.pool.HTTP2.PingTimeout
 	isWrite := strings.HasPrefix(request.URL.Path, sheafv1connect.SheafServiceWriteProcedure)
 	if isHTTP1 && err == nil && response.StatusCode == http.StatusHTTPVersionNotSupported {
 		// A node of a release without failover takes a WriteStream only over HTTP/2.
 		t.http1Addresses.Delete(request.URL.Host)
 		_ = response.Body.Close()
-	} else if isHTTP1 || err == nil || isWrite || isDialError(err) || request.Context().Err() != nil {
+	} else if isHTTP1 || err == nil || isWrite || isLate || isDialError(err) || request.Context().Err() != nil {
 		return response, err
 	}
 	request = request.Clone(request.Context())

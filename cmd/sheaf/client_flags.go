@@ -55,7 +55,7 @@ func (f *clientFlags) buildConfig() (client.Config, error) {
 		return config, fmt.Errorf("%s has addresses other than loopback, so --credentials is required", f.topologyPath)
 	}
 	// The file may be stale, so it gives only seeds, and the cluster gives the routes.
-	config.Seeds = nil
+	config.Seeds, config.ClusterID = nil, compiled.File.ClusterID
 	for _, node := range compiled.Nodes {
 		config.Seeds = append(config.Seeds, node.ClientAddress)
 	}

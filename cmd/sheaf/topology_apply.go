@@ -89,7 +89,7 @@ func applyTopology(run *controlRun, options client.ApplyOptions) (summary string
 	case options.DryRun:
 		return fmt.Sprintf("dry run: generation %d can replace generation %d; nothing was applied", generation, difference.GetPreviousGeneration()), err
 	case len(unreachableNodes) > 0:
-		return fmt.Sprintf("generation %d is applied; these nodes are unreachable, and take it when they return: %s\nstart an added node with this file", generation, formatShortList(unreachableNodes)), err
+		return fmt.Sprintf("generation %d is applied; these nodes are unreachable, and take it when they return: %s; start an added node with this file", generation, formatShortList(unreachableNodes)), err
 	default:
 		return fmt.Sprintf("generation %d is applied on every node", generation), err
 	}

@@ -1,0 +1,9 @@
+# apply printed its summary in quotes, with an escaped newline
+
+**Found by** an independent model-run test of the operator's commands, with an unreachable node.
+
+**Cause.** A summary is escaped as one line, and this one had two.
+
+**Fix.** It is one line.
+
+**Test.** `TestApplySummaryHasNoEscapedNewline`.

@@ -118,7 +118,7 @@ func (r *writeRequest) isProxied() bool {
 }
 
 // nodeDependentCodes holds the permanent refusals that one node may send for a request that another accepts.
-var nodeDependentCodes = []connect.Code{connect.CodeOutOfRange, connect.CodeNotFound, connect.CodeUnauthenticated, connect.CodePermissionDenied}
+var nodeDependentCodes = []connect.Code{connect.CodeOutOfRange, connect.CodeNotFound, connect.CodeUnauthenticated}
 
 // recordFailure takes the error of an attempt.
 //

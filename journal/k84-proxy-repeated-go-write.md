@@ -8,10 +8,10 @@ write again under a new sequence, or reported it as refused if it had a precondi
 **Cause.** The client took a refusal to cover the attempt. It covers only one delivery.
 
 **Fix.** If an HTTP request went to an address that the topology does not list, a transient refusal leaves the outcome unknown, and the retry keeps its sequence.
-So do `not_found` and a rejected token: a second test showed `not_found` for a committed write, from a node that was cut off while the tile was added.
+So do `not_found` and an unknown token: a second test showed `not_found` for a committed write, from a node that was cut off while the tile was added.
 Any other refusal of the request's content counts, since it does not depend on which node answers.
 
-**Cost.** Behind a proxy, a write that meets only transient refusals, an unknown name or a rejected token ends as `ErrUnknownOutcome`.
+**Cost.** Behind a proxy, a write that meets only transient refusals, an unknown name or an unknown token ends as `ErrUnknownOutcome`.
 
 **Limit.** If a proxy's first delivery is still in transit when the second fails its precondition, and the key then comes to match that precondition, the first can
 commit. To rule that out, every failed precondition behind a proxy would have to be unknown or be followed by a fence.

@@ -52,9 +52,6 @@ export function createPrecondition(cell: Cell | undefined): WriteInit["precondit
 /** The refusals that the tile's confirmed owner sends only if the sequence has not committed these writes. */
 const conclusiveCodes = [Code.FailedPrecondition, Code.Aborted, Code.AlreadyExists];
 
-/** While the tokens are replaced, one node may send these for a request that another has committed. */
-const tokenCodes = [Code.Unauthenticated, Code.PermissionDenied];
-
 /** Returns the tile's watermark if error is the refusal of a forgotten producer. */
 function parseWatermark({ code, rawMessage }: ConnectError): number | undefined {
   const watermark = /use a new ID with a stamp above (\d+)$/.exec(rawMessage)?.[1];
@@ -82,7 +79,8 @@ class WriteAttempts {
       const error = ConnectError.from(cause);
       if (error.metadata.get("Sheaf-Outcome") === "refused") {
         this.#unrefusedCount--;
-        this.#hasInconclusiveRefusal ||= isTransient(error) || tokenCodes.includes(error.code) || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
+        // While the tokens are replaced, one node may reject a token that another has accepted.
+        this.#hasInconclusiveRefusal ||= isTransient(error) || error.code === Code.Unauthenticated || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
         this.#hasConclusiveRefusal ||= conclusiveCodes.includes(error.code);
       } else if (isCertificateError(error)) {
         this.#unrefusedCount--;

@@ -160,6 +160,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k33-readiness](k33-readiness.md) | K33: ready without an owner |
 | [k34-follower-residuals](k34-follower-residuals.md) | The energy omitted what only a follower knew |
 | [k36-topology-get-printed-old-generation](k36-topology-get-printed-old-generation.md) | K36: topology get printed a cut-off node's old generation |
+| [k37-dashboard-omissions](k37-dashboard-omissions.md) | K37: the dashboard denied what exists, and showed old agreements without their age |
 | [k38-repeated-key-broadcast](k38-repeated-key-broadcast.md) | K38: a request that repeated one key allocated 1.4 GB |
 | [k39-format-1-copy-stops-nodes](k39-format-1-copy-stops-nodes.md) | K39: a format 1 copy stopped the healthy nodes |
 | [k4-abandoned-write-overwrote-batch](k4-abandoned-write-overwrote-batch.md) | K4: an abandoned write overwrote a later batch |

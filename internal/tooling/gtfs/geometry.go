@@ -87,6 +87,26 @@ func (s shape) project(station point, segment int, segmentChainage float64) proj
 	}
 }
 
+const (
+	// minPartRatio is the least length of a part, relative to the distance of its stations. A shorter one does not reach them.
+	minPartRatio = 0.8
+	// maxBackwardRatio is the greatest such length against the shape's direction, which excludes the way round an open ring.
+	maxBackwardRatio = 2
+)
+
+// cutInEitherDirection is cutByLocation for a trip that may turn back along its shape.
+func (s shape) cutInEitherDirection(from, to point) polyline {
+	part, _ := s.cutByLocation(from, to)
+	if part != nil {
+		return part
+	}
+	if part, _ = s.cutByLocation(to, from); part.computeLength() > maxBackwardRatio*from.computeDistance(to) {
+		return nil
+	}
+	slices.Reverse(part)
+	return part
+}
+
 // cutByLocation returns the shortest part of the shape that leads from one station to the next, or nil
 // if there is none. cost is lower the better the part fits.
 func (s shape) cutByLocation(from, to point) (part polyline, cost float64) {
@@ -105,7 +125,7 @@ func (s shape) cutByLocation(from, to point) (part polyline, cost float64) {
 		}
 		chainage += s[segment].computeDistance(s[segment+1].point)
 	}
-	if math.IsInf(bestCost, 1) {
+	if math.IsInf(bestCost, 1) || bestEnd.chainage-bestStart.chainage < minPartRatio*from.computeDistance(to) {
 		return nil, 2*maxShapeDistance + from.computeDistance(to)
 	}
 	return s.extractPart(bestStart, bestEnd), bestCost

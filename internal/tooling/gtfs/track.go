@@ -40,7 +40,7 @@ func (t *track) addPath(shapeID string, tripShape shape, getAlignedShape func() 
 	path := tripShape.cutByMeasure(from, to)
 	if t.isMeasured = path != nil; !t.isMeasured && t.path == nil && !t.triedShapes[shapeID] {
 		t.triedShapes[shapeID] = true
-		path, _ = getAlignedShape().cutByLocation(*from.station.location, *to.station.location)
+		path = getAlignedShape().cutInEitherDirection(*from.station.location, *to.station.location)
 	}
 	if path == nil {
 		return

@@ -19,7 +19,7 @@ func locateOnRing(metres float64) (east, north float64) {
 	return radius * math.Cos(metres/radius), radius * math.Sin(metres/radius)
 }
 
-// importRoutes has the stations A to F, 400 m apart, and a shape of 2,400 m that starts 200 m before A.
+// importRoutes has the stations A to F, 400 m apart, and a shape of 2,400 m that starts 201 m before A.
 func importRoutes(t *testing.T, options Options, locate func(float64) (float64, float64), routes map[string]string) *topology.File {
 	t.Helper()
 	files := fstest.MapFS{}
@@ -34,7 +34,7 @@ func importRoutes(t *testing.T, options Options, locate func(float64) (float64, 
 		return fmt.Sprintf("%.7f,%.7f", 1+north/metresPerDegree, 10+east/metresPerDegree)
 	}
 	for index, name := range "ABCDEF" {
-		addRow("stops.txt", "stop_id,stop_name,stop_lat,stop_lon", "%c,%[1]c,%s", name, formatPoint(400*index))
+		addRow("stops.txt", "stop_id,stop_name,stop_lat,stop_lon", "%c,%[1]c,%s", name, formatPoint(400*index+1))
 	}
 	for index := range 97 {
 		addRow("shapes.txt", "shape_id,shape_pt_lat,shape_pt_lon,shape_pt_sequence", "shape,%s,%d", formatPoint(25*index-200), index)
@@ -59,6 +59,23 @@ func TestTrackLengthsIgnoreTheDirectionAndStartOfAShape(t *testing.T) {
 		for _, overlap := range overlaps {
 			if actual := overlap.Strips[0].GetRestriction(&topology.Field{Name: generate.FieldPosition})[1].Offset; actual < 39_800 || actual > 40_200 || len(overlaps) != len(stations)-1 {
 				t.Errorf("trip %s: overlap %s, one of %d, has %d cm, expected 40,000", stations, overlap.Name, len(overlaps), actual)
+			}
+		}
+	}
+}
+
+func TestNoTrackIsFarShorterThanTheDistanceOfItsStations(t *testing.T) {
+	// The shape begins 10 m before B, so it lacks the track from A.
+	locateOnShortShape := func(metres float64) (float64, float64) {
+		if math.Mod(metres, 400) == 1 {
+			return 0, metres
+		}
+		return 0, max(metres, 390)
+	}
+	for stations, locate := range map[string]func(float64) (float64, float64){"ABCDEFEDCBA": locateOnLine, "FEDCBABCDEF": locateOnLine, "ABCDEF": locateOnShortShape} {
+		for _, overlap := range importRoutes(t, Options{}, locate, map[string]string{"local": stations}).Overlaps {
+			if actual := overlap.Strips[0].GetRestriction(&topology.Field{Name: generate.FieldPosition})[1].Offset; actual < 39_800 || actual > 40_200 {
+				t.Errorf("trip %s: overlap %s has %d cm, expected 40,000", stations, overlap.Name, actual)
 			}
 		}
 	}

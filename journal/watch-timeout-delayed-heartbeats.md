@@ -11,3 +11,6 @@ The clients allow two intervals, or one and 100 ms if that is longer.
 An unsettled overlap's heartbeats may be several round trips apart: each event voids the round in flight, so more of them would prevent agreement.
 
 **Tests.** `TestLongTimeoutDoesNotDelayHeartbeats`, `TestLongTimeoutDoesNotDelayTheReportOfSilence`, and "an overlap without heartbeats expires" in TypeScript.
+
+Two tests of `multiplexer_test.go` had relied on a `timeoutMs` of 20 s to keep a busy host from causing an unsettled event. They now set `heartbeatIntervalMs` to that.
+An independent reviewer found them weaker than with the default interval. With the default, six copies on one core got such an event in 17 of 18 runs, as they should, so the interval stays.

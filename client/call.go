@@ -56,6 +56,9 @@ func callReplicas[R any](ctx context.Context, route *route, called *target, owne
 	if called.isGateway || len(backups) == 0 {
 		return callTarget(ctx, route, called, timeout, "", call)
 	}
+	// The owner's silence goes on counting during the wait for the backups, which may be as unreachable. The route then turns to a gateway.
+	route.beginAttempt()
+	defer route.endAttempt(called, "", context.Canceled)
 	result, err := callTarget(ctx, route, called, ownerTimeout, "", call)
 	if !suggestsStaleRoute(err) || called.ctx.Err() != nil {
 		return result, err
@@ -76,9 +79,16 @@ func callReplicas[R any](ctx context.Context, route *route, called *target, owne
 			replies <- reply{result, err}
 		}()
 	}
-	for range backups {
-		if reply := <-replies; !isTransient(reply.err) {
-			return reply.result, reply.err
+	for pendingCount, replaced := len(backups), called.ctx.Done(); pendingCount > 0; {
+		select {
+		case reply := <-replies:
+			if pendingCount--; !isTransient(reply.err) {
+				return reply.result, reply.err
+			}
+		case <-replaced:
+			if replaced = nil; route.target.Load().isGateway {
+				return result, newReplacedError(called)
+			}
 		}
 	}
 	return result, err

@@ -53,3 +53,25 @@ func TestCallLeavesAnOwnerThatNeverAnswers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestStaleReadLeavesReplicasThatNeverAnswer(t *testing.T) {
+	nodes := startReadableCluster(t)
+	gateway := nodes[0].startNode(t, "gateway")
+	gateway.update(func() {
+		gateway.topology.Nodes = append(gateway.topology.Nodes, &sheafv1.NodeRoute{Name: gateway.name, ClientAddress: gateway.address})
+	})
+	store := gateway.connect(t, withoutTimeouts)
+	for _, node := range nodes {
+		_ = node.server.Close()
+		listener, err := net.Listen("tcp", node.address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := store.ReadOverlap(ctx, &sheafv1.ReadOverlapRequest{Tile: tileName, Overlap: "a", AllowStale: true}); err != nil {
+		t.Error(err)
+	}
+}

@@ -9,6 +9,9 @@ made the Go client choose it again. Dropped packets break no connection until `R
 **Fix.** After 1 s of such errors or events, both clients prefer other addresses. The Go client also turns to a gateway after 1 s of silence from an owner to which it
 has no connection. A strip's refusal does not count, since it comes from the owner.
 
+A second test showed a read with `AllowStale` failing on dropped packets, because it left the owner after 0.5 s for backups that were as unreachable. The silence now
+counts on during that wait, which ends when the route turns to a gateway.
+
 **Cost.** While a tile has no owner at all, a client changes its gateway about once a second.
 
 **Test.** client/gateway_test.go, and "a watch leaves a node that keeps reporting" in TypeScript.

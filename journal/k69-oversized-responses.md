@@ -4,8 +4,8 @@
 
 **Cause.** Keys were not paged. Pages were cut by the size of the stored cells, and events by their size in protobuf.
 
-**Fix.** The server measures the encoded response, in JSON if the client uses that; a forwarding node says so in a header. It sends a page that is too large in parts, whose token holds the number of keys or cells already sent. The token also has a digest of those cells, since a purge would shift the rest.
+**Fix.** The server measures the encoded response, in JSON if the client uses that; a forwarding node says so in a header. It sends a page that is too large in parts, whose token holds the number of keys or cells already sent. The token also has a digest of those cells, since a purge would shift the rest. It counts only the cells of the last strip: a second test showed a count from the page's start failing after any new key in an earlier strip.
 
 **Cost.** Large JSON responses are converted twice. A read of keys that exceeds 4 MiB now has several pages, and is no longer one state.
 
-**Tests.** `TestReadOfKeysIsPaged`, `TestJSONResponsesStayBelowTheLimit`, `TestPartOfAPageIsRefusedIfEarlierCellsHaveMoved`.
+**Tests.** `TestReadOfKeysIsPaged`, `TestJSONResponsesStayBelowTheLimit`, `TestPartOfAPageIsRefusedIfEarlierCellsHaveMoved`, `TestPartOfAPageAllowsNewKeysInEarlierStrips`.

@@ -34,8 +34,10 @@ type TileRead struct {
 
 // pageCursor holds what the earlier parts of a page have covered.
 type pageCursor struct {
-	// KeyCount counts the request's keys, and ListedCount the cells of whole strips, which follow them.
+	// KeyCount counts the request's keys. Whole strips follow them, and ListedCount counts the cells of the last, whose ID is StripID.
+	// The earlier strips are complete, and may grow.
 	KeyCount, ListedCount uint32
+	StripID               uint64
 	// ListedDigest identifies those cells. The page may have changed since, and their number alone could then skip others.
 	ListedDigest uint64
 }
@@ -117,12 +119,18 @@ func digestKeys(cells []node.Cell) uint64 {
 	return digest
 }
 
+// findStrip returns the index of the strip's first cell, or -1.
+func findStrip(cells []node.Cell, stripID uint64) int {
+	return slices.IndexFunc(cells, func(content node.Cell) bool { return uint64(content.Strip.ID) == stripID })
+}
+
 // SkipSentCells returns the cells of the node's page that no earlier part has had, or a refusal.
 func (r *TileRead) SkipSentCells(cells []node.Cell) ([]node.Cell, error) {
 	if r.cursor == (pageCursor{}) {
 		return cells, nil
 	}
 	keyed, listed := r.splitCells(cells)
+	listed = listed[max(0, findStrip(listed, r.cursor.StripID)):]
 	if count := int(r.cursor.ListedCount); count > len(listed) || digestKeys(listed[:count]) != r.cursor.ListedDigest {
 		return nil, newRefusal(node.CodeAborted, "the cells of tile %q have moved since page_token was issued; read again from the first page", r.Tile.Name)
 	} else if count > 0 {
@@ -141,7 +149,9 @@ func (r *TileRead) SkipSentCells(cells []node.Cell) ([]node.Cell, error) {
 func (r *TileRead) computeCursor(sent []node.Cell) pageCursor {
 	keyed, listed := r.splitCells(sent)
 	if len(listed) > 0 {
-		return pageCursor{ListedCount: uint32(len(listed)), ListedDigest: digestKeys(listed)}
+		stripID := uint64(listed[len(listed)-1].Strip.ID)
+		listed = listed[findStrip(listed, stripID):]
+		return pageCursor{ListedCount: uint32(len(listed)), StripID: stripID, ListedDigest: digestKeys(listed)}
 	}
 	return pageCursor{KeyCount: uint32(r.countCoveredKeys(0, &keyed[len(keyed)-1]))}
 }

@@ -118,7 +118,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	d.loop.prefaulter = reserveHeap(d.config.File.Local.PreferredTileCount)
 	memoryLimit := applyMemoryLimit()
 	// The data directory is locked first, so that a second process reports it and not a busy port.
-	disk, err := d.loadNode()
+	disk, err := d.loadNode(ctx)
 	if errors.Is(err, storage.ErrWrongIdentity) && d.config.File.absence != nil {
 		d.config.Notifier.NotifyRetired()
 	}
@@ -204,13 +204,13 @@ func (d *daemon) logWait(n *node.Node) {
 }
 
 // loadNode builds the event loop's node from the data directory.
-func (d *daemon) loadNode() (disk *diskWriter, err error) {
+func (d *daemon) loadNode(ctx context.Context) (disk *diskWriter, err error) {
 	rand.Read(d.config.Node.Seed[:]) // documented never to fail
 	d.config.Node.LoadTopology, d.config.Node.OnTopologyChange, d.config.Node.OnOwnerChange = d.config.File.Load, d.handleTopologyChange, d.owners.Update
 	d.config.Node.TopologyDigest, d.config.Node.DialClientPort = d.config.File.digest, d.dialClientPort
 	d.config.Node.CoreCount = d.loop.usage.usage.CoreCount
 	d.loop.node = node.New(d.config.Node)
-	d.loop.disk, err = openDiskWriter(d.config, d.loop.node.Replay, d.loop)
+	d.loop.disk, err = openDiskWriter(ctx, d.config, d.loop.node.Replay, d.loop)
 	return d.loop.disk, err
 }
 

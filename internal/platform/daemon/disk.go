@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -13,12 +15,15 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 )
 
 const (
 	// diskFullRetryInterval is the least delay before a block is appended again to a full disk. Meanwhile the
 	// node sees a stalled disk and refuses writes.
 	diskFullRetryInterval = 100 * time.Millisecond
+	// openRetryInterval is longer, because each attempt verifies all files.
+	openRetryInterval = time.Second
 	// A failed checkpoint fills the disk for a moment, so the delay grows by up to retryDelayFactor times the attempt's
 	// duration, and at most by maxRetryDelay. It is random, since nodes that share a disk may fit only in turn.
 	retryDelayFactor = 20
@@ -55,10 +60,28 @@ type diskWrite struct {
 	shrinksSegments bool
 }
 
-func openDiskWriter(config Config, replay func([]byte) error, loop *eventLoop) (*diskWriter, error) {
-	local, logger := config.Node.Topology, config.Node.Logger
-	store, recovery, err := storage.Open(config.DataDirectory, storage.Identity{ClusterID: local.ClusterID, NodeName: local.Self.Name},
-		storage.Options{ConvertFormat1: migration.Convert}, replay)
+// openStore waits, until ctx ends, while the disk has no space for the store's first files. Such a failure replays nothing.
+func openStore(ctx context.Context, config Config, replay func([]byte) error) (*storage.Store, storage.Recovery, error) {
+	identity := storage.Identity{ClusterID: config.Node.Topology.ClusterID, NodeName: config.Node.Topology.Self.Name}
+	var damage error
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		store, recovery, err := storage.Open(config.DataDirectory, identity, storage.Options{ConvertFormat1: migration.Convert}, replay)
+		damage = cmp.Or(damage, recovery.Damage)
+		if recovery.Damage = damage; !errors.Is(err, storage.ErrDiskFull) {
+			return store, recovery, err
+		}
+		if isFirstAttempt {
+			config.Node.Logger.Error("the disk is full; the node starts when space is freed", "error", err)
+		}
+		if wait.Sleep(ctx, openRetryInterval) != nil {
+			return nil, recovery, err
+		}
+	}
+}
+
+func openDiskWriter(ctx context.Context, config Config, replay func([]byte) error, loop *eventLoop) (*diskWriter, error) {
+	logger := config.Node.Logger
+	store, recovery, err := openStore(ctx, config, replay)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 )
 
 func runAllChecks(store *storage.Store) error {
@@ -116,6 +117,105 @@ func TestUncachedScrubFindsEverySectorThatOpenRejects(t *testing.T) {
 			if err := store.VerifyBlocks(true, func(uint64) error { return nil }); errors.Is(err, storage.ErrDamaged) != (recovery.Damage != nil) {
 				t.Errorf("EIO at offset %d of %s gave %v, expected the verdict of Open, %v", offset, name, err, recovery.Damage)
 			}
+		}
+	}
+}
+
+// deletingDisk deletes every file before one call of Open or Rename: the one that takes countdown to 0.
+type deletingDisk struct {
+	*memdisk.Disk
+	countdown int
+}
+
+func (d *deletingDisk) deleteFilesIfDue() {
+	if d.countdown--; d.countdown == 0 {
+		names, _ := d.List()
+		for _, name := range names {
+			_ = d.Remove(name) // No fault is set.
+		}
+	}
+}
+
+func (d *deletingDisk) Open(name string) (storage.File, error) {
+	d.deleteFilesIfDue()
+	return d.Disk.Open(name)
+}
+
+func (d *deletingDisk) Rename(oldName, newName string) error {
+	d.deleteFilesIfDue()
+	return d.Disk.Rename(oldName, newName)
+}
+
+func TestFilesDeletedDuringAnAllocationOrCheckpointAreRewritten(t *testing.T) {
+	// An allocation opens and renames a file, and the checkpoint renames one.
+	for countdown := 1; countdown <= 3; countdown++ {
+		disk, expected := &deletingDisk{Disk: memdisk.New()}, blocks{bytes.Repeat([]byte{1}, 600)}
+		store, _, err := storage.OpenDirectory(disk, identity, storage.Options{MinSegmentBytes: 1024, IsSynchronous: true}, nil)
+		requireNoError(t, err)
+		disk.countdown = countdown
+		requireNoError(t, store.Append(expected[0]))
+		if disk.countdown > 0 {
+			if _, err := store.WriteCheckpoint(store.Position(), slices.Values(expected)); !storage.IsRetryable(err) {
+				t.Fatalf("WriteCheckpoint returned %v, expected a retryable error", err)
+			}
+		}
+		if err := store.CheckFiles(); !errors.Is(err, storage.ErrDamaged) {
+			t.Fatalf("countdown %d: CheckFiles returned %v, expected ErrDamaged", countdown, err)
+		}
+		_, err = store.RewriteFiles(slices.Values(expected))
+		requireNoError(t, errors.Join(err, runAllChecks(store)))
+		if checkAllOrNothing(t, "after RewriteFiles", disk.Clone(), expected) {
+			t.Fatalf("countdown %d: the damage remains after RewriteFiles", countdown)
+		}
+	}
+}
+
+// fillingDisk becomes full at the call of Create that takes countdown to 0.
+type fillingDisk struct {
+	*memdisk.Disk
+	countdown int
+}
+
+func (d *fillingDisk) Create(name string) (storage.File, error) {
+	if d.countdown--; d.countdown == 0 {
+		d.SetFull(true)
+	}
+	return d.Disk.Create(name)
+}
+
+func TestRewriteFilesOnAFullDiskKeepsEveryBlock(t *testing.T) {
+	original, stored := makeClosedStore(t)
+	// RewriteFiles creates a segment, a manifest, a checkpoint and a manifest.
+	for countdown := 1; countdown <= 4; countdown++ {
+		for _, appendsBeforeRetry := range []bool{false, true} {
+			disk, expected := &fillingDisk{Disk: original.Clone()}, slices.Clone(stored)
+			store, _, err := storage.OpenDirectory(disk, identity, storage.Options{MinSegmentBytes: 1024, IsSynchronous: true}, func([]byte) error { return nil })
+			requireNoError(t, err)
+			checkBlocks := func(step string) {
+				description := fmt.Sprintf("full at file %d, appendsBeforeRetry %t, after %s", countdown, appendsBeforeRetry, step)
+				if checkAllOrNothing(t, description, disk.Clone(), expected) {
+					t.Fatalf("%s: the store is damaged", description)
+				}
+			}
+			appendBlock := func() {
+				expected = append(expected, bytes.Repeat([]byte{byte(len(expected))}, 700))
+				requireNoError(t, store.Append(expected[len(expected)-1]))
+				checkBlocks("Append")
+			}
+			disk.countdown = countdown
+			for range 2 {
+				if _, err := store.RewriteFiles(slices.Values(expected)); !errors.Is(err, storage.ErrDiskFull) {
+					t.Fatalf("full at file %d: RewriteFiles returned %v, expected ErrDiskFull", countdown, err)
+				}
+				checkBlocks("a failed RewriteFiles")
+			}
+			disk.SetFull(false)
+			for index := 0; appendsBeforeRetry && index < 8; index++ {
+				appendBlock()
+			}
+			_, err = store.RewriteFiles(slices.Values(expected))
+			requireNoError(t, errors.Join(err, runAllChecks(store)))
+			appendBlock()
 		}
 	}
 }

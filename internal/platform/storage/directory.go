@@ -60,7 +60,7 @@ func openOSDirectory(path string) (osDirectory, error) {
 }
 
 // syncParents makes the entries that lead to the directory durable, up to the root of its file system. Open or another
-// program may have just created them. It skips a parent that the process may not read, and one on a read-only mount.
+// program may have just created them. It skips a parent that the process may not read, and one that is read-only or does not support fsync.
 func (d osDirectory) syncParents() error {
 	var child, parent unix.Stat_t
 	if err := unix.Fstat(int(d.Fd()), &child); err != nil {
@@ -72,7 +72,7 @@ func (d osDirectory) syncParents() error {
 		if err == nil {
 			err = errors.Join(directory.Sync(), directory.Close())
 		}
-		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, unix.EROFS) {
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, unix.EROFS) && !errors.Is(err, unix.EINVAL) {
 			return err
 		}
 	}

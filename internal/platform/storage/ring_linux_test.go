@@ -79,3 +79,34 @@ func TestRingWritesThroughThePageCache(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendsThatAlternateRingAndThreadSurviveRestarts(t *testing.T) {
+	path := t.TempDir()
+	var expected [][]byte
+	for restartCount := range 7 {
+		var actual [][]byte
+		store, recovery, err := Open(path, Identity{ClusterID: "cluster", NodeName: "n0"}, Options{MinSegmentBytes: 8192}, func(block []byte) error {
+			actual = append(actual, bytes.Clone(block))
+			return nil
+		})
+		if err != nil || recovery != (Recovery{}) || !slices.EqualFunc(actual, expected, bytes.Equal) {
+			t.Fatalf("restart %d replayed %d blocks with %+v and the error %v, expected the %d appended", restartCount, len(actual), recovery, err, len(expected))
+		}
+		if err := store.EnableRing(); err != nil {
+			t.Skip(err, store.Close())
+		}
+		// An odd count makes successive processes begin on different paths. Most records share a page with the previous one.
+		for range 15 {
+			index := len(expected)
+			expected = append(expected, bytes.Repeat([]byte{byte(index + 1)}, 1+index*977%5000))
+			store.SetRingBypassed(index%2 == 0)
+			if err := store.Append(expected[index]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		store.isSealed = restartCount%3 != 0 // A killed process leaves no seal.
+		if err := store.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (s *Store) allocateSegment(maxBytes uint64, isSparse bool) error {
 	// The file is opened before the manifest names it, so that a failure to open it changes nothing.
 	if spare.file, err = s.openSegment(spare.number); err != nil {
 		_ = s.directory.Remove(name) // Otherwise the next attempt replaces it.
-		return classifyError(err)
+		return classifyNewFileError(err)
 	}
 	if err := s.installFile(name, next); err != nil {
 		_ = spare.file.Close() // Nothing was written through it.
@@ -193,7 +193,7 @@ func (s *Store) replaceManifest(next manifest) error {
 		return err
 	}
 	if err := s.directory.Rename(temporaryManifestName, manifestName); err != nil {
-		return classifyError(err)
+		return classifyNewFileError(err)
 	}
 	if err := s.directory.Sync(); err != nil {
 		// Recorded under manifestMutex, so that nothing builds on a manifest that may be stale.

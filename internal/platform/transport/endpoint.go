@@ -27,6 +27,12 @@ const (
 	// silenceTimeout is how long a peer may leave packets unanswered before its address is checked.
 	// It exceeds the pauses that a healthy process suffers.
 	silenceTimeout = 2 * time.Second
+	// The kernel holds the packets for an address that does not answer ARP for 3 s, and charges them to the socket's send buffer.
+	// A peer that has left throttlePacketCount packets unanswered for throttleTimeout therefore gets one in each throttleInterval
+	// while over half of that buffer is in use, and none above three quarters.
+	throttlePacketCount = 8
+	throttleTimeout     = 500 * time.Millisecond
+	throttleInterval    = time.Second
 )
 
 // endpoint is the protocol between the plaintext datagrams of a node and the packets of its socket.
@@ -39,7 +45,9 @@ type endpoint struct {
 	protocolVersion uint32
 	// startLookup resolves a peer's host name in the background; completeLookup takes the result.
 	startLookup func(peer topology.NodeID, hostPort string)
-	fileNodes   map[topology.NodeID]*topology.Peer
+	// getBufferUsage returns the fraction of the socket's send buffer that is in use.
+	getBufferUsage func() float64
+	fileNodes      map[topology.NodeID]*topology.Peer
 	// conflicts may be nil.
 	conflicts ConflictHandler
 
@@ -77,6 +85,9 @@ type peer struct {
 	waitDeadline time.Time
 	// silenceDeadline is zero if the sending session's address has answered since the last packet was sent.
 	silenceDeadline time.Time
+	// unansweredCount counts the calls of admitPacket since the peer's last packet. The first sets throttledFrom.
+	unansweredCount                int
+	throttledFrom, nextThrottledAt time.Time
 	// expiresAt is zero unless the topology no longer has the node.
 	expiresAt time.Time
 }
@@ -88,6 +99,7 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		logger:           logger,
 		protocolVersion:  protocolVersion,
 		startLookup:      startLookup,
+		getBufferUsage:   func() float64 { return 0 },
 		self:             &peer{Peer: local.Self, peerAddress: parsePeerAddress(local.Self.PeerAddress)},
 		peers:            map[topology.NodeID]*peer{},
 		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
@@ -139,10 +151,29 @@ func (e *endpoint) send(datagram wire.Datagram) {
 		e.connect(p)
 		return
 	}
+	if !e.admitPacket(p) {
+		return
+	}
 	e.pushData(current, datagram.Class, datagram.Payload)
 	if current.sentCount >= rekeyPacketCount {
 		e.connect(p)
 	}
+}
+
+// admitPacket keeps the packets for silent peers from taking the whole send buffer. It counts a refusal as a dropped packet.
+func (e *endpoint) admitPacket(p *peer) bool {
+	if p.unansweredCount++; p.unansweredCount == 1 {
+		p.throttledFrom = e.now.Add(throttleTimeout)
+	}
+	if p.unansweredCount <= throttlePacketCount || e.now.Before(p.throttledFrom) {
+		return true
+	}
+	if usage := e.getBufferUsage(); usage > 0.75 || usage > 0.5 && e.now.Before(p.nextThrottledAt) {
+		e.counters.drop(dropSendError, 1)
+		return false
+	}
+	p.nextThrottledAt = e.now.Add(throttleInterval)
+	return true
 }
 
 func (e *endpoint) pushData(s *session, class wire.Class, payload []byte) {
@@ -179,7 +210,7 @@ func (e *endpoint) stopWaiting(p *peer) []wire.Datagram {
 func (e *endpoint) adoptSession(p *peer, s *session, address netip.AddrPort) {
 	s.address = address
 	p.sessions = appendSession(p.sessions, s)
-	p.initiation, p.silenceDeadline, p.unansweredSince = nil, time.Time{}, time.Time{}
+	p.initiation, p.silenceDeadline, p.unansweredSince, p.unansweredCount = nil, time.Time{}, time.Time{}, 0
 	e.counters.sessionCount.Add(1)
 	for _, datagram := range e.stopWaiting(p) {
 		e.pushData(s, datagram.Class, datagram.Payload)
@@ -234,7 +265,7 @@ func (e *endpoint) receiveData(p *peer, h header, packet []byte, source netip.Ad
 		e.counters.drop(dropReplayed, 1)
 		return nil
 	}
-	s.hasReceived = true
+	s.hasReceived, p.unansweredCount = true, 0
 	if !isConfirmed {
 		// Earlier unconfirmed sessions belong to abandoned handshakes, and must not replace this one.
 		p.unconfirmedSessions = slices.Delete(p.unconfirmedSessions, 0, slices.Index(p.unconfirmedSessions, s)+1)

@@ -453,3 +453,45 @@ func FuzzReceive(f *testing.F) {
 		n.expectReceived(1, "genuine")
 	})
 }
+
+func TestSilentPeerIsThrottledOnlyWhileTheSendBufferIsHalfFull(t *testing.T) {
+	n, usage := newTestNetwork(t), 0.6
+	n.endpoints[0].getBufferUsage = func() float64 { return usage }
+	n.send(0, "first")
+	n.expectReceived(1, "first")
+	sendPair := func(expected ...string) {
+		t.Helper()
+		n.send(0, "a")
+		n.send(0, "b")
+		n.expectReceived(1, expected...)
+	}
+	for range throttlePacketCount {
+		sendPair("a", "b")
+	}
+	n.advanceClock(throttleTimeout)
+	sendPair("a")
+	sendPair()
+	n.advanceClock(throttleInterval)
+	usage = 0.8
+	sendPair()
+	usage = 0.6
+	sendPair("a")
+	usage = 0.4
+	sendPair("a", "b")
+	usage = 0.8
+	n.send(1, "answer")
+	n.expectReceived(0, "answer")
+	sendPair("a", "b")
+}
+
+func TestHandshakeWithASilentPeerLeavesAFullSendBufferAlone(t *testing.T) {
+	n := newTestNetwork(t)
+	n.endpoints[0].getBufferUsage = func() float64 { return 0.8 }
+	for range 100 {
+		n.send(0, "lost")
+		n.advanceClock(maxRetransmitInterval)
+	}
+	if len(n.history) != throttlePacketCount {
+		t.Errorf("%d packets were sent, expected %d", len(n.history), throttlePacketCount)
+	}
+}

@@ -100,7 +100,7 @@ func (e *endpoint) connect(p *peer) {
 	if p.waitDeadline.IsZero() {
 		e.waitingPeers = append(e.waitingPeers, p)
 		p.waitDeadline = e.now.Add(queueTimeout)
-		if p.initiation != nil && p.initiation.retransmitInterval == maxRetransmitInterval {
+		if p.initiation != nil && p.initiation.retransmitInterval == maxRetransmitInterval && e.admitPacket(p) {
 			e.requestInitiation(p)
 		}
 	}
@@ -132,9 +132,11 @@ func (e *endpoint) transmitInitiation(p *peer) time.Time {
 		// IPv4 is preferred, as net.Listen prefers it for the same name. A retransmission also tries IPv6,
 		// because either host may lack IPv4. The family of the first response selects the address.
 		preferred := p.addresses.selectAddress(familyIPv4)
-		e.outbox.pushHandshake(preferred, i.packet)
-		if other := p.addresses.selectAddress(familyIPv6); other != preferred && i.retransmitInterval > minRetransmitInterval {
-			e.outbox.pushHandshake(other, i.packet)
+		if e.admitPacket(p) {
+			e.outbox.pushHandshake(preferred, i.packet)
+			if other := p.addresses.selectAddress(familyIPv6); other != preferred && i.retransmitInterval > minRetransmitInterval {
+				e.outbox.pushHandshake(other, i.packet)
+			}
 		}
 		i.nextTransmitAt = e.now.Add(i.retransmitInterval)
 		i.retransmitInterval = min(2*i.retransmitInterval, maxRetransmitInterval)

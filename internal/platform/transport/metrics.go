@@ -15,7 +15,7 @@ const (
 	dropRateLimited                       // an initiation beyond responsesPerSecond
 	dropReceiveOverflow                   // the socket's receive buffer was full
 	dropNoSession                         // no handshake completed in time, or the queue was full
-	dropSendError                         // the kernel refused the packet
+	dropSendError                         // the kernel refused the packet, or its peer is silent and the send buffer over half full
 	dropUnsendable                        // oversized, or addressed to this node or to none
 	dropProtocolVersion                   // an initiation from a release with another protocolVersion
 	dropOtherCluster                      // an initiation with another origin

@@ -109,6 +109,14 @@ func (s *socket) configure(descriptor int) error {
 	return errors.Join(bufferErr, domainErr)
 }
 
+// getBufferUsage returns the fraction of the send buffer that is in use, or 0 after a failure.
+func (s *socket) getBufferUsage() float64 {
+	var values [unix.SK_MEMINFO_SNDBUF + 1]uint32
+	size := uint32(unsafe.Sizeof(values))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, s.descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	return float64(values[unix.SK_MEMINFO_WMEM_ALLOC]) / float64(max(values[unix.SK_MEMINFO_SNDBUF], 1))
+}
+
 func (s *socket) close() error {
 	return errors.Join(unix.Close(int(s.descriptor)), unix.Munmap(s.receiveBuffer))
 }

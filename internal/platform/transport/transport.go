@@ -89,6 +89,7 @@ func New(connection *net.UDPConn, config Config) (*Transport, error) {
 			"actual_bytes", t.socket.receiveBufferBytes, "requested_bytes", socketBufferBytes)
 	}
 	t.sockets, t.endpoint.fileNodes, t.endpoint.conflicts = []*socket{t.socket}, config.FileNodes, config.Conflicts
+	t.endpoint.getBufferUsage = func() float64 { return t.socket.getBufferUsage() } // t.socket may change.
 	t.endpoint.lookUpAddress(t.endpoint.self)
 	return t, nil
 }

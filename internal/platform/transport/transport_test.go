@@ -160,3 +160,21 @@ func BenchmarkTransfer(b *testing.B) {
 		})
 	}
 }
+
+func TestBufferUsageCountsHeldPackets(t *testing.T) {
+	transport := newTransportPair(t, "127.0.0.1:0", "127.0.0.1")[0]
+	if usage := transport.endpoint.getBufferUsage(); usage != 0 {
+		t.Errorf("the usage of an idle socket is %g, expected 0", usage)
+	}
+	// The kernel holds a message with MSG_MORE, and charges it like one that waits for ARP.
+	const queuedBytes = 32 << 10
+	if err := unix.SetsockoptInt(int(transport.socket.descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, queuedBytes); err != nil { // The kernel doubles it.
+		t.Fatal(err)
+	}
+	if err := unix.Sendto(int(transport.socket.descriptor), make([]byte, queuedBytes), unix.MSG_MORE, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if usage := transport.endpoint.getBufferUsage(); usage <= 0.5 || usage > 1.5 {
+		t.Errorf("the usage is %g, expected a little over 0.5", usage)
+	}
+}

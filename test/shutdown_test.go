@@ -3,7 +3,9 @@ package test
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
@@ -75,4 +77,16 @@ func TestDeclareLostEndsTheWaitAfterAPowerCut(t *testing.T) {
 	for tile, strip := range loadStrips {
 		f.checkKeys(tile, strip, 200)
 	}
+}
+
+func TestSIGHUPDoesNotEndANode(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	node := f.selectNodes("n0")[0]
+	checkNoError(t, syscall.Kill(node.PID(), syscall.SIGHUP))
+	for !strings.Contains(string(must(os.ReadFile(node.LogPath()))(t)), "ignored SIGHUP") {
+		checkNoError(t, node.CheckRunning())
+		checkNoError(t, f.ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	checkNoError(t, f.selectNodes("n0").Stop())
 }

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,6 +62,7 @@ func NewNodeCommand(adjustConfig func(*node.Config)) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer logHangups(config.Node.Logger)()
 			if adjustConfig != nil {
 				adjustConfig(&config.Node)
 			}
@@ -181,5 +185,20 @@ func NewLogger(output io.Writer, format, levelName string) (*slog.Logger, error)
 		return slog.New(slog.NewJSONHandler(output, options)), nil
 	default:
 		return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+}
+
+// logHangups replaces the default action of SIGHUP, which would end the node without a handover or a message.
+func logHangups(logger *slog.Logger) (stop func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			logger.Warn("ignored SIGHUP; send SIGTERM to stop the node")
+		}
+	}()
+	return func() {
+		signal.Stop(hangups)
+		close(hangups)
 	}
 }

@@ -47,10 +47,10 @@ type analyzer struct {
 }
 
 type indexedHistory struct {
-	initial, final, events keyIndex[observation]
-	writes                 keyIndex[writeRecord]
-	predecessors           keyIndex[predecessorRecord]
-	divergentStrips        map[*strip]bool
+	initial, final, events, reads keyIndex[observation]
+	writes                        keyIndex[writeRecord]
+	predecessors                  keyIndex[predecessorRecord]
+	divergentStrips               map[*strip]bool
 }
 
 // analyzeHistory adds the write latencies and the violations of h to result. pauses may be nil.
@@ -61,6 +61,7 @@ func analyzeHistory(p *plan, h *history, pauses *PauseSchedule, result *Result) 
 		initial:         newKeyIndex(keyCount, wrapSlice(h.initial), getObservedKey),
 		final:           newKeyIndex(keyCount, wrapSlice(h.final), getObservedKey),
 		events:          newKeyIndex(keyCount, h.events, getObservedKey),
+		reads:           newKeyIndex(keyCount, []*chunkList[observation]{&h.reads}, getObservedKey),
 		writes:          newKeyIndex(keyCount, h.writes, func(w *writeRecord) uint32 { return w.key }),
 		predecessors:    newKeyIndex(keyCount, wrapSlice(h.predecessors), func(r *predecessorRecord) uint32 { return r.key }),
 		divergentStrips: h.divergentStrips,
@@ -92,7 +93,10 @@ func (a *analyzer) analyzeKey(key uint32) {
 	for _, event := range a.events.get(key) {
 		a.checkObservation(event, "an agreed event")
 	}
-	a.result.CheckedEventValueCount += int64(len(a.events.get(key)))
+	for _, sibling := range a.reads.get(key) {
+		a.checkObservation(sibling, "an agreed read")
+	}
+	a.result.CheckedEventValueCount += int64(len(a.events.get(key)) + len(a.reads.get(key)))
 	if !a.divergentStrips[a.getStrip(key)] {
 		a.checkFinalSiblings()
 		a.result.CheckedCellCount += int64(len(a.getStrip(key).members))
@@ -185,7 +189,7 @@ func (a *analyzer) addUncertainVertices() {
 			a.vertices = slices.Insert(a.vertices, index, candidate)
 		}
 	}
-	for _, sibling := range slices.Concat(a.events.get(a.key), a.final.get(a.key)) {
+	for _, sibling := range slices.Concat(a.events.get(a.key), a.reads.get(a.key), a.final.get(a.key)) {
 		addVertex(vertex{version: sibling.version, value: sibling.value, hasValue: true})
 	}
 	a.visitPredecessors(func(_, predecessor version) { addVertex(vertex{version: predecessor}) })

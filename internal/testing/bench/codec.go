@@ -2,29 +2,33 @@ package bench
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
-// statusCodec is the protobuf codec of the timed reads. It skips the cells of a response, which the
+// checkedReadInterval is the number of responses of which one keeps its cells, to be checked.
+const checkedReadInterval = 64
+
+// statusCodec is the protobuf codec of the timed reads. It skips the cells of most responses, which the
 // nodes still encode and send. The city's reads return a million cells a second, and decoding them took
 // a quarter of the generator's CPU and most of its garbage (journal/load-generator.md).
-type statusCodec struct{}
+type statusCodec struct{ responseCount atomic.Uint64 }
 
 // Name implements connect.Codec.
-func (statusCodec) Name() string { return "proto" }
+func (*statusCodec) Name() string { return "proto" }
 
 // Marshal implements connect.Codec.
-func (statusCodec) Marshal(message any) ([]byte, error) {
+func (*statusCodec) Marshal(message any) ([]byte, error) {
 	return proto.Marshal(message.(proto.Message))
 }
 
 // Unmarshal implements connect.Codec.
-func (statusCodec) Unmarshal(data []byte, target any) error {
+func (c *statusCodec) Unmarshal(data []byte, target any) error {
 	message := target.(proto.Message)
 	cells := message.ProtoReflect().Descriptor().Fields().ByName("cells")
-	if cells == nil {
+	if cells == nil || c.responseCount.Add(1)%checkedReadInterval == 1 {
 		return proto.Unmarshal(data, message)
 	}
 	var kept []byte

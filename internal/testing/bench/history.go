@@ -67,6 +67,8 @@ type history struct {
 	writes          []*chunkList[writeRecord]
 	predecessors    []predecessorRecord
 	events          []*chunkList[observation]
+	// reads holds the siblings in a sample of the timed reads that were agreed.
+	reads chunkList[observation]
 }
 
 // chunkList is an append-only list whose elements never move.

@@ -89,7 +89,7 @@ type run struct {
 	abort context.CancelCauseFunc
 
 	errors, violations sharedFindings
-	// mutex guards result, history.writes and history.predecessors while the load runs.
+	// mutex guards result, history.writes, history.predecessors and history.reads while the load runs.
 	mutex   sync.Mutex
 	result  *Result
 	history history
@@ -128,7 +128,7 @@ func Run(ctx context.Context, workload Workload, options Options) (*Result, erro
 	if workload.Pauses {
 		r.pauses = &PauseSchedule{Seed: workload.Seed}
 	}
-	if r.store, err = r.connect(ctx, options.RetryTimeout, statusCodec{}); err != nil {
+	if r.store, err = r.connect(ctx, options.RetryTimeout, new(statusCodec)); err != nil {
 		return nil, err
 	}
 	defer r.store.Close()

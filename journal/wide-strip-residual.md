@@ -1,9 +1,13 @@
-# A wide strip's residual counted from an old value
+# A wide strip's residual counted from the wrong value
 
 **Found by** an independent model-run test of agreement. A tile wrote 0, 100,000 and, after a cut, 5. Its residual was 5 instead of 99,995.
 
 **Cause.** A broadcast cell stays in the backlog until the next comparison, and `Backlog.Add` kept the baseline from before that broadcast.
 
-**Fix.** A change to such a cell takes the broadcast value as its baseline. It costs nothing. The residual remains an estimate: it assumes that the previous broadcast arrived.
+**Failed attempt.** Taking the broadcast value as the baseline assumes that the broadcast arrived. A tester wrote 100,000 and 100,001 after a cut, and the residual was 1 instead of 100,001.
 
-**Test.** `TestResidualCountsFromTheLastBroadcastValue`.
+**Fix.** The tile cannot tell the two cases apart, so the backlog keeps both candidates. The greater difference ranks the cell for gossip, and the reported residual is unknown until the neighbour has acknowledged the cell.
+
+**Cost.** 16 bytes for each cell in a backlog. A cut border of a wide strip with a frequently written key usually has no residual, and so adds nothing to the energy, which is then shown as "at least".
+
+**Tests.** `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`.

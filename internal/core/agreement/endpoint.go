@@ -195,10 +195,11 @@ type Estimate struct {
 
 // EstimateResidual returns the residual. Zero is claimed only on the evidence of a recent comparison
 // with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
+// It is unknown while it depends on whether a broadcast has reached the neighbour.
 func (e *Endpoint) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
 	isCurrent := e.digests == digestsMatched && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
-	if e.contact == contactMismatched || residual == 0 && !isCurrent {
+	if e.contact == contactMismatched || e.backlog.IsEnergyAmbiguous() || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
 	return Estimate{true, residual, age}

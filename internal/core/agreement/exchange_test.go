@@ -272,3 +272,17 @@ func TestSuspendedOverlapExchangesCellsAndAgreesOnNeitherSide(t *testing.T) {
 		}
 	})
 }
+
+func TestResidualIsUnknownWhileItDependsOnABroadcast(t *testing.T) {
+	runOnBothSides(t, func(t *testing.T, n, _ *testNode) {
+		n.writeKey("train", DeliveryByOwnBroadcast)
+		n.endpoint.tile.Promote(n.writeKey("train", DeliveryByOwnBroadcast).Cell)
+		if estimate := n.endpoint.EstimateResidual(); estimate.IsKnown {
+			t.Errorf("the estimate is %+v, expected an unknown residual", estimate)
+		}
+		n.exchangeUntilIdle()
+		if estimate := n.endpoint.EstimateResidual(); !estimate.IsKnown || estimate.Residual != 0 {
+			t.Errorf("the estimate is %+v after the exchange, expected a residual of 0", estimate)
+		}
+	})
+}

@@ -124,6 +124,7 @@ func (t *Tile) join(update section.Update, source *Endpoint, delivery Delivery) 
 			e.backlog.Remove(c)
 		case e == source:
 			e.backlog.Add(c, update.Register, false, now)
+			e.backlog.SetBaseline(c, update.Register)
 			e.hasUnsentCells = true
 		case isChanged:
 			e.addChange(c, previous, delivery)

@@ -25,6 +25,8 @@ type Backlog struct {
 	positions  map[*section.Cell]int32
 	byteCount  int
 	eagerCount int
+	// ambiguousCount is the number of eager entries that have a broadcastBaseline.
+	ambiguousCount int
 	// peakCount is the greatest recent length of entries. It decays in trimCapacity.
 	peakCount int32
 	blocks    []blockSummary
@@ -34,9 +36,12 @@ type entry struct {
 	cell *section.Cell
 	// baseline is the register that the neighbour is believed to hold.
 	baseline cell.Register
-	energy   float64
-	markedAt time.Duration
-	size     int32
+	// broadcastBaseline, unless empty, is the last earlier state that was left to a broadcast. Nothing tells whether the
+	// neighbour holds it, baseline, or a state between them.
+	broadcastBaseline cell.Register
+	energy            float64
+	markedAt          time.Duration
+	size              int32
 	// isLazy is set while a broadcast is expected to deliver the cell. It then causes no message and
 	// adds no residual, but any message of the overlap carries it.
 	isLazy bool
@@ -60,6 +65,9 @@ func (b *Backlog) HasEagerCells() bool { return b.eagerCount > 0 }
 
 // HasLazyCells reports whether some cell relies on a broadcast for its delivery.
 func (b *Backlog) HasLazyCells() bool { return b.eagerCount < len(b.entries) }
+
+// IsEnergyAmbiguous reports that the energy depends on whether an unacknowledged broadcast has arrived.
+func (b *Backlog) IsEnergyAmbiguous() bool { return b.ambiguousCount > 0 }
 
 // Has reports whether c is in the set.
 func (b *Backlog) Has(c *section.Cell) bool { return b.getPosition(c) != 0 }
@@ -90,6 +98,9 @@ func (b *Backlog) account(e *entry, sign int) {
 	if !e.isLazy {
 		b.eagerCount += sign
 	}
+	if !e.isLazy && e.broadcastBaseline != "" {
+		b.ambiguousCount += sign
+	}
 }
 
 // Add marks a cell as possibly missing at the neighbour, which is believed to hold baseline.
@@ -102,10 +113,10 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 		b.peakCount = max(b.peakCount, position)
 	}
 	e := &b.entries[position-1]
-	if e.isLazy && baseline != "" {
-		e.baseline = baseline // The broadcast of the previous change is believed to have arrived.
-	}
 	b.account(e, -1)
+	if e.isLazy && baseline != "" && baseline != e.baseline {
+		e.broadcastBaseline = baseline
+	}
 	e.size, e.energy, e.isLazy, e.isSent = int32(section.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
 	b.account(e, 1)
 	b.invalidate(int(position - 1))
@@ -140,9 +151,18 @@ func (b *Backlog) Remove(c *section.Cell) {
 func (b *Backlog) Acknowledge(c *section.Cell, view *section.View) {
 	if !c.HasChangedSince(view.Sequence) {
 		b.Remove(c)
-	} else if position := b.getPosition(c); position != 0 {
+	} else if b.Has(c) {
+		b.SetBaseline(c, view.GetRegister(c))
+	}
+}
+
+// SetBaseline records that the neighbour is known to hold baseline, if c is in the set.
+func (b *Backlog) SetBaseline(c *section.Cell, baseline cell.Register) {
+	if position := b.getPosition(c); position != 0 {
 		e := &b.entries[position-1]
-		e.baseline, e.energy = view.GetRegister(c), unknownEnergy
+		b.account(e, -1)
+		e.baseline, e.broadcastBaseline, e.energy = baseline, "", unknownEnergy
+		b.account(e, 1)
 		b.invalidate(int(position - 1))
 	}
 }

@@ -87,6 +87,10 @@ func (e *entry) getEnergy() float64 {
 	}
 	if e.energy == unknownEnergy {
 		e.energy = max(ComputeEnergy(e.cell.Strip.LocalStrip, e.cell.Field, e.baseline, e.cell.Register()), 1)
+		if e.broadcastBaseline != "" {
+			// The greater of the two candidates ranks the cell.
+			e.energy = max(e.energy, ComputeEnergy(e.cell.Strip.LocalStrip, e.cell.Field, e.broadcastBaseline, e.cell.Register()))
+		}
 	}
 	return e.energy
 }

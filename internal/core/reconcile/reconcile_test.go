@@ -69,6 +69,24 @@ func TestResidualCountsFromTheLastBroadcastValue(t *testing.T) {
 	}
 }
 
+func TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged(t *testing.T) {
+	west, central := newSide(t, "west"), newSide(t, "central")
+	west.change("train", 0)
+	west.sendBacklog(central)
+	baseline := west.GetCell("train").Register()
+	west.backlog.Add(west.Write("train", 2000).Cell, baseline, true, 0)
+	west.change("train", 2300)
+	if energy := west.backlog.GetEnergy(); energy != 23*23 || !west.backlog.IsEnergyAmbiguous() {
+		t.Errorf("energy is %v, expected an ambiguous 529, as after a lost broadcast", energy)
+	}
+	view := west.TakeView()
+	west.change("train", 2500)
+	west.backlog.AcknowledgeAll(&view)
+	if energy := west.backlog.GetEnergy(); energy != 2*2 || west.backlog.IsEnergyAmbiguous() {
+		t.Errorf("energy is %v after an acknowledgement, expected an unambiguous 4", energy)
+	}
+}
+
 func TestCellRewrittenAfterItsViewStaysInTheBacklog(t *testing.T) {
 	west := newSide(t, "west")
 	west.change("kept", 1)

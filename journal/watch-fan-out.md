@@ -4,8 +4,12 @@
 
 **Cause.** The node listed the changed cells for every watcher at once. Only snapshots were shared and paced.
 
-**Fix.** Watchers share a long list of changes, and a change of 2,000 cells or more is paced like a snapshot.
+**Failed attempt.** The first fix put large changes into the node's one queue of snapshots, at a fixed million cells a second. A tester repeated the write every 4 s with 500 watchers.
+The queue never emptied, waiting overlaps had no heartbeats, and a TypeScript watch of another tile timed out before its snapshot.
 
-**Cost.** Such changes leave at a million cells a second, and a watcher that waits for over 100 ms is unsettled meanwhile.
+**Fix.** Watchers share a long list of changes, and a change of 2,000 cells or more is paced. The snapshots and the changes of each overlap have their own queues, which take turns.
+A change stops counting once the server has sent it, so the paced rate is only a minimum. An open watch gets unsettled heartbeats while it waits.
 
-**Test.** `TestLargeChangeIsPacedAmongItsWatchers`.
+**Cost.** A watcher that waits for over 100 ms is unsettled meanwhile. A new watch still gets no event before its snapshot, and snapshots leave at a million cells a second.
+
+**Tests.** `TestLargeChangeIsPacedAmongItsWatchers`, `paced_watch_test.go`.

@@ -99,6 +99,9 @@ func (s *Server) finishResponse(response *watchResponse) {
 	if queued := sink.queuedBytes.Add(-size); queued < maxSinkBytes && queued+size >= maxSinkBytes {
 		s.submitWatchAction(sink, (*node.Node).ResumeWatch)
 	}
+	if size >= largeMessageBytes {
+		s.submitWatchAction(sink, (*node.Node).ReportLargeEventSent)
+	}
 	sink.discardSent(len(response.events))
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/agreement"
@@ -67,6 +68,18 @@ func (n *Node) listChanges(overlap *topology.LocalOverlap, view, previous *secti
 		}
 	}
 	return cells
+}
+
+// maxKeptListCount bounds the shared lists that outlast a Flush.
+const maxKeptListCount = 4
+
+// dropSharedCells ends a Flush. It keeps a few lists of changes while paced watchers may still ask for them.
+func (n *Node) dropSharedCells() {
+	if len(n.snapshotPacer.turns) == 0 || len(n.sharedCells) > maxKeptListCount {
+		clear(n.sharedCells)
+	} else {
+		maps.DeleteFunc(n.sharedCells, func(content overlapContent, _ []Cell) bool { return !content.isDifference })
+	}
 }
 
 // advanceListings takes one step of the oldest listing.

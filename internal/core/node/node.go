@@ -75,7 +75,7 @@ type Node struct {
 	pages         pageQueue
 	listings      []*listing
 	snapshotPacer snapshotPacer
-	// sharedCells holds the long results of listCells since the previous Flush.
+	// sharedCells holds the long results of listCells and listChanges, until dropSharedCells.
 	sharedCells     map[overlapContent][]Cell
 	isLeaving       bool
 	compactionTimer timer.Timer
@@ -125,6 +125,7 @@ func New(config Config) *Node {
 	n.syncer = statesync.New(n.link, &n.clock, (*eventHandler)(n), nonce)
 	n.reporter = controller.NewReporter(n.link, &n.clock, n.directory, (*reportSource)(n), n.random)
 	n.setTiles(nil)
+	n.snapshotPacer.queues = map[snapshotQueueKey][]waitingSnapshot{}
 	n.clock.Init(&n.snapshotPacer.timer, n.admitNextSnapshot)
 	n.checkpointer.node, n.auditor.node = n, n
 	return n
@@ -204,7 +205,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	if n.err == nil {
 		n.advance()
 	}
-	clear(n.sharedCells)
+	n.dropSharedCells()
 	if n.err != nil {
 		return Output{Deadline: timer.Never, Err: n.err}
 	}

@@ -40,6 +40,8 @@ type Watch struct {
 	isListing bool
 	// snapshotTimer is armed when an overlap begins to wait for its snapshot.
 	snapshotTimer timer.Timer
+	// refundableCharge is what snapshotPacer has charged for the changes that the sink has not sent.
+	refundableCharge time.Duration
 }
 
 // watchedOverlap is a watch's state of one overlap.
@@ -52,6 +54,9 @@ type watchedOverlap struct {
 	needsSnapshot bool
 	// agreedDigest is that of the last event if it was agreed, and otherwise 0.
 	agreedDigest uint64
+	// lastDigest is that of the last event, if hasEvent is set.
+	lastDigest uint64
+	hasEvent   bool
 	// deliveredAt is the time of the last event that reported an outcome.
 	deliveredAt time.Duration
 	access      sinkAccess
@@ -108,6 +113,9 @@ func (w *Watch) check() {
 	w.grantSinkAccess()
 	w.reportBlockedOverlaps()
 	isHeartbeat, maxDelay := w.checkCount%w.checksPerHeartbeat == 0, min(w.request.Timeout, w.checkInterval)/heartbeatDelayDivisor
+	if isHeartbeat {
+		w.reportPacedOverlaps()
+	}
 	for _, subscription := range w.subscriptions {
 		subscription.Renew(isHeartbeat, maxDelay)
 	}
@@ -178,12 +186,12 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 	switch {
 	case (!hasChanges || len(event.Cells) > maxSmallEventCells) && (*Watch)(w).checkBlocked(watched, accessAnyEvent):
 		return false
-	case isLargeChange && !w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, len(event.Cells)}):
+	case isLargeChange && !w.node.admitSnapshot(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, true}, (*Watch)(w), watched, len(event.Cells)}):
 		return false
 	case hasChanges:
 		watched.needsSnapshot = false
 		(*Watch)(w).deliverEvent(event)
-	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{(*Watch)(w), watched, outcome.View.CountCells()}):
+	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, false}, (*Watch)(w), watched, outcome.View.CountCells()}):
 		(*Watch)(w).deliverSnapshot(event, *outcome)
 	default:
 		return false
@@ -195,6 +203,7 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 func (w *Watch) deliverEvent(event WatchEvent) {
 	watched := &w.overlaps[event.Overlap.Index]
 	watched.deliveredAt, watched.access = w.node.clock.Now, accessNormal
+	watched.lastDigest, watched.hasEvent = event.Digest, true
 	if watched.agreedDigest = 0; event.Status == StatusAgreed {
 		watched.agreedDigest = event.Digest
 	}
@@ -213,10 +222,19 @@ func (w *Watch) reportLateSnapshots() {
 	}
 }
 
-// withdrawAgreement follows an agreed event with an unsettled one without cells, even if the sink is full.
+// reportPacedOverlaps sends the heartbeats of the overlaps that wait in snapshotPacer, as unsettled events.
+func (w *Watch) reportPacedOverlaps() {
+	for _, overlap := range w.request.Overlaps {
+		if watched := &w.overlaps[overlap.Index]; watched.admission == admissionAwaited && watched.hasEvent && watched.agreedDigest == 0 && !w.request.Sink.IsFull() {
+			w.withdrawAgreement(overlap)
+		}
+	}
+}
+
+// withdrawAgreement follows the last event with an unsettled one without cells, even if the sink is full.
 func (w *Watch) withdrawAgreement(overlap *topology.LocalOverlap) {
 	watched := &w.overlaps[overlap.Index]
-	event := WatchEvent{Digest: watched.agreedDigest}
+	event := WatchEvent{Digest: watched.lastDigest}
 	event.OverlapState = describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], &agreement.Outcome{Reason: agreement.ReasonBacklog})
 	watched.agreedDigest = 0
 	w.request.Sink.Deliver(event)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // All watches of a tile arrive at its next owner together. Encoding a large snapshot for each would keep the node from
@@ -26,15 +27,25 @@ const (
 	admissionGranted
 )
 
+// snapshotQueueKey selects the snapshots or the large changes of one overlap.
+type snapshotQueueKey struct {
+	source   *topology.LocalOverlap
+	isChange bool
+}
+
 type waitingSnapshot struct {
+	snapshotQueueKey
 	watch     *Watch
 	overlap   *watchedOverlap
 	cellCount int
 }
 
-// snapshotPacer holds the snapshots of large overlaps that wait, in order of arrival.
+// snapshotPacer holds the snapshots of large overlaps that wait. Its queues take turns, so that the many watchers of one
+// overlap do not starve another overlap, nor open watches a new one.
 type snapshotPacer struct {
-	waiting []waitingSnapshot
+	queues map[snapshotQueueKey][]waitingSnapshot
+	// turns lists the keys of queues in the order of their service.
+	turns []snapshotQueueKey
 	// idleAt is when the snapshots so far would have left at the paced rate.
 	idleAt time.Duration
 	timer  timer.Timer
@@ -52,33 +63,57 @@ func (t *ownedTile) listChangesSince(digest uint64, event *WatchEvent, view *sec
 	return cells, isFound
 }
 
-// admitSnapshot reports whether the snapshot may leave now. If not, its overlap gets no event until it may.
+// admitSnapshot reports whether the snapshot may leave now. If not, its overlap gets no cells until it may.
 func (n *Node) admitSnapshot(snapshot waitingSnapshot) bool {
 	switch p := &n.snapshotPacer; {
 	case snapshot.cellCount < n.config.LargeCellCount || snapshot.overlap.admission == admissionGranted:
-	case len(p.waiting) == 0 && p.idleAt <= n.clock.Now+snapshotBurst:
-		p.chargeCells(n.clock.Now, snapshot.cellCount)
+	case len(p.turns) == 0 && p.idleAt <= n.clock.Now+snapshotBurst:
+		p.chargeCells(n.clock.Now, snapshot)
 	default:
-		snapshot.overlap.admission, p.waiting = admissionAwaited, append(p.waiting, snapshot)
-		p.timer.Set(p.idleAt - snapshotBurst)
+		if len(p.queues[snapshot.snapshotQueueKey]) == 0 {
+			p.turns = append(p.turns, snapshot.snapshotQueueKey)
+		}
+		snapshot.overlap.admission, p.queues[snapshot.snapshotQueueKey] = admissionAwaited, append(p.queues[snapshot.snapshotQueueKey], snapshot)
+		p.setTimer()
 		return false
 	}
 	return true
 }
 
-func (p *snapshotPacer) chargeCells(now time.Duration, cellCount int) {
-	p.idleAt = max(p.idleAt, now) + time.Duration(cellCount)*snapshotCellInterval
+func (p *snapshotPacer) chargeCells(now time.Duration, snapshot waitingSnapshot) {
+	charge := time.Duration(snapshot.cellCount) * snapshotCellInterval
+	if p.idleAt = max(p.idleAt, now) + charge; snapshot.isChange {
+		snapshot.watch.refundableCharge += charge
+	}
+}
+
+func (p *snapshotPacer) setTimer() {
+	if len(p.turns) > 0 {
+		p.timer.Set(p.idleAt - snapshotBurst)
+	}
+}
+
+// ReportLargeEventSent reports that a large event has left the watch's sink. A change then no longer delays others, so
+// changes leave as fast as the node can send them, with about snapshotBurst of cells in the sinks of prompt watchers.
+func (n *Node) ReportLargeEventSent(watch *Watch) {
+	p := &n.snapshotPacer
+	p.idleAt, watch.refundableCharge = max(p.idleAt-watch.refundableCharge, n.clock.Now), 0
+	p.setTimer()
 }
 
 func (n *Node) admitNextSnapshot() {
 	p := &n.snapshotPacer
-	next := p.waiting[0]
-	if p.waiting[0], p.waiting = (waitingSnapshot{}), p.waiting[1:]; next.watch.subscriptions != nil {
-		p.chargeCells(n.clock.Now, next.cellCount)
+	key, queue := p.turns[0], p.queues[p.turns[0]]
+	next := queue[0]
+	if queue[0], p.turns = (waitingSnapshot{}), p.turns[1:]; len(queue) > 1 {
+		p.queues[key], p.turns = queue[1:], append(p.turns, key)
+	} else {
+		delete(p.queues, key)
+	}
+	if next.watch.subscriptions != nil {
+		p.chargeCells(n.clock.Now, next)
 		next.overlap.admission = admissionGranted
 		next.overlap.subscription.Check(true)
 	}
-	if len(p.waiting) > 0 {
-		p.timer.Set(p.idleAt - snapshotBurst)
-	}
+	p.setTimer()
 }

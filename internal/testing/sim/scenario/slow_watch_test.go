@@ -38,14 +38,19 @@ func (r *recordingSink) countEvents(overlap string) (agreedCount, unsettledCount
 
 // recordWatch watches every overlap of f, and discards the events of the first 2 s.
 func (s line) recordWatch(timeout, heartbeatInterval time.Duration) *recordingSink {
+	sink := s.startRecordedWatch(timeout, heartbeatInterval)
+	s.RunFor(2 * time.Second)
+	clear(sink.events)
+	return sink
+}
+
+func (s line) startRecordedWatch(timeout, heartbeatInterval time.Duration) *recordingSink {
 	sink, tile := &recordingSink{events: map[string][]node.WatchEvent{}}, s.f.Local.TilesByName["f"]
 	s.f.Submit(func(machine *node.Node) {
 		var err error
 		sink.watch, err = machine.StartWatch(&node.WatchRequest{Tile: tile, Overlaps: tile.Overlaps, Timeout: timeout, HeartbeatInterval: heartbeatInterval, Sink: sink})
 		s.require(err == nil, "the watch to start")
 	})
-	s.RunFor(2 * time.Second)
-	clear(sink.events)
 	return sink
 }
 

@@ -1,0 +1,68 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+)
+
+const pacedWatchCount, pacedKeyCount = 300, 4000
+
+// beginPacedChange gives the overlap c-f a change that takes 1.2 s to reach its watchers at the paced rate. It returns
+// when the first has it.
+func (s line) beginPacedChange() (sinks []*recordingSink) {
+	for range pacedWatchCount {
+		sinks = append(sinks, s.startRecordedWatch(watchTimeout, 250*time.Millisecond))
+	}
+	s.RunFor(time.Second)
+	s.writeBorderKeys(pacedKeyCount)
+	s.waitUntil("the first watcher to get the change", func() bool { return countServedSinks(sinks) > 0 })
+	return sinks
+}
+
+func countServedSinks(sinks []*recordingSink) (servedCount int) {
+	for _, sink := range sinks {
+		_, _, cellCount := sink.countEvents("c-f")
+		servedCount += cellCount / pacedKeyCount
+	}
+	return servedCount
+}
+
+func TestSnapshotDoesNotWaitBehindPacedChanges(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	s.beginPacedChange()
+	sink := s.startRecordedWatch(watchTimeout, 250*time.Millisecond)
+	s.RunFor(100 * time.Millisecond)
+	s.require(countServedSinks([]*recordingSink{sink}) == 1, "the new watch to have its snapshot")
+}
+
+func TestWatchGetsHeartbeatsWhileItsChangeIsPaced(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	sinks := s.beginPacedChange()
+	s.RunFor(200 * time.Millisecond)
+	for _, sink := range sinks {
+		clear(sink.events)
+	}
+	s.RunFor(600 * time.Millisecond)
+	for index, sink := range sinks {
+		s.require(len(sink.events["c-f"]) >= 2, fmt.Sprint("two events in 600 ms for watch ", index))
+	}
+}
+
+func TestSentChangesDoNotDelayTheOthers(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	sinks := s.beginPacedChange()
+	for range 40 {
+		s.f.Submit(func(machine *node.Node) {
+			for _, sink := range sinks {
+				if _, _, cellCount := sink.countEvents("c-f"); cellCount > 0 {
+					machine.ReportLargeEventSent(sink.watch)
+				}
+			}
+		})
+		s.RunFor(10 * time.Millisecond)
+	}
+	s.require(countServedSinks(sinks) == pacedWatchCount, "every watcher to have the change after 400 ms")
+}

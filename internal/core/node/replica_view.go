@@ -23,6 +23,7 @@ type replicaView struct {
 	unloaded            []byte
 	reads               []func(*tileContent, error)
 	timer               timer.Timer
+	isDropped           bool
 }
 
 // readReplica passes done the cells of the node's replica, if consistency accepts them. contentID, unless 0,
@@ -53,8 +54,14 @@ func (n *Node) readReplica(tile *topology.LocalTile, consistency Consistency, co
 	v.timer.SetAfter(0)
 }
 
+// dropReplicaViews keeps later reads from the selected views. A timer keeps its view in memory, so it runs only for the reads that wait.
 func (n *Node) dropReplicaViews(isDropped func(*replicaView) bool) {
-	n.replicaViews = slices.DeleteFunc(n.replicaViews, isDropped)
+	n.replicaViews = slices.DeleteFunc(n.replicaViews, func(v *replicaView) bool {
+		if v.isDropped = isDropped(v); v.isDropped && len(v.reads) == 0 {
+			v.timer.Stop()
+		}
+		return v.isDropped
+	})
 }
 
 // advance loads the log in steps and then answers the reads. Without reads, it drops the view.
@@ -67,8 +74,9 @@ func (v *replicaView) advance() {
 	case len(v.unloaded) > 0:
 		v.timer.SetAfter(time.Microsecond)
 	default:
-		v.finishReads(nil)
-		v.timer.SetAfter(replicaViewLifetime)
+		if v.finishReads(nil); !v.isDropped {
+			v.timer.SetAfter(replicaViewLifetime)
+		}
 	}
 }
 

@@ -6,6 +6,6 @@
 
 **Cause.** `Broadcaster.Flush` encoded the key's final register once for each write, and compared the size with its limit only afterwards.
 
-**Fix.** The encoding stops at the limit, and the overlaps carry the cells as for any large request. No cost.
+**Fix.** Each key is encoded once, and the size is checked before the encoding ([K70](k70-large-broadcasts.md)). No cost.
 
 **Test.** `TestRepeatedWritesOfLargeCellAllocateAboutOneBroadcast`.

@@ -20,9 +20,13 @@ const (
 	MinWideStripSize = 3
 	// maxAttemptCount is the number of unacknowledged sends after which a relay is bypassed.
 	maxAttemptCount = 3
-	// maxBroadcastBytes is the largest batch that is broadcast; the overlaps carry larger ones. It holds a key
-	// that 1,500 tiles have written.
+	// maxBroadcastBytes is the size at which a batch continues in another broadcast. A larger cell goes alone.
 	maxBroadcastBytes = 24 * wire.FragmentSize
+	// maxBroadcastCellBytes is the largest cell that is broadcast. It holds two of the largest values in conflict.
+	maxBroadcastCellBytes = 132 << 10
+	// maxFlushBytes bounds the broadcasts of one strip in one Flush, which all of its tiles commit at once. It holds a
+	// request of 10,000 short keys. The overlaps carry the rest, at the pace of their acknowledgements.
+	maxFlushBytes = 512 << 10
 	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
 	maxSharedBytes = wire.MaxMessageSize / 3
 	// A delivery whose acknowledgement waits for the receiver's commit gets a second timeout, of
@@ -139,23 +143,10 @@ func (b *Broadcaster) Add(update section.Update) {
 	b.unsent[strip] = append(b.unsent[strip], update)
 }
 
-// Flush starts one broadcast for each strip with queued writes.
+// Flush starts the broadcasts of the queued writes.
 func (b *Broadcaster) Flush() {
 	for _, strip := range b.unsentStrips {
-		b.serial++
-		root, updates := uint32(strip.MemberIndex), b.unsent[strip]
-		message := wire.Broadcast{BroadcastID: wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}}
-		for _, update := range updates {
-			// A write's delta names only its direct predecessors, so a tile that had missed one would show an older value.
-			if message.Cells = section.AppendCell(message.Cells, update.Cell, update.Cell.Register()); len(message.Cells) > maxBroadcastBytes {
-				break
-			}
-		}
-		if len(message.Cells) > maxBroadcastBytes {
-			b.relay.FallBack(updates)
-		} else {
-			b.forward(strip, message, updates)
-		}
+		b.broadcastUpdates(strip, b.unsent[strip])
 		delete(b.unsent, strip)
 	}
 	clear(b.unsentStrips)
@@ -163,6 +154,44 @@ func (b *Broadcaster) Flush() {
 	if b.clock.Now-b.windowStart >= contentionWindow {
 		b.roots = nil
 	}
+}
+
+// broadcastUpdates splits the cells of updates into broadcasts, and leaves those beyond its limits to the overlaps.
+func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.Update) {
+	var cells []byte
+	var batch, omitted []section.Update
+	isListed, totalBytes := map[*section.Cell]bool{}, 0
+	for _, update := range updates {
+		if isListed[update.Cell] {
+			continue
+		}
+		isListed[update.Cell] = true
+		size := section.EstimateCellSize(update.Cell)
+		// The purger waits for the backlogs, which only exchanges shorten, so a large purge is left to the overlaps.
+		isLargePurge := update.Cell.Register().IsEmpty() && totalBytes+size > maxBroadcastBytes
+		if size > maxBroadcastCellBytes || totalBytes+size > maxFlushBytes || isLargePurge {
+			omitted = append(omitted, update)
+			continue
+		}
+		if len(batch) > 0 && len(cells)+size > maxBroadcastBytes {
+			b.beginBroadcast(strip, cells, batch)
+			cells, batch = nil, nil
+		}
+		// A write's delta names only its direct predecessors, so a tile that had missed one would show an older value.
+		cells, batch, totalBytes = section.AppendCell(cells, update.Cell, update.Cell.Register()), append(batch, update), totalBytes+size
+	}
+	if len(batch) > 0 {
+		b.beginBroadcast(strip, cells, batch)
+	}
+	if len(omitted) > 0 {
+		b.relay.FallBack(omitted)
+	}
+}
+
+func (b *Broadcaster) beginBroadcast(strip *section.Strip, cells []byte, updates []section.Update) {
+	b.serial++
+	root := uint32(strip.MemberIndex)
+	b.forward(strip, wire.Broadcast{BroadcastID: wire.BroadcastID{Strip: strip.Definition, Serial: b.serial, Root: root, Member: root}, Cells: cells}, updates)
 }
 
 // forward sends a broadcast to the children of message.Member.

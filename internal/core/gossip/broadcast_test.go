@@ -33,12 +33,12 @@ type testLine struct {
 // testMember is the link.Sender and the Relay of one broadcaster.
 type testMember struct {
 	*Broadcaster
-	line                        *testLine
-	nodeID                      topology.NodeID
-	strip                       *section.Strip
-	isDead                      bool
-	learnedCount, fallBackCount int
-	comparisonCount             int
+	line                              *testLine
+	nodeID                            topology.NodeID
+	strip                             *section.Strip
+	isDead                            bool
+	learnedCount, fallBackCount       int
+	comparisonCount, learnedCellCount int
 }
 
 func newTestLine(t *testing.T, tileCount int) *testLine {
@@ -99,8 +99,9 @@ func (m *testMember) FindReaders(*section.Strip, topology.NodeID) (bool, bool) {
 func (m *testMember) FallBack([]section.Update)                                { m.fallBackCount++ }
 func (m *testMember) CompareDigests(*topology.LocalStrip)                      { m.comparisonCount++ }
 
-func (m *testMember) LearnBroadcast(_ *section.Strip, _ []section.Update, done func()) bool {
+func (m *testMember) LearnBroadcast(_ *section.Strip, updates []section.Update, done func()) bool {
 	m.learnedCount++
+	m.learnedCellCount += len(updates)
 	done()
 	return true
 }
@@ -211,7 +212,30 @@ func TestRepeatedWritesOfLargeCellAllocateAboutOneBroadcast(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	root.Flush()
 	runtime.ReadMemStats(&after)
-	if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(16*(maxBroadcastBytes+textBytes)); allocated > limit || root.fallBackCount != 1 {
-		t.Errorf("Flush allocated %d bytes and fell back %d times, expected at most %d bytes and 1 time", allocated, root.fallBackCount, limit)
+	if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(16*(maxBroadcastBytes+textBytes)); allocated > limit || l.messageCount != 2 {
+		t.Errorf("Flush allocated %d bytes and sent %d messages, expected at most %d bytes and 2 messages", allocated, l.messageCount, limit)
+	}
+}
+
+func TestLargeBatchIsSplitIntoBroadcasts(t *testing.T) {
+	for _, test := range []struct{ cellCount, textBytes, expectedCellCount, expectedFallBackCount int }{
+		{2000, 20, 2000, 0}, {2, 64 << 10, 2, 0}, {20, 64 << 10, 7, 1},
+	} {
+		l := newTestLine(t, 16)
+		root := l.members[0]
+		store, field := section.NewStore(root.strip.Section.Local, &l.clock), root.strip.Section.Local.FieldsByName[generate.FieldNote]
+		for index := range test.cellCount {
+			register, _ := cell.Register("").Write(root.strip.Origin, 1, cell.NewText(strings.Repeat("v", test.textBytes)))
+			update := section.Update{Cell: root.strip.CreateCell(field, section.AppendKey(nil, field, fmt.Sprint(index))), Register: register}
+			store.Join(update)
+			root.Add(update)
+		}
+		root.Flush()
+		l.runUntilIdle()
+		for _, m := range l.members[1:] {
+			if m.learnedCellCount != test.expectedCellCount || root.fallBackCount != test.expectedFallBackCount {
+				t.Fatalf("%+v: member %d learned %d cells, and the root fell back %d times", test, m.strip.MemberIndex, m.learnedCellCount, root.fallBackCount)
+			}
+		}
 	}
 }

@@ -1,0 +1,14 @@
+# K70: a large request travelled hop by hop
+
+**Found by** an independent model-run test of agreement. A request of 700 keys took 3 s over 256 tiles, and one of 350 keys 0.1 s.
+
+**Cause.** `Broadcaster.Flush` left a batch above 27 kB to the overlaps.
+
+**Fix.** It splits the batch into several broadcasts, with each key once. A cell above 27 kB goes alone.
+
+**Limits.** Every tile commits a broadcast at once, and nothing acknowledges that commit. The overlaps therefore still carry what exceeds 512 KiB in one step or the gossip budget,
+a cell above 132 KiB, and large purges.
+
+**Cost.** A large request uses the gossip budget, and the disks of all tiles, within a shorter time.
+
+**Tests.** `TestLargeBatchIsSplitIntoBroadcasts`. `TestRepeatedWritesOfLargeCellAllocateAboutOneBroadcast` keeps its limit on allocation, and now expects one broadcast instead of none.

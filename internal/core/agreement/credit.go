@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"math"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
@@ -19,22 +20,42 @@ const (
 	// minWaitingBacklogBytes is the backlog from which an overlap waits for credit. A smaller one ends
 	// within a few datagrams, and waiting would only delay the newest writes.
 	minWaitingBacklogBytes = 4 * gossip.MinCellBytes
+	// equalCreditShare is the part of the budget that the residuals do not steer.
+	equalCreditShare = 1.0 / 4
+	// maxResidualAge is the silence after which a neighbour no longer takes credit from the others by its residual.
+	maxResidualAge = 4 * maxCreditWait
 	// unlimitedCredit is what a node without a budget grants. A credit of 0 would mean one datagram at a time.
 	unlimitedCredit = 1<<35 - 1
 )
 
-// computeCredit returns an equal share of the budget among the neighbours with a backlog. A neighbour
-// that has not shown one gets the share that would hold if all overlaps had one.
+// computeCredit returns the overlap's share of the budget. A neighbour that has not shown a backlog gets the share that would
+// hold if all overlaps had one.
 func (e *Endpoint) computeCredit() uint64 {
-	g, shareCount := e.engine, len(e.engine.bySide)
-	if e.received.IsPartial {
-		shareCount = g.backloggedCount
-	}
-	rate := g.Link.Budgets[wire.ClassGossip].Bytes.Rate
+	rate, share := e.engine.Link.Budgets[wire.ClassGossip].Bytes.Rate, 1/float64(len(e.engine.bySide))
 	if rate == 0 {
 		return unlimitedCredit
 	}
-	return uint64(max(rate/int64(shareCount), 1))
+	if e.received.IsPartial {
+		share = e.computeBacklogShare()
+	}
+	return uint64(max(share*float64(rate), 1))
+}
+
+// computeBacklogShare divides equalCreditShare equally among the neighbours with a backlog, and the rest by their residuals.
+// Equal credits would override the sender's scheduler, because they bind before its budget does.
+func (e *Endpoint) computeBacklogShare() float64 {
+	g, residual := e.engine, e.getReportedResidual()
+	totalResidual := residual
+	for _, other := range g.backlogged {
+		if other != e && g.Clock.Now-other.receivedAt < maxResidualAge {
+			totalResidual += other.getReportedResidual()
+		}
+	}
+	return equalCreditShare/float64(len(g.backlogged)) + (1-equalCreditShare)*residual/totalResidual
+}
+
+func (e *Endpoint) getReportedResidual() float64 {
+	return math.Sqrt(min(max(e.received.Energy, 1), math.MaxFloat64))
 }
 
 // getAllowance returns the cell bytes that the neighbour's credit permits in the next message, and the

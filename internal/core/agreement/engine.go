@@ -49,8 +49,8 @@ type Engine struct {
 	// dirty lists the endpoints that the next Flush examines, and rounds those that wait for the agreement budget.
 	dirty, rounds []*Endpoint
 	roundTimer    timer.Timer
-	// backloggedCount is the number of endpoints whose neighbour's last message was partial.
-	backloggedCount int
+	// backlogged lists the endpoints whose neighbour's last message was partial.
+	backlogged []*Endpoint
 
 	// renewalBatch is nil unless the next Flush has renewals to send. renewals holds the unfinished ones by ID. The
 	// first ID is random, so that a reply to an earlier process matches none.

@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -71,11 +72,10 @@ func (m *incomingMessage) apply() {
 }
 
 func (e *Endpoint) setReceived(message wire.Exchange) {
-	if e.received.IsPartial {
-		e.engine.backloggedCount--
-	}
-	if message.IsPartial {
-		e.engine.backloggedCount++
+	if g := e.engine; message.IsPartial && !e.received.IsPartial {
+		g.backlogged = append(g.backlogged, e)
+	} else if !message.IsPartial && e.received.IsPartial {
+		g.backlogged = slices.DeleteFunc(g.backlogged, func(other *Endpoint) bool { return other == e })
 	}
 	e.received, e.receivedAt = message, e.engine.Clock.Now
 }

@@ -14,6 +14,8 @@ const (
 	// sweepPause follows a full step, after its commit. A strip is not swept while an overlap's backlog exceeds maxBacklogSteps steps.
 	sweepPause      = time.Millisecond
 	maxBacklogSteps = 4
+	// blockedSweepPause follows a step that has left a strip's cells waiting, unless they wait for a failing neighbour.
+	blockedSweepPause = 10 * sweepPause
 )
 
 // sweepStrips takes one step: it removes purged cells, and logs the purges of deleted keys.
@@ -29,10 +31,20 @@ func (p *Purger) sweepStrips() {
 	stepCount := min(max(garbageCount/sweepDivisor, minSweepCount), maxSweepCount)
 	record, remaining := []byte{byte(stored.RecordCells)}, stepCount
 	for _, strip := range p.tile.Strips {
-		if strip.HasGarbage() && !p.waitsForBacklog(strip, maxBacklogSteps*stepCount) {
-			remaining -= strip.Sweep(remaining, p.owner.IsInUse, func(update section.Update) {
+		if !strip.HasGarbage() {
+			continue
+		}
+		maxBacklogCount, isFailing := p.inspectBacklogs(strip)
+		isBlocked := maxBacklogCount > maxBacklogSteps*stepCount
+		if !isBlocked {
+			// Cells that wait for a neighbour take nothing from the step, or they would starve the following strips.
+			advancedCount, blockedCount := strip.Sweep(remaining, p.owner.IsInUse, func(update section.Update) {
 				updates, record = append(updates, update), section.AppendStoredCell(record, update.Cell, update.Register)
 			})
+			isBlocked, remaining = blockedCount > 0 && advancedCount+blockedCount == remaining, remaining-advancedCount
+		}
+		if isBlocked && !isFailing {
+			p.timer.SetNoLaterThan(p.clock.Now + blockedSweepPause)
 		}
 	}
 	if len(updates) > 0 {
@@ -43,18 +55,14 @@ func (p *Purger) sweepStrips() {
 	}
 }
 
-// waitsForBacklog reports that an overlap of strip has more than maxCellCount cells to send. If its neighbour answers, the
-// next step follows soon.
-func (p *Purger) waitsForBacklog(strip *section.Strip, maxCellCount int) bool {
+// inspectBacklogs returns the longest backlog among the overlaps of strip, and whether its neighbour fails to answer.
+func (p *Purger) inspectBacklogs(strip *section.Strip) (maxCellCount int, isFailing bool) {
 	for _, overlap := range strip.Overlaps {
-		if cellCount, isFailing := p.owner.InspectBacklog(overlap.Index); cellCount > maxCellCount {
-			if !isFailing {
-				p.timer.SetNoLaterThan(p.clock.Now + 10*sweepPause)
-			}
-			return true
+		if cellCount, fails := p.owner.InspectBacklog(overlap.Index); cellCount > maxCellCount {
+			maxCellCount, isFailing = cellCount, fails
 		}
 	}
-	return false
+	return maxCellCount, isFailing
 }
 
 func (p *Purger) finishSweep(updates []section.Update, err error) {

@@ -107,15 +107,19 @@ func popCell(queue *[]*Cell) *Cell {
 	return c
 }
 
-// Sweep looks at up to maxCount cells of garbage, and returns how many. It calls purge with the update that purges a
+// Sweep looks at up to maxCount cells of garbage. It returns how many it has advanced, and how many must stay as they are. It calls purge with the update that purges a
 // deleted key; if that update is lost, the caller must queue the cell again. It removes the purged cells unless isInUse.
-func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (count int) {
+func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)) (advancedCount, blockedCount int) {
+	count := 0
 	for remaining := len(s.ready); count < maxCount && remaining > 0; count, remaining = count+1, remaining-1 {
 		if c := s.ready[0]; c.hasHistory() && c.register.IsEmpty() {
 			// The cells behind it changed later, so the history holds their states too.
 			break
 		}
-		s.sweepCell(popCell(&s.ready), isInUse, purge)
+		readyCount := len(s.ready)
+		if s.sweepCell(popCell(&s.ready), isInUse, purge); len(s.ready) == readyCount {
+			blockedCount++
+		}
 	}
 	for ; count < maxCount && s.sweepCount > 0; count, s.sweepCount = count+1, s.sweepCount-1 {
 		s.sweepCell(popCell(&s.waiting), isInUse, purge)
@@ -123,7 +127,7 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 	if 2*s.removedCount > len(s.Cells) {
 		s.compactCells()
 	}
-	return count
+	return count - blockedCount, blockedCount
 }
 
 func (s *Strip) sweepCell(c *Cell, isInUse func(*Cell) bool, purge func(Update)) {

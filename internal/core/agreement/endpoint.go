@@ -74,7 +74,7 @@ type Endpoint struct {
 	// step is set while the next step of the search is computed.
 	step      *reconcile.Step
 	stepTimer timer.Timer
-	// links lists the edges of strip trees that this overlap carries, and dueLinks those whose bounds the next message carries.
+	// links has one element for each of the overlap's strips that has a tree, and dueLinks those whose bounds the next message carries.
 	links, dueLinks []*treeLink
 	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingTrees lists those whose
 	// cells the neighbour's present owner has.

@@ -1,6 +1,10 @@
 package agreement
 
-import "github.com/sarnhold-transit/sheafstore/internal/core/section"
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/section"
+)
 
 // A tile that joins an existing strip begins with none of its cells, so two such neighbours have equal digests although
 // the strip is not empty. The tile therefore reports no agreement on the strip's overlaps until it holds a view of a
@@ -12,11 +16,19 @@ import "github.com/sarnhold-transit/sheafstore/internal/core/section"
 //	A -> B           cells, until the digests match
 //	B -> C           Bound(HasCells)             B agrees with A, and logs the end of its join
 //	B -> C           cells, until the digests match
+//
+// Any neighbour will do, inside the spanning tree or not: no watermark exceeds the cutoff of any member.
 
 // LacksCells reports that the tile has joined the strip, and has not received its cells.
 func (tree *StripTree) LacksCells() bool { return tree.lacksCells }
 
 func (tree *StripTree) isJoining() bool { return tree.NeedsCutoff || tree.lacksCells }
+
+func (tree *StripTree) sendToAllNeighbours() {
+	for _, link := range slices.Concat(tree.links, tree.joinLinks) {
+		link.send()
+	}
+}
 
 func (t *Tile) addJoinCount(strip *section.Strip, delta int) {
 	for _, overlap := range strip.Overlaps {
@@ -47,9 +59,7 @@ func (e *Endpoint) advanceJoins(isVerified bool) {
 		}
 		tree.lacksCells = false
 		e.tile.addJoinCount(tree.strip, -1)
-		for _, link := range tree.links {
-			link.send()
-		}
+		tree.sendToAllNeighbours()
 		e.tile.owner.HandleTree(tree.strip)
 	}
 	e.arrivingTrees = nil

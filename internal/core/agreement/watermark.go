@@ -37,8 +37,10 @@ type StripTree struct {
 	// cutoff is the committed one, and inherited the highest that a neighbour has shown.
 	cutoff, inherited uint64
 	links             []*treeLink
-	departure         departure
-	lacksCells        bool
+	// joinLinks are on the strip's other overlaps. They serve only joins, and carry no watermark or departure.
+	joinLinks  []*treeLink
+	departure  departure
+	lacksCells bool
 }
 
 // treeLink is one edge of a strip's tree.
@@ -53,6 +55,8 @@ type treeLink struct {
 	// The messages from minEchoID on have views that the committed watermark has filtered.
 	watermark, minEchoID uint64
 	isDue                bool
+	// isJoinLink is set for one of StripTree.joinLinks.
+	isJoinLink bool
 }
 
 // NewTree returns the tree of a strip, which must not have one. lacksCells reports that the tile is joining it.
@@ -61,10 +65,16 @@ func (t *Tile) NewTree(strip *section.Strip, cutoff uint64, lacksCells bool) *St
 	if lacksCells {
 		t.addJoinCount(strip, 1)
 	}
-	for _, overlap := range strip.ListTreeOverlaps() {
+	treeOverlaps := strip.ListTreeOverlaps()
+	for _, overlap := range strip.LocalStrip.Overlaps {
 		link := &treeLink{tree: tree, endpoint: t.Endpoints[overlap.Index], stripIndex: uint64(slices.Index(overlap.Strips, strip.LocalStrip))}
 		link.followWatermark()
-		tree.links, link.endpoint.links = append(tree.links, link), append(link.endpoint.links, link)
+		link.endpoint.links, link.isJoinLink = append(link.endpoint.links, link), !slices.Contains(treeOverlaps, overlap)
+		if link.isJoinLink {
+			tree.joinLinks = append(tree.joinLinks, link)
+		} else {
+			tree.links = append(tree.links, link)
+		}
 	}
 	return tree
 }
@@ -93,8 +103,8 @@ func (tree *StripTree) IsPending() bool {
 
 // SetCutoff passes on a cutoff that has committed.
 func (tree *StripTree) SetCutoff(cutoff uint64) {
-	for index := 0; tree.NeedsCutoff && index < len(tree.links); index++ {
-		tree.links[index].send()
+	if tree.NeedsCutoff {
+		tree.sendToAllNeighbours()
 	}
 	tree.cutoff, tree.NeedsCutoff = max(tree.cutoff, cutoff), false
 	tree.sendBounds()
@@ -108,8 +118,12 @@ func (tree *StripTree) RaiseTarget(target uint64) {
 	}
 }
 
-// Poll asks for the bounds that are below the target.
+// Poll asks for the bounds that are below the target, and for what a join lacks.
 func (tree *StripTree) Poll() {
+	if tree.isJoining() {
+		tree.sendToAllNeighbours()
+		return
+	}
 	for _, link := range tree.links {
 		if link.isLacking() {
 			link.send()
@@ -126,7 +140,7 @@ func (tree *StripTree) sendBounds() {
 }
 
 func (l *treeLink) isLacking() bool {
-	return l.tree.isJoining() || l.lacksFinalCells() || max(l.received, l.tree.strip.Watermark) < l.tree.Target
+	return l.tree.isJoining() || !l.isJoinLink && (l.lacksFinalCells() || max(l.received, l.tree.strip.Watermark) < l.tree.Target)
 }
 
 func (l *treeLink) send() {
@@ -150,7 +164,10 @@ func (e *Endpoint) takeBounds() (bounds []wire.Bound) {
 		if tree.NeedsCutoff {
 			bound.Cutoff = 0
 		}
-		if bounds = append(bounds, bound); link.hasFinalCellsToSend() {
+		if link.isJoinLink {
+			bound.Timestamp = 0
+		}
+		if bounds = append(bounds, bound); !link.isJoinLink && link.hasFinalCellsToSend() {
 			bound.Timestamp, bound.DepartureRevision = tree.strip.Watermark, tree.departure.revision
 			bounds = append(bounds, bound)
 		}
@@ -167,11 +184,7 @@ func (e *Endpoint) applyBounds(bounds []wire.Bound, isVerified bool) {
 		}
 		strip := e.backlog.Strips[bound.Strip]
 		tree := e.tile.owner.GetTree(strip)
-		index := slices.IndexFunc(tree.links, func(link *treeLink) bool { return link.endpoint == e })
-		if index < 0 {
-			continue
-		}
-		link := tree.links[index]
+		link := e.links[slices.IndexFunc(e.links, func(link *treeLink) bool { return link.tree == tree })]
 		tree.inherited = max(tree.inherited, bound.Cutoff)
 		if bound.HasCells && tree.lacksCells && !slices.Contains(e.arrivingTrees, tree) {
 			e.arrivingTrees = append(e.arrivingTrees, tree)

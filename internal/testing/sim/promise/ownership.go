@@ -117,7 +117,7 @@ func (c *Checker) listStaleStrips(n *sim.Node, tileName string) (names []string)
 }
 
 // AwaitsAbsentCells reports that the tile has an incomplete join of strip, and that each path over the strip's
-// spanning tree to a tile which may have the cells leads through one that isAbsent selects.
+// overlaps to a tile which may have the cells leads through one that isAbsent selects.
 func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(tile string) bool) (awaitsAbsentTile bool) {
 	names := []string{strip.Tile.Name}
 	for index := 0; index < len(names); index++ {
@@ -132,7 +132,7 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 		if tile == nil || tile.StripsByName[strip.Name] == nil || !owner.StateMachine().InspectLacksCells(tile.StripsByName[strip.Name]) {
 			return false
 		}
-		for _, overlap := range tile.StripsByName[strip.Name].ListTreeOverlaps() {
+		for _, overlap := range tile.StripsByName[strip.Name].Overlaps {
 			if !slices.Contains(names, overlap.Neighbour) {
 				names = append(names, overlap.Neighbour)
 			}

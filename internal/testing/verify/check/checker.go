@@ -140,7 +140,7 @@ func (c *checker) indexRecord(record *history.Record) {
 }
 
 func (c *checker) checkRecord(record *history.Record) {
-	if c.checkErrorCode(record); c.isProperForeignAnswer(record) {
+	if c.checkErrorCode(record); c.isSessionRefusedByForeignNode(record) {
 		return
 	}
 	c.checkUnhealthyOwner(record)

@@ -36,8 +36,10 @@ type nodeFacts struct {
 	// declaredLost: every other node had been told that the node would not return.
 	declaredLost intervals
 	// foreign: the node may have run on the directory of another cluster.
-	foreign   intervals
-	lastProbe *probe
+	foreign intervals
+	// fastNetwork: a round trip of the node had been faster than slowRoundTrip within the last slowPeriod.
+	fastNetwork intervals
+	lastProbe   *probe
 }
 
 type probe struct {
@@ -164,7 +166,7 @@ func (e *environment) mergeIntervals() {
 			}
 			node.possibleDiskLoss = append(node.possibleDiskLoss, interval{from, forever})
 		}
-		for _, spans := range []*intervals{&node.certainlyDown, &node.possiblyDown, &node.slewedClock, &node.frozenClock, &node.declaredLost} {
+		for _, spans := range []*intervals{&node.certainlyDown, &node.possiblyDown, &node.slewedClock, &node.frozenClock, &node.declaredLost, &node.fastNetwork} {
 			*spans = spans.merge()
 		}
 	}

@@ -100,7 +100,7 @@ func TestForeignDirectory(t *testing.T) {
 		}
 	}
 	runCases(t, []ruleCase{
-		{"it answers a read with allowStale", nil, readForeignWrite("", true)},
+		{"it answers a read with allowStale", []Rule{RuleKnownWrite}, readForeignWrite("", true)},
 		{"it answers a read with a session", []Rule{RuleKnownWrite}, readForeignWrite("1", true)},
 		{"it answers a plain read", []Rule{RuleKnownWrite}, readForeignWrite("", false)},
 	})

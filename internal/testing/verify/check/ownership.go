@@ -121,17 +121,3 @@ func (t *tileFacts) listServingNodes(record *history.Record, from, to time.Durat
 	}
 	return t.listOwners(from, to)
 }
-
-// addWriteLatency follows the rule of docs/reference/promises.md for showing a wide strip's cells before their commit.
-func (t *tileFacts) addWriteLatency(start, end time.Duration) {
-	const slowRoundTrip, slowPeriod = 20 * time.Millisecond, 400 * time.Millisecond
-	last := len(t.slowWrites) - 1
-	wasSlow := last >= 0 && t.slowWrites[last].to == forever
-	if end-start < slowRoundTrip {
-		if t.fastWriteAt = max(t.fastWriteAt, start); wasSlow {
-			t.slowWrites[last].to = end
-		}
-	} else if !wasSlow && end > t.fastWriteAt+slowPeriod {
-		t.slowWrites = append(t.slowWrites, interval{t.fastWriteAt + slowPeriod, forever})
-	}
-}

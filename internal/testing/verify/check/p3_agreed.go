@@ -169,21 +169,3 @@ func (c *checker) checkHeld(r *read) {
 		c.report.RegressedReads++
 	}
 }
-
-// lacksOnlyUncommittedWrites reports that r has all that its tile held of k, except other tiles' writes that arrived while
-// a fault delayed messages, or while all of the tile's own writes were slow.
-func (c *checker) lacksOnlyUncommittedWrites(r *read, k *key) bool {
-	span, _ := c.environment.tiles[r.tile].findSpan(scopeDisks, r.start, r.record.End)
-	held := k.findTimelines(r.tile).held[scopeDisks]
-	for before := r.start; ; {
-		missing := r.view[k].findMissing(held.findBefore(before, span), r.record.End)
-		if missing == nil {
-			return true
-		}
-		before = held[slices.IndexFunc(held, func(entry timelineEntry) bool { return slices.Contains(entry.frontier, missing) })].at
-		wasSlow := c.environment.possibleLoss.intersects(missing.sentAt, before) || c.environment.tiles[r.tile].slowWrites.intersects(missing.sentAt, before)
-		if missing.origin == r.tile.Name || !wasSlow {
-			return false
-		}
-	}
-}

@@ -3,8 +3,6 @@ package check
 import (
 	"slices"
 
-	"connectrpc.com/connect"
-
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/model"
@@ -120,22 +118,6 @@ func isTileReadConfirmed(request *sheafv1.ReadTileRequest, response *sheafv1.Rea
 
 func isUnconfirmedState(state *sheafv1.OverlapState) bool {
 	return state.GetReason() == reasonUnconfirmed
-}
-
-// isProperForeignAnswer reports whether a node on the directory of another cluster refused a session, or gave an
-// unconfirmed answer to a read with allowStale alone. The node cannot tell which cluster such a client means.
-func (c *checker) isProperForeignAnswer(record *history.Record) bool {
-	request, isRead := record.Request.(readRequest)
-	if !isRead || !acceptsUnconfirmed(request) || !c.environment.findNode(record.Node).foreign.intersects(record.Start, record.End) {
-		return false
-	}
-	if request.GetSession() != "" || record.Failure != nil {
-		return request.GetSession() != "" && record.Failure != nil && record.Failure.Code == connect.CodeInvalidArgument
-	}
-	if response, isOverlap := record.Response.(*sheafv1.ReadOverlapResponse); isOverlap {
-		return response.GetReason() == reasonUnconfirmed
-	}
-	return !isTileReadConfirmed(request.(*sheafv1.ReadTileRequest), record.Response.(*sheafv1.ReadTileResponse))
 }
 
 // checkPlainRead forbids an unconfirmed answer to a read that did not accept one.

@@ -131,14 +131,38 @@ func TestAgreed(t *testing.T) {
 			s.readLocal(central)
 		}},
 		{"a new epoch may lack a cell of a wide strip that arrived while commits were slow", nil, func(s *scenario) {
+			s.delayMessages(func() { s.readLocal(central, newCell(s.write(east, lineKey, 1))) })
+			s.changeOwner(central, east, func() {})
+			s.readLocal(central)
+		}},
+		{"a new epoch lacks a cell of a wide strip that arrived in the first 400 ms of a loss", []Rule{RuleHeld}, func(s *scenario) {
 			s.injectFault(history.Fault{Lossy: true}, func() { s.readLocal(central, newCell(s.write(east, lineKey, 1))) })
 			s.changeOwner(central, east, func() {})
 			s.readLocal(central)
 		}},
+		{"a new epoch lacks a cell of a wide strip although its owner had a fast round trip during the loss", []Rule{RuleHeld}, func(s *scenario) {
+			s.delayMessages(func() {
+				own := s.write(central, firstKey, 1)
+				s.readLocal(central, newCell(own), newCell(s.write(east, lineKey, 1)))
+				s.changeOwner(central, east, func() {})
+				s.readLocal(central, newCell(own))
+			})
+		}},
+		{"a new epoch lacks a cell of a wide strip that was shown over 30 s before the failover", []Rule{RuleHeld}, func(s *scenario) {
+			s.delayMessages(func() { s.readLocal(central, newCell(s.write(east, lineKey, 1))) })
+			s.now += 40 * time.Second
+			s.changeOwner(central, east, func() {})
+			s.readLocal(central)
+		}},
+		{"a new epoch lacks a cell of a wide strip that no neighbour wrote", []Rule{RuleHeld}, func(s *scenario) {
+			s.delayMessages(func() { s.readLocal(west, newCell(s.write(east, lineKey, 1))) })
+			s.changeOwner(west, central, func() {})
+			s.readLocal(west)
+		}},
 		{"a new epoch lacks a cell of a wide strip that arrived before commits were slow", []Rule{RuleHeld}, func(s *scenario) {
 			first := s.write(east, lineKey, 1)
 			s.readLocal(central, newCell(first))
-			s.injectFault(history.Fault{Lossy: true}, func() { s.readLocal(central, newCell(s.write(east, lineKey, 2, first))) })
+			s.delayMessages(func() { s.readLocal(central, newCell(s.write(east, lineKey, 2, first))) })
 			s.changeOwner(central, east, func() {})
 			s.readLocal(central)
 		}},

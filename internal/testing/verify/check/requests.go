@@ -90,6 +90,7 @@ func (c *checker) indexWrite(record *history.Record) {
 	case failure == nil:
 		c.indexAcknowledgement(record, request)
 		c.environment.tiles[request.tile].addWriteLatency(record.Start, record.End)
+		c.environment.addCommit(record, message)
 		if session := record.Response.(*sheafv1.WriteResponse).GetSession(); session != "" && request.isAcknowledged() {
 			c.requestsBySession[tileSession{request.tile, session}] = request
 		}

@@ -219,6 +219,14 @@ func (s *scenario) injectFault(fault history.Fault, during func()) {
 	s.addEvent(history.Event{Fault: &fault}).Start = fault.From
 }
 
+// delayMessages calls during after 1 s of a fault that loses and delays messages.
+func (s *scenario) delayMessages(during func()) {
+	s.injectFault(history.Fault{Lossy: true}, func() {
+		s.now += time.Second
+		during()
+	})
+}
+
 func (s *scenario) isolateWest(during func()) {
 	s.injectFault(history.Fault{Cuts: []history.Cut{{Senders: []string{central, east}, Receivers: []string{west}}}}, during)
 }

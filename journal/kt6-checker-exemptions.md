@@ -1,0 +1,16 @@
+# KT6: `sheaf verify` excused more than the promises do
+
+**Found by** a review of the checker.
+
+**Symptom.** A new owner could lack a wide strip's cell if any fault had lost messages anywhere, or any write of the tile had been slow, while the cell arrived.
+A node on another cluster's directory could answer `allowStale` with that cluster's cells.
+
+**Cause.** Both exemptions were written to match what the nodes did.
+
+**Fix.** The foreign cells are judged like any others. A wide strip's cell may be missing only under each condition of the promises' exception: a neighbour on that strip wrote it,
+the epoch ended within 30 s, the cause of slowness had lasted for 400 ms, and no fast commit of any tile of the owner shows a fast round trip in those 400 ms.
+The node's durations are allowed the fault model's 10%.
+
+**Not changed.** The load uses neither client library.
+
+**Tests.** Four cases of `TestAgreed` that begin with "a new epoch lacks a cell of a wide strip", and `TestForeignDirectory`. The case that passes under a loss now lasts long enough for the exception.

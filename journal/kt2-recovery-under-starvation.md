@@ -7,7 +7,7 @@
 | Cores | Commit timeouts | Backups not current within 200 ms | Within 5 s | Result |
 |---|---|---|---|---|
 | 2 | 2,410 | 36 to 52 | 1 to 22 | not redundant until the load ended, and then within 6 s |
-| 4 | 80 | only during faults | only during faults | no violation |
+| 4 | 80 | 0 to 15, with a node down | 0 to 15 | no violation |
 
 On two cores the nodes aborted uncommitted records 314 times and changed voters 47 times, and at each poll under load 1 to 5 backups were not counted.
 

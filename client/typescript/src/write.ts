@@ -79,7 +79,8 @@ class WriteAttempts {
       const error = ConnectError.from(cause);
       if (error.metadata.get("Sheaf-Outcome") === "refused") {
         this.#unrefusedCount--;
-        this.#hasInconclusiveRefusal ||= isTransient(error) || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
+        // While the tokens are replaced, one node may reject a token that another has accepted.
+        this.#hasInconclusiveRefusal ||= isTransient(error) || error.code === Code.Unauthenticated || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
         this.#hasConclusiveRefusal ||= conclusiveCodes.includes(error.code);
       } else if (isCertificateError(error)) {
         this.#unrefusedCount--;

@@ -20,6 +20,7 @@ package controller
 import (
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -48,6 +49,9 @@ const (
 // Host is the node as the controller sees it.
 type Host interface {
 	Topology() *topology.Local
+	// ClusterState returns the installed state, and HasCurrentState that field of the node's Reporter.
+	ClusterState() *clusterstate.State
+	HasCurrentState() bool
 	// OfferState passes a committed state.
 	OfferState(*clusterstate.State)
 }
@@ -58,6 +62,7 @@ type Options struct {
 	Link             *link.Link
 	Clock            *timer.Clock
 	Logger           *slog.Logger
+	Random           *rand.Rand
 	RepairDelay      time.Duration
 	DisableBalancing bool
 }
@@ -71,6 +76,8 @@ type Controller struct {
 	// rewriteStart is the offset of proposed if that is written whole, and stateBytes the size of the last whole state.
 	rewriteStart, stateBytes uint64
 	isRewrite                bool
+	// isFirstSinceStart reports that the cluster has had a controller, but none that this process knows of, and no gap since.
+	isFirstSinceStart bool
 
 	// A command last needed the state's retiring nodes at retiringNeededAt, and its departure at departureNeededAt.
 	startedAt, departureBeganAt, retiringNeededAt, departureNeededAt time.Duration
@@ -134,6 +141,7 @@ func (c *Controller) Load(records []byte) error {
 // Activate begins to plan. Its first revision names the controller, which makes every node report.
 func (c *Controller) Activate(owner *replication.Owner) {
 	c.owner, c.startedAt = owner, c.Clock.Now
+	c.isFirstSinceStart = c.state.ControllerEpoch != 0 && !c.Host.HasCurrentState()
 	c.recordDrains()
 	c.Host.OfferState(c.state)
 	c.planTimer.SetAfter(0)
@@ -154,7 +162,7 @@ func (c *Controller) HandleReport(message link.Message) error {
 	}
 	c.nodes[peer.ID].revision = message.Revision
 	c.owner.Confirm(func(isConfirmed bool) {
-		if isConfirmed && c.Link.Revision == c.state.Revision {
+		if isConfirmed && c.Link.Revision == c.state.Revision && !c.needsGap() {
 			c.Link.Send(peer, wire.ClassCommit, (&wire.Report{Sequence: report.Sequence}).Append(nil, wire.TypeReportAck))
 		}
 	})
@@ -208,7 +216,7 @@ func (c *Controller) getNodeRecord(node topology.NodeID) *nodeRecord {
 
 // canPropose also requires that the node has installed the committed state, whose topology planning uses.
 func (c *Controller) canPropose() bool {
-	return c.proposed == nil && c.owner.CheckWritable() == nil && c.Host.Topology().Revision == c.state.Revision
+	return c.proposed == nil && c.owner.CheckWritable() == nil && c.Host.Topology().Revision == c.state.Revision && !c.needsGap()
 }
 
 func (c *Controller) propose(next *clusterstate.State) {
@@ -237,7 +245,7 @@ func (c *Controller) Finish(err error) {
 	if next.Document != c.state.Document {
 		maps.DeleteFunc(c.tiles, func(tile cell.TileID, _ *tileRecord) bool { return next.Find(tile) == nil })
 	}
-	c.state = next
+	c.state, c.isFirstSinceStart = next, false
 	c.recordDrains()
 	c.Host.OfferState(next)
 }
@@ -259,6 +267,9 @@ func (c *Controller) NotifyOwners(previousRevision uint64) {
 
 func (c *Controller) plan() {
 	c.planTimer.SetAfter(idlePlanInterval)
+	if c.needsGap() {
+		c.proposeGap()
+	}
 	if !c.canPropose() {
 		c.planSoon()
 		return
@@ -281,6 +292,7 @@ func (c *Controller) planRevision() *clusterstate.State {
 	if !c.DisableBalancing {
 		c.balancer.balance(p)
 	}
+	p.recordConfirmedNodes()
 	p.forgetFencedNames()
 	p.forgetFencedTiles()
 	c.activities = p.listActivities()

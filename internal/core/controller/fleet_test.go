@@ -98,6 +98,10 @@ func (f *fleet) check(err error) {
 
 func (f *fleet) Topology() *topology.Local { return f.local }
 
+func (f *fleet) ClusterState() *clusterstate.State { return f.state }
+
+func (f *fleet) HasCurrentState() bool { return true }
+
 func (f *fleet) OfferState(state *clusterstate.State) {
 	f.state, f.local, f.reports = state, state.Localize(f.local, f.local), nil
 }

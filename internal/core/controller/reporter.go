@@ -51,6 +51,8 @@ type Source interface {
 	SearchState()
 	// AfterDurable calls done once the installed cluster state is on disk.
 	AfterDurable(done func())
+	// ConfirmDisk reports that the controller has confirmed the installed cluster state.
+	ConfirmDisk()
 }
 
 // Reporter tells the controller when the node's tiles or its load have changed, so that the controller's work
@@ -187,6 +189,7 @@ func (r *Reporter) makeReport() wire.Report {
 	report := wire.Report{
 		Load: uint64(r.backupUsage.load.value), CoreCount: uint64(r.usage.CoreCount), Speed: uint64(r.usage.Speed),
 		BusyShare: uint64(r.busyShare.value), StateMinEpoch: r.stateMinEpoch, Health: r.health, Tiles: r.source.ListOwnedTiles(),
+		HasCurrentState: r.HasCurrentState,
 	}
 	for index := range report.Tiles {
 		tile := &report.Tiles[index]
@@ -207,7 +210,7 @@ func differsBy(previous, current uint64, fraction float64) bool {
 }
 
 func hasChanged(previous, current *wire.Report) bool {
-	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) ||
+	return hasLoadChanged(previous.Load, current.Load) || hasLoadChanged(previous.BusyShare, current.BusyShare) || previous.HasCurrentState != current.HasCurrentState ||
 		previous.StateMinEpoch != current.StateMinEpoch || previous.Health != current.Health || !slices.EqualFunc(previous.Tiles, current.Tiles, func(a, b wire.TileReport) bool {
 		return a.Tile == b.Tile && a.OwnerEpoch == b.OwnerEpoch && a.Revision == b.Revision && a.Silent == b.Silent && a.MinEpoch == b.MinEpoch &&
 			a.DepartureRevision == b.DepartureRevision && slices.Equal(a.Voters, b.Voters) && !hasLoadChanged(a.Load, b.Load)
@@ -255,7 +258,11 @@ func (r *Reporter) HandleAck(message link.Message) error {
 		return err
 	}
 	if !r.HasCurrentState && r.firstSequence <= ack.Sequence && ack.Sequence <= r.sent.Sequence {
-		r.source.AfterDurable(func() { r.HasCurrentState = true })
+		r.source.ConfirmDisk()
+		r.source.AfterDurable(func() {
+			r.HasCurrentState = true
+			r.CheckSoon()
+		})
 	}
 	for len(r.confirmations) > 0 && r.confirmations[0].minSequence <= ack.Sequence && ack.Sequence <= r.sent.Sequence {
 		done := r.confirmations[0].done

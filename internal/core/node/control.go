@@ -29,12 +29,17 @@ type ownedState struct {
 func (n *Node) newController() *ownedState {
 	s := &ownedState{node: n}
 	s.Controller = controller.New(controller.Options{
-		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing,
+		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, Random: n.random,
+		RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing,
 	})
 	return s
 }
 
 func (s *ownedState) Topology() *topology.Local { return s.node.local }
+
+func (s *ownedState) ClusterState() *clusterstate.State { return s.node.state }
+
+func (s *ownedState) HasCurrentState() bool { return s.node.HasCurrentState() }
 
 // OfferState returns before the state is installed, because replication may be in the middle of a commit.
 func (s *ownedState) OfferState(state *clusterstate.State) {
@@ -136,5 +141,7 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 func (n *reportSource) SearchState() { n.syncer.Search(n.local) }
 
 func (n *reportSource) AfterDurable(done func()) { n.disk.AfterDurable(done) }
+
+func (n *reportSource) ConfirmDisk() { n.host.ConfirmDisk() }
 
 func (n *reportSource) CountBackupMessages() uint64 { return 2 * n.host.BackupAppendCount }

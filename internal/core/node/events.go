@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
@@ -49,6 +50,8 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		return n.syncer.HandleRequest(message)
 	case wire.TypeStateDelta:
 		return n.syncer.HandleDelta(message)
+	case wire.TypeStateConflict:
+		return n.syncer.HandleConflict(message)
 	case wire.TypeReport:
 		return (*Node)(n).handleReport(message)
 	case wire.TypeReportAck:
@@ -138,6 +141,10 @@ func (n *eventHandler) ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64)
 	if n.controller != nil {
 		n.controller.ReadMinEpoch(tile, done)
 	}
+}
+
+func (n *eventHandler) IsNewNode(node topology.NodeID) bool {
+	return slices.Contains(n.state.NewNodes, node)
 }
 
 func (n *eventHandler) Fail(err error) { (*Node)(n).Stop(err) }

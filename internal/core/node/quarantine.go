@@ -3,7 +3,13 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 )
+
+// conflictErrorInterval is the least time between two log records about a peer of another history.
+const conflictErrorInterval = time.Minute
 
 // quarantine keeps a node whose directory conflicts with its peers' from serving that directory.
 //
@@ -13,7 +19,8 @@ type quarantine struct {
 	// quarantineReason, unless empty, makes the node ignore its peers until it restarts.
 	quarantineReason string
 	// hasConflict reports that some peer, confirmed or not, has a conflicting directory.
-	hasConflict bool
+	hasConflict         bool
+	nextConflictErrorAt time.Duration
 }
 
 // HasCurrentState reports that a controller has confirmed the node's cluster state since the process started.
@@ -23,6 +30,21 @@ func (n *Node) HasCurrentState() bool { return n.reporter.HasCurrentState }
 // another cluster. isPeerConfirmed is its HasCurrentState.
 func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {
 	n.handleConflict(isPeerConfirmed, fmt.Sprintf("the data directory belongs to another cluster than that of node %q", name))
+}
+
+// HandleConflict implements statesync.Handler.
+func (n *eventHandler) HandleConflict(peer *link.Peer, isPeerConfirmed bool) {
+	node := n.local.NodesByID[peer.ID]
+	if node == nil {
+		return
+	}
+	description := fmt.Sprintf("the data directory is of another history than that of node %q", node.Name)
+	if n.clock.Now >= n.nextConflictErrorAt {
+		n.nextConflictErrorAt = n.clock.Now + conflictErrorInterval
+		n.config.Logger.Error("refused a peer of another history; one of the two nodes runs on a copy that is later than those from which the cluster was restored",
+			"peer", node.Name)
+	}
+	(*Node)(n).handleConflict(isPeerConfirmed, description)
 }
 
 func (n *Node) handleConflict(isPeerConfirmed bool, description string) {

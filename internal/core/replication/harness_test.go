@@ -221,3 +221,5 @@ func (n *testNode) Deactivate()           { n.owner = nil }
 func (n *testNode) PrepareSend(bool)      {}
 func (n *testNode) PrepareHeartbeat()     {}
 func (n *testNode) PrepareHandover()      {}
+
+func (n *testNode) IsNewNode(topology.NodeID) bool { return false }

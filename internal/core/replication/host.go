@@ -65,6 +65,8 @@ type Application interface {
 	ReportDelayedElection(cell.TileID)
 	// ReadMinEpoch passes done the minimum epoch of a tile, if this node is the controller and can confirm that after the call.
 	ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64))
+	// IsNewNode reports that, by the cluster state, no controller has confirmed the state of node since it was added.
+	IsNewNode(node topology.NodeID) bool
 	// Fail reports that the node cannot go on.
 	Fail(err error)
 }
@@ -104,6 +106,8 @@ type Host struct {
 	// diskID identifies the data directory. hasReplayed reports that this held an entry of a replica, or its ID.
 	diskID      uint64
 	hasReplayed bool
+	// isDiskUnconfirmed follows stored.EntryDiskUnconfirmed.
+	isDiskUnconfirmed bool
 	// logs and contacts are in order of creation, which keeps the node deterministic.
 	logs           []*Log
 	logsByTile     map[cell.TileID]*Log
@@ -156,11 +160,15 @@ func (h *Host) GetLog(tile cell.TileID) *Log {
 
 // Replay performs a stored entry.
 func (h *Host) Replay(entry *stored.Entry) error {
-	if h.hasReplayed = true; entry.Type == stored.EntryDisk {
+	switch h.hasReplayed = true; entry.Type {
+	case stored.EntryDisk:
 		h.diskID = entry.DiskID
-		return nil
+	case stored.EntryDiskUnconfirmed, stored.EntryDiskConfirmed:
+		h.isDiskUnconfirmed = entry.Type == stored.EntryDiskUnconfirmed
+	default:
+		return h.GetLog(entry.Tile).apply(entry)
 	}
-	return h.GetLog(entry.Tile).apply(entry)
+	return nil
 }
 
 // Start looks for the owner of each tile. isFounder reports that the process ran before the cluster was created.
@@ -170,6 +178,9 @@ func (h *Host) Start(isFounder bool) {
 	if !h.hasReplayed {
 		h.diskID = h.Random.Uint64() | 1
 		h.Disk.Append(&stored.Entry{Type: stored.EntryDisk, DiskID: h.diskID})
+		if h.isDiskUnconfirmed = !isFounder; h.isDiskUnconfirmed {
+			h.Disk.Append(&stored.Entry{Type: stored.EntryDiskUnconfirmed})
+		}
 	}
 	h.addPlacedLogs()
 	for _, l := range h.logs {
@@ -287,9 +298,10 @@ func (h *Host) Capture() iter.Seq[*stored.Entry] {
 		clones[index].log = l.log.clone()
 	}
 	// An empty disk has no ID before Start, and a stored 0 would be that of a format 2 disk.
-	hasDiskID, diskID := h.isStarted || h.hasReplayed, h.diskID
+	hasDiskID, diskID, isDiskUnconfirmed := h.isStarted || h.hasReplayed, h.diskID, h.isDiskUnconfirmed
 	return func(yield func(*stored.Entry) bool) {
-		if hasDiskID && !yield(&stored.Entry{Type: stored.EntryDisk, DiskID: diskID}) {
+		if hasDiskID && !yield(&stored.Entry{Type: stored.EntryDisk, DiskID: diskID}) ||
+			isDiskUnconfirmed && !yield(&stored.Entry{Type: stored.EntryDiskUnconfirmed}) {
 			return
 		}
 		buffer := make([]byte, 0, min(checkpointChunkSize, byteCount))

@@ -30,7 +30,8 @@ import (
 //	controller -> A   MinEpochAnswer(n)    from a confirmed read; A's epoch is lower, so it does not fence
 //
 // The cluster state's own log has no controller to ask. A quorum of the machines stores its minimum epoch, and a candidate
-// asks another quorum; see clusterstate.CountMinEpochQuorums.
+// asks another quorum; see clusterstate.CountMinEpochQuorums. A machine that was wiped has forgotten what it stored, and may
+// have fetched its state from the candidate, so it is no witness until a controller has confirmed that state.
 
 const (
 	// minEpochRetryInterval covers the round trip to the controller and the controller's confirmation.
@@ -46,6 +47,16 @@ type minEpochCheck struct {
 	// missingMachineCount must still answer.
 	pendingMachines     map[string]bool
 	missingMachineCount int
+	// An answer with IsDiskUnconfirmed counts if acceptsAnyDisk, or if acceptsNewNodes and its node has had nothing to forget.
+	acceptsAnyDisk, acceptsNewNodes bool
+}
+
+// ConfirmDisk reports that a controller has confirmed the cluster state which the node has queued for its disk.
+func (h *Host) ConfirmDisk() {
+	if h.isDiskUnconfirmed {
+		h.isDiskUnconfirmed = false
+		h.Disk.Append(&stored.Entry{Type: stored.EntryDiskConfirmed})
+	}
 }
 
 // getMinEpoch returns the number below which the replica refuses every epoch.
@@ -100,7 +111,7 @@ func (e *election) checkMinEpoch() {
 	e.phase, e.round, e.attemptCount = phaseMinEpoch, e.log.host.drawRound(), 0
 	e.waitReason = "a replica has lost its disk, so the controller must confirm that the tile has not moved; start two replicas of the cluster state"
 	if e.log.tile == topology.StateTile {
-		e.waitReason = "a replica has lost its disk, so most machines must confirm that the cluster state has not moved; start them"
+		e.waitReason = "a replica has lost its disk, so most machines must confirm from their own disks that the cluster state has not moved; start them"
 		e.selectMachines(&header)
 	}
 	e.sendMinEpochQueries()
@@ -108,7 +119,7 @@ func (e *election) checkMinEpoch() {
 
 // selectMachines sets pendingMachines and missingMachineCount.
 func (e *election) selectMachines(header *stored.Header) {
-	local := e.log.host.Topology
+	h, local := e.log.host, e.log.host.Topology
 	e.pendingMachines = map[string]bool{}
 	for _, node := range local.Nodes {
 		e.pendingMachines[node.Machine] = true
@@ -128,18 +139,22 @@ func (e *election) selectMachines(header *stored.Header) {
 		// No header names the wiped voters, so one more machine makes up for the latest disk fault.
 		e.missingMachineCount = min(e.missingMachineCount+1, len(e.pendingMachines))
 	}
-	intactMachines := maps.Clone(e.pendingMachines)
+	intactMachines, wipedMachines := maps.Clone(e.pendingMachines), map[string]bool{}
 	for _, id := range e.listWiped(header) {
 		if node := local.NodesByID[id]; node != nil {
-			delete(intactMachines, node.Machine)
+			if delete(intactMachines, node.Machine); header.GetMember(id).Nonce != 0 {
+				wipedMachines[node.Machine] = true
+			}
 		}
 	}
+	// Two wiped voters show that the set has been replaced, so the state that lists a node as new is old too.
+	e.acceptsNewNodes = len(wipedMachines) < 2
 	// A voter that was absent from the first epoch has no disk ID there, and so looks wiped. If one wipe then leaves
 	// too few machines for a quorum, all must answer.
 	if len(intactMachines) < e.missingMachineCount && slices.ContainsFunc(header.Members, func(member stored.Member) bool { return member.Nonce == 0 }) {
-		e.missingMachineCount = len(e.pendingMachines)
+		e.missingMachineCount, e.acceptsAnyDisk = len(e.pendingMachines), true
 	} else {
-		e.pendingMachines = intactMachines
+		e.pendingMachines, e.acceptsAnyDisk = intactMachines, header.Epoch.Number == 0 || h.TrustLocalDisk
 	}
 }
 
@@ -177,6 +192,8 @@ func (h *Host) handleMinEpochMessage(message link.Message) error {
 		stateLog.Suspect()
 		h.Application.ReadMinEpoch(minEpoch.Tile, sendAnswer)
 	default:
+		// With RecreateLostLogs the operator states that several disks of the present cluster are lost.
+		minEpoch.IsDiskUnconfirmed = h.isDiskUnconfirmed && !h.RecreateLostLogs
 		sendAnswer(stateLog.getMinEpoch())
 	}
 	return nil
@@ -191,7 +208,8 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 		e.waitReason, e.round, e.attemptCount = belowMinEpochWaitReason, 0, roundAttemptCount
 		return
 	}
-	if e.pendingMachines[from.Machine] {
+	isWitness := !minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk || e.acceptsNewNodes && e.log.host.Application.IsNewNode(from.ID)
+	if e.pendingMachines[from.Machine] && isWitness {
 		delete(e.pendingMachines, from.Machine)
 		e.missingMachineCount--
 	}

@@ -131,8 +131,16 @@ func (b *ballot) isBelowMinEpoch(header *stored.Header) bool {
 	return slices.ContainsFunc(b.votes, func(v vote) bool { return v.MinEpoch > header.Epoch.Number })
 }
 
+// restartEpochGap is the number of epochs that an election skips if every voter has restarted. They may all have been
+// restored from copies, and a later copy must not hold an epoch with the same or a higher number.
+const restartEpochGap = 1 << 10
+
 // getNextNumber returns a number above every fence and minimum epoch.
 func (b *ballot) getNextNumber() (number uint64) {
+	_, header := b.findGreatest()
+	if header.Epoch.Number != 0 && !slices.ContainsFunc(b.votes, func(v vote) bool { return header.GetMember(v.Node).Process == v.Process }) {
+		number = header.Epoch.Number + restartEpochGap
+	}
 	for _, v := range b.votes {
 		number = max(number, v.Fence.Number+1, v.MinEpoch+1)
 	}

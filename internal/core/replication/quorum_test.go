@@ -151,8 +151,8 @@ func TestFormerReplicaCannotReviveAnOldLog(t *testing.T) {
 			t.Errorf("%s: the wiped voters are %c, expected a minimum epoch check: %t", test.name, wiped, test.needsMinEpochCheck)
 		}
 	}
-	if former.MinEpoch = 6; !b.isBelowMinEpoch(&header) || b.getNextNumber() != 7 {
-		t.Errorf("with minimum epoch 6 the log is below it: %t, and the next number is %d; expected true and 7", b.isBelowMinEpoch(&header), b.getNextNumber())
+	if former.MinEpoch = 6000; !b.isBelowMinEpoch(&header) || b.getNextNumber() != 6001 {
+		t.Errorf("with minimum epoch 6000 the log is below it: %t, and the next number is %d; expected true and 6001", b.isBelowMinEpoch(&header), b.getNextNumber())
 	}
 }
 

@@ -36,9 +36,11 @@ func (s *Syncer) isMember(peer *link.Peer) bool {
 	return s.state == nil || s.local.NodesByID[peer.ID] != nil
 }
 
-// AdmitsMessage reports whether the node may act on message. A peer outside the topology can only exchange cluster states.
+// AdmitsMessage reports whether the node may act on message. A peer outside the topology, or whose history may
+// differ, can only exchange cluster states.
 func (s *Syncer) AdmitsMessage(message link.Message) bool {
-	return message.Type == wire.TypeStateRequest || message.Type == wire.TypeStateDelta || s.isMember(message.Peer)
+	return message.Type == wire.TypeStateRequest || message.Type == wire.TypeStateDelta ||
+		s.isMember(message.Peer) && (message.Type == wire.TypeStateConflict || s.mayShareHistory(message.Revision))
 }
 
 // NotifyRemovedPeer shows the revision to a peer whose message was not admitted, which then asks for the state and exits.

@@ -42,6 +42,8 @@ type Handler interface {
 	HasCurrentState() bool
 	// ConfirmState calls done once the installed state is known to include every revision committed before this call.
 	ConfirmState(done func())
+	// HandleConflict reports a peer of another history. isPeerConfirmed is its HasCurrentState, or false if that is unknown.
+	HandleConflict(peer *link.Peer, isPeerConfirmed bool)
 }
 
 // Syncer is one node's part.
@@ -55,6 +57,7 @@ type Syncer struct {
 	// local is the topology of state.
 	local        *topology.Local
 	removedPeers map[topology.NodeID]*removedPeer
+	conflicts    map[topology.NodeID]*conflict
 
 	// source is the peer being asked, and alternative the latest other one that showed a higher revision.
 	source, alternative *link.Peer
@@ -65,11 +68,11 @@ type Syncer struct {
 	transfers           []transfer
 	// shownRevision is the highest that a peer has shown since the last offer.
 	shownRevision uint64
-	// round identifies the requests of a node without a state whose replies still count.
+	// round identifies the requests whose replies still count.
 	round uint64
-	// reply is the latest delta sent, which answered repliedTo.
-	reply     []byte
-	repliedTo wire.StateRequest
+	// delta is the latest small one sent, which begins at deltaFrom.
+	delta     []byte
+	deltaFrom uint64
 }
 
 type transfer struct {
@@ -79,7 +82,8 @@ type transfer struct {
 
 // New returns a syncer without a state. round must be random.
 func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Syncer {
-	s := &Syncer{link: l, clock: clock, handler: handler, round: round, notifier: notifier{link: l, clock: clock}, removedPeers: map[topology.NodeID]*removedPeer{}}
+	s := &Syncer{link: l, clock: clock, handler: handler, round: round, notifier: notifier{link: l, clock: clock}}
+	s.removedPeers, s.conflicts = map[topology.NodeID]*removedPeer{}, map[topology.NodeID]*conflict{}
 	clock.Init(&s.retryTimer, s.request)
 	clock.Init(&s.notifier.timer, s.notifier.repeat)
 	return s
@@ -87,7 +91,7 @@ func New(l *link.Link, clock *timer.Clock, handler Handler, round uint64) *Synce
 
 // SetState makes the node show and serve the state that it has installed as local, in place of previous.
 func (s *Syncer) SetState(state *clusterstate.State, local, previous *topology.Local) {
-	s.state, s.local, s.reply, s.link.Revision = state, local, nil, state.Revision
+	s.state, s.local, s.delta, s.link.Revision = state, local, nil, state.Revision
 	s.recordRemovals(local, previous)
 	if state.Revision >= s.offered.GetRevision() {
 		s.offered = state
@@ -117,6 +121,9 @@ func (s *Syncer) ConfirmEmpty() bool {
 
 // HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
 func (s *Syncer) HandleRevision(peer *link.Peer) {
+	if s.repeatConflict(peer) {
+		return
+	}
 	if s.shownRevision = max(s.shownRevision, peer.Revision); peer != s.source {
 		s.alternative = peer
 	}
@@ -135,10 +142,7 @@ func (s *Syncer) request() {
 	if s.source == nil || s.source.Revision <= s.offered.GetRevision() {
 		return
 	}
-	request := wire.StateRequest{Revision: s.offered.GetRevision()}
-	if s.offered == nil {
-		request.Round = s.round
-	}
+	request := wire.StateRequest{Revision: s.offered.GetRevision(), Round: s.round}
 	s.link.Send(s.source, wire.ClassCommit, request.Append(nil))
 	s.attemptCount, s.requestedAt = s.attemptCount+1, s.clock.Now
 	s.retryTimer.SetAfter(s.source.RoundTrip.GetTimeout(s.attemptCount))
@@ -164,28 +168,33 @@ func (s *Syncer) sendDelta(peer *link.Peer, request wire.StateRequest) {
 	if slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.peer == peer }) {
 		return
 	}
-	if s.reply == nil || s.repliedTo != request {
-		s.reply, s.repliedTo = s.state.AppendDelta(codec.AppendVarints([]byte{byte(wire.TypeStateDelta)}, request.Round), request.Revision), request
+	if s.delta == nil || s.deltaFrom != request.Revision {
+		s.delta, s.deltaFrom = s.state.AppendDelta(nil, request.Revision), request.Revision
 	}
-	if len(s.reply) <= wire.MaxMessageSize {
-		s.link.Send(peer, wire.ClassCommit, s.reply)
+	reply := append(codec.AppendVarints([]byte{byte(wire.TypeStateDelta)}, request.Round), s.delta...)
+	if len(reply) <= wire.MaxMessageSize {
+		s.link.Send(peer, wire.ClassCommit, reply)
 		return
 	}
 	if len(s.transfers) < maxTransferCount {
-		s.transfers = append(s.transfers, transfer{peer, s.link.SendCatchUp(peer, s.reply, false)})
+		s.transfers = append(s.transfers, transfer{peer, s.link.SendCatchUp(peer, reply, false)})
 	}
-	s.reply = nil
+	s.delta = nil
 }
 
 // HandleDelta offers the state that a delta leads to.
 func (s *Syncer) HandleDelta(message link.Message) error {
 	d := codec.Decoder{Input: message.Body}
-	if round := d.ReadVarint(); d.Err != nil || s.offered == nil && round != s.round {
+	if round := d.ReadVarint(); d.Err != nil || round != s.round {
 		return d.Err
 	}
 	next, err := s.offered.ApplyDelta(d.Input)
 	if errors.Is(err, clusterstate.ErrGap) {
 		return nil
+	}
+	if s.state != nil && !next.MayReplace(s.offered, s.local.Self.ID) {
+		s.refuseState(message.Peer, next)
+		return err
 	}
 	s.Offer(next)
 	return err

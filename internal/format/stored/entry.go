@@ -33,6 +33,10 @@ const (
 	EntryEmpty
 	// EntryDisk belongs to no tile. It sets the DiskID of the data directory.
 	EntryDisk
+	// EntryDiskUnconfirmed and EntryDiskConfirmed belong to no tile. Between them, the directory has been empty since
+	// the cluster was created, and no controller has confirmed the cluster state that it has fetched.
+	EntryDiskUnconfirmed
+	EntryDiskConfirmed
 )
 
 // Entry is one frame of a disk block.
@@ -46,6 +50,7 @@ const (
 //	| EntryFormat1: 1     | node: 8 | Data ...
 //	| EntryEmpty: 1       | 0: 8 |
 //	| EntryDisk: 1        | 0: 8 | DiskID: 8 |
+//	| EntryDiskUnconfirmed or EntryDiskConfirmed: 1 | 0: 8 |
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
@@ -97,7 +102,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.MinEpoch = d.ReadVarint()
 	case EntryDisk:
 		e.DiskID = d.ReadFixed()
-	case EntryClusterState, EntryFormat1, EntryEmpty:
+	case EntryClusterState, EntryFormat1, EntryEmpty, EntryDiskUnconfirmed, EntryDiskConfirmed:
 	default:
 		d.Fail()
 	}

@@ -13,7 +13,7 @@ import (
 //
 //	| type: 1 | Revision: v | Round: v |
 type StateRequest struct {
-	// Round is 0 unless Revision is.
+	// Round differs for each process, so that it takes no reply to an earlier one.
 	Revision, Round uint64
 }
 
@@ -29,9 +29,31 @@ func (m *StateRequest) Decode(body []byte) error {
 	return d.Err
 }
 
+// StateConflict says that the sender's cluster state and the receiver's, at ReceiverRevision, are of different histories.
+//
+//	| type: 1 | ReceiverRevision: v | HasCurrentState: 1 |
+type StateConflict struct {
+	ReceiverRevision uint64
+	HasCurrentState  bool
+}
+
+// Append appends the encoding of m.
+func (m *StateConflict) Append(buffer []byte) []byte {
+	return codec.AppendFlags(codec.AppendVarints(append(buffer, byte(TypeStateConflict)), m.ReceiverRevision), m.HasCurrentState)
+}
+
+// Decode reads a message without its type byte.
+func (m *StateConflict) Decode(body []byte) error {
+	d := codec.Decoder{Input: body}
+	m.ReceiverRevision = d.ReadVarint()
+	d.ReadFlags(&m.HasCurrentState)
+	return d.Err
+}
+
 // Report tells the controller about a node and the tiles that it owns. As a TypeReportAck it has only its Sequence.
 //
 //	| type: 1 | Sequence: v | Load: v | CoreCount: v | Speed: v | BusyShare: v | StateMinEpoch: v | Health: v | count: v | Tiles |
+//	| HasCurrentState: 1 |
 type Report struct {
 	// Sequence rises with each report of a process.
 	Sequence uint64
@@ -43,6 +65,8 @@ type Report struct {
 	StateMinEpoch uint64
 	Health        Health
 	Tiles         []TileReport
+	// HasCurrentState reports that the process has stored a cluster state which a controller has confirmed.
+	HasCurrentState bool
 }
 
 // TileReport describes a tile as its owner sees it.
@@ -83,7 +107,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
 	}
-	return buffer
+	return codec.AppendFlags(buffer, m.HasCurrentState)
 }
 
 // Decode reads a message without its type byte.
@@ -102,5 +126,6 @@ func (m *Report) Decode(body []byte) error {
 		}
 		m.Tiles = append(m.Tiles, tile)
 	}
+	d.ReadFlags(&m.HasCurrentState)
 	return d.Err
 }

@@ -124,21 +124,24 @@ func (m *Answer) Decode(body []byte) error {
 
 // MinEpoch asks for the minimum epoch of a tile as a TypeMinEpochQuery, and returns it in Number as a TypeMinEpochAnswer.
 //
-//	| type: 1 | Tile: 8 | Round: 8 | Number: v |
+//	| type: 1 | Tile: 8 | Round: 8 | Number: v | IsDiskUnconfirmed: 1 |
 type MinEpoch struct {
 	Tile          cell.TileID
 	Round, Number uint64
+	// IsDiskUnconfirmed marks an answer that only repeats the cluster state of some peer; see stored.EntryDiskUnconfirmed.
+	IsDiskUnconfirmed bool
 }
 
 // Append appends the encoding of m as a TypeMinEpochQuery or a TypeMinEpochAnswer.
 func (m *MinEpoch) Append(buffer []byte, messageType MessageType) []byte {
-	return codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Round), m.Number)
+	return codec.AppendFlags(codec.AppendVarints(codec.AppendFixed(appendTile(buffer, messageType, m.Tile), m.Round), m.Number), m.IsDiskUnconfirmed)
 }
 
 // Decode reads a message without its type byte.
 func (m *MinEpoch) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
-	*m = MinEpoch{readTile(&d), d.ReadFixed(), d.ReadVarint()}
+	*m = MinEpoch{Tile: readTile(&d), Round: d.ReadFixed(), Number: d.ReadVarint()}
+	d.ReadFlags(&m.IsDiskUnconfirmed)
 	return d.Err
 }
 

@@ -46,6 +46,7 @@ const (
 	TypeCreationAnswer
 	TypeRenewal
 	TypeRenewalReply
+	TypeStateConflict
 )
 
 // Header begins every datagram. One frame for each message follows it.

@@ -37,6 +37,7 @@ type Change struct {
 	// RemovedOffsets holds, for each coordinator of overlaps that the change removes, the highest of their owner epoch offsets.
 	RemovedOffsets map[cell.TileID]uint64
 	addsFields     bool
+	addedNodes     []topology.NodeID
 }
 
 func newChange(next *topology.Topology, fieldVersion uint64) (*Change, error) {
@@ -97,6 +98,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 		return nil, nil, err
 	}
 	change.BaseRevision, change.Document.FieldsRevision, change.Document.OwnerEpochOffset = current.Revision, current.FieldsRevision, succession.OwnerEpochOffset
+	change.addedNodes = slices.DeleteFunc(listNodeIDs(next.Nodes), func(node topology.NodeID) bool { return previous.NodesByID[node] != nil })
 	change.addsFields, change.Departure, change.AbandonsWrites = difference.AddsFields, departure, permissions.AbandonsWrites
 	change.RemovedOffsets, change.RemovedNames, change.AddedNames = findRemovedOffsets(previous, next), difference.RemovedNames, difference.AddedNames
 	change.Document.Reversals = hashReversals(previous, next)
@@ -143,7 +145,7 @@ func (s *State) ApplyChange(change *Change) {
 			p.Goal = 0
 		}
 	}
-	s.Document, s.Placements = &document, placements
+	s.Document, s.Placements, s.NewNodes = &document, placements, slices.Concat(s.NewNodes, change.addedNodes)
 	s.EndPreparation()
 }
 

@@ -32,7 +32,7 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 			return nil, errors.New("the nodes that answer are on 1 machine, expected at least 2")
 		}
 	}
-	return &State{Revision: 1, Origin: options.Origin, Document: change.Document, Placements: change.Placements}, nil
+	return &State{Revision: 1, Origin: options.Origin, Document: change.Document, Placements: change.Placements, NewNodes: listNodeIDs(first.Nodes)}, nil
 }
 
 // replaceAbsent takes the replacements from the nodes at startIndex and after, as far as other machines have any.

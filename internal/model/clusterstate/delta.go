@@ -17,7 +17,7 @@ import (
 //	| RemovedTiles and RemovedNames, unless both are empty |
 //
 //	Header:    | Origin: 8 | Controller: 8 | ControllerEpoch: v | count: v | Drained: bytes ... | count: v | Retiring: 8 ... |
-//	           | QuorumMinEpoch*: v | Departure* |
+//	           | QuorumMinEpoch*: v | Departure* | history, see appendHistory |
 //	Document:  see appendDocument.
 //	Placement: | Tile: 8 | Revision: v | DefinitionRevision: v | CreatedRevision: v | Definition: 8 |
 //	           | Goal: 8 | Added: 8 | IsNew: 1 | count: v | Replicas: 8 ... |
@@ -25,16 +25,17 @@ import (
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
-	deltaType = 2
-	// format2DeltaType is only decoded: the records that stored format 2 wrote remain in the cluster state's log.
-	// It lacks the fields that are marked with * above.
+	deltaType = 3
+	// The types of earlier stored formats are only decoded: their records remain in the cluster state's log.
+	// Both lack the history, and that of format 2 also the fields that are marked with * above.
+	format3DeltaType = 2
 	format2DeltaType = 1
 )
 
-// deltaDecoder reads a delta of either type.
+// deltaDecoder reads a delta of any type.
 type deltaDecoder struct {
 	codec.Decoder
-	isFormat2 bool
+	isFormat2, hasHistory bool
 }
 
 // ErrGap reports a delta that begins after the state's revision.
@@ -55,8 +56,11 @@ func readNodes(d *deltaDecoder) (nodes []topology.NodeID) {
 	return nodes
 }
 
-// AppendDelta appends what a state at revision from lacks. From 0 that is everything.
+// AppendDelta appends what a state at revision from lacks. From 0, or from inside a gap, that is everything.
 func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
+	if s.FindGap(from) != nil {
+		from = 0
+	}
 	buffer = appendHeader(codec.AppendVarints(append(buffer, deltaType), from, s.Revision), s)
 	document, placements := s.Document, s.Placements
 	hasDocument := document.Revision > from
@@ -80,9 +84,13 @@ func (s *State) AppendDelta(buffer []byte, from uint64) []byte {
 // ApplyDelta returns the state after delta, which is s itself if s is as new. s may be nil. It does not retain delta.
 func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	d := deltaDecoder{Decoder: codec.Decoder{Input: delta}}
-	if actualType := d.ReadUint8(); actualType == format2DeltaType {
+	switch d.ReadUint8() {
+	case format2DeltaType:
 		d.isFormat2 = true
-	} else if actualType != deltaType {
+	case format3DeltaType:
+	case deltaType:
+		d.hasHistory = true
+	default:
 		d.Fail()
 	}
 	from := d.ReadVarint()
@@ -132,8 +140,7 @@ func appendHeader(buffer []byte, s *State) []byte {
 	}
 	buffer = appendNodes(buffer, s.Retiring)
 	buffer = codec.AppendVarints(buffer, s.QuorumMinEpoch)
-	buffer = appendDeparture(buffer, s)
-	return buffer
+	return appendHistory(appendDeparture(buffer, s), s)
 }
 
 func readHeader(d *deltaDecoder, s *State) {
@@ -145,6 +152,9 @@ func readHeader(d *deltaDecoder, s *State) {
 	if !d.isFormat2 {
 		s.QuorumMinEpoch = d.ReadVarint()
 		readDeparture(d, s)
+	}
+	if d.hasHistory {
+		readHistory(d, s)
 	}
 }
 

@@ -32,6 +32,10 @@ type State struct {
 	DepartureRevision uint64
 	RemovedTiles      []RemovedTile
 	RemovedNames      []RemovedNames
+	// Gaps holds the latest ones, in order. NodesBeforeGap lists the nodes that have not reported a confirmed state since
+	// the last gap, and NewNodes those that have not since they were added.
+	Gaps                     []Gap
+	NodesBeforeGap, NewNodes []topology.NodeID
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.

@@ -43,7 +43,7 @@ func (c *Cluster) describeMessage(messageType wire.MessageType, message any) str
 	case nil:
 		return map[wire.MessageType]string{
 			wire.TypePing: "ping", wire.TypePong: "pong", wire.TypeCompressed: "compressed", wire.TypeMigration: "migration", wire.TypeStateDelta: "state-delta",
-			wire.TypeCreationAnswer: "creation-answer",
+			wire.TypeCreationAnswer: "creation-answer", wire.TypeStateConflict: "state-conflict",
 		}[messageType]
 	}
 	return c.describeTileMessage(messageType, message)

@@ -1,0 +1,38 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// needsGap reports that the log may have been restored from a copy, so that the next revision must follow a
+// clusterstate.Gap. Until that has committed, the controller proposes nothing else and confirms no node's state.
+func (c *Controller) needsGap() bool {
+	return c.isFirstSinceStart || c.Host.Topology().Revision > c.state.Revision
+}
+
+// proposeGap continues from the node's installed state. That is later than the log's if the machines were copied one at a time.
+func (c *Controller) proposeGap() {
+	base := c.Host.ClusterState()
+	if c.proposed != nil || c.owner.CheckWritable() != nil || base.Revision < c.state.Revision {
+		return
+	}
+	if base.Revision == c.state.Revision {
+		base = c.state
+	}
+	c.propose(base.BeginRevisionAfterGap(c.Random.Uint64(), c.Host.Topology().Nodes))
+}
+
+// recordConfirmedNodes takes the nodes that have stored a confirmed state out of NewNodes and NodesBeforeGap.
+func (p *plan) recordConfirmedNodes() {
+	isConfirmed := func(node topology.NodeID) bool {
+		record := p.nodes[node]
+		return p.local.NodesByID[node] == nil || record != nil && record.HasCurrentState && record.revision >= p.state.GetLatestGap().To
+	}
+	if slices.ContainsFunc(p.state.NewNodes, isConfirmed) || slices.ContainsFunc(p.state.NodesBeforeGap, isConfirmed) {
+		next := p.editState()
+		next.NewNodes = slices.DeleteFunc(slices.Clone(next.NewNodes), isConfirmed)
+		next.NodesBeforeGap = slices.DeleteFunc(slices.Clone(next.NodesBeforeGap), isConfirmed)
+	}
+}

@@ -1,0 +1,95 @@
+package clusterstate
+
+import (
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+)
+
+// A restore of all machines forks the cluster's history under one origin, and no node can tell it from a power cut.
+// The first controller after either event therefore skips a random number of revisions, and the state records that gap.
+// The revision in every datagram then identifies its sender's history:
+//
+//	first copy at 7 -> 8 -> 9 -> second copy                        the discarded history
+//	restored   at 7 -> gap (7, 5000123) -> 5000123 -> 5000124       the second copy's revision 9 is inside the gap
+//
+// If the discarded history has a gap after 7 too, the lower of the two present revisions is inside the other's gap.
+
+const (
+	// MinGapSize is the least distance between the revisions around a gap.
+	MinGapSize = 1 << 10
+	// gapSizeRange is the number of possible sizes. Two histories of n revisions overlap with a probability of about 2n in this.
+	gapSizeRange = 1 << 26
+	// maxWideGapStart keeps a revision within the 6 bytes that a datagram's header allows for. It takes about 65,000 gaps.
+	maxWideGapStart = 1 << 41
+	// maxGapCount bounds a delta's header.
+	maxGapCount = 32
+)
+
+// Gap joins two consecutive revisions. The history has none between From and To.
+type Gap struct{ From, To uint64 }
+
+// FindGap returns the gap that contains revision, or nil. s may be nil.
+func (s *State) FindGap(revision uint64) *Gap {
+	for index := 0; s != nil && index < len(s.Gaps); index++ {
+		if gap := &s.Gaps[index]; gap.From < revision && revision < gap.To {
+			return gap
+		}
+	}
+	return nil
+}
+
+// GetLatestGap returns the zero Gap if there is none.
+func (s *State) GetLatestGap() Gap {
+	if len(s.Gaps) == 0 {
+		return Gap{}
+	}
+	return s.Gaps[len(s.Gaps)-1]
+}
+
+// BeginRevisionAfterGap is BeginRevision with a gap whose size depends on random. nodes are those of the topology.
+func (s *State) BeginRevisionAfterGap(random uint64, nodes []*topology.Peer) *State {
+	next := s.BeginRevision()
+	if next.Revision = s.Revision + MinGapSize; s.Revision < maxWideGapStart {
+		next.Revision += random % gapSizeRange
+	}
+	next.Gaps = append(slices.Clone(s.Gaps[max(len(s.Gaps)+1-maxGapCount, 0):]), Gap{s.Revision, next.Revision})
+	next.NodesBeforeGap = listNodeIDs(nodes)
+	return next
+}
+
+// MayReplace reports whether node, which holds the earlier revision own, may install s. own may be nil.
+//
+// A state inside a gap belongs to a discarded history. It is tolerated only from a node that returns for the first time
+// after the restore, with a copy that was merely taken later than the controller's: with no gap and no topology of its own.
+func (s *State) MayReplace(own *State, node topology.NodeID) bool {
+	gap := s.FindGap(own.GetRevision())
+	return gap == nil || *gap == s.GetLatestGap() && slices.Contains(s.NodesBeforeGap, node) &&
+		own.GetLatestGap().To <= gap.From && own.Document.Revision <= gap.From
+}
+
+func listNodeIDs(nodes []*topology.Peer) (ids []topology.NodeID) {
+	for _, node := range nodes {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
+// appendHistory appends the last part of a delta's header:
+//
+//	| count: v | (From: v, To: v) ... | count: v | NodesBeforeGap: 8 ... | count: v | NewNodes: 8 ... |
+func appendHistory(buffer []byte, s *State) []byte {
+	buffer = codec.AppendVarints(buffer, uint64(len(s.Gaps)))
+	for _, gap := range s.Gaps {
+		buffer = codec.AppendVarints(buffer, gap.From, gap.To)
+	}
+	return appendNodes(appendNodes(buffer, s.NodesBeforeGap), s.NewNodes)
+}
+
+func readHistory(d *deltaDecoder, s *State) {
+	for range d.ReadCount(2) {
+		s.Gaps = append(s.Gaps, Gap{d.ReadVarint(), d.ReadVarint()})
+	}
+	s.NodesBeforeGap, s.NewNodes = readNodes(d), readNodes(d)
+}

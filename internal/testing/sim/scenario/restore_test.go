@@ -1,0 +1,133 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+)
+
+const restoredPath = "first/first/note/key"
+
+func (s uncheckedScenario) takeImages() map[*sim.Node]sim.DiskImage {
+	images := map[*sim.Node]sim.DiskImage{}
+	for _, n := range s.Nodes {
+		images[n] = n.Machine.TakeImage()
+	}
+	return images
+}
+
+func (s uncheckedScenario) restoreImages(images map[*sim.Node]sim.DiskImage) {
+	for _, n := range s.Nodes {
+		n.Machine.RollBack(images[n])
+	}
+}
+
+func (s uncheckedScenario) restartInTurn(letters string) {
+	for _, n := range s.listNodes(letters) {
+		n.Crash()
+		s.startAndSettle(n.Name)
+		s.RunFor(settleTime)
+	}
+}
+
+// requireRedundancy requires that every node reports it.
+func (s uncheckedScenario) requireRedundancy() {
+	s.t.Helper()
+	s.RunFor(2 * settleTime)
+	for _, n := range s.Nodes {
+		s.require(s.takeSurvey(n).IsRedundant, n.Name+" to report redundancy")
+	}
+}
+
+// The tile is on a, b and c, and c is restored a second time, from a copy of the history that the first restore has discarded.
+func TestLaterCopyDoesNotOverwriteARestoredCluster(t *testing.T) {
+	for name, test := range map[string]struct {
+		continueHistory func(uncheckedScenario)
+		isRefused       bool
+	}{
+		"later epochs":    {func(s uncheckedScenario) { s.restartInTurn("aaaa") }, false},
+		"later revisions": {func(s uncheckedScenario) { s.restartInTurn("abcabc") }, true},
+		"restarts of the whole cluster": {func(s uncheckedScenario) {
+			s.cutAllPower()
+			s.startAndSettle("abc")
+			s.restartInTurn("aaaa")
+		}, true},
+	} {
+		// The seed decides which history has the higher revision.
+		for seed := range uint64(6) {
+			restartsAll := seed%2 == 1
+			t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
+				s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), seed)
+				c, images := s.GetNode("c"), s.takeImages()
+				test.continueHistory(s)
+				s.writeValue(restoredPath, cell.NewText("discarded"))
+				s.RunFor(settleTime)
+				laterImage := c.Machine.TakeImage()
+				s.restoreImages(images)
+				s.startAndSettle("abc")
+				s.requireRedundancy()
+				s.writeValue(restoredPath, cell.NewText("kept"))
+
+				if c.Machine.RollBack(laterImage); restartsAll {
+					s.cutAllPower()
+				}
+				s.startAndSettle("abc")
+				s.RunFor(settleTime)
+				if !test.isRefused || !restartsAll {
+					s.requireShownValue(restoredPath, "kept")
+					_, detail := c.StateMachine().State()
+					s.require(strings.Contains(detail, "another history") == test.isRefused, fmt.Sprintf("c to be refused: %t, but it reports %q", test.isRefused, detail))
+				} else {
+					s.require(!s.hasOwner("first"), "the tile to wait for its third replica")
+				}
+				if test.isRefused {
+					c.Machine.Wipe()
+					c.Start()
+				}
+				s.requireRedundancy()
+				s.requireShownValue(restoredPath, "kept")
+			})
+		}
+	}
+}
+
+func TestCopyFromTheSameBackupRejoinsARestoredCluster(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	c, images := s.GetNode("c"), s.takeImages()
+	s.restoreImages(images)
+	s.startAndSettle("abc")
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	c.Machine.RollBack(images[c])
+	c.Start()
+	s.requireRedundancy()
+	s.requireShownValue(restoredPath, "kept")
+}
+
+// The cluster state is on x, y and z, whose copies have an earlier revision than the others.
+func TestCopiesOfOneMachineAtATimeRestoreTheCluster(t *testing.T) {
+	for name, first := range map[string]string{"together": "abcxyz", "later copies last": "xyz", "later copies first": "abc"} {
+		t.Run(name, func(t *testing.T) {
+			s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"), 1)
+			s.writeValue(restoredPath, cell.NewText("kept"))
+			images := s.takeImages()
+			s.awaitOperation(s.Control(controller.Command{Drain: "c"}))
+			s.awaitOperation(s.Control(controller.Command{Undrain: "c"}))
+			s.RunFor(settleTime)
+			for _, n := range s.listNodes("abc") {
+				images[n] = n.Machine.TakeImage()
+			}
+			s.restoreImages(images)
+			s.startAndSettle(first)
+			s.StartAll()
+			s.requireRedundancy()
+			s.requireShownValue(restoredPath, "kept")
+			s.applyFile(makeGroupFile(2, "abc xyz", "first@a", "added@b"))
+			s.require(!slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Local.Generation != 2 }), "every node to have generation 2")
+		})
+	}
+}

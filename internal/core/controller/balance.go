@@ -149,6 +149,11 @@ func (b *balancer) balance(p *plan) {
 	if cooldown := getRemainingCooldown(slices.MaxFunc(usable, compareUtilization)); 0 < cooldown && cooldown <= maxRoundDelay {
 		return
 	}
+	// It also waits for the machine with the busiest tiles, whose first backup can become due a report earlier.
+	owner := slices.MaxFunc(usable, compareOwnedLoad)
+	if delay := b.getHistory(owner).normalAt + largeDeviationDuration - now; 0 < delay && delay <= maxRoundDelay && owner.getUtilization() >= (1+largeDeviation)*b.mean {
+		return
+	}
 	b.evenLoads(p, eligible)
 	if !slices.ContainsFunc(usable, func(m *machineModel) bool { return m.load >= minDonorLoad }) {
 		b.evenCounts(p, eligible, usable)
@@ -191,9 +196,7 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 	slices.SortStableFunc(eligible, func(a, b *machineModel) int { return compareUtilization(b, a) })
 	// Tiles are the largest loads, so their machines choose targets before backups have filled those.
 	byOwnedLoad := slices.Clone(eligible)
-	slices.SortStableFunc(byOwnedLoad, func(a, b *machineModel) int {
-		return cmp.Compare(b.sumOwnedLoad()/b.capacity, a.sumOwnedLoad()/a.capacity)
-	})
+	slices.SortStableFunc(byOwnedLoad, func(a, b *machineModel) int { return compareOwnedLoad(b, a) })
 	for _, machine := range byOwnedLoad {
 		if b.moveCounts[machine] > 0 {
 			continue
@@ -221,4 +224,8 @@ func (b *balancer) evenLoads(p *plan, eligible []*machineModel) {
 
 func compareUtilization(a, b *machineModel) int {
 	return cmp.Compare(a.getUtilization(), b.getUtilization())
+}
+
+func compareOwnedLoad(a, b *machineModel) int {
+	return cmp.Compare(a.sumOwnedLoad()/a.capacity, b.sumOwnedLoad()/b.capacity)
 }

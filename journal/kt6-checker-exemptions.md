@@ -11,6 +11,9 @@ A node on another cluster's directory could answer `allowStale` with that cluste
 the epoch ended within 30 s, the cause of slowness had lasted for 400 ms, and no fast commit of any tile of the owner shows a fast round trip in those 400 ms.
 The node's durations are allowed the fault model's 10%.
 
+**Found with it.** A node on a foreign directory answered valid sessions with `invalid_argument`, which clients do not retry. Until a controller has confirmed the node,
+a session with another tag is now `unavailable`. `TestTwoDirectoriesOfAnEarlierClusterServeNothing` shows it.
+
 **Not changed.** The load uses neither client library.
 
 **Tests.** Four cases of `TestAgreed` that begin with "a new epoch lacks a cell of a wide strip", and `TestForeignDirectory`. The case that passes under a loss now lasts long enough for the exception.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -73,6 +74,8 @@ func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {
 	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
 	f.waitUntilRedundant()
 
+	session := regexp.MustCompile(`"session": ?"\w+"`).FindString(f.postJSON("n0", "Write",
+		`{"tile": "west", "writes": [{"strip": "west-depot", "field": "position", "key": "real", "value": {"integer": 1}}]}`).body)
 	pair.Kill()
 	restoreTrial()
 	checkNoError(t, pair.Start(f.ctx))
@@ -81,6 +84,7 @@ func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {
 			return strings.Contains(status.Detail, `belongs to another cluster than that of node "n0"`)
 		})
 		checkContains(t, f.postJSON(name, "ReadTile", `{"tile": "west", "allowStale": true}`).body, `"unavailable"`)
+		checkContains(t, f.postJSON(name, "ReadTile", `{"tile": "west", `+session+`}`).body, `"unavailable"`)
 	}
 }
 

@@ -16,6 +16,10 @@ import (
 // forwardedCopyCount is the weight of a forwarded response, which is copied as its buffer grows.
 const forwardedCopyCount = 2
 
+// errUnconfirmedOrigin replaces invalid_argument while the node's directory, and not the session, may be another cluster's.
+var errUnconfirmedOrigin = &node.Error{Code: node.CodeUnavailable, IsRefused: true,
+	Message: "the session is not from a write to this tile of this node's cluster, and no controller has confirmed this node since its start"}
+
 // preparedRead starts a validated read. It runs in the event loop, and so does done.
 type preparedRead func(n *node.Node, done func(readResult, error))
 
@@ -82,6 +86,11 @@ func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, mess
 	} else if err != nil {
 		// The forwarding node would take a wait for this node's silence.
 		return nil, s.confirmNotFound(local, err)
+	}
+	if codec.IsForeignSession(local.Origin, tile.Route.Load(), message.GetSession()) {
+		if isConfirmed, _ := queryNode(ctx, s, (*node.Node).HasCurrentState); !isConfirmed {
+			return nil, errUnconfirmedOrigin
+		}
 	}
 	current, read := getCall(ctx), &forward.Read{Request: message, Reserve: func(size int) error { return s.reserveResponse(ctx, forwardedCopyCount*size) }}
 	read.RunLocally = func(isReplicaRead bool) error {

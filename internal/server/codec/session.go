@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -29,6 +30,18 @@ func appendSession(buffer []byte, origin uint64, tile *topology.LocalTile, posit
 	}
 	session = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(session, position), uint32(topology.NewTileID(tile.Name))^uint32(origin))
 	return hex.AppendEncode(append(buffer, byte(tagResponseSession), byte(2*len(session))), session)
+}
+
+// IsForeignSession reports whether text is a well-formed session whose tag is not that of the tile in the cluster with origin.
+func IsForeignSession(origin uint64, route *topology.Route, text string) bool {
+	_, err := decodeSession(origin, route, text)
+	_, errWithoutTag := decodeSession(0, route, text)
+	return isInvalidArgument(err) && !isInvalidArgument(errWithoutTag)
+}
+
+func isInvalidArgument(err error) bool {
+	failure, isNodeError := errors.AsType[*node.Error](err)
+	return isNodeError && failure.Code == node.CodeInvalidArgument
 }
 
 // decodeSession returns the position that a session requires of the tile's log, or 0 for the empty text.

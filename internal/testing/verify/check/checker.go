@@ -140,9 +140,7 @@ func (c *checker) indexRecord(record *history.Record) {
 }
 
 func (c *checker) checkRecord(record *history.Record) {
-	if c.checkErrorCode(record); c.isSessionRefusedByForeignNode(record) {
-		return
-	}
+	c.checkErrorCode(record)
 	c.checkUnhealthyOwner(record)
 	switch record.Kind {
 	case history.KindWrite:

@@ -35,8 +35,6 @@ type nodeFacts struct {
 	slewedClock, frozenClock intervals
 	// declaredLost: every other node had been told that the node would not return.
 	declaredLost intervals
-	// foreign: the node may have run on the directory of another cluster.
-	foreign intervals
 	// fastNetwork: a round trip of the node had been faster than slowRoundTrip within the last slowPeriod.
 	fastNetwork intervals
 	lastProbe   *probe
@@ -136,7 +134,6 @@ func (e *environment) addFault(record *history.Record) {
 	addSpan(possible, func(n *nodeFacts) *intervals { return &n.slewedClock }, fault.SlewedClocks)
 	addSpan(possible, func(n *nodeFacts) *intervals { return &n.frozenClock }, fault.FrozenClocks)
 	addSpan(certain, func(n *nodeFacts) *intervals { return &n.declaredLost }, fault.DeclaredLost)
-	addSpan(possible, func(n *nodeFacts) *intervals { return &n.foreign }, fault.Foreign)
 	if len(fault.Unhealthy) > 0 {
 		e.degradations = append(e.degradations, &degradation{Fault: fault, writes: map[service][]timedWrite{}})
 	}

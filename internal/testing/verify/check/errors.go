@@ -50,13 +50,6 @@ func (c *checker) checkReadError(record *history.Record) {
 	}
 }
 
-// isSessionRefusedByForeignNode reports whether a node on the directory of another cluster called a session invalid.
-func (c *checker) isSessionRefusedByForeignNode(record *history.Record) bool {
-	request, isRead := record.Request.(readRequest)
-	return isRead && request.GetSession() != "" && record.Failure != nil && record.Failure.Code == connect.CodeInvalidArgument &&
-		c.environment.findNode(record.Node).foreign.intersects(record.Start, record.End)
-}
-
 // checkErrorCode requires a node's error to have a documented code, and a node that may forward a call not to
 // send the client to another owner.
 func (c *checker) checkErrorCode(record *history.Record) {

@@ -146,6 +146,13 @@ func (e *Endpoint) HasFailedFor(duration time.Duration) bool {
 	return e.contact != contactAnswering && e.engine.Clock.Now-e.failingSince >= duration
 }
 
+// ProbeAfterSilence compares digests unless the neighbour has sent a message within duration.
+func (e *Endpoint) ProbeAfterSilence(duration time.Duration) {
+	if e.engine.Clock.Now-e.receivedAt >= duration {
+		e.probe()
+	}
+}
+
 func (e *Endpoint) probe() {
 	e.isProbeDue = true
 	e.markDirty()

@@ -35,6 +35,10 @@ const (
 	// A strip is sealed after sealIdleDuration without a learned cell, or sealFailureDuration without an answer.
 	sealIdleDuration    = 30 * time.Second
 	sealFailureDuration = time.Second
+	// An open wide strip makes the next owner's other overlaps wait for the neighbour, so the tile probes that neighbour
+	// in each wideProbeInterval, and seals the strip after wideFailureDuration without an answer.
+	wideProbeInterval   = 250 * time.Millisecond
+	wideFailureDuration = 500 * time.Millisecond
 )
 
 type learnedLog struct {
@@ -50,6 +54,8 @@ type learnedLog struct {
 	isDraining    bool
 	isHandingOver bool
 	logTimer      timer.Timer
+	// probeTimer is armed while a wide strip is open.
+	probeTimer timer.Timer
 }
 
 func (t *ownedTile) startLearnedLog() {
@@ -58,6 +64,32 @@ func (t *ownedTile) startLearnedLog() {
 	}
 	t.node.clock.Init(&t.logTimer, t.sealStrips)
 	t.logTimer.SetAfter(logInterval)
+	t.node.clock.Init(&t.probeTimer, t.probeOpenNeighbours)
+	t.scheduleProbes()
+}
+
+func (t *ownedTile) scheduleProbes() {
+	if len(t.openNeighbours) > 0 {
+		t.probeTimer.SetNoLaterThan(t.node.clock.Now + wideProbeInterval)
+	}
+}
+
+// probeOpenNeighbours finds the failure of a neighbour towards which a wide strip is open, even on an idle overlap.
+func (t *ownedTile) probeOpenNeighbours() {
+	for _, strip := range t.section.Strips {
+		if len(t.openNeighbours[strip.Index]) == 0 {
+			continue
+		}
+		for _, overlap := range strip.Overlaps {
+			if t.isMarkedOpen(strip.LocalStrip, overlap) {
+				t.endpoints.Endpoints[overlap.Index].ProbeAfterSilence(wideProbeInterval / 2)
+			}
+		}
+		if t.shouldSeal(strip) {
+			t.logTimer.SetAfter(0)
+		}
+	}
+	t.scheduleProbes()
 }
 
 func (t *ownedTile) isClosing() bool { return t.isHandingOver || t.node.isLeaving }
@@ -124,10 +156,14 @@ func (t *ownedTile) shouldSeal(strip *section.Strip) bool {
 	if logging.state == stripSealed || logging.isStale {
 		return false
 	}
+	failureDuration := sealFailureDuration
+	if isWide(strip) {
+		failureDuration = wideFailureDuration
+	}
 	return t.isClosing() || logging.isSealing || logging.state == stripUncertain || t.node.clock.Now-logging.learnedAt >= sealIdleDuration ||
 		slices.ContainsFunc(strip.OverlapIndexes, func(index int32) bool {
 			endpoint := t.endpoints.Endpoints[index]
-			return endpoint.HasFailedFor(sealFailureDuration) && t.isMarkedOpen(strip.LocalStrip, endpoint.Overlap)
+			return endpoint.HasFailedFor(failureDuration) && t.isMarkedOpen(strip.LocalStrip, endpoint.Overlap)
 		})
 }
 

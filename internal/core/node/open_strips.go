@@ -92,6 +92,7 @@ func (t *ownedTile) appendMarker(strip *section.Strip, marker stored.Record, sta
 		}
 		if t.isActive && logging.state != stripSealed {
 			t.logTimer.SetNoLaterThan(t.node.clock.Now + logInterval)
+			t.scheduleProbes()
 		}
 	}))
 }
@@ -134,4 +135,11 @@ func (t *ownedTile) restateMarkers(strip *section.Strip) {
 	for _, neighbour := range t.openNeighbours[strip.Index] {
 		t.logRewriter.logMarker(stored.Record{Type: stored.RecordOpenTowards, Strip: strip.StoredID, Neighbour: neighbour})
 	}
+}
+
+// InspectAwaitsNeighbour reports that an owned tile's log marks the wide strip as open towards the neighbour of overlap, with
+// which its new owner has not synchronized, for the simulator's checks.
+func (n *Node) InspectAwaitsNeighbour(strip *topology.LocalStrip, overlap *topology.LocalOverlap) bool {
+	t := n.getTile(strip.Tile)
+	return t != nil && len(strip.Members) >= gossip.MinWideStripSize && t.strips[strip.Index].isStale && t.mayLackCells(strip, overlap)
 }

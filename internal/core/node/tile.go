@@ -103,6 +103,7 @@ func (t *ownedTile) Deactivate() {
 	t.resignTimer.Stop()
 	t.resumptionTimer.Stop()
 	t.logTimer.Stop()
+	t.probeTimer.Stop()
 	t.logRewriter.pauseTimer.Stop()
 	t.deferTimer.Stop()
 	t.deferred.timer.Stop()

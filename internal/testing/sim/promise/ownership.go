@@ -142,7 +142,7 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 }
 
 // AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's
-// strips, and that it shares that strip with a further neighbour which isAbsent selects. P8 then lets the overlap be unsettled.
+// strips, which is open towards a further neighbour that isAbsent selects. The overlap is then unsettled (K58).
 func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
 	for _, name := range []string{overlap.Tile.Name, overlap.Neighbour} {
 		if c.cluster.Topology.RoutesByTile[name] == nil {
@@ -150,8 +150,10 @@ func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent
 		}
 		owner, tile := c.getTile(nil, name)
 		for _, strip := range c.listStaleStrips(owner, name) {
-			if slices.Contains(listStripNames(overlap.Strips), strip) &&
-				slices.ContainsFunc(tile.StripsByName[strip].Overlaps, func(other *topology.LocalOverlap) bool { return isAbsent(other.Neighbour) }) {
+			isAwaited := func(other *topology.LocalOverlap) bool {
+				return isAbsent(other.Neighbour) && owner.StateMachine().InspectAwaitsNeighbour(tile.StripsByName[strip], other)
+			}
+			if slices.Contains(listStripNames(overlap.Strips), strip) && slices.ContainsFunc(tile.StripsByName[strip].Overlaps, isAwaited) {
 				return true
 			}
 		}

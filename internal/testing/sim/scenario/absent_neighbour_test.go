@@ -47,3 +47,16 @@ func TestPurgesThatWaitForANeighbourDelayNoOtherStrip(t *testing.T) {
 	s.RunFor(45 * time.Second)
 	s.require(s.readKey("west/west/note/k").Cells[0].Register == "", "the key of the private strip to be purged")
 }
+
+func TestFailoverDoesNotWaitForANeighbourThatFailedEarlier(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	s.openLineAtF(s.third)
+	written := s.commit(s.third, lineKey)
+	s.RunFor(settleTime)
+	intercept[wire.Exchange](s.scenario, s.third, nil)
+	s.RunFor(1200 * time.Millisecond)
+	s.f.Crash()
+	s.electFor("f", s.b1)
+	s.requireAgreed(s.beginRead(s.c, time.Second), written)
+	s.requireConvergence()
+}

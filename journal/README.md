@@ -136,14 +136,20 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 
 | File | Subject |
 |---|---|
+| [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
 | [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
 | [dropped-planted-bugs](dropped-planted-bugs.md) | Three planted bugs had left the catalog |
+| [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
 | [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
+| [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
+| [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
 | [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
+| [frozen-node-over-http1](frozen-node-over-http1.md) | A call of a frozen node was repeated over HTTP/1, and hung |
 | [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |
 | [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
 | [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
 | [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
+| [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
 | [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
 | [k13-foreign-cluster](k13-foreign-cluster.md) | K13: cells and writes crossed between two clusters |
 | [k14-client-followed-another-cluster](k14-client-followed-another-cluster.md) | K14: a client moved to another cluster |
@@ -167,11 +173,15 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k40-format-2-min-epoch](k40-format-2-min-epoch.md) | K40: a minimum epoch of format 2 stopped a tile with a reused name |
 | [k43-readded-node-exits](k43-readded-node-exits.md) | K43: a node that was added again exited as removed |
 | [k5-reused-strip-or-field](k5-reused-strip-or-field.md) | K5: a write to a strip or field that was added again vanished |
+| [k51-replica-views](k51-replica-views.md) | K51: reads at a backup kept a copy of the tile each |
 | [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | Clients held memory outside every limit |
 | [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | Nodes were out of reach after a change of addresses |
 | [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | Nodes verified each other by host |
 | [k56-interrupted-apply](k56-interrupted-apply.md) | K56: an interrupted change took effect, and two changes delayed each other |
+| [k57-join-outside-tree](k57-join-outside-tree.md) | K57: a joining tile waited for one particular neighbour |
+| [k58-open-strip-of-absent-neighbour](k58-open-strip-of-absent-neighbour.md) | K58: a third tile unsettled a healthy border after a failover |
 | [k6-departure-loses-watermark](k6-departure-loses-watermark.md) | K6: a purged value returned after tiles left its strip |
+| [k60-restore-from-rolling-backup](k60-restore-from-rolling-backup.md) | K60: a cluster restored from a rolling backup had no working controller |
 | [k61-clients-kept-isolated-node](k61-clients-kept-isolated-node.md) | K61: clients stayed at a node that was cut off |
 | [k62-slow-transfers-aborted](k62-slow-transfers-aborted.md) | K62: the Go client aborted transfers that were progressing |
 | [k63-forwarding-deadlines](k63-forwarding-deadlines.md) | Forwarded reads and large writes outlasted their deadlines |
@@ -179,6 +189,9 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k67-refusing-strip-blocked-others](k67-refusing-strip-blocked-others.md) | K67: a refusing strip held up a Go client's other strips |
 | [k69-oversized-responses](k69-oversized-responses.md) | Responses exceeded 4 MiB |
 | [k7-declare-lost-during-upgrade](k7-declare-lost-during-upgrade.md) | K7: `declare-lost` during an upgrade from format 1 created tiles empty |
+| [k70-large-broadcasts](k70-large-broadcasts.md) | K70: a large request travelled hop by hop |
+| [k71-equal-credits](k71-equal-credits.md) | K71: the residual did not steer gossip between two nodes |
+| [k73-starved-purges](k73-starved-purges.md) | K73: one unreachable neighbour stopped the purges of other strips |
 | [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | gRPC retry policies never applied |
 | [k77-gzip-code-and-old-listener](k77-gzip-code-and-old-listener.md) | An oversized gzip request looked like overload, and a new address evicted active connections |
 | [k8-upgrade-with-edited-file](k8-upgrade-with-edited-file.md) | K8: an upgrade from format 1 with an edited file dropped cells |
@@ -188,15 +201,22 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k86-paused-go-watch](k86-paused-go-watch.md) | K86: a Go client that was paused while its watch opened agreed on old events |
 | [k87-owner-misses-departure](k87-owner-misses-departure.md) | K87: a new owner accepted writes to a strip that its tile had left |
 | [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |
+| [k9-later-copy-after-restore](k9-later-copy-after-restore.md) | K9: a copy from before a restore overwrote the running cluster |
 | [k90-digest-of-identities](k90-digest-of-identities.md) | K90: an identical retry was refused as other writes |
+| [kt2-recovery-under-starvation](kt2-recovery-under-starvation.md) | `sheaf verify` seed 52103 does not recover while its CPU is saturated |
 | [kt3-forwarding-races](kt3-forwarding-races.md) | Two data races in forwarding |
+| [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
+| [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
 | [self-filled-disk](self-filled-disk.md) | A node filled its disk for good with its own files |
+| [silent-exit](silent-exit.md) | A node exited with no message |
 | [stalled-watchers](stalled-watchers.md) | Stalled watchers were never dropped |
 | [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
+| [unanswered-arp](unanswered-arp.md) | Dead machines filled the peer socket's send buffer |
+| [unchecked-timed-reads](unchecked-timed-reads.md) | sheaf bench did not check its timed reads |
 | [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
 | [unscrubbed-sectors](unscrubbed-sectors.md) | A running node missed bad sectors outside its records |
@@ -207,4 +227,4 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [watch-on-long-round-trip](watch-on-long-round-trip.md) | A fixed silence timeout overrode a watch's settings |
 | [watch-timeout-delayed-heartbeats](watch-timeout-delayed-heartbeats.md) | A long timeout kept a silent watch agreed |
 | [watch-without-overlaps](watch-without-overlaps.md) | A TypeScript watch of a tile without overlaps failed |
-| [wide-strip-residual](wide-strip-residual.md) | A wide strip's residual counted from an old value |
+| [wide-strip-residual](wide-strip-residual.md) | A wide strip's residual counted from the wrong value |

@@ -12,9 +12,9 @@ import (
 const (
 	// maxQueuedBytes bounds the memory behind a slow disk. It holds several of the largest requests.
 	maxQueuedBytes = 32 << 20
-	// stallTimeout is the duration of one write after which the disk counts as failing. It is below
+	// StallTimeout is the duration of one write after which the disk counts as failing. It is below
 	// the 1 s after which a node must refuse writes that it cannot make durable.
-	stallTimeout = 900 * time.Millisecond
+	StallTimeout = 900 * time.Millisecond
 	// maxRetainedBytes is the largest block buffer that is reused.
 	maxRetainedBytes = 1 << 20
 )
@@ -32,7 +32,9 @@ type Writer struct {
 	clock          *timer.Clock
 	open, inFlight batch
 	isWriting      bool
-	issuedAt       time.Duration
+	// hasStalled reports that the last completed block took longer than StallTimeout.
+	hasStalled bool
+	issuedAt   time.Duration
 }
 
 // NewWriter returns an idle writer.
@@ -57,8 +59,11 @@ func (w *Writer) AfterDurable(action func()) {
 // IsFull reports that callers must not add bulk data until the disk has caught up.
 func (w *Writer) IsFull() bool { return len(w.open.block) > maxQueuedBytes || w.IsStalled() }
 
-// IsStalled reports that the block in flight has taken longer than stallTimeout.
-func (w *Writer) IsStalled() bool { return w.isWriting && w.clock.Now-w.issuedAt > stallTimeout }
+// IsStalled reports that the block in flight has taken longer than StallTimeout.
+func (w *Writer) IsStalled() bool { return w.isWriting && w.clock.Now-w.issuedAt > StallTimeout }
+
+// HasStalled reports that the last completed block took longer than StallTimeout.
+func (w *Writer) HasStalled() bool { return w.hasStalled }
 
 // TakeBlock returns the next block to write, or nil if there is none or one is in flight.
 func (w *Writer) TakeBlock() []byte {
@@ -74,7 +79,7 @@ func (w *Writer) TakeBlock() []byte {
 
 // CompleteBlock runs the actions that waited for the block in flight.
 func (w *Writer) CompleteBlock() {
-	w.issuedAt = w.clock.Now
+	w.hasStalled, w.issuedAt = w.IsStalled(), w.clock.Now
 	// An action may add further waiters to this batch.
 	for index := 0; index < len(w.inFlight.waiters); index++ {
 		w.inFlight.waiters[index]()

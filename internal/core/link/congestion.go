@@ -149,13 +149,14 @@ func (w *Window) sendProbes() {
 		if p.isDue = false; !p.isAwaited && l.Budgets[p.class].IsAvailable() {
 			l.pack(peer, p.class, []byte{byte(wire.TypePing)})
 			p.isAwaited, p.sentAt, w.awaitedPeers = true, l.clock.Now, append(w.awaitedPeers, peer)
-			timeout = max(timeout, p.roundTrip.GetTimeout(1)+w.delayTolerance)
+			// The limit must not end the flight before a distant peer can answer.
+			timeout = max(timeout, min(p.roundTrip.GetTimeout(1)+w.delayTolerance, maxFlightInterval+p.roundTrip.pathDelay))
 		}
 	}
 	w.duePeers = w.duePeers[:0]
 	if isFirst && len(w.awaitedPeers) > 0 {
 		w.sentAt, w.isDelayed = l.clock.Now, false
-		w.timer.SetAfter(min(timeout, maxFlightInterval))
+		w.timer.SetAfter(timeout)
 	}
 }
 
@@ -169,7 +170,7 @@ func (w *Window) handlePong(peer *Peer) {
 	sample := w.link.clock.Now - p.sentAt
 	w.minSample = min(w.minSample, sample)
 	// A peer's first sample may include the flight's own queue, so it is compared with the fastest pong of any peer.
-	if sample > cmp.Or(p.roundTrip.mean, w.minSample)+w.delayTolerance {
+	if sample > max(cmp.Or(p.roundTrip.mean, w.minSample), p.roundTrip.pathDelay)+w.delayTolerance {
 		w.isDelayed = true
 	}
 	if p.roundTrip.mean == 0 {

@@ -9,6 +9,9 @@ const (
 	minTimeout = 5 * time.Millisecond
 	// maxTimeout bounds the backoff, and with it the time to notice that a partition has healed.
 	maxTimeout = 500 * time.Millisecond
+	// A path delay below minPathDelay is within the limits of every timeout. One above maxPathDelay permits no commit.
+	minPathDelay = 200 * time.Millisecond
+	maxPathDelay = time.Second
 	// minimumLifetime is how long a longer route can pass for a queue.
 	minimumLifetime = time.Minute
 )
@@ -19,6 +22,7 @@ type RoundTrip struct {
 	link               *Link
 	mean, deviation    time.Duration
 	minimum, minimumAt time.Duration
+	pathDelay          time.Duration
 }
 
 // NewRoundTrip returns an estimator with no sample.
@@ -28,7 +32,7 @@ func (l *Link) NewRoundTrip() RoundTrip { return RoundTrip{link: l} }
 // does not slow the repair of losses afterwards, while a lasting increase is followed geometrically.
 func (r *RoundTrip) AddSample(sample time.Duration) {
 	now, limited := r.link.clock.Now, min(sample, 2*r.GetTimeout(0))
-	if r.mean == 0 {
+	if r.SetPathDelay(min(r.pathDelay, sample)); r.mean == 0 {
 		r.mean, r.deviation, r.minimum, r.minimumAt = max(limited, 1), limited/2, limited, now
 		return
 	}
@@ -39,6 +43,16 @@ func (r *RoundTrip) AddSample(sample time.Duration) {
 	}
 	r.link.queueDelay.addSample(r, sample-r.minimum, now-sample, now)
 }
+
+// SetPathDelay records the round trip of a request that waited for no disk. Any faster sample lowers it.
+func (r *RoundTrip) SetPathDelay(sample time.Duration) {
+	if r.pathDelay = sample; sample < minPathDelay || sample > maxPathDelay {
+		r.pathDelay = 0
+	}
+}
+
+// PathDelay returns the round trip to a distant peer, which every timeout must exceed, or 0 for any other.
+func (r *RoundTrip) PathDelay() time.Duration { return r.pathDelay }
 
 // GetExpected returns the smoothed round trip, or more if the request and its reply may each meet a queue.
 func (r *RoundTrip) GetExpected() time.Duration {
@@ -52,5 +66,5 @@ func (r *RoundTrip) GetTimeout(missCount int) time.Duration {
 		timeout = max(r.mean+max(4*r.deviation, r.mean/2), minTimeout)
 	}
 	timeout = max(timeout, r.GetExpected()+r.link.queueDelay.peak)
-	return min(timeout<<min(missCount, 8), maxTimeout)
+	return max(min(timeout<<min(missCount, 8), maxTimeout), r.pathDelay*5/4)
 }

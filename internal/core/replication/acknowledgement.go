@@ -85,6 +85,9 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	}
 	b.received, b.next = ack.Next, max(b.next, ack.Next)
 	switch {
+	case previous == backupSilent && b.host.Clock.Now-time.Duration(ack.RequestTime) >= reachTimeout:
+		// A record would miss its commit timeout, so the replica stays silent.
+		b.isDue = true
 	case previous == backupSilent && !ack.IsEmpty && b.startPacing():
 	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes || b.needsAnotherPass():
 		b.progress, b.catchUpEnd, b.pacing.endAt, b.pacing.passBytes = backupCatchingUp, end, 0, end-b.received
@@ -96,7 +99,9 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 func (b *backup) restartTimers() {
 	b.inFlight = slices.DeleteFunc(b.inFlight, func(requestTime uint64) bool { return requestTime <= b.ackedRequestTime })
 	if len(b.inFlight) > 0 {
-		b.unansweredSince = b.host.Clock.Now
+		if b.progress != backupSilent {
+			b.unansweredSince = b.host.Clock.Now
+		}
 		b.setRetryTimer()
 		return
 	}

@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -69,18 +72,25 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	if request.Preloads && ack.CanOwn && ack.IsInstalled {
 		ack.IsPreloaded = l.Preload(h.Topology.TilesByID[l.tile], l.newStateMachine)
 	}
-	h.pendingAcks.Add(pendingAck{from.contact, ack})
+	h.pendingAcks.Add(pendingAck{from.contact, ack, h.Clock.Now})
 	return nil
 }
 
 // pendingAck is an acknowledgement that waits for the disk.
 type pendingAck struct {
-	receiver *contact
-	ack      wire.AppendAck
+	receiver   *contact
+	ack        wire.AppendAck
+	receivedAt time.Duration
 }
 
 func (p pendingAck) send() {
 	h := p.receiver.host
+	if h.Disk.HasStalled() && h.Clock.Now-p.receivedAt < groupcommit.StallTimeout {
+		// The owner takes a timely acknowledgement as proof that the disk works, so this one waits for a whole write.
+		h.Disk.Append(&stored.Entry{Type: stored.EntryEmpty})
+		h.Disk.AfterDurable(p.send)
+		return
+	}
 	h.message = p.ack.Append(h.message[:0])
 	p.receiver.send(h.message)
 }

@@ -112,6 +112,9 @@ func (e *election) sendQuery(c *contact) {
 	if previous := l.host.getContact(l.fence.Candidate.Node); previous != nil && previous.isSilent() {
 		query.Suspect = previous.node.ID
 	}
+	if l.owner != nil && query.Suspect == 0 {
+		query.Suspect = l.owner.findSilentVoter()
+	}
 	c.send(query.Append(nil))
 }
 
@@ -242,7 +245,9 @@ func (e *election) handleAnswer(from sender, answer *wire.Answer) {
 		return
 	}
 	e.setVote(v)
-	e.advance()
+	if l.owner == nil || !l.owner.resignIfCutOff(v) {
+		e.advance()
+	}
 }
 
 // addTargets also queries the nodes that an answer names, which may hold a later log.
@@ -305,10 +310,11 @@ func (e *election) resolveDeclarations(header *stored.Header) {
 	}
 }
 
-// approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too.
+// approveChange drops the exclusion of a silent voter unless the remaining one finds it silent too. A voter that
+// reports its own disk needs no witness.
 func (e *election) approveChange() voterChange {
 	removed := e.log.owner.findBackup(e.change.removed)
-	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced ||
+	if e.phase != phaseQuery || removed == nil || removed.isLeaving() || !removed.isPlaced || removed.hasStalledDisk() ||
 		slices.ContainsFunc(e.votes, func(v vote) bool { return v.FindsSuspectSilent && e.log.header.GetMember(v.Node).IsVoter }) {
 		return e.change
 	}

@@ -51,6 +51,11 @@ func (c *contact) getProbeInterval() time.Duration {
 	return max(c.host.FailureTimeout/silenceProbeCount, c.roundTrip.GetExpected()/2)
 }
 
+// getReachWait returns the least time that the node is probed before it is lost. It covers the round trip of a distant node.
+func (c *contact) getReachWait() time.Duration {
+	return max(minReachWait, min(c.roundTrip.PathDelay()*3/2, reachTimeout))
+}
+
 // suspect probes the node, unless it has only just answered.
 func (c *contact) suspect() {
 	if c.grant.RequestTime == 0 || c.host.Clock.Now-c.getAnsweredAt() > c.getProbeInterval()/2 {
@@ -70,7 +75,7 @@ func (c *contact) awaitAnswer() {
 	c.probeUntil = c.host.Clock.Now + suspicionProbeDuration
 	if c.state == contactAlive {
 		c.state = contactSuspected
-		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait))
+		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+c.getReachWait()))
 	}
 	if c.state == contactSuspected {
 		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getProbeInterval())
@@ -152,7 +157,7 @@ func (c *contact) shareSuspicion() {
 
 func (c *contact) handleReachTimeout() {
 	if c.reachTimer.Lateness() > pauseGrace {
-		c.reachTimer.SetAfter(minReachWait)
+		c.reachTimer.SetAfter(c.getReachWait())
 		return
 	}
 	c.isLost = true

@@ -48,7 +48,16 @@ func (s sender) handleProbeReply(body []byte) error {
 		return codec.ErrMalformed
 	}
 	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
+	if reply.RequestTime > s.grant.RequestTime {
+		s.roundTrip.SetPathDelay(s.host.Clock.Now - time.Duration(reply.RequestTime))
+	}
 	s.observeGrant(reply.Grant)
+	// Only an append shows whether the disk still stores anything, and an idle log sends none.
+	for index := 0; reply.HasFault && reply.IsDiskSuspected && index < len(s.backups); index++ {
+		if b := s.backups[index]; len(b.inFlight) == 0 && s.host.Clock.Now-b.sentAt >= s.host.HeartbeatInterval {
+			b.markDue()
+		}
+	}
 	s.updateConfirmations()
 	return nil
 }

@@ -135,8 +135,14 @@ func (l *Log) listPartners(header *stored.Header) []topology.NodeID {
 // hasPartnerBesides reports that the owner can commit without b.
 func (o *Owner) hasPartnerBesides(b *backup) bool {
 	return slices.ContainsFunc(o.backups, func(other *backup) bool {
-		return other != b && other.isVerified() && other.isCurrent() && !other.isLeaving()
+		return other != b && other.isReady()
 	})
+}
+
+// hasStalledDisk reports that the replica acknowledges nothing in time, and that its node, which answers probes, blames
+// its disk. The owner's own disk must be better.
+func (b *backup) hasStalledDisk() bool {
+	return b.progress == backupSilent && !b.isSilent() && !b.isLost && b.grant.IsDiskSuspected && !b.host.Health.HasSlowDisk()
 }
 
 func (o *Owner) shouldExclude(node topology.NodeID) bool {
@@ -145,6 +151,8 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 	case !o.hasPartnerBesides(b) || o.host.isLeaving:
 		return false
 	case b == nil || b.isLeaving() || b.isSilent() && o.host.Clock.Now-b.changedAt >= exclusionTimeout:
+		return true
+	case b.hasStalledDisk() && o.host.Clock.Now-max(b.unansweredSince, o.host.Health.SlowDiskEndedAt) >= exclusionTimeout:
 		return true
 	case !b.isPlaced && slices.ContainsFunc(o.log.route.Replicas, func(placed *topology.Peer) bool {
 		return placed.Machine == b.node.Machine && o.log.header.GetMember(placed.ID).IsVoter

@@ -89,6 +89,7 @@ type Owner struct {
 	nextRetention *stored.Retention
 
 	confirmations
+	cutOff                   cutOffEvidence
 	successor                *backup
 	isReviewDue, needsReload bool
 

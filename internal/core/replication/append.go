@@ -256,7 +256,7 @@ func (b *backup) sendRecords() {
 	log := &b.owner.log.log
 	b.next = max(b.next, log.start)
 	withheldBytes := b.advancePacing()
-	for len(b.inFlight) < b.host.scaleWindow(maxAppendsInFlight) && !b.transfer.IsActive() {
+	for len(b.inFlight) < b.getAppendWindow() && !b.transfer.IsActive() {
 		size := log.end - b.next - min(withheldBytes, log.end-b.next)
 		isProbing := b.progress == backupProbing || b.progress == backupSilent || b.timeoutCount >= silenceMissCount
 		// An empty append has a higher class than a paced one, so it could overtake that and report a gap.
@@ -358,6 +358,7 @@ func (b *backup) handleTimeout() {
 	b.reportTimeout()
 	if b.timeoutCount >= silenceMissCount && now-b.unansweredSince >= silenceTimeout {
 		b.becomeSilent()
+		b.isDiskFailed = b.isDiskFailed || b.hasStalledDisk()
 	}
 	for _, other := range o.backups {
 		if other == b || b == o.primary && len(other.inFlight) == 0 && o.pending.Len() > 0 {

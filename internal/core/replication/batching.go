@@ -13,6 +13,9 @@ const (
 	// commit. Such a node has pipelineFactor times as many batches and appends in flight (journal/write-stages.md).
 	minPipelinedCoreCount = 8
 	pipelineFactor        = 3
+	// distantBatchTimeout bounds the wait for a batch's answer from a distant node. A whole round trip in front of the
+	// record's own could exceed commitTimeout.
+	distantBatchTimeout = 100 * time.Millisecond
 	// A replica that no commit waits for gets its records after lazyDelay, or after busyLazyDelay once
 	// busyLazyCount tiles have some.
 	lazyDelay     = 800 * time.Millisecond
@@ -28,6 +31,18 @@ func (h *Host) scaleWindow(messageCount int) int {
 	return messageCount
 }
 
+// getAppendWindow returns the number of appends that one replica may have in flight.
+func (c *contact) getAppendWindow() int {
+	return c.host.scaleWindow(maxAppendsInFlight) * (1 + int(c.roundTrip.PathDelay()/distantBatchTimeout))
+}
+
+func (c *contact) getBatchTimeout() time.Duration {
+	if c.roundTrip.PathDelay() > 0 {
+		return distantBatchTimeout
+	}
+	return c.roundTrip.GetTimeout(0)
+}
+
 // beginBatch reports whether b may send appends in this Flush. If not, it is marked once it may.
 func (c *contact) beginBatch(b *backup) bool {
 	h := c.host
@@ -39,7 +54,7 @@ func (c *contact) beginBatch(b *backup) bool {
 		if !b.isBlocked {
 			b.isBlocked, c.blocked = true, append(c.blocked, b)
 		}
-		c.batchTimer.SetNoLaterThan(time.Duration(c.batches[0]) + c.roundTrip.GetTimeout(0))
+		c.batchTimer.SetNoLaterThan(time.Duration(c.batches[0]) + c.getBatchTimeout())
 		return false
 	}
 	return true

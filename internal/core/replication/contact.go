@@ -31,6 +31,8 @@ type contact struct {
 	returnBackoff int
 	// hasFailed reports that it has been silent or has restarted since its first answer.
 	hasFailed bool
+	// isDiskFailed lasts from an append that timed out on its disk until it no longer suspects that disk.
+	isDiskFailed bool
 
 	// grant is from its answer to the latest request, which the process with grantNonce sent.
 	grant      wire.Grant

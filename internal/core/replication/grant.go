@@ -80,7 +80,7 @@ func (s sender) observeGrant(grant wire.Grant) {
 	wasSilent, hasRestarted := c.isSilent(), s.nonce != c.grantNonce
 	mustAskAgain := wasSilent || c.isLost || hasRestarted || grant.ChangeCount > c.grant.ChangeCount
 	c.hasFailed = c.hasFailed || wasSilent || hasRestarted && c.grantNonce != 0
-	c.grant, c.grantNonce = grant, s.nonce
+	c.grant, c.grantNonce, c.isDiskFailed = grant, s.nonce, c.isDiskFailed && grant.IsDiskSuspected
 	c.host.Health.NoteAnswer()
 	c.host.Link.RecordRoundTrip(time.Duration(grant.RequestTime))
 	if wasSilent && now-c.getAnsweredAt() >= reachTimeout {

@@ -91,7 +91,8 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 		return change, isDue
 	}
 	for _, b := range o.backups {
-		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() {
+		// Commits would wait for a failed disk in each election that adds it again.
+		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() || b.isDiskFailed && b.grant.HasFault {
 			continue
 		}
 		if l.header.CountVoters() == 2 {

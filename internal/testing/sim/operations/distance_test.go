@@ -19,8 +19,8 @@ func TestDistantBackupsThatAnswerAreNotLost(t *testing.T) {
 		r := startRing(t, makeRingFile(1, 3, 3), withLongFailureTimeout)
 		r.Network.Latency = sim.Latency{Min: roundTrip / 2, Max: roundTrip / 2}
 		r.RunFor(10 * time.Second)
-		r.isStopping = true
-		for range 30 {
+		for index := range 30 {
+			r.isStopping = index >= 10
 			r.RunFor(sim.Latency{Min: time.Second, Max: 2 * time.Second}.Draw(r.Random))
 			r.requireWritable()
 		}

@@ -19,8 +19,14 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 )
 
+// relayOverheadBytes is the memory of a forwarded watch's further goroutines.
+const relayOverheadBytes = 8 << 10
+
 func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest, stream *connect.ServerStream[codec.Message]) error {
-	tile, err := s.resolveCurrentTile(ctx, message.Tile)
+	if err := getCall(ctx).reserveRequest(message); err != nil {
+		return err
+	}
+	tile, err := s.resolveWatchedTile(ctx, message.Tile)
 	if err != nil {
 		return err
 	}
@@ -32,6 +38,7 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	}
 	watch := &forward.Watch{Call: s.newForwardCall(ctx, tile), Request: message, Send: output.sendResponse, Memory: current.newAccount(s.limits.watchEventBytes)}
 	defer watch.Memory.Close()
+	watch.ReserveRelay = sync.OnceValue(func() error { return current.reserveBytes(relayOverheadBytes + s.limits.countedWindowBytes) })
 	watch.RunLocally = func() error {
 		return s.runLocalWatch(ctx, tile, message, new(watchSink), func(owner node.Ownership, events []codec.WatchEvent, size int) error {
 			return cmp.Or(output.sendResponse(owner, events, size), watch.RecordLocalEvents(events))
@@ -40,29 +47,22 @@ func (s *Server) handleWatch(ctx context.Context, message *sheafv1.WatchRequest,
 	return watch.FollowOwner(ctx)
 }
 
-// resolveCurrentTile returns unavailable instead of not_found, which ends a watch for good, while the node may
-// have missed the generation that added the tile.
-func (s *Server) resolveCurrentTile(ctx context.Context, name string) (*owners.Tile, error) {
-	if tile, err := s.owners.ResolveTile(name); err == nil {
-		return tile, nil
-	}
-	isConfirmed, err := callNode(ctx, s, func(n *node.Node, done func(bool, error)) { done(n.IsStateConfirmed(), nil) })
-	if err != nil {
-		return nil, err
-	}
+// resolveWatchedTile returns the entry of the named tile, or a refusal.
+func (s *Server) resolveWatchedTile(ctx context.Context, name string) (*owners.Tile, error) {
+	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(name)
-	if err != nil && !isConfirmed {
-		return nil, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: err.Error() + ", but the node's topology may be outdated"}
-	}
-	return tile, err
+	return tile, s.confirmWatchNotFound(ctx, local, getCall(ctx).authorization, name, err)
 }
 
 // runLocalWatch watches on this node until that fails. The heartbeats of a watch without overlaps
 // are responses without events.
 func (s *Server) runLocalWatch(ctx context.Context, tile *owners.Tile, message *sheafv1.WatchRequest, sink *watchSink, send func(node.Ownership, []codec.WatchEvent, int) error) error {
-	request, err := codec.ResolveWatch(s.owners.Topology(), message)
-	if err != nil {
+	local := s.owners.Topology()
+	request, err := codec.ResolveWatch(local, message)
+	if isRemoved := local.RoutesByID[tile.Route.Load().ID] == nil; err != nil && isRemoved {
 		return err
+	} else if err != nil {
+		return s.confirmWatchNotFound(ctx, local, getCall(ctx).authorization, tile.Name, err)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -138,10 +138,13 @@ func (s *Server) handleForwardWatch(ctx context.Context, stream *connect.BidiStr
 		return message, err
 	}
 	first, err := receive()
+	if err == nil {
+		err = current.reserveRequest(first.Watch)
+	}
 	if err != nil {
 		return err
 	}
-	tile, err := s.resolveCurrentTile(ctx, first.Watch.GetTile())
+	tile, err := s.resolveWatchedTile(ctx, first.Watch.GetTile())
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ type remoteCheck struct {
 	nonce     uint64
 	expiresAt time.Duration
 
+	highestRound                       uint64
 	hasTestedDisk, hasTestedClientPort bool
 	answer                             wire.HealthAnswer
 }
@@ -44,7 +45,8 @@ func (m *Monitor) HandleQuery(message link.Message) error {
 		a.hasTestedClientPort = true
 		m.testClientPort(message.Peer.ID, &a.answer)
 	}
-	if query.TestsLinks {
+	// A query that a later one has overtaken may arrive after its check has ended.
+	if a.highestRound = max(a.highestRound, query.Round); query.TestsLinks && query.Round == a.highestRound {
 		m.testLinks(&a.answer)
 	}
 	a.answer.Round, a.answer.DiskLatency, a.answer.StallScore = query.Round, m.getDiskLatency(), uint64(m.getStallScore()+m.slowTickCount)

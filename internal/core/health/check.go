@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -37,6 +38,10 @@ const (
 	// A link's loss is known from minAnswerCount answers on, and can end the suspicion from minLossRound on.
 	minAnswerCount = 8
 	minLossRound   = 16
+	// A run of missing answers counts as at most maxGapRoundCount, so that one pause or partition stays below minLossPercent.
+	maxGapRoundCount = 8
+	// A check of large datagrams pads the queries of each paddedRoundInterval-th round, so their loss exceeds certainLossPercent.
+	paddedRoundInterval = 3
 )
 
 // check is the comparison in progress, or the latest.
@@ -44,6 +49,10 @@ type check struct {
 	isChecking bool
 	// isDiskCheckDue makes the next check follow this one at once. isRepeated reports that the previous one found a mild loss.
 	isDiskCheckDue, isRepeated bool
+	// padsQueries lasts from NoteAbort until a check finds no fault.
+	padsQueries bool
+	// areAllDisksStalled reports that the partners' disks were all stalled when they last answered.
+	areAllDisksStalled bool
 	// query is the next one. Its flags are the suspicions that remain.
 	query      wire.HealthQuery
 	partners   []partner
@@ -78,7 +87,7 @@ func (m *Monitor) beginCheck() {
 		m.partners = append(m.partners, partner{peer: m.Link.GetPeer(node)})
 	}
 	m.query = wire.HealthQuery{
-		Check: uint64(m.Clock.Now), TestsLinks: m.Verdict == wire.HealthPacketLoss, TestsClientPort: m.Verdict == wire.HealthUnreachableClientPort,
+		Check: uint64(m.Clock.Now), TestsLinks: m.Verdict == wire.HealthPacketLoss || m.padsQueries, TestsClientPort: m.Verdict == wire.HealthUnreachableClientPort,
 	}
 	if m.slowTickCount >= suspectTickCount {
 		m.testDisk()
@@ -103,6 +112,7 @@ func (m *Monitor) runRound() {
 		m.recordFault(verdict, detail)
 	case m.query.Round == maxRoundCount || !m.query.TestsDisk && !m.query.TestsLinks && !m.query.TestsClientPort && m.Clock.Now >= m.measuresUntil:
 		m.endCheck()
+		m.padsQueries = false
 		if m.recordNoFault(); m.isDiskCheckDue {
 			m.beginCheck()
 		}
@@ -119,8 +129,12 @@ func (m *Monitor) sendQueries() {
 	query := m.query
 	// Most suspicions of loss end before the partners need to measure theirs.
 	query.TestsLinks = query.TestsLinks && query.Round >= minLossRound
+	message := query.Append(nil)
+	if m.padsQueries && query.Round%paddedRoundInterval == 1 {
+		message = append(message, make([]byte, wire.MaxMessageSize-len(message))...)
+	}
 	for _, p := range m.partners {
-		m.Link.Send(p.peer, wire.ClassCommit, query.Append(nil))
+		m.Link.Send(p.peer, wire.ClassCommit, message)
 	}
 	m.query.Round++
 	if query.Round < minLossRound || slices.ContainsFunc(m.partners, func(p partner) bool { return p.latest.Round+maxRoundLag >= query.Round }) {
@@ -143,6 +157,9 @@ func (m *Monitor) HandleAnswer(message link.Message) error {
 			}
 		}
 	}
+	m.areAllDisksStalled = !slices.ContainsFunc(m.partners, func(p partner) bool {
+		return p.answeredRounds != 0 && p.latest.DiskLatency < groupcommit.StallTimeout
+	})
 	return nil
 }
 
@@ -150,7 +167,9 @@ func (m *Monitor) updateSuspicions() {
 	q := &m.query
 	lossPercent, _ := m.measureLoss()
 	q.TestsDisk = m.slowTickCount >= suspectTickCount || m.hasRepeatedStalls && q.Round <= minDiskRound
-	q.TestsLinks = (q.TestsLinks || m.lossScore > maxLossScore-timeoutWeight) && (q.Round < minLossRound || lossPercent > 0)
+	// The first rounds may fall between two bursts of loss, so only a whole check ends that fault.
+	isLossy := lossPercent > 0 || m.HasFault && m.Verdict == wire.HealthPacketLoss
+	q.TestsLinks = (q.TestsLinks || m.lossScore > maxLossScore-timeoutWeight) && (q.Round < minLossRound || isLossy)
 	q.TestsClientPort = (q.TestsClientPort || m.isSuspected()) &&
 		!m.isMajority(func(a *wire.HealthAnswer) bool { return a.HasDialed && !a.IsPortUnreachable })
 }
@@ -199,14 +218,18 @@ func (m *Monitor) isMajority(isMet func(*wire.HealthAnswer) bool) bool {
 }
 
 // measureLoss returns the loss of the best link, or 100, and the number of links that it has compared. It counts the
-// answers whose predecessor is missing, so a pause or a partition counts as one loss however long it lasts.
+// missing answers before the latest one.
 func (m *Monitor) measureLoss() (percent uint64, linkCount int) {
 	percent = 100
 	for _, p := range m.partners {
-		if answerCount := bits.OnesCount64(p.answeredRounds); answerCount >= minAnswerCount {
-			gapCount := bits.OnesCount64(p.answeredRounds >> 1 &^ p.answeredRounds)
-			percent, linkCount = min(percent, uint64(100*gapCount/answerCount)), linkCount+1
+		if bits.OnesCount64(p.answeredRounds) < minAnswerCount {
+			continue
 		}
+		lostCount := 0
+		for rounds := p.answeredRounds; rounds != 0; rounds >>= bits.TrailingZeros64(rounds) + 1 {
+			lostCount += min(bits.TrailingZeros64(rounds), maxGapRoundCount)
+		}
+		percent, linkCount = min(percent, uint64(100*lostCount/bits.Len64(p.answeredRounds))), linkCount+1
 	}
 	return percent, linkCount
 }

@@ -51,7 +51,7 @@ type symptoms struct {
 
 // BeginDiskWrite reports that the node has issued a write.
 func (m *Monitor) BeginDiskWrite() {
-	m.writeBeganAt = m.Clock.Now
+	m.writeBeganAt, m.areAllDisksStalled = m.Clock.Now, false
 	m.diskTimer.SetAfter(diskTickInterval)
 }
 
@@ -110,9 +110,9 @@ func (m *Monitor) hasDiskJustRecovered() bool {
 	return m.SlowDiskEndedAt > 0 && m.Clock.Now-m.SlowDiskEndedAt < maxComparedLatency
 }
 
-// IsDiskHung reports that the write in progress has lasted for maxWriteDuration.
+// IsDiskHung reports that the write in progress has lasted for maxWriteDuration, and that another machine's disk may be better.
 func (m *Monitor) IsDiskHung() bool {
-	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration
+	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration && !m.areAllDisksStalled
 }
 
 // testDisk causes a write unless one is in progress.
@@ -144,6 +144,12 @@ func (m *Monitor) NoteTimeout() {
 func (m *Monitor) NoteRepeatedTimeout() {
 	m.lossScore = maxLossScore
 	m.requestCheck()
+}
+
+// NoteAbort reports that records have missed their commit timeout although the replicas answer. The link may drop only large datagrams.
+func (m *Monitor) NoteAbort() {
+	m.padsQueries = true
+	m.NoteRepeatedTimeout()
 }
 
 // NoteSuspicion reports that someone waits for a tile that this node serves.

@@ -41,6 +41,8 @@ func (o *Owner) abort() {
 	cause := ErrCommitTimeout
 	if o.pending.Len() > 0 && o.durableEnd < o.pending.Oldest().end {
 		cause = errLocalCommitTimeout
+	} else if o.canCommit() {
+		h.Health.NoteAbort()
 	}
 	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", o.pending.Len(), "cause", cause)
 	o.queueTail()

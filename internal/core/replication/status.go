@@ -133,6 +133,11 @@ func (h *Host) describeNodes(nodes []topology.NodeID) string {
 	return strings.Join(descriptions, " and ")
 }
 
+const (
+	startAdvice       = "start it, on an empty disk if its own is lost"
+	declarationAdvice = ", or run 'sheaf cluster declare-lost MACHINE' if that disk will never return"
+)
+
 // DescribeWait returns Status.Detail.
 func (l *Log) DescribeWait() string {
 	h, e, o := l.host, l.election, l.owner
@@ -143,10 +148,16 @@ func (l *Log) DescribeWait() string {
 		return "waiting for the local disk, which is stalled or full; free space in the data directory or replace the disk"
 	case o != nil && !o.canCommit():
 		var nodes []topology.NodeID
+		sharesMachine := false
 		for _, b := range o.backups {
-			if b.member.IsVoter && !b.canCommit() {
+			if b.member.IsVoter && b.node.Machine == h.Topology.Self.Machine {
+				sharesMachine = true
+			} else if b.member.IsVoter && !b.canCommit() {
 				nodes = append(nodes, b.node.ID)
 			}
+		}
+		if sharesMachine && len(nodes) == 1 {
+			return fmt.Sprintf("waiting for %s, the only voter on another machine; %s", h.describeNodes(nodes), startAdvice+declarationAdvice)
 		}
 		return fmt.Sprintf("waiting for %s to answer and catch up; start a replica named here or restore the network to it", h.describeNodes(nodes))
 	case e == nil && l.awaitsController():
@@ -162,10 +173,10 @@ func (l *Log) DescribeWait() string {
 		missing = slices.DeleteFunc(l.listPlacement(), func(node topology.NodeID) bool { return e.findVote(node) != nil })
 	}
 	if len(missing) > 0 && !e.isBelowMinEpoch(&header) {
-		advice := "start it, on an empty disk if its own is lost"
+		advice := startAdvice
 		// The conversion of a format 1 log accepts no declaration.
 		if header.Epoch.Number != 0 || l.route != nil && l.route.IsNew {
-			advice += ", or run 'sheaf cluster declare-lost MACHINE' if that disk will never return"
+			advice += declarationAdvice
 		}
 		return fmt.Sprintf("waiting for %s; %s", h.describeNodes(missing), advice)
 	}
@@ -176,11 +187,10 @@ func (l *Log) DescribeWait() string {
 func (o *Owner) Describe() wire.TileReport {
 	l, now := o.log, o.host.Clock.Now
 	report := wire.TileReport{Tile: l.tile, OwnerEpoch: o.ownerEpoch, Revision: l.route.Revision, LogBytes: l.log.end - l.log.start, MinEpoch: o.proposeMinEpoch()}
-	isStable := o.epoch == epochCommitted && !o.isFenced()
 	for _, member := range l.header.Members {
 		b := o.findBackup(member.Node)
-		isReady := member.Node == o.host.self.Node || b != nil && b.isVerified() && b.isCurrent() && !b.isLeaving()
-		report.Voters = append(report.Voters, wire.VoterReport{Node: member.Node, IsReady: isStable && isReady})
+		isReady := member.Node == o.host.self.Node || b != nil && b.isReady()
+		report.Voters = append(report.Voters, wire.VoterReport{Node: member.Node, IsReady: o.isStable() && isReady})
 	}
 	for _, b := range o.backups {
 		// A node that answers probes is silent too if its disk is, unless the disk of this one is no better.

@@ -26,7 +26,7 @@ func (h Health) String() string {
 
 // HealthQuery is one round of a node's check of itself.
 //
-//	| type: 1 | flags: 1 | Check: v | Round: v |
+//	| type: 1 | flags: 1 | Check: v | Round: v | padding, which the receiver ignores |
 type HealthQuery struct {
 	// The flags ask the receiver to time its own disk, to measure its own links, and to dial the sender's client port.
 	TestsDisk, TestsLinks, TestsClientPort bool

@@ -84,3 +84,14 @@ func TestWritesAreRefusedWhileBothBackupsAreTooSlowToCommit(t *testing.T) {
 	r.requireWritable()
 	r.requireConvergence()
 }
+
+// Without an owner, each node would hold the writes of a further second instead of refusing them.
+func TestOwnerStaysWhileEveryDiskHangs(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	for _, n := range r.Nodes {
+		n.StallDisk(15 * time.Second)
+	}
+	r.require(!r.PollUntil(14*time.Second, 10*time.Millisecond, func() bool { return r.Nodes[0].GetOwnerEpoch("t0") == 0 }), "the owner to stay")
+	r.RunFor(5 * time.Second)
+	r.requireWritable()
+}

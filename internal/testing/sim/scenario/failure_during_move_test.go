@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
@@ -29,6 +30,40 @@ func TestOutgoingVoterReturnsAfterTwoFailures(t *testing.T) {
 	s.RunFor(stallTimeout)
 	replicas := s.ListReplicas("depot")
 	s.require(!slices.Contains(replicas, target) && !slices.Contains(replicas, remaining), fmt.Sprint("a repair of both replicas, but they are ", replicas))
+}
+
+// d replaces a on the same machine while one backup is excluded. Adding that backup again without the other
+// would let the other elect an old log together with an emptied machine a.
+func TestTwoVotersOfOneMachineNameOnlyTheThirdAndAcceptItsDeclaration(t *testing.T) {
+	file := makeGroupFile(1, "abc def xyz", "depot@a")
+	file.Nodes[3].Machine = "a"
+	s := startUnchecked(t, file, 1)
+	s.writeValue(depotPath, cell.NewText("kept"))
+	target := s.GetNode("d")
+	_, appends := s.beginStalledMove(target)
+	lost, excluded := s.GetOwner("depot"), s.GetNode("b")
+	if lost == excluded {
+		excluded = s.GetNode("c")
+	}
+	excluded.Crash()
+	s.RunFor(settleTime)
+	s.remove(appends)
+	joins := observe(s.scenario, lost, target, func(request *wire.Append) bool {
+		return request.HasHeader && request.Header.GetMember(target.ID).IsVoter && request.Header.GetMember(s.GetNode("a").ID).IsVoter
+	})
+	s.waitUntil("d to become a voter", joins.hasMatched)
+	intercept[wire.AppendAck](s.scenario, target, lost)
+	s.RunFor(settleTime / 10)
+	lost.Machine.Wipe()
+	s.startAndSettle(excluded.Name)
+	detail := s.describeWait(target, "depot")
+	s.require(strings.Contains(detail, fmt.Sprintf("replica %q", lost.Name)) && !strings.Contains(detail, `replica "a"`) && strings.Contains(detail, "declare-lost"),
+		"the advice to start or declare "+lost.Name+", but it is: "+detail)
+	for _, n := range []*sim.Node{s.GetNode("a"), target, excluded} {
+		n.Submit(func(machine *node.Node) { machine.DeclareLost(lost.Name) })
+	}
+	s.RunFor(2 * settleTime)
+	s.requireShownValue(depotPath, "kept")
 }
 
 // d replaces b on the same machine, and becomes a voter after c has been excluded.

@@ -12,6 +12,10 @@ import (
 // maxRetainedCells is the largest cell list that a sentMessage keeps for reuse.
 const maxRetainedCells = 256
 
+// maxLocalExchangeBytes bounds the cells of a message to a tile of the same node. No link paces it, and its receiver
+// logs it as one record, which must reach a backup within the commit timeout.
+const maxLocalExchangeBytes = 64 << 10
+
 // GetExpectedEnergy returns the energy that sending the backlog is expected to remove.
 func (e *Endpoint) GetExpectedEnergy() float64 { return e.backlog.GetExpectedEnergy() }
 
@@ -46,7 +50,7 @@ func (e *Endpoint) plan() {
 			e.setRetryTimer()
 		}
 	case e.neighbour.peer.IsSelf():
-		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: maxRoundBytes})
+		e.send(wire.ClassAgreement, reconcile.Quota{Bytes: maxLocalExchangeBytes})
 	case !e.requestGrant():
 	case !e.isRound():
 		e.engine.Scheduler.Add(&e.ticket)

@@ -18,6 +18,13 @@ import (
 //	A -> controller   Report(revision s)
 //	controller        commits that the tile is not new             A serves it
 
+const (
+	// stalledCreationTimeout is how long the first attempt may take although all its replicas answer the controller.
+	stalledCreationTimeout = newReplicaTimeout + time.Second
+	// creationTimeoutPerTile adds the time in which a node compiles a large generation.
+	creationTimeoutPerTile = time.Millisecond
+)
+
 // confirmCreation lets an added tile serve. No backup takes a write before it knows that, so a failover needs no controller.
 func (p *plan) confirmCreation(tile tileModel) {
 	placement := p.edit(tile.Tile)
@@ -61,12 +68,36 @@ func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
 	return node.isRetiring || !node.isAlive && now-knownSince >= newReplicaTimeout || now-max(p.Link.GetPeer(node.ID).LastHeardAt, pingedSince) >= newReplicaTimeout
 }
 
+// findObstructingReplica returns a replica that answers the controller, but that a stalled attempt should do without, or 0.
+// The controller cannot see a cut link between two replicas, so it leaves out each backup in turn. An attempt gets
+// as long as all earlier ones together, so that a creation which is merely slow completes.
+func (p *plan) findObstructingReplica(placement *clusterstate.Placement, since time.Duration) topology.NodeID {
+	age := p.Clock.Now - since
+	for _, id := range placement.Replicas {
+		if node := p.nodesByID[id]; p.isExpected(node) || p.isAbsent(node, since) {
+			return 0
+		}
+	}
+	if index := slices.IndexFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodes[id].Health != wire.Healthy }); index >= 0 && age >= newReplicaTimeout {
+		return placement.Replicas[index]
+	}
+	timeout := max(stalledCreationTimeout+creationTimeoutPerTile*time.Duration(len(p.state.Placements)), since-max(p.startedAt, p.changeRequestedAt))
+	if age >= timeout {
+		return placement.Replicas[1]
+	}
+	return 0
+}
+
 // replaceAbsent does with two replicas if no third machine answers. It waits for several expected nodes, but not for
 // one, which may have failed. If that is the preferred owner, the tile moves there once it starts.
 func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time.Duration) {
 	var replicas []topology.NodeID
 	expected := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return !p.isExpected(p.nodesByID[id]) })
+	obstructing := p.findObstructingReplica(placement, pingedSince)
 	for _, id := range placement.Replicas {
+		if id == obstructing {
+			continue
+		}
 		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) || len(expected) > 1 && p.isExpected(node) {
 			replicas = append(replicas, id)
 		} else if !node.isRetiring {
@@ -77,7 +108,11 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		return
 	}
 	for len(replicas) < len(placement.Replicas) {
-		target := p.chooseReplica(replicas, placement.Replicas[0])
+		excluded := replicas
+		if obstructing != 0 {
+			excluded = append(slices.Clone(replicas), obstructing)
+		}
+		target := p.chooseReplica(excluded, placement.Replicas[0])
 		if target == nil {
 			break
 		}

@@ -34,7 +34,29 @@ func (p *plan) advanceTiles() {
 		}
 		p.release(tile)
 	}
+	p.preferReportingReplicas()
 	p.raiseQuorumMinEpoch()
+}
+
+// preferReportingReplicas lets an owner that cannot reach the controller hand its tile to a replica that can, since
+// nothing is repaired without the owner's reports. It changes no set of replicas, and so needs no report itself.
+func (p *plan) preferReportingReplicas() {
+	for index := 0; p.unreportedCount > 0 && !p.isMassFailure() && index < len(p.state.Placements); index++ {
+		placement, reportedAt := &p.state.Placements[index], p.startedAt
+		if placement.IsNew || placement.Tile == topology.StateTile || p.getCurrentReport(placement.Tile) != nil {
+			continue
+		}
+		if report := p.tiles[placement.Tile]; report != nil {
+			reportedAt = p.nodes[report.owner].receivedAt
+		}
+		preferred := p.nodes[placement.Replicas[0]]
+		if p.nodesByID[placement.Replicas[0]].isEligible || p.Clock.Now-min(reportedAt, max(preferred.receivedAt, p.startedAt)) < max(p.RepairDelay, maxReportAge) {
+			continue
+		}
+		if next := slices.IndexFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].isEligible }); next > 0 {
+			p.prefer(placement.Tile, placement.Replicas[next])
+		}
+	}
 }
 
 // release commits the minimum epoch that the owner has proposed. A replica that this plan removes needs a later one.

@@ -86,7 +86,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 		}
 		return false
 	}
-	if !needsCommit {
+	if !needsCommit && (!hasWideChange || t.CountPendingBytes() <= maxShownPendingBytes) {
 		for _, update := range changed {
 			if !isWide(update.Cell.Strip) {
 				t.markUnlogged(update.Cell)

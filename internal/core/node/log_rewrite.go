@@ -14,8 +14,8 @@ const (
 	// which the next one begins. It bounds the log's memory and a recovery's fetch; log rewrites then add half to the bytes written.
 	rewriteGrowthFactor = 3
 	// minRewriteStep and maxRewriteStep bound the bytes of one step. Between them a step is twice
-	// what clients wrote since the previous one, so a log rewrite outruns any write rate and delays a
-	// commit only in proportion to the load.
+	// what clients wrote since the previous one, so a log rewrite delays a commit only in proportion
+	// to the load. What exceeds maxRewriteStep is added to the next steps.
 	minRewriteStep = 640
 	maxRewriteStep = 1 << 20
 	// maxRewritePause is how long a step waits for the clients to write half of minRewriteStep. Steps
@@ -27,6 +27,12 @@ const (
 	// After a mass deletion the log rewrite takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
 	shrinkStepCount = 200
 	maxShrinkStep   = 12 << 10
+	// Writes are refused while a log rewrite is behind, once they have added the live state and maxRewriteLagBytes to the log.
+	maxRewriteLagBytes = 8 << 20
+	// A new owner cannot continue its predecessor's log rewrite, whose records stay. If the log is already long, it takes
+	// restartStepCount steps, or half as many for each further multiple of the live state, of up to maxRestartStep.
+	restartStepCount = 40
+	maxRestartStep   = 128 << 10
 	// stripRewriteBytes bounds the records of a strip other than its cells.
 	stripRewriteBytes = 64
 )
@@ -47,6 +53,10 @@ type logRewriter struct {
 	// startOffset was the end of the log when the log rewrite began, and stepOffset its end after the last step.
 	startOffset, stepOffset uint64
 	lastSize                uint64
+	// deferredBytes is what the clients' writes have earned beyond maxRewriteStep.
+	deferredBytes uint64
+	// isRestart reports that the log rewrite was due when the owner epoch began.
+	isRestart bool
 	// producers lists those that the tile had at startOffset.
 	producers []*producer.Producer
 	rewriteProgress
@@ -72,7 +82,17 @@ type rewriteCursor struct {
 func (s *logRewriter) start(t *ownedTile) {
 	retention := t.GetRetention()
 	s.tile, s.lastSize = t, retention.RewriteEnd-retention.Start
+	s.isRestart = s.isDue()
 	t.node.clock.Init(&s.pauseTimer, s.advance)
+}
+
+// isOutrun reports that clients must not add to the log until the log rewrite has caught up.
+func (s *logRewriter) isOutrun() bool {
+	if !s.isRunning {
+		return false
+	}
+	end := s.tile.getLogEnd()
+	return s.deferredBytes+2*(end-min(s.stepOffset, end)) > maxRewriteStep && end > s.startOffset+s.size+s.tile.estimateRewriteBytes()+maxRewriteLagBytes
 }
 
 // advance runs whenever the log or its replicas have changed, and after each step.
@@ -98,7 +118,7 @@ func (s *logRewriter) takeStep() {
 	t := s.tile
 	// An abort may have moved the end of the log below stepOffset.
 	end := t.getLogEnd()
-	earnedBytes := 2 * (end - min(s.stepOffset, end))
+	earnedBytes := s.deferredBytes + 2*(end-min(s.stepOffset, end))
 	if earnedBytes < minRewriteStep && s.pauseTimer.IsArmed() {
 		return
 	}
@@ -107,9 +127,14 @@ func (s *logRewriter) takeStep() {
 	} else if now-s.writtenAt >= rewriteIdleDuration {
 		earnedBytes = idleRewriteStep
 	}
-	if liveBytes := t.estimateRewriteBytes(); s.startOffset-t.GetRetention().Start > 2*rewriteGrowthFactor*liveBytes {
+	liveBytes, length := t.estimateRewriteBytes(), s.startOffset-t.GetRetention().Start
+	if length > 2*rewriteGrowthFactor*liveBytes {
 		earnedBytes = max(earnedBytes, min(liveBytes/shrinkStepCount, maxShrinkStep))
 	}
+	if multiple := length / max(liveBytes, 1); s.isRestart && multiple >= 2 {
+		earnedBytes = max(earnedBytes, min(liveBytes<<min(multiple-2, 6)/restartStepCount, maxRestartStep))
+	}
+	s.deferredBytes = earnedBytes - min(earnedBytes, maxRewriteStep)
 	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
 	s.beforeStep = s.rewriteProgress
 	if s.size == 0 && t.producers.Watermark() > 0 {
@@ -203,9 +228,10 @@ func (s *logRewriter) Finish(err error) {
 	s.isStepPending = false
 	switch {
 	case err != nil:
-		s.rewriteProgress = s.beforeStep
+		// The link may be too slow for large steps.
+		s.rewriteProgress, s.deferredBytes, s.isRestart = s.beforeStep, 0, false
 	case s.isComplete():
-		s.isRunning, s.lastSize, s.producers = false, s.size, nil
+		s.isRunning, s.lastSize, s.producers, s.deferredBytes, s.isRestart = false, s.size, nil, 0, false
 		s.tile.section.HasDroppedCells = false
 		s.tile.CompleteRewrite(s.startOffset)
 	case s.tile.isActive:

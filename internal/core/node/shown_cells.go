@@ -17,23 +17,38 @@ import (
 //	Y' -> Y   AppendAck
 //	Y -> Z    Exchange(cell)    the view that has waited
 
+const (
+	// While more than maxShownPendingBytes wait for their commit, a neighbour's cells commit before they are shown. Its next
+	// message then waits too, and cannot fill the log faster than the backups take it.
+	maxShownPendingBytes = 256 << 10
+	// maxRepeatedBytes bounds the aborted cells in one record, which would otherwise miss the commit timeout again.
+	maxRepeatedBytes = 64 << 10
+)
+
 // shownCells tracks the cells of wide strips that the tile shows before their commit.
 type shownCells struct {
 	// appendedCount numbers the records of those cells, and the first committedCount have committed.
 	appendedCount, committedCount uint64
 	// barriers holds, by overlap index, the number of the last record that the overlap's views wait for.
 	barriers []uint64
-	// aborted lists the cells that an abort has removed from the log. The next record includes them.
+	// aborted lists the cells that an abort has removed from the log. The next records include them.
 	aborted []*section.Cell
 }
 
 // appendShownCells logs those of updates that belong to wide strips. The tile is about to show them, and has them from neighbour.
 func (t *ownedTile) appendShownCells(updates []section.Update, neighbour cell.TileID) {
 	n, s := t.node, &t.shown
-	cells, number := s.aborted, s.appendedCount+1
-	s.aborted, s.appendedCount, n.record = nil, number, append(n.record[:0], byte(stored.RecordCells))
-	for _, c := range cells {
-		n.record = section.AppendStoredCell(n.record, c, c.Register())
+	var cells []*section.Cell
+	number := s.appendedCount + 1
+	s.appendedCount, n.record = number, append(n.record[:0], byte(stored.RecordCells))
+	for ; len(s.aborted) > 0 && len(n.record) < maxRepeatedBytes; s.aborted = s.aborted[1:] {
+		c := s.aborted[0]
+		cells, n.record = append(cells, c), section.AppendStoredCell(n.record, c, c.Register())
+	}
+	// The record completes the earlier ones only if it has the last of their aborted cells.
+	isComplete := len(s.aborted) == 0
+	if isComplete {
+		s.aborted = nil
 	}
 	for _, update := range updates {
 		if !isWide(update.Cell.Strip) {
@@ -50,7 +65,11 @@ func (t *ownedTile) appendShownCells(updates []section.Update, neighbour cell.Ti
 	}
 	t.Append(n.record, finishFunc(func(err error) {
 		if err == nil {
-			s.committedCount = number
+			if isComplete {
+				s.committedCount = number
+			} else {
+				t.logTimer.SetAfter(0)
+			}
 			return
 		}
 		for _, c := range cells {
@@ -63,7 +82,7 @@ func (t *ownedTile) appendShownCells(updates []section.Update, neighbour cell.Ti
 
 func (s *shownCells) hasUncommittedCells() bool { return s.appendedCount > s.committedCount }
 
-// appendAbortedCells logs the shown cells that an abort has removed, if the tile is writable.
+// appendAbortedCells logs the shown cells that an abort has removed, or the first of them, if the tile is writable.
 func (t *ownedTile) appendAbortedCells() {
 	if len(t.shown.aborted) > 0 && t.CheckWritable() == nil {
 		t.appendShownCells(nil, 0)

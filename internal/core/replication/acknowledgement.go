@@ -88,6 +88,8 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	case previous == backupSilent && b.host.Clock.Now-time.Duration(ack.RequestTime) >= reachTimeout:
 		// A record would miss its commit timeout, so the replica stays silent.
 		b.isDue = true
+	case b.isOutrun:
+		b.progress, b.isOutrun = backupReplicating, !ack.IsInstalled || ack.Next < b.owner.log.log.start
 	case previous == backupSilent && !ack.IsEmpty && b.startPacing():
 	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes || b.needsAnotherPass():
 		b.progress, b.catchUpEnd, b.pacing.endAt, b.pacing.passBytes = backupCatchingUp, end, 0, end-b.received

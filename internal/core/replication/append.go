@@ -64,6 +64,9 @@ type backup struct {
 	catchUpEnd                         uint64
 	pacing                             pacing
 	preload                            preloadRequest
+	// isOutrun reports that the log was trimmed beyond its catch-up. The gossip budget is then below the rate of the
+	// writes, so it gets its next copy as it would get their records.
+	isOutrun bool
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -382,7 +385,7 @@ func (b *backup) becomeSilent() {
 	if b.progress == backupSilent {
 		return
 	}
-	b.progress, b.pacing.silentEnd = backupSilent, b.received
+	b.progress, b.pacing.silentEnd, b.isOutrun = backupSilent, b.received, false
 	if len(b.inFlight) == 0 && b.timeoutCount == 0 {
 		b.unansweredSince = b.getAnsweredAt()
 	}

@@ -23,6 +23,8 @@ const (
 	// A node preloads preloadStepBytes each preloadStepInterval, which takes about half of a core.
 	preloadStepBytes    = 24 << 10
 	preloadStepInterval = 2 * time.Millisecond
+	// It also loads twice what has committed meanwhile, up to maxPreloadStepBytes, so that it outruns the writes.
+	maxPreloadStepBytes = 512 << 10
 	// preloadRetention is how long a preload that nobody asks for keeps its memory.
 	preloadRetention = 2 * time.Second
 	// An owner waits at most preloadTimeout for its successor, or leavingPreloadTimeout if its node is shutting down.
@@ -64,6 +66,8 @@ type preload struct {
 	generation uint64
 	// It reads until pausesAt, and is dropped at expiresAt.
 	pausesAt, expiresAt time.Duration
+	// seenEnd is the end of the committed records at the previous step. creditBytes is what their growth still adds to the steps.
+	seenEnd, creditBytes uint64
 	// isComplete reports that it has once reached the end of the committed records, or has failed.
 	isComplete, hasFailed bool
 }
@@ -103,7 +107,7 @@ func (l *Log) needsPreload() bool {
 }
 
 func (h *Host) advancePreloads() {
-	budget := preloadStepBytes
+	budget, extraBudget := preloadStepBytes, maxPreloadStepBytes
 	for _, l := range h.logs {
 		p := l.preload
 		if p == nil || h.Clock.Now >= p.expiresAt {
@@ -111,10 +115,15 @@ func (h *Host) advancePreloads() {
 			continue
 		}
 		end, _ := l.GetCommitEnd()
-		if budget > 0 && h.Clock.Now < p.pausesAt && !p.hasFailed && p.getReadEnd() < end {
-			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget)
-			budget, p.hasFailed = budget-byteCount, err != nil
+		if p.seenEnd != 0 && h.Clock.Now < p.pausesAt {
+			p.creditBytes += 2 * (end - min(p.seenEnd, end))
 		}
+		extraBytes := min(int(p.creditBytes), extraBudget)
+		if p.seenEnd = end; budget+extraBytes > 0 && h.Clock.Now < p.pausesAt && !p.hasFailed && p.getReadEnd() < end {
+			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget+extraBytes)
+			budget, extraBudget, p.hasFailed = max(budget-byteCount, 0), extraBudget-extraBytes, err != nil
+		}
+		p.creditBytes -= uint64(extraBytes)
 		p.isComplete = p.isComplete || p.hasFailed || p.getReadEnd() >= end
 		h.preloadTimer.SetNoLaterThan(p.expiresAt)
 	}

@@ -44,5 +44,6 @@ func (o *Owner) trimLog() {
 	// A replica trims its own log with the next append, which an idle log would not send.
 	for _, b := range o.backups {
 		b.sentCommitEnd = 0
+		b.isOutrun = b.isOutrun || b.progress == backupCatchingUp && b.received < next.Start
 	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -149,4 +150,23 @@ func TestAgreedReadDoesNotGoBackAfterAFailover(t *testing.T) {
 	s.electFor("f", s.b1)
 	read := s.awaitRead(s.beginRead(s.f, 2*time.Second))
 	s.require(read.Status == node.StatusUnsettled, "an unsettled read while the third tile is unreachable")
+}
+
+func TestAbortedCellsAreLoggedAgainInStepsThatASlowLinkCommits(t *testing.T) {
+	s := startLine(t, "m-f", noLogRewrites)
+	s.openLineAtF(s.c)
+	appends, request := intercept(s.scenario, s.f, nil, hasData), &promise.Request{Tile: s.c.Name}
+	for index := range 40 {
+		key := lineKey
+		key.Field, key.Name = "note", fmt.Sprint("bulk", index)
+		request.Writes = append(request.Writes, &promise.Write{Key: key, TextSize: 10_000})
+	}
+	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
+	s.require(s.isShown(s.f, request.Writes[0]), "f to show the cells before their commit")
+	s.RunFor(settleTime)
+	s.remove(appends)
+	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 300_000, time.Second
+	for _, write := range request.Writes {
+		s.awaitWrite(s.third, write)
+	}
 }

@@ -83,6 +83,10 @@ type writeRequest struct {
 	// inlineKeyHash backs keyHashes for a single write.
 	inlineKeyHash   [1]uint64
 	hasPrecondition bool
+	// fencedRequest is nil unless this request is a fence that the client sends ahead of that one.
+	fencedRequest *writeRequest
+	// fenceError is the error of a fence of this request that has failed permanently.
+	fenceError error
 
 	// callIndex orders the requests of a tile.
 	callIndex uint64
@@ -96,9 +100,37 @@ type writeRequest struct {
 	isRepeated bool
 	// target is that of the latest attempt.
 	target *target
-	// mayHaveCommitted is set while the outcome of an attempt is unknown.
-	mayHaveCommitted bool
-	lastError        error
+	// connection carries the latest attempt.
+	connection *connection
+	// mayHaveCommitted is set while the outcome of an attempt is unknown. hasUnrefusedAttempt is set with it, unless
+	// the only reason is that a proxy may have repeated a refused attempt.
+	mayHaveCommitted, hasUnrefusedAttempt bool
+	lastError                             error
+}
+
+// isProxied reports whether the latest attempt was an HTTP request to an address that is not known to be a node's.
+func (r *writeRequest) isProxied() bool {
+	return r.connection.isDeclined.Load() && !r.writer.client.router.table.Load().hasNode(r.connection.address)
+}
+
+// recordFailure takes the error of an attempt.
+//
+// A proxy may deliver an attempt twice and pass on only the second answer. A transient refusal says nothing of the
+// first delivery, whereas a node looks the sequence up before it refuses a request for its content.
+func (r *writeRequest) recordFailure(err error, isRefused bool) {
+	// A refusal covers only its own attempt, but aborted says that the sequence never committed.
+	code := connect.CodeOf(err)
+	r.lastError, r.hasUnrefusedAttempt = err, !isRefused || r.hasUnrefusedAttempt && code != connect.CodeAborted
+	_, isExpiry := parseWatermark(err)
+	switch {
+	case r.hasUnrefusedAttempt:
+		r.mayHaveCommitted = true
+	case !connect.IsWireError(err) || isExpiry:
+	case code == connect.CodeOutOfRange || code != connect.CodeAborted && isTransient(err):
+		r.mayHaveCommitted = r.mayHaveCommitted || r.isProxied()
+	default:
+		r.mayHaveCommitted = false
+	}
 }
 
 func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*sheafv1.Write) (*writeRequest, error) {
@@ -116,9 +148,7 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 	if size := len(request.body) + maxSequenceFieldsBytes; size > maxRequestBytes {
 		return nil, newCodedError(connect.CodeInvalidArgument, "request size is %d bytes, expected at most %d (4 MiB)", size, maxRequestBytes)
 	}
-	if request.deadline = c.computeRetryDeadline(); c.config.DisableRetries {
-		return request, nil
-	}
+	request.deadline = c.computeRetryDeadline()
 	request.keyHashes = request.inlineKeyHash[:0]
 	if len(writes) > 1 {
 		request.keyHashes = make([]uint64, 0, len(writes))
@@ -129,6 +159,15 @@ func (c *Client) newWriteRequest(ctx context.Context, tile string, writes []*she
 		request.hasPrecondition = request.hasPrecondition || write.GetPrecondition() != nil
 	}
 	return request, nil
+}
+
+// newFence returns a request without writes, which has the context, the deadline and the call order of r.
+func (r *writeRequest) newFence() *writeRequest {
+	body, _ := proto.Marshal(&sheafv1.WriteRequest{Tile: r.writer.route.tile}) // The body of r has the same name.
+	return &writeRequest{
+		ctx: r.ctx, deadline: r.deadline, writer: r.writer, callIndex: r.callIndex, body: body, fencedRequest: r,
+		done: func([]*sheafv1.WriteResult, error) {},
+	}
 }
 
 // checkContext returns an error if ctx has ended or the client is closed.

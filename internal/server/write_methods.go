@@ -24,6 +24,7 @@ import (
 // runWrites calls deliver with the result of each encoded request, in order.
 func (s *Server) runWrites(ctx context.Context, mayForward bool, requests [][]byte, deliver func(*pendingWrite)) error {
 	pipeline := s.newWritePipeline(ctx, mayForward)
+	pipeline.arrivalTime = getCall(ctx).arrivalTime
 	for _, data := range requests {
 		pipeline.acceptRequest(data, nil)
 	}
@@ -49,6 +50,10 @@ func (s *Server) handleWrite(ctx context.Context, message *codec.WriteRequest) (
 			markRefused(current.writer, current.request)
 		}
 	})
+	// A retry policy could apply a write with an unknown outcome twice, or replace its error with a refusal.
+	if _, isRefused := codec.ClassifyError(failure); err != nil || !isRefused {
+		current.writer.mayOmitHeaders = false
+	}
 	return response, cmp.Or(err, failure)
 }
 

@@ -98,6 +98,9 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	if err := t.checkProducer(request); err != nil {
 		return err
 	}
+	if err := checkRepeatedKeys(request.Writes); err != nil {
+		return err
+	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.HasPrecondition {
 			if register := t.getAcceptedRegister(t.findCell(write.Key)); !hasSiblings(write.Strip, register, write.Precondition) {
@@ -109,13 +112,32 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	return nil
 }
 
-// checkDefined refuses the writes that a change of the topology has overtaken.
+// checkRepeatedKeys refuses a precondition on a key that an earlier write of the request gives a version which it cannot name.
+func checkRepeatedKeys(writes []Write) *Error {
+	if len(writes) < 2 || !slices.ContainsFunc(writes[1:], func(write Write) bool { return write.HasPrecondition }) {
+		return nil
+	}
+	indexes := make(map[Key]int, len(writes))
+	for index := range writes {
+		write := &writes[index]
+		if earlierIndex, isRepeated := indexes[write.Key]; isRepeated && write.HasPrecondition {
+			return newRefusal(CodeInvalidArgument, "writes[%d]: the precondition on key %q can never hold, because writes[%d] changes that key first", index, write.Name, earlierIndex)
+		}
+		indexes[write.Key] = index
+	}
+	return nil
+}
+
+// checkDefined refuses the writes that a change of the topology has overtaken. The owner may never have seen the departure.
 func (t *ownedTile) checkDefined(request *WriteRequest) *Error {
+	if t.isOutdated() {
+		return t.node.newNotOwnerError(request.Tile)
+	}
 	for index := range request.Writes {
 		switch write := &request.Writes[index]; {
-		case t.strips[write.Strip.Index].isLeaving:
+		case t.strips[write.Strip.Index].isLeaving || t.node.endedStrips[write.Strip]:
 			return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q, which a running 'sheaf topology apply' takes from it", request.Tile.Name, write.Strip.Name)
-		case t.findField(write.Key) == nil:
+		case t.findField(write.Key) == nil || t.node.local.FieldsByID[write.Field.ID] == nil:
 			return t.newUndefinedFieldError(write.Key)
 		}
 	}

@@ -34,6 +34,8 @@ type versions struct {
 	latest numberedState
 	// proposal is the participant's last use of a number of its own.
 	proposal numberedState
+	// acceptedProposal is the highest of those numbers that the coordinator has accepted.
+	acceptedProposal uint64
 }
 
 func newVersions(isCoordinator bool, ownerEpoch uint64) versions {
@@ -93,10 +95,13 @@ func (v *versions) accept(sentVersion, version uint64, digest cell.Digest) bool 
 	switch {
 	case version == 0:
 		return false
+	case version < v.acceptedProposal:
+		// A purge has restored an earlier digest, and the participant has not yet heard that its proposal was accepted.
+		return false
 	case !v.isCoordinator || version == sentVersion || v.latest == numberedState{version, digest}:
 		return true
 	case version == sentVersion+1 && v.latest.version == sentVersion:
-		v.latest = numberedState{version, digest}
+		v.latest, v.acceptedProposal = numberedState{version, digest}, version
 		return true
 	}
 	return false

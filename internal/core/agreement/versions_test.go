@@ -29,3 +29,20 @@ func TestVersionsNeverReachTheNextIncarnation(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredDigestDoesNotLowerTheVersion(t *testing.T) {
+	original, changed := cell.Digest{Low: 1}, cell.Digest{Low: 2}
+	coordinator, participant := newVersions(true, 1), newVersions(false, 1)
+	sentVersion := coordinator.number(original)
+	participant.observe(sentVersion, original)
+	proposal := participant.number(changed)
+	if !coordinator.accept(sentVersion, proposal, changed) {
+		t.Fatal("the proposal was rejected, expected it to be accepted")
+	}
+	if version := participant.number(original); coordinator.accept(sentVersion, version, original) {
+		t.Errorf("version %d was accepted after %d, expected a rejection", version, proposal)
+	}
+	if version := coordinator.number(original); version <= proposal {
+		t.Errorf("the next version is %d, expected more than %d", version, proposal)
+	}
+}

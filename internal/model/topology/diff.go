@@ -93,6 +93,8 @@ func listNames[Value any](previous, next map[string]Value) []string {
 func (d *differ) compareNodes() {
 	if !slices.ContainsFunc(d.previous.Nodes, func(node *Peer) bool { return d.next.NodesByID[node.ID] != nil }) {
 		d.addRefusal("none of the present nodes remains, so the file describes another cluster; add the new nodes in a generation of their own")
+	} else {
+		d.checkRemainingMachines()
 	}
 	for _, name := range listNames(d.previous.NodesByName, d.next.NodesByName) {
 		previous, next := d.previous.NodesByName[name], d.next.NodesByName[name]
@@ -112,6 +114,21 @@ func (d *differ) compareNodes() {
 				d.addChange("node %q: client_address changes from %q to %q", name, previous.ClientAddress, next.ClientAddress)
 			}
 		}
+	}
+}
+
+// checkRemainingMachines requires that the replicas of removed nodes fit on the nodes that remain, since the added
+// nodes join only once the removed ones are empty.
+func (d *differ) checkRemainingMachines() {
+	remaining := slices.DeleteFunc(slices.Clone(d.previous.Nodes), func(node *Peer) bool { return d.next.NodesByID[node.ID] == nil })
+	if len(remaining) == len(d.previous.Nodes) {
+		return
+	}
+	count, expectedCount := CountMachines(remaining), min(max(CountMachines(d.next.Nodes), 2), BackupCount+1)
+	if count < expectedCount {
+		d.addRefusal("%d of the present machines keep a node, expected at least %d to hold the replicas meanwhile; add the new nodes in a generation of their own", count, expectedCount)
+	} else if CountMachines(d.previous.Nodes) == 2 {
+		d.Warnings = append(d.Warnings, "two machines cannot move a replica, so apply refuses to remove a node that holds one")
 	}
 }
 

@@ -121,3 +121,34 @@ func TestDiffRefusesAFileThatKeepsNoNode(t *testing.T) {
 		t.Errorf("the refusals are %q, expected one that says that the file describes another cluster", refusals)
 	}
 }
+
+func TestDiffRefusesARemovalThatPassesThroughTooFewMachines(t *testing.T) {
+	// Each node is named by its machine and one further character.
+	compileNodes := func(generation uint64, names string) *Topology {
+		file := &File{FormatVersion: FormatVersion, ClusterID: "swap", Generation: generation, Fields: []FieldSpec{{Name: "note", Type: "text"}}}
+		for index, name := range strings.Fields(names) {
+			file.Nodes = append(file.Nodes, NodeSpec{
+				Name: name, Machine: name[:1], PeerAddress: fmt.Sprint("127.0.0.1:", 7000+index), ClientAddress: fmt.Sprint("127.0.0.1:", 8000+index),
+			})
+		}
+		file.Tiles = []TileSpec{{Name: "depot", Node: "a0"}}
+		return mustCompile(t, file)
+	}
+	for _, test := range []struct {
+		previous, next string
+		isSafe         bool
+	}{
+		{"a0 b0 c0", "a0 b0 d0", false},
+		{"a0 b0 c0", "a0 b0 c1", false},
+		{"a0 b0 c0", "a0 d0", false},
+		{"a0 b0 c0 d0", "a0 b0 e0 f0", false},
+		{"a0 b0 c0 d0", "a0 b0 c0 e0", true},
+		{"a0 b0 c0 c1", "a0 b0 c1 d0", true},
+		{"a0 b0 c0", "a0 b0", true},
+		{"a0 b0", "a0 b0 c0", true},
+	} {
+		if refusals := Diff(compileNodes(1, test.previous), compileNodes(2, test.next), false).Refusals; (len(refusals) == 0) != test.isSafe {
+			t.Errorf("from nodes %q to %q the refusals are %q, expected safe to be %t", test.previous, test.next, refusals, test.isSafe)
+		}
+	}
+}

@@ -23,7 +23,7 @@ func TestTileIsCreatedBesideAFullDiskOrACutLink(t *testing.T) {
 				s := startUnchecked(t, makeGroupFile(1, groups, "depot@a"), 1)
 				injectFault(s)
 				s.beginApply(makeGroupFile(2, groups, "depot@a", "added@a"))
-				s.waitUntil("an owner", func() bool { return s.Topology.Generation == 2 && s.hasOwner("added") })
+				s.waitUntil("an owner", func() bool { return s.Topology.File.Generation == 2 && s.hasOwner("added") })
 			})
 		}
 	}

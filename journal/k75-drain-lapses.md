@@ -1,0 +1,13 @@
+# K75: a drain lapsed when the machine's node was replaced
+
+**Found by** a tester of the control plane.
+
+**Symptom.** A generation that replaced a drained machine's only node ended the drain, and the machine owned tiles again.
+
+**Cause.** `examineChange` kept a drain only for machines on which a present node remained.
+
+**Fix.** It keeps the drain of every machine that the next generation has.
+
+**Cost.** None.
+
+**Tests.** `TestDrainOutlastsTheReplacementOfTheMachinesOnlyNode`.

@@ -12,7 +12,7 @@
 //
 // Invariants:
 //
-//  1. A placement changes only on a report of its present revision, and keeps two of the voters that this names.
+//  1. The replicas of a placement change only on a report of its present revision, and keep two of the voters that this names.
 //  2. The replicas of a tile are on different machines.
 //  3. At most one revision is uncommitted.
 package controller
@@ -84,7 +84,9 @@ type Controller struct {
 	planTimer  timer.Timer
 	// attemptsBeganAt holds the time of the first plan that saw each present Placement.AttemptRevision.
 	attemptsBeganAt map[uint64]time.Duration
-	searchIndex     int
+	// creationsBeganAt holds that of each new tile's first attempt.
+	creationsBeganAt map[cell.TileID]time.Duration
+	searchIndex      int
 	// drainRevisions holds, for each drained machine, the first revision of this owner epoch that lists it.
 	drainRevisions map[string]uint64
 }
@@ -117,6 +119,7 @@ type tileRecord struct {
 // New returns a controller that waits for its log.
 func New(options Options) *Controller {
 	c := &Controller{Options: options, nodes: map[topology.NodeID]*nodeRecord{}, tiles: map[cell.TileID]*tileRecord{}}
+	c.creationsBeganAt = map[cell.TileID]time.Duration{}
 	c.balancer = balancer{histories: map[string]*machineHistory{}, movedAt: map[cell.TileID]time.Duration{}, leftAt: map[residence]time.Duration{}}
 	c.Clock.Init(&c.planTimer, c.plan)
 	return c

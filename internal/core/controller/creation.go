@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -36,6 +38,10 @@ func (p *plan) confirmCreation(tile tileModel) {
 // retryCreations places the added tiles anew that wait for an absent node.
 func (p *plan) retryCreations() {
 	beganAt, isPinged := map[uint64]time.Duration{}, map[topology.NodeID]bool{}
+	maps.DeleteFunc(p.creationsBeganAt, func(tile cell.TileID, _ time.Duration) bool {
+		placement := p.state.Find(tile)
+		return placement == nil || !placement.IsNew
+	})
 	for index := range p.state.Placements {
 		placement := &p.state.Placements[index]
 		if !placement.IsNew || placement.AttemptRevision == 0 || p.isEdited(placement.Tile) {
@@ -46,6 +52,9 @@ func (p *plan) retryCreations() {
 			since = p.Clock.Now
 		}
 		beganAt[placement.AttemptRevision] = since
+		if _, hasBegun := p.creationsBeganAt[placement.Tile]; !hasBegun {
+			p.creationsBeganAt[placement.Tile] = since
+		}
 		for _, id := range placement.Replicas {
 			if !isPinged[id] {
 				isPinged[id] = true
@@ -81,7 +90,7 @@ func (p *plan) findObstructingReplica(placement *clusterstate.Placement, since t
 	if index := slices.IndexFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodes[id].Health != wire.Healthy }); index >= 0 && age >= newReplicaTimeout {
 		return placement.Replicas[index]
 	}
-	timeout := max(stalledCreationTimeout+creationTimeoutPerTile*time.Duration(len(p.state.Placements)), since-max(p.startedAt, p.changeRequestedAt))
+	timeout := max(stalledCreationTimeout+creationTimeoutPerTile*time.Duration(len(p.state.Placements)), since-p.creationsBeganAt[placement.Tile])
 	if age >= timeout {
 		return placement.Replicas[1]
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** Creation needs every replica, and the controller replaced only those that did not answer the controller.
 
-**Fix.** An attempt is repeated without an unhealthy replica after 3 s. One that stalls for no visible reason is repeated after 4 s without one backup, and then without the other. Each attempt gets as long as all earlier ones, so a slow creation completes.
+**Fix.** An attempt is repeated without an unhealthy replica after 3 s. One that stalls for no visible reason is repeated after 6 s without one backup, and then without the other. Each attempt gets as long as all earlier ones, so a slow creation completes.
 
-**Cost.** A creation that takes over 4 s, plus 1 ms for each tile of the cluster, may get other backups than the file names.
+**Cost.** A creation that takes over 6 s, plus 1 ms for each tile of the cluster, may get other backups than the file names.
 
 **Tests.** `TestTileIsCreatedBesideAFullDiskOrACutLink`.

@@ -22,7 +22,7 @@ import (
 
 const (
 	// stalledCreationTimeout is how long the first attempt may take although all its replicas answer the controller.
-	stalledCreationTimeout = newReplicaTimeout + time.Second
+	stalledCreationTimeout = 2 * newReplicaTimeout
 	// creationTimeoutPerTile adds the time in which a node compiles a large generation.
 	creationTimeoutPerTile = time.Millisecond
 )
@@ -83,7 +83,8 @@ func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
 func (p *plan) findObstructingReplica(placement *clusterstate.Placement, since time.Duration) topology.NodeID {
 	age := p.Clock.Now - since
 	for _, id := range placement.Replicas {
-		if node := p.nodesByID[id]; p.isExpected(node) || p.isAbsent(node, since) {
+		// One that has missed the last ping is about to be absent.
+		if node := p.nodesByID[id]; p.isExpected(node) || p.isAbsent(node, since) || p.Clock.Now-p.Link.GetPeer(id).LastHeardAt > idlePlanInterval*3/2 {
 			return 0
 		}
 	}

@@ -63,6 +63,10 @@ func (m *Monitor) EndDiskWrite() {
 	if m.diskTimer.Stop(); m.HasSlowDisk() {
 		m.SlowDiskEndedAt = m.Clock.Now
 	}
+	if m.isDiskFull && m.HasFault && !m.isChecking {
+		// The node's replicas become voters again only once a check has ended the fault.
+		m.roundTimer.SetAfter(0)
+	}
 	if m.lastWriteDuration = m.Clock.Now - m.writeBeganAt; m.lastWriteDuration < diskTickInterval || m.isDiskFull {
 		tickCount := m.slowTickCount
 		if m.slowTickCount, m.isDiskFull = 0, false; suspectTickCount <= tickCount && tickCount < faultTickCount {

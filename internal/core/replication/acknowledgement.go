@@ -35,6 +35,11 @@ func (h *Host) handleAppendAck(from sender, body []byte) error {
 	from.observeGrant(ack.Grant)
 	from.endBatches(ack.RequestTime)
 
+	if ack.HasGap && ack.RequestTime > b.rewindTime && b.roundTrip.PathDelay() > 0 {
+		// The many appends in flight to a distant node leave its losses without timeouts.
+		h.Health.NoteTimeout()
+	}
+
 	before := b.summarize()
 	b.updatePosition(&ack, from.nonce)
 	b.restartTimers()

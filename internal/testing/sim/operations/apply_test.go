@@ -59,15 +59,20 @@ func removeNode(file *topology.File, n *sim.Node) *topology.File {
 	return &next
 }
 
-func TestDeadMachineIsReplacedInOneChange(t *testing.T) {
+func TestDeadMachineIsReplacedInTwoChanges(t *testing.T) {
 	file := makeRingFile(1, 3, 6)
 	r := startRing(t, file, nil)
 	dead := r.getOther()
 	dead.Machine.LosePower()
 	next := removeNode(file, dead)
 	addNode(next, 3)
-	compiled := compile(t, next)
-	r.AddNodes(compiled)[0].Start()
+	_, err := r.Apply(compile(t, next), false)
+	r.require(err != nil, "a refusal of one change, in which every log would have two replicas")
+	enlarged := makeRingFile(2, 3, 6)
+	addNode(enlarged, 3)
+	r.apply(enlarged, false)
+	r.waitUntil("the generation to be installed", func() bool { return r.State.Document.Generation == 2 })
+	next.Generation++
 	r.apply(next, false)
 	r.require(r.RunUntil(time.Second, func() bool { return r.countReplicas(r.Nodes[3]) == 7 }), "the new node to hold every tile and the cluster state within 1 s")
 	r.awaitSettled()

@@ -190,7 +190,8 @@ func TestTwoMachinesRefuseToMoveAReplica(t *testing.T) {
 	s.startAll()
 	s.requireRefusal(s.Control(controller.Command{MoveTile: topology.NewTileID(soleTile), ToNode: s.GetNode("a2").ID}), "add a third machine")
 	s.requireRefusal(s.beginApply(makeSharedMachineFile(2, "a2", "b")), "add a third machine")
-	s.requireRefusal(s.beginApply(makeSharedMachineFile(2, "a", "a2", "c")), "a generation of their own")
+	_, err := s.Apply(s.compile(makeSharedMachineFile(2, "a", "a2", "c")), true)
+	s.require(err != nil && strings.Contains(err.Error(), "a generation of their own"), fmt.Sprint("a refusal of the file, but got ", err))
 }
 
 // b is the only spare node, and nobody cancels its removal.

@@ -6,7 +6,7 @@
 
 **Cause.** Probes, health queries and empty appends are small, and passed.
 
-**Fix.** An abort while the backups answer starts a health check in which every third query is padded to a full datagram. The loss of those gives the verdict `packet_loss`, and the tiles leave. Earlier releases ignore the padding.
+**Fix.** An abort while the backups answer starts a health check in which every third query is padded to a full datagram. The loss of those gives the verdict `packet_loss`, and the tiles leave.
 
 **Cost.** Such a check sends about 80 kB more. A link that drops large datagrams only towards the node gives no verdict.
 

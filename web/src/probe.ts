@@ -10,12 +10,9 @@ export function createProbe(status: GetClusterStatusResponse): Probe {
   const failingNodes: Probe["failingNodes"] = new Map();
   const failingTiles: Probe["failingTiles"] = new Map();
   const vacantNodes = new Set(status.vacantNodes);
-  const markUnhealthy = (name: string, reason: string) => failingNodes.set(name, { condition: NodeCondition.Unhealthy, detail: reason.replaceAll("_", " ") });
-  // A node of an earlier release reports its verdict only to the controller.
-  for (const [name, reason] of Object.entries(controller?.unhealthyNodes ?? {})) markUnhealthy(name, reason);
   for (const name of status.unreachableNodes) failingNodes.set(name, { condition: NodeCondition.Unreachable, detail: vacantNodes.has(name) ? "holds no replica" : "" });
   for (const { node, state, detail, tiles, unhealthyReason } of status.nodes) {
-    if (unhealthyReason !== "") markUnhealthy(node, unhealthyReason);
+    if (unhealthyReason !== "") failingNodes.set(node, { condition: NodeCondition.Unhealthy, detail: unhealthyReason.replaceAll("_", " ") });
     if (state !== NodeState.READY) failingNodes.set(node, { condition: state === NodeState.READ_ONLY ? NodeCondition.ReadOnly : NodeCondition.Recovering, detail });
     for (const { tile, owned, writable, detail } of tiles) {
       failingTiles.set(tile, [...(failingTiles.get(tile) ?? []), { node, isReadOnly: owned && !writable, detail }]);

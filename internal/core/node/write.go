@@ -90,6 +90,8 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	case n.pendingWrites.IsOverloaded(n.clock.Now):
 		return newRefusal(CodeResourceExhausted, "node %q is overloaded: %d bytes of writes wait, which would take more than %v to commit; retry later",
 			name, n.host.CountPendingBytes(), admission.MaxDrainTime)
+	case t.logRewriter.isOutrun():
+		return newRefusal(CodeResourceExhausted, "node %q is overloaded: writes extend the log of tile %q faster than it is rewritten; retry later", name, request.Tile.Name)
 	}
 	if err := t.checkDefined(request); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type fakeCluster struct {
 	// history holds each key's values in the order of their application.
 	history     map[string][]int64
 	commitCount int
+	// refusedStrip is the strip that faultRefuseStrip names. The default is "border".
+	refusedStrip string
 	// watermark is the issue time up to which unknown producers are refused.
 	watermark uint64
 	owner     *sheafv1.TileOwner
@@ -69,7 +72,10 @@ type fakeCluster struct {
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
 	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
-	clusterID atomic.Pointer[string]
+	clusterID     atomic.Pointer[string]
+	clusterStatus atomic.Pointer[sheafv1.GetClusterStatusResponse]
+	// lastReadMode is the ForwardHeader of the last read that a node has answered.
+	lastReadMode string
 	// The requests that the nodes have received.
 	readRequests  []*sheafv1.ReadOverlapRequest
 	watchRequests []*sheafv1.WatchRequest
@@ -83,6 +89,9 @@ type fakeNode struct {
 	server        *http.Server
 	// isFrozen makes the node answer no further write or read.
 	isFrozen atomic.Bool
+	// isIsolated makes the node answer writes and watches as if it were cut off from the others.
+	isIsolated     atomic.Bool
+	fileGeneration atomic.Uint64
 }
 
 func startFakeNode(t *testing.T) *fakeNode { return startFakeCluster(t, 1)[0] }
@@ -171,6 +180,9 @@ func (n *fakeNode) getOwner() (owner *sheafv1.TileOwner, changed <-chan struct{}
 
 // checkOwnership returns the refusal of a node that neither owns the tile nor is allowed to forward.
 func (n *fakeNode) checkOwnership(ctx context.Context) *sheafv1.WriteError {
+	if n.isIsolated.Load() {
+		return &sheafv1.WriteError{Code: connect.CodeUnavailable.String(), Message: "no owner answers"}
+	}
 	if n.isFrozen.Load() {
 		<-ctx.Done()
 	}
@@ -258,13 +270,18 @@ func (n *fakeNode) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlap
 		return nil, convertRefusal(refusal)
 	}
 	n.mutex.Lock()
-	n.readRequests = append(n.readRequests, request)
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	n.readRequests, n.lastReadMode = append(n.readRequests, request), call.RequestHeader().Get(sheafv1.ForwardHeader)
 	serve := n.serveRead
 	n.mutex.Unlock()
 	return serve(), nil
 }
 
 func (n *fakeNode) Watch(ctx context.Context, request *sheafv1.WatchRequest, stream *connect.ServerStream[sheafv1.WatchResponse]) error {
+	for ; n.isIsolated.Load() && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		event := &sheafv1.WatchEvent{Overlap: "a", Status: unsettled, Reason: sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE}
+		_ = stream.Send(&sheafv1.WatchResponse{Events: []*sheafv1.WatchEvent{event}}) // The context ends after a failure.
+	}
 	if refusal := n.checkOwnership(ctx); refusal != nil {
 		return convertRefusal(refusal)
 	}
@@ -348,7 +365,7 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 	case faultRefuse, faultRefuseAfterApply:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeResourceExhausted, "injected refusal")
 	case faultRefuseStrip:
-		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, `tile "west" refuses writes to strip "border"`)
+		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, fmt.Sprintf(`tile "west" refuses writes to strip %q`, cmp.Or(n.refusedStrip, "border")))
 	case faultInvalid:
 		response = newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeInvalidArgument, "injected invalid request")
 	case faultReusedSequence:

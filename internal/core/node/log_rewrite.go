@@ -27,8 +27,8 @@ const (
 	// After a mass deletion the log rewrite takes shrinkStepCount steps, which is 10 s with pauses, of up to maxShrinkStep.
 	shrinkStepCount = 200
 	maxShrinkStep   = 12 << 10
-	// Writes are refused while a log rewrite is behind, once they have added the live state and maxRewriteLagBytes to the log.
-	maxRewriteLagBytes = 8 << 20
+	// Writes are refused while a log rewrite is behind, once they have added half the live state and maxRewriteLagBytes to the log.
+	maxRewriteLagBytes = 4 << 20
 	// A new owner cannot continue its predecessor's log rewrite, whose records stay. If the log is already long, it takes
 	// restartStepCount steps, or half as many for each further multiple of the live state, of up to maxRestartStep.
 	restartStepCount = 40
@@ -92,7 +92,7 @@ func (s *logRewriter) isOutrun() bool {
 		return false
 	}
 	end := s.tile.getLogEnd()
-	return s.deferredBytes+2*(end-min(s.stepOffset, end)) > maxRewriteStep && end > s.startOffset+s.size+s.tile.estimateRewriteBytes()+maxRewriteLagBytes
+	return s.deferredBytes+2*(end-min(s.stepOffset, end)) > maxRewriteStep && end > s.startOffset+s.size+s.tile.estimateRewriteBytes()/2+maxRewriteLagBytes
 }
 
 // advance runs whenever the log or its replicas have changed, and after each step.
@@ -233,7 +233,7 @@ func (s *logRewriter) Finish(err error) {
 	case s.isComplete():
 		s.isRunning, s.lastSize, s.producers, s.deferredBytes, s.isRestart = false, s.size, nil, 0, false
 		s.tile.section.HasDroppedCells = false
-		s.tile.CompleteRewrite(s.startOffset)
+		s.tile.CompleteInterleavedRewrite(s.startOffset, s.size)
 	case s.tile.isActive:
 		if s.pauseTimer.Stop(); s.tile.node.clock.Now-s.writtenAt < rewriteIdleDuration {
 			s.pauseTimer.SetAfter(maxRewritePause)

@@ -123,7 +123,7 @@ func TestWritesDoNotOutrunTheLogRewrite(t *testing.T) {
 		submit(index * batchSize)
 	}
 	s.waitUntil("60 commits", func() bool { return commitCount >= 60 })
-	// A lagging backup is not at issue. The limit of uncommitted writes adds 24 MiB.
+	// The uncommitted writes add 24 MiB, and a lagging backup adds too.
 	const maxBytes = 5*keyCount*textBytes + 48<<20
 	s.require(peakBytes < maxBytes, fmt.Sprintf("at most %d bytes of log, but its peak is %d", maxBytes, peakBytes))
 }

@@ -11,4 +11,4 @@ Whether a cluster of two machines can remove a node depends on the placement, so
 
 **Cost.** Such a swap takes two generations.
 
-**Tests.** `TestDiffRefusesARemovalThatPassesThroughTooFewMachines` and `TestDryRunRefusesToMoveAReplicaOnTwoMachines`.
+**Tests.** `TestDiffRefusesARemovalThatPassesThroughTooFewMachines`, and `TestTwoMachinesRefuseToMoveAReplica` for the check of the placement.

@@ -6,7 +6,7 @@
 
 **Cause.** `examineChange` kept a drain only for machines on which a present node remained.
 
-**Fix.** It keeps the drain of every machine that the next generation has.
+**Fix.** A generation leaves the drains alone. The controller ends one only when the installed topology lacks its machine.
 
 **Cost.** None.
 

@@ -89,6 +89,11 @@ func (s *Server) prepareChange(state *clusterstate.State, next *topology.Topolog
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInternal, err)
 	}
+	if change != nil {
+		if err := change.CheckRemoval(state, s.owners.Topology()); err != nil {
+			difference.Refusals = append(difference.Refusals, err.Error())
+		}
+	}
 	s.checkReversals(state.Document, next.File.Generation, difference)
 	return change, &sheafv1.TopologyDifference{
 		PreviousGeneration: state.Document.Generation, Generation: next.File.Generation, Changes: difference.Changes, Refusals: difference.Refusals,

@@ -196,7 +196,7 @@ func (c *Controller) examineMove(route *topology.Route, node *topology.Peer) (ne
 	case target.isAlive && (target.isRetiring || p.local.IsDrained(node)):
 		return nil, "", fmt.Errorf("%w: node %q is drained or is being removed", ErrImpossible, node.Name)
 	case !p.canEverMove(placement, target):
-		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, thirdMachineAdvice)
+		return nil, "", fmt.Errorf("%w: %s", ErrImpossible, clusterstate.ThirdMachineAdvice)
 	case !target.isAlive:
 		return nil, fmt.Sprintf("waiting for node %q to report to the controller", node.Name), nil
 	case !target.isEligible:
@@ -221,14 +221,13 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	}
 	p := c.newPlan()
 	var retiring []topology.NodeID
-	machines := map[string]bool{}
 	for _, node := range p.nodeList {
-		if machines[node.Machine] = machines[node.Machine] || change.Nodes[node.ID]; !change.Nodes[node.ID] {
+		if !change.Nodes[node.ID] {
 			retiring = append(retiring, node.ID)
 		}
 	}
-	if err := p.checkRemoval(change); err != nil {
-		return nil, "", err
+	if err := change.CheckRemoval(c.state, p.local); err != nil {
+		return nil, "", fmt.Errorf("%w: %w", ErrImpossible, err)
 	}
 	if detail := cmp.Or(c.describeUnfencedTiles(change), c.describeReusedNames(change)); detail != "" {
 		return nil, detail, nil
@@ -269,38 +268,12 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 	if err := c.retireVersions(next, change); err != nil {
 		return nil, "", err
 	}
-	next.Drained = slices.DeleteFunc(slices.Clone(next.Drained), func(machine string) bool { return !machines[machine] })
 	for id := range change.Nodes {
 		if p.nodesByID[id] == nil {
 			c.getNodeRecord(id).addedAt = c.Clock.Now
 		}
 	}
 	return next, "", nil
-}
-
-// checkRemoval refuses a change whose removed nodes cannot be emptied. Its added nodes join only afterwards.
-func (p *plan) checkRemoval(change *clusterstate.Change) error {
-	var remaining []*machineModel
-	for _, machine := range p.machines {
-		if slices.ContainsFunc(machine.nodes, func(node *nodeModel) bool { return change.Nodes[node.ID] }) {
-			remaining = append(remaining, machine)
-		}
-	}
-	if len(remaining) < 2 {
-		return fmt.Errorf("%w: %d of the present machines remain, expected at least 2; add the new ones in a generation of their own", ErrImpossible, len(remaining))
-	}
-	for _, next := range change.Placements {
-		placement := p.state.Find(next.Tile)
-		if placement == nil || len(placement.Replicas) > 2 || change.Nodes[placement.Replicas[0]] && change.Nodes[placement.Replicas[1]] {
-			continue
-		}
-		if !slices.ContainsFunc(remaining, func(machine *machineModel) bool {
-			return machine != p.nodesByID[placement.Replicas[0]].machine && machine != p.nodesByID[placement.Replicas[1]].machine
-		}) {
-			return fmt.Errorf("%w: tile %q has a replica on a removed node, and %s", ErrImpossible, p.local.RoutesByID[next.Tile].Tile, thirdMachineAdvice)
-		}
-	}
-	return nil
 }
 
 func (c *Controller) countRetiringReplicas(change *clusterstate.Change, retiring []topology.NodeID) (count int) {

@@ -36,6 +36,17 @@ func (p *plan) advanceTiles() {
 	}
 	p.preferReportingReplicas()
 	p.raiseQuorumMinEpoch()
+	p.endDrainsOfRemovedMachines()
+}
+
+// endDrainsOfRemovedMachines keeps the drain of a machine whose nodes have only been replaced.
+func (p *plan) endDrainsOfRemovedMachines() {
+	isRemoved := func(name string) bool {
+		return !slices.ContainsFunc(p.machines, func(machine *machineModel) bool { return machine.name == name })
+	}
+	if slices.ContainsFunc(p.state.Drained, isRemoved) {
+		p.editState().Drained = slices.DeleteFunc(slices.Clone(p.state.Drained), isRemoved)
+	}
 }
 
 // preferReportingReplicas lets an owner that cannot reach the controller hand its tile to a replica that can, since
@@ -249,7 +260,7 @@ func (p *plan) approachGoal(tile tileModel) {
 		return
 	}
 	if !p.canEverMove(tile.Placement, goal) {
-		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, thirdMachineAdvice), 0)
+		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, clusterstate.ThirdMachineAdvice), 0)
 		p.endMove(tile)
 		return
 	}
@@ -275,8 +286,6 @@ func (p *plan) endMove(tile tileModel) {
 		placement.Goal, placement.SkipsReturnDelay = 0, false
 	}
 }
-
-const thirdMachineAdvice = "a replica moves only while the tile has two others, so add a third machine first"
 
 // canEverMove counts a machine that is being removed only while the tile has a replica on a retiring node, since it
 // gets no new one.

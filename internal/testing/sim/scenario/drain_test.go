@@ -19,3 +19,14 @@ func TestDrainDoesNotCompleteOnEarlierReports(t *testing.T) {
 		s.require(!isOwner(preferred, "depot"), fmt.Sprint("the drained machine to own no tile with seed ", seed))
 	}
 }
+
+func TestDrainOutlastsTheReplacementOfTheMachinesOnlyNode(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abcd", "depot@a"), 1)
+	s.awaitOperation(s.Control(controller.Command{Drain: "d"}))
+	file := makeGroupFile(2, "abce", "depot@a")
+	file.Nodes[3].Machine = "d"
+	s.applyFile(file)
+	s.require(len(s.State.Drained) == 1, "the machine to stay drained")
+	s.applyFile(makeGroupFile(3, "abc", "depot@a"))
+	s.require(len(s.State.Drained) == 0, "the drain to end with its machine")
+}

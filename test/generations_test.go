@@ -245,14 +245,13 @@ func TestChangingEveryAddressUnderLoad(t *testing.T) {
 
 func getError[T any](_ T, err error) error { return err }
 
-func TestReplacingNodeInOneGenerationUnderLoad(t *testing.T) {
+func TestReplacingNodeInTwoGenerationsUnderLoad(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	stopAndCheck := f.startLoad()
-	path := f.editGeneration(func(file *topology.File) {
-		f.appendNode(file, "n3", "m3")
-		replaceNodeName(file, "n0", "n3")
-	})
+	path := f.editGeneration(func(file *topology.File) { f.appendNode(file, "n3", "m3") })
 	checkNoError(t, f.selectNodes("n3").Start(f.ctx))
+	f.applyFile(path).checkSuccess(`node "n3" is added`)
+	path = f.editGeneration(func(file *topology.File) { replaceNodeName(file, "n0", "n3") })
 	f.applyFile(path).checkSuccess(`node "n0" is removed`)
 	f.waitUntilRetired("n0")
 	f.waitUntilRedundant()

@@ -97,9 +97,9 @@ var clusterStateMutations = []mutation{
 		"TestVoterIsNotRemovedUnlessBothOthersAnswer",
 	},
 	{
-		"late-ack-hides-silence", "A late acknowledgement keeps a dead replica from being reported", replicationDirectory + "status.go",
-		"(b.progress == backupSilent || b.isSilent())", "b.progress == backupSilent",
-		"TestLateAcknowledgementDoesNotHideASilentReplica",
+		"late-ack-hides-silence", "A late acknowledgement ends the silence of a replica", replicationDirectory + "acknowledgement.go",
+		"time.Duration(ack.RequestTime) >= reachTimeout", "time.Duration(ack.RequestTime) >= time.Hour",
+		"TestWritesAreRefusedWhileBothBackupsAreTooSlowToCommit",
 	},
 	{
 		"keep-abandoned-copy", "A replica that is no longer placed keeps its partial copy", replicationDirectory + "topology.go",

@@ -49,8 +49,8 @@ func (s uncheckedScenario) startOverwriting(batch textBatch, totalKeyCount int, 
 	s.Schedule(interval, func() { s.startOverwriting(batch, totalKeyCount, interval) })
 }
 
-func (s uncheckedScenario) getLogBytes(tile string) int {
-	return int(s.GetOwner(tile).StateMachine().Summarize().LogBytes)
+func (s uncheckedScenario) getDepotLogBytes() int {
+	return int(s.GetOwner("depot").StateMachine().Summarize().LogBytes)
 }
 
 func (s uncheckedScenario) limitLinks(bytesPerSecond int64) {
@@ -114,7 +114,7 @@ func TestWritesDoNotOutrunTheLogRewrite(t *testing.T) {
 				delay, commitCount = 0, commitCount+1
 			}
 			s.Schedule(delay, func() {
-				peakBytes = max(peakBytes, s.getLogBytes("depot"))
+				peakBytes = max(peakBytes, s.getDepotLogBytes())
 				submit(firstKey + batchSize)
 			})
 		})
@@ -132,11 +132,11 @@ func TestOwnerChangesDoNotKeepTheLogFromBeingRewritten(t *testing.T) {
 	const keyCount, textBytes = 1000, 300
 	s := startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), 1)
 	s.commitTexts(textBatch{"depot", "depot", 0, keyCount, textBytes})
-	liveBytes := s.getLogBytes("depot")
+	liveBytes := s.getDepotLogBytes()
 	s.startOverwriting(textBatch{"depot", "depot", keyCount, 1, 4}, 1, 200*time.Millisecond)
 	for index := range 15 {
 		s.RunFor(5 * time.Second)
 		s.awaitOperation(s.beginTileMove("depot", string("bca"[index%3])))
-		s.require(s.getLogBytes("depot") < 5*liveBytes, fmt.Sprintf("at most 5 times %d bytes of log, but it has %d", liveBytes, s.getLogBytes("depot")))
+		s.require(s.getDepotLogBytes() < 5*liveBytes, fmt.Sprintf("at most 5 times %d bytes of log, but it has %d", liveBytes, s.getDepotLogBytes()))
 	}
 }

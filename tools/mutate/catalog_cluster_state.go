@@ -99,7 +99,7 @@ var clusterStateMutations = []mutation{
 	{
 		"late-ack-hides-silence", "A late acknowledgement ends the silence of a replica", replicationDirectory + "acknowledgement.go",
 		"time.Duration(ack.RequestTime) >= reachTimeout", "time.Duration(ack.RequestTime) >= time.Hour",
-		"TestWritesAreRefusedWhileBothBackupsAreTooSlowToCommit",
+		"operations/TestWritesAreRefusedWhileBothBackupsAreTooSlowToCommit",
 	},
 	{
 		"keep-abandoned-copy", "A replica that is no longer placed keeps its partial copy", replicationDirectory + "topology.go",

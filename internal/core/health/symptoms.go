@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
@@ -63,17 +64,18 @@ func (m *Monitor) EndDiskWrite() {
 	if m.diskTimer.Stop(); m.HasSlowDisk() {
 		m.SlowDiskEndedAt = m.Clock.Now
 	}
-	if m.isDiskFull && m.HasFault && !m.isChecking {
+	duration := m.Clock.Now - m.writeBeganAt
+	if hasRecovered := m.isDiskFull || m.lastWriteDuration > groupcommit.StallTimeout && duration < diskTickInterval; hasRecovered && m.HasFault && !m.isChecking {
 		// The node's replicas become voters again only once a check has ended the fault.
 		m.roundTimer.SetAfter(0)
 	}
-	if m.lastWriteDuration = m.Clock.Now - m.writeBeganAt; m.lastWriteDuration < diskTickInterval || m.isDiskFull {
+	if m.lastWriteDuration = duration; duration < diskTickInterval || m.isDiskFull {
 		tickCount := m.slowTickCount
 		if m.slowTickCount, m.isDiskFull = 0, false; suspectTickCount <= tickCount && tickCount < faultTickCount {
 			m.addStall(tickCount)
 		}
 	}
-	if suspectTickCount <= m.slowTickCount && m.slowTickCount < faultTickCount {
+	if suspectTickCount <= m.slowTickCount && m.slowTickCount < faultTickCount || m.HasFault && duration > groupcommit.StallTimeout {
 		m.testDisk()
 	}
 }

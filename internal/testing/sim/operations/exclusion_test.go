@@ -95,3 +95,14 @@ func TestOwnerStaysWhileEveryDiskHangs(t *testing.T) {
 	r.RunFor(5 * time.Second)
 	r.requireWritable()
 }
+
+func TestReplicaVotesAgainSoonAfterItsDiskHasResumed(t *testing.T) {
+	for duration := 4 * time.Second; duration < 6*time.Second; duration += 200 * time.Millisecond {
+		r := startRing(t, makeRingFile(1, 3, 3), nil)
+		r.Nodes[2].StallDisk(duration)
+		r.RunFor(duration + 900*time.Millisecond)
+		r.Nodes[0].Crash()
+		r.RunFor(time.Second)
+		r.requireWritable()
+	}
+}

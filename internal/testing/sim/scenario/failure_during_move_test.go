@@ -45,8 +45,10 @@ func TestTwoVotersOfOneMachineNameOnlyTheThirdAndAcceptItsDeclaration(t *testing
 	if lost == excluded {
 		excluded = s.GetNode("c")
 	}
+	// The controller would otherwise replace d, which answers no append yet.
+	intercept[wire.Report](s.scenario, lost, nil)
 	excluded.Crash()
-	s.RunFor(settleTime)
+	s.RunFor(2 * settleTime)
 	s.remove(appends)
 	joins := observe(s.scenario, lost, target, func(request *wire.Append) bool {
 		return request.HasHeader && request.Header.GetMember(target.ID).IsVoter && request.Header.GetMember(s.GetNode("a").ID).IsVoter

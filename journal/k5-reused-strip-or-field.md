@@ -11,7 +11,7 @@ acknowledged a write that its next definition dropped.
 no outdated replica can undo. An owner with an outdated definition reports the revision 0. One dead replica therefore delays nothing.
 
 **Cost.** Reusing a name waits for a tile without an owner; for a field, that is any tile. The controller does not move the replicas of a tile that is
-loading a new definition. The entries extend the stored list of removed tiles. Names that were removed before the upgrade have no entry.
+loading a new definition. The entries extend the stored list of removed tiles. For earlier removals, see [the upgrade](removals-before-upgrade.md).
 
 **Tests.** `TestNameIsNotAddedAgainWhileCutOffTileMayServeIt`, `TestCutOffTileDelaysOnlyItsOwnReturnToStrip` and
 `TestNameIsNotAddedAgainWhileOwnerCompilesItsDefinition`. Four earlier tests reuse a name during a partition to check the identities of strips and

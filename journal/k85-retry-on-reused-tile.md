@@ -11,7 +11,7 @@ forgotten at that time: it refuses the IDs with an earlier timestamp, and for 10
 
 **Rejected.** Passing the producers on needs the removed tile to be reachable, and up to 65,536 IDs of each kind in the cluster state.
 
-**What remains.** The rule depends on clocks. It misses an ID whose timestamp is later than the reuse by the controller's clock, and a tile that was removed before the upgrade.
+**What remains.** The rule depends on clocks. It misses an ID whose timestamp is later than the reuse by the controller's clock, and some tiles that were [removed before the upgrade](removals-before-upgrade.md).
 
 **Cost.** About 25 bytes of lineage for each removed name. A program without timestamps in its IDs cannot write to a reused name for 10 minutes.
 

@@ -45,6 +45,10 @@ func (c *Controller) findOutdatedTile(entry clusterstate.RemovedNames) *topology
 	local := c.Host.Topology()
 	isOutdated := func(route *topology.Route) bool {
 		report := c.tiles[route.ID]
+		if entry.HasUnknownNames() {
+			revision := min(route.DefinitionRevision, entry.Revision)
+			return route.CreatedRevision < revision && (report == nil || report.Revision < revision)
+		}
 		return route.CreatedRevision < entry.Revision && (report == nil || report.Revision < entry.Revision)
 	}
 	if route := local.RoutesByTile[entry.Tile]; route != nil && isOutdated(route) {
@@ -82,6 +86,9 @@ func (c *Controller) describeReusedNames(change *clusterstate.Change) string {
 		}
 	}
 	for _, entry := range entries {
+		if entry.HasUnknownNames() && len(names) > 0 {
+			return fmt.Sprintf("tile %q may still serve a strip or field that was removed before the upgrade; reconnect its replicas, or remove it", c.findOutdatedTile(entry).Tile)
+		}
 		for _, hash := range entry.Hashes {
 			if name := cmp.Or(names[addition{entry.Tile, hash}], names[addition{topology.AllTiles, hash}]); name != "" {
 				return fmt.Sprintf("tile %q may still serve the removed %s; reconnect its replicas, wait until it has loaded its definition, or use another name",

@@ -17,7 +17,7 @@ import (
 //	A, B -> controller      Pong(revision R)                   both have dropped the log, so C has no quorum
 //	controller          commits the successor
 //
-// A removed node may never learn of the removal, and never shows it. At most one holder may therefore leave the
+// A removed node shows the revision as it exits, but may never learn of it. At most one holder may therefore leave the
 // topology, unless the operator abandons its writes.
 
 // recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served.
@@ -44,7 +44,7 @@ func (c *Controller) listUnfencedTiles() (tiles []clusterstate.RemovedTile) {
 	local := c.Host.Topology()
 	for _, tile := range c.state.RemovedTiles {
 		tile.Holders = slices.DeleteFunc(slices.Clone(tile.Holders), func(node topology.NodeID) bool {
-			return node == local.Self.ID || local.NodesByID[node] != nil && c.Link.GetPeer(node).Revision >= tile.Revision
+			return node == local.Self.ID || c.Link.GetPeer(node).Revision >= tile.Revision
 		})
 		if len(tile.Holders) >= 2 {
 			tiles = append(tiles, tile)

@@ -125,6 +125,8 @@ func (n *Node) offerState(state *clusterstate.State) {
 			case errors.Is(err, ErrRemoved) && state.Document.Generation < n.config.Topology.Generation:
 				// The node was started before the generation that adds it was applied.
 				n.offered = nil
+			case errors.Is(err, ErrRemoved):
+				n.stopAsRemoved(latest, err)
 			case err != nil:
 				n.Stop(err)
 			default:

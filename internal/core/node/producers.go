@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
@@ -24,6 +26,10 @@ func (t *ownedTile) answerRetry(request *WriteRequest) bool {
 			request.Producer, request.Sequence, producer.MaxReceiptCount, p.HighestSequence))
 	case status == producer.StatusSkipped:
 		t.refuseWriteIfConfirmed(request, newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
+			request.Producer, request.Sequence, p.HighestSequence))
+	case !matchesReceipt(request, receipt) && mayMatchReceipt(request, receipt):
+		t.refuseWriteIfConfirmed(request, newRefusal(CodeOutOfRange,
+			"producer %q: sequence %d committed before the upgrade, and can no longer be compared with these writes; continue above its highest sequence %d",
 			request.Producer, request.Sequence, p.HighestSequence))
 	case !matchesReceipt(request, receipt):
 		t.refuseWriteIfConfirmed(request, newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
@@ -92,7 +98,7 @@ func (t *ownedTile) forgetProducers() {
 // matchesReceipt compares only the number of writes with a receipt that stored format 1 left without a digest.
 func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
 	if receipt.Digest != 0 {
-		return receipt.Digest == computeRequestDigest(request) || receipt.Digest == hashWrites(request, getIdentities)
+		return receipt.Digest == computeRequestDigest(request) || receipt.Digest == hashWrites(request, getNameHashes) || receipt.Digest == hashWrites(request, getIdentities)
 	}
 	count := 0
 	for range receipt.Results.All() {
@@ -101,11 +107,22 @@ func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
 	return count == len(request.Writes)
 }
 
+// mayMatchReceipt reports that receipt is of stored format 3, and may have hashed an ID that one of the request's names no longer has.
+func mayMatchReceipt(request *WriteRequest, receipt stored.Receipt) bool {
+	return receipt.Digest != 0 && uint16(receipt.Digest) != nameDigestTag &&
+		(request.Refusal != nil || hashWrites(request, getIdentities) != hashWrites(request, getNameHashes))
+}
+
+// nameDigestTag is the low 16 bits of each digest of stored format 4. It tells them from all but 1 in 65,536 earlier ones.
+const nameDigestTag = 0x4e44
+
 // computeRequestDigest hashes names, so that a retry has the same digest after its strips or fields were removed.
 func computeRequestDigest(request *WriteRequest) uint64 {
-	return hashWrites(request, func(key Key) (topology.StripID, topology.FieldID) {
-		return topology.NewStripID(key.Strip.Name), topology.NewFieldID(key.Field.Name)
-	})
+	return hashWrites(request, getNameHashes)&^math.MaxUint16 | nameDigestTag
+}
+
+func getNameHashes(key Key) (topology.StripID, topology.FieldID) {
+	return topology.NewStripID(key.Strip.Name), topology.NewFieldID(key.Field.Name)
 }
 
 // getIdentities returns what the receipts of stored format 3 have hashed. It differs only for names that a later generation has added.

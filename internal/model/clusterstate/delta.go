@@ -126,6 +126,10 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	if next.RemovedTiles, next.RemovedNames = readRemovals(&d); d.Err != nil {
 		return s, d.Err
 	}
+	if !d.hasHistory && next.Document.Revision > 1 {
+		// Those formats did not list the names that they removed.
+		next.RemovedNames = []RemovedNames{{Tile: topology.AllTiles, Revision: next.Document.Revision}}
+	}
 	if s != nil && next.Document.Revision == s.Document.Revision {
 		next.Document = s.Document
 	}

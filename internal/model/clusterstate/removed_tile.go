@@ -26,6 +26,9 @@ type RemovedNames struct {
 	Hashes   []uint64
 }
 
+// HasUnknownNames reports that the entry stands for whatever an earlier stored format has removed, up to Revision.
+func (r *RemovedNames) HasUnknownNames() bool { return len(r.Hashes) == 0 }
+
 // HashName hashes an entry of a topology.NamesByTile. The result is part of the stored format.
 func HashName(description string) uint64 { return xxh3.HashString(description) }
 

@@ -83,6 +83,14 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 
 func (t *Topology) deriveReuseTimes(next *Topology, succession Succession) map[cell.TileID]uint64 {
 	times := map[cell.TileID]uint64{}
+	// Stored format 3 kept no such entries, but a strip that holds a removed tile's writes names it.
+	for _, strip := range t.Lineage.Strips {
+		for _, former := range strip.FormerMembers {
+			if t.RoutesByTile[former.Name] == nil {
+				times[NewTileID(former.Name)] = 0
+			}
+		}
+	}
 	maps.Copy(times, t.Lineage.ReuseTimes)
 	for _, name := range listNames(t.RoutesByTile, next.RoutesByTile) {
 		id := NewTileID(name)

@@ -7,10 +7,14 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -61,6 +65,18 @@ func TestFormat3DataDirectoriesOpen(t *testing.T) {
 	checkFixture(t, filepath.Join(testdataDirectory, "format-3"), 4)
 }
 
+// loadFixture starts no node. The files are of generation 1, which lacks the fourth tile. The clocks are behind the stored promises.
+func loadFixture(t *testing.T, directory string) line {
+	t.Helper()
+	l := line{sim.NewCluster(compileLine(t, 1, 3, 4), sim.NewOptions(1)), t}
+	for _, n := range l.Nodes {
+		var err error
+		n.Disk, err = memdisk.Load(os.DirFS(filepath.Join(directory, "nodes", n.Name)))
+		l.require(err == nil, "the files of %s to load, but that returned %v", n, err)
+	}
+	return l
+}
+
 func checkFixture(t *testing.T, directory string, generation uint64) {
 	t.Helper()
 	var expected fixtureContent
@@ -68,12 +84,7 @@ func checkFixture(t *testing.T, directory string, generation uint64) {
 	if err = errors.Join(err, json.Unmarshal(data, &expected)); err != nil {
 		t.Fatal(err)
 	}
-	// The files are of generation 1, which lacks the fourth tile. The clocks are behind the stored promises.
-	l := line{sim.NewCluster(compileLine(t, 1, 3, 4), sim.NewOptions(1)), t}
-	for _, n := range l.Nodes {
-		n.Disk, err = memdisk.Load(os.DirFS(filepath.Join(directory, "nodes", n.Name)))
-		l.require(err == nil, "the files of %s to load, but that returned %v", n, err)
-	}
+	l := loadFixture(t, directory)
 	l.StartAll()
 	l.require(l.WaitUntilReady(10*time.Second), "the nodes to be ready, but the run has error %v", l.Err())
 	l.RunFor(3 * time.Second)
@@ -82,4 +93,24 @@ func checkFixture(t *testing.T, directory string, generation uint64) {
 	l.require(maps.Equal(actual, expected.Cells), "the cells %v, but they are %v", expected.Cells, actual)
 	l.require(l.writeAsProducer() == expected.ReceiptTimestamp, "a retry to return its first result")
 	l.require(l.write(3, "line", written, "new") > expected.Promised, "a timestamp above the stored promise")
+}
+
+// Format 3 kept no list of the strips that its generations removed, and a tile that has not reported may still serve one.
+func TestNameIsAddedAfterTheUpgradeOnlyOnceRedefinedTilesHaveReported(t *testing.T) {
+	l := loadFixture(t, filepath.Join(testdataDirectory, "format-3"))
+	l.Network.Intercept = func(packet *sim.Packet) bool {
+		return slices.ContainsFunc(packet.Split(), func(part *sim.Packet) bool { return part.MessageType() == wire.TypeReport })
+	}
+	l.StartAll()
+	l.RunFor(5 * time.Second)
+	file := *l.Topology.File
+	file.Generation, file.Fields = file.Generation+1, append(slices.Clone(file.Fields), topology.FieldSpec{Name: "added", Type: "text"})
+	next, err := topology.Compile(&file)
+	l.require(err == nil, "a valid file, but: %v", err)
+	addition, err := l.Apply(next, false)
+	l.require(err == nil, "a valid change, but: %v", err)
+	l.RunFor(5 * time.Second)
+	l.require(strings.Contains(addition.Progress.Detail, "removed before the upgrade"), "the addition to wait, but it is %+v", addition)
+	l.Network.Intercept = nil
+	l.require(l.RunUntil(20*time.Second, func() bool { return addition.IsDone }) && addition.Err == nil, "the addition to complete, but it is %+v", addition)
 }

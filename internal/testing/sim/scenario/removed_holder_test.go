@@ -8,8 +8,8 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-func makeDepotFile(generation uint64) *topology.File {
-	return makeGroupFile(generation, "abc def xyz", "other@a", "depot@d")
+func makeDepotFile() *topology.File {
+	return makeGroupFile(1, "abc def xyz", "other@a", "depot@d")
 }
 
 func (s uncheckedScenario) requireStoppedNodes(letters string) {
@@ -22,7 +22,7 @@ func (s uncheckedScenario) requireStoppedNodes(letters string) {
 func TestNodesThatMayServeRemovedTileAreNotRemoved(t *testing.T) {
 	for _, isOneGeneration := range []bool{false, true} {
 		t.Run(fmt.Sprint("one generation: ", isOneGeneration), func(t *testing.T) {
-			s := startUnchecked(t, makeDepotFile(1), 1)
+			s := startUnchecked(t, makeDepotFile(), 1)
 			s.isolate(s.listNodes("def")...)
 			if !isOneGeneration {
 				s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
@@ -41,7 +41,7 @@ func TestNodesThatMayServeRemovedTileAreNotRemoved(t *testing.T) {
 
 // f has been removed without learning of it, and has a quorum together with e.
 func TestRemovedNodeStillCountsAsHolderOfRemovedTile(t *testing.T) {
-	s := startUnchecked(t, makeDepotFile(1), 1)
+	s := startUnchecked(t, makeDepotFile(), 1)
 	s.isolate(s.listNodes("ef")...)
 	s.RunFor(settleTime)
 	s.applyFile(makeGroupFile(2, "abc def xyz", "other@a"))
@@ -54,11 +54,19 @@ func TestRemovedNodeStillCountsAsHolderOfRemovedTile(t *testing.T) {
 }
 
 func TestAbandonedNodesStopAtTheirFirstContact(t *testing.T) {
-	s := startUnchecked(t, makeDepotFile(1), 1)
+	s := startUnchecked(t, makeDepotFile(), 1)
 	s.isolate(s.listNodes("def")...)
 	s.applyAbandoning(makeGroupFile(2, "abc xyz", "other@a"))
 	s.applyFile(makeGroupFile(3, "abc xyz", "other@a", "depot@b"))
 	s.Network.Heal()
 	s.RunFor(15 * time.Second)
 	s.requireStoppedNodes("def")
+}
+
+func TestNodeThatExitsAsRemovedIsNoHolderOfRemovedTile(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.GetNode("f").Crash()
+	s.applyFile(makeGroupFile(2, "abcef xyz", "other@a"))
+	s.requireStoppedNodes("d")
+	s.applyFile(makeGroupFile(3, "abcef xyz", "other@a", "depot@b"))
 }

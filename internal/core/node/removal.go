@@ -1,0 +1,32 @@
+package node
+
+import (
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
+)
+
+const (
+	// A removed node sends removalPongCount datagrams, removalPongInterval apart, before it stops.
+	removalPongCount    = 4
+	removalPongInterval = 10 * time.Millisecond
+)
+
+// stopAsRemoved ends all service, and then shows the controller the revision of state, which lacks the node. Without
+// that evidence the node would count for ever as a holder of the tiles that were removed with it.
+func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
+	n.quarantineReason, n.link.Revision = cause.Error(), state.Revision
+	n.host.Stop(cause)
+	pongTimer, remainingCount := new(timer.Timer), removalPongCount
+	n.clock.Init(pongTimer, func() {
+		if remainingCount == 0 {
+			n.Stop(cause)
+			return
+		}
+		remainingCount--
+		n.link.SendPong(n.link.GetPeer(state.Controller))
+		pongTimer.SetAfter(removalPongInterval)
+	})
+	pongTimer.SetAfter(0)
+}

@@ -74,7 +74,7 @@ type Endpoint struct {
 	// step is set while the next step of the search is computed.
 	step      *reconcile.Step
 	stepTimer timer.Timer
-	// links lists the edges of strip trees that this overlap carries, and dueLinks those whose bounds the next message carries.
+	// links has one element for each of the overlap's strips that has a tree, and dueLinks those whose bounds the next message carries.
 	links, dueLinks []*treeLink
 	// joinCount is the number of the overlap's strips whose cells the tile lacks. arrivingTrees lists those whose
 	// cells the neighbour's present owner has.
@@ -146,6 +146,13 @@ func (e *Endpoint) HasFailedFor(duration time.Duration) bool {
 	return e.contact != contactAnswering && e.engine.Clock.Now-e.failingSince >= duration
 }
 
+// ProbeAfterSilence compares digests unless the neighbour has sent a message within duration.
+func (e *Endpoint) ProbeAfterSilence(duration time.Duration) {
+	if e.engine.Clock.Now-e.receivedAt >= duration {
+		e.probe()
+	}
+}
+
 func (e *Endpoint) probe() {
 	e.isProbeDue = true
 	e.markDirty()
@@ -195,10 +202,11 @@ type Estimate struct {
 
 // EstimateResidual returns the residual. Zero is claimed only on the evidence of a recent comparison
 // with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
+// It is unknown while it depends on whether a broadcast has reached the neighbour.
 func (e *Endpoint) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
 	isCurrent := e.digests == digestsMatched && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
-	if e.contact == contactMismatched || residual == 0 && !isCurrent {
+	if e.contact == contactMismatched || e.backlog.IsEnergyAmbiguous() || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
 	return Estimate{true, residual, age}

@@ -117,7 +117,7 @@ func (c *Checker) listStaleStrips(n *sim.Node, tileName string) (names []string)
 }
 
 // AwaitsAbsentCells reports that the tile has an incomplete join of strip, and that each path over the strip's
-// spanning tree to a tile which may have the cells leads through one that isAbsent selects.
+// overlaps to a tile which may have the cells leads through one that isAbsent selects.
 func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(tile string) bool) (awaitsAbsentTile bool) {
 	names := []string{strip.Tile.Name}
 	for index := 0; index < len(names); index++ {
@@ -132,7 +132,7 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 		if tile == nil || tile.StripsByName[strip.Name] == nil || !owner.StateMachine().InspectLacksCells(tile.StripsByName[strip.Name]) {
 			return false
 		}
-		for _, overlap := range tile.StripsByName[strip.Name].ListTreeOverlaps() {
+		for _, overlap := range tile.StripsByName[strip.Name].Overlaps {
 			if !slices.Contains(names, overlap.Neighbour) {
 				names = append(names, overlap.Neighbour)
 			}
@@ -142,7 +142,7 @@ func (c *Checker) AwaitsAbsentCells(strip *topology.LocalStrip, isAbsent func(ti
 }
 
 // AwaitsAbsentNeighbour reports that a tile of overlap has a new owner that has not yet synchronized one of the overlap's
-// strips, and that it shares that strip with a further neighbour which isAbsent selects. P8 then lets the overlap be unsettled.
+// strips, which is open towards a further neighbour that isAbsent selects. The overlap is then unsettled (K58).
 func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent func(tile string) bool) bool {
 	for _, name := range []string{overlap.Tile.Name, overlap.Neighbour} {
 		if c.cluster.Topology.RoutesByTile[name] == nil {
@@ -150,8 +150,10 @@ func (c *Checker) AwaitsAbsentNeighbour(overlap *topology.LocalOverlap, isAbsent
 		}
 		owner, tile := c.getTile(nil, name)
 		for _, strip := range c.listStaleStrips(owner, name) {
-			if slices.Contains(listStripNames(overlap.Strips), strip) &&
-				slices.ContainsFunc(tile.StripsByName[strip].Overlaps, func(other *topology.LocalOverlap) bool { return isAbsent(other.Neighbour) }) {
+			isAwaited := func(other *topology.LocalOverlap) bool {
+				return isAbsent(other.Neighbour) && owner.StateMachine().InspectAwaitsNeighbour(tile.StripsByName[strip], other)
+			}
+			if slices.Contains(listStripNames(overlap.Strips), strip) && slices.ContainsFunc(tile.StripsByName[strip].Overlaps, isAwaited) {
 				return true
 			}
 		}

@@ -57,6 +57,8 @@ type watchedOverlap struct {
 	// lastDigest is that of the last event, if hasEvent is set.
 	lastDigest uint64
 	hasEvent   bool
+	// isWithdrawn is set if an unsettled event has overtaken the snapshot that is being listed.
+	isWithdrawn bool
 	// deliveredAt is the time of the last event that reported an outcome.
 	deliveredAt time.Duration
 	access      sinkAccess
@@ -236,24 +238,28 @@ func (w *Watch) withdrawAgreement(overlap *topology.LocalOverlap) {
 	watched := &w.overlaps[overlap.Index]
 	event := WatchEvent{Digest: watched.lastDigest}
 	event.OverlapState = describeOutcome(w.tile.endpoints.Endpoints[overlap.Index], &agreement.Outcome{Reason: agreement.ReasonBacklog})
-	watched.agreedDigest = 0
+	watched.agreedDigest, watched.isWithdrawn = 0, true
 	w.request.Sink.Deliver(event)
 	watched.subscription.RecordWithdrawal()
 }
 
 func (w *Watch) deliverSnapshot(event WatchEvent, outcome agreement.Outcome) {
-	isLate := false
-	w.isListing = true
+	watched, isLate := &w.overlaps[event.Overlap.Index], false
+	w.isListing, watched.isWithdrawn = true, false
 	w.tile.listCells(event.Overlap, outcome.View, func(cells []Cell, replacement *section.View) {
-		if w.isListing, w.overlaps[event.Overlap.Index].needsSnapshot = false, false; isLate && w.subscriptions == nil {
+		if w.isListing, watched.needsSnapshot = false, false; isLate && w.subscriptions == nil {
 			return
 		}
 		if event.Cells, event.IsSnapshot = cells, true; replacement != nil {
 			event.withdrawAgreement()
 			event.Digest, outcome = replacement.Digest.Low^event.Overlap.Definition, agreement.Outcome{View: *replacement}
+		} else if watched.isWithdrawn {
+			// An agreed event must come from a read that began after the previous event.
+			event.withdrawAgreement()
+			outcome = agreement.Outcome{View: outcome.View}
 		}
 		if w.deliverEvent(event); isLate {
-			w.overlaps[event.Overlap.Index].subscription.RecordReport(&outcome)
+			watched.subscription.RecordReport(&outcome)
 			w.node.ResumeWatch(w)
 		}
 	})

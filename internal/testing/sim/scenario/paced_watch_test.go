@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
 
 const pacedWatchCount, pacedKeyCount = 300, 4000
@@ -65,4 +67,23 @@ func TestSentChangesDoNotDelayTheOthers(t *testing.T) {
 		s.RunFor(10 * time.Millisecond)
 	}
 	s.require(countServedSinks(sinks) == pacedWatchCount, "every watcher to have the change after 400 ms")
+}
+
+// The watcher misses a purge, so its agreed overlap needs a snapshot, whose listing takes over a second.
+func TestSnapshotFromBeforeAnUnsettledEventIsNotAgreed(t *testing.T) {
+	s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) { config.ScanCellCount = 1 }))
+	s.startAll()
+	s.writeBorderKeys(500)
+	sink := s.recordWatch(5*time.Second, 10*time.Minute)
+	sink.isFull = true
+	deleted := promise.Key{Strip: borderKey.Strip, Field: borderKey.Field, Name: "0"}
+	s.requireOutcome(s.checker.SubmitWrite(&promise.Request{Tile: "f", Writes: []*promise.Write{{Key: deleted, IsDelete: true}}}, nil), promise.OutcomeAcknowledged)
+	s.RunFor(time.Minute)
+	s.Options.BatchLatency, sink.isFull = sim.Latency{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}, false
+	s.f.Submit(func(machine *node.Node) { machine.ResumeWatch(sink.watch) })
+	s.RunFor(settleTime)
+	events := sink.events["c-f"]
+	s.require(len(events) >= 2 && events[0].Status == node.StatusUnsettled && events[1].IsSnapshot, "an unsettled event, and then a snapshot")
+	s.require(events[1].Status == node.StatusUnsettled, "the snapshot to be unsettled, since its read preceded the previous event")
+	s.require(events[len(events)-1].Status == node.StatusAgreed, "an agreed event after the snapshot")
 }

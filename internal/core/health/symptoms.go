@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 )
@@ -51,7 +52,7 @@ type symptoms struct {
 
 // BeginDiskWrite reports that the node has issued a write.
 func (m *Monitor) BeginDiskWrite() {
-	m.writeBeganAt = m.Clock.Now
+	m.writeBeganAt, m.areAllDisksStalled = m.Clock.Now, false
 	m.diskTimer.SetAfter(diskTickInterval)
 }
 
@@ -63,13 +64,18 @@ func (m *Monitor) EndDiskWrite() {
 	if m.diskTimer.Stop(); m.HasSlowDisk() {
 		m.SlowDiskEndedAt = m.Clock.Now
 	}
-	if m.lastWriteDuration = m.Clock.Now - m.writeBeganAt; m.lastWriteDuration < diskTickInterval || m.isDiskFull {
+	duration := m.Clock.Now - m.writeBeganAt
+	if hasRecovered := m.isDiskFull || m.lastWriteDuration > groupcommit.StallTimeout && duration < diskTickInterval; hasRecovered && m.HasFault && !m.isChecking {
+		// The node's replicas become voters again only once a check has ended the fault.
+		m.roundTimer.SetAfter(0)
+	}
+	if m.lastWriteDuration = duration; duration < diskTickInterval || m.isDiskFull {
 		tickCount := m.slowTickCount
 		if m.slowTickCount, m.isDiskFull = 0, false; suspectTickCount <= tickCount && tickCount < faultTickCount {
 			m.addStall(tickCount)
 		}
 	}
-	if suspectTickCount <= m.slowTickCount && m.slowTickCount < faultTickCount {
+	if suspectTickCount <= m.slowTickCount && m.slowTickCount < faultTickCount || m.HasFault && duration > groupcommit.StallTimeout {
 		m.testDisk()
 	}
 }
@@ -110,9 +116,9 @@ func (m *Monitor) hasDiskJustRecovered() bool {
 	return m.SlowDiskEndedAt > 0 && m.Clock.Now-m.SlowDiskEndedAt < maxComparedLatency
 }
 
-// IsDiskHung reports that the write in progress has lasted for maxWriteDuration.
+// IsDiskHung reports that the write in progress has lasted for maxWriteDuration, and that another machine's disk may be better.
 func (m *Monitor) IsDiskHung() bool {
-	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration
+	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration && !m.areAllDisksStalled
 }
 
 // testDisk causes a write unless one is in progress.
@@ -144,6 +150,12 @@ func (m *Monitor) NoteTimeout() {
 func (m *Monitor) NoteRepeatedTimeout() {
 	m.lossScore = maxLossScore
 	m.requestCheck()
+}
+
+// NoteAbort reports that records have missed their commit timeout although the replicas answer. The link may drop only large datagrams.
+func (m *Monitor) NoteAbort() {
+	m.padsQueries = true
+	m.NoteRepeatedTimeout()
 }
 
 // NoteSuspicion reports that someone waits for a tile that this node serves.

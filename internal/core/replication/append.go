@@ -64,6 +64,9 @@ type backup struct {
 	catchUpEnd                         uint64
 	pacing                             pacing
 	preload                            preloadRequest
+	// isOutrun reports that the log was trimmed beyond its catch-up. The gossip budget is then below the rate of the
+	// writes, so it gets its next copy as it would get their records.
+	isOutrun bool
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -256,7 +259,7 @@ func (b *backup) sendRecords() {
 	log := &b.owner.log.log
 	b.next = max(b.next, log.start)
 	withheldBytes := b.advancePacing()
-	for len(b.inFlight) < b.host.scaleWindow(maxAppendsInFlight) && !b.transfer.IsActive() {
+	for len(b.inFlight) < b.getAppendWindow() && !b.transfer.IsActive() {
 		size := log.end - b.next - min(withheldBytes, log.end-b.next)
 		isProbing := b.progress == backupProbing || b.progress == backupSilent || b.timeoutCount >= silenceMissCount
 		// An empty append has a higher class than a paced one, so it could overtake that and report a gap.
@@ -358,6 +361,7 @@ func (b *backup) handleTimeout() {
 	b.reportTimeout()
 	if b.timeoutCount >= silenceMissCount && now-b.unansweredSince >= silenceTimeout {
 		b.becomeSilent()
+		b.isDiskFailed = b.isDiskFailed || b.hasStalledDisk()
 	}
 	for _, other := range o.backups {
 		if other == b || b == o.primary && len(other.inFlight) == 0 && o.pending.Len() > 0 {
@@ -381,7 +385,7 @@ func (b *backup) becomeSilent() {
 	if b.progress == backupSilent {
 		return
 	}
-	b.progress, b.pacing.silentEnd = backupSilent, b.received
+	b.progress, b.pacing.silentEnd, b.isOutrun = backupSilent, b.received, false
 	if len(b.inFlight) == 0 && b.timeoutCount == 0 {
 		b.unansweredSince = b.getAnsweredAt()
 	}

@@ -142,6 +142,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
 | [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
 | [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
+| [exited-node-holds-removed-tile](exited-node-holds-removed-tile.md) | A node that had exited still blocked a tile's name |
 | [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
 | [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
 | [frozen-node-over-http1](frozen-node-over-http1.md) | A call of a frozen node was repeated over HTTP/1, and hung |
@@ -163,6 +164,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k27-dropped-predecessor](k27-dropped-predecessor.md) | K27: a request overtook a refused predecessor |
 | [k28-precondition-within-request](k28-precondition-within-request.md) | K28: a precondition ignored the earlier writes of its request |
 | [k30-stop-advice](k30-stop-advice.md) | K30: advice to stop a machine that a tile needed |
+| [k31-machine-swap](k31-machine-swap.md) | K31: a swap of machines passed through two replicas |
 | [k33-readiness](k33-readiness.md) | K33: ready without an owner |
 | [k34-follower-residuals](k34-follower-residuals.md) | The energy omitted what only a follower knew |
 | [k36-topology-get-printed-old-generation](k36-topology-get-printed-old-generation.md) | K36: topology get printed a cut-off node's old generation |
@@ -172,19 +174,27 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k4-abandoned-write-overwrote-batch](k4-abandoned-write-overwrote-batch.md) | K4: an abandoned write overwrote a later batch |
 | [k40-format-2-min-epoch](k40-format-2-min-epoch.md) | K40: a minimum epoch of format 2 stopped a tile with a reused name |
 | [k43-readded-node-exits](k43-readded-node-exits.md) | K43: a node that was added again exited as removed |
+| [k44-failed-disk-not-excluded](k44-failed-disk-not-excluded.md) | K44: a voter with a failed disk was never excluded |
+| [k45-cut-link-and-restart](k45-cut-link-and-restart.md) | K45: a cut link and a restart stopped a tile |
+| [k47-oversized-internal-records](k47-oversized-internal-records.md) | K47: internal records that never committed |
+| [k48-maintenance-loses-to-writes](k48-maintenance-loses-to-writes.md) | K48: maintenance lost to sustained large writes |
 | [k5-reused-strip-or-field](k5-reused-strip-or-field.md) | K5: a write to a strip or field that was added again vanished |
 | [k51-replica-views](k51-replica-views.md) | K51: reads at a backup kept a copy of the tile each |
 | [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | Clients held memory outside every limit |
+| [k53-creation-stalls](k53-creation-stalls.md) | K53: an added tile was never created |
 | [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | Nodes were out of reach after a change of addresses |
 | [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | Nodes verified each other by host |
 | [k56-interrupted-apply](k56-interrupted-apply.md) | K56: an interrupted change took effect, and two changes delayed each other |
 | [k57-join-outside-tree](k57-join-outside-tree.md) | K57: a joining tile waited for one particular neighbour |
 | [k58-open-strip-of-absent-neighbour](k58-open-strip-of-absent-neighbour.md) | K58: a third tile unsettled a healthy border after a failover |
+| [k59-owner-cannot-report](k59-owner-cannot-report.md) | K59: no repair while the owner could not reach the controller |
 | [k6-departure-loses-watermark](k6-departure-loses-watermark.md) | K6: a purged value returned after tiles left its strip |
 | [k60-restore-from-rolling-backup](k60-restore-from-rolling-backup.md) | K60: a cluster restored from a rolling backup had no working controller |
 | [k61-clients-kept-isolated-node](k61-clients-kept-isolated-node.md) | K61: clients stayed at a node that was cut off |
 | [k62-slow-transfers-aborted](k62-slow-transfers-aborted.md) | K62: the Go client aborted transfers that were progressing |
 | [k63-forwarding-deadlines](k63-forwarding-deadlines.md) | Forwarded reads and large writes outlasted their deadlines |
+| [k64-two-voters-on-one-machine](k64-two-voters-on-one-machine.md) | K64: two voters on one machine |
+| [k65-late-acknowledgements](k65-late-acknowledgements.md) | K65: writes were accepted although no disk could commit them |
 | [k66-late-go-writes](k66-late-go-writes.md) | K66: queued Go writes started after their cancellation and after RetryTimeout |
 | [k67-refusing-strip-blocked-others](k67-refusing-strip-blocked-others.md) | K67: a refusing strip held up a Go client's other strips |
 | [k69-oversized-responses](k69-oversized-responses.md) | Responses exceeded 4 MiB |
@@ -192,9 +202,14 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k70-large-broadcasts](k70-large-broadcasts.md) | K70: a large request travelled hop by hop |
 | [k71-equal-credits](k71-equal-credits.md) | K71: the residual did not steer gossip between two nodes |
 | [k73-starved-purges](k73-starved-purges.md) | K73: one unreachable neighbour stopped the purges of other strips |
+| [k75-drain-lapses](k75-drain-lapses.md) | K75: a drain lapsed when the machine's node was replaced |
 | [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | gRPC retry policies never applied |
 | [k77-gzip-code-and-old-listener](k77-gzip-code-and-old-listener.md) | An oversized gzip request looked like overload, and a new address evicted active connections |
+| [k78-distant-catch-up](k78-distant-catch-up.md) | K78: a distant backup caught up at the minimum rate |
+| [k79-large-datagrams-dropped](k79-large-datagrams-dropped.md) | K79: a link that drops large datagrams |
 | [k8-upgrade-with-edited-file](k8-upgrade-with-edited-file.md) | K8: an upgrade from format 1 with an edited file dropped cells |
+| [k80-distant-backups-lost](k80-distant-backups-lost.md) | K80: distant backups were declared lost |
+| [k81-burst-loss](k81-burst-loss.md) | K81: loss in bursts gave no verdict |
 | [k83-disable-retries-reordered-writes](k83-disable-retries-reordered-writes.md) | K83: with DisableRetries, an earlier write overwrote a later one |
 | [k84-proxy-repeated-go-write](k84-proxy-repeated-go-write.md) | K84: a proxy's repetition applied a Go write twice |
 | [k85-retry-on-reused-tile](k85-retry-on-reused-tile.md) | K85: a retry committed again on a tile that was added again |
@@ -207,10 +222,13 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [kt3-forwarding-races](kt3-forwarding-races.md) | Two data races in forwarding |
 | [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
+| [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
+| [removals-before-upgrade](removals-before-upgrade.md) | Three fixes missed what 94a9312 had removed or committed |
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
+| [restored-digest-lowers-version](restored-digest-lowers-version.md) | A restored digest could lower an agreed version |
 | [self-filled-disk](self-filled-disk.md) | A node filled its disk for good with its own files |
 | [silent-exit](silent-exit.md) | A node exited with no message |
 | [stalled-watchers](stalled-watchers.md) | Stalled watchers were never dropped |

@@ -179,11 +179,17 @@ func TestSpareNodeWithAStaleFileFindsTheClusterState(t *testing.T) {
 
 // The added nodes come first by name, so they are the only neighbours of the spare nodes in the new tree.
 func TestGenerationReachesNodesBelowAddedAndRemovedOnes(t *testing.T) {
-	s := startPlacement(t, "abcdefghijxyz")
-	s.awaitOperation(s.beginApply(makePlacementFile(2, "abc012efghijxyz")))
-	s.require(s.RunUntil(time.Second, func() bool {
-		return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return !n.IsRemoved && n.Local.Generation != 2 })
-	}), "every node to have the generation, or to have exited")
+	// A node that has just started reports to the controller, whose answer shows it the revision without either tree.
+	for name, idleDuration := range map[string]time.Duration{"after the start": 0, "between reports": settleTime} {
+		t.Run(name, func(t *testing.T) {
+			s := startPlacement(t, "abcdefghijxyz")
+			s.RunFor(idleDuration)
+			s.awaitOperation(s.beginApply(makePlacementFile(2, "abc012efghijxyz")))
+			s.require(s.RunUntil(time.Second, func() bool {
+				return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return !n.IsRemoved && n.Local.Generation != 2 })
+			}), "every node to have the generation, or to have exited")
+		})
+	}
 }
 
 func TestRemovedNodeJoinsAgainWithItsDisk(t *testing.T) {

@@ -236,28 +236,39 @@ func TestLogsWithoutAClusterStateCreateOneWithoutBootstrap(t *testing.T) {
 }
 
 func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
-	file := makeGroupFile(1, "abc", "first@a")
-	trial := startUnchecked(t, file, 2)
-	trial.writeValue(firstTilePath, cell.NewText("trial"))
-	// Each restart raises the epochs of the trial.
-	for range 3 {
-		trial.cutAllPower()
-		trial.startAndSettle("abc")
+	// Each restart raises the epochs of the trial. A restart of the controller also adds a clusterstate.Gap, after which
+	// the revision alone shows another history. Without a gap, only the origin does.
+	for name, restartedNodes := range map[string][]string{
+		"with revision gaps":    {"abc", "abc", "abc"},
+		"without revision gaps": {"a", "a", "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := makeGroupFile(1, "abc", "first@a")
+			trial := startUnchecked(t, file, 2)
+			trial.writeValue(firstTilePath, cell.NewText("trial"))
+			for _, letters := range restartedNodes {
+				for _, n := range trial.listNodes(letters) {
+					n.Machine.LosePower()
+				}
+				trial.startAndSettle(letters)
+			}
+			trial.require((len(trial.State.Gaps) > 0) == (name == "with revision gaps"), "a cluster state "+name)
+			trial.cutAllPower()
+
+			s := startUnchecked(t, file, 1)
+			c := s.GetNode("c")
+			s.writeValue(firstTilePath, cell.NewText("kept"))
+			c.ReplaceDisk(trial.GetNode("c").Disk)
+			s.startAndSettle("c")
+			s.RunFor(time.Minute)
+			s.requireShownValue(firstTilePath, "kept")
+			s.require(!s.takeSurvey(c).IsRedundant && !s.takeSurvey(s.GetNode("a")).IsRedundant, "no report of redundancy")
+
+			c.Machine.Wipe()
+			s.startAndSettle("c")
+			s.requireOneCluster()
+		})
 	}
-	trial.cutAllPower()
-
-	s := startUnchecked(t, file, 1)
-	c := s.GetNode("c")
-	s.writeValue(firstTilePath, cell.NewText("kept"))
-	c.ReplaceDisk(trial.GetNode("c").Disk)
-	s.startAndSettle("c")
-	s.RunFor(time.Minute)
-	s.requireShownValue(firstTilePath, "kept")
-	s.require(!s.takeSurvey(c).IsRedundant && !s.takeSurvey(s.GetNode("a")).IsRedundant, "no report of redundancy")
-
-	c.Machine.Wipe()
-	s.startAndSettle("c")
-	s.requireOneCluster()
 }
 
 // The added nodes are each other's backups, and start before their file is applied.

@@ -30,8 +30,13 @@ func (s line) isShown(n *sim.Node, write *promise.Write) bool {
 	return slices.Contains(listLiveVersions(cells[write.Key]), write.Version)
 }
 
+// With a SlowRoundTrip of 0 the network stays slow. Otherwise one fast reply to a probe would make every cell wait for its commit.
 func TestWideStripIsOpenTowardsOneNeighbour(t *testing.T) {
-	s := startLine(t, "m-f", noLogRewrites)
+	s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) {
+		config.DisableShortcuts, config.MinRewriteBytes, config.SlowRoundTrip = true, noLogRewrites, 0
+	}))
+	intercept[wire.Broadcast](s.scenario, nil, nil)
+	s.startAll()
 	s.openLineAtF(s.c)
 	appends := intercept(s.scenario, s.f, nil, hasData)
 	s.require(s.isShown(s.f, s.commit(s.c, lineKey)), "f to show a cell of c without a commit")

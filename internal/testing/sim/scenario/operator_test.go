@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -97,10 +98,19 @@ func TestNodeWithOlderDefinitionDoesNotOwn(t *testing.T) {
 
 // The new log begins at the first owner epoch again, which the neighbour has seen, or has seen surpassed.
 func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
-	for name, restartCount := range map[string]int{"equal owner epoch": 0, "lower owner epoch": 1} {
+	for name, test := range map[string]struct {
+		restartCount int
+		// dropsLocates hides the lost owner epoch, which a wire.TypeLocate of f carries, from the first election of the new log.
+		dropsLocates bool
+	}{
+		"equal owner epoch":              {0, true},
+		"lower owner epoch":              {1, true},
+		"equal owner epoch with locates": {0, false},
+		"lower owner epoch with locates": {1, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := startLine(t, "m-f", noLogRewrites)
-			for range restartCount {
+			for range test.restartCount {
 				s.c.Crash()
 				s.startAll()
 			}
@@ -124,6 +134,15 @@ func TestRecreationAfterLosingEveryCopyRejoinsTheNeighbours(t *testing.T) {
 				n.Stop()
 			}
 			s.StartAll()
+			if test.dropsLocates {
+				locates := &rule{isIntercepting: true, matches: func(packet *sim.Packet) bool {
+					return packet.From == s.f && packet.MessageType() == wire.TypeLocate
+				}}
+				s.rules = append(s.rules, locates)
+				s.awaitOwner(s.c, "c")
+				s.require(s.c.GetOwnerEpoch("c") == 1, "the new log to begin at owner epoch 1")
+				s.remove(locates)
+			}
 			s.waitUntil("c to rise above the lost owner epoch", func() bool { return s.c.GetOwnerEpoch("c") > lostOwnerEpoch })
 			s.awaitWrite(s.c, expected)
 			s.requireAgreed(s.beginRead(s.c, time.Second), expected)

@@ -43,17 +43,23 @@ func TestPausedOwnerAcceptsWritesThatQueuedUp(t *testing.T) {
 
 // A write that was told of its commit timeout must stay aborted, so that error needs a durable abort.
 func TestAbortThatIsNotDurableIsNotReportedAsCommitTimeout(t *testing.T) {
-	s := startReplicaSet(t)
-	acks := intercept[wire.AppendAck](s.scenario, nil, s.a)
-	attempt := s.submitAt(s.a)
-	s.RunFor(100 * time.Millisecond)
-	s.a.StallDisk(settleTime)
-	s.requireOutcome(attempt, promise.OutcomeUnknown)
+	// After an early stall the owner resigns as unhealthy before it aborts the write. After a late one it aborts first.
+	for name, stallDelay := range map[string]time.Duration{"early stall": 100 * time.Millisecond, "late stall": 700 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			s := startReplicaSet(t)
+			acks := intercept[wire.AppendAck](s.scenario, nil, s.a)
+			attempt := s.submitAt(s.a)
+			s.RunFor(stallDelay)
+			s.require(attempt.Outcome == promise.OutcomePending, "a pending write when the disk stalls")
+			s.a.StallDisk(settleTime)
+			s.requireOutcome(attempt, promise.OutcomeUnknown)
 
-	s.a.Machine.LosePower()
-	s.remove(acks)
-	s.restart(s.a)
-	s.requireConvergence()
+			s.a.Machine.LosePower()
+			s.remove(acks)
+			s.restart(s.a)
+			s.requireConvergence()
+		})
+	}
 }
 
 func TestRetryWindowSurvivesWipe(t *testing.T) {

@@ -102,6 +102,11 @@ var clusterStateMutations = []mutation{
 		"operations/TestWritesAreRefusedWhileBothBackupsAreTooSlowToCommit",
 	},
 	{
+		"late-ack-hides-dead-replica", "A late acknowledgement keeps a dead replica from being reported", replicationDirectory + "status.go",
+		"(b.progress == backupSilent || b.isSilent())", "b.progress == backupSilent",
+		"TestLateAcknowledgementDoesNotHideASilentReplica",
+	},
+	{
 		"keep-abandoned-copy", "A replica that is no longer placed keeps its partial copy", replicationDirectory + "topology.go",
 		"l.isReleased() && !l.holdsNothing()", "l.isReleased() && !l.isEmpty()",
 		"TestAbandonedCopyIsDropped",

@@ -23,6 +23,17 @@ type mutation struct {
 	scenario string
 }
 
+// edit replaces text that occurs exactly once in the file at path.
+type edit struct{ path, original, replacement string }
+
+// listEdits returns the mutation's own edit, followed by its entry of secondGuards.
+func (m mutation) listEdits() []edit {
+	if m.path == "" {
+		return nil
+	}
+	return append([]edit{{m.path, m.original, m.replacement}}, secondGuards[m.name]...)
+}
+
 func (m mutation) getPackage() string { return "./" + path.Dir(m.path) }
 
 // workspace builds the module with one mutation, and leaves the source tree unchanged.
@@ -47,16 +58,19 @@ func (w *workspace) writeOverlay() error {
 		return err
 	}
 	replacements := map[string]string{}
-	if w.path != "" {
-		sourcePath, mutatedPath := filepath.Join(w.moduleDirectory, w.path), w.getOutputPath("mutated.go.txt")
+	for index, e := range w.listEdits() {
+		sourcePath, mutatedPath := filepath.Join(w.moduleDirectory, e.path), w.getOutputPath(fmt.Sprintf("mutated-%d.go.txt", index))
+		if replacements[sourcePath] != "" {
+			return fmt.Errorf("%s edits %s twice, expected once", w.name, e.path)
+		}
 		source, err := os.ReadFile(sourcePath)
 		if err != nil {
 			return err
 		}
-		if count := strings.Count(string(source), w.original); count != 1 {
-			return fmt.Errorf("%s contains %q %d times, expected once; update the catalog in tools/mutate", w.path, w.original, count)
+		if count := strings.Count(string(source), e.original); count != 1 {
+			return fmt.Errorf("%s contains %q %d times, expected once; update the catalog in tools/mutate", e.path, e.original, count)
 		}
-		if err := os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), w.original, w.replacement, 1)), 0o644); err != nil {
+		if err := os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o644); err != nil {
 			return err
 		}
 		replacements[sourcePath] = mutatedPath

@@ -104,6 +104,10 @@ func (c *Controller) newPlan() *plan {
 	p := &plan{Controller: c, local: c.Host.Topology(), nodesByID: map[topology.NodeID]*nodeModel{}}
 	for index := range c.state.Placements {
 		placement := &c.state.Placements[index]
+		if known := c.tiles[placement.Tile]; known != nil && known.Revision < placement.AttemptRevision {
+			// It describes an earlier log of this name, whose owner epoch may exceed those of the present one.
+			delete(c.tiles, placement.Tile)
+		}
 		if report := c.getCurrentReport(placement.Tile); report == nil {
 			p.unreportedCount++
 		} else if report.Revision == placement.Revision {

@@ -153,20 +153,33 @@ func TestAgreedReadDoesNotGoBackAfterAFailover(t *testing.T) {
 }
 
 func TestAbortedCellsAreLoggedAgainInStepsThatASlowLinkCommits(t *testing.T) {
+	const keyCount = 40
 	s := startLine(t, "m-f", noLogRewrites)
 	s.openLineAtF(s.c)
-	appends, request := intercept(s.scenario, s.f, nil, hasData), &promise.Request{Tile: s.c.Name}
-	for index := range 40 {
-		key := lineKey
-		key.Field, key.Name = "note", fmt.Sprint("bulk", index)
-		request.Writes = append(request.Writes, &promise.Write{Key: key, TextSize: 10_000})
+	s.Hooks = sim.Hooks{}
+	unchecked := uncheckedScenario{s.scenario}
+	// A rule would end the latency that keeps the strip open.
+	s.Network.Intercept = func(packet *sim.Packet) bool {
+		return packet.To == s.f && slices.ContainsFunc(packet.Split(), func(part *sim.Packet) bool { return part.MessageType() == wire.TypeAppendAck })
 	}
-	s.requireOutcome(s.checker.SubmitWrite(request, nil), promise.OutcomeAcknowledged)
-	s.require(s.isShown(s.f, request.Writes[0]), "f to show the cells before their commit")
+	countCells := func(n *sim.Node) (count int) {
+		for index := range keyCount {
+			if n.StateMachine().InspectCell(resolveKey(n, fmt.Sprint(n.Name, "/", lineKey.Strip, "/note/", index))) != "" {
+				count++
+			}
+		}
+		return count
+	}
+	unchecked.commitTexts(textBatch{s.c.Name, lineKey.Strip, 0, keyCount, 6000})
+	s.RunFor(500 * time.Millisecond)
+	s.require(countCells(s.f) > keyCount/2, "f to show cells before their commit")
 	s.RunFor(settleTime)
-	s.remove(appends)
-	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 300_000, time.Second
-	for _, write := range request.Writes {
-		s.awaitWrite(s.third, write)
-	}
+	unchecked.limitLinks(180_000)
+	s.waitUntil("the third tile to get the cells", func() bool { return countCells(s.third) == keyCount })
+	s.RunFor(settleTime)
+	abortCount := s.f.StateMachine().Summarize().AbortCount
+	s.RunFor(stepTimeout)
+	s.require(s.f.StateMachine().Summarize().AbortCount == abortCount, "the aborts to end")
+	s.require(unchecked.readOverlap(s.f.Name, s.f.Local.TilesByName[s.f.Name].Overlaps[0].Name).Status == node.StatusAgreed &&
+		unchecked.readOverlap(s.f.Name, s.f.Local.TilesByName[s.f.Name].Overlaps[1].Name).Status == node.StatusAgreed, "both overlaps of f to be agreed")
 }

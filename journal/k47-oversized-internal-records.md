@@ -6,10 +6,10 @@
 
 **Cause.** An exchange within a node carried up to 4 MiB, which the receiver logged as one record. Aborted cells of an open wide strip were also logged again as one record.
 
-**Fix.** Such an exchange, and each repetition of aborted cells, carries 64 KiB. While 256 KiB await their commit, a wide strip commits a neighbour's cells before it shows them.
+**Fix.** Such an exchange carries 64 KiB, and aborted cells are logged again 16 KiB at a time. While 256 KiB await their commit, a wide strip commits a neighbour's cells before it shows them.
 
 **Not changed.** One request, or one cell, that the link cannot carry in 1 s still misses the commit timeout. A request is atomic, and must fail within 2 s.
 
 **Cost.** A large join within one node takes a commit for each 64 KiB.
 
-**Tests.** `TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink` and `TestAbortedCellsAreLoggedAgainInStepsThatASlowLinkCommits`.
+**Tests.** `TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink` and `TestAbortedCellsAreLoggedAgainInSteps`.

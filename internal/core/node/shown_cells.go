@@ -17,13 +17,9 @@ import (
 //	Y' -> Y   AppendAck
 //	Y -> Z    Exchange(cell)    the view that has waited
 
-const (
-	// While more than maxShownPendingBytes wait for their commit, a neighbour's cells commit before they are shown. Its next
-	// message then waits too, and cannot fill the log faster than the backups take it.
-	maxShownPendingBytes = 256 << 10
-	// maxRepeatedBytes bounds the aborted cells in one record, which would otherwise miss the commit timeout again.
-	maxRepeatedBytes = 64 << 10
-)
+// While more than maxShownPendingBytes wait for their commit, a neighbour's cells commit before they are shown. Its next
+// message then waits too, and cannot fill the log faster than the backups take it.
+const maxShownPendingBytes = 256 << 10
 
 // shownCells tracks the cells of wide strips that the tile shows before their commit.
 type shownCells struct {
@@ -31,8 +27,10 @@ type shownCells struct {
 	appendedCount, committedCount uint64
 	// barriers holds, by overlap index, the number of the last record that the overlap's views wait for.
 	barriers []uint64
-	// aborted lists the cells that an abort has removed from the log. The next records include them.
-	aborted []*section.Cell
+	// aborted lists the cells that an abort has removed from the log. The next records include them, one step of
+	// maxLogStepBytes at a time, since more could miss the commit timeout again.
+	aborted       []*section.Cell
+	isStepPending bool
 }
 
 // appendShownCells logs those of updates that belong to wide strips. The tile is about to show them, and has them from neighbour.
@@ -41,13 +39,13 @@ func (t *ownedTile) appendShownCells(updates []section.Update, neighbour cell.Ti
 	var cells []*section.Cell
 	number := s.appendedCount + 1
 	s.appendedCount, n.record = number, append(n.record[:0], byte(stored.RecordCells))
-	for ; len(s.aborted) > 0 && len(n.record) < maxRepeatedBytes; s.aborted = s.aborted[1:] {
+	for ; len(s.aborted) > 0 && !s.isStepPending && len(n.record) < maxLogStepBytes; s.aborted = s.aborted[1:] {
 		c := s.aborted[0]
 		cells, n.record = append(cells, c), section.AppendStoredCell(n.record, c, c.Register())
 	}
 	// The record completes the earlier ones only if it has the last of their aborted cells.
-	isComplete := len(s.aborted) == 0
-	if isComplete {
+	isComplete, isStep := len(s.aborted) == 0, len(cells) > 0
+	if s.isStepPending = s.isStepPending || isStep; isComplete {
 		s.aborted = nil
 	}
 	for _, update := range updates {
@@ -64,10 +62,11 @@ func (t *ownedTile) appendShownCells(updates []section.Update, neighbour cell.Ti
 		}
 	}
 	t.Append(n.record, finishFunc(func(err error) {
+		s.isStepPending = s.isStepPending && !isStep
 		if err == nil {
 			if isComplete {
 				s.committedCount = number
-			} else {
+			} else if isStep {
 				t.logTimer.SetAfter(0)
 			}
 			return
@@ -84,7 +83,7 @@ func (s *shownCells) hasUncommittedCells() bool { return s.appendedCount > s.com
 
 // appendAbortedCells logs the shown cells that an abort has removed, or the first of them, if the tile is writable.
 func (t *ownedTile) appendAbortedCells() {
-	if len(t.shown.aborted) > 0 && t.CheckWritable() == nil {
+	if len(t.shown.aborted) > 0 && !t.shown.isStepPending && t.CheckWritable() == nil {
 		t.appendShownCells(nil, 0)
 	}
 }

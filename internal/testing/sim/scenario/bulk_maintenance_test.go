@@ -53,10 +53,6 @@ func (s uncheckedScenario) getDepotLogBytes() int {
 	return int(s.GetOwner("depot").StateMachine().Summarize().LogBytes)
 }
 
-func (s uncheckedScenario) limitLinks(bytesPerSecond int64) {
-	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, bytesPerSecond, 200*time.Millisecond
-}
-
 func TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink(t *testing.T) {
 	const keyCount = 4000
 	makeJoinFile := func(generation uint64, overlaps ...string) *topology.File {
@@ -67,7 +63,7 @@ func TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink(t *testing.T) {
 		s.commitTexts(textBatch{"west", "line", key, 100, 1000})
 	}
 	s.RunFor(stepTimeout)
-	s.limitLinks(2_500_000)
+	s.Network.Intercept, s.Network.BytesPerSecond, s.Network.MaxQueueDelay = nil, 2_500_000, 200*time.Millisecond
 	s.applyFile(makeJoinFile(2, "west-east", "west-added"))
 	s.RunFor(stepTimeout)
 	s.require(s.readOverlap("added", "west-added").Status == node.StatusAgreed, "the overlap to be agreed")

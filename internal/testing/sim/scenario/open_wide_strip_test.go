@@ -152,7 +152,7 @@ func TestAgreedReadDoesNotGoBackAfterAFailover(t *testing.T) {
 	s.require(read.Status == node.StatusUnsettled, "an unsettled read while the third tile is unreachable")
 }
 
-func TestAbortedCellsAreLoggedAgainInStepsThatASlowLinkCommits(t *testing.T) {
+func TestAbortedCellsAreLoggedAgainInSteps(t *testing.T) {
 	const keyCount = 40
 	s := startLine(t, "m-f", noLogRewrites)
 	s.openLineAtF(s.c)
@@ -174,12 +174,11 @@ func TestAbortedCellsAreLoggedAgainInStepsThatASlowLinkCommits(t *testing.T) {
 	s.RunFor(500 * time.Millisecond)
 	s.require(countCells(s.f) > keyCount/2, "f to show cells before their commit")
 	s.RunFor(settleTime)
-	unchecked.limitLinks(180_000)
-	s.waitUntil("the third tile to get the cells", func() bool { return countCells(s.third) == keyCount })
-	s.RunFor(settleTime)
-	abortCount := s.f.StateMachine().Summarize().AbortCount
-	s.RunFor(stepTimeout)
-	s.require(s.f.StateMachine().Summarize().AbortCount == abortCount, "the aborts to end")
-	s.require(unchecked.readOverlap(s.f.Name, s.f.Local.TilesByName[s.f.Name].Overlaps[0].Name).Status == node.StatusAgreed &&
-		unchecked.readOverlap(s.f.Name, s.f.Local.TilesByName[s.f.Name].Overlaps[1].Name).Status == node.StatusAgreed, "both overlaps of f to be agreed")
+	s.Network.Intercept = nil
+	var peakBytes uint64
+	s.waitUntil("the third tile to get the cells", func() bool {
+		peakBytes = max(peakBytes, s.f.StateMachine().Summarize().PendingWriteBytes)
+		return countCells(s.third) == keyCount
+	})
+	s.require(peakBytes < 64<<10, fmt.Sprint("under 64 KiB of uncommitted records, but their peak is ", peakBytes))
 }

@@ -59,5 +59,5 @@ func TestLateReportOfAnAbandonedAttemptDoesNotHideTheNext(t *testing.T) {
 		return !slices.ContainsFunc(s.ListReplicas("added"), func(n *sim.Node) bool { return !n.IsRunning() })
 	})
 	s.deliver(reports)
-	s.require(s.RunUntil(settleTime, func() bool { return s.hasOwner("added") }), "that attempt to be confirmed")
+	s.require(s.RunUntil(12*time.Second, func() bool { return s.hasOwner("added") }), "an owner once the nodes have reported again")
 }

@@ -293,6 +293,7 @@ func (c *Controller) planRevision() *clusterstate.State {
 		c.balancer.balance(p)
 	}
 	p.recordConfirmedNodes()
+	p.recordMaxOwnerEpoch()
 	p.forgetFencedNames()
 	p.forgetFencedTiles()
 	c.activities = p.listActivities()

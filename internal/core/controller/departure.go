@@ -76,7 +76,7 @@ func (c *Controller) describeUnknownOwnerEpochs(change *clusterstate.Change) str
 // retireVersions makes the overlaps that are added after next begin above the versions of those that change removes.
 func (c *Controller) retireVersions(next *clusterstate.State, change *clusterstate.Change) error {
 	for tile, offset := range change.RemovedOffsets {
-		var ownerEpoch uint64
+		ownerEpoch := c.state.MaxOwnerEpoch
 		if report := c.tiles[tile]; report != nil {
 			ownerEpoch = report.OwnerEpoch
 		}

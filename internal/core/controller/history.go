@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -34,5 +35,17 @@ func (p *plan) recordConfirmedNodes() {
 		next := p.editState()
 		next.NewNodes = slices.DeleteFunc(slices.Clone(next.NewNodes), isConfirmed)
 		next.NodesBeforeGap = slices.DeleteFunc(slices.Clone(next.NodesBeforeGap), isConfirmed)
+	}
+}
+
+// recordMaxOwnerEpoch keeps a bound for the tiles that will not report to a later controller. Each restart of all
+// of a tile's replicas skips epochs, so a fixed margin does not cover them.
+func (p *plan) recordMaxOwnerEpoch() {
+	var highest uint64
+	for _, report := range p.tiles {
+		highest = max(highest, report.OwnerEpoch)
+	}
+	if highest >= p.state.MaxOwnerEpoch+clusterstate.MaxOwnerEpochStep {
+		p.editState().MaxOwnerEpoch = highest
 	}
 }

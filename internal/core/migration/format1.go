@@ -126,10 +126,10 @@ func (f *format1Directory) applyEntry(frame []byte) error {
 }
 
 func (s *summary) readHeader(d *codec.Decoder) {
-	s.incarnation, _, s.epochCount = d.ReadVarint(), d.ReadFixed(), d.ReadVarint()
+	s.incarnation, s.nonces, s.epochCount = d.ReadVarint(), []uint64{d.ReadFixed()}, d.ReadVarint()
 	s.generation, _, s.backups = d.ReadVarint(), d.ReadVarint(), readNodeIDs(d)
 	const minAncestorSize = 11
 	for range d.ReadCount(minAncestorSize) {
-		_, _, _, _ = d.ReadVarint(), d.ReadFixed(), d.ReadVarint(), d.ReadVarint()
+		_, s.nonces, _, _ = d.ReadVarint(), append(s.nonces, d.ReadFixed()), d.ReadVarint(), d.ReadVarint()
 	}
 }

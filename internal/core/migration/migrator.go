@@ -27,7 +27,7 @@ const releaseInterval = time.Second
 //
 //	| kindQuery: 1 |
 //	| kindFetch: 1 | offset: v |
-//	| kindReply: 1 | summary | offset: v | log bytes ...
+//	| kindReply: 1 | summary | nonces | offset: v | log bytes ...
 //	| kindReleaseRequest: 1 |
 //	| kindRelease: 1 |
 const (
@@ -81,7 +81,11 @@ func New(options Options) *Migrator {
 // Replay loads a stored.EntryFormat1. It does not retain entry.
 func (m *Migrator) Replay(entry *stored.Entry) error {
 	d := &codec.Decoder{Input: entry.Data}
-	r := &replica{readSummary(d), bytes.Clone(d.ReadRest())}
+	r := &replica{summary: readSummary(d)}
+	logSize := min(r.end-r.start, uint64(len(d.Input)))
+	if r.log, d.Input = bytes.Clone(d.Input[:logSize]), d.Input[logSize:]; len(d.Input) > 0 {
+		r.readNonces(d)
+	}
 	switch owner := topology.NodeID(entry.Tile); {
 	case d.Err != nil || r.start+uint64(len(r.log)) != r.end:
 		return codec.ErrMalformed
@@ -168,6 +172,10 @@ func (m *Migrator) getReplica(owner topology.NodeID) *replica {
 
 func newMessage(kind byte) []byte { return []byte{byte(wire.TypeMigration), kind} }
 
+func (s *summary) newReply(offset uint64) []byte {
+	return codec.AppendVarints(s.appendNonces(s.appendSummary(newMessage(kindReply))), offset)
+}
+
 func (m *Migrator) send(node topology.NodeID, message []byte) {
 	m.Link.Send(m.Link.GetPeer(node), wire.ClassCommit, message)
 }
@@ -178,13 +186,15 @@ func (m *Migrator) HandleMessage(message link.Message) error {
 	d, sender := &codec.Decoder{Input: message.Body}, message.Peer.ID
 	switch d.ReadUint8() {
 	case kindQuery:
-		m.send(sender, append(m.getReplica(sender).appendSummary(newMessage(kindReply)), 0))
+		m.send(sender, m.getReplica(sender).newReply(0))
 	case kindFetch:
 		if offset := d.ReadVarint(); d.Err == nil {
 			m.sendLogPart(message.Peer, offset)
 		}
 	case kindReply:
-		if reported, offset, data := readSummary(d), d.ReadVarint(), d.ReadRest(); d.Err == nil && m.recovery != nil {
+		reported := readSummary(d)
+		reported.readNonces(d)
+		if offset, data := d.ReadVarint(), d.ReadRest(); d.Err == nil && m.recovery != nil {
 			m.recovery.handleReply(sender, &reported, offset, data)
 		}
 	case kindReleaseRequest:
@@ -205,7 +215,7 @@ func (m *Migrator) sendLogPart(owner *link.Peer, offset uint64) {
 		return
 	}
 	r := m.getReplica(owner.ID)
-	reply := codec.AppendVarints(r.appendSummary(newMessage(kindReply)), offset)
+	reply := r.newReply(offset)
 	if r.start <= offset && offset < r.end {
 		data := r.log[offset-r.start:]
 		reply = append(reply, data[:min(len(data), m.Link.GetCatchUpSize())]...)

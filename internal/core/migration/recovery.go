@@ -58,13 +58,16 @@ type witness struct {
 
 func (w *witness) getFetchOffset() uint64 { return w.fetchStart + uint64(len(w.data)) }
 
-// isConsistentWith reports that the replica of w is evidently an earlier state of that of greatest.
-func (w *witness) isConsistentWith(greatest *witness) bool {
-	if w.fetchStart > w.fetchEnd || !bytes.Equal(w.data, greatest.data[w.fetchStart-greatest.fetchStart:w.fetchEnd-greatest.fetchStart]) {
-		return false
-	}
-	// An abort shortens the log within one incarnation.
-	return w.reply.end <= greatest.reply.end || len(w.data) > 0 && w.reply.incarnation == greatest.reply.incarnation
+// sharesHistory reports that the replicas of w and greatest are evidently of one cluster. Bytes decide only where the
+// nonces cannot, because one replica has none, or has missed more epochs than a header lists.
+func (w *witness) sharesHistory(greatest *witness) bool {
+	return w == greatest || w.reply.sharesNonce(greatest.reply) ||
+		len(w.data) > 0 && bytes.Equal(w.data, greatest.data[w.fetchStart-greatest.fetchStart:w.fetchEnd-greatest.fetchStart])
+}
+
+// isComparable reports that sharesHistory has had nonces or bytes to compare.
+func (w *witness) isComparable(greatest *witness) bool {
+	return len(w.reply.nonces) > 0 && len(greatest.reply.nonces) > 0 || len(w.data) > 0
 }
 
 // recovery finds the greatest replica of the node's own format 1 log.
@@ -260,14 +263,14 @@ func (r *recovery) beginFetch() {
 }
 
 // checkHistory fails if the greatest replica diverges from all others. Format 1 has no cluster ID, so that is the
-// only sign of another cluster's directory. One consistent replica suffices, because the third may end in aborted records.
+// only sign of another cluster's directory. One replica of the same history suffices, because the third may be the foreign one.
 func (r *recovery) checkHistory() error {
 	var names []string
 	for _, w := range r.witnesses {
-		if w == r.greatest || w.reply.end == 0 {
+		if w == r.greatest || !w.isComparable(r.greatest) {
 			continue
 		}
-		if w.isConsistentWith(r.greatest) {
+		if w.sharesHistory(r.greatest) {
 			return nil
 		}
 		names = append(names, fmt.Sprintf("node %q", w.node.Name))
@@ -275,8 +278,8 @@ func (r *recovery) checkHistory() error {
 	if names == nil {
 		return nil
 	}
-	return fmt.Errorf("the format 1 log on node %q diverges from that on %s; check --data-dir, and start the node whose directory "+
-		"belongs to another cluster on its own or an empty one", r.greatest.node.Name, strings.Join(names, " and "))
+	return fmt.Errorf("the format 1 log on node %q diverges from that on %s; check --data-dir on each, and empty "+
+		"only a directory that you know to be another cluster's, since any other may hold the only copy", r.greatest.node.Name, strings.Join(names, " and "))
 }
 
 // adoptGreatest converts the greatest replica and the node's learned cells into a log for each tile.
@@ -291,7 +294,7 @@ func (r *recovery) adoptGreatest() (map[cell.TileID][]byte, error) {
 			return nil, fmt.Errorf("the cluster state would drop stored data: %w", err)
 		}
 	}
-	if !r.witnesses[0].isConsistentWith(r.greatest) {
+	if !r.witnesses[0].sharesHistory(r.greatest) {
 		// The directory may be another cluster's. The neighbours have the learned cells, as after a lost disk.
 		return splitLogs(adopted)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/migration"
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
-	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage"
@@ -94,27 +93,41 @@ func TestEditedFileIsRefusedAndCreatesNoState(t *testing.T) {
 	}
 }
 
+// editReplica converts the directory of holder, with a change to its replica of owner's log.
+func (u *upgrade) editReplica(holder *sim.Node, owner string, edit migration.ReplicaEdit) {
+	_, _, err := storage.OpenDirectory(holder.Disk, storage.Identity{ClusterID: "city", NodeName: holder.Name}, storage.Options{
+		IsSynchronous: true,
+		ConvertFormat1: func(blocks [][]byte) ([][]byte, error) {
+			return migration.ConvertWithEdit(blocks, u.GetNode(owner).ID, edit)
+		},
+	}, func([]byte) error { return nil })
+	requireNoError(u.t, err)
+	holder.Disk.EndProcess()
+}
+
+func TestReplicaThatEndsBeforeTheGreatestIsNotForeign(t *testing.T) {
+	u := newUpgrade(t, sim.NewOptions(1), nil)
+	u.editReplica(u.GetNode("n0"), "n0", migration.AdvanceOffsets)
+	u.GetNode("n3").Machine.Wipe()
+	u.finishAndCheck("with a backup that has missed a trim")
+}
+
+func TestEmptyReplicasShowThatALogIsForeign(t *testing.T) {
+	u := newUpgrade(t, sim.NewOptions(1), nil)
+	u.editReplica(u.GetNode("n0"), "n0", migration.MakeForeign)
+	u.editReplica(u.GetNode("n1"), "n0", migration.ClearLog)
+	u.editReplica(u.GetNode("n3"), "n0", migration.ClearLog)
+	u.StartAll()
+	u.RunFor(10 * time.Second)
+	if _, detail := u.GetNode("n0").StateMachine().State(); !strings.Contains(detail, `log on node "n0" diverges`) {
+		t.Fatalf("n0 reports %q, expected it to refuse its own replica", detail)
+	}
+}
+
 func TestDivergentDirectoryStopsTheMigration(t *testing.T) {
 	u := newUpgrade(t, sim.NewOptions(1), nil)
 	foreign := u.GetNode("n1")
-	// Each of its replicas gets a later incarnation and another last value.
-	_, _, err := storage.OpenDirectory(foreign.Disk, storage.Identity{ClusterID: "city", NodeName: foreign.Name}, storage.Options{
-		IsSynchronous: true,
-		ConvertFormat1: func(blocks [][]byte) ([][]byte, error) {
-			converted, err := migration.Convert(blocks)
-			for _, block := range converted {
-				visitEntries(t, block, func(entry *stored.Entry) {
-					if topology.NodeID(entry.Tile) == u.GetNode("n0").ID {
-						entry.Data[0] += 5
-						entry.Data[len(entry.Data)-1] ^= 2
-					}
-				})
-			}
-			return converted, err
-		},
-	}, func([]byte) error { return nil })
-	requireNoError(t, err)
-	foreign.Disk.EndProcess()
+	u.editReplica(foreign, "n0", migration.MakeForeign)
 	u.StartAll()
 	u.RunFor(10 * time.Second)
 	requireNoError(t, u.Err())

@@ -3,6 +3,7 @@ package migration
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -22,6 +23,30 @@ type summary struct {
 	// start and end delimit the retained bytes, as offsets since the log was created.
 	start, end uint64
 	backups    []topology.NodeID
+	// nonces holds the random IDs of the owner's processes that began the epoch and its ancestors. It is encoded
+	// apart, and is empty in a replica that a release of format 2 or 3 has converted.
+	//
+	//	| count: v | nonce: 8 ... |
+	nonces []uint64
+}
+
+func (s *summary) appendNonces(buffer []byte) []byte {
+	buffer = codec.AppendVarints(buffer, uint64(len(s.nonces)))
+	for _, nonce := range s.nonces {
+		buffer = codec.AppendFixed(buffer, nonce)
+	}
+	return buffer
+}
+
+func (s *summary) readNonces(d *codec.Decoder) {
+	for range d.ReadCount(8) {
+		s.nonces = append(s.nonces, d.ReadFixed())
+	}
+}
+
+// sharesNonce proves that two replicas belong to one cluster.
+func (s *summary) sharesNonce(other *summary) bool {
+	return slices.ContainsFunc(s.nonces, func(nonce uint64) bool { return slices.Contains(other.nonces, nonce) })
 }
 
 // compare orders replicas by (epoch, length).
@@ -38,7 +63,7 @@ func (s *summary) appendSummary(buffer []byte) []byte {
 }
 
 func readSummary(d *codec.Decoder) summary {
-	return summary{d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readNodeIDs(d)}
+	return summary{d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), readNodeIDs(d), nil}
 }
 
 func readNodeIDs(d *codec.Decoder) (ids []topology.NodeID) {
@@ -66,7 +91,7 @@ func (r *replica) listRecords() iter.Seq[[]byte] {
 // makeEntry returns the stored form of r, whose Tile field holds the owner. The entry of the zero replica
 // drops an earlier one.
 //
-//	| summary | log ...
+//	| summary | log: end - start | nonces, except in formats 2 and 3 |
 func (r *replica) makeEntry(owner topology.NodeID) *stored.Entry {
-	return &stored.Entry{Type: stored.EntryFormat1, Tile: cell.TileID(owner), Data: append(r.appendSummary(nil), r.log...)}
+	return &stored.Entry{Type: stored.EntryFormat1, Tile: cell.TileID(owner), Data: r.appendNonces(append(r.appendSummary(nil), r.log...))}
 }

@@ -133,7 +133,7 @@ func (b *ballot) isBelowMinEpoch(header *stored.Header) bool {
 
 // restartEpochGap is the number of epochs that an election skips if every voter has restarted. They may all have been
 // restored from copies, and a later copy must not hold an epoch with the same or a higher number.
-const restartEpochGap = 1 << 10
+const restartEpochGap = 1 << 8
 
 // getNextNumber returns a number above every fence and minimum epoch.
 func (b *ballot) getNextNumber() (number uint64) {

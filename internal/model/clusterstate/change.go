@@ -12,6 +12,9 @@ import (
 // ownerEpochMargin exceeds the number of owner epochs that a tile can have had since its last report to the controller.
 const ownerEpochMargin = 1 << 12
 
+// MaxOwnerEpochStep keeps State.MaxOwnerEpoch from costing a revision for each failover.
+const MaxOwnerEpochStep = ownerEpochMargin / 16
+
 // Permissions lists the losses that the operator accepts.
 type Permissions struct {
 	// DeletesData permits the removal of tiles, strips and fields.

@@ -78,18 +78,18 @@ func listNodeIDs(nodes []*topology.Peer) (ids []topology.NodeID) {
 
 // appendHistory appends the last part of a delta's header:
 //
-//	| count: v | (From: v, To: v) ... | count: v | NodesBeforeGap: 8 ... | count: v | NewNodes: 8 ... |
+//	| count: v | (From: v, To: v) ... | count: v | NodesBeforeGap: 8 ... | count: v | NewNodes: 8 ... | MaxOwnerEpoch: v |
 func appendHistory(buffer []byte, s *State) []byte {
 	buffer = codec.AppendVarints(buffer, uint64(len(s.Gaps)))
 	for _, gap := range s.Gaps {
 		buffer = codec.AppendVarints(buffer, gap.From, gap.To)
 	}
-	return appendNodes(appendNodes(buffer, s.NodesBeforeGap), s.NewNodes)
+	return codec.AppendVarints(appendNodes(appendNodes(buffer, s.NodesBeforeGap), s.NewNodes), s.MaxOwnerEpoch)
 }
 
 func readHistory(d *deltaDecoder, s *State) {
 	for range d.ReadCount(2) {
 		s.Gaps = append(s.Gaps, Gap{d.ReadVarint(), d.ReadVarint()})
 	}
-	s.NodesBeforeGap, s.NewNodes = readNodes(d), readNodes(d)
+	s.NodesBeforeGap, s.NewNodes, s.MaxOwnerEpoch = readNodes(d), readNodes(d), d.ReadVarint()
 }

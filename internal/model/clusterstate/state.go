@@ -36,6 +36,8 @@ type State struct {
 	// the last gap, and NewNodes those that have not since they were added.
 	Gaps                     []Gap
 	NodesBeforeGap, NewNodes []topology.NodeID
+	// MaxOwnerEpoch is less than MaxOwnerEpochStep below the highest owner epoch that any tile has reported.
+	MaxOwnerEpoch uint64
 }
 
 // Placement says where one tile runs. topology.Route documents the fields that it shares.

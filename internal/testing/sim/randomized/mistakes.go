@@ -1,6 +1,7 @@
 package randomized
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/platform/storage/memdisk"
@@ -37,7 +38,7 @@ func (r *run) mountForeignDisk(machine *sim.Machine) {
 	r.scheduleWhileActive(r.drawFaultDuration()+r.drawFaultDuration(), r.correctMistakes)
 }
 
-// correctMistakes is the operator's response to a directory of another cluster, and to files that prevent the creation.
+// correctMistakes is the operator's response to a directory of another cluster, and to files that prevent the creation or a join.
 func (r *run) correctMistakes() {
 	for _, n := range r.cluster.Nodes {
 		switch {
@@ -45,10 +46,17 @@ func (r *run) correctMistakes() {
 		case n.IsForeign():
 			n.ReplaceDisk(memdisk.New())
 			n.Start()
-		case !r.cluster.IsCreated() && r.isMember(n) && n.Local.Generation != 1:
+		case !r.cluster.IsCreated() && r.isMember(n) && n.Local.Generation != 1, r.cluster.IsCreated() && r.isMember(n) && r.lacksPresentPeer(n):
 			n.Stop()
 			n.Machine.InstallTopology()
 			n.Start()
 		}
 	}
+}
+
+// lacksPresentPeer reports that n is empty, and that its file lists no member with a state. It must not join through any other.
+func (r *run) lacksPresentPeer(n *sim.Node) bool {
+	return n.Local.Revision == 0 && n.Machine.Topology != r.cluster.TopologyFile && !slices.ContainsFunc(r.listMembers(), func(peer *sim.Node) bool {
+		return n.Local.NodesByID[peer.ID] != nil && peer.IsRunning() && peer.Local.Revision != 0
+	})
 }

@@ -131,3 +131,18 @@ func TestCopiesOfOneMachineAtATimeRestoreTheCluster(t *testing.T) {
 		})
 	}
 }
+
+// The coordinator west never reports to the controller that removes its overlap.
+func TestVersionsOfARemovedOverlapAreRetiredAfterManyRestarts(t *testing.T) {
+	s := startUnchecked(t, addOverlaps(makeGroupFile(1, "abc def xyz", "west@a", "east@d"), "border", "west-east"), 1)
+	for range 20 {
+		s.cutAllPower()
+		s.startAndSettle("abcdefxyz")
+	}
+	ownerEpoch := s.GetOwner("west").GetOwnerEpoch("west")
+	s.cutAllPower()
+	s.startAndSettle("defxyz")
+	s.applyAbandoning(makeGroupFile(2, "abc def xyz", "west@a", "east@d"))
+	offset := s.State.Document.OwnerEpochOffset
+	s.require(offset > ownerEpoch, fmt.Sprintf("later overlaps to begin above the owner epoch %d, but their offset is %d", ownerEpoch, offset))
+}

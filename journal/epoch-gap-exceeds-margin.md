@@ -1,0 +1,15 @@
+# A reused overlap name agreed on a lower version after restarts
+
+**Found by** a model acting as a tester, on real processes.
+
+**Symptom.** After five restarts of the whole cluster, an overlap was removed while its coordinator was down. Added again with another coordinator, it was AGREED at a lower version.
+
+**Cause.** For a tile that had not reported to it, the controller assumed fewer than 4,096 epochs in all. The fix of K9 skipped 1,024 at each restart.
+
+**Fix.** The cluster state records the highest reported owner epoch, in steps of 256, and the margin is added to that. A restart skips 256 epochs.
+
+**Not fixed.** The margin is exceeded if all of a tile's replicas restart 15 times without one report to a controller.
+
+**Cost.** At most one revision for each 256 epochs.
+
+**Test.** `TestVersionsOfARemovedOverlapAreRetiredAfterManyRestarts`.

@@ -15,7 +15,7 @@ func MakeForeign(r *replica) {
 	r.incarnation += 5
 	r.log[len(r.log)-1] ^= 2
 	for index := range r.nonces {
-		r.nonces[index]++
+		r.nonces[index] *= 3
 	}
 }
 

@@ -93,12 +93,12 @@ func TestEditedFileIsRefusedAndCreatesNoState(t *testing.T) {
 	}
 }
 
-// editReplica converts the directory of holder, with a change to its replica of owner's log.
-func (u *upgrade) editReplica(holder *sim.Node, owner string, edit migration.ReplicaEdit) {
+// editReplica converts the directory of holder, with a change to its replica of the log of n0.
+func (u *upgrade) editReplica(holder *sim.Node, edit migration.ReplicaEdit) {
 	_, _, err := storage.OpenDirectory(holder.Disk, storage.Identity{ClusterID: "city", NodeName: holder.Name}, storage.Options{
 		IsSynchronous: true,
 		ConvertFormat1: func(blocks [][]byte) ([][]byte, error) {
-			return migration.ConvertWithEdit(blocks, u.GetNode(owner).ID, edit)
+			return migration.ConvertWithEdit(blocks, u.GetNode("n0").ID, edit)
 		},
 	}, func([]byte) error { return nil })
 	requireNoError(u.t, err)
@@ -107,16 +107,16 @@ func (u *upgrade) editReplica(holder *sim.Node, owner string, edit migration.Rep
 
 func TestReplicaThatEndsBeforeTheGreatestIsNotForeign(t *testing.T) {
 	u := newUpgrade(t, sim.NewOptions(1), nil)
-	u.editReplica(u.GetNode("n0"), "n0", migration.AdvanceOffsets)
+	u.editReplica(u.GetNode("n0"), migration.AdvanceOffsets)
 	u.GetNode("n3").Machine.Wipe()
 	u.finishAndCheck("with a backup that has missed a trim")
 }
 
 func TestEmptyReplicasShowThatALogIsForeign(t *testing.T) {
 	u := newUpgrade(t, sim.NewOptions(1), nil)
-	u.editReplica(u.GetNode("n0"), "n0", migration.MakeForeign)
-	u.editReplica(u.GetNode("n1"), "n0", migration.ClearLog)
-	u.editReplica(u.GetNode("n3"), "n0", migration.ClearLog)
+	u.editReplica(u.GetNode("n0"), migration.MakeForeign)
+	u.editReplica(u.GetNode("n1"), migration.ClearLog)
+	u.editReplica(u.GetNode("n3"), migration.ClearLog)
 	u.StartAll()
 	u.RunFor(10 * time.Second)
 	if _, detail := u.GetNode("n0").StateMachine().State(); !strings.Contains(detail, `log on node "n0" diverges`) {
@@ -127,7 +127,7 @@ func TestEmptyReplicasShowThatALogIsForeign(t *testing.T) {
 func TestDivergentDirectoryStopsTheMigration(t *testing.T) {
 	u := newUpgrade(t, sim.NewOptions(1), nil)
 	foreign := u.GetNode("n1")
-	u.editReplica(foreign, "n0", migration.MakeForeign)
+	u.editReplica(foreign, migration.MakeForeign)
 	u.StartAll()
 	u.RunFor(10 * time.Second)
 	requireNoError(t, u.Err())

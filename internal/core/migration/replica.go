@@ -44,9 +44,9 @@ func (s *summary) readNonces(d *codec.Decoder) {
 	}
 }
 
-// sharesNonce proves that two replicas belong to one cluster.
+// sharesNonce proves that two replicas belong to one cluster. The empty ancestor of every first epoch has the nonce 0.
 func (s *summary) sharesNonce(other *summary) bool {
-	return slices.ContainsFunc(s.nonces, func(nonce uint64) bool { return slices.Contains(other.nonces, nonce) })
+	return slices.ContainsFunc(s.nonces, func(nonce uint64) bool { return nonce != 0 && slices.Contains(other.nonces, nonce) })
 }
 
 // compare orders replicas by (epoch, length).

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -18,6 +20,13 @@ import (
 //	A -> controller   Report(revision s)
 //	controller        commits that the tile is not new             A serves it
 
+const (
+	// stalledCreationTimeout is how long the first attempt may take although all its replicas answer the controller.
+	stalledCreationTimeout = 2 * newReplicaTimeout
+	// creationTimeoutPerTile adds the time in which a node compiles a large generation.
+	creationTimeoutPerTile = time.Millisecond
+)
+
 // confirmCreation lets an added tile serve. No backup takes a write before it knows that, so a failover needs no controller.
 func (p *plan) confirmCreation(tile tileModel) {
 	placement := p.edit(tile.Tile)
@@ -29,6 +38,10 @@ func (p *plan) confirmCreation(tile tileModel) {
 // retryCreations places the added tiles anew that wait for an absent node.
 func (p *plan) retryCreations() {
 	beganAt, isPinged := map[uint64]time.Duration{}, map[topology.NodeID]bool{}
+	maps.DeleteFunc(p.creationsBeganAt, func(tile cell.TileID, _ time.Duration) bool {
+		placement := p.state.Find(tile)
+		return placement == nil || !placement.IsNew
+	})
 	for index := range p.state.Placements {
 		placement := &p.state.Placements[index]
 		if !placement.IsNew || placement.AttemptRevision == 0 || p.isEdited(placement.Tile) {
@@ -39,6 +52,9 @@ func (p *plan) retryCreations() {
 			since = p.Clock.Now
 		}
 		beganAt[placement.AttemptRevision] = since
+		if _, hasBegun := p.creationsBeganAt[placement.Tile]; !hasBegun {
+			p.creationsBeganAt[placement.Tile] = since
+		}
 		for _, id := range placement.Replicas {
 			if !isPinged[id] {
 				isPinged[id] = true
@@ -61,12 +77,37 @@ func (p *plan) isAbsent(node *nodeModel, pingedSince time.Duration) bool {
 	return node.isRetiring || !node.isAlive && now-knownSince >= newReplicaTimeout || now-max(p.Link.GetPeer(node.ID).LastHeardAt, pingedSince) >= newReplicaTimeout
 }
 
+// findObstructingReplica returns a replica that answers the controller, but that a stalled attempt should do without, or 0.
+// The controller cannot see a cut link between two replicas, so it leaves out each backup in turn. An attempt gets
+// as long as all earlier ones together, so that a creation which is merely slow completes.
+func (p *plan) findObstructingReplica(placement *clusterstate.Placement, since time.Duration) topology.NodeID {
+	age := p.Clock.Now - since
+	for _, id := range placement.Replicas {
+		// One that has missed the last ping is about to be absent.
+		if node := p.nodesByID[id]; p.isExpected(node) || p.isAbsent(node, since) || p.Clock.Now-p.Link.GetPeer(id).LastHeardAt > idlePlanInterval*3/2 {
+			return 0
+		}
+	}
+	if index := slices.IndexFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodes[id].Health != wire.Healthy }); index >= 0 && age >= newReplicaTimeout {
+		return placement.Replicas[index]
+	}
+	timeout := max(stalledCreationTimeout+creationTimeoutPerTile*time.Duration(len(p.state.Placements)), since-p.creationsBeganAt[placement.Tile])
+	if age >= timeout {
+		return placement.Replicas[1]
+	}
+	return 0
+}
+
 // replaceAbsent does with two replicas if no third machine answers. It waits for several expected nodes, but not for
 // one, which may have failed. If that is the preferred owner, the tile moves there once it starts.
 func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time.Duration) {
 	var replicas []topology.NodeID
 	expected := slices.DeleteFunc(slices.Clone(placement.Replicas), func(id topology.NodeID) bool { return !p.isExpected(p.nodesByID[id]) })
+	obstructing := p.findObstructingReplica(placement, pingedSince)
 	for _, id := range placement.Replicas {
+		if id == obstructing {
+			continue
+		}
 		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) || len(expected) > 1 && p.isExpected(node) {
 			replicas = append(replicas, id)
 		} else if !node.isRetiring {
@@ -77,7 +118,11 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		return
 	}
 	for len(replicas) < len(placement.Replicas) {
-		target := p.chooseReplica(replicas, placement.Replicas[0])
+		excluded := replicas
+		if obstructing != 0 {
+			excluded = append(slices.Clone(replicas), obstructing)
+		}
+		target := p.chooseReplica(excluded, placement.Replicas[0])
 		if target == nil {
 			break
 		}

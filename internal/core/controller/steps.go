@@ -34,7 +34,40 @@ func (p *plan) advanceTiles() {
 		}
 		p.release(tile)
 	}
+	p.preferReportingReplicas()
 	p.raiseQuorumMinEpoch()
+	p.endDrainsOfRemovedMachines()
+}
+
+// endDrainsOfRemovedMachines keeps the drain of a machine whose nodes have only been replaced.
+func (p *plan) endDrainsOfRemovedMachines() {
+	isRemoved := func(name string) bool {
+		return !slices.ContainsFunc(p.machines, func(machine *machineModel) bool { return machine.name == name })
+	}
+	if slices.ContainsFunc(p.state.Drained, isRemoved) {
+		p.editState().Drained = slices.DeleteFunc(slices.Clone(p.state.Drained), isRemoved)
+	}
+}
+
+// preferReportingReplicas lets an owner that cannot reach the controller hand its tile to a replica that can, since
+// nothing is repaired without the owner's reports. It changes no set of replicas, and so needs no report itself.
+func (p *plan) preferReportingReplicas() {
+	for index := 0; p.unreportedCount > 0 && !p.isMassFailure() && index < len(p.state.Placements); index++ {
+		placement, reportedAt := &p.state.Placements[index], p.startedAt
+		if placement.IsNew || placement.Tile == topology.StateTile || p.getCurrentReport(placement.Tile) != nil {
+			continue
+		}
+		if report := p.tiles[placement.Tile]; report != nil {
+			reportedAt = p.nodes[report.owner].receivedAt
+		}
+		preferred := p.nodes[placement.Replicas[0]]
+		if p.nodesByID[placement.Replicas[0]].isEligible || p.Clock.Now-min(reportedAt, max(preferred.receivedAt, p.startedAt)) < max(p.RepairDelay, maxReportAge) {
+			continue
+		}
+		if next := slices.IndexFunc(placement.Replicas, func(id topology.NodeID) bool { return p.nodesByID[id].isEligible }); next > 0 {
+			p.prefer(placement.Tile, placement.Replicas[next])
+		}
+	}
 }
 
 // release commits the minimum epoch that the owner has proposed. A replica that this plan removes needs a later one.
@@ -227,7 +260,7 @@ func (p *plan) approachGoal(tile tileModel) {
 		return
 	}
 	if !p.canEverMove(tile.Placement, goal) {
-		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, thirdMachineAdvice), 0)
+		p.note(tile.Tile, kindBlocked, fmt.Sprintf("moving tiles to node %q: %s", goal.Name, clusterstate.ThirdMachineAdvice), 0)
 		p.endMove(tile)
 		return
 	}
@@ -253,8 +286,6 @@ func (p *plan) endMove(tile tileModel) {
 		placement.Goal, placement.SkipsReturnDelay = 0, false
 	}
 }
-
-const thirdMachineAdvice = "a replica moves only while the tile has two others, so add a third machine first"
 
 // canEverMove counts a machine that is being removed only while the tile has a replica on a retiring node, since it
 // gets no new one.

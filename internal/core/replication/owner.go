@@ -87,8 +87,11 @@ type Owner struct {
 	hasUsedGrace    bool
 	// nextRetention is a completed log rewrite that waits for the backups before it trims the log.
 	nextRetention *stored.Retention
+	// trimDelayBytes bounds the records that this wait retains.
+	trimDelayBytes uint64
 
 	confirmations
+	cutOff                   cutOffEvidence
 	successor                *backup
 	isReviewDue, needsReload bool
 

@@ -17,7 +17,11 @@ func (o *Owner) GetRetention() stored.Retention {
 }
 
 // CompleteRewrite declares that the records committed since start restate everything before it.
-func (o *Owner) CompleteRewrite(start uint64) {
+func (o *Owner) CompleteRewrite(start uint64) { o.CompleteInterleavedRewrite(start, o.commitEnd-start) }
+
+// CompleteInterleavedRewrite is CompleteRewrite if only liveBytes of those records restate, and the others are new.
+func (o *Owner) CompleteInterleavedRewrite(start, liveBytes uint64) {
+	o.trimDelayBytes = maxTrimDelayBytes + 8*liveBytes
 	o.nextRetention = &stored.Retention{Start: start, RewriteEnd: o.commitEnd}
 	// The trim waits for the secondary, whose next batch may be far off.
 	for _, b := range o.backups {
@@ -33,7 +37,7 @@ func (o *Owner) trimLog() {
 	if next == nil {
 		return
 	}
-	isOverdue := next.Start-log.start > maxTrimDelayBytes+8*(next.RewriteEnd-next.Start)
+	isOverdue := next.Start-log.start > o.trimDelayBytes
 	for _, b := range o.backups {
 		if b.isResponsive() && b.received < next.Start && !isOverdue {
 			return
@@ -44,5 +48,6 @@ func (o *Owner) trimLog() {
 	// A replica trims its own log with the next append, which an idle log would not send.
 	for _, b := range o.backups {
 		b.sentCommitEnd = 0
+		b.isOutrun = b.isOutrun || b.progress == backupCatchingUp && b.received < next.Start
 	}
 }

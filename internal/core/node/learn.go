@@ -35,7 +35,7 @@ func (t *ownedTile) learnFromNeighbour(neighbour cell.TileID, source *agreement.
 func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, done func()) bool {
 	var awaited *cellCommit
 	for index := 0; index < len(updates) && awaited == nil && len(t.pendingCells) > 0; index++ {
-		if !t.mayShow(updates[index].Cell.Strip, source) {
+		if !t.mayShow(updates[index], source) {
 			awaited = t.findCellCommit(updates[index])
 		}
 	}
@@ -47,7 +47,7 @@ func (t *ownedTile) learn(source *agreement.Endpoint, updates []section.Update, 
 		awaited.actions = slices.Insert(awaited.actions, 0, done)
 	default:
 		for _, update := range updates {
-			t.openStrip(update.Cell.Strip, source)
+			t.openStrip(update, source)
 		}
 		awaited.actions = append(awaited.actions, func() { t.admitUpdates(source, updates, done) })
 	}
@@ -70,7 +70,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 			if isWide(strip) && !update.Cell.IsUnlogged {
 				update.Register = update.Register.OmitKnown(update.Cell.Register())
 			}
-			mayShow := t.mayShow(strip, source)
+			mayShow := t.mayShow(update, source)
 			if mayShow || !isWide(strip) {
 				t.strips[strip.Index].learnedAt = n.clock.Now
 			}
@@ -101,7 +101,7 @@ func (t *ownedTile) admitUpdates(source *agreement.Endpoint, updates []section.U
 	n.record = append(n.record[:0], byte(stored.RecordCells))
 	for _, update := range changed {
 		n.record = section.AppendStoredCell(n.record, update.Cell, update.Register)
-		t.openStrip(update.Cell.Strip, source)
+		t.openStrip(update, source)
 	}
 	t.Append(n.record, t.beginCellCommit(updates, done))
 	return true

@@ -44,17 +44,32 @@ func (c *tileContent) isMarkedOpen(strip *topology.LocalStrip, overlap *topology
 		(len(strip.Members) < gossip.MinWideStripSize || slices.Contains(c.openNeighbours[strip.Index], overlap.NeighbourID))
 }
 
-// mayShow reports that a change of strip from source need not wait for its commit. A broadcast, whose source is nil,
+// mayShow reports that an update from source need not wait for its commit. A broadcast, whose source is nil,
 // always waits, because it also reaches a deposed owner.
-func (t *ownedTile) mayShow(strip *section.Strip, source *agreement.Endpoint) bool {
+func (t *ownedTile) mayShow(update section.Update, source *agreement.Endpoint) bool {
+	strip := update.Cell.Strip
 	if t.strips[strip.Index].state != stripOpen || source == nil {
 		return false
 	}
-	return !isWide(strip) || t.node.link.IsSlow() && t.isMarkedOpen(strip.LocalStrip, source.Overlap)
+	return !isWide(strip) || t.node.link.IsSlow() && t.isMarkedOpen(strip.LocalStrip, source.Overlap) && isWrittenByNeighbour(update, source)
 }
 
-// openStrip lets the following cells of strip from source be shown at once, if that is worth a marker.
-func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Endpoint) {
+// isWrittenByNeighbour reports that update adds no live write of a tile other than the neighbour of source, and is no purge,
+// which names no tile. A third tile's write is shown only after its commit, whoever relays it (P7).
+func isWrittenByNeighbour(update section.Update, source *agreement.Endpoint) bool {
+	strip, joined := update.Cell.Strip, update.GetJoined()
+	origin := strip.Members[strip.MemberIndexes[source.Overlap.NeighbourID]].Origin
+	for entry := range joined.OmitKnown(update.Cell.Register()).Entries() {
+		if entry.IsLive() && entry.Origin != origin {
+			return false
+		}
+	}
+	return !joined.IsEmpty()
+}
+
+// openStrip lets the following cells from source on the strip of update be shown at once, if that is worth a marker.
+func (t *ownedTile) openStrip(update section.Update, source *agreement.Endpoint) {
+	strip := update.Cell.Strip
 	switch logging := &t.strips[strip.Index]; {
 	// An owner with an outdated definition may have missed the departure that has sealed the strip.
 	case source == nil || t.isClosing() || logging.isSealing || logging.state != stripOpen && !t.hasCurrentDefinition():
@@ -63,7 +78,7 @@ func (t *ownedTile) openStrip(strip *section.Strip, source *agreement.Endpoint) 
 			t.appendMarker(strip, stored.Record{Type: stored.RecordOpen}, stripOpening)
 		}
 	// A wide strip must be sealed after an abort, since the log may then lack any of its neighbours.
-	case logging.state != stripUncertain && t.node.link.IsSlow() && !t.isMarkedOpen(strip.LocalStrip, source.Overlap):
+	case logging.state != stripUncertain && t.node.link.IsSlow() && !t.isMarkedOpen(strip.LocalStrip, source.Overlap) && isWrittenByNeighbour(update, source):
 		if isSealPending := logging.state == stripSealed && len(t.openNeighbours[strip.Index]) > 0; !isSealPending {
 			logging.learnedAt = t.node.clock.Now
 			t.addOpenNeighbour(strip, source.Overlap.NeighbourID)

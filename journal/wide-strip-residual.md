@@ -6,8 +6,8 @@
 
 **Failed attempt.** Taking the broadcast value as the baseline assumes that the broadcast arrived. A tester wrote 100,000 and 100,001 after a cut, and the residual was 1 instead of 100,001.
 
-**Fix.** The tile cannot tell the two cases apart, so the backlog keeps both candidates. The greater difference ranks the cell for gossip, and the reported residual is unknown until the neighbour has acknowledged the cell.
+**Fix.** The tile cannot tell the two cases apart, so the backlog keeps both candidates. The greater difference ranks the cell for gossip, and the reported residual is unknown until the neighbour has acknowledged the cell. A flag in a partial exchange tells the neighbour the same.
 
 **Cost.** 16 bytes for each cell in a backlog. A cut border of a wide strip with a frequently written key usually has no residual, and so adds nothing to the energy, which is then shown as "at least".
 
-**Tests.** `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`.
+**Tests.** `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`, `TestNeighbourDoesNotReportAnAmbiguousResidual`.

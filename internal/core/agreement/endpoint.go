@@ -206,7 +206,7 @@ type Estimate struct {
 func (e *Endpoint) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
 	isCurrent := e.digests == digestsMatched && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
-	if e.contact == contactMismatched || e.backlog.IsEnergyAmbiguous() || residual == 0 && !isCurrent {
+	if e.contact == contactMismatched || e.backlog.IsEnergyAmbiguous() || e.received.IsEnergyAmbiguous || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
 	return Estimate{true, residual, age}

@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/directory"
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/reconcile"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section/sectiontest"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -283,6 +284,23 @@ func TestResidualIsUnknownWhileItDependsOnABroadcast(t *testing.T) {
 		n.exchangeUntilIdle()
 		if estimate := n.endpoint.EstimateResidual(); !estimate.IsKnown || estimate.Residual != 0 {
 			t.Errorf("the estimate is %+v after the exchange, expected a residual of 0", estimate)
+		}
+	})
+}
+
+func TestNeighbourDoesNotReportAnAmbiguousResidual(t *testing.T) {
+	runOnBothSides(t, func(t *testing.T, n, other *testNode) {
+		for _, key := range []string{"first", "second", "third"} {
+			n.writeKey(key, DeliveryByOwnBroadcast)
+			n.writeKey(key, DeliveryByOverlap)
+		}
+		n.endpoint.send(wire.ClassGossip, reconcile.Quota{Bytes: 1})
+		message := link.Message{Peer: other.endpoint.neighbour.peer, Body: n.outbox[0][1:]}
+		if err := other.engine.HandleExchange(message); err != nil || !other.endpoint.received.IsPartial {
+			t.Fatalf("expected a partial message, and the error is %v", err)
+		}
+		if estimate := other.endpoint.EstimateResidual(); estimate.IsKnown {
+			t.Errorf("the estimate is %+v, expected an unknown residual", estimate)
 		}
 	})
 }

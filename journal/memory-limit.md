@@ -39,4 +39,4 @@ No tile failed over. Without any limit, the peak resident memory is 243 and 268 
 
 ## What remains
 
-The limit does not bound the cells, logs and history. A node whose state exceeds it collects continuously, and is killed in the end.
+An owner at the limit [refuses writes](k52-state-above-memory-limit.md), but nothing bounds what a node holds as a backup or learns from its neighbours.

@@ -76,10 +76,11 @@ type Node struct {
 	listings      []*listing
 	snapshotPacer snapshotPacer
 	// sharedCells holds the long results of listCells and listChanges, until dropSharedCells.
-	sharedCells     map[overlapContent][]Cell
-	isLeaving       bool
-	compactionTimer timer.Timer
-	tasks           []Task
+	sharedCells       map[overlapContent][]Cell
+	isLeaving         bool
+	isMemoryExhausted bool
+	compactionTimer   timer.Timer
+	tasks             []Task
 	// checkOffset shifts the watches' checks. It is random, so that nodes do not check together.
 	checkOffset time.Duration
 	// phaseOverlapCounts holds the number of watched overlaps in each phase.

@@ -96,6 +96,9 @@ func (t *ownedTile) checkAcceptable(request *WriteRequest) *Error {
 	if err := t.checkDefined(request); err != nil {
 		return err
 	}
+	if err := t.checkMemory(request); err != nil {
+		return err
+	}
 	if strip := t.findStaleStrip(request); strip != nil {
 		return newRefusal(CodeUnavailable, "tile %q refuses writes to strip %q until it has heard from its neighbour, since the strip may have writes that node %q must know first",
 			request.Tile.Name, strip.Name, name)

@@ -40,14 +40,15 @@ const maxWaitDuration = time.Hour
 // The loop sleeps on the peer socket itself; other goroutines queue a function and interrupt that sleep.
 type eventLoop struct {
 	// clock gives the node time. It was 0 at startTime.
-	clock      *bootclock.Clock
-	startTime  time.Time
-	transport  *transport.Transport
-	metrics    *metrics
-	releaser   memoryReleaser
-	prefaulter *hugepage.Prefaulter
-	tasks      taskRunner
-	yielder    *yielder
+	clock       *bootclock.Clock
+	startTime   time.Time
+	transport   *transport.Transport
+	metrics     *metrics
+	releaser    memoryReleaser
+	memoryGuard memoryGuard
+	prefaulter  *hugepage.Prefaulter
+	tasks       taskRunner
+	yielder     *yielder
 	// stopCauses receives the cause when the node stops.
 	stopCauses chan error
 	exited     chan struct{}
@@ -167,6 +168,7 @@ func (l *eventLoop) run() {
 		}
 		l.metrics.iterationCount.Inc()
 		l.tuner.tune(l.now)
+		l.memoryGuard.check(l.now, l.node)
 		l.releaser.releaseIfDue(l.now, l.node, &l.tasks, l.prefaulter)
 		l.prefaulter.Advance(l.now)
 		l.waitForInput(deadline)

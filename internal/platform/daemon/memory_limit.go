@@ -2,7 +2,11 @@ package daemon
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"sync/atomic"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -17,4 +21,46 @@ func applyMemoryLimit() int64 {
 		debug.SetMemoryLimit(int64(cgroupLimit / 100 * cgroupRuntimePercent))
 	}
 	return debug.SetMemoryLimit(-1)
+}
+
+const (
+	// exhaustedHeapPercent is the share of the memory limit from which the live heap makes a node refuse writes. The rest
+	// is for the runtime's own memory, and for the garbage without which the collector would run continuously.
+	exhaustedHeapPercent = 80
+	// recountInterval is the time between the collections that a node forces meanwhile. Only a collection measures the
+	// live heap, and a node that refuses writes may not allocate enough to start one.
+	recountInterval = 2 * time.Second
+)
+
+// memoryGuard tells the node whether its live heap has reached the memory limit.
+type memoryGuard struct {
+	heap                 *heapReader
+	sampledAt, countedAt time.Time
+	isCollecting         atomic.Bool
+}
+
+// check is called by every iteration of the event loop.
+func (g *memoryGuard) check(now time.Time, n interface{ SetMemoryExhausted(bool) }) {
+	if now.Sub(g.sampledAt) < tuneInterval {
+		return
+	}
+	if g.sampledAt = now; g.heap == nil {
+		g.heap = newHeapReader()
+	}
+	_, liveBytes := g.heap.read()
+	isExhausted := liveBytes > readMemoryLimit()/100*exhaustedHeapPercent
+	if n.SetMemoryExhausted(isExhausted); isExhausted && now.Sub(g.countedAt) >= recountInterval && g.isCollecting.CompareAndSwap(false, true) {
+		g.countedAt = now
+		go func() {
+			runtime.GC()
+			g.isCollecting.Store(false)
+		}()
+	}
+}
+
+// readMemoryLimit returns the present memory limit of the Go runtime.
+func readMemoryLimit() uint64 {
+	samples := []runtimemetrics.Sample{{Name: "/gc/gomemlimit:bytes"}}
+	runtimemetrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

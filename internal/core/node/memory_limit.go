@@ -1,0 +1,25 @@
+package node
+
+import "github.com/sarnhold-transit/sheafstore/internal/model/cell"
+
+// SetMemoryExhausted makes the node refuse the writes that could enlarge its state, or accept them again.
+func (n *Node) SetMemoryExhausted(isExhausted bool) {
+	if isExhausted && !n.isMemoryExhausted {
+		n.config.Logger.Warn("refusing writes other than deletes, because the node's memory has reached its limit")
+	}
+	n.isMemoryExhausted = isExhausted
+}
+
+// checkMemory admits only deletes of existing keys while the memory is exhausted, since their purge frees it.
+func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
+	if !t.node.isMemoryExhausted {
+		return nil
+	}
+	for index := range request.Writes {
+		if write := &request.Writes[index]; write.Value.Kind != cell.KindDeleted || t.findCell(write.Key) == nil {
+			return newRefusal(CodeResourceExhausted, "node %q has reached its memory limit, and accepts only deletes of existing keys; delete keys, move tiles or raise GOMEMLIMIT",
+				t.node.local.Self.Name)
+		}
+	}
+	return nil
+}

@@ -295,7 +295,7 @@ func TestNeighbourDoesNotReportAnAmbiguousResidual(t *testing.T) {
 			n.writeKey(key, DeliveryByOverlap)
 		}
 		n.endpoint.send(wire.ClassGossip, reconcile.Quota{Bytes: 1})
-		message := link.Message{Peer: other.endpoint.neighbour.peer, Body: n.outbox[0][1:]}
+		message := link.Message{Peer: other.endpoint.neighbour.peer, Body: n.outbox[0][1:], Header: wire.Header{Nonce: 1}}
 		if err := other.engine.HandleExchange(message); err != nil || !other.endpoint.received.IsPartial {
 			t.Fatalf("expected a partial message, and the error is %v", err)
 		}

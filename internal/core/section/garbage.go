@@ -8,6 +8,10 @@ import (
 // the register with a floor and spreads like a write. The purged cell then has the digest of an absent one. Each tile
 // removes it as soon as its own watermark implies the floor and no view can read an earlier state.
 
+// compactionDivisor bounds the share of removed cells that a strip keeps in memory. A node at its memory limit accepts
+// writes again only once it has freed some.
+const compactionDivisor = 8
+
 // garbage is a strip's state of purging.
 type garbage struct {
 	// Watermark is a timestamp at or below which the tile's log holds every write of the strip that is not dead.
@@ -124,7 +128,7 @@ func (s *Strip) Sweep(maxCount int, isInUse func(*Cell) bool, purge func(Update)
 	for ; count < maxCount && s.sweepCount > 0; count, s.sweepCount = count+1, s.sweepCount-1 {
 		s.sweepCell(popCell(&s.waiting), isInUse, purge)
 	}
-	if 2*s.removedCount > len(s.Cells) {
+	if compactionDivisor*s.removedCount > len(s.Cells) {
 		s.compactCells()
 	}
 	return count - blockedCount, blockedCount

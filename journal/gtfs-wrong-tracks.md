@@ -12,6 +12,8 @@ decide that, since a ring joins them both ways. `--extend` also folds a new trac
 
 **Failed attempt.** One direction for a whole trip shortened the tracks of a trip that turns back, as another independent model-run test showed, and an incomplete shape still did.
 A part below 80% of its stations' distance is now rejected. The other direction is tried next, and then a straight line, which the import reports.
+A third test then got the way round a ring for a trip that turns back, and detours on a shape that runs out and back. A part against the shape, or one that passes both stations within 100 m, now wins if it is a fifth shorter.
+On the real feeds this changes one track: New York's Prince St to Canal St has 630 m instead of 1,063 m.
 
 **Cost.** None. A deployed topology keeps its wrong lengths, because `--extend` changes no entry.
 

@@ -81,6 +81,26 @@ func TestNoTrackIsFarShorterThanTheDistanceOfItsStations(t *testing.T) {
 	}
 }
 
+func TestNoTrackTakesADetourAlongItsShape(t *testing.T) {
+	// The shape runs out and back on tracks 30 m apart, and the stations alternate between them.
+	locateOnRoundTrip := func(metres float64) (float64, float64) {
+		if math.Mod(metres, 400) == 1 {
+			return 30 * math.Mod(math.Floor(metres/400), 2), metres
+		}
+		if metres <= 1000 {
+			return 0, metres
+		}
+		return 30, 2000 - metres
+	}
+	for stations, locate := range map[string]func(float64) (float64, float64){"DCBABCD": locateOnRing, "ABCBA": locateOnRoundTrip} {
+		for _, overlap := range importRoutes(t, Options{}, locate, map[string]string{"local": stations}).Overlaps {
+			if actual := overlap.Strips[0].GetRestriction(&topology.Field{Name: generate.FieldPosition})[1].Offset; actual < 39_000 || actual > 41_000 {
+				t.Errorf("trip %s: overlap %s has %d cm, expected 40,000", stations, overlap.Name, actual)
+			}
+		}
+	}
+}
+
 func TestExtensionRunsThroughAClosedStation(t *testing.T) {
 	for _, tileCount := range []int{0, 10} {
 		current := compileFile(t, importRoutes(t, Options{TileCount: tileCount}, locateOnLine, map[string]string{"local": "ABCD", "express": "ACD"}))

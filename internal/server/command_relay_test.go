@@ -40,10 +40,12 @@ func TestCommandEndsOnlyIfItsRelayIsSilent(t *testing.T) {
 		t.Errorf("the command of a silent relay ended with %v, expected unavailable because of the relay", err)
 	}
 
-	ctx, cancel = context.WithTimeout(t.Context(), 2*relayProbeTimeout)
+	// A deadline would also reach the nodes, which may act on it first.
+	ctx, cancel = context.WithCancel(t.Context())
 	defer cancel()
-	if err := drainStream(cluster.west.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeDeadlineExceeded {
-		t.Errorf("the command of a running relay ended with %v, expected it to last until its deadline", err)
+	defer time.AfterFunc(2*relayProbeTimeout, cancel).Stop()
+	if err := drainStream(cluster.west.client.MoveTile(ctx, request)); connect.CodeOf(err) != connect.CodeCanceled {
+		t.Errorf("the command of a running relay ended with %v, expected it to last until its cancellation", err)
 	}
 }
 

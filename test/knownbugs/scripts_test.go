@@ -15,7 +15,11 @@ const (
 	scriptTimeout = 7 * time.Minute
 	// maxSetupAttempts allows for set-ups that depend on timing. A script that reaches a verdict is never repeated.
 	maxSetupAttempts = 3
+	// simulatorFile replaces the script in a case of TestExpectedSimulatorFailures.
+	simulatorFile = "simulator_test.go"
 )
+
+var commitsByPlaceholder = map[string]string{"FORMAT_1_BINARY": "dc5f4d6", "FORMAT_2_BINARY": "c8d0076", "FORMAT_3_BINARY": "94a9312"}
 
 func runCommand(t *testing.T, name string, arguments ...string) {
 	t.Helper()
@@ -58,10 +62,17 @@ func TestExpectedFailures(t *testing.T) {
 		t.Fatal(err)
 	}
 	binary := buildBinary(t, checkout)
-	placeholders := strings.NewReplacer("CHECKOUT", checkout,
-		"FORMAT_1_BINARY", buildBinary(t, extractCommit(t, checkout, "dc5f4d6")),
-		"FORMAT_2_BINARY", buildBinary(t, extractCommit(t, checkout, "c8d0076")))
+	replacements := []string{"CHECKOUT", checkout}
+	for placeholder, commit := range commitsByPlaceholder {
+		if strings.Contains(readText(t, "cases.txt"), placeholder) {
+			replacements = append(replacements, placeholder, buildBinary(t, extractCommit(t, checkout, commit)))
+		}
+	}
+	placeholders := strings.NewReplacer(replacements...)
 	for _, testCase := range readCases(t) {
+		if testCase.script == simulatorFile {
+			continue
+		}
 		t.Run(testCase.bugID, func(t *testing.T) {
 			t.Parallel()
 			arguments := []string{filepath.Join(checkout, "test/knownbugs", testCase.script), binary}

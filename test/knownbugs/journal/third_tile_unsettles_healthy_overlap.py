@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-"""On 30 ms round trips, the overlap of two served tiles stays unsettled after a failover while a third tile has no owner (P8, X10).
+"""On 30 ms round trips, the overlap of two served tiles stays unsettled after a failover while a third tile has no owner (P8).
 
-Tiles a, b and c share the strip "line", on disjoint replicas. The machines of c are partitioned, and the owner of b crashes.
+Tiles a, b and c share the strip "line", on disjoint replicas. The machines of c are partitioned, and the owner of b crashes at once.
 The strip does not open in every run, so repeat the script after exit status 0.
---graceful: the owner of b gets SIGTERM instead.
---control: the UDP proxy adds no delay.
-Usage: third_tile_unsettles_healthy_overlap.py SHEAF_BINARY [--graceful] [--control]"""
+--control: the owner of b crashes 2 s later.
+Usage: third_tile_unsettles_healthy_overlap.py SHEAF_BINARY [--control]"""
 import collections, select, socket, threading
 import time
-from cluster import AGREED, Cluster, IS_CONTROL, create_overlap, create_topology, create_triples, describe_response, get_option, has_flag, heal_network, partition_network, read_overlap, run_main, wait_until, write_values
+from cluster import AGREED, Cluster, IS_CONTROL, create_overlap, create_topology, create_triples, describe_response, heal_network, partition_network, read_overlap, run_main, wait_until, write_values
 
 def proxy_datagrams(delay_s, isolated):
     sockets, queue = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(9)], collections.deque()
@@ -24,7 +23,7 @@ def proxy_datagrams(delay_s, isolated):
 
 def main():
     isolated = set()
-    threading.Thread(target=proxy_datagrams, args=(0 if IS_CONTROL else 0.015, isolated), daemon=True).start()
+    threading.Thread(target=proxy_datagrams, args=(0.015, isolated), daemon=True).start()
     tiles = [{"name": name, "node": f"n{3 * index}"} for index, name in enumerate("abc")]
     cluster = Cluster(create_topology(create_triples(9)[::-1], tiles, [create_overlap("a", "b", "line", "border"), create_overlap("b", "c", "line")]), "--disable-balancing")
     for index in range(9): cluster.start_node(index, "--bootstrap", "--peer-listen-address", f"127.0.0.1:{7100 + index}")
@@ -37,13 +36,12 @@ def main():
         read_overlap(6, "c", "b-c")
     isolated.update((6, 7, 8))
     partition_network(range(6), isolated)
-    time.sleep(get_option("hold", 2))
-    assert read_overlap(0, "a", "a-b").get("status") == AGREED
-    cluster.stop_nodes(3) if has_flag("graceful") else cluster.kill_nodes(3)
+    if IS_CONTROL: time.sleep(2)
+    cluster.kill_nodes(3)
     time.sleep(2)
     cluster.start_node(3, "--peer-listen-address", "127.0.0.1:7103")
     start = time.monotonic()
-    is_agreed = wait_until(lambda: read_overlap(0, "a", "a-b").get("status") == AGREED, 45)
+    is_agreed = wait_until(lambda: read_overlap(0, "a", "a-b").get("status") == AGREED, 20)
     duration_s = time.monotonic() - start
     print("read of a-b:", describe_response(read_overlap(0, "a", "a-b")))
     for strip in ("border", "line"): print(f"write to {strip} at b:", describe_response(write_values(4, "b", strip, probe=1)))

@@ -2,8 +2,8 @@
 """Usage: SCRIPT SHEAF_BINARY [--control]
 
 All directories of a paused cluster are copied. The three replicas of tile t0, which do not hold the cluster state, then restart
-together three times, and the directories are copied again. The whole cluster is restored from the first copy and takes writes.
-Later one of those machines is restored from the second copy, while the others run.
+together three times while no controller runs, and the directories are copied again. The whole cluster is restored from the first copy
+and takes writes. Later one of those machines is restored from the second copy, while the others run.
 Expected: one old copy is safe or is refused. The control restores that machine from the first copy."""
 import signal
 import time
@@ -29,13 +29,16 @@ cluster.wait_until_settled()
 cluster.write_values("t0", "p0", {"block": 0})
 time.sleep(3)
 copy_paused_cluster("first")
+# A controller would record the new epochs in a revision, by which the second copy is recognised.
+for node in ("n3", "n4", "n5"):
+    cluster.kill_node(node)
 for _ in range(3):
     for node in ("n0", "n1", "n2"):
         cluster.kill_node(node)
     for node in ("n0", "n1", "n2"):
         cluster.start_node(node)
-    time.sleep(1)
-    cluster.wait_until_settled()
+    time.sleep(3)
+    cluster.write_values("t0", "p0", {"block": 0})
 copy_paused_cluster("second")
 
 cluster.stop_nodes(signal.SIGKILL)

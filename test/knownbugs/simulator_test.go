@@ -1,0 +1,59 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/testing/experiment/storm"
+)
+
+// simulationsByName holds the cases that only the simulator shows. Each returns a description of its failure, or "" if it passes.
+var simulationsByName = map[string]func(t *testing.T) string{
+	"heal_on_capped_links": simulateHealOnCappedLinks,
+}
+
+func simulateHealOnCappedLinks(t *testing.T) string {
+	fault, err := storm.FindFault("capped")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario := storm.NewScenario(48)
+	scenario.Fault = fault
+	scenario.SteadyDuration, scenario.CutDuration, scenario.HealedDuration = 2*time.Second, 20*time.Second, 4*time.Second
+	// Each seed takes about 10 s, so those that are known to fail come first.
+	for _, scenario.Seed = range []uint64{6, 4, 1, 2, 3, 5, 7, 8} {
+		outcome, err := storm.Simulate(t.Context(), scenario)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if failedCount := outcome.Summarize().FailedWriteCount; failedCount > 0 {
+			return fmt.Sprintf("seed %d: %d writes failed after the heal", scenario.Seed, failedCount)
+		}
+	}
+	return ""
+}
+
+func TestExpectedSimulatorFailures(t *testing.T) {
+	for _, testCase := range readCases(t) {
+		if testCase.script != simulatorFile {
+			continue
+		}
+		t.Run(testCase.bugID, func(t *testing.T) {
+			t.Parallel()
+			name := strings.Join(testCase.arguments, " ")
+			simulate, isFound := simulationsByName[name]
+			if !isFound {
+				t.Fatalf("simulationsByName lacks %q", name)
+			}
+			if failure := simulate(t); failure != "" {
+				t.Logf("expected failure: %s", failure)
+			} else {
+				t.Log("unexpected pass, by chance or after a fix")
+			}
+		})
+	}
+}

@@ -43,3 +43,15 @@ func TestTopologyOfAnotherClusterIsNotAdopted(t *testing.T) {
 		}
 	}
 }
+
+func TestClientStaysWithTheFirstOrigin(t *testing.T) {
+	node, other := startFakeNode(t), startFakeNode(t)
+	node.clusterOrigin.Store(new("1"))
+	other.clusterOrigin.Store(new("3"))
+	store := node.connect(t, client.Config{RetryTimeout: 300 * time.Millisecond})
+	_ = node.server.Close()
+	other.startNodeAt(t, "n0", node.address)
+	if _, err := store.Write(t.Context(), tileName, newWrite("k", 1)); err == nil || len(other.getHistory("k")) > 0 {
+		t.Errorf("error is %v and the other cluster has %v, expected a failure and no write", err, other.getHistory("k"))
+	}
+}

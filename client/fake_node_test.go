@@ -73,9 +73,9 @@ type fakeCluster struct {
 	handleLocate func(*fakeNode)
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
-	// clusterID, unless nil, makes the nodes send and check ClusterIDHeader.
-	clusterID     atomic.Pointer[string]
-	clusterStatus atomic.Pointer[sheafv1.GetClusterStatusResponse]
+	// clusterID and clusterOrigin, unless nil, make the nodes send and check their headers.
+	clusterID, clusterOrigin atomic.Pointer[string]
+	clusterStatus            atomic.Pointer[sheafv1.GetClusterStatusResponse]
 	// lastReadMode is the ForwardHeader of the last read that a node has answered.
 	lastReadMode string
 	// The requests that the nodes have received.
@@ -130,6 +130,12 @@ func (c *fakeCluster) startNodeAt(t *testing.T, name, address string) *fakeNode 
 	node.server = &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if expected, actual := request.Header.Get(sheafv1.ClusterIDHeader), c.clusterID.Load(); actual != nil {
 			if writer.Header().Set(sheafv1.ClusterIDHeader, *actual); expected != "" && expected != *actual {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+		}
+		if expected, actual := request.Header.Get(sheafv1.ClusterOriginHeader), c.clusterOrigin.Load(); actual != nil {
+			if writer.Header().Set(sheafv1.ClusterOriginHeader, *actual); expected != "" && expected != *actual {
 				writer.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}

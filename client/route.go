@@ -255,7 +255,7 @@ func (r *route) reportFailure(called *target, err error) {
 	}
 	isLasting, isUnreachable := time.Since(r.failingSince) >= rerouteDelay, !connect.IsWireError(err)
 	if isLasting {
-		// The cluster may have been created anew, with lower epochs and revisions.
+		// The cluster may have been restored from a backup, with lower epochs and revisions.
 		r.epoch, r.revision, r.failingSince = 0, 0, time.Now()
 	}
 	// A node that is cut off from the cluster still answers. Only the owner refuses a strip, and does so on any path.

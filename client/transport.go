@@ -38,10 +38,12 @@ type transport struct {
 	// authorization is the value of the Authorization header, or "".
 	authorization string
 	// clusterID holds the value of ClusterIDHeader. Without Config.ClusterID, it is nil until the first topology.
-	clusterID   atomic.Pointer[string]
-	callOptions []connect.ClientOption
-	codec       connect.Codec
-	services    sync.Map // endpoint to sheafv1connect.SheafServiceClient
+	clusterID atomic.Pointer[string]
+	// clusterOrigin holds the first value of ClusterOriginHeader in a response, or nil.
+	clusterOrigin atomic.Pointer[string]
+	callOptions   []connect.ClientOption
+	codec         connect.Codec
+	services      sync.Map // endpoint to sheafv1connect.SheafServiceClient
 }
 
 func newTransport(config Config) (*transport, error) {
@@ -116,12 +118,25 @@ func (t *transport) checkCluster(encodedID string) error {
 	return nil
 }
 
+// checkHeaders returns an error if a response is from another cluster than the client's, whose origin it learns.
+func (t *transport) checkHeaders(header http.Header) error {
+	origin := header.Get(sheafv1.ClusterOriginHeader)
+	if err := t.checkCluster(header.Get(sheafv1.ClusterIDHeader)); err != nil || origin == "" {
+		return err
+	}
+	t.clusterOrigin.CompareAndSwap(nil, &origin)
+	if expected := *t.clusterOrigin.Load(); origin != expected {
+		return fmt.Errorf("the node belongs to a cluster of origin %q, expected %q; a cluster that was created again needs a new client", origin, expected)
+	}
+	return nil
+}
+
 // checkResponse makes a node of another cluster count as unreachable.
 func (t *transport) checkResponse(response *http.Response, err error) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkCluster(response.Header.Get(sheafv1.ClusterIDHeader)); err != nil {
+	if err := t.checkHeaders(response.Header); err != nil {
 		_ = response.Body.Close()
 		return nil, err
 	}
@@ -185,6 +200,9 @@ func (t *transport) addHeaders(request *http.Request, destination endpoint) {
 	}
 	if clusterID := t.clusterID.Load(); clusterID != nil {
 		request.Header.Set(sheafv1.ClusterIDHeader, *clusterID)
+	}
+	if origin := t.clusterOrigin.Load(); origin != nil {
+		request.Header.Set(sheafv1.ClusterOriginHeader, *origin)
 	}
 	if t.authorization != "" {
 		request.Header.Set("Authorization", t.authorization)

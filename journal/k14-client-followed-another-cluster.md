@@ -9,9 +9,13 @@ and rejects other topologies; the TypeScript client takes it from its first resp
 
 A second test showed `sheaf put --topology` writing to the other cluster, whose node answered first. The commands now pass the file's `cluster_id` as `Config.ClusterID`.
 
-**Cost.** One header in each direction. A program must create a new client for a cluster with a new `cluster_id`.
+Two clusters with one `cluster_id` still looked alike. Both clients now also keep the first `Sheaf-Cluster-Origin`, the cluster state's random ID, and send it with each request.
+A node without a state refuses such a request, except for status and recovery calls: a connection could last until it has joined the other cluster.
+A node sends the origin only once it has heard from a replica of its state, so one on another cluster's directory binds no client.
 
-**Limit.** Two clusters with one `cluster_id` look like one that was created anew, which clients follow on purpose. A node of an earlier release checks no header.
+**Cost.** Two headers in each direction. A program must create a new client for a cluster that was created again, which it used to follow.
 
-**Test.** `TestWriteDoesNotReachAnotherClusterAtTheOwnersAddress`, `TestTopologyOfAnotherClusterIsNotAdopted`, `TestClientOfAnotherClusterIsRefused`, `TestTopologyFlagRejectsAnotherCluster`, and
-"a client stays with the cluster that answered first" in TypeScript.
+**Limit.** A client that has had no response with an origin checks only the `cluster_id`. A node of an earlier release checks no header.
+
+**Test.** `TestWriteDoesNotReachAnotherClusterAtTheOwnersAddress`, `TestTopologyOfAnotherClusterIsNotAdopted`, `TestClientOfAnotherClusterIsRefused`, `TestClientOfAnotherOriginIsRefused`,
+`TestClientStaysWithTheFirstOrigin`, `TestTopologyFlagRejectsAnotherCluster`, and "a client stays with the cluster whose … it received first" in TypeScript.

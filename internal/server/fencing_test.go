@@ -26,3 +26,12 @@ func TestClientOfAnotherClusterIsRefused(t *testing.T) {
 		t.Errorf("cells are %v, expected none", cells)
 	}
 }
+
+func TestClientOfAnotherOriginIsRefused(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	west.callJSON(t, "Write", formatRequest(validWrite), sheafv1.ClusterOriginHeader, "1").checkRefusal(t, connect.CodeUnavailable, `expected "1"`)
+	if cells := west.readLocalCells(t); len(cells) != 0 {
+		t.Errorf("cells are %v, expected none", cells)
+	}
+}

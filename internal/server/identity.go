@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
@@ -18,6 +19,43 @@ var isTileProcedure = map[string]bool{
 	sheafv1connect.ForwardServiceForwardWatchProcedure:  true,
 	sheafv1connect.SheafServiceReadOverlapProcedure:     true,
 	sheafv1connect.SheafServiceReadTileProcedure:        true,
+}
+
+// isStatelessProcedure holds the calls that a node without a cluster state accepts from a client of any origin.
+// Another call, or a connection, could last until the node has joined a different cluster.
+var isStatelessProcedure = map[string]bool{
+	sheafv1connect.SheafServiceGetNodeStatusProcedure:    true,
+	sheafv1connect.SheafServiceGetClusterStatusProcedure: true,
+	sheafv1connect.SheafServiceInitClusterProcedure:      true,
+	sheafv1connect.SheafServiceDeclareLostProcedure:      true,
+}
+
+// checkClusterOrigin refuses a client that expects another origin, and sends the origin to one that expects none.
+func (s *Server) checkClusterOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		expected := request.Header.Get(sheafv1.ClusterOriginHeader)
+		// A node on another cluster's directory is never confirmed, and so binds no client to that cluster.
+		if expected == "" && !s.hasCaughtUp.Load() && request.URL.Path == sheafv1connect.SheafServiceGetTopologyProcedure {
+			s.waitForCatchUpCheck()
+		} else if !s.hasCaughtUp.Load() {
+			s.startCatchUpCheck()
+		}
+		local, message := s.owners.Topology(), ""
+		actual := strconv.FormatUint(local.Origin, 16)
+		if local.Origin != 0 && s.hasCaughtUp.Load() {
+			writer.Header().Set(sheafv1.ClusterOriginHeader, actual)
+		}
+		switch {
+		case expected == "" || expected == actual || local.Origin == 0 && isStatelessProcedure[request.URL.Path]:
+			next.ServeHTTP(writer, request)
+			return
+		case local.Origin == 0:
+			message = fmt.Sprintf("node %q has no cluster state yet, expected that of origin %.80q", local.Self.Name, expected)
+		default:
+			message = fmt.Sprintf("node %q belongs to a cluster of origin %q, expected %.80q", local.Self.Name, actual, expected)
+		}
+		s.refuseRequest(writer, request, &node.Error{Code: node.CodeUnavailable, IsRefused: true, Message: message})
+	})
 }
 
 // checkClusterID names the cluster in every response, and refuses a client that expects another.

@@ -39,17 +39,23 @@ const catchUpCheckTimeout = 500 * time.Millisecond
 // catchUpCheck is a submitted call of checkCaughtUp. Its context ends when that returns, or at its timeout.
 type catchUpCheck struct{ ctx context.Context }
 
-// waitForCatchUpCheck submits checkCaughtUp unless it is pending, and waits for it.
-func (s *Server) waitForCatchUpCheck() {
+// startCatchUpCheck submits checkCaughtUp unless it is pending.
+func (s *Server) startCatchUpCheck() {
 	ctx, cancel := context.WithTimeout(context.Background(), catchUpCheckTimeout)
-	defer cancel()
-	if s.pendingCheck.CompareAndSwap(nil, &catchUpCheck{ctx}) {
-		s.backend.Submit(func(n *node.Node) {
-			s.checkCaughtUp(n)
-			s.pendingCheck.Store(nil)
-			cancel()
-		})
+	if !s.pendingCheck.CompareAndSwap(nil, &catchUpCheck{ctx}) {
+		cancel()
+		return
 	}
+	s.backend.Submit(func(n *node.Node) {
+		s.checkCaughtUp(n)
+		s.pendingCheck.Store(nil)
+		cancel()
+	})
+}
+
+// waitForCatchUpCheck is startCatchUpCheck, and waits for the check.
+func (s *Server) waitForCatchUpCheck() {
+	s.startCatchUpCheck()
 	if check := s.pendingCheck.Load(); check != nil {
 		<-check.ctx.Done()
 	}

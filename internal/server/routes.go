@@ -92,7 +92,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", s.requirePermission(permissionRead, s.metrics.newHandler()))
 	mux.Handle("/", web.NewHandler())
-	return s.countUnadmittedCalls(s.allowCrossOrigin(s.rejectForeignRequests(s.checkClusterID(mux))))
+	return s.countUnadmittedCalls(s.allowCrossOrigin(s.rejectForeignRequests(s.checkClusterID(s.checkClusterOrigin(mux)))))
 }
 
 func (s *Server) handleUnknownMethod(writer http.ResponseWriter, request *http.Request) {

@@ -17,6 +17,9 @@ const (
 	NotOwnerHeader = "Sheaf-Not-Owner"
 	// ClusterIDHeader holds the node's percent-encoded cluster_id in a response. A node refuses a request in which it has another value.
 	ClusterIDHeader = "Sheaf-Cluster-Id"
+	// ClusterOriginHeader holds the cluster's random ID, which tells apart two clusters with one cluster_id. A node
+	// sends it once a peer has confirmed its cluster state, and refuses a request in which it has another value.
+	ClusterOriginHeader = "Sheaf-Cluster-Origin"
 	// OutcomeHeader is OutcomeRefused on the error of a request that certainly had no effect.
 	OutcomeHeader = "Sheaf-Outcome"
 	// OutcomeRefused is the only value of OutcomeHeader.

@@ -17,7 +17,11 @@ export interface TransportOptions {
 export interface TransportState extends TransportOptions {
   /** The Sheaf-Cluster-Id of the first response that had one. Nodes of other clusters refuse the later requests. */
   clusterId?: string | undefined;
+  /** The same for Sheaf-Cluster-Origin, which tells apart two clusters with one cluster_id. */
+  clusterOrigin?: string | undefined;
 }
+
+const identityHeaders = [["clusterId", "Sheaf-Cluster-Id"], ["clusterOrigin", "Sheaf-Cluster-Origin"]] as const;
 
 export interface ResponseMonitor {
   /** Awaits the response's headers or its next chunk, or throws. The request may need uploadMs to reach the node. */
@@ -36,15 +40,19 @@ export function createService(url: string, state: TransportState, monitor: Respo
     if (token) {
       headers.set("Authorization", `Bearer ${token}`);
     }
-    if (state.clusterId) {
-      headers.set("Sheaf-Cluster-Id", state.clusterId);
+    for (const [property, header] of identityHeaders) {
+      if (state[property]) {
+        headers.set(header, state[property]);
+      }
     }
     const response = await monitor.waitForNode(send(input, { ...init, headers }), byteCount / minUploadBytesPerMs, signal);
     const body = response.body && monitorBody(response.body, signal, monitor);
-    const clusterId = response.headers.get("Sheaf-Cluster-Id");
-    if (clusterId && clusterId !== (state.clusterId ??= clusterId)) {
-      await body?.cancel();
-      throw new Error(`it belongs to cluster "${clusterId}", expected "${state.clusterId}"`);
+    for (const [property, header] of identityHeaders) {
+      const actual = response.headers.get(header);
+      if (actual && actual !== (state[property] ??= actual)) {
+        await body?.cancel();
+        throw new Error(`it belongs to another cluster: ${header} is "${actual}", expected "${state[property]}"`);
+      }
     }
     if (response.status === 413) {
       throw new ConnectError(`HTTP 413: the request of ${byteCount} bytes exceeds the size limit of ${url}`, Code.InvalidArgument, { "Sheaf-Outcome": "refused" });

@@ -209,22 +209,24 @@ test("an overlap that a watch's next stream lacks does not stay agreed", { timeo
   }
 });
 
-test("a client stays with the cluster that answered first", async (t) => {
-  const appliedClusterIds: string[] = [];
-  let firstClusterId = "own";
-  const respond = (response: ServerResponse, method: string, clusterId: string) => {
-    if ((response.setHeader("Sheaf-Cluster-Id", clusterId).req.headers["sheaf-cluster-id"] ?? clusterId) !== clusterId) {
-      return response.writeHead(503).end();
-    }
-    return response.end(void (method === "Write" && appliedClusterIds.push(clusterId)));
-  };
-  const seeds = [await startNode(t, (response, method) => respond(response, method, firstClusterId)), await startNode(t, (response, method) => respond(response, method, "own"))];
-  const client = new Client({ seeds, responseTimeoutMs: hangTimeoutMs });
-  await client.write("west", []);
-  firstClusterId = "other";
-  await client.write("west", []);
-  assert.deepEqual(appliedClusterIds, ["own", "own"]);
-});
+for (const header of ["Sheaf-Cluster-Id", "Sheaf-Cluster-Origin"]) {
+  test(`a client stays with the cluster whose ${header} it received first`, async (t) => {
+    const appliedClusterIds: string[] = [];
+    let firstClusterId = "own";
+    const respond = (response: ServerResponse, method: string, clusterId: string) => {
+      if ((response.setHeader(header, clusterId).req.headers[header.toLowerCase()] ?? clusterId) !== clusterId) {
+        return response.writeHead(503).end();
+      }
+      return response.end(void (method === "Write" && appliedClusterIds.push(clusterId)));
+    };
+    const seeds = [await startNode(t, (response, method) => respond(response, method, firstClusterId)), await startNode(t, (response, method) => respond(response, method, "own"))];
+    const client = new Client({ seeds, responseTimeoutMs: hangTimeoutMs });
+    await client.write("west", []);
+    firstClusterId = "other";
+    await client.write("west", []);
+    assert.deepEqual(appliedClusterIds, ["own", "own"]);
+  });
+}
 
 for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {
   test(`a watch leaves a node that keeps reporting ${sheaf.UnsettledReason[reason]}`, { timeout: hangTimeoutMs }, async (t) => {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
 	"github.com/sarnhold-transit/sheafstore/client"
 )
@@ -53,5 +55,15 @@ func TestClientStaysWithTheFirstOrigin(t *testing.T) {
 	other.startNodeAt(t, "n0", node.address)
 	if _, err := store.Write(t.Context(), tileName, newWrite("k", 1)); err == nil || len(other.getHistory("k")) > 0 {
 		t.Errorf("error is %v and the other cluster has %v, expected a failure and no write", err, other.getHistory("k"))
+	}
+}
+
+func TestUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
+	for isIsolated, expected := range map[bool]connect.Code{false: connect.CodeNotFound, true: connect.CodeUnavailable} {
+		node := startFakeNode(t)
+		node.isIsolated.Store(isIsolated)
+		if _, err := node.connect(t, client.Config{}).Write(t.Context(), "new", newWrite("k", 1)); connect.CodeOf(err) != expected {
+			t.Errorf("isIsolated is %t and error is %v, expected %v", isIsolated, err, expected)
+		}
 	}
 }

@@ -269,8 +269,19 @@ func (n *fakeNode) GetTopology(context.Context, *sheafv1.GetTopologyRequest) (to
 }
 
 func (n *fakeNode) ReadTile(_ context.Context, request *sheafv1.ReadTileRequest) (page *sheafv1.ReadTileResponse, _ error) {
-	n.update(func() { page = n.pages[request.PageToken] })
-	return page, nil
+	isListed := false
+	n.update(func() {
+		page = n.pages[request.PageToken]
+		isListed = slices.ContainsFunc(n.topology.Tiles, func(tile *sheafv1.TileRoute) bool { return tile.Name == request.Tile })
+	})
+	switch {
+	case isListed:
+		return page, nil
+	case n.isIsolated.Load():
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the node's topology may be outdated"))
+	default:
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("unknown tile"))
+	}
 }
 
 func (n *fakeNode) ReadOverlap(ctx context.Context, request *sheafv1.ReadOverlapRequest) (*sheafv1.ReadOverlapResponse, error) {

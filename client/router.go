@@ -29,6 +29,8 @@ const (
 	hedgeDelay = 100 * time.Millisecond
 	// probeTimeout is what a firewall in front of the nodes adds to the first refresh.
 	probeTimeout = 250 * time.Millisecond
+	// confirmationTimeout is how long a node waits for a silent replica before it answers not_found.
+	confirmationTimeout = time.Second
 	// failurePenalty is how long an address that may be cut off from the cluster is asked last.
 	failurePenalty = 30 * time.Second
 )
@@ -92,18 +94,38 @@ func newRouter(client *Client) *router {
 func (r *router) resolveTile(ctx context.Context, tile string) (*route, error) {
 	route := r.table.Load().routesByTile[tile]
 	for refreshCount := 0; route == nil; refreshCount++ {
+		var unconfirmed error
 		if refreshCount == refreshSampleSize {
-			return nil, newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
+			if unconfirmed = r.confirmAbsence(ctx, tile); unconfirmed == nil {
+				return nil, newCodedError(connect.CodeNotFound, "tile %q is not in the topology", tile)
+			}
 		}
-		if err := r.refresh(ctx); err != nil {
-			return nil, fmt.Errorf("tile %q has no route: %w", tile, err)
+		err := r.refresh(ctx)
+		if route = r.table.Load().routesByTile[tile]; route == nil && cmp.Or(err, unconfirmed) != nil {
+			return nil, fmt.Errorf("tile %q has no route: %w", tile, cmp.Or(err, unconfirmed))
 		}
-		route = r.table.Load().routesByTile[tile]
 	}
 	if !route.isUsed.Load() {
 		route.markUsed()
 	}
 	return route, nil
+}
+
+// confirmAbsence returns nil if the source of the latest topology answers a read of tile with not_found, for which a
+// node needs a majority of the cluster state's replicas. Otherwise the next refresh prefers another node.
+func (r *router) confirmAbsence(ctx context.Context, tile string) error {
+	address := r.latestReply.Load().address
+	_, err := callWithTimeout(ctx, r.config.ResponseTimeout+confirmationTimeout, func(ctx context.Context) (*sheafv1.ReadTileResponse, error) {
+		return r.client.transport.getService(endpoint{address, true}).ReadTile(ctx, &sheafv1.ReadTileRequest{Tile: tile})
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil
+	}
+	if err == nil {
+		return newCodedError(connect.CodeUnavailable, "node at %s has added the tile since it sent its topology", address)
+	}
+	r.recordFailure(address)
+	return err
 }
 
 // requestRefresh starts a refresh in the background, unless one was requested within refreshInterval.

@@ -9,8 +9,9 @@ For a watch, which `not_found` ends for good, a `Write`, whose first delivery ma
 
 **Cost.** A misspelt name is retried at such a node. Such a call with an unknown name costs a call to each replica, and waits up to 1 s for a silent one.
 
-**Not fixed.** A write on a stream and a multiplexed read still get `not_found` at a running node that was cut off during the addition, and at one that has heard only an
-equally outdated replica. A confirmation would delay every request behind them.
+**Streams and the Go client (K32).** A write on a stream and a multiplexed read still got `not_found` at a node that was cut off, and the Go client concluded it from
+three topologies, possibly all of that node. They now need the same majority. A stream confirms in a goroutine, once for each tile of a batch, so later requests
+commit meanwhile; on a `WriteStream` their responses wait up to 1 s. The Go client asks with a read of the tile, and prefers another node after a failure.
 
 **Tests.** `TestStateIsUnconfirmedAfterARestartWithoutPeers`, `TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp`, `TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff`,
-`TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff`.
+`TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff`, `TestStreamedCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff`, `TestUnknownTileIsUnavailableAtANodeThatIsCutOff`.

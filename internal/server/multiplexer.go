@@ -68,6 +68,7 @@ type reply struct {
 
 func (s *Server) newMultiplexer(connection *upgradedConnection) *multiplexer {
 	pipeline := s.newWritePipeline(context.Background(), false)
+	pipeline.confirmsNotFound, pipeline.authorization = true, connection.request.Header.Get("Authorization")
 	pipeline.isUnordered, pipeline.memory = true, s.limits.responseBytes.NewAccount(connection.progress.Load, connection.disconnect)
 	m := &multiplexer{
 		server: s, connection: connection, hasOutput: pipeline.hasProgress, hasCapacity: pipeline.hasCapacity,
@@ -214,8 +215,12 @@ func startMultiplexedRead[Message forward.ReadRequest](m *multiplexer, frame mul
 	s, kind, callID := m.server, frame.Kind, frame.CallID
 	local := s.owners.Topology()
 	start, err := prepare(message, false, false)
-	if err != nil {
-		return s.addOwner(message.GetTile(), s.confirmNotFound(local, err))
+	if tile := message.GetTile(); isNotFound(err) {
+		return m.replyLater(message, func() reply {
+			return m.newErrorReply(kind, callID, s.confirmNotFoundByMajority(s.lifetime, local, m.writes.pipeline.authorization, tile, err))
+		})
+	} else if err != nil {
+		return s.addOwner(tile, err)
 	}
 	callBytes, err := m.reserveCall(message)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 func isNotFound(err error) bool {
@@ -76,11 +77,34 @@ func (s *Server) confirmNotFound(local *topology.Local, err error) error {
 	return err
 }
 
-// confirmNotFoundByMajority is confirmNotFound for a call that delays no other while it waits. It also asks other nodes,
+// confirmNotFoundByMajority is confirmNotFound for a goroutine that delays no other call while it waits. It also asks other nodes,
 // since this one may have been cut off, or have started together with an equally outdated one.
 func (s *Server) confirmNotFoundByMajority(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
 	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.forwarder.ConfirmGeneration(ctx, local, authorization, tile) {
 		return newOutdatedError(err)
 	}
 	return err
+}
+
+// unknownName is a write of tile that was refused as not_found.
+type unknownName struct {
+	write *pendingWrite
+	tile  string
+}
+
+// confirmUnknownNames completes the writes of one batch, which were decoded with local. It asks once for each tile.
+func (p *writePipeline) confirmUnknownNames(local *topology.Local, names []unknownName) {
+	ctx, cancel := context.WithTimeout(p.server.lifetime, forward.MinOwnerTimeout)
+	defer cancel()
+	isConfirmed := map[string]bool{}
+	for _, name := range names {
+		if _, isAsked := isConfirmed[name.tile]; !isAsked {
+			isConfirmed[name.tile] = p.server.forwarder.ConfirmGeneration(ctx, local, p.authorization, name.tile)
+		}
+		if !isConfirmed[name.tile] {
+			name.write.Err = newOutdatedError(name.write.Err)
+		}
+		name.write.isComplete.Store(true)
+		p.reportProgress()
+	}
 }

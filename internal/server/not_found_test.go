@@ -64,3 +64,34 @@ func TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) 
 	requireNoError(t, cluster.central.server.httpServer.Close())
 	checkCodes(connect.CodeUnavailable)
 }
+
+func TestStreamedCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	request := &sheafv1.WriteRequest{Tile: "new", Writes: []*sheafv1.Write{newPositionWrite("k", 1)}}
+	checkCodes := func(expected connect.Code) {
+		stream, err := cluster.west.client.WriteStream(t.Context())
+		requireNoError(t, err)
+		requireNoError(t, stream.Send(request))
+		requireNoError(t, stream.CloseRequest())
+		streamed, err := stream.Receive()
+		requireNoError(t, err)
+		requireNoError(t, stream.CloseResponse())
+		var multiplexed sheafv1.WriteResponse
+		var readFailure sheafv1.WriteError
+		connection := cluster.west.upgradeConnection(t)
+		connection.sendFrame(t, multiplex.KindWrite, 0, request)
+		connection.receiveFrame(t, multiplex.KindWrite, 0, &multiplexed)
+		connection.sendFrame(t, multiplex.KindReadTile, 1, &sheafv1.ReadTileRequest{Tile: "new"})
+		connection.receiveFrame(t, multiplex.KindError, 1, &readFailure)
+		for name, failure := range map[string]*sheafv1.WriteError{"WriteStream": streamed.Error, "multiplexed write": multiplexed.Error, "multiplexed read": &readFailure} {
+			if failure.GetCode() != expected.String() {
+				t.Errorf("%s failed with %v, expected %v", name, failure, expected)
+			}
+		}
+	}
+	requireNoError(t, cluster.east.server.httpServer.Close())
+	checkCodes(connect.CodeNotFound)
+	requireNoError(t, cluster.central.server.httpServer.Close())
+	checkCodes(connect.CodeUnavailable)
+}

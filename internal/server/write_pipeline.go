@@ -22,6 +22,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
+	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
 	"github.com/sarnhold-transit/sheafstore/internal/server/quota"
@@ -67,6 +68,9 @@ type writePipeline struct {
 	requests []*node.WriteRequest
 	// arrivalTime, unless 0, is the node time from which the deadlines count.
 	arrivalTime time.Duration
+	// confirmsNotFound makes the pipeline confirm each unknown name by a majority, in calls with authorization.
+	confirmsNotFound bool
+	authorization    string
 	// isUnordered lets a result pass those of earlier requests.
 	isUnordered bool
 	// pendingBytes is the size of the requests whose results have not been released.
@@ -82,6 +86,8 @@ type writePipeline struct {
 	acceptedCount uint64
 	// batch holds the accepted requests that have not been submitted.
 	batch []*pendingWrite
+	// unknownNames holds the requests of batch whose not_found awaits its confirmation.
+	unknownNames []unknownName
 	// routing is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
 	routing *owners.Routing
 
@@ -120,7 +126,10 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 	}
 	if refusal != nil {
 		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal}}
-		write.isComplete.Store(true)
+		write.isComplete.Store(!p.confirmsNotFound || !isNotFound(refusal))
+		if !write.isComplete.Load() {
+			p.unknownNames = append(p.unknownNames, unknownName{write, codec.FindWriteTile(data)})
+		}
 	} else {
 		write.pipeline, write.request.Done = p, write.done
 		if p.relay != nil {
@@ -142,7 +151,12 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 	if len(p.batch) == 0 {
 		return
 	}
+	local := p.routing.Local
 	admitted := p.enqueueBatch()
+	if len(p.unknownNames) > 0 {
+		go p.confirmUnknownNames(local, p.unknownNames)
+		p.unknownNames = nil
+	}
 	// The first request can overtake no other, so it need not wait for the event loop to be forwarded.
 	if p.relay != nil && len(admitted) > 0 && admitted[0].ordinal == 0 && p.relay.divert(admitted[0]) {
 		admitted = admitted[1:]

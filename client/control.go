@@ -12,11 +12,21 @@ import (
 	"github.com/sarnhold-transit/sheafstore/api/sheaf/v1/sheafv1connect"
 )
 
-// GetTopologyFile returns the cluster's topology as a file in JSON, of the controller's generation. Without a controller it
-// returns the highest generation in reach, and fails with unavailable if fewer than half of the nodes answer.
+// GetTopologyFile returns the cluster's topology as a file in JSON, of the controller's generation. It fails with
+// unavailable without a controller.
 func (c *Client) GetTopologyFile(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
+	return c.fetchTopologyFile(ctx, false)
+}
+
+// GetTopologyFileAllowingStale is GetTopologyFile, except that without a controller it returns the highest generation in
+// reach, which may be outdated. It fails with unavailable if fewer than half of the nodes answer.
+func (c *Client) GetTopologyFileAllowingStale(ctx context.Context) (*sheafv1.GetTopologyFileResponse, error) {
+	return c.fetchTopologyFile(ctx, true)
+}
+
+func (c *Client) fetchTopologyFile(ctx context.Context, allowsStale bool) (*sheafv1.GetTopologyFileResponse, error) {
 	return callWithRetries(ctx, c, nil, func(*target) (*sheafv1.GetTopologyFileResponse, error) {
-		generation, err := c.findCurrentGeneration(ctx)
+		generation, err := c.findCurrentGeneration(ctx, allowsStale)
 		if err != nil {
 			return nil, err
 		}
@@ -31,7 +41,7 @@ func (c *Client) GetTopologyFile(ctx context.Context) (*sheafv1.GetTopologyFileR
 }
 
 // findCurrentGeneration surveys the cluster, since any one node may be cut off with an old generation.
-func (c *Client) findCurrentGeneration(ctx context.Context) (generation uint64, _ error) {
+func (c *Client) findCurrentGeneration(ctx context.Context, allowsStale bool) (generation uint64, _ error) {
 	status, err := c.GetClusterStatus(ctx, &sheafv1.GetClusterStatusRequest{IncludeNodes: true})
 	if err != nil {
 		return 0, err
@@ -42,9 +52,9 @@ func (c *Client) findCurrentGeneration(ctx context.Context) (generation uint64, 
 	if status.Controller.GetNode() != "" {
 		return max(generation, status.Controller.Generation), nil
 	}
-	if 2*len(status.Nodes) < int(status.NodeCount) {
+	if !allowsStale || 2*len(status.Nodes) < int(status.NodeCount) {
 		c.router.recordFailure(c.router.latestReply.Load().address)
-		return 0, newCodedError(connect.CodeUnavailable, "no controller and only %d of %d nodes answer, so the current generation is unknown", len(status.Nodes), status.NodeCount)
+		return 0, newCodedError(connect.CodeUnavailable, "no controller and %d of %d nodes answer, so the current generation is unknown", len(status.Nodes), status.NodeCount)
 	}
 	// The client may reach replicas of the cluster state that the surveyor does not.
 	for _, node := range status.Controller.GetReplicas() {

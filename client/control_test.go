@@ -36,7 +36,7 @@ func TestTopologyFileIsOfTheCurrentGeneration(t *testing.T) {
 			nodes[index].fileGeneration.Store(generation)
 		}
 		for range 20 {
-			if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFile(t.Context()); file.GetGeneration() != 2 {
+			if file, err := nodes[0].connect(t, client.Config{}).GetTopologyFileAllowingStale(t.Context()); file.GetGeneration() != 2 {
 				t.Fatalf("%s: generation is %d and error is %v, expected 2", name, file.GetGeneration(), err)
 			}
 		}
@@ -46,8 +46,21 @@ func TestTopologyFileIsOfTheCurrentGeneration(t *testing.T) {
 func TestTopologyFileOfAMinorityIsNotReturned(t *testing.T) {
 	node := startFakeNode(t)
 	node.clusterStatus.Store(&sheafv1.GetClusterStatusResponse{NodeCount: 3, Nodes: []*sheafv1.GetNodeStatusResponse{{}}})
-	if _, err := node.connect(t, client.Config{RetryTimeout: 50 * time.Millisecond}).GetTopologyFile(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
+	if _, err := node.connect(t, client.Config{RetryTimeout: 50 * time.Millisecond}).GetTopologyFileAllowingStale(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("error is %v, expected unavailable", err)
+	}
+}
+
+func TestTopologyFileNeedsAController(t *testing.T) {
+	node := startFakeNode(t)
+	store := node.connect(t, client.Config{RetryTimeout: 50 * time.Millisecond})
+	node.clusterStatus.Store(&sheafv1.GetClusterStatusResponse{NodeCount: 2, Nodes: []*sheafv1.GetNodeStatusResponse{{}}})
+	if _, err := store.GetTopologyFile(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("error is %v without a controller, expected unavailable", err)
+	}
+	node.clusterStatus.Store(&sheafv1.GetClusterStatusResponse{NodeCount: 2, Controller: &sheafv1.ControllerStatus{Node: "n0"}})
+	if _, err := store.GetTopologyFile(t.Context()); err != nil {
+		t.Errorf("error is %v with a controller, expected none", err)
 	}
 }
 

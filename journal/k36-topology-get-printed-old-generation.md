@@ -7,11 +7,10 @@
 **Fix.** `GetTopologyFile` first learns the controller's generation from a survey. It accepts no older file, and asks another node next. Preferring `--address`
 would still have printed an old file whenever that node is the one that is cut off.
 
-**Failed attempt.** Requiring a controller broke `TestTilesDoNotNeedTheController`: the command must work after the controller's loss. It then takes the highest
-generation of the surveyed nodes and of the cluster state's replicas, and fails if fewer than half of the nodes answer.
+**Failed attempt.** Without a controller, the command took the highest generation of the surveyed nodes and of the cluster state's replicas. That missed a generation that
+only unreachable nodes have, and the remaining nodes cannot tell whether one exists. The command now fails then. `--allow-stale` asks for the best effort, which
+needs half of the nodes; `TestTilesDoNotNeedTheController` checks both forms.
 
-**Cost.** One survey for each call.
+**Cost.** One survey for each call. A script that reads the topology during the controller's outage needs the flag.
 
-**Limit.** Without a controller, a generation that only unreachable nodes have is missed.
-
-**Test.** `TestTopologyFileIsOfTheCurrentGeneration` and `TestTopologyFileOfAMinorityIsNotReturned`.
+**Test.** `TestTopologyFileNeedsAController`, `TestTopologyFileIsOfTheCurrentGeneration` and `TestTopologyFileOfAMinorityIsNotReturned`.

@@ -420,7 +420,8 @@ func TestTilesDoNotNeedTheController(t *testing.T) {
 	f.selectNodes(stateNodes...).Kill()
 	load.reportOutage("loss of the controller")
 	checkContains(t, collapseSpaces(f.runControlCommand("status").checkSuccess()), "controller none: it needs two of", "tiles with an owner 4 of 4")
-	f.runControlCommand("topology", "get").checkSuccess("south")
+	f.runControlCommand("topology", "get").checkFailure("unavailable", "current generation is unknown")
+	f.runControlCommand("topology", "get", "--allow-stale").checkSuccess("south")
 
 	f.selectNodes("n0").Kill()
 	load.reportOutage("failover")

@@ -18,10 +18,11 @@ func init() {
 
 func newTopologyGetCommand() *cobra.Command {
 	var flags clientFlags
+	var allowsStale bool
 	command := &cobra.Command{
 		Use:     "get",
 		Short:   "Print the topology of a running cluster",
-		Long:    "Print the topology of a running cluster, as it was applied. A tile's node is its first placement.",
+		Long:    "Print the topology of a running cluster, as it was applied. A tile's node is its first placement.\nIt fails without a controller, since only that knows the current generation.",
 		Example: "  sheaf topology get > city.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -30,7 +31,11 @@ func newTopologyGetCommand() *cobra.Command {
 				return err
 			}
 			defer store.Close()
-			response, err := store.GetTopologyFile(command.Context())
+			getFile := store.GetTopologyFile
+			if allowsStale {
+				getFile = store.GetTopologyFileAllowingStale
+			}
+			response, err := getFile(command.Context())
 			if err == nil {
 				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(string(response.File)))
 			}
@@ -38,6 +43,7 @@ func newTopologyGetCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	command.Flags().BoolVar(&allowsStale, "allow-stale", false, "without a controller, print the highest generation in reach, which may be outdated")
 	cobra.CheckErr(command.Flags().MarkHidden("json"))
 	return command
 }

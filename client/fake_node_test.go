@@ -73,6 +73,8 @@ type fakeCluster struct {
 	handleLocate func(*fakeNode)
 	// acceptsUpgrades makes the nodes take writes on multiplexed connections, and answer them in a random order.
 	acceptsUpgrades atomic.Bool
+	// writeCounts holds the number of writes by committed producer and sequence.
+	writeCounts map[string]int
 	// clusterID and clusterOrigin, unless nil, make the nodes send and check their headers.
 	clusterID, clusterOrigin atomic.Pointer[string]
 	clusterStatus            atomic.Pointer[sheafv1.GetClusterStatusResponse]
@@ -104,7 +106,7 @@ func startFakeCluster(t *testing.T, nodeCount int) (nodes []*fakeNode) {
 	tile := &sheafv1.TileRoute{Name: tileName, Node: "n0"}
 	cluster := &fakeCluster{
 		topology: &sheafv1.GetTopologyResponse{Generation: 1, Tiles: []*sheafv1.TileRoute{tile}},
-		commits:  map[string][]uint64{}, history: map[string][]int64{}, ownerChanged: make(chan struct{}),
+		commits:  map[string][]uint64{}, writeCounts: map[string]int{}, history: map[string][]int64{}, ownerChanged: make(chan struct{}),
 	}
 	for index := range nodeCount {
 		node := cluster.startNode(t, fmt.Sprint("n", index))
@@ -400,6 +402,7 @@ func (n *fakeNode) handleWrite(request *sheafv1.WriteRequest) (response *sheafv1
 func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteResponse {
 	committed := &sheafv1.WriteResponse{Outcome: sheafv1.WriteOutcome_WRITE_OUTCOME_COMMITTED, Session: fmt.Sprintf("%08d", n.commitCount+1)}
 	commits, sequence := n.commits[request.ProducerId], request.GetSequence()
+	sequenceKey := fmt.Sprint(request.ProducerId, " ", sequence)
 	var issueTime uint64
 	_, _ = fmt.Sscanf(request.ProducerId, "@%d:", &issueTime) // An ID without an issue time is refused below.
 	switch {
@@ -410,8 +413,10 @@ func (n *fakeNode) applyWrite(request *sheafv1.WriteRequest) *sheafv1.WriteRespo
 		if slices.ContainsFunc(request.AfterSequences, func(required uint64) bool { return !slices.Contains(commits, required) }) {
 			return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeUnavailable, "an earlier sequence has not committed")
 		}
-		commits = append(commits, sequence)
+		commits, n.writeCounts[sequenceKey] = append(commits, sequence), len(request.Writes)
 		n.commits[request.ProducerId] = commits[max(0, len(commits)-resultWindow):]
+	case slices.Contains(commits, sequence) && n.writeCounts[sequenceKey] != len(request.Writes):
+		return newFailure(sheafv1.WriteOutcome_WRITE_OUTCOME_REFUSED, connect.CodeAlreadyExists, "sequence committed other writes")
 	case slices.Contains(commits, sequence):
 		return committed
 	case len(commits) == resultWindow && sequence < commits[0]:

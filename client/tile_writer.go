@@ -203,7 +203,7 @@ func (w *tileWriter) abandonAttempts(replaced *target) {
 // finishAttempt receives the outcome of an attempt. response may be nil and isRefused is meaningful if err is set.
 func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.WriteResponse, err error, isRefused bool) {
 	w.route.endAttempt(request.target, response.GetSession(), err)
-	isFinished := true
+	isFinished, isAccepted := true, err == nil
 	w.mutex.Lock()
 	if w.attemptCount--; request.isRepeated {
 		request.isRepeated = false
@@ -216,6 +216,11 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 			// A new ID would apply the request twice if an earlier attempt has committed.
 			isFinished = request.mayHaveCommitted
 		}
+	}
+	if needsAttempt, isWithdrawn := request.advanceWithdrawal(err); needsAttempt {
+		isFinished = false
+	} else if isWithdrawn {
+		isFinished, err = true, request.lastError
 	}
 	if isFinished {
 		if err != nil && request.fencedRequest != nil {
@@ -242,7 +247,7 @@ func (w *tileWriter) finishAttempt(request *writeRequest, response *sheafv1.Writ
 		}
 		go w.runRetryRound(w.backoff, w.target, w.isRoundDue)
 	}
-	if err == nil && !w.isRetrying {
+	if isAccepted && !w.isRetrying {
 		w.backoff = w.client.newBackoff()
 	}
 	if w.queued.len() > 0 {
@@ -318,6 +323,7 @@ func (r *writeRequest) needsSameSequence() bool {
 // cannot queue without reordering the writes of a key. It drops fences, which sendFences creates again.
 func (w *tileWriter) requeueRefused(refused []*writeRequest) {
 	for _, request := range refused {
+		request.cancelWithdrawal()
 		if request.mayHaveCommitted, request.hasUnrefusedAttempt = false, false; w.producers.isOvertaken(request) {
 			w.abandonRequest(request, newCodedError(connect.CodeAborted,
 				"a later request wrote the same key before this one could be retried: %w", request.lastError))

@@ -110,6 +110,10 @@ type writeRequest struct {
 	// the only reason is that a proxy may have repeated a refused attempt.
 	mayHaveCommitted, hasUnrefusedAttempt bool
 	lastError                             error
+	// wasProxied is set once an attempt through a proxy has failed.
+	wasProxied bool
+	// withdrawal is nil unless body has been replaced by one without writes.
+	withdrawal *withdrawal
 }
 
 // isProxied reports whether the latest attempt was an HTTP request to an address that is not known to be a node's.
@@ -128,6 +132,7 @@ func (r *writeRequest) recordFailure(err error, isRefused bool) {
 	// A refusal covers only its own attempt, but aborted says that the sequence never committed.
 	code := connect.CodeOf(err)
 	r.lastError, r.hasUnrefusedAttempt = err, !isRefused || r.hasUnrefusedAttempt && code != connect.CodeAborted
+	r.wasProxied = r.wasProxied || r.isProxied()
 	_, isExpiry := parseWatermark(err)
 	switch {
 	case r.hasUnrefusedAttempt:

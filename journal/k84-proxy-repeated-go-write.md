@@ -13,7 +13,11 @@ Any other refusal of the request's content counts, since it does not depend on w
 
 **Cost.** Behind a proxy, a write that meets only transient refusals, an unknown name or an unknown token ends as `ErrUnknownOutcome`.
 
-**Limit.** If a proxy's first delivery is still in transit when the second fails its precondition, and the key then comes to match that precondition, the first can
-commit. To rule that out, every failed precondition behind a proxy would have to be unknown or be followed by a fence.
+**A delayed copy.** If a proxy's first delivery was still in transit when the second failed its precondition, and the key then came to match, the first committed.
+Both clients now withdraw such a write: they send its sequence without writes. Once that commits, no copy can. If it gets `already_exists`, a copy has committed, and a retry
+returns its results. A fence with a higher sequence would need a third request to tell the two apart. The Go client does this only behind a proxy; the TypeScript client
+always, since a browser repeats requests too.
 
-**Test.** `TestTransientRefusalThroughAProxyProvesNothing`.
+That costs one commit for each failed precondition. If the withdrawal fails, as at a node of an earlier release, the outcome is unknown.
+
+**Test.** `TestTransientRefusalThroughAProxyProvesNothing`, `TestDelayedCopyOfAFailedPreconditionMatchesTheOutcome`, and "a write whose precondition fails is …" in TypeScript.

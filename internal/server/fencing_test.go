@@ -35,3 +35,14 @@ func TestClientOfAnotherOriginIsRefused(t *testing.T) {
 		t.Errorf("cells are %v, expected none", cells)
 	}
 }
+
+func TestRequestWithoutWritesAndAWriteExcludeEachOtherAtOneSequence(t *testing.T) {
+	t.Parallel()
+	west := startCluster(t).west
+	for producer, writes := range map[string][2]string{"p": {"", validWrite}, "q": {validWrite, ""}} {
+		prefix := `{"tile": "west", "producerId": "` + producer + `", "sequence": "1", "writes": [`
+		_, err := west.client.Write(t.Context(), parseJSON(t, new(sheafv1.WriteRequest), prefix+writes[0]+`]}`))
+		requireNoError(t, err)
+		west.callJSON(t, "Write", prefix+writes[1]+`]}`).checkRefusal(t, connect.CodeAlreadyExists, "sequence")
+	}
+}

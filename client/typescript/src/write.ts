@@ -67,8 +67,13 @@ class WriteAttempts {
   #hasInconclusiveRefusal = false;
   #hasConclusiveRefusal = false;
   #completion: Promise<unknown> = Promise.resolve();
+  /** The state of the request's withdrawal, which overrides what its attempts have shown. */
+  withdrawal: "none" | "started" | "committed" = "none";
 
   get mayHaveCommitted(): boolean {
+    if (this.withdrawal !== "none") {
+      return this.withdrawal === "started";
+    }
     return this.#unrefusedCount > 0 || (this.#hasInconclusiveRefusal && !this.#hasConclusiveRefusal);
   }
 
@@ -93,6 +98,27 @@ class WriteAttempts {
     this.#completion = Promise.allSettled([earlierCompletion, response]);
     return response;
   }
+}
+
+/**
+ * Takes the failure of request. After a failed precondition, a copy that a browser or a proxy has sent may still be in transit, and commit
+ * once the key matches. The same sequence without writes rules that out, or finds that the copy has committed.
+ */
+async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: WriteAttempts, send: (message: WriteRequest) => Promise<WriteResponse>): Promise<WriteResponse> {
+  if (ConnectError.from(cause).code !== Code.FailedPrecondition || !request.writes.some((write) => write.precondition)) {
+    throw cause;
+  }
+  attempts.withdrawal = "started";
+  try {
+    await send({ ...request, writes: [] });
+  } catch (failure) {
+    if (ConnectError.from(failure).code === Code.AlreadyExists) {
+      return send(request);
+    }
+    throw failure;
+  }
+  attempts.withdrawal = "committed";
+  throw cause;
 }
 
 /**
@@ -144,7 +170,8 @@ export class TileWriter {
     request.sequence = ++this.#sequence;
     this.#idleSince = undefined;
     try {
-      const response = await this.router.callWithRetries(this.tile, (service, options) => attempts.sendAttempt(service, request, options), { signal, deadline });
+      const send = (message: WriteRequest) => this.router.callWithRetries(this.tile, (service, options) => attempts.sendAttempt(service, message, options), { signal, deadline });
+      const response = await send(request).catch((cause: unknown) => withdrawRequest(request, cause, attempts, send));
       this.session = response.session;
       this.#idleSince = Date.now();
       return response.results;

@@ -192,6 +192,23 @@ for (const [codes, expectedOutcome] of [
   });
 }
 
+for (const [codes, expectedOutcome] of [
+  [["failed_precondition", ""], "refused"],
+  [["failed_precondition", "already_exists", ""], "committed"],
+  [["failed_precondition", "permission_denied"], "unknown"],
+] as const) {
+  test(`a write whose precondition fails is ${expectedOutcome} if its withdrawal gets ${codes[1] || "a commit"}`, async (t) => {
+    let writeCount = 0;
+    const url = await startNode(t, (response, method) => {
+      const code = method === "Write" ? codes[writeCount++] : "";
+      return code ? response.writeHead(400, { "Content-Type": "application/json", "Sheaf-Outcome": "refused" }).end(JSON.stringify({ code })) : response.end();
+    });
+    const results = new Client({ seeds: [url], responseTimeoutMs: hangTimeoutMs }).write("west", [{ key: "k", delete: true, precondition: {} }]);
+    assert.equal(await results.then(() => "committed", (failure: { outcome: string }) => failure.outcome), expectedOutcome);
+    assert.equal(writeCount, codes.length);
+  });
+}
+
 test("an overlap that a watch's next stream lacks does not stay agreed", { timeout: hangTimeoutMs }, async (t) => {
   const sendHeartbeats = (response: ServerResponse, name: string) => {
     const startTime = performance.now();

@@ -74,6 +74,8 @@ type ApplyOptions struct {
 	DeleteData bool
 	// AbandonWrites lets a tile leave a strip although it is out of reach. The writes that only it holds are lost.
 	AbandonWrites bool
+	// Revert allows a file that reverts changes of the current generation and is not exactly the previous one.
+	Revert bool
 }
 
 // ApplyTopology applies file, the next generation in JSON, and returns once every reachable node has it.
@@ -82,7 +84,7 @@ type ApplyOptions struct {
 // Like MoveTile, Drain and Undrain, it is idempotent, follows a change of controller, and fails with unavailable
 // after RetryTimeout without one. The command may then still take effect.
 func (c *Client) ApplyTopology(ctx context.Context, file []byte, options ApplyOptions, onProgress func(*sheafv1.ApplyTopologyResponse)) error {
-	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData, AbandonWrites: options.AbandonWrites}, false
+	request, hasDifference := &sheafv1.ApplyTopologyRequest{File: file, DryRun: options.DryRun, DeleteData: options.DeleteData, AbandonWrites: options.AbandonWrites, Revert: options.Revert}, false
 	err := runCommand(ctx, c, sheafv1connect.SheafServiceClient.ApplyTopology, request, func(response *sheafv1.ApplyTopologyResponse) {
 		// A later controller compares the file again, possibly with itself.
 		if hasDifference && len(response.Difference.GetRefusals()) == 0 {

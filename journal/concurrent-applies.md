@@ -14,14 +14,11 @@ reverted the first one's change, which appeared only as one more line in the lis
 | Refuse every file that reverts the last generation and changes more | Breaks scripts that remove one tile and add the next. |
 | Store what would revert the last generation; always warn, and refuse after a conflict (chosen) | Costs a second comparison in each apply, and at most 8 KiB of the cluster state. |
 
-A file that only reverts is always accepted, so a rollback needs no flag.
+An exact rollback is always accepted. [K15](k15-outdated-file.md) later made any other reversal need `--revert`.
 
 ## Limits
 
-In these cases the file is applied, and the reversal is only listed as a warning:
-
-- The file keeps a part of the last generation, and this controller has seen no conflict. [K15](k15-outdated-file.md) refuses one that keeps nothing.
-- The second operator gave a value of their own to every entry that the first had changed.
+The file is applied, with a warning, if the second operator gave a value of their own to every entry of the first that the file changes, and this controller has seen no conflict.
 
 Only the last generation's changes are known. A file that is older reverts those too, so it is still noticed. The stored hashes are of the
 changes' descriptions, so a release that rewords one does not recognize it in the generation that was applied before the upgrade.

@@ -6,11 +6,14 @@
 
 **Cause.** The refusal depended on the controller's memory of an earlier conflict. A restart lost that, and a file with a higher number never caused one.
 
-**Fix.** The stored hashes of a generation's reversals now also cover their values. `apply` refuses a file that keeps none of the last generation's changes, restores at least
-one entry, and is not exactly the previous generation. For a generation with over 1,024 hashes, a sum of all changes recognizes the exact rollback.
+**Fix.** The stored hashes of a generation's reversals now also cover their values. `apply` refuses a file that restores at least one entry and is not exactly the
+previous generation, unless `--revert` confirms it. For a generation with over 1,024 hashes, a sum of all changes recognizes the exact rollback.
 
-**Cost.** Removing what the last generation added, together with another change, takes two generations.
+**Failed attempt.** At first only a file that kept none of the last generation's changes was refused. An outdated file passed if both operators had made one equal edit.
 
-**What remains.** A file names no base. One that keeps a part of the last generation, or overwrites all of it with other values, is taken as intended and only warned about.
+**Cost.** Removing a part of what the last generation added, or all of it together with another change, takes the flag.
 
-**Tests.** `TestOutdatedFileIsRefusedWithoutAnEarlierConflict` and `TestOnlyAnEditOfThePreviousGenerationIsOutdated`. A test that expected the outdated file to be applied now uses a partial reversal.
+**Limit.** A file names no base, and only the first 1,024 hashes of the last generation are known. A file that restores none of those entries is taken as intended: one that
+gives each its own value is warned about, and one that has all of them but lacks an earlier generation's change is not noticed.
+
+**Tests.** `TestOutdatedFileIsRefusedWithoutAnEarlierConflict`, `TestPartialReversalNeedsAConfirmation` and `TestOnlyAnEditOfThePreviousGenerationIsOutdated`.

@@ -7,7 +7,7 @@ package server
 //	B: apply 3, with change b  ->  refused, because it would revert a
 //	B: apply 3, with a and b   ->  applied
 //
-// The record matters only if the file keeps a part of a, as when both operators have made the same edit.
+// The record matters only if the file gives its own value to everything that a has changed.
 
 import (
 	"fmt"
@@ -26,8 +26,8 @@ const (
 )
 
 // checkReversals adds to difference a warning for each change of current that a file of the given generation would revert.
-// It adds a refusal if the file is evidently an edit of an earlier generation.
-func (s *Server) checkReversals(current *clusterstate.Document, generation uint64, difference *topology.Difference) {
+// It adds a refusal if the file may be an edit of an earlier generation, unless isConfirmed.
+func (s *Server) checkReversals(current *clusterstate.Document, generation uint64, isConfirmed bool, difference *topology.Difference) {
 	found := current.FindReversal(difference)
 	if len(found.Changes) == 0 {
 		return
@@ -40,8 +40,10 @@ func (s *Server) checkReversals(current *clusterstate.Document, generation uint6
 	case generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s", current.Generation, rebaseAdvice)
+	case isConfirmed:
+		return
 	case found.IsOutdated || found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
-		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, apply a generation that does nothing else", current.Generation, rebaseAdvice)
+		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
 	default:
 		return
 	}

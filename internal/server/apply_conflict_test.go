@@ -16,7 +16,12 @@ import (
 
 // applyEditsOfFirstGeneration returns the warnings of the response.
 func (n *testNode) applyEditsOfFirstGeneration(t *testing.T, first []byte, generation uint64, edits ...func(*topology.File)) (warnings []string, _ error) {
-	file, err := topology.Parse(first)
+	return n.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, DeleteData: true}, generation, edits...)
+}
+
+// applyEdits sends request with an edit of its file.
+func (n *testNode) applyEdits(t *testing.T, request *sheafv1.ApplyTopologyRequest, generation uint64, edits ...func(*topology.File)) (warnings []string, _ error) {
+	file, err := topology.Parse(request.File)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +33,8 @@ func (n *testNode) applyEditsOfFirstGeneration(t *testing.T, first []byte, gener
 	if err := file.Write(&text); err != nil {
 		return nil, err
 	}
-	stream, err := n.client.ApplyTopology(t.Context(), &sheafv1.ApplyTopologyRequest{File: text.Bytes(), DeleteData: true})
+	request.File = text.Bytes()
+	stream, err := n.client.ApplyTopology(t.Context(), request)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +107,7 @@ func TestOutdatedFileIsRefusedWithoutAnEarlierConflict(t *testing.T) {
 	requireRebaseAdvice(t, err)
 }
 
-func TestPartialReversalWithoutAConflictIsAppliedWithAWarning(t *testing.T) {
+func TestPartialReversalNeedsAConfirmation(t *testing.T) {
 	entry, first := startWithFirstGeneration(t)
 	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), labelTile(2))
 	requireNoError(t, err)
@@ -109,7 +115,11 @@ func TestPartialReversalWithoutAConflictIsAppliedWithAWarning(t *testing.T) {
 	if _, err = entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0), labelTile(1), labelTile(2)); err == nil || strings.Contains(err.Error(), rebaseAdvice) {
 		t.Fatalf("error %v, expected only a refusal of the number", err)
 	}
-	warnings, err := entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1), labelTile(2))
+	_, err = entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(2))
+	requireRebaseAdvice(t, err)
+	_, err = entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1), labelTile(2))
+	requireRebaseAdvice(t, err)
+	warnings, err := entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, Revert: true}, 3, labelTile(1), labelTile(2))
 	requireNoError(t, err)
 	requireReversalWarning(t, warnings, "generation 2: tile")
 }

@@ -2664,6 +2664,8 @@ type ApplyTopologyRequest struct {
 	DeleteData bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
 	// Lets a tile leave a strip after 10 s although it has not passed on its writes. Those that only it holds are lost.
 	AbandonWrites bool `protobuf:"varint,4,opt,name=abandon_writes,json=abandonWrites,proto3" json:"abandon_writes,omitempty"`
+	// Allows a file that reverts changes of the current generation and is not exactly the previous one.
+	Revert        bool `protobuf:"varint,5,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2722,6 +2724,13 @@ func (x *ApplyTopologyRequest) GetDeleteData() bool {
 func (x *ApplyTopologyRequest) GetAbandonWrites() bool {
 	if x != nil {
 		return x.AbandonWrites
+	}
+	return false
+}
+
+func (x *ApplyTopologyRequest) GetRevert() bool {
+	if x != nil {
+		return x.Revert
 	}
 	return false
 }
@@ -4876,13 +4885,14 @@ const file_sheaf_v1_sheaf_proto_rawDesc = "" +
 	"\x0fCommandProgress\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\x8b\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xa3\x01\n" +
 	"\x14ApplyTopologyRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\vdelete_data\x18\x03 \x01(\bR\n" +
 	"deleteData\x12%\n" +
-	"\x0eabandon_writes\x18\x04 \x01(\bR\rabandonWrites\"\x92\x02\n" +
+	"\x0eabandon_writes\x18\x04 \x01(\bR\rabandonWrites\x12\x16\n" +
+	"\x06revert\x18\x05 \x01(\bR\x06revert\"\x92\x02\n" +
 	"\x12TopologyDifference\x12/\n" +
 	"\x13previous_generation\x18\x01 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
 	"\n" +

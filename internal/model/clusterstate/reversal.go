@@ -56,7 +56,7 @@ type Reversal struct {
 	Changes []string
 	// HasOtherChanges reports that the file certainly changes something else too.
 	HasOtherChanges bool
-	// IsOutdated reports that the file keeps none, restores at least one entry, and is not the previous generation.
+	// IsOutdated reports that the file restores at least one entry, and is not exactly the previous generation.
 	IsOutdated bool
 }
 
@@ -81,10 +81,10 @@ func (d *Document) FindReversal(difference *topology.Difference) (reversal Rever
 			restoredCount++
 		}
 	}
-	isRollback := !reversal.HasOtherChanges && restoredCount == len(reversal.Changes)
+	isRollback := !reversal.HasOtherChanges && restoredCount == len(reversal.Changes) && hashCount >= len(d.Reversals)
 	if len(d.Reversals) > maxReversalCount {
-		hashCount, isRollback = hashCount+1, d.hasReversal(sumChanges(difference.Changes))
+		isRollback = d.hasReversal(sumChanges(difference.Changes))
 	}
-	reversal.IsOutdated = hashCount >= len(d.Reversals) && restoredCount > 0 && !isRollback
+	reversal.IsOutdated = restoredCount > 0 && !isRollback
 	return reversal
 }

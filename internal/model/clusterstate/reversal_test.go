@@ -32,7 +32,8 @@ func TestOnlyAnEditOfThePreviousGenerationIsOutdated(t *testing.T) {
 		"rollback":                  {edits{one, setUnit(2)}, nil, false},
 		"rollback of many":          {edits{many, setUnit(2)}, nil, false},
 		"value changed again":       {edits{setUnit(2)}, edits{setUnit(3), addField}, false},
-		"one kept":                  {edits{one, setUnit(2)}, edits{one, addField}, false},
+		"one kept":                  {edits{one, setUnit(2)}, edits{one, addField}, true},
+		"one kept, nothing else":    {edits{one, setUnit(2)}, edits{one}, true},
 		"all kept":                  {edits{many}, edits{many, addField}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,8 +10,12 @@ For a watch, which `not_found` ends for good, a `Write`, whose first delivery ma
 **Cost.** A misspelt name is retried at such a node. Such a call with an unknown name costs a call to each replica, and waits up to 1 s for a silent one.
 
 **Streams and the Go client (K32).** A write on a stream and a multiplexed read still got `not_found` at a node that was cut off, and the Go client concluded it from
-three topologies, possibly all of that node. They now need the same majority. A stream confirms in a goroutine, once for each tile of a batch, so later requests
+three topologies, possibly all of that node. They now need the same majority. A stream confirms in a goroutine, once for each batch, so later requests
 commit meanwhile; on a `WriteStream` their responses wait up to 1 s. The Go client asks with a read of the tile, and prefers another node after a failure.
+A later test found the same for `LocateTile` and for the overlap or strip of a read, which are now confirmed too. Asking once for each tile of a batch ran
+into the timeout at 300 names, so a replica now reports its generation with `not_found`.
+
+**Limit.** A streamed write with a sequence and an unknown strip or field is answered by the tile's confirmed owner, without that majority.
 
 **Tests.** `TestStateIsUnconfirmedAfterARestartWithoutPeers`, `TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp`, `TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff`,
 `TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff`, `TestStreamedCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff`, `TestUnknownTileIsUnavailableAtANodeThatIsCutOff`.

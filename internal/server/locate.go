@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +17,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 	"github.com/sarnhold-transit/sheafstore/internal/server/owners"
+	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
 const defaultLocateTimeout = 100 * time.Millisecond
@@ -29,10 +32,22 @@ func (s *Server) reportSilence(tile *owners.Tile) {
 }
 
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+	return s.locateTile(ctx, getCall(ctx).request.Header, request)
+}
+
+// locateTile takes the headers of the call or of its connection.
+func (s *Server) locateTile(ctx context.Context, header http.Header, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
 	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(request.Tile)
-	if err != nil {
-		return nil, s.confirmNotFound(local, err)
+	if _, isNode := peer.ReadCluster(header); err != nil && !isNode {
+		return nil, s.confirmNotFoundByMajority(ctx, local, header.Get("Authorization"), request.Tile, err)
+	} else if err != nil {
+		// The caller may be collecting that majority.
+		refusal := toConnectError(s.confirmNotFound(local, err))
+		if refusal.Code() == connect.CodeNotFound {
+			refusal.Meta().Set(forward.GenerationHeader, strconv.FormatUint(local.Generation, 10))
+		}
+		return nil, refusal
 	}
 	timeout, err := codec.ResolveTimeout(request.TimeoutMs, defaultLocateTimeout)
 	if err != nil {

@@ -86,25 +86,25 @@ func (s *Server) confirmNotFoundByMajority(ctx context.Context, local *topology.
 	return err
 }
 
-// unknownName is a write of tile that was refused as not_found.
-type unknownName struct {
-	write *pendingWrite
-	tile  string
+// confirmReadNotFound is confirmNotFoundByMajority for a unary read. It answers a forwarding node before that takes the wait for silence.
+func (s *Server) confirmReadNotFound(ctx context.Context, local *topology.Local, tile string, err error) error {
+	current := getCall(ctx)
+	if !current.mayForward() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, forward.MinOwnerTimeout/2)
+		defer cancel()
+	}
+	return s.confirmNotFoundByMajority(ctx, local, current.authorization, tile, err)
 }
 
-// confirmUnknownNames completes the writes of one batch, which were decoded with local. It asks once for each tile.
-func (p *writePipeline) confirmUnknownNames(local *topology.Local, names []unknownName) {
-	ctx, cancel := context.WithTimeout(p.server.lifetime, forward.MinOwnerTimeout)
-	defer cancel()
-	isConfirmed := map[string]bool{}
-	for _, name := range names {
-		if _, isAsked := isConfirmed[name.tile]; !isAsked {
-			isConfirmed[name.tile] = p.server.forwarder.ConfirmGeneration(ctx, local, p.authorization, name.tile)
+// confirmUnknownNames completes the writes of one batch that local has refused as not_found. tile is that of any of them.
+func (p *writePipeline) confirmUnknownNames(local *topology.Local, tile string, writes []*pendingWrite) {
+	isConfirmed := p.server.forwarder.ConfirmGeneration(p.server.lifetime, local, p.authorization, tile)
+	for _, write := range writes {
+		if !isConfirmed {
+			write.Err = newOutdatedError(write.Err)
 		}
-		if !isConfirmed[name.tile] {
-			name.write.Err = newOutdatedError(name.write.Err)
-		}
-		name.write.isComplete.Store(true)
-		p.reportProgress()
+		write.isComplete.Store(true)
 	}
+	p.reportProgress()
 }

@@ -53,6 +53,8 @@ func TestUnaryCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.T) 
 	t.Parallel()
 	cluster := startCluster(t)
 	checkCodes := func(expected connect.Code) {
+		cluster.west.callJSON(t, "LocateTile", `{"tile": "new"}`).checkError(t, expected, `"new"`)
+		cluster.west.callJSON(t, "ReadOverlap", `{"tile": "west", "overlap": "new"}`).checkError(t, expected, `"new"`)
 		_, readErr := cluster.west.client.ReadTile(t.Context(), &sheafv1.ReadTileRequest{Tile: "new"})
 		_, writeErr := cluster.west.client.Write(t.Context(), &sheafv1.WriteRequest{Tile: "new", Writes: []*sheafv1.Write{newPositionWrite("k", 1)}})
 		if connect.CodeOf(readErr) != expected || connect.CodeOf(writeErr) != expected {

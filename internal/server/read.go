@@ -81,11 +81,8 @@ func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, mess
 	}
 	local := s.owners.Topology()
 	tile, err := s.owners.ResolveTile(message.GetTile())
-	if err != nil && getCall(ctx).mayForward() {
-		return nil, s.confirmNotFoundByMajority(ctx, local, getCall(ctx).authorization, message.GetTile(), err)
-	} else if err != nil {
-		// The forwarding node would take a wait for this node's silence.
-		return nil, s.confirmNotFound(local, err)
+	if err != nil {
+		return nil, s.confirmReadNotFound(ctx, local, message.GetTile(), err)
 	}
 	if codec.IsForeignSession(local.Origin, tile.Route.Load(), message.GetSession()) {
 		if isConfirmed, _ := queryNode(ctx, s, (*node.Node).HasCurrentState); !isConfirmed {
@@ -97,7 +94,7 @@ func serveRead[Message forward.ReadRequest](ctx context.Context, s *Server, mess
 		local := s.owners.Topology()
 		start, err := prepare(message, isReplicaRead, current.isForJSON)
 		if err != nil {
-			return s.confirmNotFound(local, err)
+			return s.confirmReadNotFound(ctx, local, tile.Name, err)
 		}
 		if err = s.readLocally(ctx, tile, read, start); isReplicaRead {
 			read.Owner = node.Ownership{}

@@ -86,8 +86,9 @@ type writePipeline struct {
 	acceptedCount uint64
 	// batch holds the accepted requests that have not been submitted.
 	batch []*pendingWrite
-	// unknownNames holds the requests of batch whose not_found awaits its confirmation.
-	unknownNames []unknownName
+	// unconfirmed holds the requests of batch whose not_found awaits its confirmation, and unconfirmedTile the tile of the last.
+	unconfirmed     []*pendingWrite
+	unconfirmedTile string
 	// routing is the topology of batch. With one, a change of a tile's definition cannot refuse a request and admit the next.
 	routing *owners.Routing
 
@@ -128,7 +129,7 @@ func (p *writePipeline) acceptRequest(data []byte, refusal error) *pendingWrite 
 		*write = pendingWrite{done: write.done, size: requestOverheadBytes, Write: forward.Write{Err: refusal}}
 		write.isComplete.Store(!p.confirmsNotFound || !isNotFound(refusal))
 		if !write.isComplete.Load() {
-			p.unknownNames = append(p.unknownNames, unknownName{write, codec.FindWriteTile(data)})
+			p.unconfirmed, p.unconfirmedTile = append(p.unconfirmed, write), codec.FindWriteTile(data)
 		}
 	} else {
 		write.pipeline, write.request.Done = p, write.done
@@ -153,9 +154,9 @@ func (p *writePipeline) submitBatch(maxWriteCount int) {
 	}
 	local := p.routing.Local
 	admitted := p.enqueueBatch()
-	if len(p.unknownNames) > 0 {
-		go p.confirmUnknownNames(local, p.unknownNames)
-		p.unknownNames = nil
+	if len(p.unconfirmed) > 0 {
+		go p.confirmUnknownNames(local, p.unconfirmedTile, p.unconfirmed)
+		p.unconfirmed, p.unconfirmedTile = nil, ""
 	}
 	// The first request can overtake no other, so it need not wait for the event loop to be forwarded.
 	if p.relay != nil && len(admitted) > 0 && admitted[0].ordinal == 0 && p.relay.divert(admitted[0]) {

@@ -2,6 +2,8 @@ package forward
 
 import (
 	"context"
+	"errors"
+	"strconv"
 
 	"connectrpc.com/connect"
 
@@ -10,8 +12,11 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/server/peer"
 )
 
-// ConfirmGeneration reports whether a majority of the cluster state's replicas lack the named tile or have no
-// generation after that of local, and none that answers in time has one.
+// GenerationHeader holds a node's generation, in decimal, on the not_found with which it answers another node's LocateTile.
+const GenerationHeader = "Sheaf-Generation"
+
+// ConfirmGeneration reports whether a majority of the cluster state's replicas have no generation after that of local,
+// and none that answers in time has one. It asks them to locate tile, whose name does not affect the result.
 func (f *Forwarder) ConfirmGeneration(ctx context.Context, local *topology.Local, authorization, tile string) bool {
 	ctx, cancel := context.WithTimeout(ctx, MinOwnerTimeout)
 	defer cancel()
@@ -29,7 +34,8 @@ func (f *Forwarder) ConfirmGeneration(ctx context.Context, local *topology.Local
 				defer f.Calls.Release(1)
 				call := &peer.Call{Address: replica.ClientAddress, Authorization: authorization}
 				response, err := f.locateTile.CallUnary(call.Attach(ctx), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: tile, TimeoutMs: 1}))
-				answers <- answer{err == nil || connect.CodeOf(err) == connect.CodeNotFound, err == nil && response.Msg.Generation > local.Generation}
+				generation, isAnswered := readGeneration(response, err)
+				answers <- answer{isAnswered, generation > local.Generation}
 			}()
 		}
 	}
@@ -43,4 +49,14 @@ func (f *Forwarder) ConfirmGeneration(ctx context.Context, local *topology.Local
 		}
 	}
 	return confirmedCount > len(replicas)/2
+}
+
+func readGeneration(response *connect.Response[sheafv1.LocateTileResponse], err error) (generation uint64, isAnswered bool) {
+	if err == nil {
+		return response.Msg.Generation, true
+	}
+	if refusal, isCoded := errors.AsType[*connect.Error](err); isCoded {
+		generation, err = strconv.ParseUint(refusal.Meta().Get(GenerationHeader), 10, 64)
+	}
+	return generation, err == nil
 }

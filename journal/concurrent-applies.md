@@ -14,7 +14,7 @@ reverted the first one's change, which appeared only as one more line in the lis
 | Refuse every file that reverts the last generation and changes more | Breaks scripts that remove one tile and add the next. |
 | Store what would revert the last generation; always warn, and refuse after a conflict (chosen) | Costs a second comparison in each apply, and at most 8 KiB of the cluster state. |
 
-An exact rollback is always accepted. [K15](k15-outdated-file.md) later made any other reversal need `--revert`.
+An exact rollback is always accepted. [K15](k15-outdated-file.md) later added an optional base to the file, and `--revert` for any other reversal.
 
 ## Limits
 

@@ -169,7 +169,8 @@ func TestApplyAddsLineFieldAndCalibrationUnderLoad(t *testing.T) {
 		watch.waitUntilAgreed(t, 0, "central-east", "east-south")
 	}
 	load.reportOutage("new line")
-	checkEqual(t, string(must(os.ReadFile(path))(t)), f.runControlCommand("topology", "get").checkSuccess())
+	expectedFile := strings.Replace(string(must(os.ReadFile(path))(t)), `"generation": 2,`, `"generation": 2,`+"\n"+`  "base_generation": 2,`, 1)
+	checkEqual(t, expectedFile, f.runControlCommand("topology", "get").checkSuccess())
 	f.runControlCommand("topology", "apply", path).checkSuccess("generation 2 is applied")
 
 	path = f.editGeneration(func(file *topology.File) { file.Overlaps[0].Strips[0].Maps["position"][1].Offset = 52100 })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,7 @@ func newTopologyGetCommand() *cobra.Command {
 			}
 			response, err := getFile(command.Context())
 			if err == nil {
-				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(string(response.File)))
+				_, err = fmt.Fprint(command.OutOrStdout(), escapeJSON(addBaseGeneration(string(response.File), response.Generation)))
 			}
 			return err
 		},
@@ -46,6 +47,12 @@ func newTopologyGetCommand() *cobra.Command {
 	command.Flags().BoolVar(&allowsStale, "allow-stale", false, "without a controller, print the highest generation in reach, which may be outdated")
 	cobra.CheckErr(command.Flags().MarkHidden("json"))
 	return command
+}
+
+// addBaseGeneration inserts base_generation into file, which is an output of topology.File.Write.
+func addBaseGeneration(file string, generation uint64) string {
+	line := fmt.Sprintf("\n  \"generation\": %d,", generation)
+	return strings.Replace(file, line, fmt.Sprintf("%s\n  \"base_generation\": %d,", line, generation), 1)
 }
 
 func newTopologyApplyCommand() *cobra.Command {
@@ -61,7 +68,7 @@ func newTopologyApplyCommand() *cobra.Command {
 	}, nil, func(run *controlRun) (string, error) { return applyTopology(run, options) })
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the changes, and apply nothing")
 	addDeleteDataFlag(command, &options.DeleteData)
-	command.Flags().BoolVar(&options.Revert, "revert", false, "confirm that FILE reverts changes of the current generation on purpose; an exact rollback needs no flag")
+	command.Flags().BoolVar(&options.Revert, "revert", false, "apply FILE although it may be outdated: it has an old base_generation, or none and reverts a change of the current generation")
 	command.Flags().BoolVar(&options.AbandonWrites, "abandon-writes", false, "wait only 10 s for a tile that leaves a strip, and not at all for the removed nodes of a removed tile; lose the writes that only they hold")
 	return command
 }

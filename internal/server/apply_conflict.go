@@ -7,7 +7,8 @@ package server
 //	B: apply 3, with change b  ->  refused, because it would revert a
 //	B: apply 3, with a and b   ->  applied
 //
-// The record matters only if the file gives its own value to everything that a has changed.
+// A file from "topology get" names its base, which decides. For any other, the record matters only if it gives its own value to
+// everything that a has changed.
 
 import (
 	"fmt"
@@ -25,11 +26,12 @@ const (
 	rebaseAdvice           = "run 'sheaf topology get', make your edits again in its output, and apply that as the next generation"
 )
 
-// checkReversals adds to difference a warning for each change of current that a file of the given generation would revert.
-// It adds a refusal if the file may be an edit of an earlier generation, unless isConfirmed.
-func (s *Server) checkReversals(current *clusterstate.Document, generation uint64, isConfirmed bool, difference *topology.Difference) {
+// checkReversals adds to difference a warning for each change of current that file would revert. It adds a refusal if
+// the file may be an edit of an earlier generation, unless isConfirmed.
+func (s *Server) checkReversals(current *clusterstate.Document, file *topology.File, isConfirmed bool, difference *topology.Difference) {
 	found := current.FindReversal(difference)
-	if len(found.Changes) == 0 {
+	hasOtherBase := file.BaseGeneration != 0 && file.BaseGeneration != current.Generation
+	if len(found.Changes) == 0 && (len(difference.Changes) == 0 || !hasOtherBase && file.Generation >= current.Generation) {
 		return
 	}
 	for _, reversal := range found.Changes[:min(len(found.Changes), maxListedReversalCount)] {
@@ -37,11 +39,15 @@ func (s *Server) checkReversals(current *clusterstate.Document, generation uint6
 	}
 	var refusal string
 	switch {
-	case generation <= current.Generation:
+	case file.BaseGeneration == current.Generation:
+		return
+	case file.Generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s", current.Generation, rebaseAdvice)
-	case isConfirmed:
+	case isConfirmed || found.IsRollback:
 		return
+	case hasOtherBase:
+		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; to replace the later changes on purpose, pass --revert", file.BaseGeneration, current.Generation, rebaseAdvice)
 	case found.IsOutdated || found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
 		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
 	default:

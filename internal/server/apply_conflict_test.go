@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,9 @@ func (n *testNode) applyEdits(t *testing.T, request *sheafv1.ApplyTopologyReques
 		return nil, err
 	}
 	request.File = text.Bytes()
+	if file.BaseGeneration != 0 {
+		request.File = fmt.Appendf(nil, `{"base_generation": %d,%s`, file.BaseGeneration, request.File[1:])
+	}
 	stream, err := n.client.ApplyTopology(t.Context(), request)
 	if err != nil {
 		return nil, err
@@ -122,6 +126,42 @@ func TestPartialReversalNeedsAConfirmation(t *testing.T) {
 	warnings, err := entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, Revert: true}, 3, labelTile(1), labelTile(2))
 	requireNoError(t, err)
 	requireReversalWarning(t, warnings, "generation 2: tile")
+}
+
+func setBaseGeneration(generation uint64) func(*topology.File) {
+	return func(file *topology.File) { file.BaseGeneration = generation }
+}
+
+func TestBaseGenerationDecidesWhetherAFileIsOutdated(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, labelTile(0))
+	requireNoError(t, err)
+	_, err = entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(0), labelTile(1), labelTile(2))
+	requireNoError(t, err)
+	// This file keeps all changes of generation 3, and lacks that of generation 2.
+	_, err = entry.applyEditsOfFirstGeneration(t, first, 4, setBaseGeneration(1), labelTile(1), labelTile(2))
+	requireRebaseAdvice(t, err)
+	for range 2 {
+		_, err = entry.applyEditsOfFirstGeneration(t, first, 4, setBaseGeneration(3), labelTile(1))
+		requireNoError(t, err)
+	}
+}
+
+func TestFileThatLacksAnEntryOfTheLastChangeIsRefused(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	addField := func(unit float64) func(*topology.File) {
+		return func(file *topology.File) {
+			file.Fields = append(file.Fields, topology.FieldSpec{Name: "added", Type: "number", ResidualUnit: &unit})
+		}
+	}
+	for generation := uint64(2); generation <= 3; generation++ {
+		_, err := entry.applyEditsOfFirstGeneration(t, first, generation, addField(float64(generation)))
+		requireNoError(t, err)
+	}
+	for _, generation := range []uint64{2, 4} {
+		_, err := entry.applyEditsOfFirstGeneration(t, first, generation, labelTile(0))
+		requireRebaseAdvice(t, err)
+	}
 }
 
 func TestOneOfTwoSimultaneousFilesIsApplied(t *testing.T) {

@@ -49,7 +49,7 @@ func TestRetryGetsItsFirstResultAfterItsNamesAreRemoved(t *testing.T) {
 			for index, edit := range test.edits {
 				current, err := cluster.west.client.GetTopologyFile(t.Context(), &sheafv1.GetTopologyFileRequest{})
 				requireNoError(t, err)
-				_, err = cluster.west.applyEditsOfFirstGeneration(t, current.File, uint64(3+index), edit)
+				_, err = cluster.west.applyEditsOfFirstGeneration(t, current.File, uint64(3+index), edit, setBaseGeneration(current.Generation))
 				requireNoError(t, err)
 			}
 

@@ -2664,7 +2664,7 @@ type ApplyTopologyRequest struct {
 	DeleteData bool `protobuf:"varint,3,opt,name=delete_data,json=deleteData,proto3" json:"delete_data,omitempty"`
 	// Lets a tile leave a strip after 10 s although it has not passed on its writes. Those that only it holds are lost.
 	AbandonWrites bool `protobuf:"varint,4,opt,name=abandon_writes,json=abandonWrites,proto3" json:"abandon_writes,omitempty"`
-	// Allows a file that reverts changes of the current generation and is not exactly the previous one.
+	// Allows a file that may be outdated: its base_generation is old, or it has none and reverts a change of the current generation.
 	Revert        bool `protobuf:"varint,5,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,6 +1,6 @@
 package clusterstate
 
-// A topology file does not say which generation it was edited from, so an edit of an older one silently reverts what
+// A topology file need not say which generation it was edited from, so an edit of an older one silently reverts what
 // was applied since. Each document therefore lists the changes that would revert it (journal/concurrent-applies.md).
 
 import (
@@ -29,6 +29,27 @@ func hashChange(change string) uint64 {
 	return xxh3.HashString(change)
 }
 
+// entryPattern matches the entry that a change concerns, and then " is removed" if that is the change.
+var entryPattern = regexp.MustCompile(`^(\w+ "(?:[^"\\]|\\.)*")( is removed)?`)
+
+// hashEntry returns the hash of the entry that change concerns.
+func hashEntry(change string) (hash uint64, isRemoval bool) {
+	match := entryPattern.FindStringSubmatch(change)
+	if match == nil {
+		return hashSubject(change), false
+	}
+	return xxh3.HashString(match[1]), match[2] != ""
+}
+
+// listHashes returns the hashes of a reversal. That of its entry reveals a file so old that it lacks the whole entry.
+func listHashes(change string) []uint64 {
+	hashes := []uint64{hashChange(change), hashSubject(change)}
+	if entry, isRemoval := hashEntry(change); !isRemoval {
+		hashes = append(hashes, entry)
+	}
+	return slices.Compact(hashes)
+}
+
 func sumChanges(changes []string) (sum uint64) {
 	for _, change := range changes {
 		sum += hashChange(change)
@@ -36,12 +57,12 @@ func sumChanges(changes []string) (sum uint64) {
 	return sum
 }
 
-// hashReversals returns the Document.Reversals of next: both hashes of each change. A list that is cut
+// hashReversals returns the Document.Reversals of next: the hashes of each change. A list that is cut
 // off has more than maxReversalCount entries, one of which is the sum of all changes.
 func hashReversals(previous, next *topology.Topology) (hashes []uint64) {
 	changes := topology.Diff(next, previous, true).Changes
 	for _, change := range changes {
-		if hashes = append(hashes, slices.Compact([]uint64{hashSubject(change), hashChange(change)})...); len(hashes) > maxReversalCount {
+		if hashes = append(hashes, listHashes(change)...); len(hashes) > maxReversalCount {
 			hashes = append(hashes, sumChanges(changes))
 			break
 		}
@@ -58,6 +79,8 @@ type Reversal struct {
 	HasOtherChanges bool
 	// IsOutdated reports that the file restores at least one entry, and is not exactly the previous generation.
 	IsOutdated bool
+	// IsRollback reports that it is exactly the previous generation.
+	IsRollback bool
 }
 
 func (d *Document) hasReversal(hash uint64) bool {
@@ -69,22 +92,24 @@ func (d *Document) hasReversal(hash uint64) bool {
 func (d *Document) FindReversal(difference *topology.Difference) (reversal Reversal) {
 	hashCount, restoredCount := 0, 0
 	for index, change := range slices.Concat(difference.Changes, difference.Refusals) {
-		subject, exact := hashSubject(change), hashChange(change)
-		if !d.hasReversal(subject) {
-			reversal.HasOtherChanges = reversal.HasOtherChanges || index < len(difference.Changes) && len(d.Reversals) < maxReversalCount
-			continue
-		}
-		if reversal.Changes, hashCount = append(reversal.Changes, change), hashCount+1; subject != exact {
-			hashCount++
-		}
-		if d.hasReversal(exact) {
+		entry, isRemoval := hashEntry(change)
+		switch {
+		case d.hasReversal(hashSubject(change)):
+			reversal.Changes, hashCount = append(reversal.Changes, change), hashCount+len(listHashes(change))
+			if d.hasReversal(hashChange(change)) {
+				restoredCount++
+			}
+		case isRemoval && d.hasReversal(entry):
+			reversal.Changes, reversal.HasOtherChanges = append(reversal.Changes, change), true
 			restoredCount++
+		case index < len(difference.Changes) && len(d.Reversals) <= maxReversalCount:
+			reversal.HasOtherChanges = true
 		}
 	}
-	isRollback := !reversal.HasOtherChanges && restoredCount == len(reversal.Changes) && hashCount >= len(d.Reversals)
+	reversal.IsRollback = !reversal.HasOtherChanges && restoredCount > 0 && restoredCount == len(reversal.Changes) && hashCount >= len(d.Reversals)
 	if len(d.Reversals) > maxReversalCount {
-		isRollback = d.hasReversal(sumChanges(difference.Changes))
+		reversal.IsRollback = d.hasReversal(sumChanges(difference.Changes))
 	}
-	reversal.IsOutdated = restoredCount > 0 && !isRollback
+	reversal.IsOutdated = restoredCount > 0 && !reversal.IsRollback
 	return reversal
 }

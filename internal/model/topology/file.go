@@ -13,14 +13,16 @@ const FormatVersion = 1
 // File is a topology file. The order of its top-level lists has no meaning. In it and in its entries,
 // a nil pointer is an absent property, and the jsonschema tags are the descriptions in the schema.
 type File struct {
-	Schema        string        `json:"$schema,omitempty" jsonschema:"Where an editor finds this schema. It has no other effect."`
-	FormatVersion int           `json:"format_version"`
-	ClusterID     string        `json:"cluster_id" jsonschema:"Names the cluster. It is stored with the data and never changes."`
-	Generation    uint64        `json:"generation" jsonschema:"Increases with every change of the file."`
-	Nodes         []NodeSpec    `json:"nodes"`
-	Fields        []FieldSpec   `json:"fields"`
-	Tiles         []TileSpec    `json:"tiles"`
-	Overlaps      []OverlapSpec `json:"overlaps"`
+	Schema        string `json:"$schema,omitempty" jsonschema:"Where an editor finds this schema. It has no other effect."`
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id" jsonschema:"Names the cluster. It is stored with the data and never changes."`
+	Generation    uint64 `json:"generation" jsonschema:"Increases with every change of the file."`
+	// BaseGeneration is no part of the topology: Write omits it, and so it is neither stored nor in the digest.
+	BaseGeneration uint64        `json:"base_generation,omitzero" jsonschema:"The generation that this file was edited from. 'sheaf topology get' writes it, and 'apply' checks it."`
+	Nodes          []NodeSpec    `json:"nodes"`
+	Fields         []FieldSpec   `json:"fields"`
+	Tiles          []TileSpec    `json:"tiles"`
+	Overlaps       []OverlapSpec `json:"overlaps"`
 }
 
 // NodeSpec declares one process.

@@ -103,7 +103,7 @@ func (i *injector) applyTopology(ctx context.Context, removed localcluster.Group
 	}
 	return i.runCommand(ctx, fmt.Sprintf("%s is applied and the removed nodes %v have exited", path, removed.Names()),
 		func(ctx context.Context, operator *client.Client) error {
-			return operator.ApplyTopology(ctx, encoded, client.ApplyOptions{DeleteData: true}, nil)
+			return operator.ApplyTopology(ctx, encoded, client.ApplyOptions{DeleteData: true, Revert: true}, nil)
 		}, func() bool { return !slices.ContainsFunc(removed, (*localcluster.Node).IsRunning) })
 }
 

@@ -141,6 +141,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [dropped-planted-bugs](dropped-planted-bugs.md) | Three planted bugs had left the catalog |
 | [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
 | [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
+| [epoch-gap-exceeds-margin](epoch-gap-exceeds-margin.md) | A reused overlap name agreed on a lower version after restarts |
 | [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
 | [exited-node-holds-removed-tile](exited-node-holds-removed-tile.md) | A node that had exited still blocked a tile's name |
 | [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
@@ -181,6 +182,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k5-reused-strip-or-field](k5-reused-strip-or-field.md) | K5: a write to a strip or field that was added again vanished |
 | [k51-replica-views](k51-replica-views.md) | K51: reads at a backup kept a copy of the tile each |
 | [k51-uncounted-client-memory](k51-uncounted-client-memory.md) | Clients held memory outside every limit |
+| [k52-state-above-memory-limit](k52-state-above-memory-limit.md) | K52: a node whose state exceeded its memory limit was killed |
 | [k53-creation-stalls](k53-creation-stalls.md) | K53: an added tile was never created |
 | [k54-unreachable-after-renumbering](k54-unreachable-after-renumbering.md) | Nodes were out of reach after a change of addresses |
 | [k55-nodes-verified-by-host](k55-nodes-verified-by-host.md) | Nodes verified each other by host |
@@ -226,6 +228,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
+| [relayed-cell-shown-early](relayed-cell-shown-early.md) | A slow node showed a third tile's write before its commit |
 | [removals-before-upgrade](removals-before-upgrade.md) | Three fixes missed what 94a9312 had removed or committed |
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
 | [restored-digest-lowers-version](restored-digest-lowers-version.md) | A restored digest could lower an agreed version |

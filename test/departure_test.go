@@ -23,7 +23,7 @@ func TestLostTilesAreRemovedOnlyIfTheirWritesAreAbandoned(t *testing.T) {
 	f.readAgreed("south", "east-south")
 	f.selectNodes("n0", "n1", "n2").Kill()
 
-	apply := []string{"topology", "apply", "--delete-data", "--address", f.Node("n3").ClientAddress(), f.editGeneration(func(file *topology.File) {
+	apply := []string{"topology", "apply", "--delete-data", "--revert", "--address", f.Node("n3").ClientAddress(), f.editGeneration(func(file *topology.File) {
 		file.Tiles, file.Overlaps = []topology.TileSpec{{Name: "south", Node: "n3", PrivateStrips: []string{"line-a"}}}, nil
 	})}
 	f.runCommand(append(apply, "--timeout", "5s")...).checkFailure(`"east"`, "--abandon-writes")

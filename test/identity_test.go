@@ -41,6 +41,7 @@ func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
 	checkNoError(t, os.CopyFS(trialDirectory, os.DirFS(f.Node("n2").DataDirectory())))
 	checkNoError(t, f.Nodes().Wipe())
 	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.store = f.connect(client.Config{}) // The first client stays with the earlier cluster.
 	f.waitUntilRedundant()
 	f.writeKeys("west", "west-depot", 10)
 	checkContains(t, f.postJSON("n0", "ReadTile", fmt.Sprintf(`{"tile": "west", "session": %q}`, trialSession)).body, "of this cluster")
@@ -72,6 +73,7 @@ func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {
 	restoreTrial := copyDirectories(t, pair)
 	checkNoError(t, f.Nodes().Wipe())
 	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
+	f.store = f.connect(client.Config{}) // The first client stays with the earlier cluster.
 	f.waitUntilRedundant()
 
 	session := regexp.MustCompile(`"session": ?"\w+"`).FindString(f.postJSON("n0", "Write",

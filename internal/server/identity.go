@@ -24,7 +24,6 @@ var isTileProcedure = map[string]bool{
 // isStatelessProcedure holds the calls that a node without a cluster state accepts from a client of any origin.
 // Another call, or a connection, could last until the node has joined a different cluster.
 var isStatelessProcedure = map[string]bool{
-	sheafv1connect.SheafServiceGetNodeStatusProcedure:    true,
 	sheafv1connect.SheafServiceGetClusterStatusProcedure: true,
 	sheafv1connect.SheafServiceInitClusterProcedure:      true,
 	sheafv1connect.SheafServiceDeclareLostProcedure:      true,
@@ -33,8 +32,13 @@ var isStatelessProcedure = map[string]bool{
 // checkClusterOrigin refuses a client that expects another origin, and sends the origin to one that expects none.
 func (s *Server) checkClusterOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// A node's own status says why it does not belong to the caller's cluster.
+		if request.URL.Path == sheafv1connect.SheafServiceGetNodeStatusProcedure {
+			next.ServeHTTP(writer, request)
+			return
+		}
 		expected := request.Header.Get(sheafv1.ClusterOriginHeader)
-		// A node on another cluster's directory is never confirmed, and so binds no client to that cluster.
+		// A lone node on another cluster's directory is never confirmed, and so binds no client to that cluster.
 		if expected == "" && !s.hasCaughtUp.Load() && request.URL.Path == sheafv1connect.SheafServiceGetTopologyProcedure {
 			s.waitForCatchUpCheck()
 		} else if !s.hasCaughtUp.Load() {

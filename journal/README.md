@@ -225,6 +225,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
 | [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
+| [masked-planted-bugs](masked-planted-bugs.md) | Six planted bugs no longer failed their scenarios |
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |

@@ -40,6 +40,8 @@ type Handler interface {
 type Link struct {
 	Budgets [wire.ClassCount]Budget
 	Window  Window
+	// Maintenance is shared by the log rewrites of all tiles.
+	Maintenance MaintenanceWindow
 	// GossipRoundTrip times the requests of the gossip class to all other nodes. On a link with priorities, that class may
 	// have a queue which the round trip to each does not show.
 	GossipRoundTrip RoundTrip

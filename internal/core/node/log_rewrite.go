@@ -57,6 +57,10 @@ type logRewriter struct {
 	deferredBytes uint64
 	// isRestart reports that the log rewrite was due when the owner epoch began.
 	isRestart bool
+	// windowBytes is the part of the pending step that link.MaintenanceWindow has permitted.
+	windowBytes uint64
+	// stepBeganAt belongs to the pending step. minStepDuration is 0 until a step of this log rewrite has committed.
+	stepBeganAt, minStepDuration time.Duration
 	// producers lists those that the tile had at startOffset.
 	producers []*producer.Producer
 	rewriteProgress
@@ -84,6 +88,17 @@ func (s *logRewriter) start(t *ownedTile) {
 	s.tile, s.lastSize = t, retention.RewriteEnd-retention.Start
 	s.isRestart = s.isDue()
 	t.node.clock.Init(&s.pauseTimer, s.advance)
+}
+
+func (s *logRewriter) stop() {
+	s.pauseTimer.Stop()
+	s.releaseWindow(0)
+}
+
+func (s *logRewriter) releaseWindow(queueDelay time.Duration) {
+	n := s.tile.node
+	n.link.Maintenance.ReleaseBytes(s.windowBytes, queueDelay, n.clock.Now)
+	s.windowBytes = 0
 }
 
 // isOutrun reports that clients must not add to the log until the log rewrite has caught up.
@@ -127,12 +142,11 @@ func (s *logRewriter) takeStep() {
 	} else if now-s.writtenAt >= rewriteIdleDuration {
 		earnedBytes = idleRewriteStep
 	}
-	liveBytes, length := t.estimateRewriteBytes(), s.startOffset-t.GetRetention().Start
-	if length > 2*rewriteGrowthFactor*liveBytes {
-		earnedBytes = max(earnedBytes, min(liveBytes/shrinkStepCount, maxShrinkStep))
-	}
-	if multiple := length / max(liveBytes, 1); s.isRestart && multiple >= 2 {
-		earnedBytes = max(earnedBytes, min(liveBytes<<min(multiple-2, 6)/restartStepCount, maxRestartStep))
+	s.stepBeganAt = t.node.clock.Now
+	// The first step only measures the commit latency.
+	if urgentBytes := s.getUrgentStepBytes(); urgentBytes > earnedBytes && s.minStepDuration > 0 {
+		s.windowBytes = t.node.link.Maintenance.AcquireBytes(urgentBytes-earnedBytes, s.stepBeganAt)
+		earnedBytes += s.windowBytes
 	}
 	s.deferredBytes = earnedBytes - min(earnedBytes, maxRewriteStep)
 	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
@@ -154,11 +168,24 @@ func (s *logRewriter) takeStep() {
 	t.AfterCommit(s)
 }
 
+// getUrgentStepBytes returns the size of a step that an overlong log needs whatever the clients write, or 0.
+func (s *logRewriter) getUrgentStepBytes() (byteCount uint64) {
+	liveBytes, length := s.tile.estimateRewriteBytes(), s.startOffset-s.tile.GetRetention().Start
+	if length > 2*rewriteGrowthFactor*liveBytes {
+		byteCount = min(liveBytes/shrinkStepCount, maxShrinkStep)
+	}
+	if multiple := length / max(liveBytes, 1); s.isRestart && multiple >= 2 {
+		byteCount = max(byteCount, min(liveBytes<<min(multiple-2, 6)/restartStepCount, maxRestartStep))
+	}
+	return byteCount
+}
+
 // begin starts a log rewrite at the end of the log, which is the only offset from which the compression can be reset. Its
 // first step waits until the tile's state includes all records before that offset.
 func (s *logRewriter) begin() {
 	t := s.tile
 	t.compressor.Reset()
+	s.minStepDuration = 0
 	s.isStepPending, s.startOffset, s.stepOffset, s.rewriteProgress = true, t.getLogEnd(), t.getLogEnd(), rewriteProgress{}
 	t.AfterCommit(finishFunc(func(err error) {
 		if s.isStepPending = false; err == nil {
@@ -226,6 +253,11 @@ func (s *logRewriter) logRecord() { s.tile.Append(s.tile.node.record, ignoredOut
 // Finish ends a step. A step that an abort has removed is repeated.
 func (s *logRewriter) Finish(err error) {
 	s.isStepPending = false
+	duration := s.tile.node.clock.Now - s.stepBeganAt
+	if err == nil && (s.minStepDuration == 0 || duration < s.minStepDuration) {
+		s.minStepDuration = max(duration, 1)
+	}
+	s.releaseWindow(duration - s.minStepDuration)
 	switch {
 	case err != nil:
 		// The link may be too slow for large steps.

@@ -104,7 +104,7 @@ func (t *ownedTile) Deactivate() {
 	t.resumptionTimer.Stop()
 	t.logTimer.Stop()
 	t.probeTimer.Stop()
-	t.logRewriter.pauseTimer.Stop()
+	t.logRewriter.stop()
 	t.deferTimer.Stop()
 	t.deferred.timer.Stop()
 	t.purger.Stop()

@@ -136,3 +136,42 @@ func TestOwnerChangesDoNotKeepTheLogFromBeingRewritten(t *testing.T) {
 		s.require(s.getDepotLogBytes() < 5*liveBytes, fmt.Sprintf("at most 5 times %d bytes of log, but it has %d", liveBytes, s.getDepotLogBytes()))
 	}
 }
+
+func TestInheritedLogRewritesDoNotDelayWritesOnASlowLink(t *testing.T) {
+	const tileCount, keyCount, batchSize, textBytes, maxLatency = 12, 400, 10, 4000, 250 * time.Millisecond
+	var tiles, placements []string
+	for index := range tileCount {
+		tiles = append(tiles, fmt.Sprint("depot", index))
+		placements = append(placements, tiles[index]+"@a")
+	}
+	s := startUnchecked(t, makeGroupFile(1, "abc", placements...), 1)
+	s.Network.Intercept = nil
+	for _, tile := range tiles {
+		for key := 0; key < keyCount; key += batchSize {
+			s.commitTexts(textBatch{tile, tile, key, batchSize, textBytes})
+		}
+	}
+	s.RunFor(stepTimeout)
+	var slowest time.Duration
+	var writeContinuously func(tile string)
+	writeContinuously = func(tile string) {
+		if beganAt := s.Now(); s.GetOwner(tile) != nil {
+			s.submitTexts(textBatch{tile, tile, keyCount, 1, 4}, func(error) { slowest = max(slowest, s.Now()-beganAt) })
+		}
+		s.Schedule(100*time.Millisecond, func() { writeContinuously(tile) })
+	}
+	for _, tile := range tiles {
+		writeContinuously(tile)
+	}
+	// The next owner inherits a due rewrite from each log that is 3 times as long as its last one.
+	for index, tile := range tiles {
+		for key := 0; int(s.GetOwner(tile).StateMachine().Summarize().LogBytes) < (index+1)*keyCount*textBytes*5/2; key += batchSize {
+			s.commitTexts(textBatch{tile, tile, key % keyCount, batchSize, textBytes})
+		}
+	}
+	s.RunFor(time.Second)
+	s.Network.BytesPerSecond, s.Network.MaxQueueDelay = 1_250_000, time.Second
+	s.GetNode("a").Leave(nil)
+	s.RunFor(10 * time.Second)
+	s.require(slowest < maxLatency, fmt.Sprintf("each write to end within %v, but one took %v", maxLatency, slowest))
+}

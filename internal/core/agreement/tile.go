@@ -118,6 +118,10 @@ func (t *Tile) join(update section.Update, source *Endpoint, delivery Delivery) 
 	update.Resolve()
 	c, now := update.Cell, t.engine.Clock.Now
 	previous, isChanged := t.engine.Store.Join(update)
+	if c.Register().GetFloor() > update.Register.GetFloor() {
+		// Tiles that have removed the purged cell get no floor from the broadcast, so their register differs from this one.
+		delivery = DeliveryByOverlap
+	}
 	for _, index := range c.Strip.OverlapIndexes {
 		switch e := t.Endpoints[index]; {
 		case e == source && c.Register() == update.Register:

@@ -40,6 +40,8 @@ type symptoms struct {
 	// writeBeganAt belongs to the disk write in progress, and lastWriteDuration to the previous one.
 	writeBeganAt, lastWriteDuration time.Duration
 	isDiskFull                      bool
+	// writeEndedAt is when a write last became durable.
+	writeEndedAt time.Duration
 	// SlowDiskEndedAt is when HasSlowDisk was last true at the end of a write.
 	SlowDiskEndedAt time.Duration
 	// stallsExpireAt is when the stall score reaches 0. hasRepeatedStalls lasts from maxStallScore to the end of the check.
@@ -65,6 +67,7 @@ func (m *Monitor) EndDiskWrite() {
 		m.SlowDiskEndedAt = m.Clock.Now
 	}
 	duration := m.Clock.Now - m.writeBeganAt
+	m.writeEndedAt = m.Clock.Now
 	if hasRecovered := m.isDiskFull || m.lastWriteDuration > groupcommit.StallTimeout && duration < diskTickInterval; hasRecovered && m.HasFault && !m.isChecking {
 		// The node's replicas become voters again only once a check has ended the fault.
 		m.roundTimer.SetAfter(0)
@@ -119,6 +122,16 @@ func (m *Monitor) hasDiskJustRecovered() bool {
 // IsDiskHung reports that the write in progress has lasted for maxWriteDuration, and that another machine's disk may be better.
 func (m *Monitor) IsDiskHung() bool {
 	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration && !m.areAllDisksStalled
+}
+
+// HasWrittenSince reports that a write has become durable after minTime.
+func (m *Monitor) HasWrittenSince(minTime time.Duration) bool { return m.writeEndedAt > minTime }
+
+// RequestWriteSince causes a write unless HasWrittenSince(minTime). An idle node has no other symptom of a hung disk.
+func (m *Monitor) RequestWriteSince(minTime time.Duration) {
+	if !m.HasWrittenSince(minTime) {
+		m.testDisk()
+	}
 }
 
 // testDisk causes a write unless one is in progress.

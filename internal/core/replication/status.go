@@ -41,6 +41,7 @@ type Check struct {
 	startTime uint64
 	// ends holds the end of each owned log, unless the check accepts replicas that are fed lazily.
 	ends map[*Owner]uint64
+	stopEvidence
 }
 
 // BeginCheck asks each backup afresh what it holds. With a maxAge it asks nothing, and accepts recent answers.
@@ -48,7 +49,8 @@ func (h *Host) BeginCheck(maxAge time.Duration) Check {
 	if maxAge > 0 {
 		return Check{startTime: uint64(max(h.Clock.Now-maxAge-h.HeartbeatInterval, 0))}
 	}
-	check := Check{h.Clock.TakeUniqueTime(), map[*Owner]uint64{}}
+	check := Check{startTime: h.Clock.TakeUniqueTime(), ends: map[*Owner]uint64{}}
+	check.stopEvidence = h.requestStopEvidence()
 	for _, l := range h.logs {
 		if o := l.owner; o != nil {
 			check.ends[o] = l.log.end
@@ -71,7 +73,7 @@ func (h *Host) IsChecking(check Check) (isChecking bool) {
 			}
 		}
 	}
-	return isChecking
+	return h.awaitsStopEvidence(check) || isChecking
 }
 
 func (b *backup) isShownCurrent(check Check) bool {

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -13,31 +14,111 @@ func CanCommitWithout(voters []*topology.Peer, isStopped func(*topology.Peer) bo
 	return topology.CountMachines(slices.DeleteFunc(slices.Clone(voters), isStopped)) >= 2
 }
 
-// ListRequiredMachines returns the machines without which a log that the node owns would stop, each with one such log and the reason.
+// maxDiskEvidenceAge is the age up to which a durable write shows that the disk works. It also bounds the rate of test writes.
+const maxDiskEvidenceAge = time.Second
+
+// stopEvidence is what a check requests for ListRequiredMachines, because no owner observes it. It is zero in a check with a maxAge.
+type stopEvidence struct {
+	// A write to the local disk must have ended after minWriteTime.
+	minWriteTime time.Duration
+	// otherBackups lists the nodes with which this one would have to commit if an owner stopped.
+	otherBackups []*contact
+}
+
+func (h *Host) requestStopEvidence() (evidence stopEvidence) {
+	for _, l := range h.logs {
+		if !l.isVoter() {
+			continue
+		}
+		evidence.minWriteTime = max(h.Clock.Now-maxDiskEvidenceAge, 1)
+		for _, c := range l.listOtherVoters() {
+			if l.owner == nil && c != l.leader.contact && !slices.Contains(evidence.otherBackups, c) {
+				evidence.otherBackups = append(evidence.otherBackups, c)
+				c.beginProbing()
+			}
+		}
+	}
+	if evidence.minWriteTime != 0 {
+		h.Health.RequestWriteSince(evidence.minWriteTime)
+	}
+	return evidence
+}
+
+func (h *Host) awaitsStopEvidence(check Check) bool {
+	isAwaited := !h.isDiskShownWorking(check) && !h.Health.HasFault
+	for _, c := range check.otherBackups {
+		if !c.isSilent() && !c.isShownReachable(check) {
+			// The latest answer may belong to a probe from before the check.
+			if isAwaited = true; c.state == contactAlive {
+				c.beginProbing()
+			}
+		}
+	}
+	return isAwaited
+}
+
+func (h *Host) isDiskShownWorking(check Check) bool {
+	return check.minWriteTime == 0 || h.Health.HasWrittenSince(check.minWriteTime)
+}
+
+func (c *contact) isShownReachable(check Check) bool { return c.grant.RequestTime > check.startTime }
+
+func (l *Log) isVoter() bool { return l.header.GetMember(l.host.self.Node).IsVoter }
+
+func (l *Log) listOtherVoters() []*contact {
+	return slices.DeleteFunc(l.listReplicas(), func(c *contact) bool { return !l.header.GetMember(c.node.ID).IsVoter })
+}
+
+// ListRequiredMachines returns the machines without which a log that the node owns or backs up would stop, each with one such log and the reason.
 func (h *Host) ListRequiredMachines(check Check) map[string]string {
 	reasons := map[string]string{}
 	for _, l := range h.logs {
-		o := l.owner
-		if o == nil {
-			continue
-		}
-		var voters []*topology.Peer
-		if !h.Health.IsUnhealthy() {
-			voters = append(voters, h.Topology.Self)
-		}
-		replicas := []*topology.Peer{h.Topology.Self}
-		for _, b := range o.backups {
-			if replicas = append(replicas, b.node); o.isStable() && b.isReady() && b.isShownCurrent(check) && !b.isUnhealthy() {
-				voters = append(voters, b.node)
-			}
+		var voters, replicas []*topology.Peer
+		switch {
+		case l.owner != nil:
+			voters, replicas = l.owner.listUsableVoters(check)
+		case l.leader.contact != nil && l.isVoter() && check.ends != nil:
+			voters, replicas = l.listReachableVoters(check)
 		}
 		for _, replica := range replicas {
 			if reasons[replica.Machine] == "" && !CanCommitWithout(voters, func(node *topology.Peer) bool { return node.Machine == replica.Machine }) {
-				reasons[replica.Machine] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines", l.getName())
+				reasons[replica.Machine] = fmt.Sprintf("tile %q lacks healthy, current voters on two other machines that reach each other", l.getName())
 			}
 		}
 	}
 	return reasons
+}
+
+// listUsableVoters returns the argument of CanCommitWithout as the owner sees it, and all replicas.
+func (o *Owner) listUsableVoters(check Check) (voters, replicas []*topology.Peer) {
+	h := o.host
+	if replicas = append(replicas, h.Topology.Self); !h.Health.IsUnhealthy() && h.isDiskShownWorking(check) {
+		voters = append(voters, h.Topology.Self)
+	}
+	for _, b := range o.backups {
+		if replicas = append(replicas, b.node); o.isStable() && b.isReady() && b.isShownCurrent(check) && !b.isUnhealthy() {
+			voters = append(voters, b.node)
+		}
+	}
+	return voters, replicas
+}
+
+// listReachableVoters returns the argument of CanCommitWithout as a backup sees it, and the voters on other machines. The
+// backup's links and disk say nothing about a stop of its own machine.
+func (l *Log) listReachableVoters(check Check) (voters, replicas []*topology.Peer) {
+	self := l.host.Topology.Self
+	if l.host.isDiskShownWorking(check) {
+		voters = append(voters, self)
+	}
+	for _, c := range l.listOtherVoters() {
+		if c == l.leader.contact || c.isShownReachable(check) {
+			voters = append(voters, c.node)
+		}
+		if c.node.Machine != self.Machine {
+			replicas = append(replicas, c.node)
+		}
+	}
+	return voters, replicas
 }
 
 // isStable reports that the present epoch has committed, and that no other has begun.

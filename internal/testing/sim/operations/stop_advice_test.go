@@ -58,3 +58,22 @@ func TestMachinesOfATileWithTwoReplicasAreRequired(t *testing.T) {
 	r.RunFor(10 * time.Second)
 	r.requireStopAdvice(true)
 }
+
+func TestOwnerIsRequiredWhileItsBackupsCannotReachEachOther(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 6, 4), nil)
+	r.requireStopAdvice(true)
+	owner := r.GetOwner("t3")
+	backups := slices.DeleteFunc(slices.Clone(r.ListReplicas("t3")), func(n *sim.Node) bool { return n == owner })
+	r.Network.Block(backups[:1], backups[1:])
+	r.RunFor(6 * time.Second)
+	r.requireStopAdvice(true, owner.Machine.Name)
+}
+
+func TestMachinesBesideADiskThatHungWhileIdleAreRequired(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	r.isStopping = true
+	r.RunFor(time.Minute)
+	r.Nodes[2].StallDisk(time.Hour)
+	r.RunFor(10 * time.Second)
+	r.requireStopAdvice(false, "m0", "m1")
+}

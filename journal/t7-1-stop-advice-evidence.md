@@ -1,0 +1,13 @@
+# t7-1, t7-2: stop advice lacked evidence about the remaining voters
+
+**Found by** a tester of the fix of K30.
+
+**Symptom.** `--can-restart` approved a stop after which a tile took no write: if the link between the two backups was cut (t7-1), or if another machine's disk had hung while the cluster was idle (t7-2).
+
+**Cause.** The advice used only what an owner observes. No traffic tests the link between two backups, and an idle node writes nothing.
+
+**Fix.** In a survey, each backup probes the other voters of its logs, and each voter needs a disk write that ended within the last second. It makes a test write if it has none. A node whose probe or write does not complete reports the machines that its logs then require (`replication/stop_advice.go`).
+
+**Cost.** A survey adds one probe for each pair of backups in each direction, and on an idle node at most one fsync a second. The advice refuses if that fsync outlasts the survey's timeout.
+
+**Tests.** `TestOwnerIsRequiredWhileItsBackupsCannotReachEachOther`, `TestMachinesBesideADiskThatHungWhileIdleAreRequired`.

@@ -10,6 +10,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 	lossFactor     = 4
 	// A loss below certainLossPercent may be the noise of a loss that all machines have, so a second check must find it too.
 	certainLossPercent = 25
+	// With fewer than minLinkCount lossy links, the fault may be the partner's.
+	minLinkCount = 2
 	// A link's loss is known from minAnswerCount answers on, and can end the suspicion from minLossRound on.
 	minAnswerCount = 8
 	minLossRound   = 16
@@ -49,8 +52,10 @@ type check struct {
 	isChecking bool
 	// isDiskCheckDue makes the next check follow this one at once. isRepeated reports that the previous one found a mild loss.
 	isDiskCheckDue, isRepeated bool
-	// padsQueries lasts from NoteAbort until a check finds no fault.
-	padsQueries bool
+	// isPaddingDue lasts from NoteAbort until a check that has padded its queries from the start finds no fault.
+	isPaddingDue, padsQueries bool
+	// paddedPartners, unless nil, replaces ListPartners meanwhile, since the path to other nodes may be intact.
+	paddedPartners []topology.NodeID
 	// areAllDisksStalled reports that the partners' disks were all stalled when they last answered.
 	areAllDisksStalled bool
 	// query is the next one. Its flags are the suspicions that remain.
@@ -83,7 +88,11 @@ func (m *Monitor) beginDiskCheck() {
 
 func (m *Monitor) beginCheck() {
 	m.isChecking, m.isDiskCheckDue, m.isRepeated, m.partners = true, false, false, nil
-	for _, node := range m.ListPartners(maxPartnerCount) {
+	nodes := m.paddedPartners
+	if m.padsQueries = m.isPaddingDue; nodes == nil {
+		nodes = m.ListPartners(maxPartnerCount)
+	}
+	for _, node := range nodes {
 		m.partners = append(m.partners, partner{peer: m.Link.GetPeer(node)})
 	}
 	m.query = wire.HealthQuery{
@@ -112,8 +121,10 @@ func (m *Monitor) runRound() {
 		m.recordFault(verdict, detail)
 	case m.query.Round == maxRoundCount || !m.query.TestsDisk && !m.query.TestsLinks && !m.query.TestsClientPort && m.Clock.Now >= m.measuresUntil:
 		m.endCheck()
-		m.padsQueries = false
-		if m.recordNoFault(); m.isDiskCheckDue {
+		if m.padsQueries {
+			m.isPaddingDue, m.paddedPartners = false, nil
+		}
+		if m.recordNoFault(); m.isDiskCheckDue || m.isPaddingDue {
 			m.beginCheck()
 		}
 	default:
@@ -186,7 +197,7 @@ func (m *Monitor) findFault() (verdict wire.Health, detail string) {
 		return wire.HealthSlowDisk, fmt.Sprintf("a write to its local disk takes %v, over %d times as long as on other machines", latency.Round(time.Millisecond), diskFactor)
 	case m.hasRepeatedStalls && m.query.Round >= minDiskRound && m.isMajority(func(a *wire.HealthAnswer) bool { return a.StallScore < suspectTickCount }):
 		return wire.HealthSlowDisk, "its local disk stalls repeatedly, and those of other machines do not"
-	case m.query.Round == maxRoundCount && linkCount >= 2 && m.isMajority(func(a *wire.HealthAnswer) bool { return m.isMuchLossier(lossPercent, a.LossPercent) }):
+	case m.query.Round == maxRoundCount && linkCount >= minLinkCount && m.isMajority(func(a *wire.HealthAnswer) bool { return m.isMuchLossier(lossPercent, a.LossPercent) }):
 		return wire.HealthPacketLoss, fmt.Sprintf("it loses %d%% of its round trips, over %d times as many as other machines", lossPercent, lossFactor)
 	case m.isMajority(func(a *wire.HealthAnswer) bool { return a.IsPortUnreachable }):
 		return wire.HealthUnreachableClientPort, "other machines cannot connect to its client port"

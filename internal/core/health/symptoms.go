@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -165,9 +166,12 @@ func (m *Monitor) NoteRepeatedTimeout() {
 	m.requestCheck()
 }
 
-// NoteAbort reports that records have missed their commit timeout although the replicas answer. The link may drop only large datagrams.
-func (m *Monitor) NoteAbort() {
-	m.padsQueries = true
+// NoteAbort reports that records have missed their commit timeout although the replicas answer. The path to
+// backups, which are on distinct other machines, may drop only large datagrams.
+func (m *Monitor) NoteAbort(backups []topology.NodeID) {
+	if m.isPaddingDue = true; len(backups) >= minLinkCount {
+		m.paddedPartners = backups
+	}
 	m.NoteRepeatedTimeout()
 }
 

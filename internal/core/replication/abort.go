@@ -42,7 +42,7 @@ func (o *Owner) abort() {
 	if o.pending.Len() > 0 && o.durableEnd < o.pending.Oldest().end {
 		cause = errLocalCommitTimeout
 	} else if o.canCommit() {
-		h.Health.NoteAbort()
+		h.Health.NoteAbort(o.listHealthPartners())
 	}
 	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", o.pending.Len(), "cause", cause)
 	o.queueTail()

@@ -27,6 +27,7 @@ type contact struct {
 	// changedAt is when the node last became silent or answered again.
 	changedAt, probeUntil time.Duration
 	probeTimer, idleTimer timer.Timer
+	linkTest
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
 	// hasFailed reports that it has been silent or has restarted since its first answer.
@@ -91,6 +92,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	c = &contact{host: h, node: h.Topology.NodesByID[id], peer: h.Link.GetPeer(id), roundTrip: h.Link.NewRoundTrip()}
 	h.Clock.Init(&c.probeTimer, c.handleProbeTimeout)
 	h.Clock.Init(&c.reachTimer, c.handleReachTimeout)
+	h.Clock.Init(&c.linkTestTimer, c.continueLinkTest)
 	h.Clock.Init(&c.idleTimer, c.checkIdle)
 	h.Clock.Init(&c.batchTimer, func() { c.endBatches(math.MaxUint64) })
 	h.Clock.Init(&c.flushTimer, c.markDirty)

@@ -83,11 +83,17 @@ func (c *contact) awaitAnswer() {
 }
 
 func (c *contact) sendProbe() {
+	c.lastProbeTime = c.sendUntrackedProbe()
+	c.lastRequestTime = c.lastProbeTime
+}
+
+// sendUntrackedProbe returns the request time of a probe on whose answer the failure detection does not rely.
+func (c *contact) sendUntrackedProbe() uint64 {
 	h := c.host
 	probe := wire.Probe{IsRepeated: c.missCount >= c.getOverdueMissCount(), IsLeaving: h.isLeaving, RequestTime: h.Clock.TakeUniqueTime(), RoundTrip: c.roundTrip.GetExpected()}
 	h.message = probe.Append(h.message[:0])
 	c.send(h.message)
-	c.lastRequestTime, c.lastProbeTime = probe.RequestTime, probe.RequestTime
+	return probe.RequestTime
 }
 
 func (c *contact) handleProbeTimeout() {

@@ -172,6 +172,10 @@ func (o *Owner) mayAwaitCommits() bool {
 }
 
 func (o *Owner) resign(successor *topology.Peer) {
+	if h := o.host.Health; h.HasFault && h.Verdict == wire.HealthPacketLoss && o.pending.Len() > 0 {
+		// The successor would have to fetch the uncommitted records over the links that have failed to carry them.
+		o.abort()
+	}
 	o.log.resignation = wire.Resignation{Number: o.log.header.Epoch.Number, Successor: successor.ID}
 	o.log.stepDown()
 }

@@ -76,6 +76,17 @@ func (l *Log) isHealthyEnough() bool {
 	return !l.host.Health.IsUnhealthy() || !l.host.Health.HasFault && l.resignation.Number >= l.header.Epoch.Number
 }
 
+// listHealthPartners returns one backup that answers on each other machine.
+func (o *Owner) listHealthPartners() (partners []topology.NodeID) {
+	machines := []string{o.host.Topology.Self.Machine}
+	for _, b := range o.backups {
+		if !b.isSilent() && !slices.Contains(machines, b.node.Machine) {
+			partners, machines = append(partners, b.node.ID), append(machines, b.node.Machine)
+		}
+	}
+	return partners
+}
+
 // ListPartners implements health.Options.ListPartners. It prefers the nodes that share, or have shared, a tile with this one.
 func (h *Host) ListPartners(count int) (partners []topology.NodeID) {
 	contacts := slices.DeleteFunc(slices.Clone(h.contacts), (*contact).isSilent)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -34,7 +35,7 @@ func (h *Host) requestStopEvidence() (evidence stopEvidence) {
 		for _, c := range l.listOtherVoters() {
 			if l.owner == nil && c != l.leader.contact && !slices.Contains(evidence.otherBackups, c) {
 				evidence.otherBackups = append(evidence.otherBackups, c)
-				c.beginProbing()
+				c.beginLinkTest()
 			}
 		}
 	}
@@ -45,16 +46,30 @@ func (h *Host) requestStopEvidence() (evidence stopEvidence) {
 }
 
 func (h *Host) awaitsStopEvidence(check Check) bool {
-	isAwaited := !h.isDiskShownWorking(check) && !h.Health.HasFault
-	for _, c := range check.otherBackups {
-		if !c.isSilent() && !c.isShownReachable(check) {
-			// The latest answer may belong to a probe from before the check.
-			if isAwaited = true; c.state == contactAlive {
-				c.beginProbing()
-			}
-		}
+	return !h.isDiskShownWorking(check) && !h.Health.HasFault || slices.ContainsFunc(check.otherBackups, func(c *contact) bool {
+		return !c.isSilent() && !c.isShownReachable(check) && h.Clock.Now < time.Duration(check.startTime)+reachTimeout
+	})
+}
+
+// linkTest probes a node until it answers or for reachTimeout. It raises no suspicion, so that a survey causes no failover.
+type linkTest struct {
+	linkTestStartTime uint64
+	linkTestTimer     timer.Timer
+}
+
+// linkTestInterval gives a survey of 200 ms five attempts.
+const linkTestInterval = 40 * time.Millisecond
+
+func (c *contact) beginLinkTest() {
+	c.linkTestStartTime = c.sendUntrackedProbe()
+	c.linkTestTimer.SetAfter(linkTestInterval)
+}
+
+func (c *contact) continueLinkTest() {
+	if c.grant.RequestTime < c.linkTestStartTime && c.host.Clock.Now <= time.Duration(c.linkTestStartTime)+reachTimeout {
+		c.sendUntrackedProbe()
+		c.linkTestTimer.SetAfter(linkTestInterval)
 	}
-	return isAwaited
 }
 
 func (h *Host) isDiskShownWorking(check Check) bool {

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,48 @@ func TestTilesLeaveANodeWhoseLinkDropsLargeDatagrams(t *testing.T) {
 		r.RunFor(500 * time.Millisecond)
 	}
 	r.requireNoVerdict(lossy)
+}
+
+// startLargeWrites submits a request of several datagrams to t0 at each interval.
+func (r *ring) startLargeWrites(interval time.Duration, onAcknowledged func()) {
+	if r.isStopping {
+		return
+	}
+	request := &promise.Request{Tile: "t0"}
+	for index := range 200 {
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "t0", Field: "note", Name: getTileName(index)}})
+	}
+	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
+		if attempt.Outcome == promise.OutcomeAcknowledged {
+			onAcknowledged()
+		}
+	})
+	r.Schedule(interval, func() { r.startLargeWrites(interval, onAcknowledged) })
+}
+
+// requireLargeWritesResume drops the large datagrams between the owner of t0 and its backups, after delay.
+func (r *ring) requireLargeWritesResume(interval, delay time.Duration) {
+	const timeout = 5 * time.Second
+	var acknowledgedAt time.Duration
+	r.startLargeWrites(interval, func() { acknowledgedAt = r.Now() })
+	r.RunFor(delay)
+	owner, replicas, cutAt := r.GetOwner("t0"), r.ListReplicas("t0"), r.Now()
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		return len(packet.Payload) > 1000 && (packet.From == owner || packet.To == owner) &&
+			slices.Contains(replicas, packet.From) && slices.Contains(replicas, packet.To)
+	}
+	r.require(r.RunUntil(timeout, func() bool { return acknowledgedAt > cutAt+time.Second }), "a large write to commit within %v", timeout)
+}
+
+func TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams(t *testing.T) {
+	startRing(t, makeRingFile(1, 4, 4), nil).requireLargeWritesResume(500*time.Millisecond, time.Second)
+}
+
+func TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams(t *testing.T) {
+	for index := range 6 {
+		interval := time.Duration(30+17*index) * time.Millisecond
+		t.Run(interval.String(), func(t *testing.T) {
+			startRing(t, makeRingFile(1, 3, 3), nil).requireLargeWritesResume(interval, 3*interval)
+		})
+	}
 }

@@ -41,8 +41,9 @@ func (o *Owner) abort() {
 	cause := ErrCommitTimeout
 	if o.pending.Len() > 0 && o.durableEnd < o.pending.Oldest().end {
 		cause = errLocalCommitTimeout
-	} else if o.canCommit() {
-		h.Health.NoteAbort(o.listHealthPartners())
+	} else if partners := o.listHealthPartners(); len(partners) > 0 {
+		// A backup that answers probes but no append is silent for canCommit, so that must not be the condition.
+		h.Health.NoteAbort(partners)
 	}
 	h.Logger.Warn("aborting uncommitted records", "tile", o.log.getName(), "record_count", o.pending.Len(), "cause", cause)
 	o.queueTail()

@@ -80,7 +80,7 @@ func (l *Log) isHealthyEnough() bool {
 func (o *Owner) listHealthPartners() (partners []topology.NodeID) {
 	machines := []string{o.host.Topology.Self.Machine}
 	for _, b := range o.backups {
-		if !b.isSilent() && !slices.Contains(machines, b.node.Machine) {
+		if !b.isSilent() && !b.isLost && !slices.Contains(machines, b.node.Machine) {
 			partners, machines = append(partners, b.node.ID), append(machines, b.node.Machine)
 		}
 	}

@@ -42,7 +42,7 @@ func TestTilesLeaveANodeWhoseLinkDropsLargeDatagrams(t *testing.T) {
 	r.requireNoVerdict(lossy)
 }
 
-// startLargeWrites submits a request of several datagrams to t0 at each interval.
+// startLargeWrites submits requests of several datagrams to t0, each at most interval after the outcome of the previous one.
 func (r *ring) startLargeWrites(interval time.Duration, onAcknowledged func()) {
 	if r.isStopping {
 		return
@@ -55,15 +55,19 @@ func (r *ring) startLargeWrites(interval time.Duration, onAcknowledged func()) {
 		if attempt.Outcome == promise.OutcomeAcknowledged {
 			onAcknowledged()
 		}
+		r.Schedule(sim.Latency{Max: interval}.Draw(r.Random), func() { r.startLargeWrites(interval, onAcknowledged) })
 	})
-	r.Schedule(interval, func() { r.startLargeWrites(interval, onAcknowledged) })
 }
 
 // requireLargeWritesResume drops the large datagrams between the owner of t0 and its backups, after delay.
 func (r *ring) requireLargeWritesResume(interval, delay time.Duration) {
-	const timeout = 5 * time.Second
+	const timeout = 3500 * time.Millisecond
 	var acknowledgedAt time.Duration
-	r.startLargeWrites(interval, func() { acknowledgedAt = r.Now() })
+	// Small writes would be acknowledged by the backups between the large ones.
+	r.intervals["t0"] = time.Hour
+	for range 4 {
+		r.startLargeWrites(interval, func() { acknowledgedAt = r.Now() })
+	}
 	r.RunFor(delay)
 	owner, replicas, cutAt := r.GetOwner("t0"), r.ListReplicas("t0"), r.Now()
 	r.Network.Intercept = func(packet *sim.Packet) bool {
@@ -78,7 +82,7 @@ func TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams(t *testing.T) {
 }
 
 func TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams(t *testing.T) {
-	for index := range 6 {
+	for index := range 16 {
 		interval := time.Duration(30+17*index) * time.Millisecond
 		t.Run(interval.String(), func(t *testing.T) {
 			startRing(t, makeRingFile(1, 3, 3), nil).requireLargeWritesResume(interval, 3*interval)

@@ -192,6 +192,23 @@ for (const [codes, expectedOutcome] of [
   });
 }
 
+for (const [codes, expectedOutcome] of [
+  [["failed_precondition", ""], "refused"],
+  [["failed_precondition", "already_exists", ""], "committed"],
+  [["failed_precondition", "permission_denied"], "unknown"],
+] as const) {
+  test(`a write whose precondition fails is ${expectedOutcome} if its withdrawal gets ${codes[1] || "a commit"}`, async (t) => {
+    let writeCount = 0;
+    const url = await startNode(t, (response, method) => {
+      const code = method === "Write" ? codes[writeCount++] : "";
+      return code ? response.writeHead(400, { "Content-Type": "application/json", "Sheaf-Outcome": "refused" }).end(JSON.stringify({ code })) : response.end();
+    });
+    const results = new Client({ seeds: [url], responseTimeoutMs: hangTimeoutMs }).write("west", [{ key: "k", delete: true, precondition: {} }]);
+    assert.equal(await results.then(() => "committed", (failure: { outcome: string }) => failure.outcome), expectedOutcome);
+    assert.equal(writeCount, codes.length);
+  });
+}
+
 test("an overlap that a watch's next stream lacks does not stay agreed", { timeout: hangTimeoutMs }, async (t) => {
   const sendHeartbeats = (response: ServerResponse, name: string) => {
     const startTime = performance.now();
@@ -209,22 +226,24 @@ test("an overlap that a watch's next stream lacks does not stay agreed", { timeo
   }
 });
 
-test("a client stays with the cluster that answered first", async (t) => {
-  const appliedClusterIds: string[] = [];
-  let firstClusterId = "own";
-  const respond = (response: ServerResponse, method: string, clusterId: string) => {
-    if ((response.setHeader("Sheaf-Cluster-Id", clusterId).req.headers["sheaf-cluster-id"] ?? clusterId) !== clusterId) {
-      return response.writeHead(503).end();
-    }
-    return response.end(void (method === "Write" && appliedClusterIds.push(clusterId)));
-  };
-  const seeds = [await startNode(t, (response, method) => respond(response, method, firstClusterId)), await startNode(t, (response, method) => respond(response, method, "own"))];
-  const client = new Client({ seeds, responseTimeoutMs: hangTimeoutMs });
-  await client.write("west", []);
-  firstClusterId = "other";
-  await client.write("west", []);
-  assert.deepEqual(appliedClusterIds, ["own", "own"]);
-});
+for (const header of ["Sheaf-Cluster-Id", "Sheaf-Cluster-Origin"]) {
+  test(`a client stays with the cluster whose ${header} it received first`, async (t) => {
+    const appliedClusterIds: string[] = [];
+    let firstClusterId = "own";
+    const respond = (response: ServerResponse, method: string, clusterId: string) => {
+      if ((response.setHeader(header, clusterId).req.headers[header.toLowerCase()] ?? clusterId) !== clusterId) {
+        return response.writeHead(503).end();
+      }
+      return response.end(void (method === "Write" && appliedClusterIds.push(clusterId)));
+    };
+    const seeds = [await startNode(t, (response, method) => respond(response, method, firstClusterId)), await startNode(t, (response, method) => respond(response, method, "own"))];
+    const client = new Client({ seeds, responseTimeoutMs: hangTimeoutMs });
+    await client.write("west", []);
+    firstClusterId = "other";
+    await client.write("west", []);
+    assert.deepEqual(appliedClusterIds, ["own", "own"]);
+  });
+}
 
 for (const reason of [sheaf.UnsettledReason.NODE_UNREACHABLE, sheaf.UnsettledReason.OWNER_UNCONFIRMED]) {
   test(`a watch leaves a node that keeps reporting ${sheaf.UnsettledReason[reason]}`, { timeout: hangTimeoutMs }, async (t) => {

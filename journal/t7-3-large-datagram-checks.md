@@ -7,7 +7,7 @@
 **Causes and fixes.**
 
 - One partner on the owner's side of the path cleared the owner. The padded check now queries the backups of the tile that aborted.
-- An abort requested that check only while a backup could commit, and one that had acknowledged no append for 900 ms could not. It now suffices that a backup answers probes.
+- An abort requested that check only while a backup could commit, and one that had acknowledged no append for 850 ms could not. It now suffices that a backup answers probes.
 - A check that had begun before the abort was padded only in part, found nothing and ended the padding. A wholly padded check now follows it at once.
 - The successor had to fetch the uncommitted records from the old owner, over the same path. An owner with `packet_loss` now aborts them before it resigns.
 
@@ -15,4 +15,4 @@
 
 **Not covered.** A successor that lacks committed records may still choose the old owner as the source of its fetch.
 
-**Tests.** `TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams`, `TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams`.
+**Tests.** `TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams`, `TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams`, `TestAbortForSilentBackupsStartsACheckOfLargeDatagrams`.

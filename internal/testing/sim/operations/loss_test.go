@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -88,4 +89,16 @@ func TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams(t *testin
 			startRing(t, makeRingFile(1, 3, 3), nil).requireLargeWritesResume(interval, 3*interval)
 		})
 	}
+}
+
+// The backups answer probes but receive no append, as when each append is merged into a large datagram.
+func TestAbortForSilentBackupsStartsACheckOfLargeDatagrams(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	lossy := r.Nodes[0]
+	isAppend := func(part *sim.Packet) bool { return part.MessageType() == wire.TypeAppend }
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		return packet.From == lossy && (len(packet.Payload) > 1000 || slices.ContainsFunc(packet.Split(), isAppend))
+	}
+	r.RunFor(3500 * time.Millisecond)
+	r.require(lossy.StateMachine().Health().VerdictCount > 0, "a verdict")
 }

@@ -179,8 +179,8 @@ func TestFenceRejectsDelayedAppend(t *testing.T) {
 }
 
 func TestTornTailsOnTwoMachinesLoseNothingCommitted(t *testing.T) {
-	// Which sectors survive is random, so the test repeats until both tails are torn.
-	for seed := uint64(1); seed <= 200; seed++ {
+	// Which sectors survive is random, so the test repeats until both tails are torn. About 1% of the seeds do that.
+	for seed := uint64(1); seed <= 2000; seed++ {
 		s := newReplicaSet(t, "abc", seed, nil)
 		s.startAll()
 		intercept(s.scenario, s.a, s.c, hasData)

@@ -6,6 +6,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/groupcommit"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 const (
@@ -40,6 +41,8 @@ type symptoms struct {
 	// writeBeganAt belongs to the disk write in progress, and lastWriteDuration to the previous one.
 	writeBeganAt, lastWriteDuration time.Duration
 	isDiskFull                      bool
+	// writeEndedAt is when a write last became durable.
+	writeEndedAt time.Duration
 	// SlowDiskEndedAt is when HasSlowDisk was last true at the end of a write.
 	SlowDiskEndedAt time.Duration
 	// stallsExpireAt is when the stall score reaches 0. hasRepeatedStalls lasts from maxStallScore to the end of the check.
@@ -65,6 +68,7 @@ func (m *Monitor) EndDiskWrite() {
 		m.SlowDiskEndedAt = m.Clock.Now
 	}
 	duration := m.Clock.Now - m.writeBeganAt
+	m.writeEndedAt = m.Clock.Now
 	if hasRecovered := m.isDiskFull || m.lastWriteDuration > groupcommit.StallTimeout && duration < diskTickInterval; hasRecovered && m.HasFault && !m.isChecking {
 		// The node's replicas become voters again only once a check has ended the fault.
 		m.roundTimer.SetAfter(0)
@@ -121,6 +125,16 @@ func (m *Monitor) IsDiskHung() bool {
 	return m.diskTimer.IsArmed() && m.Clock.Now-m.writeBeganAt > maxWriteDuration && !m.areAllDisksStalled
 }
 
+// HasWrittenSince reports that a write has become durable after minTime.
+func (m *Monitor) HasWrittenSince(minTime time.Duration) bool { return m.writeEndedAt > minTime }
+
+// RequestWriteSince causes a write unless HasWrittenSince(minTime). An idle node has no other symptom of a hung disk.
+func (m *Monitor) RequestWriteSince(minTime time.Duration) {
+	if !m.HasWrittenSince(minTime) {
+		m.testDisk()
+	}
+}
+
 // testDisk causes a write unless one is in progress.
 func (m *Monitor) testDisk() {
 	if !m.diskTimer.IsArmed() {
@@ -152,9 +166,12 @@ func (m *Monitor) NoteRepeatedTimeout() {
 	m.requestCheck()
 }
 
-// NoteAbort reports that records have missed their commit timeout although the replicas answer. The link may drop only large datagrams.
-func (m *Monitor) NoteAbort() {
-	m.padsQueries = true
+// NoteAbort reports that records have missed their commit timeout although the replicas answer. The path to
+// backups, which are on distinct other machines, may drop only large datagrams.
+func (m *Monitor) NoteAbort(backups []topology.NodeID) {
+	if m.isPaddingDue = true; len(backups) >= minLinkCount {
+		m.paddedPartners = backups
+	}
 	m.NoteRepeatedTimeout()
 }
 

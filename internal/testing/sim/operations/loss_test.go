@@ -1,9 +1,11 @@
 package operations
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
 )
@@ -39,4 +41,64 @@ func TestTilesLeaveANodeWhoseLinkDropsLargeDatagrams(t *testing.T) {
 		r.RunFor(500 * time.Millisecond)
 	}
 	r.requireNoVerdict(lossy)
+}
+
+// startLargeWrites submits requests of several datagrams to t0, each at most interval after the outcome of the previous one.
+func (r *ring) startLargeWrites(interval time.Duration, onAcknowledged func()) {
+	if r.isStopping {
+		return
+	}
+	request := &promise.Request{Tile: "t0"}
+	for index := range 200 {
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "t0", Field: "note", Name: getTileName(index)}})
+	}
+	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
+		if attempt.Outcome == promise.OutcomeAcknowledged {
+			onAcknowledged()
+		}
+		r.Schedule(sim.Latency{Max: interval}.Draw(r.Random), func() { r.startLargeWrites(interval, onAcknowledged) })
+	})
+}
+
+// requireLargeWritesResume drops the large datagrams between the owner of t0 and its backups, after delay.
+func (r *ring) requireLargeWritesResume(interval, delay time.Duration) {
+	const timeout = 3500 * time.Millisecond
+	var acknowledgedAt time.Duration
+	// Small writes would be acknowledged by the backups between the large ones.
+	r.intervals["t0"] = time.Hour
+	for range 4 {
+		r.startLargeWrites(interval, func() { acknowledgedAt = r.Now() })
+	}
+	r.RunFor(delay)
+	owner, replicas, cutAt := r.GetOwner("t0"), r.ListReplicas("t0"), r.Now()
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		return len(packet.Payload) > 1000 && (packet.From == owner || packet.To == owner) &&
+			slices.Contains(replicas, packet.From) && slices.Contains(replicas, packet.To)
+	}
+	r.require(r.RunUntil(timeout, func() bool { return acknowledgedAt > cutAt+time.Second }), "a large write to commit within %v", timeout)
+}
+
+func TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams(t *testing.T) {
+	startRing(t, makeRingFile(1, 4, 4), nil).requireLargeWritesResume(500*time.Millisecond, time.Second)
+}
+
+func TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams(t *testing.T) {
+	for index := range 16 {
+		interval := time.Duration(30+17*index) * time.Millisecond
+		t.Run(interval.String(), func(t *testing.T) {
+			startRing(t, makeRingFile(1, 3, 3), nil).requireLargeWritesResume(interval, 3*interval)
+		})
+	}
+}
+
+// The backups answer probes but receive no append, as when each append is merged into a large datagram.
+func TestAbortForSilentBackupsStartsACheckOfLargeDatagrams(t *testing.T) {
+	r := startRing(t, makeRingFile(1, 3, 3), nil)
+	lossy := r.Nodes[0]
+	isAppend := func(part *sim.Packet) bool { return part.MessageType() == wire.TypeAppend }
+	r.Network.Intercept = func(packet *sim.Packet) bool {
+		return packet.From == lossy && (len(packet.Payload) > 1000 || slices.ContainsFunc(packet.Split(), isAppend))
+	}
+	r.RunFor(3500 * time.Millisecond)
+	r.require(lossy.StateMachine().Health().VerdictCount > 0, "a verdict")
 }

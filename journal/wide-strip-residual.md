@@ -8,6 +8,11 @@
 
 **Fix.** The tile cannot tell the two cases apart, so the backlog keeps both candidates. The greater difference ranks the cell for gossip, and the reported residual is unknown until the neighbour has acknowledged the cell. A flag in a partial exchange tells the neighbour the same.
 
-**Cost.** 16 bytes for each cell in a backlog. A cut border of a wide strip with a frequently written key usually has no residual, and so adds nothing to the energy, which is then shown as "at least".
+**A third tile's broadcast.** A tester cut only the border a - b, and let w's write reach both sides. An entry that was already eager kept its old baseline as certain, so identical values had a residual of 100,000.
+Such a broadcast now makes the entry ambiguous. A fallback, or a neighbour with readers, also makes a broadcast cell eager, so any eager cell of a wide strip leaves the residual unknown while the neighbour does not answer.
 
-**Tests.** `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`, `TestNeighbourDoesNotReportAnAmbiguousResidual`.
+**Limits.** In those last two cases the residual still counts from the old value while the neighbour answers, or until it misses a reply.
+
+**Cost.** 16 bytes for each cell in a backlog. A cut border of a wide strip with a changed key has no residual, and so adds nothing to the energy, which is then shown as "at least".
+
+**Tests.** `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`, `TestNeighbourDoesNotReportAnAmbiguousResidual`, `TestResidualIsUnknownAfterAnyBroadcastOfAnEagerCell`.

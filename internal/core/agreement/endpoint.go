@@ -201,12 +201,14 @@ type Estimate struct {
 }
 
 // EstimateResidual returns the residual. Zero is claimed only on the evidence of a recent comparison
-// with a neighbour that still answers; a positive value is a lower bound whatever the neighbour does.
+// with a neighbour that still answers; a positive value omits the changes that the neighbour has not reported.
 // It is unknown while it depends on whether a broadcast has reached the neighbour.
 func (e *Endpoint) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
-	isCurrent := e.digests == digestsMatched && e.neighbour.isReachable() && e.missCount == 0 && age < 2*e.engine.ProbeInterval
-	if e.contact == contactMismatched || e.backlog.IsEnergyAmbiguous() || e.received.IsEnergyAmbiguous || residual == 0 && !isCurrent {
+	isAnswering := e.neighbour.isReachable() && e.missCount == 0
+	isAmbiguous := e.backlog.IsEnergyAmbiguous() || e.received.IsEnergyAmbiguous || !isAnswering && e.backlog.HasEagerWideCells()
+	isCurrent := e.digests == digestsMatched && isAnswering && age < 2*e.engine.ProbeInterval
+	if e.contact == contactMismatched || isAmbiguous || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
 	return Estimate{true, residual, age}

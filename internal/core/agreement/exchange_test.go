@@ -304,3 +304,35 @@ func TestNeighbourDoesNotReportAnAmbiguousResidual(t *testing.T) {
 		}
 	})
 }
+
+func TestResidualIsUnknownAfterAnyBroadcastOfAnEagerCell(t *testing.T) {
+	for name, makeChanges := range map[string]func(n *testNode){
+		"the cell was eager": func(n *testNode) {
+			n.writeKey("train", DeliveryByOverlap)
+			n.writeKey("train", DeliveryByRelayedBroadcast)
+		},
+		"the cell changes again": func(n *testNode) {
+			n.writeKey("train", DeliveryByOverlap)
+			n.writeKey("train", DeliveryByRelayedBroadcast)
+			n.writeKey("train", DeliveryByOverlap)
+		},
+		"the silent neighbour had readers": func(n *testNode) {
+			n.endpoint.received.HasReaders, n.endpoint.missCount = true, 1
+			n.writeKey("train", DeliveryByRelayedBroadcast)
+		},
+		"the relay to a silent neighbour falls back": func(n *testNode) {
+			n.endpoint.missCount = 1
+			n.endpoint.tile.Promote(n.writeKey("train", DeliveryByRelayedBroadcast).Cell)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnBothSides(t, func(t *testing.T, n, _ *testNode) {
+				n.Strip.Members = append(n.Strip.Members, n.Strip.Members[0]) // The third member stands for the broadcast's origin.
+				makeChanges(n)
+				if estimate := n.endpoint.EstimateResidual(); estimate.IsKnown {
+					t.Errorf("the estimate is %+v, expected an unknown residual", estimate)
+				}
+			})
+		})
+	}
+}

@@ -27,6 +27,8 @@ type Backlog struct {
 	eagerCount int
 	// ambiguousCount is the number of eager entries that have a broadcastBaseline.
 	ambiguousCount int
+	// eagerWideCount is the number of eager entries whose strips have more than two tiles.
+	eagerWideCount int
 	// peakCount is the greatest recent length of entries. It decays in trimCapacity.
 	peakCount int32
 	blocks    []blockSummary
@@ -36,7 +38,7 @@ type entry struct {
 	cell *section.Cell
 	// baseline is the register that the neighbour is believed to hold.
 	baseline cell.Register
-	// broadcastBaseline, unless empty, is the last earlier state that was left to a broadcast. Nothing tells whether the
+	// broadcastBaseline, unless empty, is the last state that was left to a broadcast. Nothing tells whether the
 	// neighbour holds it, baseline, or a state between them.
 	broadcastBaseline cell.Register
 	energy            float64
@@ -69,6 +71,9 @@ func (b *Backlog) HasLazyCells() bool { return b.eagerCount < len(b.entries) }
 // IsEnergyAmbiguous reports that the energy depends on whether an unacknowledged broadcast has arrived.
 func (b *Backlog) IsEnergyAmbiguous() bool { return b.ambiguousCount > 0 }
 
+// HasEagerWideCells reports whether the energy includes a cell that a third tile can deliver to the neighbour.
+func (b *Backlog) HasEagerWideCells() bool { return b.eagerWideCount > 0 }
+
 // Has reports whether c is in the set.
 func (b *Backlog) Has(c *section.Cell) bool { return b.getPosition(c) != 0 }
 
@@ -98,6 +103,9 @@ func (b *Backlog) account(e *entry, sign int) {
 	if !e.isLazy {
 		b.eagerCount += sign
 	}
+	if !e.isLazy && len(e.cell.Strip.Members) > 2 {
+		b.eagerWideCount += sign
+	}
 	if !e.isLazy && e.broadcastBaseline != "" {
 		b.ambiguousCount += sign
 	}
@@ -116,6 +124,8 @@ func (b *Backlog) Add(c *section.Cell, baseline cell.Register, isLazy bool, now 
 	b.account(e, -1)
 	if e.isLazy && baseline != "" && baseline != e.baseline {
 		e.broadcastBaseline = baseline
+	} else if isLazy && !e.isLazy && baseline != "" {
+		e.broadcastBaseline = c.Register()
 	}
 	e.size, e.energy, e.isLazy, e.isSent = int32(section.EstimateCellSize(c)), unknownEnergy, e.isLazy && isLazy, false
 	b.account(e, 1)

@@ -27,6 +27,9 @@ const (
 	// maxFlushBytes bounds the broadcasts of one strip in one Flush, which all of its tiles commit at once. It holds a
 	// request of 10,000 short keys. The overlaps carry the rest, at the pace of their acknowledgements.
 	maxFlushBytes = 512 << 10
+	// maxNodeFlushBytes bounds the same broadcasts over all tiles of one node, which replicates them outside every budget.
+	// Two backups get that much in 0.5 s at 100 Mbit/s.
+	maxNodeFlushBytes = 3 << 20
 	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
 	maxSharedBytes = wire.MaxMessageSize / 3
 	// A delivery whose acknowledgement waits for the receiver's commit gets a second timeout, of
@@ -160,7 +163,7 @@ func (b *Broadcaster) Flush() {
 func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.Update) {
 	var cells []byte
 	var batch, omitted []section.Update
-	isListed, totalBytes := map[*section.Cell]bool{}, 0
+	isListed, totalBytes, limitBytes := map[*section.Cell]bool{}, 0, 0
 	for _, update := range updates {
 		if isListed[update.Cell] {
 			continue
@@ -169,7 +172,10 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 		size := section.EstimateCellSize(update.Cell)
 		// The purger waits for the backlogs, which only exchanges shorten, so a large purge is left to the overlaps.
 		isLargePurge := update.Cell.Register().IsEmpty() && totalBytes+size > maxBroadcastBytes
-		if size > maxBroadcastCellBytes || totalBytes+size > maxFlushBytes || isLargePurge {
+		if limitBytes == 0 && totalBytes+size > maxBroadcastBytes {
+			limitBytes = b.computeFlushLimit(strip)
+		}
+		if size > maxBroadcastCellBytes || totalBytes+size > max(limitBytes, maxBroadcastBytes) || isLargePurge {
 			omitted = append(omitted, update)
 			continue
 		}
@@ -186,6 +192,18 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 	if len(omitted) > 0 {
 		b.relay.FallBack(omitted)
 	}
+}
+
+// computeFlushLimit returns the bytes that one Flush may broadcast on strip, given the node that owns most of its tiles.
+func (b *Broadcaster) computeFlushLimit(strip *section.Strip) int {
+	tileCounts, maxTileCount := map[topology.NodeID]int{}, 1
+	for _, member := range strip.Members {
+		if entry := b.directory.Get(member.Tile); entry != nil {
+			tileCounts[entry.Node.ID]++
+			maxTileCount = max(maxTileCount, tileCounts[entry.Node.ID])
+		}
+	}
+	return min(maxFlushBytes, maxNodeFlushBytes/maxTileCount)
 }
 
 func (b *Broadcaster) beginBroadcast(strip *section.Strip, cells []byte, updates []section.Update) {

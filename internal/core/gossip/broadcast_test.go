@@ -239,3 +239,23 @@ func TestLargeBatchIsSplitIntoBroadcasts(t *testing.T) {
 		}
 	}
 }
+
+func TestBroadcastBytesAreBoundedForEachNode(t *testing.T) {
+	const tileCount, cellCount, textBytes = 32, 7, 65000
+	l := newTestLine(t, tileCount)
+	root := l.members[0]
+	for _, member := range root.strip.Members {
+		root.directory.Get(member.Tile).Node = root.directory.Get(root.strip.Tile.ID).Node
+	}
+	store, field := section.NewStore(root.strip.Section.Local, &l.clock), root.strip.Section.Local.FieldsByName[generate.FieldNote]
+	for index := range cellCount {
+		register, _ := cell.Register("").Write(root.strip.Origin, 1, cell.NewText(strings.Repeat("v", textBytes)))
+		update := section.Update{Cell: root.strip.CreateCell(field, section.AppendKey(nil, field, fmt.Sprint(index))), Register: register}
+		store.Join(update)
+		root.Add(update)
+	}
+	root.Flush()
+	if root.serial != 1 || root.fallBackCount != 1 {
+		t.Errorf("the root began %d broadcasts and fell back %d times, expected 1 of each", root.serial, root.fallBackCount)
+	}
+}

@@ -63,7 +63,7 @@ func (n *Node) listChanges(overlap *topology.LocalOverlap, view, previous *secti
 	content := overlapContent{overlap: overlap, digest: view.Digest, isDifference: true, since: previous.Digest}
 	cells, isShared := n.sharedCells[content]
 	if !isShared {
-		if cells = appendChanges(nil, view, previous); len(cells) >= minSharedCellCount {
+		if cells = appendChanges(nil, view, previous); len(cells) >= minSharedCellCount || n.isLargeChange(len(cells)) {
 			n.sharedCells[content] = cells
 		}
 	}

@@ -179,18 +179,31 @@ func (w *watchSubscriber) Notify(endpoint *agreement.Endpoint, outcome *agreemen
 	if hasChanges {
 		event.Cells = w.node.listChanges(endpoint.Overlap, &outcome.View, previous)
 	} else if w.request.ResumesWithChanges || watched.resumeDigest == event.Digest {
-		event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View)
+		search := changeSearch{endpoint.Overlap, watched.resumeDigest, event.Digest}
+		if search == w.node.snapshotPacer.failedSearch {
+			watched.resumeDigest, watched.admission = 0, admissionNone
+		}
+		if watched.resumeDigest != 0 && watched.resumeDigest != event.Digest && !(*Watch)(w).admitSearch(endpoint.Overlap, &outcome.View) {
+			return false
+		}
+		if event.Cells, hasChanges = w.tile.listChangesSince(watched.resumeDigest, &event, &outcome.View); !hasChanges && watched.resumeDigest != 0 {
+			// The snapshot needs an admission for its own size.
+			watched.resumeDigest, watched.admission, w.node.snapshotPacer.failedSearch = 0, admissionNone, search
+		}
 	}
-	isLargeChange := previous != nil && len(event.Cells) >= max(w.node.config.LargeCellCount, minSharedCellCount)
+	isLargeChange := previous != nil && w.node.isLargeChange(len(event.Cells))
 	if watched.needsSnapshot = !hasChanges || isLargeChange; watched.needsSnapshot && watched.agreedDigest != 0 {
 		w.snapshotTimer.SetNoLaterThan(w.node.clock.Now + maxSnapshotSilence)
 	}
 	switch {
 	case (!hasChanges || len(event.Cells) > maxSmallEventCells) && (*Watch)(w).checkBlocked(watched, accessAnyEvent):
 		return false
-	case isLargeChange && !w.node.admitSnapshot(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, true}, (*Watch)(w), watched, len(event.Cells)}):
+	case isLargeChange && !w.node.admitCells(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, true}, (*Watch)(w), watched, len(event.Cells)}):
 		return false
 	case hasChanges:
+		if !isLargeChange {
+			w.node.spendChangeBudget(len(event.Cells))
+		}
 		watched.needsSnapshot = false
 		(*Watch)(w).deliverEvent(event)
 	case !w.isListing && w.node.admitSnapshot(waitingSnapshot{snapshotQueueKey{endpoint.Overlap, false}, (*Watch)(w), watched, outcome.View.CountCells()}):

@@ -17,6 +17,10 @@ const (
 	// snapshotCellInterval paces large snapshots to a million cells a second. snapshotBurst is what may leave at once.
 	snapshotCellInterval = time.Microsecond
 	snapshotBurst        = 50 * time.Millisecond
+	// changeBudgetCellCount is how many changed cells may leave unpaced in each snapshotBurst, over all watches of the node.
+	changeBudgetCellCount = int(snapshotBurst / snapshotCellInterval)
+	// searchedChangesPerCell is how many changes that listChangesSince searches count as one paced cell.
+	searchedChangesPerCell = 2
 )
 
 type snapshotAdmission uint8
@@ -49,6 +53,17 @@ type snapshotPacer struct {
 	// idleAt is when the snapshots so far would have left at the paced rate.
 	idleAt time.Duration
 	timer  timer.Timer
+	// changeCellCount is the part of changeBudgetCellCount that is spent until budgetRenewsAt.
+	changeCellCount int
+	budgetRenewsAt  time.Duration
+	// failedSearch is the last search that found nothing. The watches that resume together would mostly repeat it.
+	failedSearch changeSearch
+}
+
+// changeSearch identifies one call of listChangesSince.
+type changeSearch struct {
+	overlap                  *topology.LocalOverlap
+	resumeDigest, viewDigest uint64
 }
 
 // listChangesSince returns the cells that a watcher whose last event had digest lacks of view, if the tile can tell.
@@ -63,10 +78,46 @@ func (t *ownedTile) listChangesSince(digest uint64, event *WatchEvent, view *sec
 	return cells, isFound
 }
 
+// admitSearch reports whether listChangesSince may run now. It is paced by its input, since it costs as much if it finds nothing.
+func (w *Watch) admitSearch(overlap *topology.LocalOverlap, view *section.View) bool {
+	n, cellCount := w.node, min(view.CountCells(), w.tile.section.CountRecentChanges())/searchedChangesPerCell
+	if cellCount > maxSmallEventCells && n.isChangeBudgetSpent() {
+		return n.admitCells(waitingSnapshot{snapshotQueueKey{overlap, true}, w, &w.overlaps[overlap.Index], cellCount})
+	}
+	n.spendChangeBudget(cellCount)
+	return true
+}
+
+// isLargeChange reports whether a change of cellCount cells must be paced, because of its own size or that of all recent ones.
+func (n *Node) isLargeChange(cellCount int) bool {
+	return cellCount >= max(n.config.LargeCellCount, minSharedCellCount) || cellCount > maxSmallEventCells && n.isChangeBudgetSpent()
+}
+
+func (n *Node) isChangeBudgetSpent() bool {
+	return n.snapshotPacer.changeCellCount >= changeBudgetCellCount && n.clock.Now < n.snapshotPacer.budgetRenewsAt
+}
+
+// spendChangeBudget counts a change of cellCount cells. Small events are never paced, and are not counted.
+func (n *Node) spendChangeBudget(cellCount int) {
+	if cellCount <= maxSmallEventCells {
+		return
+	}
+	p := &n.snapshotPacer
+	if n.clock.Now >= p.budgetRenewsAt {
+		p.changeCellCount, p.budgetRenewsAt = 0, n.clock.Now+snapshotBurst
+	}
+	p.changeCellCount += cellCount
+}
+
 // admitSnapshot reports whether the snapshot may leave now. If not, its overlap gets no cells until it may.
 func (n *Node) admitSnapshot(snapshot waitingSnapshot) bool {
+	return snapshot.cellCount < n.config.LargeCellCount || n.admitCells(snapshot)
+}
+
+// admitCells is admitSnapshot without the exemption of small overlaps.
+func (n *Node) admitCells(snapshot waitingSnapshot) bool {
 	switch p := &n.snapshotPacer; {
-	case snapshot.cellCount < n.config.LargeCellCount || snapshot.overlap.admission == admissionGranted:
+	case snapshot.overlap.admission == admissionGranted:
 	case len(p.turns) == 0 && p.idleAt <= n.clock.Now+snapshotBurst:
 		p.chargeCells(n.clock.Now, snapshot)
 	default:
@@ -101,19 +152,26 @@ func (n *Node) ReportLargeEventSent(watch *Watch) {
 	p.setTimer()
 }
 
+// admitNextSnapshot serves one turn. Short changes of one overlap leave together, so that they share a round and a list.
 func (n *Node) admitNextSnapshot() {
 	p := &n.snapshotPacer
 	key, queue := p.turns[0], p.queues[p.turns[0]]
-	next := queue[0]
-	if queue[0], p.turns = (waitingSnapshot{}), p.turns[1:]; len(queue) > 1 {
-		p.queues[key], p.turns = queue[1:], append(p.turns, key)
+	count := 1
+	for cellCount := queue[0].cellCount; count < len(queue) && cellCount < n.config.LargeCellCount; count++ {
+		cellCount += queue[count].cellCount
+	}
+	if p.turns = p.turns[1:]; len(queue) > count {
+		p.queues[key], p.turns = queue[count:], append(p.turns, key)
 	} else {
 		delete(p.queues, key)
 	}
-	if next.watch.subscriptions != nil {
-		p.chargeCells(n.clock.Now, next)
-		next.overlap.admission = admissionGranted
-		next.overlap.subscription.Check(true)
+	for _, next := range queue[:count] {
+		if next.watch.subscriptions != nil {
+			p.chargeCells(n.clock.Now, next)
+			next.overlap.admission = admissionGranted
+			next.overlap.subscription.Check(true)
+		}
 	}
+	clear(queue[:count])
 	p.setTimer()
 }

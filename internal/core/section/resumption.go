@@ -35,6 +35,14 @@ func (t *Tile) RecordChanges(minCellCount int) { t.recent = &recentChanges{minCe
 // ForgetChanges ends RecordChanges.
 func (t *Tile) ForgetChanges() { t.recent = nil }
 
+// CountRecentChanges returns the number of changes that FindChangesSince searches.
+func (t *Tile) CountRecentChanges() int {
+	if t.recent == nil {
+		return 0
+	}
+	return len(t.recent.changes)
+}
+
 func (t *Tile) recordChange(c *Cell, difference cell.Digest) {
 	r := t.recent
 	if t.CellCount < r.minCellCount {

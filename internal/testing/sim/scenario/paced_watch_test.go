@@ -87,3 +87,26 @@ func TestSnapshotFromBeforeAnUnsettledEventIsNotAgreed(t *testing.T) {
 	s.require(events[1].Status == node.StatusUnsettled, "the snapshot to be unsettled, since its read preceded the previous event")
 	s.require(events[len(events)-1].Status == node.StatusAgreed, "an agreed event after the snapshot")
 }
+
+func TestManyChangesBelowLargeCellCountArePaced(t *testing.T) {
+	const watchCount, keyCount = 1000, 250
+	s := startLine(t, "m-f", noLogRewrites)
+	var sinks []*recordingSink
+	for range watchCount {
+		sinks = append(sinks, s.startRecordedWatch(watchTimeout, 250*time.Millisecond))
+	}
+	countCells := func() (totalCount int) {
+		for _, sink := range sinks {
+			_, _, cellCount := sink.countEvents("c-f")
+			totalCount += cellCount
+		}
+		return totalCount
+	}
+	s.RunFor(time.Second)
+	s.writeBorderKeys(keyCount)
+	s.waitUntil("the first watcher to get the change", func() bool { return countCells() > 0 })
+	s.RunFor(10 * time.Millisecond)
+	s.require(countCells() <= 150_000, fmt.Sprintf("at most 150,000 cells at once, but %d left", countCells()))
+	s.RunFor(300 * time.Millisecond)
+	s.require(countCells() == watchCount*keyCount, "every watcher to have the change")
+}

@@ -94,3 +94,31 @@ func TestSnapshotsOfALargeOverlapArePaced(t *testing.T) {
 	s.RunFor(300 * time.Millisecond)
 	s.require(countSnapshots() == watchCount, "every watch to have its snapshot")
 }
+
+func TestChangesOfResumedWatchesArePaced(t *testing.T) {
+	const watchCount, keyCount = 200, 2000
+	s := startLargeOverlap(t)
+	first := s.watchBorder(0, true)
+	s.RunFor(50 * time.Millisecond)
+	digest := first.events[len(first.events)-1].Digest
+	s.GetNode("a").Crash()
+	s.waitUntil("a failover", func() bool { return s.GetOwner("a").GetOwnerEpoch("a") != 0 })
+	s.writeBorder("a", "missed", keyCount)
+	var logs []*receivedEvents
+	for range watchCount {
+		logs = append(logs, s.watchBorder(digest, true))
+	}
+	countResumed := func() (count int) {
+		for _, log := range logs {
+			if len(log.events) > 0 && !log.events[0].IsSnapshot && len(log.events[0].Cells) == keyCount {
+				count++
+			}
+		}
+		return count
+	}
+	s.waitUntil("the first watch to resume", func() bool { return countResumed() > 0 })
+	s.RunFor(20 * time.Millisecond)
+	s.require(countResumed() <= 75, fmt.Sprintf("at most 150,000 cells at once, but %d watches resumed", countResumed()))
+	s.RunFor(time.Second)
+	s.require(countResumed() == watchCount, "every watch to have resumed with its changes")
+}

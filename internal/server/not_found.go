@@ -12,6 +12,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
 
 func isNotFound(err error) bool {
@@ -39,17 +40,23 @@ const catchUpCheckTimeout = 500 * time.Millisecond
 // catchUpCheck is a submitted call of checkCaughtUp. Its context ends when that returns, or at its timeout.
 type catchUpCheck struct{ ctx context.Context }
 
-// waitForCatchUpCheck submits checkCaughtUp unless it is pending, and waits for it.
-func (s *Server) waitForCatchUpCheck() {
+// startCatchUpCheck submits checkCaughtUp unless it is pending.
+func (s *Server) startCatchUpCheck() {
 	ctx, cancel := context.WithTimeout(context.Background(), catchUpCheckTimeout)
-	defer cancel()
-	if s.pendingCheck.CompareAndSwap(nil, &catchUpCheck{ctx}) {
-		s.backend.Submit(func(n *node.Node) {
-			s.checkCaughtUp(n)
-			s.pendingCheck.Store(nil)
-			cancel()
-		})
+	if !s.pendingCheck.CompareAndSwap(nil, &catchUpCheck{ctx}) {
+		cancel()
+		return
 	}
+	s.backend.Submit(func(n *node.Node) {
+		s.checkCaughtUp(n)
+		s.pendingCheck.Store(nil)
+		cancel()
+	})
+}
+
+// waitForCatchUpCheck is startCatchUpCheck, and waits for the check.
+func (s *Server) waitForCatchUpCheck() {
+	s.startCatchUpCheck()
 	if check := s.pendingCheck.Load(); check != nil {
 		<-check.ctx.Done()
 	}
@@ -70,11 +77,34 @@ func (s *Server) confirmNotFound(local *topology.Local, err error) error {
 	return err
 }
 
-// confirmNotFoundByMajority is confirmNotFound for a call that delays no other while it waits. It also asks other nodes,
+// confirmNotFoundByMajority is confirmNotFound for a goroutine that delays no other call while it waits. It also asks other nodes,
 // since this one may have been cut off, or have started together with an equally outdated one.
 func (s *Server) confirmNotFoundByMajority(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
 	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.forwarder.ConfirmGeneration(ctx, local, authorization, tile) {
 		return newOutdatedError(err)
 	}
 	return err
+}
+
+// confirmReadNotFound is confirmNotFoundByMajority for a unary read. It answers a forwarding node before that takes the wait for silence.
+func (s *Server) confirmReadNotFound(ctx context.Context, local *topology.Local, tile string, err error) error {
+	current := getCall(ctx)
+	if !current.mayForward() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, forward.MinOwnerTimeout/2)
+		defer cancel()
+	}
+	return s.confirmNotFoundByMajority(ctx, local, current.authorization, tile, err)
+}
+
+// confirmUnknownNames completes the writes of one batch that local has refused as not_found. tile is that of any of them.
+func (p *writePipeline) confirmUnknownNames(local *topology.Local, tile string, writes []*pendingWrite) {
+	isConfirmed := p.server.forwarder.ConfirmGeneration(p.server.lifetime, local, p.authorization, tile)
+	for _, write := range writes {
+		if !isConfirmed {
+			write.Err = newOutdatedError(write.Err)
+		}
+		write.isComplete.Store(true)
+	}
+	p.reportProgress()
 }

@@ -250,7 +250,7 @@ func (c *Controller) examineChange(change *clusterstate.Change) (next *clusterst
 		return next, "", nil
 	}
 	switch departure := change.Departure; {
-	case len(departure.Sealing) == 0:
+	case departure.IsEmpty():
 	case reflect.DeepEqual(departure, c.state.Departure):
 		c.departureNeededAt = c.Clock.Now
 	case c.state.DepartureRevision != 0:

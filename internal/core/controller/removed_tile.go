@@ -20,16 +20,19 @@ import (
 // A removed node shows the revision as it exits, but may never learn of it. At most one holder may therefore leave the
 // topology, unless the operator abandons its writes.
 
-// recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served.
+// recordRemovedTiles lists in next the tiles that change removes, and the earlier ones that may still be served. It also
+// keeps the highest issue time of each one's producers, up to which a successor refuses them.
 func (c *Controller) recordRemovedTiles(next *clusterstate.State, change *clusterstate.Change) {
 	next.RemovedTiles = c.listUnfencedTiles()
 	for _, placement := range c.state.Placements {
 		if next.Find(placement.Tile) != nil {
 			continue
 		}
-		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{
-			Name: c.Host.Topology().RoutesByID[placement.Tile].Tile, Revision: next.Revision, Holders: c.listHolders(&placement),
-		})
+		name := c.Host.Topology().RoutesByID[placement.Tile].Tile
+		next.RemovedTiles = append(next.RemovedTiles, clusterstate.RemovedTile{Name: name, Revision: next.Revision, Holders: c.listHolders(&placement)})
+		if report := c.tiles[placement.Tile]; report != nil {
+			next.RetireProducers(name, report.MaxIssueTime)
+		}
 	}
 	for index := 0; change.AbandonsWrites && index < len(next.RemovedTiles); index++ {
 		tile := &next.RemovedTiles[index]

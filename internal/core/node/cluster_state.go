@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
@@ -35,6 +36,8 @@ type clusterState struct {
 	placed []*topology.Route
 	// endedStrips holds the strips of outdated definitions that the installed generation has taken from their tiles.
 	endedStrips map[*topology.LocalStrip]bool
+	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
+	definitionTimes map[cell.TileID]time.Duration
 	// isDefining is set while definitions are compiled.
 	isDefining bool
 
@@ -201,6 +204,7 @@ func (n *Node) setTopology(local *topology.Local, defined []*topology.LocalTile)
 		n.reporter.RequestReport()
 	}
 	n.setBudgets()
+	n.recordDefinitionTimes()
 	n.directory.SetTopology(local)
 	n.migrator.SetTopology(local)
 	n.host.SetTopology(local)

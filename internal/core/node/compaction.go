@@ -14,6 +14,7 @@ func (n *Node) compactState() {
 	for t := range n.listOwnedTiles() {
 		t.producers.DropOldReceipts(n.clock.Now)
 		t.forgetProducers()
+		t.endRetryWindow()
 		t.logRewriter.advance()
 	}
 	n.checkpointer.requestIfShrunk()

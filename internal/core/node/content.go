@@ -30,7 +30,9 @@ type tileContent struct {
 func (n *Node) newContent(tile *topology.LocalTile) tileContent {
 	cells, limits := n.store.NewTile(tile), producer.Limits{Retention: n.config.ProducerRetention, MaxCount: n.config.MaxProducerCount, ReceiptBytes: n.config.ReceiptBytes}
 	producers := producer.NewTable(limits)
-	producers.SucceedRemovedTile(tile.ReuseTime)
+	if tile.ReuseTime != 0 {
+		producers.SucceedRemovedTile(tile.ReuseTime, n.getDefinitionTime(tile.ID))
+	}
 	return tileContent{
 		node: n, id: n.random.Uint64()>>16 + 1, section: cells, producers: producers, purger: purge.NewPurger(cells), strips: make([]stripLogging, len(tile.Strips)),
 		openNeighbours: map[int][]cell.TileID{},

@@ -125,6 +125,7 @@ func (n *reportSource) ListOwnedTiles() []wire.TileReport {
 	}
 	for t := range (*Node)(n).listOwnedTiles() {
 		report := t.Describe()
+		report.MaxIssueTime = t.producers.GetMaxIssueTime()
 		if report.DepartureRevision = t.departure.getCompletedRevision(); !t.hasCurrentDefinition() {
 			report.Revision = 0
 		}

@@ -39,6 +39,11 @@ type departure struct {
 	timer           timer.Timer
 }
 
+func (d *departure) beginFencing() {
+	d.phase = departureFencing
+	d.timer.SetAfter(0)
+}
+
 func (d *departure) isPending() bool {
 	return d.phase == departureFencing || d.phase == departureSealing
 }
@@ -59,12 +64,15 @@ func (t *ownedTile) followDeparture() {
 		return
 	}
 	d.revision, d.phase = local.DepartureRevision, departureNone
+	wholeTile := topology.Membership{Tile: t.section.ID, Strip: topology.WholeTile}
+	if t.producers.IsClosing = wholeTile.IsIn(local.Departure.Leaving); t.producers.IsClosing {
+		d.beginFencing()
+	}
 	for index, strip := range t.section.Strips {
 		membership := topology.Membership{Tile: t.section.ID, Strip: strip.ID}
 		role := stripDeparture{membership.IsIn(local.Departure.Leaving), membership.IsIn(local.Departure.Sealing)}
 		if t.strips[index].stripDeparture = role; role.isLeaving || role.isSealing {
-			d.phase = departureFencing
-			d.timer.SetAfter(0)
+			d.beginFencing()
 			t.GetTree(strip)
 			t.purger.Schedule()
 		}

@@ -151,9 +151,11 @@ func (s *logRewriter) takeStep() {
 	s.deferredBytes = earnedBytes - min(earnedBytes, maxRewriteStep)
 	budget := int(min(max(earnedBytes, minRewriteStep), maxRewriteStep))
 	s.beforeStep = s.rewriteProgress
-	if s.size == 0 && t.producers.Watermark() > 0 {
-		t.node.record = (&stored.Record{Type: stored.RecordForget, Watermark: t.producers.Watermark()}).Append(t.node.record[:0])
-		s.logRecord()
+	if s.size == 0 {
+		for _, record := range t.producers.ListExpiryRecords() {
+			t.node.record = record.Append(t.node.record[:0])
+			s.logRecord()
+		}
 	}
 	for remaining := budget; remaining > 0 && !s.isComplete(); remaining = budget - int(t.getLogEnd()-end) {
 		// A record is limited before its compression, so a step takes several.

@@ -2,12 +2,14 @@ package node
 
 import (
 	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/producer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -64,7 +66,7 @@ var admissionCodes = [...]Code{
 
 // checkProducer refuses a new request that its producer may not make.
 func (t *ownedTile) checkProducer(request *WriteRequest) *Error {
-	if admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, t.node.clock.Wall); admission != producer.AdmissionGranted {
+	if admission, message := t.producers.CheckAdmission(request.Tile.Name, request.Producer, t.node.clock.Now); admission != producer.AdmissionGranted {
 		return newRefusal(admissionCodes[admission], "%s", message)
 	}
 	for _, sequence := range request.AfterSequences {
@@ -93,6 +95,37 @@ func (t *ownedTile) forgetProducers() {
 			}
 		}))
 	}
+}
+
+// endRetryWindow logs that a tile with a reused name admits producers without an issue time, once that is due.
+func (t *ownedTile) endRetryWindow() {
+	if t.CheckWritable() != nil || !t.producers.IsWindowEndDue(t.node.clock.Now) {
+		return
+	}
+	record := &stored.Record{Type: stored.RecordRetryWindowEnd}
+	t.Append(record.Append(nil), finishFunc(func(err error) {
+		if err == nil {
+			t.producers.LoadRecord(record, t.node.clock.Now)
+		}
+	}))
+}
+
+// recordDefinitionTimes lets a backup count the retry window too, so that a change of owner does not prolong it.
+func (n *Node) recordDefinitionTimes() {
+	times := map[cell.TileID]time.Duration{}
+	for _, tile := range n.local.Tiles {
+		if tile.ReuseTime != 0 {
+			times[tile.ID] = n.getDefinitionTime(tile.ID)
+		}
+	}
+	n.definitionTimes = times
+}
+
+func (n *Node) getDefinitionTime(tile cell.TileID) time.Duration {
+	if definedAt, isKnown := n.definitionTimes[tile]; isKnown {
+		return definedAt
+	}
+	return n.clock.Now
 }
 
 // matchesReceipt compares only the number of writes with a receipt that stored format 1 left without a digest.

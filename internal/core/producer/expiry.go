@@ -44,42 +44,34 @@ const (
 	AdmissionGranted Admission = iota
 	// AdmissionExpired is final. Every later owner has the same watermark, so it needs no confirmation.
 	AdmissionExpired
-	// AdmissionExpiring lasts until a RecordForget has committed or failed.
+	// AdmissionExpiring lasts until a RecordForget has committed or failed, or until the removal of the tile is complete or cancelled.
 	AdmissionExpiring
 	AdmissionInvalid
 	AdmissionFull
 )
 
-// SucceedRemovedTile makes the table treat the producers of a removed tile with the same name as forgotten at reuseTime, in Unix milliseconds.
-func (t *Table) SucceedRemovedTile(reuseTime uint64) {
-	t.reuseTime, t.watermark = reuseTime, max(t.watermark, reuseTime)
-}
-
 // CheckAdmission refuses a new request of a producer that the tile has forgotten, or has no room for. message is for the client.
-func (t *Table) CheckAdmission(tileName, name string, wallClock uint64) (admission Admission, message string) {
+func (t *Table) CheckAdmission(tileName, name string, now time.Duration) (admission Admission, message string) {
 	p := t.Find(name)
 	if name == "" || p != nil && !p.isForgotten {
 		return AdmissionGranted, ""
 	}
-	// An ID without an issue time may be retrying a request of the removed tile for Limits.Retention.
-	mayBeRetry := t.reuseTime != 0 && wallClock/1000 < t.reuseTime+uint64(t.limits.Retention.Milliseconds())
 	switch issueTime := parseIssueTime(name); {
-	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && mayBeRetry):
+	case p == nil && (issueTime != 0 && issueTime <= t.watermark || issueTime == 0 && t.isInRetryWindow(now)):
 		// Clients parse the end of this message.
 		return AdmissionExpired, fmt.Sprintf("producer %q has expired, and the outcomes of its earlier requests are no longer known; use a new ID with a stamp above %d", name, t.watermark)
 	case p != nil || issueTime != 0 && t.forgetting != nil && issueTime <= t.forgetting.watermark:
 		return AdmissionExpiring, fmt.Sprintf("producer %q is about to expire; retry", name)
 	case issueTime > max(maxClockTime, t.watermark+maxIssueTimeStep):
 		return AdmissionInvalid, fmt.Sprintf("producer %q has the stamp %d, expected milliseconds since 1970", name, issueTime)
+	case t.IsClosing && issueTime > t.GetMaxIssueTime():
+		return AdmissionExpiring, fmt.Sprintf("tile %q admits no new producer, because a running 'sheaf topology apply' removes it", tileName)
 	case t.getList(issueTime).Len() >= maxCountFactor*t.limits.MaxCount:
 		return AdmissionFull, fmt.Sprintf("tile %q remembers %d producers, which is its limit; reuse an ID, or use IDs of the form @MILLISECONDS:NAME, which it can forget early",
 			tileName, t.getList(issueTime).Len())
 	}
 	return AdmissionGranted, ""
 }
-
-// Watermark returns a committed upper bound of the issue times of the forgotten producers.
-func (t *Table) Watermark() uint64 { return t.watermark }
 
 // IsOverLimit reports that BeginForgetting should run now.
 func (t *Table) IsOverLimit() bool { return t.dated.Len() > t.limits.MaxCount }

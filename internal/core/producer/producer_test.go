@@ -38,7 +38,7 @@ func checkStatuses(t *testing.T, p *Producer, expected map[uint64]Status) {
 func checkAdmissions(t *testing.T, table *Table, expected map[string]Admission) {
 	t.Helper()
 	for name, admission := range expected {
-		if actual, message := table.CheckAdmission("west", name, wallClock); actual != admission {
+		if actual, message := table.CheckAdmission("west", name, 0); actual != admission {
 			t.Errorf("producer %q has admission %d (%s), expected %d", name, actual, message, admission)
 		}
 	}

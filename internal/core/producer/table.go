@@ -38,8 +38,7 @@ type Table struct {
 	watermark  uint64
 	forgetting *forgetting
 	nameBytes  uint64
-	// reuseTime is the argument of SucceedRemovedTile, or 0.
-	reuseTime uint64
+	succession
 	// markedBytes was addedBytes at markedAt.
 	markedBytes uint64
 	markedAt    time.Duration
@@ -69,7 +68,7 @@ func (t *Table) markUsed(name string, now time.Duration) *Producer {
 	if p == nil {
 		p = &Producer{name: name, issueTime: parseIssueTime(name)}
 		t.byName[name], p.element = p, t.getList(p.issueTime).PushBack(p)
-		t.nameBytes += uint64(len(name))
+		t.nameBytes, t.maxIssueTime = t.nameBytes+uint64(len(name)), max(t.maxIssueTime, p.issueTime)
 	}
 	if p != t.latest {
 		t.getList(p.issueTime).MoveToBack(p.element)
@@ -124,6 +123,7 @@ func (t *Table) LoadRecord(record *stored.Record, now time.Duration) {
 		p.time = max(p.time, record.Time)
 		t.addReceipt(p, receipt, record.Type == stored.RecordWrite)
 	}
+	t.isWindowEndLogged = t.isWindowEndLogged || record.Type == stored.RecordRetryWindowEnd
 	if record.Type != stored.RecordForget {
 		return
 	}

@@ -1,5 +1,5 @@
-// Package stored defines stored format 4: the entries of a disk block, and the records of a tile's log.
-// It is a superset of formats 2 and 3, because old records stay inside the replicated logs.
+// Package stored defines stored format 5: the entries of a disk block, and the records of a tile's log.
+// It is a superset of formats 2 to 4, because old records stay inside the replicated logs.
 package stored
 
 import (

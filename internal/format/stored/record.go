@@ -30,6 +30,8 @@ const (
 	RecordJoin
 	// RecordOpenTowards is RecordOpen for a wide strip: the owner may show cells that are only in the log of Neighbour.
 	RecordOpenTowards
+	// RecordRetryWindowEnd states that no producer without an issue time may still retry a request of a removed tile with this one's name.
+	RecordRetryWindowEnd
 )
 
 // Receipt is the outcome of one committed request of a producer.
@@ -54,6 +56,7 @@ type Receipt struct {
 //	| RecordWatermark: 1 | Strip: 8 | Revision: v | Cutoff: v | Watermark: v |
 //	| RecordForget: 1   | Watermark: v | count: v | (Forgotten: bytes) ... |
 //	| RecordJoin: 1     | Strip: 8 | Revision: v | Cutoff: v | Watermark: v |
+//	| RecordRetryWindowEnd: 1 |
 type Record struct {
 	Type RecordType
 	// Time is the owner's wall clock when it logged the producer's latest request, in microseconds.
@@ -116,7 +119,7 @@ func (r *Record) Decode(frame []byte) error {
 		r.Strip = topology.StripID(d.ReadFixed())
 	case RecordWatermark, RecordJoin:
 		r.Strip, r.Revision, r.Cutoff, r.Watermark = topology.StripID(d.ReadFixed()), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
-	case RecordCells:
+	case RecordCells, RecordRetryWindowEnd:
 	default:
 		d.Fail()
 	}

@@ -72,7 +72,7 @@ type Report struct {
 // TileReport describes a tile as its owner sees it.
 //
 //	| Tile: 8 | OwnerEpoch: v | Revision: v | Load: v | Silent: 8 | SilentFor in milliseconds: v | LogBytes: v |
-//	| MinEpoch: v | DepartureRevision: v | count: v | (Voter: 8, IsReady: 1) ... |
+//	| MinEpoch: v | DepartureRevision: v | MaxIssueTime: v | count: v | (Voter: 8, IsReady: 1) ... |
 type TileReport struct {
 	Tile cell.TileID
 	// Revision is that of the placement which the owner follows, or 0 while it serves an outdated definition.
@@ -87,6 +87,8 @@ type TileReport struct {
 	MinEpoch uint64
 	// DepartureRevision, unless 0, names the departure in which the tile has completed its part.
 	DepartureRevision uint64
+	// MaxIssueTime is at least the issue time of every producer that has committed on the tile.
+	MaxIssueTime uint64
 	// Voters includes the owner, and the previous voters during a change.
 	Voters []VoterReport
 }
@@ -102,7 +104,7 @@ func (m *Report) Append(buffer []byte, messageType MessageType) []byte {
 	buffer = codec.AppendVarints(append(buffer, byte(messageType)), m.Sequence, m.Load, m.CoreCount, m.Speed, m.BusyShare, m.StateMinEpoch, uint64(m.Health), uint64(len(m.Tiles)))
 	for _, tile := range m.Tiles {
 		buffer = codec.AppendFixed(codec.AppendVarints(codec.AppendFixed(buffer, tile.Tile), tile.OwnerEpoch, tile.Revision, tile.Load), tile.Silent)
-		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.MinEpoch, tile.DepartureRevision, uint64(len(tile.Voters)))
+		buffer = codec.AppendVarints(buffer, uint64(tile.SilentFor.Milliseconds()), tile.LogBytes, tile.MinEpoch, tile.DepartureRevision, tile.MaxIssueTime, uint64(len(tile.Voters)))
 		for _, voter := range tile.Voters {
 			buffer = codec.AppendFlags(codec.AppendFixed(buffer, voter.Node), voter.IsReady)
 		}
@@ -118,7 +120,7 @@ func (m *Report) Decode(body []byte) error {
 	for range d.ReadCount(21) {
 		tile := TileReport{Tile: readTile(&d), OwnerEpoch: d.ReadVarint(), Revision: d.ReadVarint(), Load: d.ReadVarint(), Silent: readNode(&d)}
 		tile.SilentFor = time.Duration(d.ReadVarint()%(1<<42)) * time.Millisecond
-		tile.LogBytes, tile.MinEpoch, tile.DepartureRevision = d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
+		tile.LogBytes, tile.MinEpoch, tile.DepartureRevision, tile.MaxIssueTime = d.ReadVarint(), d.ReadVarint(), d.ReadVarint(), d.ReadVarint()
 		for range d.ReadCount(9) {
 			voter := VoterReport{Node: readNode(&d)}
 			d.ReadFlags(&voter.IsReady)

@@ -11,7 +11,7 @@ import (
 )
 
 // A delta takes a state from any revision at or above From to Revision. The same encoding is a record of the
-// cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 4.
+// cluster state's log, an entry on each node's disk, and a peer message. It is part of stored format 5.
 //
 //	| deltaType: 1 | From: v | Revision: v | Header | has document: 1 | Document, if flagged | count: v | Placements |
 //	| RemovedTiles and RemovedNames, unless both are empty |
@@ -25,9 +25,10 @@ import (
 //
 // With a document it lists every placement, and otherwise those that changed after From.
 const (
-	deltaType = 3
+	deltaType = 4
 	// The types of earlier stored formats are only decoded: their records remain in the cluster state's log.
-	// Both lack the history, and that of format 2 also the fields that are marked with * above.
+	// Formats 2 and 3 lack the history, and format 2 also the fields that are marked with * above.
+	format4DeltaType = 3
 	format3DeltaType = 2
 	format2DeltaType = 1
 )
@@ -35,7 +36,7 @@ const (
 // deltaDecoder reads a delta of any type.
 type deltaDecoder struct {
 	codec.Decoder
-	isFormat2, hasHistory bool
+	isFormat2, hasHistory, hasIssueTimes bool
 }
 
 // ErrGap reports a delta that begins after the state's revision.
@@ -88,8 +89,10 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	case format2DeltaType:
 		d.isFormat2 = true
 	case format3DeltaType:
-	case deltaType:
+	case format4DeltaType:
 		d.hasHistory = true
+	case deltaType:
+		d.hasHistory, d.hasIssueTimes = true, true
 	default:
 		d.Fail()
 	}

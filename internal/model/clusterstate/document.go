@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -26,6 +27,9 @@ type Document struct {
 	Outline, Overlaps, Lineage []byte
 	// Reversals holds sorted hashes of the changes that would restore the previous generation.
 	Reversals []uint64
+	// MaxIssueTimes holds, by the hash of its name, the last report of each tile that the document removes. The reports are
+	// later than Lineage, whose ReuseTimes they raise.
+	MaxIssueTimes map[cell.TileID]uint64
 }
 
 func compressOutput(write func(io.Writer) error) ([]byte, error) {
@@ -80,11 +84,22 @@ func (d *Document) compileFile(file *topology.File) (*topology.Topology, error) 
 	if err := json.Unmarshal(data, &lineage); err != nil {
 		return nil, fmt.Errorf("decode the stored topology's lineage: %w", err)
 	}
+	for tile, reuseTime := range lineage.ReuseTimes {
+		lineage.ReuseTimes[tile] = max(reuseTime, d.MaxIssueTimes[tile])
+	}
 	compiled, err := topology.Compile(file)
 	if err != nil {
 		return nil, err
 	}
 	return compiled.WithLineage(lineage)
+}
+
+// RetireProducers follows ApplyChange. It records the highest issue time among the producers of a tile that the change removes.
+func (s *State) RetireProducers(tileName string, maxIssueTime uint64) {
+	if s.Document.MaxIssueTimes == nil {
+		s.Document.MaxIssueTimes = map[cell.TileID]uint64{}
+	}
+	s.Document.MaxIssueTimes[topology.NewTileID(tileName)] = maxIssueTime
 }
 
 // ReadFile returns the whole file.

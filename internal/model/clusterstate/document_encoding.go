@@ -2,6 +2,8 @@ package clusterstate
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
@@ -12,7 +14,9 @@ import (
 //
 //	| Revision: v | Generation: v | OverlapCount: v | FieldVersion: v | FieldsRevision: v | OwnerEpochOffset: v |
 //	| Outline: bytes | Overlaps: bytes | Lineage: bytes | count: v | Reversals: 8 ... |
+//	| count: v | MaxIssueTimes: (tile: 8, issue time: v) ... |
 //
+// Stored formats before 5 lack MaxIssueTimes.
 // Stored format 2 has 1 in place of OwnerEpochOffset if a generation had deleted data, and otherwise 0. In place of Lineage
 // and Reversals it lists the joins of tiles to strips:
 //
@@ -23,6 +27,10 @@ func appendDocument(buffer []byte, document *Document) []byte {
 	buffer = codec.AppendVarints(buffer, uint64(len(document.Reversals)))
 	for _, hash := range document.Reversals {
 		buffer = codec.AppendFixed(buffer, hash)
+	}
+	buffer = codec.AppendVarints(buffer, uint64(len(document.MaxIssueTimes)))
+	for _, tile := range slices.Sorted(maps.Keys(document.MaxIssueTimes)) {
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, tile), document.MaxIssueTimes[tile])
 	}
 	return buffer
 }
@@ -40,7 +48,23 @@ func readDocument(d *deltaDecoder) *Document {
 	for range d.ReadCount(8) {
 		document.Reversals = append(document.Reversals, d.ReadFixed())
 	}
+	if d.hasIssueTimes {
+		document.MaxIssueTimes = readIssueTimes(d)
+	}
 	return document
+}
+
+func readIssueTimes(d *deltaDecoder) map[cell.TileID]uint64 {
+	count := d.ReadCount(9)
+	if count == 0 {
+		return nil
+	}
+	issueTimes := make(map[cell.TileID]uint64, count)
+	for range count {
+		tile := cell.TileID(d.ReadFixed())
+		issueTimes[tile] = d.ReadVarint()
+	}
+	return issueTimes
 }
 
 func readFormat2Lineage(d *deltaDecoder, revision uint64, hasRemovals bool) []byte {

@@ -146,7 +146,8 @@ type LocalTile struct {
 	Name string
 	// IdentityRevision is that of the tile's Route.
 	IdentityRevision uint64
-	// ReuseTime, unless 0, is when the tile was given the name of a removed one, in Unix milliseconds.
+	// ReuseTime is 0 unless the tile has the name of a removed one. It is the highest issue time that any predecessor has reported
+	// of its producers, and at least the Unix time of the reuse in milliseconds.
 	ReuseTime uint64
 	// Definition is a hash of the tile's strips and overlaps.
 	Definition     uint64

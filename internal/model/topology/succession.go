@@ -21,6 +21,10 @@ type Succession struct {
 	AbandonsWrites bool
 }
 
+// WholeTile is the strip of a Membership that stands for a tile which is removed. Such a tile admits no producer with a
+// higher issue time than it has seen, and reports that one. It is always Leaving, and also Sealing if a strip keeps its writes.
+const WholeTile StripID = 0
+
 // Departure lists, in order, the memberships that must prepare a generation before it is applied.
 type Departure struct {
 	// Leaving lists the members that leave a strip which remains. Each stops its writes and passes on its cells.
@@ -28,6 +32,9 @@ type Departure struct {
 	// Sealing lists the members that stay and lose a neighbour. Each commits all cells that it has from that neighbour.
 	Sealing []Membership
 }
+
+// IsEmpty reports that the generation needs no preparation.
+func (d Departure) IsEmpty() bool { return len(d.Leaving)+len(d.Sealing) == 0 }
 
 // Compare orders memberships by tile.
 func (m Membership) Compare(other Membership) int {
@@ -75,20 +82,42 @@ func (t *Topology) DeriveSuccessor(next *Topology, succession Succession) (*Topo
 			lineage.Strips[id] = StripLineage{Revision: succession.Revision}
 		}
 	}
+	t.addRemovedTiles(&departure, next, lineage)
 	slices.SortFunc(departure.Leaving, Membership.Compare)
 	slices.SortFunc(departure.Sealing, Membership.Compare)
 	successor, err := next.WithLineage(lineage)
 	return successor, departure, err
 }
 
+func (t *Topology) addRemovedTiles(departure *Departure, next *Topology, lineage Lineage) {
+	isFormerMember := lineage.indexFormerMembers()
+	for name, route := range t.RoutesByTile {
+		if next.RoutesByTile[name] != nil {
+			continue
+		}
+		if departure.Leaving = append(departure.Leaving, Membership{route.ID, WholeTile}); isFormerMember[name] {
+			departure.Sealing = append(departure.Sealing, Membership{route.ID, WholeTile})
+		}
+	}
+}
+
+// indexFormerMembers returns the set of the names of all strips' former members.
+func (l *Lineage) indexFormerMembers() map[string]bool {
+	names := map[string]bool{}
+	for _, strip := range l.Strips {
+		for _, former := range strip.FormerMembers {
+			names[former.Name] = true
+		}
+	}
+	return names
+}
+
 func (t *Topology) deriveReuseTimes(next *Topology, succession Succession) map[cell.TileID]uint64 {
 	times := map[cell.TileID]uint64{}
 	// Stored format 3 kept no such entries, but a strip that holds a removed tile's writes names it.
-	for _, strip := range t.Lineage.Strips {
-		for _, former := range strip.FormerMembers {
-			if t.RoutesByTile[former.Name] == nil {
-				times[NewTileID(former.Name)] = 0
-			}
+	for name := range t.Lineage.indexFormerMembers() {
+		if t.RoutesByTile[name] == nil {
+			times[NewTileID(name)] = 0
 		}
 	}
 	maps.Copy(times, t.Lineage.ReuseTimes)

@@ -95,7 +95,7 @@ func openDiskWriter(ctx context.Context, config Config, replay func([]byte) erro
 			"data_directory", config.DataDirectory, "file_prefix", recovery.SetAsidePrefix, "error", recovery.Damage)
 	}
 	if recovery.IsConverted {
-		logger.Info("converted the data directory to format 4; earlier releases refuse it from now on", "data_directory", config.DataDirectory)
+		logger.Info("converted the data directory to format 5; earlier releases refuse it from now on", "data_directory", config.DataDirectory)
 	}
 	if recovery.TornBytes > 0 {
 		logger.Info("dropped an incomplete block from the end of the log", "byte_count", recovery.TornBytes)

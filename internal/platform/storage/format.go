@@ -36,8 +36,8 @@ import (
 const (
 	magic = "SHEAFLOG"
 	// formatVersion also covers the content of the blocks. The files of all formats have the same layout, and
-	// every block of format 2 or 3 is one of format 4.
-	formatVersion = 4
+	// every block of format 2, 3 or 4 is one of format 5.
+	formatVersion = 5
 
 	headerPrefixSize = len(magic) + 4 + 4
 	checksumSize     = 8

@@ -36,7 +36,7 @@ import (
 const (
 	// protocolVersion covers the transport and every message above it. Increase it when nodes of the
 	// previous release would misread a message; that upgrade then needs a stop of the whole cluster.
-	protocolVersion = 3
+	protocolVersion = 4
 	// versionErrorInterval is the least time between two log records about one peer's protocol version or cluster.
 	versionErrorInterval = time.Minute
 

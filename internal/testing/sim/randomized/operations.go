@@ -60,13 +60,14 @@ func (r *run) apply(next *topology.Topology) *operation {
 	o := &operation{Operation: started, description: fmt.Sprint("apply file ", slices.Index(r.files, next))}
 	_, departure, _ := r.cluster.Topology.DeriveSuccessor(next, topology.Succession{})
 	isRemoved := func(spec topology.NodeSpec) bool { return next.NodesByName[spec.Name] == nil }
-	if o.subject = o.description; next == r.cluster.TopologyFile || len(departure.Sealing) > 0 || slices.ContainsFunc(r.layout.nodes, isRemoved) {
+	if o.subject = o.description; next == r.cluster.TopologyFile || !departure.IsEmpty() || slices.ContainsFunc(r.layout.nodes, isRemoved) {
 		o.subject = "removal"
 	}
 	remaining := slices.DeleteFunc(slices.Clone(next.Nodes), func(peer *topology.Peer) bool { return r.cluster.Topology.NodesByID[peer.ID] == nil })
 	o.leavesTwoMachines = topology.CountMachines(remaining) < 3
-	if r.isActive && len(departure.Leaving) > 0 {
-		r.injectDepartureFaults(pick(r.random, departure.Leaving...))
+	leaving := slices.DeleteFunc(departure.Leaving, func(membership topology.Membership) bool { return membership.Strip == topology.WholeTile })
+	if r.isActive && len(leaving) > 0 {
+		r.injectDepartureFaults(pick(r.random, leaving...))
 	}
 	return r.addOperation(o)
 }

@@ -7,6 +7,16 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 
 | File | Subject |
 |---|---|
+
+## Records of runs
+
+| File | Subject |
+|---|---|
+
+## Bugs
+
+| File | Subject |
+|---|---|
 | [agreement-latency](agreement-latency.md) | From a commit to the agreed event |
 | [agreement](agreement.md) | One exchange for gossip and agreement |
 | [balancing](balancing.md) | Placing nodes by their load |
@@ -27,129 +37,45 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [contended-keys](contended-keys.md) | A key that all tiles write at once |
 | [control-api](control-api.md) | The server and the client under a changing topology |
 | [controller](controller.md) | The controller |
+| [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
 | [dense-edge](dense-edge.md) | The dense layout outside the core: loop pacing, compression and collections |
 | [dense-failover](dense-failover.md) | The failover of a machine with 40 tiles |
 | [dense-tail](dense-tail.md) | The tail of the dense layout |
+| [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
+| [dropped-planted-bugs](dropped-planted-bugs.md) | Three planted bugs had left the catalog |
+| [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
+| [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
 | [end-to-end-tests](end-to-end-tests.md) | End-to-end tests and the recovery targets |
+| [epoch-gap-exceeds-margin](epoch-gap-exceeds-margin.md) | A reused overlap name agreed on a lower version after restarts |
+| [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
+| [exited-node-holds-removed-tile](exited-node-holds-removed-tile.md) | A node that had exited still blocked a tile's name |
 | [failover-measurement](failover-measurement.md) | Measuring failover |
 | [failure-detection](failure-detection.md) | Detect failures on demand |
 | [false-calm](false-calm.md) | False calm |
 | [fault-injection](fault-injection.md) | Injecting the faults of a machine that keeps running |
+| [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
 | [final-check](final-check.md) | The independent check |
 | [first-use](first-use.md) | First use |
 | [floor-probes](floor-probes.md) | The floor, measured in the same run |
 | [forgetting-producers](forgetting-producers.md) | Forgetting producers |
+| [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
 | [forwarding](forwarding.md) | Forwarding: one hop, batches of writes, and expiries on the forwarder's clock |
 | [freeing-space](freeing-space.md) | Memory and disk that follow the live state |
+| [frozen-node-over-http1](frozen-node-over-http1.md) | A call of a frozen node was repeated over HTTP/1, and hung |
 | [gossip-scheduler](gossip-scheduler.md) | Sharing a scarce gossip budget |
 | [gossip-storms](gossip-storms.md) | The traffic after a partition heals |
 | [gtfs-identity](gtfs-identity.md) | Matching a GTFS feed to the deployed topology |
+| [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |
 | [gtfs-names](gtfs-names.md) | Stable names and silent misreads in the GTFS import |
+| [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
+| [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
 | [health](health.md) | A node that answers, and serves badly |
 | [hedging](hedging.md) | Hedging against sending to both backups |
 | [identities-and-departures](identities-and-departures.md) | Identities of names, and tiles that leave a strip |
 | [incomplete-stop](incomplete-stop.md) | A SIGSTOP that never completes |
 | [json-responses](json-responses.md) | JSON responses |
-| [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
-| [live-topology](live-topology.md) | A process whose topology changes while it runs |
-| [load-generator](load-generator.md) | The load generator |
-| [local-cluster](local-cluster.md) | Running many nodes on one host |
-| [log-compression](log-compression.md) | Compressing the log |
-| [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
-| [memory-limit](memory-limit.md) | A memory limit for the node |
-| [migration](migration.md) | Migrating stored format 1 |
-| [mixing](mixing.md) | Mixing on long strips |
-| [moving-trains](moving-trains.md) | A workload of moving trains |
-| [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
-| [one-connection](one-connection.md) | One connection for writes, reads and watches |
-| [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
-| [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
-| [ownership](ownership.md) | One log for each tile, and owners that confirm |
-| [packed-node](packed-node.md) | Making a packed node faster |
-| [packed-tail](packed-tail.md) | The slowest 1% of the packed city |
-| [page-faults](page-faults.md) | The first touch of a page |
-| [peer-addresses](peer-addresses.md) | Peer addresses that change, and the source of packets |
-| [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
-| [placement](placement.md) | Placing tiles so that overlaps lie inside a node |
-| [planted-bugs](planted-bugs.md) | Planted bugs |
-| [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
-| [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
-| [purging](purging.md) | Purge with one watermark for each strip |
-| [reconciliation](reconciliation.md) | Finding differing cells after a restart |
-| [recovery-time](recovery-time.md) | The time to restart a node |
-| [reference-layout](reference-layout.md) | The city on 1,000 machines |
-| [replication-cost](replication-cost.md) | The packets and bytes of replication |
-| [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
-| [restored-checks](restored-checks.md) | Restoring loosened checks |
-| [resumed-watches](resumed-watches.md) | Watches and logs at a new owner |
-| [review](review.md) | Review: what the simulator could not see |
-| [roofline](roofline.md) | The roofline of one large machine |
-| [sheaf-research](sheaf-research.md) | What the design takes from the literature |
-| [simulator-cluster-state](simulator-cluster-state.md) | Simulating the cluster state and the controller |
-| [simulator-failover](simulator-failover.md) | The simulator against replication by tile |
-| [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
-| [simulator](simulator.md) | The simulator, and what it found |
-| [slow-handover](slow-handover.md) | A planned handover behind slow commits |
-| [sparse-tail](sparse-tail.md) | The tail of the sparse layouts |
-| [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
-| [storage](storage.md) | Storage: a preallocated segment log |
-| [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
-| [suspend-clock](suspend-clock.md) | A clock that counts suspends |
-| [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
-| [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
-| [topology-loading](topology-loading.md) | Loading the topology in every node |
-| [transport](transport.md) | Transport: encrypted datagrams on one socket |
-| [typescript-client](typescript-client.md) | The TypeScript client |
-| [verifying-controller-and-purge](verifying-controller-and-purge.md) | Verifying the controller and the purge from outside |
-| [verifying-failover](verifying-failover.md) | Verifying failover from outside |
-| [verifying-identity](verifying-identity.md) | Verifying removals and identities from outside |
-| [voters-and-disks](voters-and-disks.md) | Joint changes of voters, disk IDs and floors |
-| [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
-| [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
-| [watch-cost](watch-cost.md) | What a watch costs |
-| [write-deadline](write-deadline.md) | One path and one deadline for a write |
-| [write-path](write-path.md) | A faster write path |
-| [write-stages](write-stages.md) | The stages of a write on a large machine |
-
-## Records of runs
-
-| File | Subject |
-|---|---|
-| [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
-| [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
-| [false-calm](measurements/false-calm.md) | False calm |
-| [gossip-storms](measurements/gossip-storms.md) | Gossip storms |
-| [mixing](measurements/mixing.md) | Mixing |
-| [performance-cluster](measurements/performance-cluster.md) | Performance on many machines |
-| [performance-control](measurements/performance-control.md) | Performance of the controller |
-| [performance-failover](measurements/performance-failover.md) | Performance of failover |
-| [performance-growth](measurements/performance-growth.md) | Growth |
-| [performance-operations](measurements/performance-operations.md) | Performance of single operations |
-| [performance-packed](measurements/performance-packed.md) | Performance on one machine |
-| [performance-peers](measurements/performance-peers.md) | Against etcd, NATS and Valkey |
-| [unhealthy-machines](measurements/unhealthy-machines.md) | A slow disk and a lossy link |
-| [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |
-
-## Bugs
-
-| File | Subject |
-|---|---|
-| [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
-| [disk-id-before-start](disk-id-before-start.md) | A checkpoint before the replicas' start stored disk ID 0 |
-| [dropped-planted-bugs](dropped-planted-bugs.md) | Three planted bugs had left the catalog |
-| [empty-node-on-full-disk](empty-node-on-full-disk.md) | An empty node exited on a full disk |
-| [empty-stale-read](empty-stale-read.md) | An empty stale read passed as agreed |
-| [epoch-gap-exceeds-margin](epoch-gap-exceeds-margin.md) | A reused overlap name agreed on a lower version after restarts |
-| [escaped-apply-summary](escaped-apply-summary.md) | apply printed its summary in quotes, with an escaped newline |
-| [exited-node-holds-removed-tile](exited-node-holds-removed-tile.md) | A node that had exited still blocked a tile's name |
-| [files-deleted-during-allocation](files-deleted-during-allocation.md) | A node exited if its files were deleted during an allocation |
-| [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
-| [frozen-node-over-http1](frozen-node-over-http1.md) | A call of a frozen node was repeated over HTTP/1, and hung |
-| [gtfs-mirrored-station](gtfs-mirrored-station.md) | An extended import put a new station on the wrong side of its neighbour |
-| [gtfs-other-routes-stops](gtfs-other-routes-stops.md) | A bus stop merged or split rail stations |
-| [gtfs-wrong-tracks](gtfs-wrong-tracks.md) | The GTFS import made short and duplicate tracks |
 | [k10-foreign-format-1-directory](k10-foreign-format-1-directory.md) | K10: a format 1 directory of another cluster replaced the logs |
 | [k11-former-machines-elect](k11-former-machines-elect.md) | K11: former machines formed a second cluster |
 | [k12-removed-tile-still-served](k12-removed-tile-still-served.md) | K12: a removed tile acknowledged writes under a reused name |
@@ -225,28 +151,106 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
 | [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
+| [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
+| [live-topology](live-topology.md) | A process whose topology changes while it runs |
+| [load-generator](load-generator.md) | The load generator |
+| [local-cluster](local-cluster.md) | Running many nodes on one host |
+| [log-compression](log-compression.md) | Compressing the log |
+| [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
 | [masked-planted-bugs](masked-planted-bugs.md) | Six planted bugs no longer failed their scenarios |
+| [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
+| [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
+| [false-calm](measurements/false-calm.md) | False calm |
+| [gossip-storms](measurements/gossip-storms.md) | Gossip storms |
+| [mixing](measurements/mixing.md) | Mixing |
+| [performance-cluster](measurements/performance-cluster.md) | Performance on many machines |
+| [performance-control](measurements/performance-control.md) | Performance of the controller |
+| [performance-failover](measurements/performance-failover.md) | Performance of failover |
+| [performance-growth](measurements/performance-growth.md) | Growth |
+| [performance-operations](measurements/performance-operations.md) | Performance of single operations |
+| [performance-packed](measurements/performance-packed.md) | Performance on one machine |
+| [performance-peers](measurements/performance-peers.md) | Against etcd, NATS and Valkey |
+| [unhealthy-machines](measurements/unhealthy-machines.md) | A slow disk and a lossy link |
+| [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |
+| [memory-limit](memory-limit.md) | A memory limit for the node |
+| [migration](migration.md) | Migrating stored format 1 |
+| [mixing](mixing.md) | Mixing on long strips |
+| [moving-trains](moving-trains.md) | A workload of moving trains |
+| [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
+| [one-connection](one-connection.md) | One connection for writes, reads and watches |
+| [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
+| [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
+| [ownership](ownership.md) | One log for each tile, and owners that confirm |
+| [packed-node](packed-node.md) | Making a packed node faster |
+| [packed-tail](packed-tail.md) | The slowest 1% of the packed city |
+| [page-faults](page-faults.md) | The first touch of a page |
 | [parent-without-fsync](parent-without-fsync.md) | A parent directory without fsync kept a node from starting |
+| [peer-addresses](peer-addresses.md) | Peer addresses that change, and the source of packets |
+| [peer-comparison](peer-comparison.md) | Comparing with etcd, NATS and Valkey |
+| [placement](placement.md) | Placing tiles so that overlaps lie inside a node |
+| [planted-bugs](planted-bugs.md) | Planted bugs |
+| [prepared-rounds](prepared-rounds.md) | Starting a watch's round while the write commits |
+| [prototypes](prototypes/README.md) | Prototypes of a cheaper write path |
+| [purging](purging.md) | Purge with one watermark for each strip |
 | [raw-control-characters](raw-control-characters.md) | Topology commands printed control characters raw |
+| [reconciliation](reconciliation.md) | Finding differing cells after a restart |
+| [recovery-time](recovery-time.md) | The time to restart a node |
+| [reference-layout](reference-layout.md) | The city on 1,000 machines |
 | [refused-reload](refused-reload.md) | `sheaf machine` restarted nodes from a refused file |
 | [relayed-cell-shown-early](relayed-cell-shown-early.md) | A slow node showed a third tile's write before its commit |
 | [removals-before-upgrade](removals-before-upgrade.md) | Three fixes missed what 94a9312 had removed or committed |
+| [removed-floor](removed-floor.md) | A floor that only some tiles had removed converged late |
+| [replication-cost](replication-cost.md) | The packets and bytes of replication |
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
+| [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
+| [restored-checks](restored-checks.md) | Restoring loosened checks |
 | [restored-digest-lowers-version](restored-digest-lowers-version.md) | A restored digest could lower an agreed version |
+| [resumed-watches](resumed-watches.md) | Watches and logs at a new owner |
+| [review](review.md) | Review: what the simulator could not see |
+| [roofline](roofline.md) | The roofline of one large machine |
 | [self-filled-disk](self-filled-disk.md) | A node filled its disk for good with its own files |
+| [sheaf-research](sheaf-research.md) | What the design takes from the literature |
 | [silent-exit](silent-exit.md) | A node exited with no message |
+| [simulator-cluster-state](simulator-cluster-state.md) | Simulating the cluster state and the controller |
+| [simulator-failover](simulator-failover.md) | The simulator against replication by tile |
+| [simulator-reconfiguration](simulator-reconfiguration.md) | Why a million seeds missed two lost writes |
+| [simulator](simulator.md) | The simulator, and what it found |
+| [slow-handover](slow-handover.md) | A planned handover behind slow commits |
+| [sparse-tail](sparse-tail.md) | The tail of the sparse layouts |
+| [stalled-moves-and-creations](stalled-moves-and-creations.md) | A move that never ended, and a replica that was never dropped |
 | [stalled-watchers](stalled-watchers.md) | Stalled watchers were never dropped |
 | [starved-overlap](starved-overlap.md) | A busy overlap kept the others of its watch agreed with old values |
+| [storage](storage.md) | Storage: a preallocated segment log |
+| [storms-after-failover](storms-after-failover.md) | Storms after the move to replication by tile |
+| [suspend-clock](suspend-clock.md) | A clock that counts suspends |
+| [t7-1-stop-advice-evidence](t7-1-stop-advice-evidence.md) | t7-1, t7-2: stop advice lacked evidence about the remaining voters |
+| [t7-3-large-datagram-checks](t7-3-large-datagram-checks.md) | t7-3, t7-5: K79 remained between two sites, and under concurrent writes |
+| [t7-4-inherited-rewrites](t7-4-inherited-rewrites.md) | t7-4: inherited log rewrites filled a slow link |
+| [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
+| [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
+| [topology-loading](topology-loading.md) | Loading the topology in every node |
+| [transport](transport.md) | Transport: encrypted datagrams on one socket |
+| [typescript-client](typescript-client.md) | The TypeScript client |
 | [unanswered-arp](unanswered-arp.md) | Dead machines filled the peer socket's send buffer |
 | [unchecked-timed-reads](unchecked-timed-reads.md) | sheaf bench did not check its timed reads |
 | [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
 | [unscrubbed-sectors](unscrubbed-sectors.md) | A running node missed bad sectors outside its records |
 | [unsynced-copy](unsynced-copy.md) | A node acknowledged writes on a copy that was not durable |
+| [verifying-controller-and-purge](verifying-controller-and-purge.md) | Verifying the controller and the purge from outside |
+| [verifying-failover](verifying-failover.md) | Verifying failover from outside |
+| [verifying-identity](verifying-identity.md) | Verifying removals and identities from outside |
+| [voters-and-disks](voters-and-disks.md) | Joint changes of voters, disk IDs and floors |
+| [wake-ups](wake-ups.md) | The daemon: wake-ups are the cost |
 | [watch-behind-standing-delay](watch-behind-standing-delay.md) | A Go watch behind a standing delay delivered old events as agreed |
+| [watch-clock](watch-clock.md) | The age of a watch event under clock slew |
+| [watch-cost](watch-cost.md) | What a watch costs |
 | [watch-ended-by-outdated-node](watch-ended-by-outdated-node.md) | An outdated node ended a watch with not_found |
 | [watch-fan-out](watch-fan-out.md) | A large write with many watchers blocked the event loop |
 | [watch-on-long-round-trip](watch-on-long-round-trip.md) | A fixed silence timeout overrode a watch's settings |
 | [watch-timeout-delayed-heartbeats](watch-timeout-delayed-heartbeats.md) | A long timeout kept a silent watch agreed |
 | [watch-without-overlaps](watch-without-overlaps.md) | A TypeScript watch of a tile without overlaps failed |
 | [wide-strip-residual](wide-strip-residual.md) | A wide strip's residual counted from the wrong value |
+| [write-deadline](write-deadline.md) | One path and one deadline for a write |
+| [write-path](write-path.md) | A faster write path |
+| [write-stages](write-stages.md) | The stages of a write on a large machine |

@@ -83,7 +83,7 @@ var clusterStateMutations = []mutation{
 	},
 	{
 		"absent-founder-blocks-minimum-epoch", "A voter that missed the first epoch keeps the minimum epoch from being read", replicationDirectory + "min_epoch.go",
-		"len(intactMachines) < e.missingMachineCount", "false",
+		" && header.GetMember(id).Nonce != 0", "",
 		"TestWipeAfterCreationByTwoFoundersLeavesAController",
 	},
 	{

@@ -56,6 +56,9 @@ var ErrExists = errors.New("the cluster exists already")
 type Host interface {
 	// ConfirmEmpty reports whether the node has no state and fetches none. If so, it ignores the replies to its earlier requests.
 	ConfirmEmpty() bool
+	// RecordFounding stores that the data directory is older than the cluster with origin. It calls done once that
+	// is durable, or at once if the disk is stalled.
+	RecordFounding(origin uint64, done func())
 	// RunTask runs task outside the event loop, and then its result inside.
 	RunTask(task func() (finish func()))
 	InstallFirstState(*clusterstate.State)
@@ -211,12 +214,15 @@ func (c *Creator) HandleQuery(message link.Message) error {
 	if message.Peer.ID == c.Topology.StateRoute.Node.ID {
 		c.reportedWaitReason = query.WaitReason
 	}
-	if query.ReceiverNonce == c.Nonce && query.Origin != 0 {
-		c.foundedOrigin = query.Origin
-	}
 	answer := c.Answer
 	answer.Round = query.Round
-	c.Link.Send(message.Peer, wire.ClassCommit, answer.Append(nil))
+	sendAnswer := func() { c.Link.Send(message.Peer, wire.ClassCommit, answer.Append(nil)) }
+	if query.ReceiverNonce == c.Nonce && query.Origin != 0 {
+		c.foundedOrigin = query.Origin
+		c.Host.RecordFounding(query.Origin, sendAnswer)
+	} else {
+		sendAnswer()
+	}
 	return nil
 }
 
@@ -285,6 +291,8 @@ func (c *Creator) prepare() {
 	// No answer has an even round. It only shows whether Init or Stop has run meanwhile.
 	round := options.Origin + 1
 	c.prepared, c.round, c.foundedOrigin = nil, round, options.Origin
+	// The others' answers wait for their own entries, which gives this one time to become durable.
+	c.Host.RecordFounding(options.Origin, func() {})
 	c.Host.RunTask(func() func() {
 		var state *clusterstate.State
 		compiled, err := load()

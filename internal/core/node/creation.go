@@ -5,7 +5,9 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/creation"
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 )
 
@@ -29,6 +31,10 @@ func (n *Node) stopCreator() {
 	creator := n.creator
 	n.creator, n.startRevision = nil, n.state.Revision
 	n.startReplicas(creator.IsFounder(n.state))
+	if n.foundedOrigin == n.state.Origin {
+		// The process may have restarted since the creation, but its disk has forgotten nothing.
+		n.host.ConfirmDisk()
+	}
 	creator.Stop(n.state)
 	for _, machine := range n.lostMachines {
 		n.host.DeclareLost(machine)
@@ -66,6 +72,19 @@ func (n *Node) InitCluster(done func(error)) {
 
 // ConfirmEmpty implements creation.Host.
 func (n *eventHandler) ConfirmEmpty() bool { return n.syncer.ConfirmEmpty() }
+
+// RecordFounding implements creation.Host.
+func (n *eventHandler) RecordFounding(origin uint64, done func()) {
+	if origin != n.foundedOrigin {
+		n.foundedOrigin = origin
+		n.disk.Append(&stored.Entry{Type: stored.EntryFounder, Tile: cell.TileID(origin)})
+	}
+	if n.disk.IsStalled() {
+		done()
+	} else {
+		n.disk.AfterDurable(done)
+	}
+}
 
 // InstallFirstState implements creation.Host.
 func (n *eventHandler) InstallFirstState(state *clusterstate.State) {

@@ -154,6 +154,10 @@ func (n *Node) Replay(block []byte) error {
 		if entry.Type == stored.EntryEmpty {
 			return nil
 		}
+		if entry.Type == stored.EntryFounder {
+			n.foundedOrigin = uint64(entry.Tile)
+			return nil
+		}
 		if entry.Type == stored.EntryFormat1 {
 			return n.migrator.Replay(&entry)
 		}

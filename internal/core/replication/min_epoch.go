@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,8 +46,9 @@ type minEpochCheck struct {
 	// missingMachineCount must still answer.
 	pendingMachines     map[string]bool
 	missingMachineCount int
-	// An answer with IsDiskUnconfirmed counts if acceptsAnyDisk, or if acceptsNewNodes and its node has had nothing to forget.
-	acceptsAnyDisk, acceptsNewNodes bool
+	// An answer with IsDiskUnconfirmed counts if acceptsAnyDisk. newMachines holds the pending machines on which a new node has given one.
+	acceptsAnyDisk, acceptsNewMachines bool
+	newMachines                        map[string]bool
 }
 
 // ConfirmDisk reports that a controller has confirmed the cluster state which the node has queued for its disk.
@@ -120,7 +120,7 @@ func (e *election) checkMinEpoch() {
 // selectMachines sets pendingMachines and missingMachineCount.
 func (e *election) selectMachines(header *stored.Header) {
 	h, local := e.log.host, e.log.host.Topology
-	e.pendingMachines = map[string]bool{}
+	e.pendingMachines, e.newMachines = map[string]bool{}, map[string]bool{}
 	for _, node := range local.Nodes {
 		e.pendingMachines[node.Machine] = true
 	}
@@ -139,23 +139,29 @@ func (e *election) selectMachines(header *stored.Header) {
 		// No header names the wiped voters, so one more machine makes up for the latest disk fault.
 		e.missingMachineCount = min(e.missingMachineCount+1, len(e.pendingMachines))
 	}
-	intactMachines, wipedMachines := maps.Clone(e.pendingMachines), map[string]bool{}
+	machineCount := len(e.pendingMachines)
 	for _, id := range e.listWiped(header) {
-		if node := local.NodesByID[id]; node != nil {
-			if delete(intactMachines, node.Machine); header.GetMember(id).Nonce != 0 {
-				wipedMachines[node.Machine] = true
-			}
+		// A voter that was absent from the first epoch has no disk ID in header, and so only looks wiped.
+		if node := local.NodesByID[id]; node != nil && header.GetMember(id).Nonce != 0 {
+			delete(e.pendingMachines, node.Machine)
 		}
 	}
 	// Two wiped voters show that the set has been replaced, so the state that lists a node as new is old too.
-	e.acceptsNewNodes = len(wipedMachines) < 2
-	// A voter that was absent from the first epoch has no disk ID there, and so looks wiped. If one wipe then leaves
-	// too few machines for a quorum, all must answer.
-	if len(intactMachines) < e.missingMachineCount && slices.ContainsFunc(header.Members, func(member stored.Member) bool { return member.Nonce == 0 }) {
-		e.missingMachineCount, e.acceptsAnyDisk = len(e.pendingMachines), true
-	} else {
-		e.pendingMachines, e.acceptsAnyDisk = intactMachines, header.Epoch.Number == 0 || h.TrustLocalDisk
+	e.acceptsNewMachines = machineCount-len(e.pendingMachines) < 2
+	e.acceptsAnyDisk = header.Epoch.Number == 0 || h.TrustLocalDisk
+}
+
+// countNewWitnesses returns the number of newMachines that count. An old state cannot show that they have run and been
+// wiped since, so they count only once all other machines have confirmed it. Those were a quorum before the addition.
+func (e *election) countNewWitnesses() int {
+	h := e.log.host
+	isMissing := func(node *topology.Peer) bool {
+		return e.pendingMachines[node.Machine] && !h.Application.IsNewNode(node.ID)
 	}
+	if !e.acceptsNewMachines || len(e.newMachines) == 0 || slices.ContainsFunc(h.Topology.Nodes, isMissing) {
+		return 0
+	}
+	return len(e.newMachines)
 }
 
 func (e *election) sendMinEpochQueries() {
@@ -208,12 +214,16 @@ func (e *election) handleMinEpochAnswer(from *topology.Peer, minEpoch *wire.MinE
 		e.waitReason, e.round, e.attemptCount = belowMinEpochWaitReason, 0, roundAttemptCount
 		return
 	}
-	isWitness := !minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk || e.acceptsNewNodes && e.log.host.Application.IsNewNode(from.ID)
-	if e.pendingMachines[from.Machine] && isWitness {
+	switch {
+	case !e.pendingMachines[from.Machine]:
+	case !minEpoch.IsDiskUnconfirmed || e.acceptsAnyDisk:
 		delete(e.pendingMachines, from.Machine)
+		delete(e.newMachines, from.Machine)
 		e.missingMachineCount--
+	case e.log.host.Application.IsNewNode(from.ID):
+		e.newMachines[from.Machine] = true
 	}
-	if e.missingMachineCount == 0 {
+	if e.missingMachineCount <= e.countNewWitnesses() {
 		e.checkedNumber, e.waitReason = header.Epoch.Number, ""
 		e.beginFencing()
 	}

@@ -37,6 +37,8 @@ const (
 	// the cluster was created, and no controller has confirmed the cluster state that it has fetched.
 	EntryDiskUnconfirmed
 	EntryDiskConfirmed
+	// EntryFounder belongs to no tile. It states that the directory is older than the cluster whose origin is in Tile.
+	EntryFounder
 )
 
 // Entry is one frame of a disk block.
@@ -51,6 +53,7 @@ const (
 //	| EntryEmpty: 1       | 0: 8 |
 //	| EntryDisk: 1        | 0: 8 | DiskID: 8 |
 //	| EntryDiskUnconfirmed or EntryDiskConfirmed: 1 | 0: 8 |
+//	| EntryFounder: 1     | origin: 8 |
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
@@ -102,7 +105,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.MinEpoch = d.ReadVarint()
 	case EntryDisk:
 		e.DiskID = d.ReadFixed()
-	case EntryClusterState, EntryFormat1, EntryEmpty, EntryDiskUnconfirmed, EntryDiskConfirmed:
+	case EntryClusterState, EntryFormat1, EntryEmpty, EntryDiskUnconfirmed, EntryDiskConfirmed, EntryFounder:
 	default:
 		d.Fail()
 	}

@@ -32,7 +32,14 @@ func Create(first *topology.Topology, options CreationOptions) (*State, error) {
 			return nil, errors.New("the nodes that answer are on 1 machine, expected at least 2")
 		}
 	}
-	return &State{Revision: 1, Origin: options.Origin, Document: change.Document, Placements: change.Placements, NewNodes: listNodeIDs(first.Nodes)}, nil
+	// A founder needs no controller to confirm its disk.
+	var newNodes []topology.NodeID
+	for _, node := range first.Nodes {
+		if options.IsAbsent != nil && options.IsAbsent(node.ID) {
+			newNodes = append(newNodes, node.ID)
+		}
+	}
+	return &State{Revision: 1, Origin: options.Origin, Document: change.Document, Placements: change.Placements, NewNodes: newNodes}, nil
 }
 
 // replaceAbsent takes the replacements from the nodes at startIndex and after, as far as other machines have any.

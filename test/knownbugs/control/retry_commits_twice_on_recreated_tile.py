@@ -31,9 +31,10 @@ def check_retry(binary, is_control):
             cluster.kill_node(node["name"])
         for node in remaining_nodes:
             cluster.start_node(node["name"])
+        time.sleep(3)
         cluster.apply_topology(remove_tile(copy_next_generation(topology), "b") | {"nodes": remaining_nodes}, "--delete-data", "--abandon-writes")
         tiles[1]["node"] = "n1"
-        cluster.apply_topology(topology | {"generation": 3, "nodes": remaining_nodes})
+        cluster.apply_topology(topology | {"generation": 3, "nodes": remaining_nodes}, "--revert")
         cluster.wait_until_settled()
         try:
             results = cluster.call_method("n1", "Write", **request)["results"]

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // The cluster state is on a, b and e. The dead machines keep their disks, and the other former ones fetch that old state.
@@ -34,6 +35,91 @@ func TestFormerMachinesWithEmptyDisksElectNobody(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restartFormerMachines replaces the machines in letters, and then starts them: those in kept on their images, and the others empty.
+func (s uncheckedScenario) restartFormerMachines(letters, kept string, images map[*sim.Node]sim.DiskImage) {
+	s.startAndSettle(letters)
+	generation := s.State.Document.Generation
+	s.applyFile(makeGroupFile(generation+1, letters+" vwxyz", "first@a"))
+	s.applyFile(makeGroupFile(generation+2, "vwxyz", "first@v"))
+	s.RunFor(topology.RemovalGracePeriod)
+	for _, n := range s.listNodes(letters) {
+		n.Machine.Wipe()
+	}
+	for _, n := range s.listNodes(kept) {
+		n.Machine.RollBack(images[n])
+	}
+	s.startAndSettle(letters)
+	s.RunFor(settleTime)
+}
+
+func (s uncheckedScenario) requireNoFormerOwner(letters string, generation uint64) {
+	s.t.Helper()
+	for _, n := range s.listNodes(letters) {
+		s.require(n.Local.Generation == generation && !n.StateMachine().HasCurrentState() && !isOwner(n, "first"), n.Name+" to hold the old state, with no controller and no tile")
+	}
+}
+
+// The voters of the cluster state are a and b. The image of a lists d, e, f and g as new, and they are a majority.
+func TestImageFromBeforeTheFirstStartOfAddedMachinesElectsNobody(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	s.GetNode("c").Crash()
+	s.RunFor(settleTime)
+	s.addStoppedMachines()
+	s.restartFormerMachines("abcdefg", "a", s.takeImages())
+	s.requireNoFormerOwner("abcdefg", 2)
+}
+
+func (s uncheckedScenario) addStoppedMachines() {
+	operation := s.beginApply(makeGroupFile(2, "abc defg", "first@a"))
+	for _, n := range s.listNodes("defg") {
+		n.Crash()
+	}
+	s.awaitOperation(operation)
+	s.RunFor(settleTime)
+	s.require(len(s.State.NewNodes) == 4, "4 new nodes")
+}
+
+func TestAddedMachinesAreWitnessesOnceAllOthersAre(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	s.addStoppedMachines()
+	s.GetNode("b").Machine.Wipe()
+	s.cutAllPower()
+	s.startAndSettle("abcdefg")
+	s.requireRedundancy()
+}
+
+// The images hold the first epoch of the cluster state, whose voters are a, b and the last machine.
+func TestImagesOfTheFirstEpochElectNobody(t *testing.T) {
+	for name, test := range map[string]struct{ letters, absent, kept string }{
+		"two of five disks":        {"abcde", "", "ae"},
+		"a voter missed the epoch": {"abc", "b", "c"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newUnchecked(t, makeGroupFile(1, test.letters, "first@a"))
+			s.StartAll()
+			s.waitUntil("the first revision", func() bool { return s.State != nil })
+			for _, n := range s.listNodes(test.absent) {
+				n.Crash()
+			}
+			s.waitUntil("the first controller", func() bool { return s.State.Controller != 0 })
+			s.restartFormerMachines(test.letters, test.kept, s.takeImages())
+			s.requireNoFormerOwner(test.letters, 1)
+		})
+	}
+}
+
+func TestFounderThatRestartsBeforeItHasTheStateIsAWitness(t *testing.T) {
+	s := newUnchecked(t, makeGroupFile(1, "abc", "first@a"))
+	s.StartAll()
+	s.waitUntil("the first revision", func() bool { return s.State != nil })
+	s.GetNode("b").Machine.LosePower()
+	s.RunFor(5 * settleTime)
+	s.GetNode("c").Machine.Wipe()
+	s.cutAllPower()
+	s.startAndSettle("abc")
+	s.requireRedundancy()
 }
 
 // Three of five machines lose their disks at once, which the fault model excludes.

@@ -8,6 +8,9 @@
 
 **Fix.** The digest covers the hashes of the names, which are the IDs of a first generation. A retry also matches the earlier kind of digest.
 
-**Cost.** Each write of a producer hashes two names. The stored digest changes for strips and fields that a later generation has added.
+That kind needs the IDs from before the upgrade, which were forgotten with their names, so such a retry still got `out_of_range`. The first generation after the upgrade
+now keeps them in the lineage. The ID of a name that format 3 itself removed is lost, and the answer stays `out_of_range`, which claims no outcome.
 
-**Tests.** `TestRetryAfterNameIsAddedAgainGetsFirstResult` and `TestRetryMatchesReceiptOfStoredFormat3`.
+**Cost.** About 25 bytes of lineage for each strip or field that format 3 added. Each write of a producer hashes two names. The stored digest changes for strips and fields that a later generation has added.
+
+**Tests.** `TestRetryAfterNameIsAddedAgainGetsFirstResult`, `TestReceiptOfFormat3MatchesAfterItsNamesAreRemoved` and `TestRetryMatchesReceiptOfStoredFormat3`.

@@ -16,8 +16,8 @@
 2. A former member of a strip counts as a removed tile.
 3. New digests carry a 16-bit tag. If an untagged one differs and the request has a name whose ID may have changed, the answer is `out_of_range`, which claims no outcome.
 
-**Not fixed.** A removed tile leaves no trace in format 3 if none of its strips survives; its retry then commits on the empty successor. The first
-result of case 3 is not returned, and 1 in 65,536 old digests looks tagged.
+**Not fixed.** A removed tile leaves no trace in format 3 if none of its strips survives; its retry then commits on the empty successor.
+1 in 65,536 old digests looks tagged. Case 3 [later got its first result](k90-digest-of-identities.md).
 
 **Cost.** A tile without an owner since the upgrade blocks additions until it has one or is removed. A digest has 48 bits instead of 64.
 

@@ -29,11 +29,11 @@ func (t *ownedTile) answerRetry(request *WriteRequest) bool {
 	case status == producer.StatusSkipped:
 		t.refuseWriteIfConfirmed(request, newRefusal(CodeAborted, "producer %q: sequence %d did not commit and never will, because sequence %d has",
 			request.Producer, request.Sequence, p.HighestSequence))
-	case !matchesReceipt(request, receipt) && mayMatchReceipt(request, receipt):
+	case !matchesReceipt(request, receipt, t.node.local.Format3Names) && mayMatchReceipt(request, receipt):
 		t.refuseWriteIfConfirmed(request, newRefusal(CodeOutOfRange,
 			"producer %q: sequence %d committed before the upgrade, and can no longer be compared with these writes; continue above its highest sequence %d",
 			request.Producer, request.Sequence, p.HighestSequence))
-	case !matchesReceipt(request, receipt):
+	case !matchesReceipt(request, receipt, t.node.local.Format3Names):
 		t.refuseWriteIfConfirmed(request, newRefusal(CodeAlreadyExists, "producer %q has already committed other writes as its sequence %d; continue above its highest sequence %d",
 			request.Producer, request.Sequence, p.HighestSequence))
 	default:
@@ -129,9 +129,13 @@ func (n *Node) getDefinitionTime(tile cell.TileID) time.Duration {
 }
 
 // matchesReceipt compares only the number of writes with a receipt that stored format 1 left without a digest.
-func matchesReceipt(request *WriteRequest, receipt stored.Receipt) bool {
+func matchesReceipt(request *WriteRequest, receipt stored.Receipt, format3Names *topology.NameRevisions) bool {
+	getFormat3Identities := func(key Key) (topology.StripID, topology.FieldID) {
+		return format3Names.GetIDs(key.Strip.Name, key.Field.Name)
+	}
 	if receipt.Digest != 0 {
-		return receipt.Digest == computeRequestDigest(request) || receipt.Digest == hashWrites(request, getNameHashes) || receipt.Digest == hashWrites(request, getIdentities)
+		return receipt.Digest == computeRequestDigest(request) || receipt.Digest == hashWrites(request, getNameHashes) ||
+			receipt.Digest == hashWrites(request, getIdentities) || receipt.Digest == hashWrites(request, getFormat3Identities)
 	}
 	count := 0
 	for range receipt.Results.All() {

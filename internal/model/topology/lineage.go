@@ -31,6 +31,8 @@ type Lineage struct {
 	Format2Revision uint64 `json:"format_2_revision,omitzero"`
 	// HasFormat2Removals reports that stored format 2 has deleted data, so that a removed tile may have had the ID of a present one.
 	HasFormat2Removals bool `json:"has_format_2_removals,omitzero"`
+	// Format3Names is nil until stored format 5 has applied a generation.
+	Format3Names *NameRevisions `json:"format_3_names,omitzero"`
 }
 
 // StripLineage is the lineage of one strip.

@@ -32,6 +32,8 @@ type Local struct {
 	DepartureRevision uint64
 	// StripLineages is set only in an outline; see HasEnded.
 	StripLineages map[StripID]StripLineage
+	// Format3Names is that of the Lineage.
+	Format3Names *NameRevisions
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer

@@ -218,6 +218,9 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	if output.DiskWrite == nil || !defersDatagrams {
 		output.Datagrams = n.link.TakeDatagrams()
 	}
+	if n.isMuted {
+		output.Datagrams = nil
+	}
 	output.Deadline = n.clock.NextDeadline()
 	n.tasks = nil
 	if output.DiskWrite != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // conflictErrorInterval is the least time between two log records about a peer of another history.
@@ -18,6 +19,8 @@ const conflictErrorInterval = time.Minute
 type quarantine struct {
 	// quarantineReason, unless empty, makes the node ignore its peers until it restarts.
 	quarantineReason string
+	// isMuted drops the datagrams of a refused node whose revision would not make its peers ignore them.
+	isMuted bool
 	// hasConflict reports that some peer, confirmed or not, has a conflicting directory.
 	hasConflict         bool
 	nextConflictErrorAt time.Duration
@@ -34,21 +37,38 @@ func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {
 
 // HandleConflict implements statesync.Handler.
 func (n *eventHandler) HandleConflict(peer *link.Peer, isPeerConfirmed bool) {
-	node := n.local.NodesByID[peer.ID]
-	if node == nil {
-		return
+	if node := n.local.NodesByID[peer.ID]; node != nil {
+		(*Node)(n).handleConflict(isPeerConfirmed, n.reportOtherHistory(node))
 	}
-	description := fmt.Sprintf("the data directory is of another history than that of node %q", node.Name)
+}
+
+// HandleFork implements replication.Application. A controller may have confirmed the node, since only its log differs.
+func (n *eventHandler) HandleFork(peer *topology.Peer, mustYield bool) {
+	description := n.reportOtherHistory(peer)
+	if n.hasConflict = true; mustYield {
+		n.isMuted = true
+		(*Node)(n).refuseDirectory(description)
+	}
+}
+
+// reportOtherHistory logs the conflict with node, and returns its description.
+func (n *eventHandler) reportOtherHistory(node *topology.Peer) string {
 	if n.clock.Now >= n.nextConflictErrorAt {
 		n.nextConflictErrorAt = n.clock.Now + conflictErrorInterval
 		n.config.Logger.Error("refused a peer of another history; one of the two nodes runs on a copy that is later than those from which the cluster was restored",
 			"peer", node.Name)
 	}
-	(*Node)(n).handleConflict(isPeerConfirmed, description)
+	return fmt.Sprintf("the data directory is of another history than that of node %q", node.Name)
 }
 
 func (n *Node) handleConflict(isPeerConfirmed bool, description string) {
-	if n.hasConflict = true; !isPeerConfirmed || n.HasCurrentState() || n.quarantineReason != "" {
+	if n.hasConflict = true; isPeerConfirmed && !n.HasCurrentState() {
+		n.refuseDirectory(description)
+	}
+}
+
+func (n *Node) refuseDirectory(description string) {
+	if n.quarantineReason != "" {
 		return
 	}
 	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own or an empty directory"

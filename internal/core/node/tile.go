@@ -7,6 +7,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/core/section"
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -61,6 +62,9 @@ func (t *ownedTile) Activate(owner *replication.Owner) {
 	t.followDeparture()
 	if !n.claimOwnerEpoch(tile.ID, owner.OwnerEpoch()) {
 		return
+	}
+	if owner.IsBranchEmpty() && owner.CheckWritable() == nil {
+		t.Append([]byte{byte(stored.RecordCells)}, ignoredOutcome{})
 	}
 	if n.directory.Announce(tile, owner.OwnerEpoch()); t.isOutdated() {
 		owner.Reload()

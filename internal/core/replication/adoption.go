@@ -69,6 +69,7 @@ func (e *election) makeHeader(ownerEpoch, length uint64) stored.Header {
 		Epoch: stored.Epoch{Number: e.number}, OwnerEpoch: ownerEpoch, BaseLength: length, Members: e.members,
 		Revision:  max(e.parent.Revision, l.route.Revision),
 		Ancestors: listAncestors(&e.parent, min(length, e.source.Log.End)),
+		Branches:  e.listBranches(length),
 	}
 }
 

@@ -29,6 +29,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
 		// The datagram has made one of the two nodes ask for the later cluster state.
 		return nil
+	case l.isForkedAppend(from, &request):
+		l.handleFork(from, request.IsCommitted)
+		return nil
 	case epoch.Number < max(l.fence.Number, l.getMinEpoch()):
 		from.send(l.describe(&wire.Query{}).Append(nil))
 		return nil
@@ -146,7 +149,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 func (l *Log) restage(request *wire.Append) {
 	plan := l.planSplice(&request.Header, request.Retention)
 	if old := l.staged; old != nil {
-		common := getCommonLength(&request.Header, old.header.Epoch, old.getEnd())
+		common := getCommonLength(&request.Header, &old.header, old.getEnd())
 		if common > plan.offset && common >= max(old.offset, request.Start) {
 			plan = splice{old.Retention, old.offset, old.data[:common-old.offset]}
 		}
@@ -202,7 +205,7 @@ func (l *Log) describe(query *wire.Query) *wire.Answer {
 	h := l.host
 	answer := &wire.Answer{
 		Tile: l.tile, Round: query.Round, Fence: l.fence, MinEpoch: l.getMinEpoch(), Log: l.getState(), DiskID: h.diskID, Lost: l.lost,
-		IsOwner: l.owner != nil, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
+		IsOwner: l.owner != nil, HasHadOwner: l.hasHadOwner, HasLeader: l.leader.contact != nil || l.election != nil && l.election.phase > phaseMinEpoch,
 		CanOwn: l.canOwn() && !h.Topology.IsDrained(h.Topology.Self) && l.isHealthyEnough(), LeaseWait: max(l.leaseEnd-h.Clock.Now, 0),
 		MinRevision: l.getMinRevision(), Placement: l.listPlacement(), IsFounder: h.isFounder && l.route != nil && l.route.IsNew && l.route.CreatedRevision == 0,
 	}

@@ -212,6 +212,11 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 	if l.noteSender(from); answer.Log.Header.Epoch.Number != 0 && l.isRemoved(answer.Log.Header.Revision) {
 		return nil
 	}
+	if l.isForkedAnswer(answer) {
+		if l.handleFork(from, answer.HasHadOwner); l.hasHadOwner || answer.HasHadOwner {
+			return nil
+		}
+	}
 	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.MinEpoch) > l.header.Epoch.Number {
 		l.stepDown()
 	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {
@@ -270,8 +275,8 @@ func (e *election) planEpoch() []stored.Member {
 	e.addOwnVote()
 	greatest, header := e.findGreatest()
 	e.resolveDeclarations(&header)
-	e.waitReason = ""
-	switch {
+	switch e.waitReason = e.describeFork(greatest); {
+	case e.waitReason != "":
 	case header.Epoch.Number == 0:
 		return e.planCreation()
 	case e.isBelowMinEpoch(&header):

@@ -222,4 +222,8 @@ func (n *testNode) PrepareSend(bool)      {}
 func (n *testNode) PrepareHeartbeat()     {}
 func (n *testNode) PrepareHandover()      {}
 
+func (n *testNode) HandleFork(peer *topology.Peer, _ bool) {
+	panic("unexpected fork with node " + peer.Name)
+}
+
 func (n *testNode) IsNewNode(topology.NodeID) bool { return false }

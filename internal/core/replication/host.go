@@ -67,6 +67,8 @@ type Application interface {
 	ReadMinEpoch(tile cell.TileID, done func(minEpoch uint64))
 	// IsNewNode reports that, by the cluster state, no controller has confirmed the state of node since it was added.
 	IsNewNode(node topology.NodeID) bool
+	// HandleFork reports that a replica on peer is of another history. If mustYield, the node must serve its directory no longer.
+	HandleFork(peer *topology.Peer, mustYield bool)
 	// Fail reports that the node cannot go on.
 	Fail(err error)
 }

@@ -126,8 +126,7 @@ func (e *election) selectMachines(header *stored.Header) {
 	}
 	// A set of two voters has changed without a verified one only if that was declared lost, and has kept running. Three
 	// machines, which have no spare for its replica, accept that risk, since they would otherwise wait for the excluded one.
-	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 &&
-		slices.ContainsFunc(e.votes, func(v vote) bool { return header.GetMember(v.Node).Process == v.Process })
+	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 && !e.haveAllRestarted(header)
 	// No wiped voter is in either quorum, so they still intersect without a machine that is declared lost.
 	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
 		delete(e.pendingMachines, lost.Machine)

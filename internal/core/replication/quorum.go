@@ -135,10 +135,15 @@ func (b *ballot) isBelowMinEpoch(header *stored.Header) bool {
 // restored from copies, and a later copy must not hold an epoch with the same or a higher number.
 const restartEpochGap = 1 << 8
 
+// haveAllRestarted reports that header describes a log, and that no answer is from one of its verified members.
+func (b *ballot) haveAllRestarted(header *stored.Header) bool {
+	return header.Epoch.Number != 0 && !slices.ContainsFunc(b.votes, func(v vote) bool { return header.GetMember(v.Node).Process == v.Process })
+}
+
 // getNextNumber returns a number above every fence and minimum epoch.
 func (b *ballot) getNextNumber() (number uint64) {
 	_, header := b.findGreatest()
-	if header.Epoch.Number != 0 && !slices.ContainsFunc(b.votes, func(v vote) bool { return header.GetMember(v.Node).Process == v.Process }) {
+	if b.haveAllRestarted(&header) {
 		number = header.Epoch.Number + restartEpochGap
 	}
 	for _, v := range b.votes {
@@ -217,7 +222,7 @@ const maxCandidateLag = 128 << 10
 func (b *ballot) rankCandidate(scoreCandidate func(topology.NodeID, ...bool) uint64, successor, preferred topology.NodeID) (rank int) {
 	greatest, header := b.findGreatest()
 	getScore := func(v *vote) uint64 {
-		isNear := getCommonLength(&header, v.Log.Header.Epoch, v.Log.End)+maxCandidateLag >= greatest.Log.End
+		isNear := getCommonLength(&header, &v.Log.Header, v.Log.End)+maxCandidateLag >= greatest.Log.End
 		return scoreCandidate(v.Node, v.Node == preferred, v.Node == successor, isNear)
 	}
 	isEligible := func(v *vote) bool { return v.CanOwn && header.GetMember(v.Node).IsVoter }

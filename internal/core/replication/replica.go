@@ -92,8 +92,12 @@ func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stor
 	return true
 }
 
-// getCommonLength returns the length of the prefix that the log of header shares with the first end bytes of epoch.
-func getCommonLength(header *stored.Header, epoch stored.Epoch, end uint64) uint64 {
+// getCommonLength returns the length of the prefix that the log of header shares with the first end bytes of that of other.
+func getCommonLength(header, other *stored.Header, end uint64) uint64 {
+	epoch := other.Epoch
+	if findBranch(header, epoch.Number) != findBranch(other, epoch.Number) {
+		return 0
+	}
 	if header.Epoch == epoch {
 		return end
 	}
@@ -126,7 +130,7 @@ func (s *splice) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
 // planSplice finds the longest prefix of r that the log described by header and retention shares.
 func (r *replica) planSplice(header *stored.Header, retention stored.Retention) splice {
 	// The prefix is useful only if it includes its own log rewrite and the other log continues it.
-	if common := getCommonLength(header, r.header.Epoch, r.log.end); common >= max(r.rewriteEnd, retention.Start) {
+	if common := getCommonLength(header, &r.header, r.log.end); common >= max(r.rewriteEnd, retention.Start) {
 		return splice{Retention: r.getRetention(), offset: common}
 	}
 	return splice{Retention: retention, offset: retention.Start}

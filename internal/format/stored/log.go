@@ -52,6 +52,15 @@ type Ancestor struct {
 	Length uint64
 }
 
+// Branch is an epoch whose voters had all restarted. They may have been restored from copies, so that another history
+// continues the same log from there.
+//
+//	| Number: v | Nonce: 8 | BaseLength: v |
+type Branch struct {
+	// Nonce is that of the process which won the epoch.
+	Number, Nonce, BaseLength uint64
+}
+
 // Member is a voter of an epoch, or a voter of the set that an incomplete change replaces. It is verified
 // while its node runs with Nonce.
 //
@@ -70,7 +79,9 @@ type Member struct {
 
 // Header describes the epoch of a log.
 //
-//	| Epoch | OwnerEpoch: v | Revision: v | BaseLength: v | count: v | Members | count: v | Ancestors |
+//	| Epoch | OwnerEpoch: v | Revision: v | BaseLength: v | count: v | Members | counts: v | Ancestors | Branches |
+//
+// The low ancestorCountBits of counts hold the number of ancestors, and the others that of branches, which is 0 before format 5.
 type Header struct {
 	Epoch Epoch
 	// OwnerEpoch is the number of the epoch with which the owner took the tile. A change of voters keeps it.
@@ -83,7 +94,11 @@ type Header struct {
 	Members    []Member
 	// Ancestors lists recent epochs, so that a replica of one of them can keep its prefix.
 	Ancestors []Ancestor
+	// Branches lists the latest ones among this epoch and those from which it descends, oldest first.
+	Branches []Branch
 }
+
+const ancestorCountBits = 8
 
 // GetMember returns the entry of node, or the zero Member.
 func (h *Header) GetMember(node topology.NodeID) Member {
@@ -214,9 +229,12 @@ func AppendHeader(buffer []byte, h *Header) []byte {
 			buffer = codec.AppendFixed(buffer, member.DiskID)
 		}
 	}
-	buffer = codec.AppendVarints(buffer, uint64(len(h.Ancestors)))
+	buffer = codec.AppendVarints(buffer, uint64(len(h.Branches)<<ancestorCountBits|len(h.Ancestors)))
 	for _, ancestor := range h.Ancestors {
 		buffer = codec.AppendVarints(AppendEpoch(buffer, ancestor.Epoch), ancestor.Length)
+	}
+	for _, branch := range h.Branches {
+		buffer = codec.AppendVarints(codec.AppendFixed(codec.AppendVarints(buffer, branch.Number), branch.Nonce), branch.BaseLength)
 	}
 	return buffer
 }
@@ -232,8 +250,17 @@ func ReadHeader(d *codec.Decoder) Header {
 		}
 		header.Members = append(header.Members, member)
 	}
-	for range d.ReadCount(3) {
+	counts := d.ReadVarint()
+	ancestorCount, branchCount := counts&(1<<ancestorCountBits-1), counts>>ancestorCountBits
+	if ancestorCount+branchCount > uint64(len(d.Input)) {
+		d.Fail()
+		return header
+	}
+	for range ancestorCount {
 		header.Ancestors = append(header.Ancestors, Ancestor{ReadEpoch(d), d.ReadVarint()})
+	}
+	for range branchCount {
+		header.Branches = append(header.Branches, Branch{d.ReadVarint(), d.ReadFixed(), d.ReadVarint()})
 	}
 	return header
 }

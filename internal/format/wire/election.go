@@ -76,10 +76,12 @@ type Answer struct {
 	FindsSuspectSilent bool
 	// IsFounder means that the tile is as old as the cluster, and that the process is older.
 	IsFounder bool
-	Round     uint64
-	Fence     stored.Fence
-	MinEpoch  uint64
-	Log       LogState
+	// HasHadOwner means that the process has known an owner which served the tile.
+	HasHadOwner bool
+	Round       uint64
+	Fence       stored.Fence
+	MinEpoch    uint64
+	Log         LogState
 	// LeaseWait is the time for which an earlier owner may still hold a lease that the sender knows of.
 	LeaseWait time.Duration
 	// DiskID identifies the sender's data directory.
@@ -94,7 +96,7 @@ type Answer struct {
 
 // Append appends the encoding of m.
 func (m *Answer) Append(buffer []byte) []byte {
-	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder)
+	buffer = codec.AppendFlags(appendTile(buffer, TypeAnswer, m.Tile), m.IsOwner, m.HasLeader, m.CanOwn, m.FindsSuspectSilent, m.IsFounder, m.HasHadOwner)
 	buffer = codec.AppendVarints(stored.AppendFence(codec.AppendFixed(buffer, m.Round), m.Fence), m.MinEpoch)
 	buffer = codec.AppendVarints(stored.AppendRetention(stored.AppendHeader(buffer, &m.Log.Header), m.Log.Retention), m.Log.End)
 	buffer = codec.AppendFixed(appendDuration(buffer, m.LeaseWait), m.DiskID)
@@ -109,7 +111,7 @@ func (m *Answer) Append(buffer []byte) []byte {
 func (m *Answer) Decode(body []byte) error {
 	d := codec.Decoder{Input: body}
 	*m = Answer{Tile: readTile(&d)}
-	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder)
+	d.ReadFlags(&m.IsOwner, &m.HasLeader, &m.CanOwn, &m.FindsSuspectSilent, &m.IsFounder, &m.HasHadOwner)
 	m.Round, m.Fence, m.MinEpoch = d.ReadFixed(), stored.ReadFence(&d), d.ReadVarint()
 	m.Log = LogState{stored.ReadHeader(&d), stored.ReadRetention(&d), d.ReadVarint()}
 	m.LeaseWait, m.DiskID, m.Lost, m.MinRevision = readDuration(&d), d.ReadFixed(), readNode(&d), d.ReadVarint()

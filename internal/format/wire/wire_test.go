@@ -45,6 +45,7 @@ func listEncodings() []encoding {
 	header := stored.Header{
 		Epoch: epoch, OwnerEpoch: 2, Revision: 7, BaseLength: 400,
 		Members: []stored.Member{{Process: fence.Candidate, DiskID: 3, IsVoter: true, IsHolder: true}, {WasVoter: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},
+		Branches: []stored.Branch{{Number: 2, Nonce: 1 << 61, BaseLength: 300}},
 	}
 	ranges, envelope := &Ranges{Depth: 2, Requests: []uint64{17}, Summaries: []RangeSummary{{Prefix: 18}}}, Envelope{Side{8, true}, 3, 4}
 	encodeRecord := func(r *stored.Record) []byte { return r.Append(nil) }
@@ -54,7 +55,7 @@ func listEncodings() []encoding {
 		newEncoding(Probe{true, false, 99, time.Millisecond}, encodeBody),
 		newEncoding(ProbeReply{6, grant, 9}, encodeBody),
 		newEncoding(Query{7, true, 1 << 62, 4, 5, Resignation{3, 6}}, encodeBody),
-		newEncoding(Answer{7, true, false, true, false, true, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 7, 8, []topology.NodeID{5, 6}}, encodeBody),
+		newEncoding(Answer{7, true, false, true, false, true, true, 9, fence, 2, LogState{header, retention, 500}, time.Millisecond, 6, 7, 8, []topology.NodeID{5, 6}}, encodeBody),
 		newEncoding(Fetch{7, 9, 4, 10, data}, func(m *Fetch) []byte { return m.Append(nil, TypeFetchReply)[1:] }),
 		newEncoding(Append{7, true, false, true, true, header, 99, retention, 7, 380, 400, data}, encodeBody),
 		newEncoding(AppendAck{7, false, true, true, false, true, true, true, epoch, 404, grant}, encodeBody),

@@ -103,6 +103,8 @@ func (c *Controller) examine(command Command) (next *clusterstate.State, detail 
 	switch {
 	case command == Command{}:
 		return nil, "", nil
+	case c.checkRestore() != nil:
+		return nil, c.checkRestore().Error(), nil
 	case command.Change != nil && command.Change.Document.HasContentOf(c.state.Document):
 		// Applying the present generation again cancels a removal that was interrupted.
 		if c.state.IsPreparingChange() && command.Change.BaseRevision == c.state.Document.Revision {

@@ -65,6 +65,8 @@ type Options struct {
 	Random           *rand.Rand
 	RepairDelay      time.Duration
 	DisableBalancing bool
+	// TrustsInstalledState waives checkRestore.
+	TrustsInstalledState bool
 }
 
 // Controller manages the cluster state during one owner epoch.

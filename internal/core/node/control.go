@@ -30,7 +30,7 @@ func (n *Node) newController() *ownedState {
 	s := &ownedState{node: n}
 	s.Controller = controller.New(controller.Options{
 		Host: s, Link: n.link, Clock: &n.clock, Logger: n.config.Logger, Random: n.random,
-		RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing,
+		RepairDelay: n.config.RepairDelay, DisableBalancing: n.config.DisableBalancing, TrustsInstalledState: n.config.TrustLocalDisk || n.config.RecreateLostLogs,
 	})
 	return s
 }

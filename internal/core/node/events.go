@@ -47,6 +47,9 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 	case wire.TypeBroadcastAck:
 		return n.broadcaster.HandleAck(message)
 	case wire.TypeStateRequest:
+		if n.withholdsState(message.Revision) {
+			return nil
+		}
 		return n.syncer.HandleRequest(message)
 	case wire.TypeStateDelta:
 		return n.syncer.HandleDelta(message)

@@ -9,8 +9,12 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// conflictErrorInterval is the least time between two log records about a peer of another history.
-const conflictErrorInterval = time.Minute
+const (
+	// conflictErrorInterval is the least time between two log records about a peer of another history.
+	conflictErrorInterval = time.Minute
+	// restoreDelay is the time in which a restored cluster is expected to elect a controller.
+	restoreDelay = 5 * time.Second
+)
 
 // quarantine keeps a node whose directory conflicts with its peers' from serving that directory.
 //
@@ -24,6 +28,8 @@ type quarantine struct {
 	// hasConflict reports that some peer, confirmed or not, has a conflicting directory.
 	hasConflict         bool
 	nextConflictErrorAt time.Duration
+	// restoreDeadline is restoreDelay after withholdsState first applied, or 0.
+	restoreDeadline time.Duration
 }
 
 // HasCurrentState reports that a controller has confirmed the node's cluster state since the process started.
@@ -76,6 +82,18 @@ func (n *Node) refuseDirectory(description string) {
 	if len(n.tiles) > 0 {
 		n.Stop(errors.New(n.quarantineReason))
 	}
+}
+
+// withholdsState reports that a peer at revision must wait for the node's cluster state. That peer lacks both a restart of the whole
+// cluster and a topology, so it may have been restored while this node was not. Its controller's gap will then refuse the state.
+func (n *eventHandler) withholdsState(revision uint64) bool {
+	if revision == 0 || revision > n.state.GetLatestGap().From || revision >= n.state.Document.Revision || n.HasCurrentState() {
+		return false
+	}
+	if n.restoreDeadline == 0 {
+		n.restoreDeadline = n.clock.Now + restoreDelay
+	}
+	return n.clock.Now < n.restoreDeadline
 }
 
 // isDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.

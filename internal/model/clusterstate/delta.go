@@ -36,7 +36,7 @@ const (
 // deltaDecoder reads a delta of any type.
 type deltaDecoder struct {
 	codec.Decoder
-	isFormat2, hasHistory, hasIssueTimes bool
+	isFormat2, hasHistory, isFormat5 bool
 }
 
 // ErrGap reports a delta that begins after the state's revision.
@@ -92,7 +92,7 @@ func (s *State) ApplyDelta(delta []byte) (*State, error) {
 	case format4DeltaType:
 		d.hasHistory = true
 	case deltaType:
-		d.hasHistory, d.hasIssueTimes = true, true
+		d.hasHistory, d.isFormat5 = true, true
 	default:
 		d.Fail()
 	}

@@ -48,7 +48,7 @@ func readDocument(d *deltaDecoder) *Document {
 	for range d.ReadCount(8) {
 		document.Reversals = append(document.Reversals, d.ReadFixed())
 	}
-	if d.hasIssueTimes {
+	if d.isFormat5 {
 		document.MaxIssueTimes = readIssueTimes(d)
 	}
 	return document

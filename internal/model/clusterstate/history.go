@@ -30,6 +30,12 @@ const (
 // Gap joins two consecutive revisions. The history has none between From and To.
 type Gap struct{ From, To uint64 }
 
+// NodeBeforeGap is a node that has reported no confirmed state since before the last GapCount gaps.
+type NodeBeforeGap struct {
+	Node     topology.NodeID
+	GapCount uint64
+}
+
 // FindGap returns the gap that contains revision, or nil. s may be nil.
 func (s *State) FindGap(revision uint64) *Gap {
 	for index := 0; s != nil && index < len(s.Gaps); index++ {
@@ -55,7 +61,14 @@ func (s *State) BeginRevisionAfterGap(random uint64, nodes []*topology.Peer) *St
 		next.Revision += random % gapSizeRange
 	}
 	next.Gaps = append(slices.Clone(s.Gaps[max(len(s.Gaps)+1-maxGapCount, 0):]), Gap{s.Revision, next.Revision})
-	next.NodesBeforeGap = listNodeIDs(nodes)
+	gapCounts := map[topology.NodeID]uint64{}
+	for _, entry := range s.NodesBeforeGap {
+		gapCounts[entry.Node] = entry.GapCount
+	}
+	next.NodesBeforeGap = nil
+	for _, node := range nodes {
+		next.NodesBeforeGap = append(next.NodesBeforeGap, NodeBeforeGap{node.ID, gapCounts[node.ID] + 1})
+	}
 	return next
 }
 
@@ -65,8 +78,12 @@ func (s *State) BeginRevisionAfterGap(random uint64, nodes []*topology.Peer) *St
 // after the restore, with a copy that was merely taken later than the controller's: with no gap and no topology of its own.
 func (s *State) MayReplace(own *State, node topology.NodeID) bool {
 	gap := s.FindGap(own.GetRevision())
-	return gap == nil || *gap == s.GetLatestGap() && slices.Contains(s.NodesBeforeGap, node) &&
-		own.GetLatestGap().To <= gap.From && own.Document.Revision <= gap.From
+	if gap == nil {
+		return true
+	}
+	gapCount := uint64(len(s.Gaps) - slices.Index(s.Gaps, *gap))
+	isFirstReturn := slices.ContainsFunc(s.NodesBeforeGap, func(entry NodeBeforeGap) bool { return entry.Node == node && entry.GapCount >= gapCount })
+	return isFirstReturn && own.GetLatestGap().To <= gap.From && own.Document.Revision <= gap.From
 }
 
 func listNodeIDs(nodes []*topology.Peer) (ids []topology.NodeID) {
@@ -78,18 +95,32 @@ func listNodeIDs(nodes []*topology.Peer) (ids []topology.NodeID) {
 
 // appendHistory appends the last part of a delta's header:
 //
-//	| count: v | (From: v, To: v) ... | count: v | NodesBeforeGap: 8 ... | count: v | NewNodes: 8 ... | MaxOwnerEpoch: v |
+//	| count: v | (From: v, To: v) ... | count: v | NodesBeforeGap: (Node: 8, GapCount: v) ... | count: v | NewNodes: 8 ... |
+//	| MaxOwnerEpoch: v |
+//
+// Stored format 4 lacks GapCount, which is then 1.
 func appendHistory(buffer []byte, s *State) []byte {
 	buffer = codec.AppendVarints(buffer, uint64(len(s.Gaps)))
 	for _, gap := range s.Gaps {
 		buffer = codec.AppendVarints(buffer, gap.From, gap.To)
 	}
-	return codec.AppendVarints(appendNodes(appendNodes(buffer, s.NodesBeforeGap), s.NewNodes), s.MaxOwnerEpoch)
+	buffer = codec.AppendVarints(buffer, uint64(len(s.NodesBeforeGap)))
+	for _, entry := range s.NodesBeforeGap {
+		buffer = codec.AppendVarints(codec.AppendFixed(buffer, entry.Node), entry.GapCount)
+	}
+	return codec.AppendVarints(appendNodes(buffer, s.NewNodes), s.MaxOwnerEpoch)
 }
 
 func readHistory(d *deltaDecoder, s *State) {
 	for range d.ReadCount(2) {
 		s.Gaps = append(s.Gaps, Gap{d.ReadVarint(), d.ReadVarint()})
 	}
-	s.NodesBeforeGap, s.NewNodes, s.MaxOwnerEpoch = readNodes(d), readNodes(d), d.ReadVarint()
+	for range d.ReadCount(8) {
+		entry := NodeBeforeGap{topology.NodeID(d.ReadFixed()), 1}
+		if d.isFormat5 {
+			entry.GapCount = d.ReadVarint()
+		}
+		s.NodesBeforeGap = append(s.NodesBeforeGap, entry)
+	}
+	s.NewNodes, s.MaxOwnerEpoch = readNodes(d), d.ReadVarint()
 }

@@ -34,8 +34,9 @@ type State struct {
 	RemovedNames      []RemovedNames
 	// Gaps holds the latest ones, in order. NodesBeforeGap lists the nodes that have not reported a confirmed state since
 	// the last gap, and NewNodes those that have not since they were added.
-	Gaps                     []Gap
-	NodesBeforeGap, NewNodes []topology.NodeID
+	Gaps           []Gap
+	NodesBeforeGap []NodeBeforeGap
+	NewNodes       []topology.NodeID
 	// MaxOwnerEpoch is less than MaxOwnerEpochStep below the highest owner epoch that any tile has reported.
 	MaxOwnerEpoch uint64
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
@@ -110,7 +111,7 @@ func TestCopyFromTheSameBackupRejoinsARestoredCluster(t *testing.T) {
 
 // The cluster state is on x, y and z, whose copies have an earlier revision than the others.
 func TestCopiesOfOneMachineAtATimeRestoreTheCluster(t *testing.T) {
-	for name, first := range map[string]string{"together": "abcxyz", "later copies last": "xyz", "later copies first": "abc"} {
+	for name, first := range map[string]string{"together": "abcxyz", "later copies last": "xyz", "later copies first": "abc", "after power cuts": "xyz xyz xyz"} {
 		t.Run(name, func(t *testing.T) {
 			s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"), 1)
 			s.writeValue(restoredPath, cell.NewText("kept"))
@@ -122,7 +123,10 @@ func TestCopiesOfOneMachineAtATimeRestoreTheCluster(t *testing.T) {
 				images[n] = n.Machine.TakeImage()
 			}
 			s.restoreImages(images)
-			s.startAndSettle(first)
+			for letters := range strings.FieldsSeq(first) {
+				s.cutAllPower()
+				s.startAndSettle(letters)
+			}
 			s.StartAll()
 			s.requireRedundancy()
 			s.requireShownValue(restoredPath, "kept")
@@ -130,6 +134,40 @@ func TestCopiesOfOneMachineAtATimeRestoreTheCluster(t *testing.T) {
 			s.require(!slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Local.Generation != 2 }), "every node to have generation 2")
 		})
 	}
+}
+
+// restoreAllButOne undoes the removal of the tile on a, b and c, except that d keeps its later directory.
+func restoreAllButOne(t *testing.T, restartsAfterBackup bool) uncheckedScenario {
+	t.Helper()
+	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a", "other@x"), 1)
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	images := s.takeImages()
+	if restartsAfterBackup {
+		s.cutAllPower()
+		s.startAndSettle("abcdefxyz")
+	}
+	s.applyFile(makeGroupFile(2, "abc def xyz", "other@x"))
+	images[s.GetNode("d")] = s.GetNode("d").Machine.TakeImage()
+	s.restoreImages(images)
+	s.startAndSettle("abcdefxy")
+	s.startAndSettle("z")
+	s.RunFor(5 * settleTime)
+	return s
+}
+
+func TestDirectoryThatWasNotRestoredIsRefused(t *testing.T) {
+	s := restoreAllButOne(t, true)
+	s.requireRefusedHistory("d")
+	s.requireRecoveryAfterWipe("d", "kept")
+}
+
+func TestControllerRefusesALaterTopologyThanItsLog(t *testing.T) {
+	s := restoreAllButOne(t, false)
+	s.require(!slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return s.takeSurvey(n).IsRedundant }), "no node to report redundancy")
+	s.Options.Configure = withoutBalancing(func(config *node.Config) { config.TrustLocalDisk = true })
+	s.cutAllPower()
+	s.StartAll()
+	s.requireRedundancy()
 }
 
 // The coordinator west never reports to the controller that removes its overlap.

@@ -78,6 +78,9 @@ func (e *election) continueFetch() {
 		e.beginLoad()
 		return
 	}
+	if l.stageData(&e.plan) {
+		l.staged = nil
+	}
 	source := l.host.getContact(e.source.Node)
 	e.sendFetch(source, e.plan.getEnd())
 	// The timeout doubles only at every third attempt, because the source may be an owner that resigned for its lossy links.
@@ -125,7 +128,7 @@ func (e *election) continueLoad(maxBytes int) int {
 		return 0
 	}
 	l, h, plan := e.log, e.log.host, &e.plan
-	byteCount, err := e.loadStep(&l.log, plan, maxBytes)
+	byteCount, err := e.loadStep(&l.replica, plan, maxBytes)
 	if err != nil {
 		h.Logger.Error("cannot own a tile, because the topology would drop stored data", "tile", l.getName(), "error", err)
 		l.loadError = err
@@ -136,8 +139,7 @@ func (e *election) continueLoad(maxBytes int) int {
 		return byteCount
 	}
 	// The epoch ends the log before a record that is incomplete.
-	plan.offset = min(plan.offset, e.loadedEnd)
-	plan.data = plan.data[:e.loadedEnd-plan.offset]
+	plan.truncate(e.loadedEnd)
 	l.endElection()
 	for _, v := range e.votes {
 		if v.LeaseWait > 0 {

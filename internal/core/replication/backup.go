@@ -131,6 +131,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 	staged.data = append(staged.data, data...)
 	ack.HasGap, ack.Next = hasGap, staged.getEnd()
 	if ack.Next < max(staged.header.BaseLength, staged.RewriteEnd) {
+		l.stageData(&staged.splice)
 		return
 	}
 	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {
@@ -148,7 +149,8 @@ func (l *Log) restage(request *wire.Append) {
 	if old := l.staged; old != nil {
 		common := getCommonLength(&request.Header, old.header.Epoch, old.getEnd())
 		if common > plan.offset && common >= max(old.offset, request.Start) {
-			plan = splice{old.Retention, old.offset, old.data[:common-old.offset]}
+			plan = old.splice
+			plan.truncate(common)
 		}
 	}
 	l.staged = &stagedLog{request.Header, plan}

@@ -186,6 +186,7 @@ func (h *Host) Start(isFounder bool) {
 	for _, l := range h.logs {
 		// The previous process may have granted a lease just before it ended.
 		l.mayHaveGranted = true
+		l.stagingArea = pagedLog{}
 		l.followTopology()
 	}
 }
@@ -271,7 +272,7 @@ func (h *Host) Stop(cause error) {
 // CountBytes returns the memory that the logs hold.
 func (h *Host) CountBytes() (total uint64) {
 	for _, l := range h.logs {
-		total += l.log.end - l.log.start
+		total += l.log.getLength() + l.stagingArea.getLength()
 	}
 	return total
 }
@@ -295,7 +296,7 @@ func (h *Host) Capture() iter.Seq[*stored.Entry] {
 	tiles, clones, byteCount := make([]cell.TileID, len(h.logs)), make([]replica, len(h.logs)), h.CountBytes()
 	for index, l := range h.logs {
 		tiles[index], clones[index] = l.tile, l.replica
-		clones[index].log = l.log.clone()
+		clones[index].log, clones[index].stagingArea = l.log.clone(), l.stagingArea.clone()
 	}
 	// An empty disk has no ID before Start, and a stored 0 would be that of a format 2 disk.
 	hasDiskID, diskID, isDiskUnconfirmed := h.isStarted || h.hasReplayed, h.diskID, h.isDiskUnconfirmed

@@ -42,16 +42,11 @@ type loader struct {
 
 func (d *loader) getReadEnd() uint64 { return d.loadedEnd + uint64(len(d.partial)) }
 
-// loadStep reads up to maxBytes of log as plan would change it, and applies the whole records.
-func (d *loader) loadStep(log *pagedLog, plan *splice, maxBytes int) (byteCount int, err error) {
+// loadStep reads up to maxBytes of the log of r as plan would change it, and applies the whole records.
+func (d *loader) loadStep(r *replica, plan *splice, maxBytes int) (byteCount int, err error) {
 	from := d.getReadEnd()
 	to := min(from+uint64(maxBytes), plan.getEnd())
-	if from < plan.offset {
-		d.partial = log.read(d.partial, from, min(to, plan.offset))
-	}
-	if to > plan.offset {
-		d.partial = append(d.partial, plan.data[max(from, plan.offset)-plan.offset:to-plan.offset]...)
-	}
+	d.partial = r.readSpliced(d.partial, plan, from, to)
 	records := trimPartialRecord(d.partial)
 	err = d.machine.Load(records)
 	d.loadedEnd, d.partial = d.loadedEnd+uint64(len(records)), slices.Delete(d.partial, 0, len(records))
@@ -120,7 +115,7 @@ func (h *Host) advancePreloads() {
 		}
 		extraBytes := min(int(p.creditBytes), extraBudget)
 		if p.seenEnd = end; budget+extraBytes > 0 && h.Clock.Now < p.pausesAt && !p.hasFailed && p.getReadEnd() < end {
-			byteCount, err := p.loadStep(&l.log, &splice{offset: end}, budget+extraBytes)
+			byteCount, err := p.loadStep(&l.replica, &splice{offset: end}, budget+extraBytes)
 			budget, extraBudget, p.hasFailed = max(budget-byteCount, 0), extraBudget-extraBytes, err != nil
 		}
 		p.creditBytes -= uint64(extraBytes)

@@ -111,7 +111,7 @@ func (l *Log) write(entry stored.Entry) {
 
 func (l *Log) install(header stored.Header, plan splice) {
 	assert(header.Epoch.Compare(l.header.Epoch) >= 0, "a replica's epoch never falls")
-	l.write(stored.Entry{Type: stored.EntryInstall, Header: header, Retention: plan.Retention, Offset: plan.offset, Data: plan.data})
+	l.write(stored.Entry{Type: stored.EntryInstall, Header: header, Retention: plan.Retention, Offset: plan.offset, StagedLength: plan.stagedLength, Data: plan.data})
 	l.staged = nil
 }
 

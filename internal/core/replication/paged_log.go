@@ -17,6 +17,8 @@ type pagedLog struct {
 
 func newPagedLog(start uint64) pagedLog { return pagedLog{start: start, end: start} }
 
+func (l *pagedLog) getLength() uint64 { return l.end - l.start }
+
 func (l *pagedLog) getPageIndex(offset uint64) int { return int(offset/pageSize - l.start/pageSize) }
 
 func (l *pagedLog) append(data []byte) {
@@ -28,6 +30,15 @@ func (l *pagedLog) append(data []byte) {
 		size := copy(l.pages[index][l.end%pageSize:], data)
 		data, l.end = data[size:], l.end+uint64(size)
 	}
+}
+
+// moveFrom appends source, which starts at l.end, and leaves it empty. It copies at most one page.
+func (l *pagedLog) moveFrom(source *pagedLog) {
+	boundary := min((l.end+pageSize-1)/pageSize*pageSize, source.end)
+	if l.append(source.read(nil, l.end, boundary)); boundary < source.end {
+		l.pages, l.end = append(l.pages[:l.getPageIndex(boundary)], source.pages[source.getPageIndex(boundary):]...), source.end
+	}
+	*source = pagedLog{}
 }
 
 // read appends the bytes [from, to) to buffer.

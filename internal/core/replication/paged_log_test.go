@@ -25,6 +25,13 @@ func TestPagedLogMatchesASliceAndLeavesClonesIntact(t *testing.T) {
 				log.append(data)
 				model = append(model, data...)
 			},
+			"moveFrom": func(t *rapid.T) {
+				data := bytes.Repeat([]byte{rapid.Byte().Draw(t, "fill")}, rapid.IntRange(0, 3*pageSize).Draw(t, "size"))
+				source := newPagedLog(log.end)
+				source.append(data)
+				log.moveFrom(&source)
+				model = append(model, data...)
+			},
 			"truncate": func(t *rapid.T) {
 				log.truncate(drawOffset(t))
 				model = model[:log.end-log.start]

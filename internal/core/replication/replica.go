@@ -26,6 +26,8 @@ type replica struct {
 	// commitEnd is an offset up to which the log is known to be committed. It is stored only lazily.
 	commitEnd uint64
 	log       pagedLog
+	// stagingArea holds the bytes of an incomplete splice.
+	stagingArea pagedLog
 }
 
 func (r *replica) isEmpty() bool { return r.header.Epoch.Number == 0 }
@@ -48,13 +50,18 @@ func (r *replica) apply(entry *stored.Entry) error {
 		isValid, r.fence = entry.Fence.Number >= r.fence.Number, entry.Fence
 	case stored.EntryMinEpoch:
 		r.format2MinEpoch = entry.MinEpoch
+	case stored.EntryStage:
+		if isValid = r.truncateStagingArea(entry); isValid {
+			r.stagingArea.append(entry.Data)
+		}
 	case stored.EntryInstall:
 		if entry.Offset == entry.Start {
 			r.log = newPagedLog(entry.Start)
 		}
 		isValid = r.log.start == entry.Start && entry.Start <= entry.Offset && entry.Offset <= r.log.end && entry.Header.Epoch.Number <= r.fence.Number
-		if isValid {
+		if isValid = isValid && r.truncateStagingArea(entry); isValid {
 			r.log.truncate(entry.Offset)
+			r.log.moveFrom(&r.stagingArea)
 			r.log.append(entry.Data)
 			r.header, r.rewriteEnd, r.commitEnd = entry.Header, entry.RewriteEnd, min(r.commitEnd, entry.Offset)
 		}
@@ -89,6 +96,13 @@ func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stor
 			return false
 		}
 	}
+	area := &r.stagingArea
+	for offset := area.start; offset < area.end; offset += checkpointChunkSize {
+		data := area.read(buffer[:0], offset, min(offset+checkpointChunkSize, area.end))
+		if !yield(&stored.Entry{Type: stored.EntryStage, Tile: tile, Offset: area.start, StagedLength: offset - area.start, Data: data}) {
+			return false
+		}
+	}
 	return true
 }
 
@@ -112,24 +126,6 @@ func listAncestors(parent *stored.Header, length uint64) []stored.Ancestor {
 		ancestors[index].Length = min(ancestors[index].Length, length)
 	}
 	return ancestors
-}
-
-// splice turns a replica into a copy of another: it keeps the bytes [Start, offset) and adds data.
-type splice struct {
-	stored.Retention
-	offset uint64
-	data   []byte
-}
-
-func (s *splice) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
-
-// planSplice finds the longest prefix of r that the log described by header and retention shares.
-func (r *replica) planSplice(header *stored.Header, retention stored.Retention) splice {
-	// The prefix is useful only if it includes its own log rewrite and the other log continues it.
-	if common := getCommonLength(header, r.header.Epoch, r.log.end); common >= max(r.rewriteEnd, retention.Start) {
-		return splice{Retention: r.getRetention(), offset: common}
-	}
-	return splice{Retention: retention, offset: retention.Start}
 }
 
 // trimPartialRecord drops a last record of which a replica holds only the beginning. It cannot have committed.

@@ -74,6 +74,7 @@ func (l *Log) followTopology() {
 	case !l.isPlaced && l.holdsNothing():
 		l.becomeBackup(ErrNotOwner)
 		l.setLeader(sender{})
+		l.stagingArea = pagedLog{}
 	case l.election != nil && (l.election.phase <= phaseMinEpoch || !l.isPlaced):
 		l.election.beginRound()
 	case l.election != nil && l.route.AttemptRevision > l.election.revision:

@@ -15,7 +15,7 @@ const (
 	// EntryFence sets the replica's Fence.
 	EntryFence EntryType = iota + 16
 	// EntryInstall sets the replica's Header and Retention, keeps its bytes in [Start, Offset), and
-	// appends Data.
+	// appends the first StagedLength bytes of its staging area and then Data. It empties the staging area.
 	EntryInstall
 	// EntryAppend appends Data at Offset, which is the end of the replica. The log was then known to be
 	// committed up to CommitEnd.
@@ -37,12 +37,19 @@ const (
 	// the cluster was created, and no controller has confirmed the cluster state that it has fetched.
 	EntryDiskUnconfirmed
 	EntryDiskConfirmed
+	// EntryStage keeps the first StagedLength bytes of the replica's staging area, and appends Data. The area holds
+	// bytes that an EntryInstall may add to the log at Offset.
+	EntryStage
+	// entryInstallStaged is the stored type of an EntryInstall whose StagedLength is not 0.
+	entryInstallStaged
 )
 
 // Entry is one frame of a disk block.
 //
 //	| EntryFence: 1       | Tile: 8 | Fence |
 //	| EntryInstall: 1     | Tile: 8 | Header | Retention | Offset: v | Data ...
+//	| entryInstallStaged: 1 | Tile: 8 | Header | Retention | Offset: v | StagedLength: v | Data ...
+//	| EntryStage: 1       | Tile: 8 | Offset: v | StagedLength: v | Data ...
 //	| EntryAppend: 1      | Tile: 8 | Offset: v | CommitEnd: v | Data ...
 //	| EntryTrim: 1        | Tile: 8 | Retention |
 //	| EntryMinEpoch: 1    | Tile: 8 | MinEpoch: v |
@@ -57,8 +64,8 @@ type Entry struct {
 	Fence  Fence
 	Header Header
 	Retention
-	Offset, CommitEnd, MinEpoch, DiskID uint64
-	Data                                []byte
+	Offset, StagedLength, CommitEnd, MinEpoch, DiskID uint64
+	Data                                              []byte
 }
 
 // AppendFrame appends e as a frame.
@@ -69,6 +76,12 @@ func (e *Entry) AppendFrame(block []byte) []byte {
 		prefix = AppendFence(prefix, e.Fence)
 	case EntryInstall:
 		prefix = codec.AppendVarints(AppendRetention(AppendHeader(prefix, &e.Header), e.Retention), e.Offset)
+		if e.StagedLength != 0 {
+			prefix = codec.AppendVarints(prefix, e.StagedLength)
+			prefix[0] = byte(entryInstallStaged)
+		}
+	case EntryStage:
+		prefix = codec.AppendVarints(prefix, e.Offset, e.StagedLength)
 	case EntryAppend:
 		prefix = codec.AppendVarints(prefix, e.Offset, e.CommitEnd)
 	case EntryTrim:
@@ -92,8 +105,13 @@ func (e *Entry) Decode(frame []byte) error {
 	switch e.Type {
 	case EntryFence:
 		e.Fence = ReadFence(&d)
-	case EntryInstall:
+	case EntryInstall, entryInstallStaged:
 		e.Header, e.Retention, e.Offset = ReadHeader(&d), ReadRetention(&d), d.ReadVarint()
+		if e.Type == entryInstallStaged {
+			e.Type, e.StagedLength = EntryInstall, d.ReadVarint()
+		}
+	case EntryStage:
+		e.Offset, e.StagedLength = d.ReadVarint(), d.ReadVarint()
 	case EntryAppend:
 		e.Offset, e.CommitEnd = d.ReadVarint(), d.ReadVarint()
 	case EntryTrim:

@@ -75,6 +75,8 @@ func listEncodings() []encoding {
 		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),
 		newEncoding(stored.Record{Type: stored.RecordSeal, Strip: 9}, encodeRecord),
 		newEncoding(stored.Entry{Type: stored.EntryInstall, Tile: 5, Header: header, Retention: retention, Offset: 20, Data: data}, encodeEntry),
+		newEncoding(stored.Entry{Type: stored.EntryInstall, Tile: 5, Header: header, Retention: retention, Offset: 20, StagedLength: 300, Data: data}, encodeEntry),
+		newEncoding(stored.Entry{Type: stored.EntryStage, Tile: 5, Offset: 20, StagedLength: 300, Data: data}, encodeEntry),
 		newEncoding(stored.Entry{Type: stored.EntryAppend, Tile: 5, Offset: 20, CommitEnd: 10, Data: data}, encodeEntry),
 		newEncoding(stored.Entry{Type: stored.EntryFence, Tile: 5, Fence: fence}, encodeEntry),
 	}

@@ -87,6 +87,8 @@ type Checker struct {
 	// logTails holds the last few bytes that each replica has written.
 	logTails   map[replicaID][]byte
 	storedLogs map[replicaID]*storedLog
+	// stagingAreas holds the data of each replica's stored.EntryStage entries.
+	stagingAreas map[replicaID][]byte
 	stateHistory
 }
 
@@ -110,15 +112,16 @@ type call struct {
 // NewChecker installs the checker as the hooks of cluster, whose nodes must not have started.
 func NewChecker(cluster *sim.Cluster) *Checker {
 	c := &Checker{
-		cluster:     cluster,
-		keys:        map[Key]*keyHistory{},
-		keysByStrip: map[string][]*keyHistory{},
-		chains:      map[string]*chain{},
-		tiles:       map[cell.TileID]*tileHistory{},
-		wipes:       map[*sim.Node]wipe{},
-		storedLogs:  map[replicaID]*storedLog{},
-		logTails:    map[replicaID][]byte{},
-		nodes:       map[*sim.Node]*nodeRecord{},
+		cluster:      cluster,
+		keys:         map[Key]*keyHistory{},
+		keysByStrip:  map[string][]*keyHistory{},
+		chains:       map[string]*chain{},
+		tiles:        map[cell.TileID]*tileHistory{},
+		wipes:        map[*sim.Node]wipe{},
+		storedLogs:   map[replicaID]*storedLog{},
+		stagingAreas: map[replicaID][]byte{},
+		logTails:     map[replicaID][]byte{},
+		nodes:        map[*sim.Node]*nodeRecord{},
 	}
 	c.stateHistory = stateHistory{contents: map[uint64][]byte{}, stripsByStoredID: map[topology.StripID]*topology.Strip{}}
 	c.recordGeneration()

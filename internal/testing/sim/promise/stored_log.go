@@ -79,11 +79,33 @@ func (c *Checker) followReplay(n *sim.Node, block []byte) {
 	c.visitEntries(n, block, func(entry *stored.Entry) { c.followLog(n, entry) })
 }
 
+// resolveStagedData prepends to entry.Data the staged bytes that entry refers to.
+func (c *Checker) resolveStagedData(n *sim.Node, entry *stored.Entry) error {
+	if entry.Type != stored.EntryStage && entry.Type != stored.EntryInstall {
+		return nil
+	}
+	id := replicaID{n, entry.Tile}
+	area := c.stagingAreas[id]
+	if entry.StagedLength > uint64(len(area)) {
+		return fmt.Errorf("an entry of type %d refers to %d staged bytes, expected at most %d", entry.Type, entry.StagedLength, len(area))
+	}
+	if entry.Data = append(area[:entry.StagedLength], entry.Data...); entry.Type == stored.EntryStage {
+		c.stagingAreas[id] = entry.Data
+	} else {
+		delete(c.stagingAreas, id)
+	}
+	return nil
+}
+
 func (c *Checker) visitEntries(n *sim.Node, block []byte, visit func(*stored.Entry)) {
 	err := codec.VisitFrames(block, func(frame []byte) error {
 		var entry stored.Entry
 		err := entry.Decode(frame)
 		if err == nil {
+			err = c.resolveStagedData(n, &entry)
+		}
+		// Staged bytes count as stored only with the entry that installs them.
+		if err == nil && entry.Type != stored.EntryStage {
 			visit(&entry)
 		}
 		return err

@@ -1,0 +1,16 @@
+# K74: a copied log was installed in one disk write
+
+**Found by** an independent model-run test of storage.
+
+**Symptom.** A tile of 200 MB moved to a node whose disk writes 125 MB/s. The node declared its disk slow, and writes to its other tiles failed.
+
+**Cause.** A replica must take an epoch atomically with its log, so it collected the log in memory and stored it as one entry. Every commit of the node waited for that write.
+A candidate that fetched a long log did the same.
+
+**Fix.** Both store the bytes in the replica's staging area, a catch-up message at a time. The entry that installs the epoch refers to them. A checkpoint includes the area, and a start discards it.
+
+**Rejected.** Appending to the log itself under an empty header needs no new entry type. It fails for a replica that holds an earlier log, which must stay intact until the copy is complete.
+
+**Cost.** Stored format 4 has two more entry types. A copy waits for an fsync after each catch-up message.
+
+**Tests.** `TestMovedLogIsStoredInSmallWrites` and `TestAdoptedLogIsStoredInSmallWrites`.

@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A backup whose catch-up the trim has overtaken gets its next copy like ordinary records, outside the gossip budget.
+- A backup whose catch-up the trim has overtaken gets its next copy like ordinary records, outside the gossip budget. A [limit on the lag](k72-catch-up-exceeded-budget.md) has since replaced that.
 - The trim waits for a lagging backup up to 8 times the live data. That limit had included the writes made during the rewrite.
 - A preload also loads twice what has committed meanwhile.
 - A rewrite carries what exceeds one step over to the next. While it is behind by half the live data and 4 MiB, writes are refused with `resource_exhausted`.

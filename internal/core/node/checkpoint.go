@@ -37,7 +37,7 @@ type checkpointer struct {
 }
 
 func (c *checkpointer) start() {
-	c.lastSize = int64(c.node.host.CountBytes())
+	c.lastSize = int64(c.node.host.CountCapturedBytes())
 	c.lastLogBytes = c.lastSize
 }
 
@@ -52,7 +52,7 @@ func (c *checkpointer) requestIfShrunk() {
 	if isQuiet {
 		storedBytes, slackBytes = max(storedBytes, c.peakBytes), slackBytes/quietSlackDivisor
 	}
-	if nextSize := int64(n.host.CountBytes()) + max(c.lastSize-c.lastLogBytes, 0); storedBytes > slackBytes+checkpointShrinkFactor*nextSize {
+	if nextSize := int64(n.host.CountCapturedBytes()) + max(c.lastSize-c.lastLogBytes, 0); storedBytes > slackBytes+checkpointShrinkFactor*nextSize {
 		c.isRequested, c.isShrinkDue = true, isQuiet
 		n.disk.Append(&stored.Entry{Type: stored.EntryEmpty})
 	}
@@ -82,7 +82,7 @@ func (c *checkpointer) beginIfDue(blockSize int) (blocks iter.Seq[[]byte], shrin
 	if c.peakBytes, shrinksSegments = max(c.peakBytes, c.lastSize+c.writtenBytes), c.isShrinkDue; shrinksSegments {
 		c.peakBytes = 0
 	}
-	c.isRunning, c.isRequested, c.isShrinkDue, c.writtenBytes, c.nextLogBytes = true, false, false, 0, int64(n.host.CountBytes())
+	c.isRunning, c.isRequested, c.isShrinkDue, c.writtenBytes, c.nextLogBytes = true, false, false, 0, int64(n.host.CountCapturedBytes())
 	sources := []iter.Seq[*stored.Entry]{captureState(n.state), n.host.Capture(), n.migrator.Capture()}
 	return func(yield func([]byte) bool) {
 		var block []byte

@@ -75,6 +75,9 @@ func (b *backup) summarize() backupSummary {
 func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	end, previous := b.owner.log.log.end, b.progress
 	hasLostLog := ack.Next < b.received || nonce != b.nonce
+	if nonce != b.nonce {
+		b.lagLimit = lagLimit{}
+	}
 	b.nonce, b.ack, b.canOwn, b.isInstalled, b.ackedRequestTime, b.timeoutCount = nonce, ack.Grant, ack.CanOwn, ack.IsInstalled, ack.RequestTime, 0
 	b.isChanging, b.preload.isComplete = ack.IsChanging, ack.IsPreloaded
 	if b.hasHeader = !ack.NeedsHeader; ack.NeedsHeader {
@@ -93,13 +96,12 @@ func (b *backup) updatePosition(ack *wire.AppendAck, nonce uint64) {
 	case previous == backupSilent && b.host.Clock.Now-time.Duration(ack.RequestTime) >= reachTimeout:
 		// A record would miss its commit timeout, so the replica stays silent.
 		b.isDue = true
-	case b.isOutrun:
-		b.progress, b.isOutrun = backupReplicating, !ack.IsInstalled || ack.Next < b.owner.log.log.start
 	case previous == backupSilent && !ack.IsEmpty && b.startPacing():
-	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes || b.needsAnotherPass():
-		b.progress, b.catchUpEnd, b.pacing.endAt, b.pacing.passBytes = backupCatchingUp, end, 0, end-b.received
+	case (isReturning || hasLostLog) && end-b.received > minCatchUpBytes:
+		b.pacing.endAt = 0
+		b.beginCatchUp()
 	case isReturning || b.received >= b.catchUpEnd:
-		b.progress = backupReplicating
+		b.progress, b.lagLimit = backupReplicating, lagLimit{}
 	}
 }
 

@@ -64,9 +64,7 @@ type backup struct {
 	catchUpEnd                         uint64
 	pacing                             pacing
 	preload                            preloadRequest
-	// isOutrun reports that the log was trimmed beyond its catch-up. The gossip budget is then below the rate of the
-	// writes, so it gets its next copy as it would get their records.
-	isOutrun bool
+	lagLimit                           lagLimit
 
 	// isDue makes the next Flush send an append even if it is empty or the replica is the secondary.
 	// isBlocked and isLazy mark its membership in the lists of its contact.
@@ -178,6 +176,7 @@ func (b *backup) assumePosition(nonce, end uint64) {
 func (b *backup) resetForEpoch() {
 	length := b.owner.log.header.BaseLength
 	b.received, b.next, b.catchUpEnd = min(b.received, length), min(b.next, length), min(b.catchUpEnd, length)
+	b.lagLimit.budgetedEnd, b.lagLimit.unbudgetedEnd = min(b.lagLimit.budgetedEnd, length), min(b.lagLimit.unbudgetedEnd, length)
 	b.isInstalled, b.hasHeader, b.ack, b.inFlight = false, false, wire.Grant{}, b.inFlight[:0]
 	if b.member.Nonce != 0 && b.ackedRequestTime == 0 {
 		b.nonce = b.member.Nonce
@@ -261,15 +260,19 @@ func (b *backup) sendRecords() {
 	withheldBytes := b.advancePacing()
 	for len(b.inFlight) < b.getAppendWindow() && !b.transfer.IsActive() {
 		size := log.end - b.next - min(withheldBytes, log.end-b.next)
+		isUnbudgeted := b.hasUnbudgetedBytes()
+		if isUnbudgeted {
+			size = b.lagLimit.unbudgetedEnd - b.next
+		}
 		isProbing := b.progress == backupProbing || b.progress == backupSilent || b.timeoutCount >= silenceMissCount
 		// An empty append has a higher class than a paced one, so it could overtake that and report a gap.
-		if len(b.inFlight) > 0 && (isProbing || b.pacing.isActive) {
+		if len(b.inFlight) > 0 && (isProbing || b.pacing.isActive && !isUnbudgeted) {
 			return
 		}
 		if isProbing {
 			size = 0
 		}
-		isCatchUp := b.progress == backupCatchingUp && b.next < b.catchUpEnd && size > 0
+		isCatchUp := b.progress == backupCatchingUp && b.next < b.catchUpEnd && size > 0 && !isUnbudgeted
 		if !b.isDue && !b.isWorthSending(size, isCatchUp) {
 			if b.progress == backupReplicating && (size > 0 || b.sentCommitEnd < b.owner.log.commitEnd) {
 				b.addLazy(b)
@@ -286,6 +289,9 @@ func (b *backup) sendRecords() {
 }
 
 func (b *backup) isWorthSending(size uint64, isCatchUp bool) bool {
+	if b.hasUnbudgetedBytes() {
+		return size > 0
+	}
 	if b.pacing.isActive {
 		return size >= pacedAppendBytes
 	}
@@ -305,6 +311,7 @@ func (b *backup) sendAppend(size uint64, isCatchUp bool) {
 	h.message = request.Append(h.message[:0])
 	if isCatchUp {
 		b.transfer = h.Link.SendCatchUp(b.peer, h.message, b.pacing.isActive)
+		b.lagLimit.recordBudgetedAppend(b.next, b.next+size, l.log.end)
 	} else {
 		b.transfer, b.lastRequestTime = b.send(h.message), request.RequestTime
 	}
@@ -385,7 +392,7 @@ func (b *backup) becomeSilent() {
 	if b.progress == backupSilent {
 		return
 	}
-	b.progress, b.pacing.silentEnd, b.isOutrun = backupSilent, b.received, false
+	b.progress, b.pacing.silentEnd, b.lagLimit = backupSilent, b.received, lagLimit{}
 	if len(b.inFlight) == 0 && b.timeoutCount == 0 {
 		b.unansweredSince = b.getAnsweredAt()
 	}

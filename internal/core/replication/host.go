@@ -272,7 +272,16 @@ func (h *Host) Stop(cause error) {
 // CountBytes returns the memory that the logs hold.
 func (h *Host) CountBytes() (total uint64) {
 	for _, l := range h.logs {
-		total += l.log.getLength() + l.stagingArea.getLength()
+		total += l.log.getLength()
+	}
+	return total
+}
+
+// CountCapturedBytes is CountBytes with the staging areas, which a checkpoint holds too.
+func (h *Host) CountCapturedBytes() uint64 {
+	total := h.CountBytes()
+	for _, l := range h.logs {
+		total += l.stagingArea.getLength()
 	}
 	return total
 }

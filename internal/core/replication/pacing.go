@@ -38,8 +38,6 @@ type pacing struct {
 	isActive bool
 	// silentEnd is the backup's position when it fell silent.
 	silentEnd uint64
-	// passBytes is the lag with which the present pass of the catch-up began.
-	passBytes uint64
 	flow      link.Flow
 	timer     timer.Timer
 }
@@ -47,7 +45,7 @@ type pacing struct {
 // startPacing runs when a silent backup has answered, and reports whether its lag needs a schedule.
 func (b *backup) startPacing() bool {
 	log, now, p := &b.owner.log.log, b.host.Clock.Now, &b.pacing
-	lag := float64(log.end - max(b.received, log.start))
+	lag := float64(b.getLag())
 	if lag <= pacedAppendBytes || !b.host.Link.IsBudgeted() {
 		return false
 	}
@@ -55,16 +53,9 @@ func (b *backup) startPacing() bool {
 	growth, outage := float64(log.end-min(max(p.silentEnd, b.received), log.end)), max(now-b.unansweredSince, reachTimeout)
 	// A replica with an old disk lacks more than that growth, and still takes no longer than its outage.
 	p.bytesPerSecond = max(growth/outage.Seconds(), lag/min(outage, maxPacingDuration).Seconds(), pacedAppendBytes)
-	p.endAt, b.progress, b.catchUpEnd = now+time.Duration(lag/p.bytesPerSecond*float64(time.Second)), backupCatchingUp, log.end
-	p.passBytes = uint64(lag)
+	p.endAt = now + time.Duration(lag/p.bytesPerSecond*float64(time.Second))
+	b.beginCatchUp()
 	return true
-}
-
-// needsAnotherPass reports that a catch-up has reached its end, and that the log has grown meanwhile. Sent at once, that
-// growth could fill a slow link for a failure timeout. Each pass must reduce the lag by a quarter, so that the passes end.
-func (b *backup) needsAnotherPass() bool {
-	lag := b.owner.log.log.end - b.received
-	return b.progress == backupCatchingUp && b.received >= b.catchUpEnd && minCatchUpBytes < lag && lag <= b.pacing.passBytes/4*3 && !b.isNeeded()
 }
 
 // isNeeded reports that commits, a change of voters, a handover or another replica's exit wait for this one.
@@ -82,21 +73,32 @@ func (b *backup) advancePacing() (withheldBytes uint64) {
 		p.isActive, p.endAt = false, 0
 		return 0
 	}
-	if p.endAt != 0 {
+	if p.endAt != 0 || min(log.end-b.next, b.lagLimit.maxBytes) > minCatchUpBytes {
 		b.catchUpEnd = log.end
 	}
 	isNeeded := b.isNeeded()
 	if now >= p.endAt || isNeeded {
 		p.endAt = 0
 	}
+	// The two kinds of append take turns, so that neither starves.
+	if b.lagLimit.unbudgetedEnd <= b.lagLimit.budgetedEnd {
+		b.enforceLagLimit()
+	}
 	if p.isActive = p.endAt != 0 || b.catchUpEnd > b.received+pacedAppendBytes && !isNeeded && b.host.Link.IsBudgeted(); !p.isActive {
 		b.isDue = b.isDue || b.next >= b.catchUpEnd && len(b.inFlight) == 0
 		return 0
 	}
 	p.timer.SetNoLaterThan(now + minPacedTimeout)
+	if b.hasUnbudgetedBytes() {
+		return log.end - b.lagLimit.unbudgetedEnd
+	}
 	unsentBytes := log.end - b.next
 	dueBytes := unsentBytes - min(uint64(max(p.endAt-now, 0).Seconds()*p.bytesPerSecond), unsentBytes)
-	return unsentBytes - b.acquireWindow(dueBytes)
+	grantedBytes := b.acquireWindow(dueBytes)
+	if grantedBytes == 0 {
+		b.enforceLagLimit()
+	}
+	return unsentBytes - grantedBytes
 }
 
 // acquireWindow returns the part of dueBytes that the congestion window permits in an append now.

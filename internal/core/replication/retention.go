@@ -39,7 +39,7 @@ func (o *Owner) trimLog() {
 	}
 	isOverdue := next.Start-log.start > o.trimDelayBytes
 	for _, b := range o.backups {
-		if b.isResponsive() && b.received < next.Start && !isOverdue {
+		if b.isResponsive() && b.received < next.Start && !isOverdue && !b.gainsFromTrim(next.Start) {
 			return
 		}
 	}
@@ -48,6 +48,5 @@ func (o *Owner) trimLog() {
 	// A replica trims its own log with the next append, which an idle log would not send.
 	for _, b := range o.backups {
 		b.sentCommitEnd = 0
-		b.isOutrun = b.isOutrun || b.progress == backupCatchingUp && b.received < next.Start
 	}
 }

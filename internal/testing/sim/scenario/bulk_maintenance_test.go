@@ -10,7 +10,6 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
-	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // textBatch is a request that gives keyCount keys, from firstKey, incompressible texts of textBytes.
@@ -71,12 +70,7 @@ func TestTileJoinsALargeStripOfItsOwnNodeOverASlowLink(t *testing.T) {
 }
 
 func TestCatchUpEndsUnderWritesAboveTheGossipBudget(t *testing.T) {
-	s := uncheckedScenario{newScenario(t, makeGroupFile(1, "abc", "depot@a"), 1, func(config *node.Config) {
-		config.GossipBytesPerSecond, config.DefaultBudgets.GossipBytes = 100_000, false
-	})}
-	s.Hooks, s.Options.Trace, s.Network.Intercept = sim.Hooks{}, nil, nil
-	s.StartAll()
-	s.RunFor(settleTime)
+	s := startWithGossipBudget(t, 100_000)
 	s.startOverwriting(textBatch{"depot", "depot", 0, 1, 50_000}, 20, 10*time.Millisecond)
 	s.RunFor(time.Second)
 	backup := s.GetNode("c")

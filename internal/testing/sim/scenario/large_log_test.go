@@ -41,7 +41,7 @@ func (s *largeLogScenario) readText(key int) string {
 
 func (s *largeLogScenario) awaitPartialCopy(n *sim.Node) {
 	s.t.Helper()
-	s.require(s.PollUntil(stepTimeout, time.Millisecond, func() bool { return n.StateMachine().Summarize().LogBytes > 2<<20 }), n.Name+" to store 2 MiB")
+	s.require(s.PollUntil(stepTimeout, time.Millisecond, func() bool { return countReceivedBytes(n) > 2<<20 }), n.Name+" to receive 2 MiB")
 }
 
 // requireStoredCopy restarts all nodes, and requires that owner serves every key from its disk, and that no disk write was large.

@@ -1,0 +1,65 @@
+package replication
+
+// A catch-up sends the log in order and within the gossip budget, so writes near that budget would keep it from ending.
+// Its lag therefore has a limit, which falls with each budgeted append. The owner sends as many bytes outside the budget
+// as new records have pushed the lag beyond that limit. A current backup gets the same number of bytes at the same time.
+// The catch-up ends when the lag or its limit is at most minCatchUpBytes, so no backlog ever leaves at once.
+
+// lagSlackDivisor sets the limit a quarter above the lag. Until the lag has reached the limit, that falls by a quarter of
+// the budgeted bytes. Writes below three quarters of the catch-up's rate thus add nothing to a congested link.
+const lagSlackDivisor = 4
+
+// lagLimit divides the bytes of a catch-up into budgeted and unbudgeted ones.
+type lagLimit struct {
+	maxBytes uint64
+	// isReached reports that the lag has exceeded maxBytes during this catch-up.
+	isReached bool
+	// budgetedEnd is the end of the budgeted appends. The bytes from there to unbudgetedEnd need no budget.
+	budgetedEnd, unbudgetedEnd uint64
+}
+
+func (b *backup) getLag() uint64 {
+	log := &b.owner.log.log
+	return log.end - max(b.received, log.start)
+}
+
+// beginCatchUp keeps a limit that has been reached, since a trim makes the backup start its copy again.
+func (b *backup) beginCatchUp() {
+	lag := b.getLag()
+	if b.progress, b.catchUpEnd = backupCatchingUp, b.owner.log.log.end; b.lagLimit.isReached {
+		b.lagLimit = lagLimit{maxBytes: min(b.lagLimit.maxBytes, lag), isReached: true}
+	} else {
+		b.lagLimit = lagLimit{maxBytes: lag + lag/lagSlackDivisor}
+	}
+}
+
+// recordBudgetedAppend lowers the limit for an append of the bytes [from, to). Repeated bytes count once.
+func (l *lagLimit) recordBudgetedAppend(from, to, logEnd uint64) {
+	if to <= l.budgetedEnd {
+		return
+	}
+	decrease, ceiling := to-max(from, l.budgetedEnd), logEnd-to
+	if !l.isReached {
+		decrease, ceiling = decrease/lagSlackDivisor, ceiling+ceiling/lagSlackDivisor
+	}
+	l.maxBytes, l.budgetedEnd = min(l.maxBytes-min(decrease, l.maxBytes), ceiling), to
+}
+
+// enforceLagLimit exempts the excess over the limit from the budget. It waits until the budgeted appends are
+// acknowledged, so that their repetition is not exempt.
+func (b *backup) enforceLagLimit() {
+	l, end := &b.lagLimit, b.owner.log.log.end
+	if b.next >= l.budgetedEnd && len(b.inFlight) == 0 && end-b.next > l.maxBytes+minCatchUpBytes {
+		l.unbudgetedEnd, l.isReached = end-l.maxBytes, true
+	}
+}
+
+// hasUnbudgetedBytes reports that the next append of a catch-up is exempt from the budget.
+func (b *backup) hasUnbudgetedBytes() bool {
+	return b.progress == backupCatchingUp && b.next < b.lagLimit.unbudgetedEnd
+}
+
+// gainsFromTrim reports that a new copy from start would need less of the budget than the rest of the present one.
+func (b *backup) gainsFromTrim(start uint64) bool {
+	return b.lagLimit.isReached && b.owner.log.log.end-start < b.lagLimit.maxBytes
+}

@@ -111,7 +111,7 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 		if node := p.nodesByID[id]; !p.isAbsent(node, pingedSince) || len(expected) > 1 && p.isExpected(node) {
 			replicas = append(replicas, id)
 		} else if !node.isRetiring {
-			node.isEligible, p.getNodeRecord(id).reportedSilentAt = false, p.Clock.Now
+			node.isUsable, node.isEligible, p.getNodeRecord(id).reportedSilentAt = false, false, p.Clock.Now
 		}
 	}
 	if len(replicas) == len(placement.Replicas) {
@@ -123,6 +123,10 @@ func (p *plan) replaceAbsent(placement *clusterstate.Placement, pingedSince time
 			excluded = append(slices.Clone(replicas), obstructing)
 		}
 		target := p.chooseReplica(excluded, placement.Replicas[0])
+		if target == nil && len(replicas) < 2 {
+			// A drained machine that runs counts towards the two that a tile needs (P8).
+			target = p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isUsable }, excluded, placement.Replicas[0])
+		}
 		if target == nil {
 			break
 		}

@@ -66,8 +66,9 @@ type nodeModel struct {
 	// placements lists those that name it.
 	placements              []*clusterstate.Placement
 	replicaCount, copyCount int
-	// isAlive reports that it has reported since anyone found it silent. isEligible adds that it may get replicas.
-	isAlive, isEligible, isRetiring bool
+	// isAlive reports that it has reported since anyone found it silent. isUsable adds that it is healthy and not
+	// retiring, and isEligible that it is not drained either, so that it may get replicas.
+	isAlive, isUsable, isEligible, isRetiring bool
 }
 
 // tileModel is a tile whose owner has reported on its present placement.
@@ -154,7 +155,8 @@ func (p *plan) addNodes() {
 		}
 		node := &nodeModel{Peer: peer, machine: machine, load: float64(record.Load) / 1e6, isRetiring: slices.Contains(p.state.Retiring, peer.ID)}
 		node.isAlive = record.receivedAt > record.reportedSilentAt && p.Clock.Now-record.receivedAt <= maxReportAge
-		node.isEligible = node.isAlive && record.Health == wire.Healthy && !node.isRetiring && !p.local.IsDrained(peer)
+		node.isUsable = node.isAlive && record.Health == wire.Healthy && !node.isRetiring
+		node.isEligible = node.isUsable && !p.local.IsDrained(peer)
 		p.nodeList, p.nodesByID[peer.ID], machine.nodes = append(p.nodeList, node), node, append(machine.nodes, node)
 		machine.load, machine.coreCount, machine.speed = machine.load+node.load, max(machine.coreCount, float64(record.CoreCount)), max(machine.speed, float64(record.Speed))
 		machine.isSilent = machine.isSilent || !node.isAlive || record.Health != wire.Healthy
@@ -253,7 +255,11 @@ func (p *plan) replace(tile tileModel, removed topology.NodeID, added *nodeModel
 
 // chooseReplica returns the best node for a further replica on none of the machines of excluded, or nil. It
 // prefers few replicas, a low load, and a node that already shares tiles with near, which is usually close to it.
-func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) (best *nodeModel) {
+func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) *nodeModel {
+	return p.chooseReplicaAmong(func(node *nodeModel) bool { return node.isEligible }, excluded, near)
+}
+
+func (p *plan) chooseReplicaAmong(isCandidate func(*nodeModel) bool, excluded []topology.NodeID, near topology.NodeID) (best *nodeModel) {
 	meanCount := float64((topology.BackupCount+1)*len(p.state.Placements)) / float64(len(p.nodeList))
 	var excludedMachines []*machineModel
 	for _, id := range excluded {
@@ -262,7 +268,7 @@ func (p *plan) chooseReplica(excluded []topology.NodeID, near topology.NodeID) (
 	partners := p.findPartners(near)
 	var bestCost float64
 	for _, node := range p.nodeList {
-		if !node.isEligible || slices.Contains(excludedMachines, node.machine) {
+		if !isCandidate(node) || slices.Contains(excludedMachines, node.machine) {
 			continue
 		}
 		machineCount := float64(node.machine.replicaCount) / float64(len(node.machine.nodes))

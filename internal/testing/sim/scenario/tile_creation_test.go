@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
@@ -129,4 +130,26 @@ func TestNewTileDoesNotWaitForOneAddedNode(t *testing.T) {
 	s.GetNode("d").Start()
 	s.awaitOwner(s.GetNode("d"), "added")
 	s.requireShownValue(addedTilePath, "kept")
+}
+
+// The second attempt leaves out a, which is cut off and drained, and then loses c.
+func TestNewTileIsCreatedOnADrainedMachineIfNoOtherAnswers(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@b"), 1)
+	a, c := s.GetNode("a"), s.GetNode("c")
+	s.awaitOperation(s.Control(controller.Command{Drain: "a"}))
+	s.isolate(a)
+	queries := intercept(s.scenario, nil, nil, func(query *wire.Query) bool { return query.Tile != s.GetTileID("first") })
+	s.awaitOperation(s.beginApply(makeGroupFile(2, "abc", "first@b", "added@b")))
+	s.RunFor(time.Second)
+	s.waitUntil("an attempt without a", func() bool { return len(s.ListReplicas("added")) == 2 })
+	s.Network.Heal()
+	s.RunFor(settleTime)
+	c.Machine.Wipe()
+	s.remove(queries)
+	s.waitUntil("an owner of the added tile", func() bool { return s.hasOwner("added") })
+	s.RunFor(settleTime)
+	s.require(!isOwner(a, "added"), "the drained node not to own the tile")
+	s.writeValue(addedTilePath, cell.NewText("kept"))
+	c.Start()
+	s.waitUntil("a third replica", func() bool { return len(s.ListReplicas("added")) == 3 })
 }

@@ -133,7 +133,7 @@ func (p *plan) repair(tile tileModel) {
 		p.note(tile.Tile, kindWait, fmt.Sprintf("machine %q is %s; its replicas are rebuilt elsewhere after the repair delay", failed.Machine, condition), remaining)
 		return
 	}
-	if p.hasCopySlot(tile) {
+	if p.hasCopySlot(tile) && !p.revertMoveWithinMachine(tile, failed.ID) {
 		switch target := cmp.Or(p.findOutgoingVoter(tile, failed.ID), p.chooseReplica(tile.Replicas, tile.report.owner)); {
 		case target == nil && failed.isRetiring:
 			return
@@ -145,6 +145,22 @@ func (p *plan) repair(tile tileModel) {
 		}
 	}
 	p.note(tile.Tile, kindRepair, fmt.Sprintf("replacing the replicas of machine %q", failed.Machine), 0)
+}
+
+// revertMoveWithinMachine places an outgoing voter again instead of its replacement on the same machine, and reports
+// whether it has. The replacement becomes a voter only beside two ready ones, so failed must be repaired first.
+func (p *plan) revertMoveWithinMachine(tile tileModel, failed topology.NodeID) bool {
+	if tile.isReady(failed) {
+		return false
+	}
+	for _, voter := range tile.report.Voters {
+		if outgoing := p.nodesByID[voter.Node]; voter.IsReady && outgoing != nil {
+			if target := p.findReplica(tile, outgoing.machine); target != 0 && target != failed && !tile.isReady(target) {
+				return p.replace(tile, target, outgoing)
+			}
+		}
+	}
+	return false
 }
 
 // findOutgoingVoter returns a ready voter that an incomplete move has taken from the placement, and that can stand

@@ -95,6 +95,11 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 		if b.member.IsVoter || !b.isPlaced || !b.isAvailable() || b.isDiskFailed && b.grant.HasFault {
 			continue
 		}
+		// Two voters of one machine would be a majority that cannot commit, so such a node only ever replaces the other.
+		colocated := l.findVoterOnMachine(&l.header, b.node.Machine)
+		if l.header.CountVoters() == 2 && colocated != 0 {
+			continue
+		}
 		if l.header.CountVoters() == 2 {
 			return voterChange{added: b.node.ID}, true
 		}
@@ -102,7 +107,10 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 			return voterChange{removed: l.lost, added: b.node.ID}, true
 		}
 		// A voter that moves is replaced in one epoch, once its replacement has the log.
-		if index := slices.IndexFunc(o.backups, func(other *backup) bool { return !other.isPlaced && o.hasPartnerBesides(other) }); index >= 0 && b.isCurrent() {
+		isReplaceable := func(other *backup) bool {
+			return !other.isPlaced && o.hasPartnerBesides(other) && (colocated == 0 || colocated == other.node.ID)
+		}
+		if index := slices.IndexFunc(o.backups, isReplaceable); index >= 0 && b.isCurrent() {
 			return voterChange{added: b.node.ID, removed: o.backups[index].node.ID}, true
 		}
 	}
@@ -115,8 +123,8 @@ func (o *Owner) chooseChange() (change voterChange, isDue bool) {
 	return change, isDue
 }
 
-// sharesMachineWithLastVoter reports that a voter is declared lost during a move within the owner's machine. The
-// remaining two cannot commit together.
+// sharesMachineWithLastVoter reports that a voter is declared lost, and that the remaining two are on one machine and
+// cannot commit together. Only a header that an earlier release has written can have such voters.
 func (o *Owner) sharesMachineWithLastVoter() bool {
 	return o.log.header.GetMember(o.log.lost).IsVoter && slices.ContainsFunc(o.backups, func(b *backup) bool {
 		return b.member.IsVoter && b.node.Machine == o.host.Topology.Self.Machine
@@ -125,12 +133,19 @@ func (o *Owner) sharesMachineWithLastVoter() bool {
 
 // listPartners returns the placed nodes whose machines have no voter of header.
 func (l *Log) listPartners(header *stored.Header) []topology.NodeID {
-	nodes := l.host.Topology.NodesByID
 	return slices.DeleteFunc(l.listPlacement(), func(placed topology.NodeID) bool {
-		return slices.ContainsFunc(header.Members, func(member stored.Member) bool {
-			return member.IsVoter && nodes[member.Node] != nil && nodes[member.Node].Machine == nodes[placed].Machine
-		})
+		return l.findVoterOnMachine(header, l.host.Topology.NodesByID[placed].Machine) != 0
 	})
+}
+
+// findVoterOnMachine returns a voter of header that runs on machine, or 0.
+func (l *Log) findVoterOnMachine(header *stored.Header, machine string) topology.NodeID {
+	for _, member := range header.Members {
+		if node := l.host.Topology.NodesByID[member.Node]; member.IsVoter && node != nil && node.Machine == machine {
+			return member.Node
+		}
+	}
+	return 0
 }
 
 // hasPartnerBesides reports that the owner can commit without b.
@@ -158,7 +173,7 @@ func (o *Owner) shouldExclude(node topology.NodeID) bool {
 	case !b.isPlaced && slices.ContainsFunc(o.log.route.Replicas, func(placed *topology.Peer) bool {
 		return placed.Machine == b.node.Machine && o.log.header.GetMember(placed.ID).IsVoter
 	}):
-		// Its replacement has joined two voters. Their machine must not hold two of the three.
+		// An earlier release has added its replacement to two voters. Their machine must not hold two of the three.
 		return true
 	}
 	// A healthy voter leaves without a replacement only if the placement has none.

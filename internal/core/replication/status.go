@@ -161,7 +161,11 @@ func (l *Log) DescribeWait() string {
 		if sharesMachine && len(nodes) == 1 {
 			return fmt.Sprintf("waiting for %s, the only voter on another machine; %s", h.describeNodes(nodes), startAdvice+declarationAdvice)
 		}
-		return fmt.Sprintf("waiting for %s to answer and catch up; start a replica named here or restore the network to it", h.describeNodes(nodes))
+		detail := fmt.Sprintf("waiting for %s to answer and catch up; start a replica named here or restore the network to it", h.describeNodes(nodes))
+		if len(nodes) == 1 && o.findBackup(nodes[0]).isSilent() {
+			detail += declarationAdvice
+		}
+		return detail
 	case e == nil && l.awaitsController():
 		return "waiting for the controller to confirm that the new tile has a log"
 	case e == nil || o != nil:

@@ -34,6 +34,7 @@ func (c *Checker) checkFence(n *sim.Node, entry *stored.Entry) {
 		state.servedOwnerEpoch = c.getTileHistory(entry.Tile).findOwnerEpochBefore(c.cluster.Now()).number
 	case stored.EntryInstall:
 		c.checkAdoption(n, entry, state)
+		c.checkVoterMachines(n, entry)
 		state.header, state.awaitsEpoch = entry.Header, state.awaitsEpoch && number < state.fence.Number
 		isBroken = number != 0 && state.awaitsEpoch && state.fence.Candidate.Node != n.ID
 		c.recordHeader(n, entry)
@@ -59,6 +60,21 @@ func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replica
 	if adopted := header.Ancestors[0].Epoch.Number; adopted != 0 && adopted < state.servedOwnerEpoch {
 		c.cluster.Failf("P9: %s wins an election of %s with the log of epoch %d, but owner epoch %d had already served",
 			n, c.cluster.DescribeTile(entry.Tile), adopted, state.servedOwnerEpoch)
+	}
+}
+
+// checkVoterMachines requires that no header has two voters on one machine, so that any two voters can commit.
+func (c *Checker) checkVoterMachines(n *sim.Node, entry *stored.Entry) {
+	var machines []*sim.Machine
+	for _, member := range entry.Header.Members {
+		if !member.IsVoter {
+			continue
+		}
+		machine := c.cluster.GetNodeByID(member.Node).Machine
+		if slices.Contains(machines, machine) {
+			c.cluster.Failf("P8: %s stores a header of %s with two voters on %s", n, c.cluster.DescribeTile(entry.Tile), machine.Name)
+		}
+		machines = append(machines, machine)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
@@ -32,6 +33,89 @@ func TestOutgoingVoterReturnsAfterTwoFailures(t *testing.T) {
 	s.require(!slices.Contains(replicas, target) && !slices.Contains(replicas, remaining), fmt.Sprint("a repair of both replicas, but they are ", replicas))
 }
 
+// moveWithinMachine is a move of depot to d, whose machine has the outgoing voter, after the third replica was excluded.
+type moveWithinMachine struct {
+	uncheckedScenario
+	owner, excluded, target *sim.Node
+}
+
+func startMoveWithinMachine(t *testing.T, groups, outgoing string) moveWithinMachine {
+	file := makeGroupFile(1, groups, "depot@a")
+	file.Nodes[3].Machine, file.Nodes[3].Backups = outgoing, nil
+	s := moveWithinMachine{uncheckedScenario: startUnchecked(t, file, 1)}
+	s.writeValue(depotPath, cell.NewText("kept"))
+	s.target = s.GetNode("d")
+	headers := observe(s.scenario, nil, nil, func(request *wire.Append) bool {
+		return request.HasHeader && request.Header.GetMember(s.target.ID).IsVoter && request.Header.GetMember(s.GetNode(outgoing).ID).IsVoter
+	})
+	t.Cleanup(func() { s.require(!headers.hasMatched(), "no header with two voters on one machine") })
+	appends := intercept[wire.Append](s.scenario, nil, s.target)
+	s.beginTileMove("depot", "d")
+	s.waitUntil("a placement on d", func() bool { return slices.Contains(s.ListReplicas("depot"), s.target) })
+	s.owner = s.GetOwner("depot")
+	s.excluded = slices.DeleteFunc(s.ListReplicas("depot"), func(n *sim.Node) bool { return n == s.target || n == s.owner })[0]
+	s.excluded.Crash()
+	s.RunFor(time.Second)
+	s.remove(appends)
+	s.RunFor(2 * settleTime)
+	return s
+}
+
+func TestMoveWithinAMachineCompletesAfterTheThirdReplicaIsRestored(t *testing.T) {
+	for _, outgoing := range []string{"a", "b"} {
+		t.Run("restart, from "+outgoing, func(t *testing.T) {
+			s := startMoveWithinMachine(t, "abcd", outgoing)
+			s.excluded.Start()
+			s.awaitOwner(s.target, "depot")
+			s.requireShownValue(depotPath, "kept")
+		})
+		t.Run("repair, from "+outgoing, func(t *testing.T) {
+			s := startMoveWithinMachine(t, "abc def xyz", outgoing)
+			s.RunFor(stallTimeout)
+			s.require(isOwner(s.target, "depot") && s.isRedundancyRestored(s.excluded), fmt.Sprint("the move and the repair, but the replicas are ", s.ListReplicas("depot")))
+			s.requireShownValue(depotPath, "kept")
+		})
+	}
+}
+
+func TestDeclarationReleasesAMoveWithinAMachineAfterASecondFailure(t *testing.T) {
+	for _, losesOwner := range []bool{false, true} {
+		t.Run(fmt.Sprint("loses owner ", losesOwner), func(t *testing.T) {
+			s := startMoveWithinMachine(t, "abc def xyz", "a")
+			lost, survivor := s.target.Machine, s.owner
+			if losesOwner {
+				lost, survivor = s.owner.Machine, s.target
+			}
+			lost.Wipe()
+			s.startAndSettle(s.excluded.Name)
+			detail := s.describeWait(survivor, "depot")
+			s.require(strings.Contains(detail, fmt.Sprintf("machine %q", lost.Name)) && strings.Contains(detail, "declare-lost"), "the advice to declare "+lost.Name+", but it is: "+detail)
+			for _, n := range s.listNodes("abcd") {
+				if n.IsRunning() {
+					n.Submit(func(machine *node.Node) { machine.DeclareLost(lost.Name) })
+				}
+			}
+			s.RunFor(2 * settleTime)
+			s.requireShownValue(depotPath, "kept")
+			s.writeValue(depotPath, cell.NewText("next"))
+		})
+	}
+}
+
+// addVoterAsEarlierRelease ends the interception of appends, and lets owner add target to two voters although one of them
+// shares its machine, as earlier releases did. owner sees target on a machine of its own until it has sent that header.
+func (s uncheckedScenario) addVoterAsEarlierRelease(owner, target *sim.Node, appends *rule) {
+	s.t.Helper()
+	peer := owner.Local.NodesByID[target.ID]
+	peer.Machine = "other"
+	s.remove(appends)
+	joins := observe(s.scenario, owner, target, func(request *wire.Append) bool {
+		return request.HasHeader && request.Header.GetMember(target.ID).IsVoter && request.Header.GetMember(s.GetNode(target.Machine.Name).ID).IsVoter
+	})
+	s.waitUntil(target.Name+" to become a voter", joins.hasMatched)
+	peer.Machine = target.Machine.Name
+}
+
 // d replaces a on the same machine while one backup is excluded. Adding that backup again without the other
 // would let the other elect an old log together with an emptied machine a.
 func TestTwoVotersOfOneMachineNameOnlyTheThirdAndAcceptItsDeclaration(t *testing.T) {
@@ -49,11 +133,7 @@ func TestTwoVotersOfOneMachineNameOnlyTheThirdAndAcceptItsDeclaration(t *testing
 	intercept[wire.Report](s.scenario, lost, nil)
 	excluded.Crash()
 	s.RunFor(2 * settleTime)
-	s.remove(appends)
-	joins := observe(s.scenario, lost, target, func(request *wire.Append) bool {
-		return request.HasHeader && request.Header.GetMember(target.ID).IsVoter && request.Header.GetMember(s.GetNode("a").ID).IsVoter
-	})
-	s.waitUntil("d to become a voter", joins.hasMatched)
+	s.addVoterAsEarlierRelease(lost, target, appends)
 	intercept[wire.AppendAck](s.scenario, target, lost)
 	s.RunFor(settleTime / 10)
 	lost.Machine.Wipe()
@@ -75,9 +155,11 @@ func TestOneMachineDoesNotKeepTwoVoters(t *testing.T) {
 	s := startUnchecked(t, file, 1)
 	target := s.GetNode("d")
 	remaining, appends := s.beginStalledMove(target)
+	reports := intercept[wire.Report](s.scenario, s.GetOwner("depot"), nil)
 	remaining.Crash()
 	s.RunFor(2 * settleTime)
-	s.remove(appends)
+	s.addVoterAsEarlierRelease(s.GetOwner("depot"), target, appends)
+	s.remove(reports)
 	s.RunFor(2 * settleTime)
 	s.writeValue(depotPath, cell.NewText("kept"))
 	target.Machine.Wipe()

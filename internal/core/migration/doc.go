@@ -5,8 +5,8 @@
 //
 //  1. Convert reduces a data directory's blocks to its frozen replicas. The storage installs them
 //     atomically, and every later checkpoint repeats them.
-//  2. When no replica of a tile has an epoch of format 2, the tile's preferred node, which owned it in
-//     format 1, asks its witnesses for their replicas of its log. It adopts the greatest by (epoch,
+//  2. When no replica of a tile has an epoch of format 2, the node that owned it in
+//     format 1 asks its witnesses for their replicas of its log. It adopts the greatest by (epoch,
 //     length), fetches it, compares it with the others, and splits it by tile. A node with an old or empty
 //     directory does the same, and no other node does it in its place.
 //  3. Each part becomes the base of its tile's first epoch, numbered above every old incarnation.

@@ -124,7 +124,7 @@ func (u *upgrade) hasFormat1(n *sim.Node) (hasEntry bool) {
 }
 
 func (u *upgrade) isMigrated() bool {
-	return !slices.ContainsFunc(u.Topology.Routes, func(route topology.Route) bool { return u.GetNodeByID(route.Node.ID).GetOwnerEpoch(route.Tile) == 0 }) &&
+	return !slices.ContainsFunc(u.Topology.Routes, func(route topology.Route) bool { return u.ListReplicas(route.Tile)[0].GetOwnerEpoch(route.Tile) == 0 }) &&
 		!slices.ContainsFunc(u.Nodes, u.hasFormat1)
 }
 

@@ -40,8 +40,10 @@ const (
 
 // Host is the node as its migration sees it.
 type Host interface {
-	// ArePreferredTilesRedundant reports that each tile that prefers this node is on all its replicas.
-	ArePreferredTilesRedundant() bool
+	// ListRedundantTiles returns the tiles whose replica on this node has a committed epoch, with all replicas as voters.
+	ListRedundantTiles() map[cell.TileID]bool
+	// LoadOutline returns the topology of the cluster state with the placement of its file.
+	LoadOutline() (*topology.Local, error)
 	// RequestCheckpoint makes the next disk write begin a checkpoint, which deletes the dropped replicas.
 	RequestCheckpoint()
 	// HandleSeeds reports that GetSeed has a result.
@@ -69,6 +71,9 @@ type Migrator struct {
 	releaseTimer timer.Timer
 	// recovery is nil until the node needs its own log.
 	recovery *recovery
+	// outline caches Host.LoadOutline.
+	outline            *topology.Local
+	nextHolderSearchAt time.Duration
 }
 
 // New returns a migrator without replicas.
@@ -90,7 +95,7 @@ func (m *Migrator) Replay(entry *stored.Entry) error {
 	case d.Err != nil || r.start+uint64(len(r.log)) != r.end:
 		return codec.ErrMalformed
 	case r.incarnation != 0 || r.end != 0:
-		m.replicas[owner] = r
+		m.replicas[owner], r.tiles = r, r.collectTiles()
 	default:
 		m.forgetReplica(owner)
 	}
@@ -129,10 +134,8 @@ func (m *Migrator) CheckFile() error {
 }
 
 // checkTiles requires that each tile in a replica of owner's log still prefers owner, unless the controller has moved it.
-// Another preferred node would find no data for the tile, and would create it empty.
 func (m *Migrator) checkTiles(owner topology.NodeID, r *replica) error {
-	for frame := range r.listRecords() {
-		tile := cell.TileID((&codec.Decoder{Input: frame}).ReadFixed())
+	for _, tile := range slices.Sorted(maps.Keys(r.tiles)) {
 		if route := m.Topology.RoutesByID[tile]; route == nil || route.Node.ID != owner && route.Revision <= 1 {
 			return fmt.Errorf("node %q holds format 1 records of a tile (ID %x) that is removed, renamed or moved to another node", m.Topology.Self.Name, tile)
 		}
@@ -226,10 +229,21 @@ func (m *Migrator) sendLogPart(owner *link.Peer, offset uint64) {
 // isComplete reports that no replica of this node's format 1 log is needed. The recovery runs even if
 // no tile asked for it, because a cluster state that has taken a tile away from the log must not delete it.
 func (m *Migrator) isComplete() bool {
-	if !m.Host.ArePreferredTilesRedundant() {
+	r := m.startRecovery()
+	if r.phase != phaseSplit {
 		return false
 	}
-	return m.startRecovery().finish()
+	isRedundant := m.Host.ListRedundantTiles()
+	for index := range m.Topology.Routes {
+		route := &m.Topology.Routes[index]
+		// The release of a replica records an epoch that has committed without it.
+		hasMoved := !m.Topology.IsPlaced(route.ID) && route.MinEpoch >= computeFirstEpochNumber(r.greatest.reply.incarnation)
+		if !isRedundant[route.ID] && !hasMoved && r.mayBeFormerOwner(route) {
+			return false
+		}
+	}
+	r.tileLogs = nil
+	return true
 }
 
 func (m *Migrator) requestReleases() {

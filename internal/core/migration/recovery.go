@@ -28,8 +28,8 @@ const comparedBytes = 96 << 10
 type Seed struct {
 	// Log holds records of format 2. The caller must not modify it.
 	Log []byte
-	// MinEpochNumber puts the tile's versions above all of format 1. It is 0 if no node has a format 1 log
-	// of this node, as in a new cluster.
+	// MinEpochNumber puts the tile's versions above all of format 1. It is 0 unless this node owned the tile in
+	// format 1, and some node still has its log.
 	MinEpochNumber uint64
 }
 
@@ -83,7 +83,9 @@ type recovery struct {
 	// refusal is the error of the latest attempt.
 	refusal error
 
+	// tileLogs is freed once every tile holds its part. tiles holds those of which the adopted log has records.
 	tileLogs map[cell.TileID][]byte
+	tiles    map[cell.TileID]bool
 	// absenceExpiresAt is when GetSeed stops returning that there is no log.
 	absenceExpiresAt time.Duration
 }
@@ -91,25 +93,22 @@ type recovery struct {
 // GetSeed returns the content of the first epoch of a tile. Until waitReason is
 // empty, the caller must create no epoch. Host.HandleSeeds tells it when to ask again.
 func (m *Migrator) GetSeed(tile cell.TileID) (seed Seed, waitReason string) {
-	// A tile keeps its preferred node until it has an epoch, and no other node's log has its records.
-	if owner := m.Topology.RoutesByID[tile].Node; owner != m.Topology.Self {
-		if m.replicas[owner.ID] != nil {
-			waitReason = fmt.Sprintf("waiting for node %q to convert its log of format 1", owner.Name)
-		}
-		return Seed{}, waitReason
-	}
-	r := m.startRecovery()
-	if r.phase == phaseSplit && (r.tileLogs == nil || m.Clock.Now >= r.absenceExpiresAt) {
+	r, route := m.startRecovery(), m.Topology.RoutesByID[tile]
+	if r.phase == phaseSplit && (r.tileLogs == nil && r.mayBeFormerOwner(route) || m.Clock.Now >= r.absenceExpiresAt) {
 		r.beginQuery()
 	}
-	switch {
+	hasLog := r.phase == phaseSplit && r.greatest.reply.incarnation != 0
+	switch owner := m.findFrozenOwner(tile); {
+	case hasLog && r.isFormerOwner(route) && (r.tiles[tile] || owner == nil || owner == m.Topology.Self):
+		return Seed{slices.Clip(r.tileLogs[tile]), computeFirstEpochNumber(r.greatest.reply.incarnation)}, ""
+	case owner != nil && owner != m.Topology.Self:
+		return Seed{}, fmt.Sprintf("waiting for node %q to convert its log of format 1", owner.Name)
 	case r.phase != phaseSplit:
 		return Seed{}, r.describeWait()
-	case r.greatest.reply.incarnation == 0:
+	case !hasLog:
 		r.absenceExpiresAt = min(r.absenceExpiresAt, m.Clock.Now+absenceLifetime)
-		return Seed{}, ""
 	}
-	return Seed{slices.Clip(r.tileLogs[tile]), computeFirstEpochNumber(r.greatest.reply.incarnation)}, ""
+	return Seed{}, ""
 }
 
 func (r *recovery) describeWait() string {
@@ -133,12 +132,6 @@ func (m *Migrator) startRecovery() *recovery {
 		m.recovery.beginQuery()
 	}
 	return m.recovery
-}
-
-// finish frees the logs, which every tile now holds, and reports whether the recovery has ended.
-func (r *recovery) finish() bool {
-	r.tileLogs = nil
-	return r.phase == phaseSplit
 }
 
 func (r *recovery) beginQuery() {
@@ -262,18 +255,14 @@ func (r *recovery) beginFetch() {
 	}
 }
 
-// checkHistory fails if the greatest replica diverges from all others. Format 1 has no cluster ID, so that is the
-// only sign of another cluster's directory. One replica of the same history suffices, because the third may be the foreign one.
+// checkHistory fails if the greatest replica diverges from another. Format 1 has no cluster ID, so that is the only
+// sign of another cluster's directory. Two replicas that match prove nothing, because both may be the foreign ones.
 func (r *recovery) checkHistory() error {
 	var names []string
 	for _, w := range r.witnesses {
-		if w == r.greatest || !w.isComparable(r.greatest) {
-			continue
+		if w.isComparable(r.greatest) && !w.sharesHistory(r.greatest) {
+			names = append(names, fmt.Sprintf("node %q", w.node.Name))
 		}
-		if w.sharesHistory(r.greatest) {
-			return nil
-		}
-		names = append(names, fmt.Sprintf("node %q", w.node.Name))
 	}
 	if names == nil {
 		return nil
@@ -284,7 +273,9 @@ func (r *recovery) checkHistory() error {
 
 // adoptGreatest converts the greatest replica and the node's learned cells into a log for each tile.
 func (r *recovery) adoptGreatest() (map[cell.TileID][]byte, error) {
-	m, adopted := r.migrator, &replica{*r.greatest.reply, r.greatest.data}
+	m, adopted := r.migrator, &replica{summary: *r.greatest.reply, log: r.greatest.data}
+	adopted.tiles = adopted.collectTiles()
+	r.tiles = adopted.tiles
 	if err := r.checkHistory(); err != nil {
 		return nil, err
 	}

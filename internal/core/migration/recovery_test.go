@@ -12,14 +12,21 @@ import (
 func TestLearnedCellsCountOnlyBesideALogOfTheSameHistory(t *testing.T) {
 	const tile = 7
 	learned := codec.AppendBytes(nil, append(codec.AppendFixed(nil, uint64(tile)), 0, 0, 1))
-	for ownNonce, expectedCount := range map[uint64]int{1: 1, 2: 0} {
+	for name, c := range map[string]struct {
+		own           summary
+		expectedCount int
+		isRefused     bool
+	}{
+		"same history":  {own: summary{incarnation: 1, nonces: []uint64{1}}, expectedCount: 1},
+		"other history": {own: summary{incarnation: 1, nonces: []uint64{2}}, isRefused: true},
+		"no own log":    {},
+	} {
 		m := New(Options{Clock: new(timer.Clock), Topology: &topology.Local{}})
 		m.Topology.Generation, m.replicas[learnedCellsOwner] = 1, &replica{log: learned}
-		own, backup := &witness{reply: &summary{incarnation: 1, nonces: []uint64{ownNonce}}}, &witness{reply: &summary{incarnation: 2, nonces: []uint64{3, 1}}}
+		own, backup := &witness{node: &topology.Peer{}, reply: &c.own}, &witness{node: &topology.Peer{}, reply: &summary{incarnation: 2, nonces: []uint64{3, 1}}}
 		r := &recovery{migrator: m, witnesses: []*witness{own, backup, {reply: backup.reply}}, greatest: backup}
-		own.node = &topology.Peer{}
-		if logs, err := r.adoptGreatest(); err != nil || len(logs) != expectedCount {
-			t.Errorf("with the own nonce %d there are %d logs and the error %v, expected %d logs", ownNonce, len(logs), err, expectedCount)
+		if logs, err := r.adoptGreatest(); (err != nil) != c.isRefused || len(logs) != c.expectedCount {
+			t.Errorf("%s: there are %d logs and the error %v, expected %d logs and isRefused %t", name, len(logs), err, c.expectedCount, c.isRefused)
 		}
 	}
 }

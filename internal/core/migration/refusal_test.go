@@ -41,13 +41,11 @@ func (u *upgrade) applyEdit(edit func(*topology.File)) {
 	}
 }
 
-func TestDeclarationOfLossCreatesNoEmptyTile(t *testing.T) {
-	u := newUpgrade(t, sim.NewOptions(1), nil)
-	lost := u.GetNode("n0").Machine
-	// n0 lets its backups n1 and n3 recover their own logs, but wins no election.
+// startWithoutElectionsOf lets the backups n1 and n3 recover their own logs, while machine wins no election.
+func (u *upgrade) startWithoutElectionsOf(machine *sim.Machine) {
 	u.Network.Intercept = func(packet *sim.Packet) bool {
 		for _, part := range packet.Split() {
-			if _, isQuery := part.DecodeMessage().(*wire.Query); !isQuery || part.From.Machine != lost {
+			if _, isQuery := part.DecodeMessage().(*wire.Query); !isQuery || part.From.Machine != machine {
 				u.Schedule(time.Millisecond, func() { u.Network.Deliver(part) })
 			}
 		}
@@ -57,8 +55,14 @@ func TestDeclarationOfLossCreatesNoEmptyTile(t *testing.T) {
 	u.waitUntil("n1 and n3 own their tiles", func() bool {
 		return u.GetNode("n1").GetOwnerEpoch("t2") != 0 && u.GetNode("n3").GetOwnerEpoch("t6") != 0
 	})
-	lost.Wipe()
 	u.Network.Intercept = nil
+}
+
+func TestDeclarationOfLossCreatesNoEmptyTile(t *testing.T) {
+	u := newUpgrade(t, sim.NewOptions(1), nil)
+	lost := u.GetNode("n0").Machine
+	u.startWithoutElectionsOf(lost)
+	lost.Wipe()
 	u.RunFor(time.Second)
 	for _, n := range u.Nodes {
 		n.Submit(func(n *node.Node) { n.DeclareLost(lost.Name) })

@@ -77,6 +77,16 @@ func readNodeIDs(d *codec.Decoder) (ids []topology.NodeID) {
 type replica struct {
 	summary
 	log []byte
+	// tiles holds those of which log has records. Migrator.Replay sets it.
+	tiles map[cell.TileID]bool
+}
+
+func (r *replica) collectTiles() map[cell.TileID]bool {
+	tiles := map[cell.TileID]bool{}
+	for frame := range r.listRecords() {
+		tiles[cell.TileID((&codec.Decoder{Input: frame}).ReadFixed())] = true
+	}
+	return tiles
 }
 
 // listRecords skips a last record of which the replica holds only the beginning. It cannot have committed.

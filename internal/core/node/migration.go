@@ -1,10 +1,10 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/gossip"
+	"github.com/sarnhold-transit/sheafstore/internal/core/link"
 	"github.com/sarnhold-transit/sheafstore/internal/core/replication"
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -35,16 +35,23 @@ func (n *eventHandler) GetSeed(id cell.TileID) (seed replication.Seed, waitReaso
 	return seed, ""
 }
 
-// ArePreferredTilesRedundant implements migration.Host.
-func (n *eventHandler) ArePreferredTilesRedundant() bool {
+// ListRedundantTiles implements migration.Host.
+func (n *eventHandler) ListRedundantTiles() map[cell.TileID]bool {
 	isRedundant := map[cell.TileID]bool{}
 	for _, status := range n.host.ListStatuses(n.host.BeginCheck(time.Second)) {
-		isRedundant[status.Tile] = status.IsOwned && status.IsRedundant
+		isRedundant[status.Tile] = status.IsRedundant && (status.IsOwned || n.local.RoutesByID[status.Tile].Node != n.local.Self)
 	}
-	// The controller moves only a tile that two voters hold in format 2.
-	return !slices.ContainsFunc(n.placed, func(route *topology.Route) bool {
-		return route.Node == n.local.Self && route.CreatedRevision == 0 && !isRedundant[route.ID]
-	})
+	return isRedundant
+}
+
+// LoadOutline implements migration.Host.
+func (n *eventHandler) LoadOutline() (*topology.Local, error) {
+	return n.state.Document.LocalizeOutline(n.local.Self.Name)
+}
+
+// MayFetchFirstState implements statesync.Handler.
+func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
+	return n.migrator.MayFetchState(peer)
 }
 
 // CheckRecords implements migration.Host.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -95,7 +96,7 @@ func (n *Node) State() (State, string) {
 		return StateRecovering, n.quarantineReason
 	}
 	if n.creator != nil {
-		return StateRecovering, n.creator.DescribeWait()
+		return StateRecovering, cmp.Or(n.migrator.DescribeStateWait(), n.creator.DescribeWait())
 	}
 	local, state, detail := n.local, StateReady, ""
 	for _, route := range n.placed {

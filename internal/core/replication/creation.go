@@ -12,6 +12,8 @@ import (
 // founderDelay is how long two replicas wait for the third, which may still be fetching the first cluster state.
 const founderDelay = 5 * time.Second
 
+const creationWaitReason = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
+
 // planFirstMembers returns the members of a log's first epoch, or nil unless the answers prove that it has none.
 // That takes every placed node, or two founders: they have forgotten nothing, and one of them would hold any commit.
 // So have the two other replicas of a node that is declared lost, since that is the one disk fault.
@@ -60,11 +62,19 @@ func (e *election) planCreation() []stored.Member {
 	l, h := e.log, e.log.host
 	members := e.planFirstMembers(l.listPlacement())
 	isEarly := h.Clock.Now-h.startedAt < founderDelay && slices.ContainsFunc(members, func(member stored.Member) bool { return member.Nonce == 0 })
-	if members == nil || isEarly || l.route.Node != h.Topology.Self && e.findVote(l.route.Node.ID) != nil || !l.canOwn() {
-		e.waitReason = "no replica has its log, and the preferred node creates it once all replicas answer with the same placement"
+	if members == nil || isEarly || !l.canOwn() {
+		e.waitReason = creationWaitReason
 		return nil
 	}
-	if e.seed, e.waitReason = h.Application.GetSeed(l.tile); e.waitReason != "" {
+	defersToPreferred := l.route.Node != h.Topology.Self && e.findVote(l.route.Node.ID) != nil
+	if e.seed = (Seed{}); !defersToPreferred || !l.route.IsNew {
+		if e.seed, e.waitReason = h.Application.GetSeed(l.tile); e.waitReason != "" {
+			return nil
+		}
+	}
+	// Only one node has a seed that permits the creation, and the controller may prefer another by now.
+	if defersToPreferred && !e.seed.IsPermitted {
+		e.waitReason = creationWaitReason
 		return nil
 	}
 	if !h.RecreateLostLogs && !l.route.IsNew && !e.seed.IsPermitted {

@@ -32,12 +32,16 @@ const (
 	attemptsPerPeer = 5
 	// searchCount is the number of nodes that one call of Search pings.
 	searchCount = 2
+	// withheldStateLifetime exceeds the interval of an empty node's searches, whose answers show a withheld state again.
+	withheldStateLifetime = 5 * time.Second
 )
 
 // Handler receives the states that peers send.
 type Handler interface {
 	// OfferState passes a state above the last one that was offered.
 	OfferState(*clusterstate.State)
+	// MayFetchFirstState reports whether the node, which has no state, may take that of peer.
+	MayFetchFirstState(peer *link.Peer) bool
 	// HasCurrentState reports that a controller has confirmed the node's state since the process started.
 	HasCurrentState() bool
 	// ConfirmState calls done once the installed state is known to include every revision committed before this call.
@@ -68,6 +72,8 @@ type Syncer struct {
 	transfers           []transfer
 	// shownRevision is the highest that a peer has shown since the last offer.
 	shownRevision uint64
+	// Until withheldUntil, a peer has a state that the handler does not permit to fetch.
+	withheldUntil time.Duration
 	// round identifies the requests whose replies still count.
 	round uint64
 	// delta is the latest small one sent, which begins at deltaFrom.
@@ -110,9 +116,9 @@ func (s *Syncer) Search(local *topology.Local) {
 	}
 }
 
-// ConfirmEmpty reports whether the node has no state and fetches none. If so, the deltas in flight no longer count.
+// ConfirmEmpty reports whether the node has no state and knows of none. If so, the deltas in flight no longer count.
 func (s *Syncer) ConfirmEmpty() bool {
-	if s.offered != nil || s.retryTimer.IsArmed() {
+	if s.offered != nil || s.retryTimer.IsArmed() || s.clock.Now < s.withheldUntil {
 		return false
 	}
 	s.round++
@@ -122,6 +128,10 @@ func (s *Syncer) ConfirmEmpty() bool {
 // HandleRevision reacts to a datagram of a peer whose revision is above the installed one.
 func (s *Syncer) HandleRevision(peer *link.Peer) {
 	if s.repeatConflict(peer) {
+		return
+	}
+	if s.offered == nil && !s.handler.MayFetchFirstState(peer) {
+		s.withheldUntil = s.clock.Now + withheldStateLifetime
 		return
 	}
 	if s.shownRevision = max(s.shownRevision, peer.Revision); peer != s.source {

@@ -46,7 +46,7 @@ func (n *Node) newNotOwnerError(tile *topology.LocalTile) *Error {
 	} else if n.quarantineReason != "" {
 		err.Message += ": " + n.quarantineReason
 	} else if n.creator != nil {
-		err.Message += ": " + n.creator.DescribeWait()
+		err.Message += ": " + n.describeMissingState()
 	} else if detail := n.host.GetLog(tile.ID).DescribeWait(); detail != "" {
 		err.Message += ": " + detail
 	} else if n.health.IsUnhealthy() {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -87,6 +86,14 @@ func (s *Survey) addTile(route *topology.Route, owner Ownership, status *replica
 	}
 }
 
+// describeMissingState says why the node has no cluster state, and what the operator can do.
+func (n *Node) describeMissingState() string {
+	if waitReason := n.migrator.DescribeStateWait(); waitReason != "" {
+		return waitReason
+	}
+	return n.creator.DescribeWait()
+}
+
 // State returns the node's phase and Summary.Detail.
 func (n *Node) State() (State, string) {
 	if n.err != nil {
@@ -96,7 +103,7 @@ func (n *Node) State() (State, string) {
 		return StateRecovering, n.quarantineReason
 	}
 	if n.creator != nil {
-		return StateRecovering, cmp.Or(n.migrator.DescribeStateWait(), n.creator.DescribeWait())
+		return StateRecovering, n.describeMissingState()
 	}
 	local, state, detail := n.local, StateReady, ""
 	for _, route := range n.placed {

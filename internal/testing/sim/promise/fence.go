@@ -63,6 +63,11 @@ func (c *Checker) checkAdoption(n *sim.Node, entry *stored.Entry, state *replica
 	}
 }
 
+// ExpectColocatedVoters reports that a test gives tile two voters on one machine, as an earlier release could.
+func (c *Checker) ExpectColocatedVoters(tile string) {
+	c.getTileHistory(c.cluster.GetTileID(tile)).hasColocatedVoters = true
+}
+
 // checkVoterMachines requires that no header has two voters on one machine, so that any two voters can commit.
 func (c *Checker) checkVoterMachines(n *sim.Node, entry *stored.Entry) {
 	var machines []*sim.Machine
@@ -71,7 +76,7 @@ func (c *Checker) checkVoterMachines(n *sim.Node, entry *stored.Entry) {
 			continue
 		}
 		machine := c.cluster.GetNodeByID(member.Node).Machine
-		if slices.Contains(machines, machine) {
+		if slices.Contains(machines, machine) && !c.getTileHistory(entry.Tile).hasColocatedVoters {
 			c.cluster.Failf("P8: %s stores a header of %s with two voters on %s", n, c.cluster.DescribeTile(entry.Tile), machine.Name)
 		}
 		machines = append(machines, machine)

@@ -19,6 +19,8 @@ type tileHistory struct {
 	holders []*sim.Node
 	// lastHeld is what the latest owner held when its process ended, by the topology.Member.StoredID of each strip.
 	lastHeld map[topology.StripID]Cells
+	// hasColocatedVoters is set by Checker.ExpectColocatedVoters.
+	hasColocatedVoters bool
 }
 
 type ownerEpoch struct {

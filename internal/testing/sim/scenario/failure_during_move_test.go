@@ -78,6 +78,14 @@ func TestMoveWithinAMachineCompletesAfterTheThirdReplicaIsRestored(t *testing.T)
 	}
 }
 
+// requireDeclarationAdvice requires that depot on n waits for no replica but the named one.
+func (s uncheckedScenario) requireDeclarationAdvice(n *sim.Node, name string) {
+	s.t.Helper()
+	detail := s.describeWait(n, "depot")
+	s.require(strings.Contains(detail, fmt.Sprintf("replica %q", name)) && strings.Count(detail, `replica "`) == 1 && strings.Contains(detail, "declare-lost"),
+		"the advice to start or declare "+name+", but it is: "+detail)
+}
+
 func TestDeclarationReleasesAMoveWithinAMachineAfterASecondFailure(t *testing.T) {
 	for _, losesOwner := range []bool{false, true} {
 		t.Run(fmt.Sprint("loses owner ", losesOwner), func(t *testing.T) {
@@ -88,8 +96,7 @@ func TestDeclarationReleasesAMoveWithinAMachineAfterASecondFailure(t *testing.T)
 			}
 			lost.Wipe()
 			s.startAndSettle(s.excluded.Name)
-			detail := s.describeWait(survivor, "depot")
-			s.require(strings.Contains(detail, fmt.Sprintf("machine %q", lost.Name)) && strings.Contains(detail, "declare-lost"), "the advice to declare "+lost.Name+", but it is: "+detail)
+			s.requireDeclarationAdvice(survivor, lost.Name)
 			for _, n := range s.listNodes("abcd") {
 				if n.IsRunning() {
 					n.Submit(func(machine *node.Node) { machine.DeclareLost(lost.Name) })
@@ -104,13 +111,13 @@ func TestDeclarationReleasesAMoveWithinAMachineAfterASecondFailure(t *testing.T)
 
 // addVoterAsEarlierRelease ends the interception of appends, and lets owner add target to two voters although one of them
 // shares its machine, as earlier releases did. owner sees target on a machine of its own until it has sent that header.
-func (s uncheckedScenario) addVoterAsEarlierRelease(owner, target *sim.Node, appends *rule) {
+func (s *scenario) addVoterAsEarlierRelease(owner, target *sim.Node, appends *rule) {
 	s.t.Helper()
 	peer := owner.Local.NodesByID[target.ID]
 	peer.Machine = "other"
 	s.remove(appends)
-	joins := observe(s.scenario, owner, target, func(request *wire.Append) bool {
-		return request.HasHeader && request.Header.GetMember(target.ID).IsVoter && request.Header.GetMember(s.GetNode(target.Machine.Name).ID).IsVoter
+	joins := observe(s, owner, target, func(request *wire.Append) bool {
+		return request.HasHeader && !slices.ContainsFunc(target.Machine.Nodes, func(n *sim.Node) bool { return !request.Header.GetMember(n.ID).IsVoter })
 	})
 	s.waitUntil(target.Name+" to become a voter", joins.hasMatched)
 	peer.Machine = target.Machine.Name
@@ -138,9 +145,7 @@ func TestTwoVotersOfOneMachineNameOnlyTheThirdAndAcceptItsDeclaration(t *testing
 	s.RunFor(settleTime / 10)
 	lost.Machine.Wipe()
 	s.startAndSettle(excluded.Name)
-	detail := s.describeWait(target, "depot")
-	s.require(strings.Contains(detail, fmt.Sprintf("replica %q", lost.Name)) && !strings.Contains(detail, `replica "a"`) && strings.Contains(detail, "declare-lost"),
-		"the advice to start or declare "+lost.Name+", but it is: "+detail)
+	s.requireDeclarationAdvice(target, lost.Name)
 	for _, n := range []*sim.Node{s.GetNode("a"), target, excluded} {
 		n.Submit(func(machine *node.Node) { machine.DeclareLost(lost.Name) })
 	}

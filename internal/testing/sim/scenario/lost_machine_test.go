@@ -108,7 +108,8 @@ func TestDeclarationFindsAPartnerOnAnotherMachine(t *testing.T) {
 		s.RunFor(time.Second)
 		c.Leave(nil)
 		if s.RunFor(200 * time.Millisecond); isB2Voter {
-			s.remove(copying)
+			s.checker.ExpectColocatedVoters(soleTile)
+			s.addVoterAsEarlierRelease(a, b2, copying)
 			s.waitUntil("b2 to be a voter", observe(s, a, b2, func(m *wire.Append) bool { return m.Header.GetMember(b2.ID).IsVoter && !m.Header.IsChanging() }).hasMatched)
 		}
 		a.Machine.Wipe()

@@ -7,7 +7,8 @@
 **Cause.** The strip kept the removed tile's writes, but its successor began without producers, so every sequence looked new.
 
 **First fix.** The successor refused the IDs stamped before the reuse by the controller's clock, and those without a stamp until its own clock
-showed 10 minutes more. It missed a producer whose clock was ahead, and any unstamped ID if the successor's clock was.
+showed 10 minutes more. It missed a producer whose clock was ahead, and any unstamped ID if the successor's clock was. A later test showed that a wrong clock also
+prolonged the refusal of unstamped IDs by its error.
 
 **Fix.** Stamps are again compared only with each other.
 

@@ -16,7 +16,7 @@ writes, and a border was falsely AGREED.
 - A later copy can have the same revision and only later epochs. An election in which every voter has restarted therefore skips 256 epochs,
   so that copy is behind, and shares no epoch number with the cluster.
 
-- That number still lost against a copy whose tile had restarted more often without a controller, and one such restart gave both logs the
+- That number still lost against a copy whose tile had restarted more often, which need cause no revision, and one such restart gave both logs the
   same epoch. A header therefore lists those epochs, its *branches*, each with its winner's nonce, and the owner appends a record after each.
   Records prove that a branch has committed, so a log with a higher epoch that does not list it is of another history. The process that has
   known a serving owner goes on, and the other node refuses its directory. If neither has, the tile waits. This needs no controller.

@@ -217,6 +217,11 @@ func (h *Host) handleAnswer(from sender, body []byte) error {
 			return nil
 		}
 	}
+	if l.isOrphaned(answer) {
+		h.Logger.Info("dropping a replica that the restored cluster has never placed", "tile", l.getName())
+		l.drop()
+		return nil
+	}
 	if l.owner != nil && max(answer.Log.Header.Epoch.Number, answer.MinEpoch) > l.header.Epoch.Number {
 		l.stepDown()
 	} else if e := l.election; e != nil && e.round == answer.Round && e.round != 0 {

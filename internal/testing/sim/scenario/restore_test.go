@@ -136,6 +136,20 @@ func TestCopiesOfOneMachineAtATimeRestoreTheCluster(t *testing.T) {
 	}
 }
 
+func TestReplicaThatADiscardedHistoryHasPlacedIsDropped(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc def xyz", "first@a"), 1)
+	d, images := s.GetNode("d"), s.takeImages()
+	s.awaitOperation(s.beginTileMove("first", "d"))
+	s.RunFor(settleTime)
+	images[d] = d.Machine.TakeImage()
+	s.restoreImages(images)
+	s.startAndSettle("abcefxyz")
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	d.Start()
+	s.requireRedundancy()
+	s.requireShownValue(restoredPath, "kept")
+}
+
 // restoreAllButOne undoes the removal of the tile on a, b and c, except that d keeps its later directory.
 func restoreAllButOne(t *testing.T, restartsAfterBackup bool) uncheckedScenario {
 	t.Helper()

@@ -39,4 +39,4 @@ No tile failed over. Without any limit, the peak resident memory is 243 and 268 
 
 ## What remains
 
-An owner at the limit [refuses writes](k52-state-above-memory-limit.md), but nothing bounds what a node holds as a backup or learns from its neighbours.
+A tile [refuses writes](k52-state-above-memory-limit.md) while a replica is at the limit, but nothing bounds what a node learns from its neighbours.

@@ -10,15 +10,21 @@ func (n *Node) SetMemoryExhausted(isExhausted bool) {
 	n.isMemoryExhausted = isExhausted
 }
 
-// checkMemory admits only deletes of existing keys while the memory is exhausted, since their purge frees it.
+// SetReplicaMemoryExhausted makes the owners of the node's replicas refuse those writes too, or accept them again.
+func (n *Node) SetReplicaMemoryExhausted(isExhausted bool) { n.host.SetOutOfMemory(isExhausted) }
+
+// checkMemory admits only deletes of existing keys while the memory of a replica is exhausted, since their purge frees it.
 func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
-	if !t.node.isMemoryExhausted {
+	exhaustedNode := t.FindVoterOutOfMemory()
+	if t.node.isMemoryExhausted {
+		exhaustedNode = t.node.local.Self
+	} else if exhaustedNode == nil {
 		return nil
 	}
 	for index := range request.Writes {
 		if write := &request.Writes[index]; write.Value.Kind != cell.KindDeleted || t.findCell(write.Key) == nil {
-			return newRefusal(CodeResourceExhausted, "node %q has reached its memory limit, and accepts only deletes of existing keys; delete keys, move tiles or raise GOMEMLIMIT",
-				t.node.local.Self.Name)
+			return newRefusal(CodeResourceExhausted, "node %q has reached its memory limit, so tile %q accepts only deletes of existing keys; delete keys, move tiles or raise GOMEMLIMIT",
+				exhaustedNode.Name, request.Tile.Name)
 		}
 	}
 	return nil

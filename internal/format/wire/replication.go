@@ -56,6 +56,8 @@ type Grant struct {
 	IsLeaving, IsUnhealthy, HasFault bool
 	// IsDiskSuspected reports slow writes to its disk, whatever those of other machines take.
 	IsDiskSuspected bool
+	// IsOutOfMemory asks the owners of the sender's replicas to refuse the writes that could enlarge them.
+	IsOutOfMemory bool
 	// RequestTime echoes the request.
 	RequestTime uint64
 	// ChangeCount counts how often a replica of the sender has stopped following the receiver. While it
@@ -66,11 +68,11 @@ type Grant struct {
 }
 
 func (g *Grant) append(buffer []byte) []byte {
-	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected), g.RequestTime, g.ChangeCount), g.Lease)
+	return appendDuration(codec.AppendVarints(codec.AppendFlags(buffer, g.IsLeaving, g.IsUnhealthy, g.HasFault, g.IsDiskSuspected, g.IsOutOfMemory), g.RequestTime, g.ChangeCount), g.Lease)
 }
 
 func (g *Grant) read(d *codec.Decoder) {
-	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault, &g.IsDiskSuspected)
+	d.ReadFlags(&g.IsLeaving, &g.IsUnhealthy, &g.HasFault, &g.IsDiskSuspected, &g.IsOutOfMemory)
 	g.RequestTime, g.ChangeCount, g.Lease = d.ReadVarint(), d.ReadVarint(), readDuration(d)
 }
 

@@ -27,6 +27,9 @@ const (
 	// exhaustedHeapPercent is the share of the memory limit from which the live heap makes a node refuse writes. The rest
 	// is for the runtime's own memory, and for the garbage without which the collector would run continuously.
 	exhaustedHeapPercent = 80
+	// From exhaustedReplicaHeapPercent, the owners of the node's other replicas refuse writes too. It is higher, so that
+	// a node which its own tiles or clients have filled stops no other node's tiles.
+	exhaustedReplicaHeapPercent = 90
 	// recountInterval is the time between the collections that a node forces meanwhile. Only a collection measures the
 	// live heap, and a node that refuses writes may not allocate enough to start one.
 	recountInterval = 2 * time.Second
@@ -39,8 +42,14 @@ type memoryGuard struct {
 	isCollecting         atomic.Bool
 }
 
+// memoryConsumer is the part of node.Node that a memoryGuard informs.
+type memoryConsumer interface {
+	SetMemoryExhausted(bool)
+	SetReplicaMemoryExhausted(bool)
+}
+
 // check is called by every iteration of the event loop.
-func (g *memoryGuard) check(now time.Time, n interface{ SetMemoryExhausted(bool) }) {
+func (g *memoryGuard) check(now time.Time, n memoryConsumer) {
 	if now.Sub(g.sampledAt) < tuneInterval {
 		return
 	}
@@ -48,7 +57,9 @@ func (g *memoryGuard) check(now time.Time, n interface{ SetMemoryExhausted(bool)
 		g.heap = newHeapReader()
 	}
 	_, liveBytes := g.heap.read()
-	isExhausted := liveBytes > readMemoryLimit()/100*exhaustedHeapPercent
+	bytesPerPercent := readMemoryLimit() / 100
+	n.SetReplicaMemoryExhausted(liveBytes > bytesPerPercent*exhaustedReplicaHeapPercent)
+	isExhausted := liveBytes > bytesPerPercent*exhaustedHeapPercent
 	if n.SetMemoryExhausted(isExhausted); isExhausted && now.Sub(g.countedAt) >= recountInterval && g.isCollecting.CompareAndSwap(false, true) {
 		g.countedAt = now
 		go func() {

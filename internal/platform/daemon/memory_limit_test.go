@@ -7,9 +7,11 @@ import (
 	"time"
 )
 
-type memoryState struct{ isExhausted bool }
+type memoryState struct{ isExhausted, isReplicaExhausted bool }
 
 func (s *memoryState) SetMemoryExhausted(isExhausted bool) { s.isExhausted = isExhausted }
+
+func (s *memoryState) SetReplicaMemoryExhausted(isExhausted bool) { s.isReplicaExhausted = isExhausted }
 
 func TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit(t *testing.T) {
 	const limitBytes = 1 << 30
@@ -17,22 +19,25 @@ func TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit(t *testing.T) {
 	var guard memoryGuard
 	var state memoryState
 	now := time.Now()
-	waitUntilState := func(expected bool) {
+	waitUntilState := func(expected memoryState) {
 		t.Helper()
 		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 			now = now.Add(recountInterval)
-			if guard.check(now, &state); state.isExhausted == expected {
+			if guard.check(now, &state); state == expected {
 				return
 			}
 			if time.Now().After(deadline) {
-				t.Fatalf("isExhausted is %t, expected %t", state.isExhausted, expected)
+				t.Fatalf("the state is %+v, expected %+v", state, expected)
 			}
 		}
 	}
 	untouched := make([]byte, limitBytes/100*(exhaustedHeapPercent+1))
 	runtime.GC()
-	waitUntilState(true)
+	waitUntilState(memoryState{isExhausted: true})
+	additional := make([]byte, limitBytes/100*(exhaustedReplicaHeapPercent-exhaustedHeapPercent))
+	waitUntilState(memoryState{isExhausted: true, isReplicaExhausted: true})
+	runtime.KeepAlive(additional)
 	runtime.KeepAlive(untouched)
 	// Only the guard's own collection finds that the memory is free.
-	waitUntilState(false)
+	waitUntilState(memoryState{})
 }

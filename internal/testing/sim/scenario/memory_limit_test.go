@@ -9,12 +9,13 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 )
 
-func TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys(t *testing.T) {
+// checkMemoryLimit requires that the tile "first" accepts only deletes of existing keys between two calls of setExhausted.
+func checkMemoryLimit(t *testing.T, setExhausted func(s uncheckedScenario, isExhausted bool)) {
 	const existingPath, newPath = "first/first/note/existing", "first/first/note/new"
 	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
 	owner := s.GetNode("a")
 	s.writeValue(existingPath, cell.NewText("kept"))
-	owner.Submit(func(machine *node.Node) { machine.SetMemoryExhausted(true) })
+	setExhausted(s, true)
 	for path, value := range map[string]cell.Value{existingPath: cell.NewText("refused"), newPath: cell.Deleted} {
 		_, err := s.tryWriteAt(owner, path, value)
 		failure, isFailure := errors.AsType[*node.Error](err)
@@ -22,6 +23,27 @@ func TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys(t *testing.T) {
 	}
 	s.requireShownValue(existingPath, "kept")
 	s.writeValue(existingPath, cell.Deleted)
-	owner.Submit(func(machine *node.Node) { machine.SetMemoryExhausted(false) })
+	setExhausted(s, false)
 	s.writeValue(newPath, cell.NewText("written"))
+}
+
+func TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys(t *testing.T) {
+	checkMemoryLimit(t, func(s uncheckedScenario, isExhausted bool) {
+		s.GetNode("a").Submit(func(machine *node.Node) { machine.SetMemoryExhausted(isExhausted) })
+	})
+}
+
+func TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites(t *testing.T) {
+	for _, backup := range []string{"b", "c"} {
+		for _, isStopped := range []bool{false, true} {
+			checkMemoryLimit(t, func(s uncheckedScenario, isExhausted bool) {
+				if isStopped && !isExhausted {
+					s.GetNode(backup).Crash()
+				} else {
+					s.GetNode(backup).Submit(func(machine *node.Node) { machine.SetReplicaMemoryExhausted(isExhausted) })
+				}
+				s.RunFor(settleTime)
+			})
+		}
+	}
 }

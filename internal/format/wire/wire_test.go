@@ -41,7 +41,7 @@ func encodeEntry(entry *stored.Entry) []byte {
 
 func listEncodings() []encoding {
 	epoch, retention, data := stored.Epoch{Number: 3, AbortCount: 2}, stored.Retention{Start: 10, RewriteEnd: 300}, []byte("data")
-	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, true, true, true, 99, 2, 120 * time.Millisecond}
+	fence, grant := stored.Fence{Number: 4, Candidate: stored.Process{Node: 5, Nonce: 1 << 60}}, Grant{true, true, true, true, true, 99, 2, 120 * time.Millisecond}
 	header := stored.Header{
 		Epoch: epoch, OwnerEpoch: 2, Revision: 7, BaseLength: 400,
 		Members: []stored.Member{{Process: fence.Candidate, DiskID: 3, IsVoter: true, IsHolder: true}, {WasVoter: true}}, Ancestors: []stored.Ancestor{{Epoch: epoch, Length: 350}},

@@ -17,6 +17,7 @@ A running log rewrite still adds up to one copy of the tile's live data: a backu
 
 A key that 800 tiles have written within the purge delay still costs 2.1 to 3.3 times the CPU of another key, until a floor replaces its superseded entries. Every tile checks, joins and hashes the whole register.
 Broadcasting only the change would let a tile that missed a write show an older value, and an earlier floor needs a second kind of watermark. Neither was built.
+A profile shows no single cost to remove: decoding and checking take 20%, the join 22%, and omitting known entries 13%.
 The 850 MB of that case are mostly the collector's headroom: under a limit of 256 MiB the node had 262 MB.
 
 **Tests.** `TestNodeAtItsMemoryLimitAcceptsOnlyDeletesOfExistingKeys`, `TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites`, `TestMemoryIsExhaustedOnlyWhileTheLiveHeapIsNearTheLimit`, `TestRemovingAQuarterOfTheCellsFreesThem`.

@@ -74,7 +74,7 @@ type ApplyOptions struct {
 	DeleteData bool
 	// AbandonWrites lets a tile leave a strip although it is out of reach. The writes that only it holds are lost.
 	AbandonWrites bool
-	// Revert allows a file that may be outdated: its base_generation is old, or it has none and reverts a change of the current generation.
+	// Revert allows a file that may be outdated: its base_generation is old, or it has none and reverts an applied change.
 	Revert bool
 }
 

@@ -13,10 +13,16 @@ An exact rollback passes both checks, and `--revert` overrides them. For a gener
 **Failed attempts.** At first only a file that kept none of the last generation's changes was refused, so it passed if both operators had made one equal edit. A later test
 deleted a tile with a file that was two generations old: its removal of an overlap did not match the reversal of that overlap's calibration.
 
-**Cost.** An output of `get` serves for one `apply`, and an earlier release rejects its new property. Without a base, removing something that the last generation added or changed takes the flag.
+**Earlier generations.** A file agrees with the last generation by accident if that was empty or a rollback, or changed a value for the second time, and it then reverted the earlier ones.
+The lineage now keeps hashes of every generation's reversals, without the old values. A file is refused if it reverts a change of one generation and makes any change that does not.
+`calibrate`, `place` and `import-gtfs --extend` also dropped `base_generation`, and now keep it.
 
-**Limit.** A file without a base is compared with the first 1,024 hashes of the last generation only. It passes if it restores none of those, even if it lacks an earlier generation's change.
-Keeping every generation's hashes would make nearly every removal need the flag.
+**Cost.** An output of `get` serves for one `apply`, and an earlier release rejects its new property. Without a base, removing something that a generation added takes the flag, or a generation of its own.
+The hashes take up to 40 KiB of the cluster state, in a JSON property that earlier commits ignore.
+
+**Not fixed.** A file without a base passes, with a warning for each change, if all that it does is to revert one generation before the last. That takes two operators who make exactly the same edit.
+The file is then byte for byte the one with which the manual removes a machine that was added earlier, so refusing it would break that procedure.
+Of the generations that an earlier release applied, only the last is known.
 
 **Tests.** `TestOutdatedFileIsRefusedWithoutAnEarlierConflict`, `TestPartialReversalNeedsAConfirmation`, `TestBaseGenerationDecidesWhetherAFileIsOutdated`,
-`TestFileThatLacksAnEntryOfTheLastChangeIsRefused` and `TestOnlyAnEditOfThePreviousGenerationIsOutdated`.
+`TestFileThatLacksAnEntryOfTheLastChangeIsRefused`, `TestFileThatLacksAnEarlierGenerationIsRefused`, `TestCommandsThatRewriteAFileKeepItsBaseGeneration` and `TestOnlyAnEditOfThePreviousGenerationIsOutdated`.

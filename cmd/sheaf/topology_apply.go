@@ -68,7 +68,7 @@ func newTopologyApplyCommand() *cobra.Command {
 	}, nil, func(run *controlRun) (string, error) { return applyTopology(run, options) })
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the changes, and apply nothing")
 	addDeleteDataFlag(command, &options.DeleteData)
-	command.Flags().BoolVar(&options.Revert, "revert", false, "apply FILE although it may be outdated: it has an old base_generation, or none and reverts a change of the current generation")
+	command.Flags().BoolVar(&options.Revert, "revert", false, "apply FILE although it may be outdated: it has an old base_generation, or none and reverts an applied change")
 	command.Flags().BoolVar(&options.AbandonWrites, "abandon-writes", false, "wait only 10 s for a tile that leaves a strip, and not at all for the removed nodes of a removed tile; lose the writes that only they hold")
 	return command
 }

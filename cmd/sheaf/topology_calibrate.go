@@ -33,7 +33,7 @@ func newTopologyCalibrateCommand() *cobra.Command {
 					moved.Overlap, moved.Strip, moved.Field, moved.Tile, moved.OldOffset, moved.NewOffset, moved.NewOffset-moved.OldOffset)
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "offsets moved: %d; every loop closes\n", len(adjustments))
-			return printDocument(command.OutOrStdout(), file.Write)
+			return printDocument(command.OutOrStdout(), file.WriteWithBase)
 		},
 	}
 }

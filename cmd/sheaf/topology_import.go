@@ -37,7 +37,7 @@ func newTopologyImportCommand() *cobra.Command {
 				fmt.Fprintln(command.ErrOrStderr(), note)
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "imported %d tiles and %d overlaps onto %d nodes\n", len(file.Tiles), len(file.Overlaps), len(file.Nodes))
-			return printDocument(command.OutOrStdout(), file.Write)
+			return printDocument(command.OutOrStdout(), file.WriteWithBase)
 		},
 	}
 	flags := command.Flags()

@@ -26,7 +26,7 @@ func newTopologyPlaceCommand() *cobra.Command {
 			if err := topology.Place(file); err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
-			return printDocument(command.OutOrStdout(), file.Write)
+			return printDocument(command.OutOrStdout(), file.WriteWithBase)
 		},
 	}
 }

@@ -63,3 +63,20 @@ func TestTopologyCommandsRepairARing(t *testing.T) {
 		t.Error("an unknown subcommand succeeded")
 	}
 }
+
+func TestCommandsThatRewriteAFileKeepItsBaseGeneration(t *testing.T) {
+	const feedPath, property = "../../internal/tooling/gtfs/testdata/ring", `"base_generation": 1,`
+	imported, _, err := runTopologyCommand("import-gtfs", feedPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "topology.json")
+	if err := os.WriteFile(path, []byte("{"+property+imported[1:]), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, arguments := range [][]string{{"calibrate", path}, {"place", path}, {"import-gtfs", feedPath, "--extend", path}} {
+		if output, _, err := runTopologyCommand(arguments...); err != nil || !strings.Contains(output, property) {
+			t.Errorf("%s gave error %v, expected an output with %s", arguments[0], err, property)
+		}
+	}
+}

@@ -94,7 +94,9 @@ func (s *Server) prepareChange(state *clusterstate.State, next *topology.Topolog
 			difference.Refusals = append(difference.Refusals, err.Error())
 		}
 	}
-	s.checkReversals(state.Document, next.File, request.Revert, difference)
+	if err := s.checkReversals(state.Document, next.File, request.Revert, difference); err != nil {
+		return nil, nil, connect.NewError(connect.CodeInternal, err)
+	}
 	return change, &sheafv1.TopologyDifference{
 		PreviousGeneration: state.Document.Generation, Generation: next.File.Generation, Changes: difference.Changes, Refusals: difference.Refusals,
 		RedefinedOverlapCount: uint32(difference.RedefinedOverlapCount), DeletesData: difference.DeletesData, Warnings: difference.Warnings,

@@ -12,6 +12,8 @@ package server
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -26,34 +28,52 @@ const (
 	rebaseAdvice           = "run 'sheaf topology get', make your edits again in its output, and apply that as the next generation"
 )
 
-// checkReversals adds to difference a warning for each change of current that file would revert. It adds a refusal if
-// the file may be an edit of an earlier generation, unless isConfirmed.
-func (s *Server) checkReversals(current *clusterstate.Document, file *topology.File, isConfirmed bool, difference *topology.Difference) {
+// checkReversals adds to difference a warning for each change of current or a predecessor that file would revert. It adds
+// a refusal if the file may be an edit of an earlier generation, unless isConfirmed.
+func (s *Server) checkReversals(current *clusterstate.Document, file *topology.File, isConfirmed bool, difference *topology.Difference) error {
 	found := current.FindReversal(difference)
+	historical, err := current.FindHistoricalReversal(difference.Changes)
+	if err != nil {
+		return err
+	}
+	historical.ChangesByGeneration[current.Generation] = found.Changes
+	warnings := listReversalWarnings(historical.ChangesByGeneration)
 	hasOtherBase := file.BaseGeneration != 0 && file.BaseGeneration != current.Generation
-	if len(found.Changes) == 0 && (len(difference.Changes) == 0 || !hasOtherBase && file.Generation >= current.Generation) {
-		return
+	if len(warnings) == 0 && !historical.IsOutdated && (len(difference.Changes) == 0 || !hasOtherBase && file.Generation >= current.Generation) {
+		return nil
 	}
-	for _, reversal := range found.Changes[:min(len(found.Changes), maxListedReversalCount)] {
-		difference.Warnings = append(difference.Warnings, fmt.Sprintf("this reverts or replaces a change of generation %d: %s", current.Generation, reversal))
-	}
+	difference.Warnings = append(difference.Warnings, warnings...)
 	var refusal string
 	switch {
 	case file.BaseGeneration == current.Generation:
-		return
+		return nil
 	case file.Generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s", current.Generation, rebaseAdvice)
 	case isConfirmed || found.IsRollback:
-		return
+		return nil
 	case hasOtherBase:
 		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; to replace the later changes on purpose, pass --revert", file.BaseGeneration, current.Generation, rebaseAdvice)
-	case found.IsOutdated || found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
+	case found.IsOutdated || len(found.Changes) > 0 && found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
 		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
+	case historical.IsOutdated:
+		refusal = fmt.Sprintf("the file lacks changes of generation %d or earlier: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
 	default:
-		return
+		return nil
 	}
 	difference.Refusals = append([]string{refusal}, difference.Refusals...)
+	return nil
+}
+
+// listReversalWarnings returns at most maxListedReversalCount warnings, those of the latest generation first.
+func listReversalWarnings(changesByGeneration map[uint64][]string) (warnings []string) {
+	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(changesByGeneration))) {
+		changes := changesByGeneration[generation]
+		for _, change := range changes[:min(len(changes), maxListedReversalCount-len(warnings))] {
+			warnings = append(warnings, fmt.Sprintf("this reverts or replaces a change of generation %d: %s", generation, change))
+		}
+	}
+	return warnings
 }
 
 // annotateConflictError returns err, the failure of a change that was checked against checkedGeneration, with advice if

@@ -181,3 +181,44 @@ func TestOneOfTwoSimultaneousFilesIsApplied(t *testing.T) {
 	_, err := entry.applyEditsOfFirstGeneration(t, first, 3, labelTile(1-appliedIndex))
 	requireRebaseAdvice(t, err)
 }
+
+func TestFileThatLacksAnEarlierGenerationIsRefused(t *testing.T) {
+	type edits = []func(*topology.File)
+	setZone := func(zone string) func(*topology.File) {
+		return func(file *topology.File) { file.Tiles[0].Labels = map[string]string{"zone": zone} }
+	}
+	yard := addWestStrip("yard")
+	for name, test := range map[string]struct {
+		generations []edits
+		outdated    edits
+	}{
+		"last change is copied":     {[]edits{{yard}, {yard, labelTile(1)}}, edits{labelTile(1), labelTile(2)}},
+		"last change is a rollback": {[]edits{{yard}, {yard, labelTile(1)}, {yard}}, edits{labelTile(2)}},
+		"last change is empty":      {[]edits{{yard}, {yard}}, edits{labelTile(2)}},
+		"value has changed twice":   {[]edits{{setZone("a to b")}, {setZone("b to c")}}, edits{labelTile(2)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			entry, first := startWithFirstGeneration(t)
+			for index, steps := range test.generations {
+				_, err := entry.applyEditsOfFirstGeneration(t, first, uint64(2+index), steps...)
+				requireNoError(t, err)
+			}
+			warnings, err := entry.applyEditsOfFirstGeneration(t, first, 9, test.outdated...)
+			requireRebaseAdvice(t, err)
+			requireReversalWarning(t, warnings, "generation 2: tile")
+			_, err = entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, DeleteData: true, Revert: true}, 9, test.outdated...)
+			requireNoError(t, err)
+		})
+	}
+}
+
+func TestFileThatOnlyRevertsAnEarlierGenerationGetsAWarning(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 2, addWestStrip("yard"))
+	requireNoError(t, err)
+	_, err = entry.applyEditsOfFirstGeneration(t, first, 3, addWestStrip("yard"), labelTile(1))
+	requireNoError(t, err)
+	warnings, err := entry.applyEditsOfFirstGeneration(t, first, 4, labelTile(1))
+	requireNoError(t, err)
+	requireReversalWarning(t, warnings, "generation 2: tile")
+}

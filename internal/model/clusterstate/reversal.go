@@ -57,10 +57,9 @@ func sumChanges(changes []string) (sum uint64) {
 	return sum
 }
 
-// hashReversals returns the Document.Reversals of next: the hashes of each change. A list that is cut
+// hashReversals returns the Document.Reversals for the changes that would revert a generation. A list that is cut
 // off has more than maxReversalCount entries, one of which is the sum of all changes.
-func hashReversals(previous, next *topology.Topology) (hashes []uint64) {
-	changes := topology.Diff(next, previous, true).Changes
+func hashReversals(changes []string) (hashes []uint64) {
 	for _, change := range changes {
 		if hashes = append(hashes, listHashes(change)...); len(hashes) > maxReversalCount {
 			hashes = append(hashes, sumChanges(changes))

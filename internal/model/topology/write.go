@@ -11,7 +11,14 @@ import (
 
 // Write prints the file as JSON with one node, field, tile or overlap on each line, so that line
 // tools and version control work on it.
-func (f *File) Write(output io.Writer) error {
+func (f *File) Write(output io.Writer) error { return f.writeDocument(output, 0) }
+
+// WriteWithBase also prints BaseGeneration, for a file that an operator will apply.
+func (f *File) WriteWithBase(output io.Writer) error {
+	return f.writeDocument(output, f.BaseGeneration)
+}
+
+func (f *File) writeDocument(output io.Writer, baseGeneration uint64) error {
 	writer := &documentWriter{output: bufio.NewWriter(output)}
 	writer.writeText("{\n")
 	if f.Schema != "" {
@@ -20,6 +27,9 @@ func (f *File) Write(output io.Writer) error {
 	writer.writeProperty("format_version", f.FormatVersion)
 	writer.writeProperty("cluster_id", f.ClusterID)
 	writer.writeProperty("generation", f.Generation)
+	if baseGeneration != 0 {
+		writer.writeProperty("base_generation", baseGeneration)
+	}
 	writeList(writer, "nodes", f.Nodes, ",\n")
 	writeList(writer, "fields", f.Fields, ",\n")
 	writeList(writer, "tiles", f.Tiles, ",\n")

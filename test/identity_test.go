@@ -61,25 +61,81 @@ func TestDirectoryAndSessionOfAnEarlierClusterAreRefused(t *testing.T) {
 	checkEqual(t, 10, len(f.readLocalCells("west")))
 }
 
-// The two directories hold a quorum of the earlier cluster, whose third replica was excluded.
-func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {
-	f := startFixture(t, localcluster.Options{})
+// replacedCluster is a running cluster that has replaced a trial with the same file.
+type replacedCluster struct {
+	*fixture
+	stateDirectory string
+	// restorePair gives n1 and n2 their directories of the trial, which hold a quorum because n0 was excluded. restoreThird does so for n0.
+	restorePair, restoreThird func()
+}
+
+func startReplacedCluster(t *testing.T) *replacedCluster {
+	stateDirectory := t.TempDir()
+	f := &replacedCluster{fixture: startFixture(t, localcluster.Options{Environment: []string{"XDG_STATE_HOME=" + stateDirectory}}), stateDirectory: stateDirectory}
 	f.write("west", newPositionWrite("west-depot", "trial", 1))
 	f.waitUntilRedundant()
 	checkNoError(t, f.selectNodes("n0").Stop())
 	time.Sleep(4 * time.Second) // The exclusion begins after 2 s.
 	pair := f.selectNodes("n1", "n2")
 	pair.Kill()
-	restoreTrial := copyDirectories(t, pair)
+	f.restorePair, f.restoreThird = copyDirectories(t, pair), copyDirectories(t, f.selectNodes("n0"))
 	checkNoError(t, f.Nodes().Wipe())
 	checkNoError(t, f.Nodes().Start(f.ctx, "--bootstrap"))
 	f.store = f.connect(client.Config{}) // The first client stays with the earlier cluster.
 	f.waitUntilRedundant()
+	waitUntil(t, func() error {
+		if records, _ := filepath.Glob(filepath.Join(stateDirectory, "sheaf", "origin-*")); len(records) != len(f.Nodes()) {
+			return fmt.Errorf("the origin records are %q, expected one for each node", records)
+		}
+		return nil
+	})
+	return f
+}
 
+func TestDirectoriesOfAnEarlierClusterWaitForEveryNodeOrTheOperator(t *testing.T) {
+	for name, endIsolation := range map[string]func(*replacedCluster){
+		"every node": func(f *replacedCluster) {
+			f.restoreThird()
+			checkNoError(f.t, f.selectNodes("n0").Start(f.ctx))
+		},
+		"deleted records": func(f *replacedCluster) { checkNoError(f.t, os.RemoveAll(f.stateDirectory)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startReplacedCluster(t)
+			f.write("west", newPositionWrite("west-depot", "real", 1))
+			f.Nodes().Kill()
+			f.restorePair()
+			pair := f.selectNodes("n1", "n2")
+			checkNoError(t, pair.Start(f.ctx))
+			checkIsolation := func() {
+				time.Sleep(2 * time.Second) // An election takes under 1 s.
+				for _, name := range pair.Names() {
+					f.waitForNodeStatus(name, func(*sheafv1.GetNodeStatusResponse) bool { return true })
+					checkContains(t, f.postJSON(name, "ReadTile", `{"tile": "west", "allowStale": true}`).body, `"unavailable"`)
+					checkContains(t, f.postJSON(name, "GetNodeStatus", `{}`).body, "another cluster than the one that last ran here")
+				}
+			}
+			checkIsolation()
+			checkNoError(t, f.selectNodes("n0").Wipe())
+			checkNoError(t, f.selectNodes("n0").Start(f.ctx))
+			checkIsolation()
+
+			endIsolation(f)
+			f.store = f.connect(client.Config{})
+			f.waitUntilRedundant()
+			checkContains(t, f.postJSON("n1", "ReadTile", `{"tile": "west"}`).body, `"trial"`)
+		})
+	}
+}
+
+func TestTwoDirectoriesOfAnEarlierClusterServeNothing(t *testing.T) {
+	f := startReplacedCluster(t)
+	pair := f.selectNodes("n1", "n2")
 	session := regexp.MustCompile(`"session": ?"\w+"`).FindString(f.postJSON("n0", "Write",
 		`{"tile": "west", "writes": [{"strip": "west-depot", "field": "position", "key": "real", "value": {"integer": 1}}]}`).body)
 	pair.Kill()
-	restoreTrial()
+	f.restorePair()
+	checkNoError(t, os.RemoveAll(f.stateDirectory)) // Only n0 can reveal the mistake.
 	checkNoError(t, pair.Start(f.ctx))
 	for _, name := range pair.Names() {
 		f.waitForNodeStatus(name, func(status *sheafv1.GetNodeStatusResponse) bool {

@@ -65,6 +65,8 @@ type Config struct {
 	TryAddresses func(peerAddress, clientAddress string, probeToken uint64) (hasReceivedProbe bool, err error)
 	// CheckStorage, unless nil, returns nil only if a restart would find the files that the node has written.
 	CheckStorage func(context.Context) error
+	// GetIsolationReason, unless nil, returns why the node exchanges no datagrams with its peers, or "".
+	GetIsolationReason func() string
 	// FailureTimeout is that of the node. Requests wait long enough for it and for an election.
 	FailureTimeout time.Duration
 	// MemoryLimit is the number of bytes that the whole process may use, or 0. The limits on requests and responses follow it.
@@ -83,14 +85,15 @@ type Config struct {
 
 // Server is the client API of one node.
 type Server struct {
-	backend         Backend
-	security        *Security
-	allowedOrigins  []string
-	softwareVersion string
-	owners          *owners.Table
-	tryAddresses    func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
-	checkStorage    func(context.Context) error
-	failureTimeout  time.Duration
+	backend            Backend
+	security           *Security
+	allowedOrigins     []string
+	softwareVersion    string
+	owners             *owners.Table
+	tryAddresses       func(peerAddress, clientAddress string, probeToken uint64) (bool, error)
+	checkStorage       func(context.Context) error
+	getIsolationReason func() string
+	failureTimeout     time.Duration
 
 	httpServer        *http.Server
 	errorWriter       *connect.ErrorWriter
@@ -120,16 +123,17 @@ var errShuttingDown = errors.New("the node is shutting down")
 // New returns a server. It starts no goroutine.
 func New(config Config) *Server {
 	s := &Server{
-		backend:         config.Backend,
-		security:        config.Security,
-		allowedOrigins:  config.AllowedOrigins,
-		softwareVersion: config.SoftwareVersion,
-		owners:          config.Owners,
-		tryAddresses:    config.TryAddresses,
-		checkStorage:    config.CheckStorage,
-		failureTimeout:  config.FailureTimeout,
-		errorWriter:     connect.NewErrorWriter(),
-		limits:          newLimits(getDescriptorLimit(), config.MemoryLimit),
+		backend:            config.Backend,
+		security:           config.Security,
+		allowedOrigins:     config.AllowedOrigins,
+		softwareVersion:    config.SoftwareVersion,
+		owners:             config.Owners,
+		tryAddresses:       config.TryAddresses,
+		checkStorage:       config.CheckStorage,
+		getIsolationReason: config.GetIsolationReason,
+		failureTimeout:     config.FailureTimeout,
+		errorWriter:        connect.NewErrorWriter(),
+		limits:             newLimits(getDescriptorLimit(), config.MemoryLimit),
 
 		documentSemaphore: semaphore.NewWeighted(1),
 		decodingSlots:     make(chan struct{}, codec.MaxConversionCount),

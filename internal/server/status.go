@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +36,9 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 	if s.lifetime.Err() != nil {
 		return errShuttingDown
 	}
+	if reason := s.extendDetail(""); reason != "" {
+		return errors.New(stateNames[node.StateRecovering] + ": " + reason)
+	}
 	reason, err := queryNode(ctx, s, func(n *node.Node) error {
 		s.checkCaughtUp(n)
 		if state, detail := n.State(); state != node.StateReady {
@@ -46,6 +50,16 @@ func (s *Server) checkReadiness(ctx context.Context) error {
 		return nil
 	})
 	return errors.Join(reason, err)
+}
+
+// extendDetail prefixes the node's detail with the reason for its isolation, of which the node itself does not know.
+func (s *Server) extendDetail(detail string) string {
+	if s.getIsolationReason != nil {
+		if reason := s.getIsolationReason(); reason != "" {
+			return strings.TrimSuffix(reason+"; "+detail, "; ")
+		}
+	}
+	return detail
 }
 
 var stateNames = map[node.State]string{node.StateRecovering: "recovering", node.StateReady: "ready", node.StateReadOnly: "read_only"}
@@ -116,7 +130,7 @@ func (s *Server) newNodeStatus(local *owners.Routing, result *node.Survey) *shea
 		Node:                local.Self.Name,
 		Machine:             local.Self.Machine,
 		State:               sheafv1.NodeState(result.State),
-		Detail:              result.Detail,
+		Detail:              s.extendDetail(result.Detail),
 		Incarnation:         result.Incarnation,
 		Generation:          local.Generation,
 		Revision:            local.Revision,

@@ -73,6 +73,7 @@ type daemon struct {
 	loop                   *eventLoop
 	server                 *server.Server
 	owners                 *owners.Table
+	originGuard            *originGuard
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -92,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
 	d.topology.Store(config.File.Local)
+	d.originGuard = newOriginGuard(d.loop, d.logger, config.File.Local)
 	err := d.run(ctx)
 	if errors.Is(err, node.ErrRemoved) {
 		return d.retire()
@@ -141,19 +143,21 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.loop.transport.Close()
+	d.originGuard.checkDirectory(local)
 	d.server = server.New(server.Config{
-		Backend:         d.loop,
-		Owners:          d.owners,
-		FileNodes:       d.listFileNodes(),
-		TryAddresses:    d.tryAddresses,
-		CheckStorage:    disk.checkStorage,
-		FailureTimeout:  d.config.Node.FailureTimeout,
-		MemoryLimit:     memoryLimit,
-		Logger:          d.logger,
-		Security:        newSecurity(identity),
-		AllowedOrigins:  d.config.AllowedOrigins,
-		SoftwareVersion: d.config.SoftwareVersion,
-		Collectors:      append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
+		Backend:            d.loop,
+		Owners:             d.owners,
+		FileNodes:          d.listFileNodes(),
+		TryAddresses:       d.tryAddresses,
+		CheckStorage:       disk.checkStorage,
+		GetIsolationReason: d.originGuard.getIsolationReason,
+		FailureTimeout:     d.config.Node.FailureTimeout,
+		MemoryLimit:        memoryLimit,
+		Logger:             d.logger,
+		Security:           newSecurity(identity),
+		AllowedOrigins:     d.config.AllowedOrigins,
+		SoftwareVersion:    d.config.SoftwareVersion,
+		Collectors:         append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
@@ -169,6 +173,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
+	guardContext, cancelGuard := context.WithCancel(ctx)
+	defer cancelGuard()
+	go d.originGuard.run(guardContext)
 	return d.supervise(ctx)
 }
 

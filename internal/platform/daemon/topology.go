@@ -65,6 +65,7 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	previous := d.topology.Swap(local)
 	d.owners.SetTopology(local)
 	d.loop.setTopology(local)
+	d.originGuard.handleTopologyChange(local)
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}

@@ -50,6 +50,8 @@ type endpoint struct {
 	fileNodes      map[topology.NodeID]*topology.Peer
 	// conflicts may be nil.
 	conflicts ConflictHandler
+	// isIsolated is the argument of Transport.SetIsolated.
+	isIsolated bool
 
 	now    time.Time
 	outbox outbox
@@ -140,7 +142,7 @@ func (p *peer) getSendingSession() *session {
 // send encrypts a datagram, or queues it until a handshake completes.
 func (e *endpoint) send(datagram wire.Datagram) {
 	p := e.getPeer(datagram.Peer)
-	if p == nil || len(datagram.Payload) > wire.MaxPayloadSize {
+	if p == nil || e.isIsolated || len(datagram.Payload) > wire.MaxPayloadSize {
 		e.counters.drop(dropUnsendable, 1)
 		return
 	}
@@ -234,7 +236,9 @@ func (e *endpoint) receive(packet []byte, source netip.AddrPort) (sender topolog
 	h := parseHeader(packet)
 	switch p := e.getPeer(h.sender); {
 	case p != nil && h.kind == kindData:
-		payload = e.receiveData(p, h, packet, source)
+		if payload = e.receiveData(p, h, packet, source); e.isIsolated {
+			payload = nil
+		}
 	case h.kind == kindInitiation && h.sender != e.topology.Self.ID:
 		e.receiveInitiation(p, h, packet, source)
 	case p != nil && h.kind == kindResponse:

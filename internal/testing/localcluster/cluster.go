@@ -82,6 +82,8 @@ func New(options Options) (*Cluster, error) {
 	if slices.Contains(options.Faults, FaultClientPort) {
 		options.Environment = append([]string{plainTCPSetting}, options.Environment...)
 	}
+	// The nodes' origin records belong to this cluster's simulated hosts.
+	options.Environment = append([]string{"XDG_STATE_HOME=" + filepath.Join(options.DataDirectory, "state")}, options.Environment...)
 	c := &Cluster{options: options, nodes: make(map[string]*Node)}
 	if options.RelayNetwork || slices.ContainsFunc(options.Faults, FaultKind.dropsDatagrams) {
 		c.network = newNetwork()

@@ -17,11 +17,15 @@ deleted a tile with a file that was two generations old: its removal of an overl
 The lineage now keeps hashes of every generation's reversals, without the old values. A file is refused if it reverts a change of one generation and makes any change that does not.
 `calibrate`, `place` and `import-gtfs --extend` also dropped `base_generation`, and now keep it.
 
-**Cost.** An output of `get` serves for one `apply`, and an earlier release rejects its new property. Without a base, removing something that a generation added takes the flag, or a generation of its own.
+**An old base.** An independent model-run test of the operator's commands found the check of the base both too weak and too strict. A file passed as a rollback if its own edit appeared in no line of the
+difference, as one of `backups`, or of an entry that the other operator had removed. A digest of the previous file now decides that. And one operator could not edit and apply the same file twice.
+An old base is now refused only if the file reverts or replaces a later change, including one of `backups`, `node` or `fixed`. `TestOldBaseIsAcceptedOnlyWithEveryLaterChange` shows both.
+
+**Cost.** Changing one property twice takes a new `get`, and an earlier release rejects the new property. Without a base, removing something that a generation added takes the flag, or a generation of its own.
 The hashes take up to 40 KiB of the cluster state, in a JSON property that earlier commits ignore.
 
-**Not fixed.** A file without a base passes, with a warning for each change, if all that it does is to revert one generation before the last. That takes two operators who make exactly the same edit.
-The file is then byte for byte the one with which the manual removes a machine that was added earlier, so refusing it would break that procedure.
+**Not fixed.** A file without a base passes, with a warning for each change, if all that it does is to revert one generation. That takes two operators who make exactly the same edit, or an edit that appears in no line of the difference.
+The file is then byte for byte the one with which the manual removes a machine that was added earlier, or adds one again, so refusing it would break that procedure.
 Of the generations that an earlier release applied, only the last is known.
 
 **Tests.** `TestOutdatedFileIsRefusedWithoutAnEarlierConflict`, `TestPartialReversalNeedsAConfirmation`, `TestBaseGenerationDecidesWhetherAFileIsOutdated`,

@@ -32,14 +32,16 @@ const (
 // a refusal if the file may be an edit of an earlier generation, unless isConfirmed.
 func (s *Server) checkReversals(current *clusterstate.Document, file *topology.File, isConfirmed bool, difference *topology.Difference) error {
 	found := current.FindReversal(difference)
-	historical, err := current.FindHistoricalReversal(difference.Changes)
+	historical, err := current.FindHistoricalReversal(file, difference)
 	if err != nil {
 		return err
 	}
 	historical.ChangesByGeneration[current.Generation] = found.Changes
 	warnings := listReversalWarnings(historical.ChangesByGeneration)
-	hasOtherBase := file.BaseGeneration != 0 && file.BaseGeneration != current.Generation
-	if len(warnings) == 0 && !historical.IsOutdated && (len(difference.Changes) == 0 || !hasOtherBase && file.Generation >= current.Generation) {
+	// An old base is harmless if the file keeps every later change, as when one operator edits and applies it repeatedly.
+	hasOtherBase := file.BaseGeneration > current.Generation || file.BaseGeneration != 0 && file.BaseGeneration < current.Generation &&
+		(len(found.Changes) > 0 || historical.LatestAffectedGeneration > file.BaseGeneration)
+	if len(warnings) == 0 && !historical.IsOutdated && !hasOtherBase && (len(difference.Changes) == 0 || file.Generation >= current.Generation) {
 		return nil
 	}
 	difference.Warnings = append(difference.Warnings, warnings...)
@@ -50,10 +52,12 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	case file.Generation <= current.Generation:
 		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("another file has been applied as generation %d, and this one lacks its changes; do not only raise the number: %s", current.Generation, rebaseAdvice)
-	case isConfirmed || found.IsRollback:
+	case isConfirmed || historical.HasPreviousContent:
 		return nil
 	case hasOtherBase:
 		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; to replace the later changes on purpose, pass --revert", file.BaseGeneration, current.Generation, rebaseAdvice)
+	case file.BaseGeneration != 0 || found.IsRollback:
+		return nil
 	case found.IsOutdated || len(found.Changes) > 0 && found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
 		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
 	case historical.IsOutdated:

@@ -222,3 +222,27 @@ func TestFileThatOnlyRevertsAnEarlierGenerationGetsAWarning(t *testing.T) {
 	requireNoError(t, err)
 	requireReversalWarning(t, warnings, "generation 2: tile")
 }
+
+func TestOldBaseIsAcceptedOnlyWithEveryLaterChange(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	edits := []func(*topology.File){setBaseGeneration(1)}
+	swapNodes := func(file *topology.File) {
+		file.Tiles[0].Node, file.Tiles[1].Node = file.Tiles[1].Node, file.Tiles[0].Node
+	}
+	for _, edit := range []func(*topology.File){labelTile(0), swapNodes, labelTile(1)} {
+		edits = append(edits, edit)
+		_, err := entry.applyEditsOfFirstGeneration(t, first, uint64(len(edits)), edits...)
+		requireNoError(t, err)
+	}
+	replaceLabel := func(file *topology.File) { file.Tiles[0].Labels = map[string]string{"zone": "2"} }
+	for _, outdated := range [][]func(*topology.File){
+		{labelTile(0), labelTile(1)},
+		{replaceLabel, swapNodes, labelTile(1)},
+		{labelTile(0)}, // Its only effective change is that of a rollback.
+	} {
+		_, err := entry.applyEditsOfFirstGeneration(t, first, 5, append(outdated, setBaseGeneration(1))...)
+		requireRebaseAdvice(t, err)
+	}
+	_, err := entry.applyEditsOfFirstGeneration(t, first, 5, edits[:3]...)
+	requireNoError(t, err)
+}

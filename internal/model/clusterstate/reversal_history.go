@@ -7,6 +7,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
 // maxHistoryHashCount limits Lineage.Reversals to about 40 KiB of the cluster state.
@@ -20,15 +22,20 @@ func hashOutcome(change string) uint64 {
 	return hashChange(contextPattern.ReplaceAllString(change, " "))
 }
 
-// extendReversalHistory returns a copy of history with the reversals of generation. An outdated file lacks whole generations, so
+// extendReversalHistory returns a copy of history with the reversal of generation. An outdated file lacks whole generations, so
 // any of their hashes reveals it. The longest lists are therefore truncated before the oldest generation is dropped.
-func extendReversalHistory(history map[uint64][]uint64, generation uint64, reversals []string) map[uint64][]uint64 {
+func extendReversalHistory(history map[uint64][]uint64, generation uint64, reversal *topology.Difference) map[uint64][]uint64 {
 	extended := map[uint64][]uint64{}
 	maps.Copy(extended, history)
-	for _, change := range reversals {
+	for _, change := range slices.Concat(reversal.Changes, reversal.IneffectiveChanges) {
 		extended[generation] = append(extended[generation], hashOutcome(change))
 	}
-	slices.Sort(extended[generation])
+	// The subjects reveal a file that gives a property a value of its own. They come last, and so are truncated first.
+	for _, change := range reversal.Changes {
+		if subject := hashSubject(change); subject != hashChange(change) {
+			extended[generation] = append(extended[generation], subject)
+		}
+	}
 	if len(extended) > maxHistoryHashCount {
 		delete(extended, slices.Min(slices.Collect(maps.Keys(extended))))
 	}
@@ -50,15 +57,19 @@ type HistoricalReversal struct {
 	ChangesByGeneration map[uint64][]string
 	// IsOutdated reports that the file reverts a change of some generation, and makes a change that does not revert that generation.
 	IsOutdated bool
+	// LatestAffectedGeneration is the latest generation of which the file reverts or replaces a change, or 0.
+	LatestAffectedGeneration uint64
+	// HasPreviousContent reports that the file has the content of the previous generation.
+	HasPreviousContent bool
 }
 
-// FindHistoricalReversal compares changes, which lead from d to a file, with those of d and its predecessors.
-func (d *Document) FindHistoricalReversal(changes []string) (HistoricalReversal, error) {
-	file, err := decompressFile(d.Outline)
+// FindHistoricalReversal compares difference, which leads from d to file, with the changes of d and its predecessors.
+func (d *Document) FindHistoricalReversal(file *topology.File, difference *topology.Difference) (HistoricalReversal, error) {
+	outlineFile, err := decompressFile(d.Outline)
 	if err != nil {
 		return HistoricalReversal{}, err
 	}
-	outline, err := d.compileFile(file)
+	outline, err := d.compileFile(outlineFile)
 	if err != nil {
 		return HistoricalReversal{}, err
 	}
@@ -69,7 +80,7 @@ func (d *Document) FindHistoricalReversal(changes []string) (HistoricalReversal,
 		}
 	}
 	changesByGeneration, matchCounts, maxMatchCount := map[uint64][]string{}, map[uint64]int{}, 0
-	for _, change := range changes {
+	for _, change := range difference.Changes {
 		generations := generationsByHash[hashOutcome(change)]
 		if len(generations) == 0 {
 			continue
@@ -81,5 +92,14 @@ func (d *Document) FindHistoricalReversal(changes []string) (HistoricalReversal,
 			maxMatchCount = max(maxMatchCount, matchCounts[generation])
 		}
 	}
-	return HistoricalReversal{ChangesByGeneration: changesByGeneration, IsOutdated: maxMatchCount > 0 && maxMatchCount < len(changes)}, nil
+	found := HistoricalReversal{
+		ChangesByGeneration: changesByGeneration, IsOutdated: maxMatchCount > 0 && maxMatchCount < len(difference.Changes),
+		HasPreviousContent: file.ComputeContentDigest() == outline.Lineage.PreviousDigest,
+	}
+	for _, change := range slices.Concat(difference.Changes, difference.IneffectiveChanges) {
+		for _, generation := range slices.Concat(generationsByHash[hashOutcome(change)], generationsByHash[hashSubject(change)]) {
+			found.LatestAffectedGeneration = max(found.LatestAffectedGeneration, generation)
+		}
+	}
+	return found, nil
 }

@@ -11,6 +11,8 @@ import (
 type Difference struct {
 	// Changes lists the changes that a running cluster can apply.
 	Changes []string `json:"changes"`
+	// IneffectiveChanges lists the edits that do not affect a running cluster.
+	IneffectiveChanges []string `json:"-"`
 	// Refusals lists the changes that could lose data or redundancy, each with its reason.
 	Refusals []string `json:"refusals"`
 	// Warnings is the next generation's Topology.ListWarnings.
@@ -64,6 +66,7 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	d.compareTiles()
 	d.compareStrips()
 	d.compareOverlaps()
+	d.compareIneffectiveProperties()
 	return &d.Difference
 }
 
@@ -296,4 +299,40 @@ func (d *differ) compareOverlapStrips(previous, next *OverlapSpec) {
 			}
 		}
 	}
+}
+
+// indexIneffectiveProperties returns the properties that only a first placement or a calibration reads, by their descriptions.
+func (f *File) indexIneffectiveProperties() map[string]string {
+	values := make(map[string]string, len(f.Nodes)+len(f.Tiles)+len(f.Overlaps))
+	for _, node := range f.Nodes {
+		values["backups of node "+node.Name] = fmt.Sprint(node.Backups)
+	}
+	for _, tile := range f.Tiles {
+		values["node of tile "+tile.Name] = tile.Node
+	}
+	for _, overlap := range f.Overlaps {
+		var fixedMaps []string
+		for _, strip := range overlap.Strips {
+			for field, specs := range strip.Maps {
+				for side, spec := range specs {
+					if spec.Fixed {
+						fixedMaps = append(fixedMaps, fmt.Sprintf("%s/%s/%d", strip.Name, field, side))
+					}
+				}
+			}
+		}
+		slices.Sort(fixedMaps)
+		values["fixed maps of overlap "+overlap.Name] = fmt.Sprint(fixedMaps)
+	}
+	return values
+}
+
+func (d *differ) compareIneffectiveProperties() {
+	nextValues := d.next.File.indexIneffectiveProperties()
+	for property, previous := range d.previous.File.indexIneffectiveProperties() {
+		if next, remains := nextValues[property]; remains && next != previous {
+			d.IneffectiveChanges = append(d.IneffectiveChanges, fmt.Sprintf("%s changes from %s to %s", property, previous, next))
+		}
+	}
+	slices.Sort(d.IneffectiveChanges)
 }

@@ -12,6 +12,7 @@ A second test showed `sheaf put --topology` writing to the other cluster, whose 
 Two clusters with one `cluster_id` still looked alike. Both clients now also keep the first `Sheaf-Cluster-Origin`, the cluster state's random ID, and send it with each request.
 A node without a state refuses such a request, except for status and recovery calls: a connection could last until it has joined the other cluster.
 A node sends the origin only once it has heard from a replica of its state, so a lone node on another cluster's directory binds no client. `GetNodeStatus` is exempt, since it explains such a node.
+The server first checked that only when a request came, so a watch that was a node's first request got no origin, as an independent model-run test showed. It now polls until it is confirmed (`TestFirstResponseHasTheOrigin`).
 
 **Cost.** Two headers in each direction. A program must create a new client for a cluster that was created again, which it used to follow.
 

@@ -20,4 +20,4 @@ always, since a browser repeats requests too.
 
 That costs one commit for each failed precondition. If the withdrawal fails, as at a node of an earlier release, the outcome is unknown.
 
-**Test.** `TestTransientRefusalThroughAProxyProvesNothing`, `TestDelayedCopyOfAFailedPreconditionMatchesTheOutcome`, and "a write whose precondition fails is …" in TypeScript.
+**Test.** `TestTransientRefusalThroughAProxyProvesNothing`, `TestDelayedCopyOfAFailedPreconditionMatchesTheOutcome`, and "a write that gets failed_precondition is …" in TypeScript.

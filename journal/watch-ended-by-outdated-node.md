@@ -15,6 +15,9 @@ commit meanwhile; on a `WriteStream` their responses wait up to 1 s. The Go clie
 A later test found the same for `LocateTile` and for the overlap or strip of a read, which are now confirmed too. Asking once for each tile of a batch ran
 into the timeout at 300 names, so a replica now reports its generation with `not_found`.
 
+**Lost disks.** An independent model-run test wiped a replica beside one that was cut off. It took that one's old state, and the two were a majority. A replica now counts only once a controller
+has confirmed its state since its start. An unknown name is therefore `unavailable` while restarted nodes have no controller. `TestWipedReplicaDoesNotConfirmAnUnknownName` shows it.
+
 **Limit.** A streamed write with a sequence and an unknown strip or field is answered by the tile's confirmed owner, without that majority.
 
 **Tests.** `TestStateIsUnconfirmedAfterARestartWithoutPeers`, `TestUnknownNameIsUnavailableUntilTheNodeHasCaughtUp`, `TestWatchOfAnUnknownNameIsUnavailableAtANodeThatIsCutOff`,

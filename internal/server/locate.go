@@ -32,6 +32,9 @@ func (s *Server) reportSilence(tile *owners.Tile) {
 }
 
 func (s *Server) handleLocateTile(ctx context.Context, request *sheafv1.LocateTileRequest) (*sheafv1.LocateTileResponse, error) {
+	if info, exists := connect.CallInfoForHandlerContext(ctx); exists && s.hasCurrentState.Load() {
+		info.ResponseHeader().Set(forward.CurrentStateHeader, "true")
+	}
 	return s.locateTile(ctx, getCall(ctx).request.Header, request)
 }
 

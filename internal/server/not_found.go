@@ -11,6 +11,7 @@ import (
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/server/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/server/forward"
 )
@@ -32,6 +33,22 @@ func (s *Server) checkCaughtUp(n *node.Node) {
 	if n.IsStateConfirmed() {
 		s.hasCaughtUp.Store(true)
 	}
+	s.hasCurrentState.Store(n.HasCurrentState())
+}
+
+// catchUpPollInterval bounds how long a request that does not wait for checkCaughtUp sees an outdated result.
+const catchUpPollInterval = 25 * time.Millisecond
+
+// pollCatchUp repeats checkCaughtUp until its results are final, or ctx ends.
+func (s *Server) pollCatchUp(ctx context.Context) {
+	for (!s.hasCaughtUp.Load() || !s.hasCurrentState.Load()) && wait.Sleep(ctx, catchUpPollInterval) == nil {
+		s.startCatchUpCheck()
+	}
+}
+
+// confirmGeneration is forward.Forwarder.ConfirmGeneration for this node.
+func (s *Server) confirmGeneration(ctx context.Context, local *topology.Local, authorization, tile string) bool {
+	return s.forwarder.ConfirmGeneration(ctx, local, s.hasCurrentState.Load, authorization, tile)
 }
 
 // catchUpCheckTimeout is how long a stalled event loop delays the requests with unknown names, all of them together.
@@ -80,7 +97,7 @@ func (s *Server) confirmNotFound(local *topology.Local, err error) error {
 // confirmNotFoundByMajority is confirmNotFound for a goroutine that delays no other call while it waits. It also asks other nodes,
 // since this one may have been cut off, or have started together with an equally outdated one.
 func (s *Server) confirmNotFoundByMajority(ctx context.Context, local *topology.Local, authorization, tile string, err error) error {
-	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.forwarder.ConfirmGeneration(ctx, local, authorization, tile) {
+	if err = s.confirmNotFound(local, err); isNotFound(err) && !s.confirmGeneration(ctx, local, authorization, tile) {
 		return newOutdatedError(err)
 	}
 	return err
@@ -99,7 +116,7 @@ func (s *Server) confirmReadNotFound(ctx context.Context, local *topology.Local,
 
 // confirmUnknownNames completes the writes of one batch that local has refused as not_found. tile is that of any of them.
 func (p *writePipeline) confirmUnknownNames(local *topology.Local, tile string, writes []*pendingWrite) {
-	isConfirmed := p.server.forwarder.ConfirmGeneration(p.server.lifetime, local, p.authorization, tile)
+	isConfirmed := p.server.confirmGeneration(p.server.lifetime, local, p.authorization, tile)
 	for _, write := range writes {
 		if !isConfirmed {
 			write.Err = newOutdatedError(write.Err)

@@ -97,3 +97,14 @@ func TestStreamedCallOfAnUnknownTileIsUnavailableAtANodeThatIsCutOff(t *testing.
 	requireNoError(t, cluster.central.server.httpServer.Close())
 	checkCodes(connect.CodeUnavailable)
 }
+
+func TestFirstResponseHasTheOrigin(t *testing.T) {
+	t.Parallel()
+	first := startCluster(t).west
+	first.waitForClusterState(t)
+	west := first.startSecondServer(t)
+	waitUntil(t, "the server has caught up without any request", west.server.hasCaughtUp.Load)
+	if header := west.callJSON(t, "LocateTile", `{"tile": "west"}`).header; header.Get(sheafv1.ClusterOriginHeader) == "" {
+		t.Errorf("the headers are %v, expected %s", header, sheafv1.ClusterOriginHeader)
+	}
+}

@@ -109,9 +109,9 @@ type Server struct {
 	decodingSlots chan struct{}
 	// conflictGeneration is the last generation for which this node, as the controller, has refused a competing file.
 	conflictGeneration atomic.Uint64
-	// hasCaughtUp is set by checkCaughtUp.
-	hasCaughtUp  atomic.Bool
-	pendingCheck atomic.Pointer[catchUpCheck]
+	// hasCaughtUp and hasCurrentState are set by checkCaughtUp.
+	hasCaughtUp, hasCurrentState atomic.Bool
+	pendingCheck                 atomic.Pointer[catchUpCheck]
 
 	// lifetime is cancelled, with errShuttingDown, by Shutdown.
 	lifetime    context.Context
@@ -180,6 +180,9 @@ func New(config Config) *Server {
 
 // Serve serves a plain TCP listener, adding TLS itself, and returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
+	ctx, cancel := context.WithCancel(s.lifetime)
+	defer cancel()
+	go s.pollCatchUp(ctx)
 	listener = clientListener{listener, s.limits.connectionPool, s.security != nil}
 	var err error
 	if s.security != nil {

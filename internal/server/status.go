@@ -91,7 +91,10 @@ func (s *Server) runSurvey(ctx context.Context, request *node.SurveyRequest) (no
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout+eventLoopTimeout, errEventLoopStalled)
 	defer cancel()
 	result, err := callNode(ctx, s, func(n *node.Node, done func(node.Survey, error)) {
-		request.Done = func(result node.Survey) { done(result, nil) }
+		request.Done = func(result node.Survey) {
+			s.checkCaughtUp(n)
+			done(result, nil)
+		}
 		n.Survey(request)
 	})
 	if result.IsRedundant && s.checkStorage != nil {

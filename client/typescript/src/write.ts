@@ -85,7 +85,7 @@ class WriteAttempts {
       if (error.metadata.get("Sheaf-Outcome") === "refused") {
         this.#unrefusedCount--;
         // While the tokens are replaced, one node may reject a token that another has accepted.
-        this.#hasInconclusiveRefusal ||= isTransient(error) || error.code === Code.Unauthenticated || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
+        this.#hasInconclusiveRefusal ||= isTransient(error) || [Code.Unauthenticated, Code.NotFound].includes(error.code) || (error.code === Code.OutOfRange && parseWatermark(error) === undefined);
         this.#hasConclusiveRefusal ||= conclusiveCodes.includes(error.code);
       } else if (isCertificateError(error)) {
         this.#unrefusedCount--;
@@ -101,11 +101,14 @@ class WriteAttempts {
 }
 
 /**
- * Takes the failure of request. After a failed precondition, a copy that a browser or a proxy has sent may still be in transit, and commit
- * once the key matches. The same sequence without writes rules that out, or finds that the copy has committed.
+ * Takes the failure of request. After a failed precondition or an unknown name, a copy that a browser or a proxy has sent may still be in transit,
+ * and commit once the key matches or the name exists. It may also have committed before the name was removed.
+ * The same sequence without writes rules that out, or finds that the copy has committed.
  */
 async function withdrawRequest(request: WriteRequest, cause: unknown, attempts: WriteAttempts, send: (message: WriteRequest) => Promise<WriteResponse>): Promise<WriteResponse> {
-  if (ConnectError.from(cause).code !== Code.FailedPrecondition || !request.writes.some((write) => write.precondition)) {
+  const { code } = ConnectError.from(cause);
+  const hasFailedPrecondition = code === Code.FailedPrecondition && request.writes.some((write) => write.precondition);
+  if (!hasFailedPrecondition && !(code === Code.NotFound && attempts.mayHaveCommitted)) {
     throw cause;
   }
   attempts.withdrawal = "started";

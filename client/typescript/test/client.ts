@@ -105,7 +105,8 @@ test("a failed write is refused or unknown", async () => {
   await expectRefusal(client.write("west", createPosition("guarded", 3n, sheaf.createPrecondition(undefined))), Code.FailedPrecondition);
   await expectRefusal(client.write("west", [createPut("west-tunnel", "position", "guarded", "text")]), Code.InvalidArgument);
   await expectRefusal(client.write("west", createPosition("guarded", 2n ** 70n)), Code.InvalidArgument);
-  await expectRefusal(client.write("north", createPosition("guarded", 3n)), Code.NotFound);
+  await expectRefusal(client.write("west", [createPut("north-tunnel", "position", "guarded", 3n)]), Code.NotFound);
+  await assert.rejects(client.write("north", createPosition("guarded", 3n)), { outcome: "unknown", code: Code.NotFound });
   await expectRefusal(client.write("west", createPosition("guarded", 3n), { signal: AbortSignal.abort() }), Code.Canceled);
   await expectRefusal(createClient({ token: setup.readToken }).write("west", createPosition("guarded", 3n)), Code.PermissionDenied);
   assert.equal((await readCell(client, "guarded"))?.value?.kind.value, 2n);

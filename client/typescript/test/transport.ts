@@ -196,8 +196,11 @@ for (const [codes, expectedOutcome] of [
   [["failed_precondition", ""], "refused"],
   [["failed_precondition", "already_exists", ""], "committed"],
   [["failed_precondition", "permission_denied"], "unknown"],
+  [["not_found", ""], "refused"],
+  [["not_found", "already_exists", ""], "committed"],
+  [["not_found", "not_found"], "unknown"],
 ] as const) {
-  test(`a write whose precondition fails is ${expectedOutcome} if its withdrawal gets ${codes[1] || "a commit"}`, async (t) => {
+  test(`a write that gets ${codes[0]} is ${expectedOutcome} if its withdrawal gets ${codes[1] || "a commit"}`, async (t) => {
     let writeCount = 0;
     const url = await startNode(t, (response, method) => {
       const code = method === "Write" ? codes[writeCount++] : "";

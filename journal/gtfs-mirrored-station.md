@@ -8,6 +8,9 @@
 
 **Fix.** `extend_position.go` ignores the imported chainages. It measures along the track from the nearest deployed member, towards the deployed member at the track's other end, or else away from that member's neighbour. It costs nothing.
 
-**Limit.** `--extend` changes no deployed entry, so a station that was already mirrored needs its offsets corrected in the file.
+A review then found that every track counted as ascending if only one deployed station of the line remained in the feed: stations 1,600 m apart were 200 m apart on the strip.
+The bearing to the nearest deployed station now gives the direction (`TestExtensionKeepsTheDirectionOfALineWithOneRemainingStation`).
+
+**Limit.** A bearing is wrong if the line turns by over 90° between the two stations. `--extend` changes no deployed entry, so a station that was already mirrored needs its offsets corrected in the file.
 
 **Test.** `TestExtensionKeepsTrackDistancesOnABranchedLine`, for 20 assignments of the IDs, of which 8 failed.

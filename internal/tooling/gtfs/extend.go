@@ -136,7 +136,7 @@ func findFrame(strip *topology.Strip, tile string) (frame topology.FieldMaps, is
 func (e *extension) locateTile(existing *topology.Strip, tile string) (anchor string, offset int64) {
 	if strings.HasPrefix(existing.Name, routeStripPrefix) {
 		if e.layouts[existing] == nil {
-			e.layouts[existing] = newLineLayout(existing, e.imported)
+			e.layouts[existing] = newLineLayout(existing, e.current, e.imported)
 		}
 		return e.layouts[existing].locateTile(tile)
 	}

@@ -3,6 +3,7 @@ package gtfs
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
@@ -21,16 +22,17 @@ type linePosition struct {
 // lineLayout locates the tiles that join a deployed line. The imported chainages cannot do that, because another
 // import may walk the line's branches in another order and direction.
 type lineLayout struct {
-	existing *topology.Strip
-	position *topology.Field
+	current, imported *topology.Topology
+	existing          *topology.Strip
+	position          *topology.Field
 	// trackLengths holds the imported line's tracks, by each of their tiles and the other.
 	trackLengths map[string]map[string]int64
 	positions    map[string]linePosition
 }
 
-func newLineLayout(existing *topology.Strip, imported *topology.Topology) *lineLayout {
+func newLineLayout(existing *topology.Strip, current, imported *topology.Topology) *lineLayout {
 	l := &lineLayout{
-		existing: existing, position: imported.FieldsByName[generate.FieldPosition],
+		current: current, imported: imported, existing: existing, position: imported.FieldsByName[generate.FieldPosition],
 		trackLengths: map[string]map[string]int64{}, positions: map[string]linePosition{},
 	}
 	candidates := map[string]linePosition{}
@@ -114,7 +116,34 @@ func (l *lineLayout) isDescending(located linePosition) bool {
 			nearestOffset = offset
 		}
 	}
+	if nearestOffset == 0 {
+		return l.isDescendingByBearing(located)
+	}
 	return nearestOffset > 0
+}
+
+// isDescendingByBearing is isDescending for an anchor whose imported tracks reach no other deployed member. The track with the
+// closest bearing leads towards the nearest such member, unless it is the only one and points away. All others lead the opposite way.
+func (l *lineLayout) isDescendingByBearing(located linePosition) bool {
+	reference, referenceOffset := located.anchor, int64(0)
+	for _, member := range l.existing.Members {
+		offset := getOffset(l.existing, l.position, member.Name, located.anchor)
+		if offset != 0 && (referenceOffset == 0 || max(offset, -offset) < max(referenceOffset, -referenceOffset)) {
+			reference, referenceOffset = member.Name, offset
+		}
+	}
+	origin := point(l.imported.RoutesByTile[located.anchor].Location)
+	computeCosine := func(tile string) float64 {
+		target := l.current.RoutesByTile[reference].Location
+		if len(target) == 0 {
+			return 0
+		}
+		return math.Cos(math.Atan2(origin.measureTo(point(target))) - math.Atan2(origin.measureTo(point(l.imported.RoutesByTile[tile].Location))))
+	}
+	neighbours := slices.Sorted(maps.Keys(l.trackLengths[located.anchor]))
+	closest := slices.MaxFunc(neighbours, func(a, b string) int { return cmp.Compare(computeCosine(a), computeCosine(b)) })
+	leadsToReference := located.firstTile == closest && (len(neighbours) > 1 || computeCosine(closest) > 0)
+	return leadsToReference == (referenceOffset < 0)
 }
 
 // findFarMember returns the nearest other member that the anchor reaches through located.firstTile, or "", and the track's length.

@@ -3,6 +3,7 @@ package gtfs
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/tooling/generate"
 )
 
 const metresPerDegreeAtEquator = 111195
@@ -82,6 +84,25 @@ func TestExtensionKeepsTrackDistancesOnABranchedLine(t *testing.T) {
 			distance := getDistance(next, "line-R", ids[pair[0]], ids[pair[1]]) / centimetresPerMetre
 			if deviation := max(distance, -distance) - int64(pair[2]); deviation < -2 || deviation > 2 {
 				t.Errorf("IDs %v: stations %d and %d are %d m apart, expected %d m", ids, pair[0], pair[1], distance, pair[2])
+			}
+		}
+	}
+}
+
+func TestExtensionKeepsTheDirectionOfALineWithOneRemainingStation(t *testing.T) {
+	stops := map[string]testStop{"a": {"a", -2000, 0}, "b": {"b", 0, 0}, "c": {"c", 3000, 0}, "west": {"west", -700, 0}, "east": {"east", 900, 0}}
+	for _, deployed := range []string{"R a b", "R b c", "R a b c"} {
+		current := importTrips(t, Options{Deployment: generate.Deployment{NodeCount: 2, MachineCount: 2}}, stops, deployed)
+		for _, trip := range []string{"R west b", "R b east", "R west b east"} {
+			next := importTrips(t, Options{Current: current}, stops, trip)
+			ids := slices.Concat(strings.Fields(deployed)[1:], strings.Fields(trip)[1:])
+			for _, from := range ids {
+				for _, to := range ids {
+					actual, expected := math.Abs(float64(getDistance(next, "line-R", from, to)/centimetresPerMetre)), stops[to].x-stops[from].x
+					if expected > 0 && math.Abs(actual-expected) > 2 {
+						t.Errorf("%q extended by %q: %s and %s are %g m apart, expected %g m", deployed, trip, from, to, actual, expected)
+					}
+				}
 			}
 		}
 	}

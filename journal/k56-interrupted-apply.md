@@ -10,6 +10,7 @@ Two commands that each removed a tile ran for up to 57 s.
 **Fix.** A relay names itself in a header, and the controller ends the command when the relay leaves a probe unanswered for 1.5 s. The retiring nodes and the departure each have a
 timer, which only a change that needs them resets. A change that needs others waits. While a command runs, its caller's connection has a `TCP_USER_TIMEOUT` of 2 s, which the
 progress of each second triggers.
+A review found that probes which failed at once, as behind a rejecting router, never counted as unanswered. They do now.
 
 **Cost.** Four probes a second during a relayed command. After an interruption, a different change waits up to 6 s. A cut of 2 s makes the caller repeat its command.
 

@@ -36,20 +36,28 @@ func (c relayClient) Do(request *http.Request) (*http.Response, error) {
 	return c.server.peers.Do(request)
 }
 
-// watchRelay cancels ctx once the named node leaves a probe unanswered. Any other failure of a probe is ignored, since
-// the end of the relay's process also ends the command's stream.
+// watchRelay cancels ctx once the named node has answered no probe for relayProbeTimeout. A probe also fails at once if
+// the network rejects it, which need not end the command's stream.
 func (s *Server) watchRelay(ctx context.Context, cancel context.CancelCauseFunc, name, authorization string) {
 	client := forward.NewClient[sheafv1.LocateTileRequest, sheafv1.LocateTileResponse](s.peers, sheafv1connect.SheafServiceLocateTileProcedure)
+	var unansweredSince time.Time
 	for wait.Sleep(ctx, relayProbeInterval) == nil {
 		local := s.owners.Topology()
 		relay := local.NodesByName[name]
 		if relay == nil || len(local.Routes) == 0 {
 			return
 		}
+		if unansweredSince.IsZero() {
+			unansweredSince = time.Now()
+		}
 		probeContext, cancelProbe := context.WithTimeout(ctx, relayProbeTimeout)
 		call := &peer.Call{Address: relay.ClientAddress, Authorization: authorization}
 		_, err := client.CallUnary(call.Attach(probeContext), connect.NewRequest(&sheafv1.LocateTileRequest{Tile: local.Routes[0].Tile, TimeoutMs: 1}))
-		if cancelProbe(); connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		cancelProbe()
+		isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded
+		if err == nil || connect.IsWireError(err) && !isTimeout {
+			unansweredSince = time.Time{}
+		} else if isTimeout || time.Since(unansweredSince) >= relayProbeTimeout {
 			cancel(&node.Error{Code: node.CodeUnavailable, Message: fmt.Sprintf("node %q, which relays the command, has not answered for %v", name, relayProbeTimeout)})
 		}
 	}

@@ -31,6 +31,10 @@ func newWriteError(cause error, mayHaveCommitted bool) error {
 	if mayHaveCommitted {
 		outcome = ErrUnknownOutcome
 	}
+	// A caller takes failed_precondition to mean that another write has changed the key.
+	if getNotOwnerMetadata(cause) != nil && connect.CodeOf(cause) == connect.CodeFailedPrecondition {
+		cause = newCodedError(connect.CodeUnavailable, "the last attempt did not reach the tile's owner: %w", cause)
+	}
 	return fmt.Errorf("%w: %w", outcome, cause)
 }
 

@@ -14,6 +14,14 @@ The node's durations are allowed the fault model's 10%.
 **Found with it.** A node on a foreign directory answered valid sessions with `invalid_argument`, which clients do not retry. Until a controller has confirmed the node,
 a session with another tag is now `unavailable`. `TestTwoDirectoriesOfAnEarlierClusterServeNothing` shows it.
 
-**Not changed.** The load uses neither client library.
+**Second review.** Three more excuses went beyond the manual:
 
-**Tests.** Four cases of `TestAgreed` that begin with "a new epoch lacks a cell of a wide strip", and `TestForeignDirectory`. The case that passes under a loss now lasts long enough for the exception.
+- One missing write that the exception covered hid every sibling that the tile had shown with or after it. Each now needs the exception.
+- Any call could get `not_found` for an added name within 2 s of any fault. Only a streamed write with a sequence still may.
+- A delete could vanish after half of the purge delay. The allowance is now the checker's tolerance of 300 ms.
+
+A tenth more writes, each with a read, now go through the Go client.
+
+**Not changed.** No watch uses the Go client, and no call the TypeScript client. P8 is demanded only where the history proves that none of its exceptions applies.
+
+**Tests.** Five cases of `TestAgreed` that begin with "a new epoch lacks a cell of a wide strip", `TestPlacements`, `TestPurge` and `TestForeignDirectory`. The case that passes under a loss now lasts long enough for the exception.

@@ -150,8 +150,10 @@ type run struct {
 	options   *Options
 	directory string
 	header    history.Header
-	secrets   *credentials.Client
-	load      *load
+	// secrets is the content of credentialsDirectory. A local cluster has neither.
+	secrets              *credentials.Client
+	credentialsDirectory string
+	load                 *load
 	// injector is nil for an attached cluster.
 	injector *injector
 }
@@ -204,7 +206,7 @@ func recordAttachedCluster(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	if r.options.CredentialsDirectory != "" {
+	if r.credentialsDirectory = r.options.CredentialsDirectory; r.credentialsDirectory != "" {
 		if r.secrets, err = credentials.LoadClient(r.options.CredentialsDirectory); err != nil {
 			return err
 		}
@@ -234,6 +236,9 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	defer clients.Close()
+	if err := clients.ConnectLibrary(ctx, r.credentialsDirectory); err != nil {
+		return err
+	}
 	r.options.Logger.Info("starting the load", "seed", r.options.Seed, "duration", r.options.Duration, "strips", len(r.header.Strips))
 	r.load = newLoad(ctx)
 	defer r.load.stop()

@@ -48,6 +48,9 @@ func TestLocalClusterKeepsPromisesUnderFaults(t *testing.T) {
 	if len(report.Faults) < 2 {
 		t.Errorf("injected %v, expected a partition and a process fault", report.Faults)
 	}
+	if report.LibraryCalls == 0 {
+		t.Error("no call through the Go client succeeded, expected some")
+	}
 	rechecked, err := CheckHistory(options.HistoryPath)
 	if err != nil {
 		t.Fatal(err)

@@ -79,8 +79,7 @@ func Run(header *history.Header, scan ScanFunc) (*Report, error) {
 		ownersByEpoch: map[tileEpoch]string{}, requestsBySession: map[tileSession]*request{},
 		branch:  branchState{writesByKey: map[string]*branchWrite{}, finalTiles: map[string]bool{}},
 		outages: map[service]outage{}, resumableViews: map[resumePoint]view{},
-		// A tile promises no timestamp within half of the delay of its clock.
-		purgeTiming: purgeTiming{minDelay: header.PurgeDelay / 2, wrongClocksFrom: forever},
+		purgeTiming: purgeTiming{minDelay: header.PurgeDelay - min(timingTolerance, header.PurgeDelay/2), wrongClocksFrom: forever},
 	}
 	if header.ExternalFaults {
 		c.purgeTiming.wrongClocksFrom = 0
@@ -140,6 +139,9 @@ func (c *checker) indexRecord(record *history.Record) {
 }
 
 func (c *checker) checkRecord(record *history.Record) {
+	if record.IsLibraryCall() && record.Failure == nil {
+		c.report.LibraryCalls++
+	}
 	c.checkErrorCode(record)
 	c.checkUnhealthyOwner(record)
 	switch record.Kind {

@@ -29,7 +29,7 @@ func (c *checker) countNaivePolicy(local *read, overlap *model.Overlap, state *s
 func (c *checker) countAgreedShare(record *history.Record, overlap *model.Overlap, status sheafv1.OverlapStatus) {
 	e, from, to := c.environment, record.Start, record.End
 	nodes := slices.Concat(e.tiles[overlap.Tiles[0]].listOwners(from, to), e.tiles[overlap.Tiles[1]].listOwners(from, to), []string{record.Node})
-	if !all(overlap.Tiles[:], func(tile *model.Tile) bool { return e.tiles[tile].keptEpoch(from, to) }) ||
+	if record.IsLibraryCall() || !all(overlap.Tiles[:], func(tile *model.Tile) bool { return e.tiles[tile].keptEpoch(from, to) }) ||
 		record.Failure != nil && record.Failure.NotOwner || e.externalFaults && !e.wereResponsive(nodes, from, to) ||
 		!all(nodes, func(name string) bool { return e.wereConnected(nodes[0], name, from, to) }) {
 		return

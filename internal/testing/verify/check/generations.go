@@ -61,7 +61,8 @@ func (c *checker) mayBeUnknown(record *history.Record, change interval) bool {
 	return record.Start < change.to || e.possibleCuts.intersects(from, record.End)
 }
 
-// isUnknownAtNode reports whether the call of record failed with not_found, and names something that mayBeUnknown.
+// isUnknownAtNode reports whether the call of record failed with not_found, and was sent before its names were added. Only
+// the owner judges the names of a streamed write with a sequence, so that may also name something that mayBeUnknown.
 func (c *checker) isUnknownAtNode(record *history.Record) bool {
 	if record.Failure == nil || record.Failure.Code != connect.CodeNotFound {
 		return false
@@ -91,7 +92,10 @@ func (c *checker) isUnknownAtNode(record *history.Record) bool {
 		note(c.added.strips[key.GetStrip()])
 		note(c.added.fields[key.GetField()])
 	}
-	return c.mayBeUnknown(record, latest)
+	if write, isWrite := record.Request.(*sheafv1.WriteRequest); isWrite && (record.IsLibraryCall() || record.Stream != 0 && write.Sequence != nil) {
+		return c.mayBeUnknown(record, latest)
+	}
+	return record.Start < latest.to
 }
 
 // cellName is a CellKey or a Write.

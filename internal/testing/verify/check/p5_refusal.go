@@ -18,7 +18,7 @@ const (
 // checkRefusalTiming judges the deadlines of P5 where the node and the checker provably ran throughout.
 func (c *checker) checkRefusalTiming(record *history.Record, tile *tileFacts) {
 	// A unary call may have a connection of its own, on which a real network can delay it and not the probes.
-	if record.Failure == nil || c.environment.externalFaults && record.Stream == 0 {
+	if record.Failure == nil || record.IsLibraryCall() || c.environment.externalFaults && record.Stream == 0 {
 		return
 	}
 	latency := record.End - record.Start

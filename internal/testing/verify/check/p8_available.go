@@ -61,7 +61,7 @@ func isOutageFailure(failure *history.Failure) bool {
 // checkService adds a call to the outages of a service, through any node and through the called one. A call that
 // may not be forwarded can end an outage, but its failure proves none.
 func (c *checker) checkService(record *history.Record, served service, isDue obligation, hasFailed bool) {
-	if c.environment.externalFaults || hasFailed && (record.NeverForward || !isDue(record.Node, record.Start, record.Start)) {
+	if c.environment.externalFaults || record.IsLibraryCall() || hasFailed && (record.NeverForward || !isDue(record.Node, record.Start, record.Start)) {
 		return
 	}
 	calledNodes := []string{""}

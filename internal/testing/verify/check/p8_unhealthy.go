@@ -74,7 +74,7 @@ func (c *checker) checkUnhealthyOwner(record *history.Record) {
 // peers must forward, so the writes through it count too, apart from the others.
 func (c *checker) noteDegradedWrite(record *history.Record, tile *model.Tile) {
 	d := c.environment.findDegradation(record.Start, record.Start)
-	if d == nil || d.IsUniform || record.NeverForward || record.Stream != 0 || record.Failure != nil && !isOutageFailure(record.Failure) {
+	if d == nil || d.IsUniform || record.IsLibraryCall() || record.NeverForward || record.Stream != 0 || record.Failure != nil && !isOutageFailure(record.Failure) {
 		return
 	}
 	served := service{tile: tile, operation: "write", subject: "strips"}

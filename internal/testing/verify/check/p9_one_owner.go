@@ -36,7 +36,7 @@ type tileSession struct {
 // findConfirmedTile returns the tile of a unary call that only a confirmed owner can have answered, or nil. A
 // request with a producer may be a retry, whose result any node that has it may repeat.
 func (c *checker) findConfirmedTile(record *history.Record) *model.Tile {
-	if record.Failure != nil || record.Stream != 0 {
+	if record.Failure != nil || record.Stream != 0 || record.IsLibraryCall() {
 		return nil
 	}
 	switch request := record.Request.(type) {

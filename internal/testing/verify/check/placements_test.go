@@ -35,7 +35,7 @@ func TestPlacements(t *testing.T) {
 			stopNodes(s, func() { failReads(s, 3*time.Second, false) }, central)
 		})
 	}
-	refuseAddedField := func(delay time.Duration) func(*scenario) {
+	refuseAddedField := func(delay time.Duration, stream uint64) func(*scenario) {
 		return func(s *scenario) {
 			s.proveRunning(west, central, east)
 			next := *s.header.Topology
@@ -43,7 +43,7 @@ func TestPlacements(t *testing.T) {
 			s.injectFault(history.Fault{Topology: &next}, func() {})
 			stopNodes(s, func() {}, west)
 			s.now += delay
-			s.write(west, "depot/added/k1", 1).refuse(connect.CodeNotFound)
+			s.write(west, "depot/added/k1", 1).setSequence(1).refuse(connect.CodeNotFound).record.Stream = stream
 		}
 	}
 	runCases(t, []ruleCase{
@@ -55,7 +55,8 @@ func TestPlacements(t *testing.T) {
 		{"a second replica fails during the repair", nil, failWithoutCentral(false)},
 		{"a second replica fails after the repair", []Rule{RuleAvailable}, failWithoutCentral(true)},
 		{"a node with replicas is reported as vacant", []Rule{RuleClusterStatus}, whileWestIsDown(func(s *scenario) { s.surveyCluster(restored) })},
-		{"a node that has just started lacks a new field", nil, refuseAddedField(0)},
-		{"a node never gets a new field", []Rule{RuleErrors}, refuseAddedField(2 * catchUpTime)},
+		{"an owner that has just started lacks the new field of a streamed write", nil, refuseAddedField(0, 1)},
+		{"a node that has just started lacks the new field of a unary write", []Rule{RuleErrors}, refuseAddedField(0, 0)},
+		{"a node never gets a new field", []Rule{RuleErrors}, refuseAddedField(2*catchUpTime, 1)},
 	})
 }

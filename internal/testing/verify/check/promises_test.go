@@ -159,6 +159,15 @@ func TestAgreed(t *testing.T) {
 			s.changeOwner(west, central, func() {})
 			s.readLocal(west)
 		}},
+		{"a new epoch lacks a cell of a wide strip whose conflict no neighbour wrote", []Rule{RuleHeld}, func(s *scenario) {
+			s.delayMessages(func() {
+				first := s.write(central, lineKey, 1)
+				s.readLocal(west, newCell(first))
+				s.readLocal(west, newCell(s.write(east, lineKey, 2), first))
+			})
+			s.changeOwner(west, central, func() {})
+			s.readLocal(west)
+		}},
 		{"a new epoch lacks a cell of a wide strip that arrived before commits were slow", []Rule{RuleHeld}, func(s *scenario) {
 			first := s.write(east, lineKey, 1)
 			s.readLocal(central, newCell(first))

@@ -1,6 +1,9 @@
 package check
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func (s *scenario) deleteKey(tile string, supersedes ...*testWrite) *testWrite {
 	deletion := s.write(tile, firstKey, 0, supersedes...)
@@ -34,6 +37,11 @@ func TestPurge(t *testing.T) {
 		}},
 		{"a delete vanishes at once", []Rule{RuleReadYourWrites}, func(s *scenario) {
 			s.deleteKey(west)
+			s.readLocal(west)
+		}},
+		{"a delete vanishes 1 s early", []Rule{RuleReadYourWrites}, func(s *scenario) {
+			s.deleteKey(west)
+			s.now += testPurgeDelay - time.Second
 			s.readLocal(west)
 		}},
 		{"a deleted key is never purged", []Rule{RulePurged}, afterDelete(func(s *scenario, _, deletion *testWrite) {

@@ -89,13 +89,15 @@ func (c *checker) indexWrite(record *history.Record) {
 	switch {
 	case failure == nil:
 		c.indexAcknowledgement(record, request)
-		c.environment.tiles[request.tile].addWriteLatency(record.Start, record.End)
+		if !record.IsLibraryCall() {
+			c.environment.tiles[request.tile].addWriteLatency(record.Start, record.End)
+		}
 		c.environment.addCommit(record, message)
 		if session := record.Response.(*sheafv1.WriteResponse).GetSession(); session != "" && request.isAcknowledged() {
 			c.requestsBySession[tileSession{request.tile, session}] = request
 		}
 	case !failure.Refused:
-		if failure.FromNode && strings.Contains(failure.Message, commitTimeoutText) {
+		if failure.FromNode && !record.IsLibraryCall() && strings.Contains(failure.Message, commitTimeoutText) {
 			c.report.CommitTimeouts++
 		} else {
 			request.hasLostResponse = true

@@ -64,17 +64,29 @@ func (c *checker) lacksOnlyUncommittedWrites(r *read, k *key) bool {
 	facts := c.environment.tiles[r.tile]
 	span, _ := facts.findSpan(scopeDisks, r.start, r.record.End)
 	held := k.findTimelines(r.tile).held[scopeDisks]
-	for before := r.start; ; {
-		missing := r.view[k].findMissing(held.findBefore(before, span), r.record.End)
-		if missing == nil {
-			return true
-		}
-		before = held[slices.IndexFunc(held, func(entry timelineEntry) bool { return slices.Contains(entry.frontier, missing) })].at
-		isFromNeighbour := missing.origin != r.tile.Name && slices.ContainsFunc(r.tile.Overlaps, func(overlap *model.Overlap) bool {
-			return slices.Contains(overlap.Strips, k.strip) && slices.Contains(overlap.Tiles[:], c.model.Tiles[missing.origin])
-		})
-		if !isFromNeighbour || facts.keptEpoch(missing.sentAt, before+uncommittedPeriod) || !c.environment.mayHaveBeenSlow(facts, missing.sentAt, before) {
-			return false
+	// Each missing sibling needs the exception on its own, and so does what the tile held before it.
+	for pending, index := []time.Duration{r.start}, 0; index < len(pending); index++ {
+		for _, w := range held.findBefore(pending[index], span) {
+			if r.view[k].findMissing(siblings{w}, r.record.End) == nil {
+				continue
+			}
+			shownAt := held[slices.IndexFunc(held, func(entry timelineEntry) bool { return slices.Contains(entry.frontier, w) })].at
+			if !c.mayHaveBeenUncommitted(r.tile, w, shownAt) {
+				return false
+			}
+			if !slices.Contains(pending, shownAt) {
+				pending = append(pending, shownAt)
+			}
 		}
 	}
+	return true
+}
+
+// mayHaveBeenUncommitted reports whether the exception covers w, which tile first showed at shownAt.
+func (c *checker) mayHaveBeenUncommitted(tile *model.Tile, w *write, shownAt time.Duration) bool {
+	facts := c.environment.tiles[tile]
+	isFromNeighbour := w.origin != tile.Name && slices.ContainsFunc(tile.Overlaps, func(overlap *model.Overlap) bool {
+		return slices.Contains(overlap.Strips, w.key.strip) && slices.Contains(overlap.Tiles[:], c.model.Tiles[w.origin])
+	})
+	return isFromNeighbour && !facts.keptEpoch(w.sentAt, shownAt+uncommittedPeriod) && c.environment.mayHaveBeenSlow(facts, w.sentAt, shownAt)
 }

@@ -73,7 +73,7 @@ type Record struct {
 	Start, End time.Duration
 	// WrittenAfter is a time after which the node provably wrote this watch response to its connection.
 	WrittenAfter time.Duration
-	// Node is the node that was called.
+	// Node is the node that was called, or LibraryNode.
 	Node string
 	// NeverForward means that the request forbade Node to forward it.
 	NeverForward bool
@@ -88,6 +88,12 @@ type Record struct {
 	Failure *Failure
 	Event   *Event
 }
+
+// LibraryNode is the Record.Node of a call through the Go client. It is not a valid name of a node.
+const LibraryNode = "(Go client)"
+
+// IsLibraryCall reports that the record covers all attempts of a call through the Go client, whose nodes, owners and epochs are unknown.
+func (r *Record) IsLibraryCall() bool { return r.Node == LibraryNode }
 
 // Failure is the error of an attempt.
 type Failure struct {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/client"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/credentials"
 	"github.com/sarnhold-transit/sheafstore/internal/platform/wait"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/verify/history"
@@ -63,6 +64,7 @@ type runState struct {
 	header  *history.Header
 	secrets *credentials.Client
 	history *history.Writer
+	library *client.Client
 	// clientsByName and clientsByAddress hold a *nodeClient for each node, and tileStates a *tileState by tile name.
 	clientsByName, clientsByAddress, tileStates sync.Map
 
@@ -167,6 +169,9 @@ func (w *Workload) addStrip(strip *model.Strip) {
 
 // Close releases the connections of all generations.
 func (w *Workload) Close() {
+	if w.library != nil {
+		w.library.Close()
+	}
 	for _, client := range w.clientsByName.Range {
 		for _, transport := range client.(*nodeClient).transports {
 			transport.CloseIdleConnections()
@@ -182,6 +187,7 @@ func (w *Workload) RunWriters(ctx, readContext context.Context) {
 	}
 	w.startTrips(ctx, &group)
 	w.startBusiestWriters(ctx, &group)
+	w.startLibraryCalls(ctx, readContext, &group)
 	group.Wait()
 }
 

@@ -83,6 +83,8 @@ type daemon struct {
 	serveErrors     chan error
 	// loggedWait is the detail that logWait last saw. Only the event loop uses it.
 	loggedWait string
+	// hasRemovalMarker is set until the topology of a node that was added again has it on the file's machine.
+	hasRemovalMarker bool
 }
 
 // Run runs a node until ctx ends or the cluster removes the node, which are not errors, or until the node
@@ -190,6 +192,7 @@ func (d *daemon) supervise(ctx context.Context) error {
 			return nil
 		case <-checks.C:
 			d.loop.Submit(d.logWait)
+			d.loop.Submit(d.stopIfOnOtherMachine)
 			d.updatePorts()
 		case <-d.topologyChanges:
 			d.updatePorts()

@@ -51,13 +51,36 @@ func ReadTopologyFile(path, nodeName string) (TopologyFile, error) {
 
 // checkMembership returns why the node must not run with the topology that it has after its start.
 func (d *daemon) checkMembership(local *topology.Local) error {
-	switch expected := d.config.Machine; {
+	switch {
 	case local.Revision == 0 && d.config.File.absence != nil:
 		return d.config.File.absence
-	case expected != "" && local.Self.Machine != expected:
+	case d.isReaddedElsewhere(local):
+		return nil
+	}
+	return d.checkMachine(local)
+}
+
+func (d *daemon) checkMachine(local *topology.Local) error {
+	if expected := d.config.Machine; expected != "" && local.Self.Machine != expected {
 		return fmt.Errorf("node %q belongs to machine %q, expected --machine %q", local.Self.Name, local.Self.Machine, expected)
 	}
 	return nil
+}
+
+// stopIfOnOtherMachine retires a node that only its file places on this machine, once it has the current state. It runs in the event loop.
+func (d *daemon) stopIfOnOtherMachine(n *node.Node) {
+	if err := d.checkMachine(n.Topology()); err != nil && n.HasCurrentState() {
+		d.config.Notifier.NotifyRetired()
+		d.loop.stopNode(err)
+	}
+}
+
+// isReaddedElsewhere reports that a generation after that of local adds the node again, on this machine. Without the removal
+// marker the node may still be a member, so it must then not share this machine with any peer.
+func (d *daemon) isReaddedElsewhere(local *topology.Local) bool {
+	file := d.config.File.Local
+	return file.Generation > local.Generation && file.Self.Machine == d.config.Machine &&
+		(d.hasRemovalMarker || !slices.ContainsFunc(local.Nodes, func(peer *topology.Peer) bool { return peer.Machine == d.config.Machine }))
 }
 
 // handleTopologyChange is the node's Config.OnTopologyChange.
@@ -66,6 +89,12 @@ func (d *daemon) handleTopologyChange(local *topology.Local) {
 	d.owners.SetTopology(local)
 	d.loop.setTopology(local)
 	d.originGuard.handleTopologyChange(local)
+	if d.hasRemovalMarker && local.Self.Machine == d.config.File.Local.Self.Machine {
+		d.hasRemovalMarker = false
+		if err := storage.UnmarkRemoved(d.config.DataDirectory); err != nil {
+			d.logger.Error("cannot delete the removal marker, so the node will exit at its next start", "error", err)
+		}
+	}
 	if previous.Revision == 0 && local.Revision != 0 {
 		d.logIgnoredFile(local)
 	}
@@ -98,6 +127,9 @@ func (d *daemon) checkRemovalMarker() error {
 		return node.ErrRemoved
 	}
 	d.logger.Info("the topology file adds the removed node again", "file_generation", file.Local.Generation)
+	if d.hasRemovalMarker = state != nil; d.hasRemovalMarker {
+		return nil
+	}
 	return storage.UnmarkRemoved(d.config.DataDirectory)
 }
 

@@ -1,0 +1,37 @@
+package test
+
+import (
+	"testing"
+
+	sheafv1 "github.com/sarnhold-transit/sheafstore/api/sheaf/v1"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/localcluster"
+)
+
+func TestNodeAddedAgainOnAnotherMachineKeepsItsDirectory(t *testing.T) {
+	f := startControlledFixture(t, 1, localcluster.Options{})
+	f.waitUntilRedundant()
+	spare, withoutSpare := f.selectNodes("n3"), f.cloneTopology()
+	withoutSpare.Generation, withoutSpare.Nodes = 2, withoutSpare.Nodes[:3]
+	f.applyFile(writeTopologyFile(t, withoutSpare)).checkSuccess(`node "n3" is removed`)
+	f.waitUntilRetired("n3")
+	f.applyFile(f.editGeneration(func(file *topology.File) { file.Generation, file.Nodes[3].Machine = 3, "m2" })).checkSuccess()
+	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
+	f.waitForNodeStatus("n3", func(status *sheafv1.GetNodeStatusResponse) bool {
+		return status.Generation == 3 && status.RedundancyRestored
+	})
+	// A further start shows that the removal marker is gone.
+	spare.Kill()
+	checkNoError(t, spare.Start(f.ctx, "--machine", "m2"))
+	f.waitForNodeStatus("n3", (*sheafv1.GetNodeStatusResponse).GetRedundancyRestored)
+}
+
+func TestEmptyNodeExitsIfOnlyItsFilePlacesItOnTheMachine(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.waitUntilRedundant()
+	f.selectNodes("n1").Kill()
+	file := f.cloneTopology()
+	file.Generation, file.Nodes[1].Machine = 2, "m0"
+	f.runCommand("node", "--topology", writeTopologyFile(t, file), "--name", "n1", "--machine", "m0", "--data-dir", t.TempDir()).
+		checkFailure(`belongs to machine "m1"`)
+}

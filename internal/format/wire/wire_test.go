@@ -62,7 +62,7 @@ func listEncodings() []encoding {
 		newEncoding(StateConflict{7, true}, encodeBody),
 		newEncoding(CreationQuery{7, 8, 9, string(data)}, encodeBody),
 		newEncoding(CreationAnswer{7, 9, true, false}, encodeBody),
-		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, []VoterReport{{6, true}}}}, true}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
+		newEncoding(Report{1, 2, 3, 4, 5, 650_000, HealthFullDisk, []TileReport{{7, 3, 2, 900, 5, time.Second, 8, 9, 10, 11, []VoterReport{{6, true}}}}, true}, func(m *Report) []byte { return m.Append(nil, TypeReport)[1:] }),
 		newEncoding(HealthQuery{true, false, true, 7, 9}, func(m *HealthQuery) []byte { return m.Append(nil)[1:] }),
 		newEncoding(HealthAnswer{true, false, 7, 9, 30, 4, time.Millisecond}, func(m *HealthAnswer) []byte { return m.Append(nil)[1:] }),
 		newEncoding(MinEpoch{7, 9, 3, true}, func(m *MinEpoch) []byte { return m.Append(nil, TypeMinEpochAnswer)[1:] }),
@@ -75,6 +75,8 @@ func listEncodings() []encoding {
 		newEncoding(stored.Record{Type: stored.RecordWrite, Time: 1 << 50, Writer: "token", Producer: "gateway", Receipts: []stored.Receipt{{Sequence: 1, Digest: 2, Results: "results"}}, Cells: data}, encodeRecord),
 		newEncoding(stored.Record{Type: stored.RecordSeal, Strip: 9}, encodeRecord),
 		newEncoding(stored.Entry{Type: stored.EntryInstall, Tile: 5, Header: header, Retention: retention, Offset: 20, Data: data}, encodeEntry),
+		newEncoding(stored.Entry{Type: stored.EntryInstall, Tile: 5, Header: header, Retention: retention, Offset: 20, StagedLength: 300, Data: data}, encodeEntry),
+		newEncoding(stored.Entry{Type: stored.EntryStage, Tile: 5, Offset: 20, StagedLength: 300, Data: data}, encodeEntry),
 		newEncoding(stored.Entry{Type: stored.EntryAppend, Tile: 5, Offset: 20, CommitEnd: 10, Data: data}, encodeEntry),
 		newEncoding(stored.Entry{Type: stored.EntryFence, Tile: 5, Fence: fence}, encodeEntry),
 	}

@@ -31,7 +31,7 @@ func TestEmptyNodeExitsIfOnlyItsFilePlacesItOnTheMachine(t *testing.T) {
 	f.waitUntilRedundant()
 	f.selectNodes("n1").Kill()
 	file := f.cloneTopology()
-	file.Generation, file.Nodes[1].Machine = 2, "m0"
-	f.runCommand("node", "--topology", writeTopologyFile(t, file), "--name", "n1", "--machine", "m0", "--data-dir", t.TempDir()).
+	file.Generation, file.Nodes[1].Machine = 2, "m9"
+	f.runCommand("node", "--topology", writeTopologyFile(t, file), "--name", "n1", "--machine", "m9", "--data-dir", t.TempDir()).
 		checkFailure(`belongs to machine "m1"`)
 }

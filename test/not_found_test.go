@@ -11,12 +11,11 @@ import (
 func TestWipedReplicaDoesNotConfirmAnUnknownName(t *testing.T) {
 	f := startFixture(t, localcluster.Options{RelayNetwork: true})
 	f.waitUntilRedundant()
-	f.Network().Partition([]string{"n0"}, []string{"n2"})
 	reconnectFirst := f.Network().Isolate([]string{"n0"})
 	path := f.editGeneration(func(file *topology.File) { addSouthLine(file, "n2") })
 	f.runCommand("topology", "apply", path, "--address", f.Node("n2").ClientAddress()).checkSuccess()
 	checkNoError(t, f.selectNodes("n1").Wipe())
-	f.Network().Isolate([]string{"n2"})
+	f.selectNodes("n2").Kill()
 	reconnectFirst()
 	checkNoError(t, f.selectNodes("n1").Start(f.ctx))
 	f.waitForNodeStatus("n1", func(status *sheafv1.GetNodeStatusResponse) bool { return status.Revision > 0 && status.Generation == 1 })

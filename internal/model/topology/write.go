@@ -2,8 +2,10 @@ package topology
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
@@ -11,7 +13,14 @@ import (
 
 // Write prints the file as JSON with one node, field, tile or overlap on each line, so that line
 // tools and version control work on it.
-func (f *File) Write(output io.Writer) error {
+func (f *File) Write(output io.Writer) error { return f.writeDocument(output, 0) }
+
+// WriteWithBase also prints BaseGeneration, for a file that an operator will apply.
+func (f *File) WriteWithBase(output io.Writer) error {
+	return f.writeDocument(output, f.BaseGeneration)
+}
+
+func (f *File) writeDocument(output io.Writer, baseGeneration uint64) error {
 	writer := &documentWriter{output: bufio.NewWriter(output)}
 	writer.writeText("{\n")
 	if f.Schema != "" {
@@ -20,6 +29,9 @@ func (f *File) Write(output io.Writer) error {
 	writer.writeProperty("format_version", f.FormatVersion)
 	writer.writeProperty("cluster_id", f.ClusterID)
 	writer.writeProperty("generation", f.Generation)
+	if baseGeneration != 0 {
+		writer.writeProperty("base_generation", baseGeneration)
+	}
 	writeList(writer, "nodes", f.Nodes, ",\n")
 	writeList(writer, "fields", f.Fields, ",\n")
 	writeList(writer, "tiles", f.Tiles, ",\n")
@@ -38,6 +50,23 @@ func (f *File) ComputeDigest() uint64 {
 	hasher := xxh3.New()
 	_ = f.Write(hasher) // A hasher never fails, and a file that has been parsed can be encoded.
 	return hasher.Sum64()
+}
+
+// ComputeContentDigest is ComputeDigest without the generation, the schema and the order of the top-level lists.
+func (f *File) ComputeContentDigest() uint64 {
+	content := File{
+		FormatVersion: f.FormatVersion, ClusterID: f.ClusterID,
+		Nodes:    sortByName(f.Nodes, func(spec NodeSpec) string { return spec.Name }),
+		Fields:   sortByName(f.Fields, func(spec FieldSpec) string { return spec.Name }),
+		Tiles:    sortByName(f.Tiles, func(spec TileSpec) string { return spec.Name }),
+		Overlaps: sortByName(f.Overlaps, func(spec OverlapSpec) string { return spec.Name }),
+	}
+	return content.ComputeDigest()
+}
+
+// sortByName returns a sorted copy of entries.
+func sortByName[Entry any](entries []Entry, getName func(Entry) string) []Entry {
+	return slices.SortedFunc(slices.Values(entries), func(a, b Entry) int { return cmp.Compare(getName(a), getName(b)) })
 }
 
 // documentWriter keeps the first error and writes nothing after it.

@@ -154,6 +154,10 @@ func (n *Node) Replay(block []byte) error {
 		if entry.Type == stored.EntryEmpty {
 			return nil
 		}
+		if entry.Type == stored.EntryFounder {
+			n.foundedOrigin = uint64(entry.Tile)
+			return nil
+		}
 		if entry.Type == stored.EntryFormat1 {
 			return n.migrator.Replay(&entry)
 		}
@@ -213,6 +217,9 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	output := Output{DiskWrite: n.disk.TakeBlock(), Tasks: n.tasks}
 	if output.DiskWrite == nil || !defersDatagrams {
 		output.Datagrams = n.link.TakeDatagrams()
+	}
+	if n.isMuted {
+		output.Datagrams = nil
 	}
 	output.Deadline = n.clock.NextDeadline()
 	n.tasks = nil

@@ -42,6 +42,8 @@ const (
 	EntryStage
 	// entryInstallStaged is the stored type of an EntryInstall whose StagedLength is not 0.
 	entryInstallStaged
+	// EntryFounder belongs to no tile. It states that the directory is older than the cluster whose origin is in Tile.
+	EntryFounder
 )
 
 // Entry is one frame of a disk block.
@@ -58,6 +60,7 @@ const (
 //	| EntryEmpty: 1       | 0: 8 |
 //	| EntryDisk: 1        | 0: 8 | DiskID: 8 |
 //	| EntryDiskUnconfirmed or EntryDiskConfirmed: 1 | 0: 8 |
+//	| EntryFounder: 1     | origin: 8 |
 type Entry struct {
 	Type   EntryType
 	Tile   cell.TileID
@@ -120,7 +123,7 @@ func (e *Entry) Decode(frame []byte) error {
 		e.MinEpoch = d.ReadVarint()
 	case EntryDisk:
 		e.DiskID = d.ReadFixed()
-	case EntryClusterState, EntryFormat1, EntryEmpty, EntryDiskUnconfirmed, EntryDiskConfirmed:
+	case EntryClusterState, EntryFormat1, EntryEmpty, EntryDiskUnconfirmed, EntryDiskConfirmed, EntryFounder:
 	default:
 		d.Fail()
 	}

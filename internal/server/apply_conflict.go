@@ -8,7 +8,7 @@ package server
 //	B: apply 3, with a and b   ->  applied
 //
 // A file from "topology get" names its base, which decides. For any other, the record matters only if it gives its own value to
-// everything that a has changed.
+// everything that a has changed, or keeps a and lacks an earlier change.
 
 import (
 	"fmt"
@@ -39,8 +39,7 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 	historical.ChangesByGeneration[current.Generation] = found.Changes
 	warnings := listReversalWarnings(historical.ChangesByGeneration)
 	// An old base is harmless if the file keeps every later change, as when one operator edits and applies it repeatedly.
-	hasOtherBase := file.BaseGeneration > current.Generation || file.BaseGeneration != 0 && file.BaseGeneration < current.Generation &&
-		(len(found.Changes) > 0 || historical.LatestAffectedGeneration > file.BaseGeneration)
+	hasOtherBase := file.BaseGeneration > current.Generation || file.BaseGeneration != 0 && historical.LatestAffectedGeneration > file.BaseGeneration
 	if len(warnings) == 0 && !historical.IsOutdated && !hasOtherBase && (len(difference.Changes) == 0 || file.Generation >= current.Generation) {
 		return nil
 	}
@@ -58,9 +57,8 @@ func (s *Server) checkReversals(current *clusterstate.Document, file *topology.F
 		refusal = fmt.Sprintf("base_generation is %d, expected %d: %s; to replace the later changes on purpose, pass --revert", file.BaseGeneration, current.Generation, rebaseAdvice)
 	case file.BaseGeneration != 0 || found.IsRollback:
 		return nil
-	case found.IsOutdated || len(found.Changes) > 0 && found.HasOtherChanges && s.conflictGeneration.Load() == current.Generation:
-		refusal = fmt.Sprintf("the file lacks changes of generation %d: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
-	case historical.IsOutdated:
+	case historical.IsOutdated || s.conflictGeneration.Load() == current.Generation && (historical.HasOtherChanges || len(found.Changes) > 0 && found.HasOtherChanges):
+		s.conflictGeneration.Store(current.Generation)
 		refusal = fmt.Sprintf("the file lacks changes of generation %d or earlier: %s; to revert them on purpose, pass --revert", current.Generation, rebaseAdvice)
 	default:
 		return nil

@@ -192,7 +192,6 @@ func TestFileThatLacksAnEarlierGenerationIsRefused(t *testing.T) {
 		generations []edits
 		outdated    edits
 	}{
-		"last change is copied":     {[]edits{{yard}, {yard, labelTile(1)}}, edits{labelTile(1), labelTile(2)}},
 		"last change is a rollback": {[]edits{{yard}, {yard, labelTile(1)}, {yard}}, edits{labelTile(2)}},
 		"last change is empty":      {[]edits{{yard}, {yard}}, edits{labelTile(2)}},
 		"value has changed twice":   {[]edits{{setZone("a to b")}, {setZone("b to c")}}, edits{labelTile(2)}},
@@ -245,4 +244,51 @@ func TestOldBaseIsAcceptedOnlyWithEveryLaterChange(t *testing.T) {
 	}
 	_, err := entry.applyEditsOfFirstGeneration(t, first, 5, edits[:3]...)
 	requireNoError(t, err)
+}
+
+func TestFileThatKeepsTheLastChangeRevertsAnEarlierOneUnlessItWasRefused(t *testing.T) {
+	for _, wasRefused := range []bool{false, true} {
+		t.Run(fmt.Sprint(wasRefused), func(t *testing.T) {
+			entry, first := startWithFirstGeneration(t)
+			_, err := entry.applyEditsOfFirstGeneration(t, first, 2, addWestStrip("yard"))
+			requireNoError(t, err)
+			_, err = entry.applyEditsOfFirstGeneration(t, first, 3, addWestStrip("yard"), labelTile(1))
+			requireNoError(t, err)
+			if wasRefused {
+				_, err = entry.applyEditsOfFirstGeneration(t, first, 4, labelTile(2))
+				requireRebaseAdvice(t, err)
+			}
+			warnings, err := entry.applyEditsOfFirstGeneration(t, first, 4, labelTile(1), labelTile(2))
+			if requireReversalWarning(t, warnings, "generation 2: tile"); wasRefused {
+				requireRebaseAdvice(t, err)
+			} else {
+				requireNoError(t, err)
+			}
+		})
+	}
+}
+
+func TestConsequencesOfRemovingATileAreNoReversal(t *testing.T) {
+	removeTile := func(name string) func(*topology.File) {
+		return func(file *topology.File) {
+			file.Tiles = slices.DeleteFunc(file.Tiles, func(tile topology.TileSpec) bool { return tile.Name == name })
+			file.Overlaps = slices.DeleteFunc(file.Overlaps, func(overlap topology.OverlapSpec) bool { return slices.Contains(overlap.Tiles, name) })
+		}
+	}
+	addOverlap := func(file *topology.File) {
+		file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: "added", Tiles: []string{"central", "east"}, Strips: []topology.StripSpec{{Name: "added"}}})
+	}
+	for name, firstEdit := range map[string]func(*topology.File){"removed neighbour": removeTile("east"), "added overlap": addOverlap} {
+		for base := range uint64(2) {
+			t.Run(fmt.Sprint(name, ", base ", base), func(t *testing.T) {
+				entry, first := startWithFirstGeneration(t)
+				_, err := entry.applyEditsOfFirstGeneration(t, first, 2, firstEdit)
+				requireNoError(t, err)
+				_, err = entry.applyEdits(t, &sheafv1.ApplyTopologyRequest{File: first, DeleteData: true, DryRun: true}, 3, setBaseGeneration(base), firstEdit, removeTile("central"))
+				requireNoError(t, err)
+				_, err = entry.applyEditsOfFirstGeneration(t, first, 3, setBaseGeneration(base), removeTile("west"))
+				requireRebaseAdvice(t, err)
+			})
+		}
+	}
 }

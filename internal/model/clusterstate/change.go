@@ -98,7 +98,7 @@ func PrepareChange(state *State, next *topology.Topology, permissions Permission
 	}
 	reversal := topology.Diff(next, previous, true)
 	next.Lineage.PreviousDigest = previous.File.ComputeContentDigest()
-	next.Lineage.Reversals = extendReversalHistory(previous.Lineage.Reversals, next.File.Generation, reversal)
+	next.Lineage.Reversals, next.Lineage.LiveChangeCounts = extendReversalHistory(&previous.Lineage, next.File.Generation, difference, reversal)
 	change, err := newChange(next, fieldVersion)
 	if err != nil {
 		return nil, nil, err

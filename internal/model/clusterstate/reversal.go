@@ -41,7 +41,7 @@ func hashEntry(change string) (hash uint64, isRemoval bool) {
 	return xxh3.HashString(match[1]), match[2] != ""
 }
 
-// listHashes returns the hashes of a reversal. That of its entry reveals a file so old that it lacks the whole entry.
+// listHashes returns the hashes of a reversal. That of its entry reveals the removal of the whole entry.
 func listHashes(change string) []uint64 {
 	hashes := []uint64{hashChange(change), hashSubject(change)}
 	if entry, isRemoval := hashEntry(change); !isRemoval {
@@ -100,7 +100,6 @@ func (d *Document) FindReversal(difference *topology.Difference) (reversal Rever
 			}
 		case isRemoval && d.hasReversal(entry):
 			reversal.Changes, reversal.HasOtherChanges = append(reversal.Changes, change), true
-			restoredCount++
 		case index < len(difference.Changes) && len(d.Reversals) <= maxReversalCount:
 			reversal.HasOtherChanges = true
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
@@ -15,38 +16,110 @@ import (
 const maxHistoryHashCount = 4096
 
 // contextPattern matches the parts of a change that depend on the topology before it: the old value, and the effect on a strip's data.
-var contextPattern = regexp.MustCompile(` changes? from .* to |, (which drops its data|whose other tiles keep its writes)$`)
+var contextPattern = regexp.MustCompile(` changes? from .* to |, (which drops its data|whose other tiles keep its writes)`)
 
 // hashOutcome is equal for all changes that give one property the same value.
 func hashOutcome(change string) uint64 {
 	return hashChange(contextPattern.ReplaceAllString(change, " "))
 }
 
-// extendReversalHistory returns a copy of history with the reversal of generation. An outdated file lacks whole generations, so
-// any of their hashes reveals it. The longest lists are therefore truncated before the oldest generation is dropped.
-func extendReversalHistory(history map[uint64][]uint64, generation uint64, reversal *topology.Difference) map[uint64][]uint64 {
-	extended := map[uint64][]uint64{}
-	maps.Copy(extended, history)
-	for _, change := range slices.Concat(reversal.Changes, reversal.IneffectiveChanges) {
-		extended[generation] = append(extended[generation], hashOutcome(change))
-	}
-	// The subjects reveal a file that gives a property a value of its own. They come last, and so are truncated first.
-	for _, change := range reversal.Changes {
-		if subject := hashSubject(change); subject != hashChange(change) {
-			extended[generation] = append(extended[generation], subject)
+// historyIndex maps each hash of Lineage.Reversals to its generations, one for each occurrence.
+type historyIndex map[uint64][]uint64
+
+func indexHistory(lineage *topology.Lineage) historyIndex {
+	index := historyIndex{}
+	for generation, hashes := range lineage.Reversals {
+		for _, hash := range hashes {
+			index[hash] = append(index[hash], generation)
 		}
 	}
-	if len(extended) > maxHistoryHashCount {
-		delete(extended, slices.Min(slices.Collect(maps.Keys(extended))))
+	return index
+}
+
+// findLatestGeneration returns 0 if no generation has any of hashes.
+func (h historyIndex) findLatestGeneration(hashes ...uint64) (latest uint64) {
+	for _, hash := range hashes {
+		for _, generation := range h[hash] {
+			latest = max(latest, generation)
+		}
+	}
+	return latest
+}
+
+func (h historyIndex) isReversal(change string) bool { return len(h[hashOutcome(change)]) > 0 }
+
+// subtractChanges returns the Lineage.LiveChangeCounts that remain of counts after changes. It has no entry below 1.
+func (h historyIndex) subtractChanges(counts map[uint64]int, changes []string) map[uint64]int {
+	remaining := map[uint64]int{}
+	maps.Copy(remaining, counts)
+	for _, change := range changes {
+		remaining[h.findLatestGeneration(hashOutcome(change), hashSubject(change))]--
+		if entry, isRemoval := hashEntry(change); isRemoval {
+			for _, generation := range h[entry] {
+				remaining[generation]--
+			}
+		}
+	}
+	maps.DeleteFunc(remaining, func(_ uint64, count int) bool { return count <= 0 })
+	return remaining
+}
+
+// omitConsequences returns difference without the reversals that follow from the removal of a tile, or from a change that reverts nothing.
+func (h historyIndex) omitConsequences(difference *topology.Difference) *topology.Difference {
+	trimClause := func(change string) string {
+		change, _, _ = strings.Cut(change, ", wh")
+		return change
+	}
+	var causes []string
+	for _, change := range slices.Concat(difference.Changes, difference.Refusals) {
+		if _, isRemoval := hashEntry(change); !h.isReversal(change) || isRemoval && strings.HasPrefix(change, "tile ") {
+			causes = append(causes, trimClause(change))
+		}
+	}
+	consequences := map[string]bool{}
+	for index := 0; index < len(causes); index++ {
+		for _, consequence := range difference.Consequences[causes[index]] {
+			if !consequences[consequence] {
+				consequences[consequence], causes = true, append(causes, consequence)
+			}
+		}
+	}
+	isOmitted := func(change string) bool { return consequences[trimClause(change)] && h.isReversal(change) }
+	return &topology.Difference{
+		Changes: slices.DeleteFunc(slices.Clone(difference.Changes), isOmitted), Refusals: slices.DeleteFunc(slices.Clone(difference.Refusals), isOmitted),
+	}
+}
+
+// extendReversalHistory returns the Reversals and LiveChangeCounts of generation, which difference derives from previous, and which reversal reverts.
+// An outdated file lacks whole generations, so any of their hashes reveals it. The longest lists are therefore truncated before the oldest is dropped.
+func extendReversalHistory(previous *topology.Lineage, generation uint64, difference, reversal *topology.Difference) (map[uint64][]uint64, map[uint64]int) {
+	index, history := indexHistory(previous), map[uint64][]uint64{}
+	counts := index.subtractChanges(previous.LiveChangeCounts, difference.Changes)
+	counts[generation] = len(slices.DeleteFunc(slices.Clone(difference.Changes), index.isReversal))
+	maps.Copy(history, previous.Reversals)
+	for _, change := range slices.Concat(reversal.Changes, reversal.IneffectiveChanges) {
+		history[generation] = append(history[generation], hashOutcome(change))
+	}
+	// The hashes of subjects and entries come last, and so are truncated first.
+	for _, change := range reversal.Changes {
+		history[generation] = append(history[generation], listHashes(change)[1:]...)
+	}
+	if len(history) > maxHistoryHashCount {
+		oldest := slices.Min(slices.Collect(maps.Keys(history)))
+		delete(history, oldest)
+		delete(counts, oldest)
 	}
 	for maxLength := maxHistoryHashCount; ; maxLength /= 2 {
 		hashCount := 0
-		for key, hashes := range extended {
-			extended[key] = hashes[:min(len(hashes), maxLength)]
-			hashCount += len(extended[key])
+		for key, hashes := range history {
+			if len(hashes) > maxLength {
+				history[key] = hashes[:maxLength]
+				delete(counts, key) // It could no longer be reduced to 0.
+			}
+			hashCount += len(history[key])
 		}
 		if hashCount <= maxHistoryHashCount {
-			return extended
+			return history, counts
 		}
 	}
 }
@@ -55,7 +128,9 @@ func extendReversalHistory(history map[uint64][]uint64, generation uint64, rever
 type HistoricalReversal struct {
 	// ChangesByGeneration lists each change that reverts one, under the latest generation that it reverts.
 	ChangesByGeneration map[uint64][]string
-	// IsOutdated reports that the file reverts a change of some generation, and makes a change that does not revert that generation.
+	// HasOtherChanges reports that the file reverts a change of some generation, and makes a change that does not revert that generation.
+	HasOtherChanges bool
+	// IsOutdated reports that it also keeps no change from that generation on, or that Reversal.IsOutdated holds without any consequences.
 	IsOutdated bool
 	// LatestAffectedGeneration is the latest generation of which the file reverts or replaces a change, or 0.
 	LatestAffectedGeneration uint64
@@ -73,33 +148,28 @@ func (d *Document) FindHistoricalReversal(file *topology.File, difference *topol
 	if err != nil {
 		return HistoricalReversal{}, err
 	}
-	generationsByHash := map[uint64][]uint64{}
-	for generation, hashes := range outline.Lineage.Reversals {
-		for _, hash := range hashes {
-			generationsByHash[hash] = append(generationsByHash[hash], generation)
+	index := indexHistory(&outline.Lineage)
+	independent := index.omitConsequences(difference)
+	found := HistoricalReversal{ChangesByGeneration: map[uint64][]string{}, HasPreviousContent: file.ComputeContentDigest() == outline.Lineage.PreviousDigest}
+	matchCounts, maxMatchCount, latestReverted := map[uint64]int{}, 0, uint64(0)
+	for _, change := range independent.Changes {
+		outcome := hashOutcome(change)
+		if latest := index.findLatestGeneration(outcome); latest != 0 {
+			found.ChangesByGeneration[latest], latestReverted = append(found.ChangesByGeneration[latest], change), max(latestReverted, latest)
 		}
-	}
-	changesByGeneration, matchCounts, maxMatchCount := map[uint64][]string{}, map[uint64]int{}, 0
-	for _, change := range difference.Changes {
-		generations := generationsByHash[hashOutcome(change)]
-		if len(generations) == 0 {
-			continue
-		}
-		latest := slices.Max(generations)
-		changesByGeneration[latest] = append(changesByGeneration[latest], change)
-		for _, generation := range generations {
+		for _, generation := range index[outcome] {
 			matchCounts[generation]++
 			maxMatchCount = max(maxMatchCount, matchCounts[generation])
 		}
 	}
-	found := HistoricalReversal{
-		ChangesByGeneration: changesByGeneration, IsOutdated: maxMatchCount > 0 && maxMatchCount < len(difference.Changes),
-		HasPreviousContent: file.ComputeContentDigest() == outline.Lineage.PreviousDigest,
+	found.HasOtherChanges = maxMatchCount > 0 && maxMatchCount < len(independent.Changes)
+	keepsLaterChange := false
+	for generation := range index.subtractChanges(outline.Lineage.LiveChangeCounts, difference.Changes) {
+		keepsLaterChange = keepsLaterChange || generation >= latestReverted
 	}
-	for _, change := range slices.Concat(difference.Changes, difference.IneffectiveChanges) {
-		for _, generation := range slices.Concat(generationsByHash[hashOutcome(change)], generationsByHash[hashSubject(change)]) {
-			found.LatestAffectedGeneration = max(found.LatestAffectedGeneration, generation)
-		}
+	found.IsOutdated = found.HasOtherChanges && !keepsLaterChange || d.FindReversal(independent).IsOutdated
+	for _, change := range slices.Concat(independent.Changes, difference.IneffectiveChanges) {
+		found.LatestAffectedGeneration = max(found.LatestAffectedGeneration, index.findLatestGeneration(hashOutcome(change), hashSubject(change)))
 	}
 	return found, nil
 }

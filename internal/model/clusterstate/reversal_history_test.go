@@ -17,7 +17,7 @@ func TestReversalHistoryIsBoundedAndKeepsSmallGenerations(t *testing.T) {
 		reversals = append(reversals, fmt.Sprintf(`overlap "o%d" is removed`, index))
 	}
 	for step := range uint64(3) {
-		history = extendReversalHistory(history, maxHistoryHashCount+step, &topology.Difference{Changes: reversals})
+		history, _ = extendReversalHistory(&topology.Lineage{Reversals: history}, maxHistoryHashCount+step, &topology.Difference{}, &topology.Difference{Changes: reversals})
 		hashCount := 0
 		for _, hashes := range history {
 			hashCount += len(hashes)

@@ -13,6 +13,8 @@ type Difference struct {
 	Changes []string `json:"changes"`
 	// IneffectiveChanges lists the edits that do not affect a running cluster.
 	IneffectiveChanges []string `json:"-"`
+	// Consequences maps a removal to those that follow from it, each without its ", wh…" clause. Not all of them need be changes.
+	Consequences map[string][]string `json:"-"`
 	// Refusals lists the changes that could lose data or redundancy, each with its reason.
 	Refusals []string `json:"refusals"`
 	// Warnings is the next generation's Topology.ListWarnings.
@@ -60,7 +62,7 @@ func Diff(previous, next *Topology, allowsDataLoss bool) *Difference {
 	} else if limit := max(previous.File.Generation+1, maxGenerationJump); next.File.Generation > limit {
 		d.addRefusal("generation is %d, expected at most %d, so that later generations remain", next.File.Generation, limit)
 	}
-	d.Warnings = next.ListWarnings()
+	d.Warnings, d.Consequences = next.ListWarnings(), map[string][]string{}
 	d.compareNodes()
 	d.compareFields()
 	d.compareTiles()
@@ -260,13 +262,27 @@ func (d *differ) compareOverlaps() {
 		case previous == nil:
 			d.addChange("overlap %q is added between tiles %q and %q", name, next.Tiles[0], next.Tiles[1])
 		case next == nil:
-			d.addChange("overlap %q is removed", name)
+			d.addOverlapRemoval(fmt.Sprintf("overlap %q is removed", name), previous.Tiles, previous.Strips...)
 		case !slices.Equal(previous.Tiles, next.Tiles):
 			d.addRefusal("overlap %q: tiles change from %q to %q, which breaks its chain of agreed versions; add an overlap with a new name instead",
 				name, previous.Tiles, next.Tiles)
 		case hashOverlap(previous.Tiles, d.previous.listSharedStrips(previous)) != hashOverlap(next.Tiles, d.next.listSharedStrips(next)):
 			d.RedefinedOverlapCount++
 			d.compareOverlapStrips(previous, next)
+		}
+	}
+}
+
+// addOverlapRemoval adds change, which takes strips off an overlap between tiles.
+func (d *differ) addOverlapRemoval(change string, tiles []string, strips ...StripSpec) {
+	d.Changes = append(d.Changes, change)
+	addConsequence := func(cause, consequence string) { d.Consequences[cause] = append(d.Consequences[cause], consequence) }
+	for _, tile := range tiles {
+		addConsequence(fmt.Sprintf("tile %q is removed", tile), change)
+		for _, strip := range strips {
+			departure := fmt.Sprintf("tile %q loses strip %q", tile, strip.Name)
+			addConsequence(departure, change)
+			addConsequence(change, departure)
 		}
 	}
 }
@@ -286,7 +302,7 @@ func (d *differ) compareOverlapStrips(previous, next *OverlapSpec) {
 		case previousStrips[name] == nil:
 			d.addChange("overlap %q gains strip %q", next.Name, name)
 		case nextStrips[name] == nil:
-			d.addChange("overlap %q no longer carries strip %q", next.Name, name)
+			d.addOverlapRemoval(fmt.Sprintf("overlap %q no longer carries strip %q", next.Name, name), previous.Tiles, *previousStrips[name])
 		default:
 			for _, field := range d.previous.Fields {
 				previousMaps, nextMaps := previousStrips[name].GetRestriction(field), nextStrips[name].GetRestriction(field)
@@ -299,40 +315,4 @@ func (d *differ) compareOverlapStrips(previous, next *OverlapSpec) {
 			}
 		}
 	}
-}
-
-// indexIneffectiveProperties returns the properties that only a first placement or a calibration reads, by their descriptions.
-func (f *File) indexIneffectiveProperties() map[string]string {
-	values := make(map[string]string, len(f.Nodes)+len(f.Tiles)+len(f.Overlaps))
-	for _, node := range f.Nodes {
-		values["backups of node "+node.Name] = fmt.Sprint(node.Backups)
-	}
-	for _, tile := range f.Tiles {
-		values["node of tile "+tile.Name] = tile.Node
-	}
-	for _, overlap := range f.Overlaps {
-		var fixedMaps []string
-		for _, strip := range overlap.Strips {
-			for field, specs := range strip.Maps {
-				for side, spec := range specs {
-					if spec.Fixed {
-						fixedMaps = append(fixedMaps, fmt.Sprintf("%s/%s/%d", strip.Name, field, side))
-					}
-				}
-			}
-		}
-		slices.Sort(fixedMaps)
-		values["fixed maps of overlap "+overlap.Name] = fmt.Sprint(fixedMaps)
-	}
-	return values
-}
-
-func (d *differ) compareIneffectiveProperties() {
-	nextValues := d.next.File.indexIneffectiveProperties()
-	for property, previous := range d.previous.File.indexIneffectiveProperties() {
-		if next, remains := nextValues[property]; remains && next != previous {
-			d.IneffectiveChanges = append(d.IneffectiveChanges, fmt.Sprintf("%s changes from %s to %s", property, previous, next))
-		}
-	}
-	slices.Sort(d.IneffectiveChanges)
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A file without base_generation reverts generation 2 if its only edit equals that of generation 3 (TC6).
+"""A file without base_generation reverts generation 2 if it has the same edit as generation 3 (TC6).
 
---control: the file has a further edit, and is refused.
+--control: the file has another edit, and is refused.
 Usage: equal_edit_reverts_earlier_generation.py SHEAF_BINARY [--control]"""
 from cluster import Cluster, IS_CONTROL, create_overlap, create_topology, create_triples, get_values, is_acknowledged, read_overlap, run_main, write_values
 
@@ -17,7 +17,7 @@ def main():
     cluster.apply_topology(create_file(3, calibrated, "north"))
     cluster.wait_until_settled()
     before = get_values(read_overlap(0, "east", "west-east"))
-    result = cluster.apply_topology(create_file(4, original, "north", *["south"] * IS_CONTROL), must_succeed=False)
+    result = cluster.apply_topology(create_file(4, original, "south" if IS_CONTROL else "north"), must_succeed=False)
     cluster.wait_until_settled()
     after = get_values(read_overlap(0, "east", "west-east"))
     return before != after, f"apply exited with {result.returncode}; east read {before} before it, and {after} after it"

@@ -114,11 +114,13 @@ func TestLongTimeoutDoesNotDelayHeartbeats(t *testing.T) {
 
 func TestLongTimeoutLetsAWatchAgreeOverALongRoundTrip(t *testing.T) {
 	// A round may wait for the previous exchange, so two round trips must fit in two heartbeat intervals.
-	for heartbeatInterval, latency := range map[time.Duration]time.Duration{250 * time.Millisecond: 110 * time.Millisecond, 2 * time.Second: 220 * time.Millisecond} {
+	for _, test := range []struct{ heartbeatInterval, latency time.Duration }{
+		{250 * time.Millisecond, 110 * time.Millisecond}, {2 * time.Second, 110 * time.Millisecond}, {2 * time.Second, 220 * time.Millisecond},
+	} {
 		s := newLine(newScenario(t, makeLineFile("m-f"), 1, func(config *node.Config) { config.FailureTimeout = 2 * time.Second }))
 		s.startAll()
-		s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: latency, Max: latency}
-		sink := s.recordWatch(5*time.Second, heartbeatInterval)
+		s.Network.Intercept, s.Network.Latency = nil, sim.Latency{Min: test.latency, Max: test.latency}
+		sink := s.recordWatch(5*time.Second, test.heartbeatInterval)
 		s.RunFor(10 * time.Second)
 		clear(sink.events)
 		s.RunFor(5 * time.Second)

@@ -73,6 +73,7 @@ type daemon struct {
 	loop                   *eventLoop
 	server                 *server.Server
 	owners                 *owners.Table
+	originGuard            *originGuard
 	peerPorts, clientPorts *portSet
 	// loggedPortError is the last error of updatePorts.
 	loggedPortError string
@@ -82,6 +83,8 @@ type daemon struct {
 	serveErrors     chan error
 	// loggedWait is the detail that logWait last saw. Only the event loop uses it.
 	loggedWait string
+	// hasRemovalMarker is set until the topology of a node that was added again has it on the file's machine.
+	hasRemovalMarker bool
 }
 
 // Run runs a node until ctx ends or the cluster removes the node, which are not errors, or until the node
@@ -92,6 +95,7 @@ func Run(ctx context.Context, config Config) error {
 		topologyChanges: make(chan struct{}, 1), serveErrors: make(chan error, 1),
 	}
 	d.topology.Store(config.File.Local)
+	d.originGuard = newOriginGuard(d.loop, d.logger, config.File.Local)
 	err := d.run(ctx)
 	if errors.Is(err, node.ErrRemoved) {
 		return d.retire()
@@ -141,19 +145,21 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.loop.transport.Close()
+	d.originGuard.checkDirectory(local)
 	d.server = server.New(server.Config{
-		Backend:         d.loop,
-		Owners:          d.owners,
-		FileNodes:       d.listFileNodes(),
-		TryAddresses:    d.tryAddresses,
-		CheckStorage:    disk.checkStorage,
-		FailureTimeout:  d.config.Node.FailureTimeout,
-		MemoryLimit:     memoryLimit,
-		Logger:          d.logger,
-		Security:        newSecurity(identity),
-		AllowedOrigins:  d.config.AllowedOrigins,
-		SoftwareVersion: d.config.SoftwareVersion,
-		Collectors:      append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
+		Backend:            d.loop,
+		Owners:             d.owners,
+		FileNodes:          d.listFileNodes(),
+		TryAddresses:       d.tryAddresses,
+		CheckStorage:       disk.checkStorage,
+		GetIsolationReason: d.originGuard.getIsolationReason,
+		FailureTimeout:     d.config.Node.FailureTimeout,
+		MemoryLimit:        memoryLimit,
+		Logger:             d.logger,
+		Security:           newSecurity(identity),
+		AllowedOrigins:     d.config.AllowedOrigins,
+		SoftwareVersion:    d.config.SoftwareVersion,
+		Collectors:         append(d.loop.transport.NewCollectors(), d.loop.metrics.getCollectors()...),
 	})
 	// Parsing the whole topology and replaying the log take far more memory than the node keeps.
 	debug.FreeOSMemory()
@@ -169,6 +175,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	}
 	d.logger.Info("node started", "cluster_id", local.ClusterID, "generation", local.Generation, "tile_count", local.PreferredTileCount,
 		"peer_address", local.Self.PeerAddress, "client_address", local.Self.ClientAddress, "tls", identity.TLSConfig != nil)
+	guardContext, cancelGuard := context.WithCancel(ctx)
+	defer cancelGuard()
+	go d.originGuard.run(guardContext)
 	return d.supervise(ctx)
 }
 
@@ -183,6 +192,7 @@ func (d *daemon) supervise(ctx context.Context) error {
 			return nil
 		case <-checks.C:
 			d.loop.Submit(d.logWait)
+			d.loop.Submit(d.stopIfOnOtherMachine)
 			d.updatePorts()
 		case <-d.topologyChanges:
 			d.updatePorts()

@@ -370,43 +370,66 @@ func TestRestartWithAStaleFileRunsTheNodesThatHoldData(t *testing.T) {
 	checkPlacement(t, next)
 }
 
+// Each case has its own cluster, because each further restart doubles the delay of the tiles' return, up to 64 s.
 func TestRestartDoesNotApplyAChangedFile(t *testing.T) {
 	t.Parallel()
-	var ports localcluster.PortAllocator
-	machines, file, path := startMachines(t, &ports)
-	for _, test := range []struct {
-		// refusal is empty for a file that a reload would apply.
-		refusal string
-		change  func(*topology.File)
+	for name, test := range map[string]struct {
+		// change returns "" for a file that a reload would apply.
+		change func(*topology.File, *localcluster.PortAllocator) (refusal string)
+		// startsOtherNode is set if only the file places a node here. It exits because its ports are in use, and is restarted.
+		startsOtherNode bool
 	}{
-		{"generation is 1, expected more than 1", func(file *topology.File) { file.Generation, file.Tiles[5].Location = 1, []float64{1, 2} }},
-		{file.Tiles[0].PrivateStrips[0], func(file *topology.File) { file.Tiles[0].PrivateStrips = nil }},
-		{"moves from machine", func(file *topology.File) { file.Nodes[1].Machine, file.Nodes[2].Machine = "m9", "m0" }},
-		{"", func(file *topology.File) {
-			file.Tiles[2].Node, file.Tiles[3].Node = file.Nodes[0].Name, file.Nodes[0].Name
+		"same generation": {change: func(file *topology.File, _ *localcluster.PortAllocator) string {
+			file.Generation, file.Tiles[5].Location = 1, []float64{1, 2}
+			return "generation is 1, expected more than 1"
 		}},
-		{"", func(file *topology.File) {
+		"removed strip": {change: func(file *topology.File, _ *localcluster.PortAllocator) (strip string) {
+			strip, file.Tiles[0].PrivateStrips = file.Tiles[0].PrivateStrips[0], nil
+			return strip
+		}},
+		"moved nodes": {startsOtherNode: true, change: func(file *topology.File, _ *localcluster.PortAllocator) string {
+			file.Nodes[1].Machine, file.Nodes[2].Machine = "m9", "m0"
+			return "moves from machine"
+		}},
+		"moved tiles": {change: func(file *topology.File, _ *localcluster.PortAllocator) string {
+			file.Tiles[2].Node, file.Tiles[3].Node = file.Nodes[0].Name, file.Nodes[0].Name
+			return ""
+		}},
+		"removed node and new addresses": {change: func(file *topology.File, ports *localcluster.PortAllocator) string {
 			file.Nodes, file.Tiles[1].Node = slices.Delete(file.Nodes, 1, 2), file.Nodes[0].Name
 			file.Nodes[0].PeerAddress, file.Nodes[0].ClientAddress, _ = ports.AllocateNodeAddresses("unused")
+			return ""
 		}},
 	} {
-		changed := *file
-		changed.Generation, changed.Nodes, changed.Tiles = 2, slices.Clone(file.Nodes), slices.Clone(file.Tiles)
-		for index := range changed.Nodes {
-			changed.Nodes[index].Backups = nil
-		}
-		test.change(&changed)
-		clustertest.RequireNoError(t, localcluster.WriteTopology(path, &changed))
-		if test.refusal != "" {
-			machines[0].reload(t, path, &changed)
-			machines[0].waitUntilLogged(t, test.refusal)
-		}
-		machines[0].stop(t)
-		machines[0] = startMachine(t, path, "m0")
-		machines[0].waitUntilLogged(t, "ignores its topology file")
-		checkPlacement(t, file)
-		// The machine keeps restarting a node that only the file places here, which exits because its ports are in use.
-		clustertest.WaitUntil(t, "the machine runs 2 processes", func() bool { return len(machines[0].listNodePIDs(t)) == 2 })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var ports localcluster.PortAllocator
+			machines, file, path := startMachines(t, &ports)
+			changed := *file
+			changed.Generation, changed.Nodes, changed.Tiles = 2, slices.Clone(file.Nodes), slices.Clone(file.Tiles)
+			for index := range changed.Nodes {
+				changed.Nodes[index].Backups = nil
+			}
+			refusal := test.change(&changed, &ports)
+			clustertest.RequireNoError(t, localcluster.WriteTopology(path, &changed))
+			if refusal != "" {
+				machines[0].reload(t, path, &changed)
+				machines[0].waitUntilLogged(t, refusal)
+			}
+			// The second start also finds what the first has left in the data directory.
+			for range 2 {
+				machines[0].stop(t)
+				machines[0] = startMachine(t, path, "m0")
+				machines[0].waitUntilLogged(t, "ignores its topology file")
+				checkPlacement(t, file)
+				if test.startsOtherNode {
+					clustertest.WaitUntil(t, "the machine runs 2 processes", func() bool { return len(machines[0].listNodePIDs(t)) == 2 })
+				} else if pids := machines[0].listNodePIDs(t); len(pids) != 2 {
+					t.Errorf("processes are %v, expected 2", pids)
+				}
+			}
+			machines[0].stop(t)
+		})
 	}
 }
 

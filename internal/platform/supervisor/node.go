@@ -218,11 +218,24 @@ func openLog(path string) (*os.File, error) {
 
 func (n *Node) stop() error {
 	if current := n.Process(); current.IsRunning() {
-		if err := current.Terminate(); err != nil {
+		if err := current.Terminate(); err != nil && !n.hasFailedToStart() {
 			return fmt.Errorf("node %s: %w%s", n.name, err, n.quoteLogTail())
 		}
 	}
 	return nil
+}
+
+// hasFailedToStart reports that the latest run, which must have ended, exited by itself before it listened. It has logged
+// the cause, and would have failed without a shutdown too.
+func (n *Node) hasFailedToStart() bool {
+	n.mutex.Lock()
+	process, waitForMessages := n.process, n.retirement
+	n.mutex.Unlock()
+	if !n.set.options.usesNotifiedAddresses || !process.ExitState().Exited() {
+		return false
+	}
+	waitForMessages()
+	return n.ClientAddress() == ""
 }
 
 // KillLocked is Group.Kill for an operation of Group.Apply.

@@ -46,6 +46,8 @@ type testNode struct {
 	httpClient *http.Client
 	grpcClient *http.Client
 
+	// clock is nil for a node outside a cluster, whose time counts from startTime.
+	clock     *testClock
 	startTime time.Time
 	// Each reading moves the server's clock ahead of the node's by serverClockStep, as if it were slow.
 	serverClockStep, serverClockOffset atomic.Int64
@@ -63,7 +65,12 @@ func (n *testNode) Now() time.Duration {
 	return n.getNodeTime() + time.Duration(n.serverClockOffset.Add(n.serverClockStep.Load()))
 }
 
-func (n *testNode) getNodeTime() time.Duration { return time.Since(n.startTime) }
+func (n *testNode) getNodeTime() time.Duration {
+	if n.clock == nil {
+		return time.Since(n.startTime)
+	}
+	return n.clock.readTime()
+}
 
 func (n *testNode) Submit(function func(*node.Node)) {
 	n.mutex.Lock()
@@ -176,17 +183,18 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	compiled, err := topology.Compile(file)
 	requireNoError(t, err)
 
+	loopContext, stopLoops := context.WithCancel(context.Background())
+	t.Cleanup(stopLoops)
+	clock := startTestClock(loopContext)
 	var nodes []*testNode
 	peers := make(map[topology.NodeID]*testNode)
 	for _, spec := range file.Nodes {
-		member := &testNode{startTime: time.Now(), hasWork: wait.NewSignal()}
+		member := &testNode{clock: clock, hasWork: wait.NewSignal()}
 		member.local, err = compiled.Localize(spec.Name)
 		requireNoError(t, err)
 		member.owners = owners.NewTable(member.local)
 		nodes, peers[member.local.Self.ID] = append(nodes, member), member
 	}
-	loopContext, stopLoops := context.WithCancel(context.Background())
-	t.Cleanup(stopLoops)
 	for index, member := range nodes {
 		config := node.NewConfig(member.local)
 		config.Bootstrap, config.TopologyDigest, config.OnOwnerChange = true, file.ComputeDigest(), member.owners.Update
@@ -208,6 +216,8 @@ func startClusterWithOptions(t testing.TB, options clusterOptions) *testCluster 
 	}
 	for _, member := range nodes {
 		member.waitUntilReady(t)
+		// Until then a ready node answers a foreign session or an unknown name with unavailable.
+		waitUntil(t, "a controller has confirmed "+member.local.Self.Name, member.server.hasCurrentState.Load)
 	}
 	cluster := &testCluster{west: nodes[0], central: nodes[1], east: nodes[2], credentialsDirectory: credentialsDirectory}
 	if options.hasSpare {

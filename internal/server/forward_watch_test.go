@@ -68,15 +68,16 @@ func TestWatchSurvivesChangesOfOwner(t *testing.T) {
 func TestWatchWithoutOwnerKeepsReportingUnsettled(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, clusterOptions{hasSpare: true})
-	cluster.spare.server.forwarder.OwnerTimeout = forward.BriefOwnerTimeout
+	cluster.spare.server.forwarder.OwnerTimeout = forward.MinOwnerTimeout
 	stream := cluster.spare.watchWest(t, &sheafv1.WatchRequest{HeartbeatIntervalMs: 50})
 	cluster.west.kill(t)
-	unreachableCount := 0
+	// The watch must outlast the timeout that ends a new call.
+	unreachableCount, endTime := 0, cluster.spare.Now()+2*forward.MinOwnerTimeout
 	receiveUntil(t, stream, func(event *sheafv1.WatchEvent) bool {
 		if event.Reason == sheafv1.UnsettledReason_UNSETTLED_REASON_NODE_UNREACHABLE {
 			unreachableCount++
 		}
-		return unreachableCount == 5
+		return unreachableCount >= 5 && cluster.spare.Now() > endTime
 	})
 	second, err := cluster.spare.client.Watch(t.Context(), &sheafv1.WatchRequest{Tile: "west"})
 	requireNoError(t, err)

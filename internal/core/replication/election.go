@@ -69,6 +69,8 @@ type election struct {
 	seed         Seed
 	// waitReason says what the election waits for, unless it is an answer.
 	waitReason string
+	// lostMachine has been declared lost during this election, and need not hold a replica; see selectMachines.
+	lostMachine string
 
 	minEpochCheck
 	adoption

@@ -262,6 +262,9 @@ func (l *Log) ReadCommitted() (records []byte, end uint64) {
 // DeclareLost lets this process's answers waive the voters on machine, and returns the number of tiles concerned.
 func (h *Host) DeclareLost(machine string) (tileCount int) {
 	for _, l := range h.logs {
+		if l.election != nil {
+			l.election.lostMachine = machine
+		}
 		for _, node := range l.listReplicas() {
 			if node.node.Machine != machine {
 				continue

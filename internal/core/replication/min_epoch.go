@@ -131,6 +131,8 @@ func (e *election) selectMachines(header *stored.Header) {
 	// No wiped voter is in either quorum, so they still intersect without a machine that is declared lost.
 	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
 		delete(e.pendingMachines, lost.Machine)
+	} else {
+		delete(e.pendingMachines, e.lostMachine)
 	}
 	switch _, e.missingMachineCount = clusterstate.CountMinEpochQuorums(len(e.pendingMachines)); {
 	case isPairIntact:

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -138,6 +139,8 @@ func (h *Host) describeNodes(nodes []topology.NodeID) string {
 const (
 	startAdvice       = "start it, on an empty disk if its own is lost"
 	declarationAdvice = ", or run 'sheaf cluster declare-lost MACHINE' if that disk will never return"
+	// maxNamedMachineCount bounds the machines that Status.Detail lists.
+	maxNamedMachineCount = 5
 )
 
 // DescribeWait returns Status.Detail.
@@ -170,6 +173,9 @@ func (l *Log) DescribeWait() string {
 		return "waiting for the controller to confirm that the new tile has a log"
 	case e == nil || o != nil:
 		return "waiting for a new epoch to commit"
+	case e.phase == phaseMinEpoch && len(e.pendingMachines) > 0 && e.waitReason != belowMinEpochWaitReason:
+		machines := slices.Sorted(maps.Keys(e.pendingMachines))
+		return fmt.Sprintf("%s (%d more, such as %q)%s", e.waitReason, e.missingMachineCount, machines[:min(len(machines), maxNamedMachineCount)], declarationAdvice)
 	case e.phase == phaseFetch:
 		return fmt.Sprintf("fetching the log from %s: %d of %d bytes", h.describeNodes([]topology.NodeID{e.source.Node}), e.plan.getEnd()-e.plan.Start, e.source.Log.End-e.plan.Start)
 	}

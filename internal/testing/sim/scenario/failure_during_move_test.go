@@ -97,11 +97,7 @@ func TestDeclarationReleasesAMoveWithinAMachineAfterASecondFailure(t *testing.T)
 			lost.Wipe()
 			s.startAndSettle(s.excluded.Name)
 			s.requireDeclarationAdvice(survivor, lost.Name)
-			for _, n := range s.listNodes("abcd") {
-				if n.IsRunning() {
-					n.Submit(func(machine *node.Node) { machine.DeclareLost(lost.Name) })
-				}
-			}
+			s.declareLost(lost.Name)
 			s.RunFor(2 * settleTime)
 			s.requireShownValue(depotPath, "kept")
 			s.writeValue(depotPath, cell.NewText("next"))

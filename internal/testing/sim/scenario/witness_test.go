@@ -1,0 +1,70 @@
+package scenario
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sarnhold-transit/sheafstore/internal/core/controller"
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+)
+
+func (s uncheckedScenario) declareLost(machine string) {
+	for _, n := range s.Nodes {
+		if n.IsRunning() {
+			n.Submit(func(stateMachine *node.Node) { stateMachine.DeclareLost(machine) })
+		}
+	}
+}
+
+// Three machines shrink to two. Only the controller stores that generation, and then loses its disk, so the other
+// machine still counts the removed one among the witnesses of the cluster state.
+func TestDeclarationReplacesARemovedWitness(t *testing.T) {
+	file := makeGroupFile(1, "abc", "depot@a")
+	s := startUnchecked(t, file, 1)
+	s.writeValue(depotPath, cell.NewText("kept"))
+	next := makeGroupFile(2, "abc", "depot@a")
+	next.Nodes = next.Nodes[:2]
+	next.Nodes[0].Backups, next.Nodes[1].Backups = nil, nil
+	removal := s.beginApply(next)
+	s.waitUntil("generation 2", func() bool { return s.State.Document.Generation == 2 })
+	removal.Cancel()
+	wiped, intact := s.GetController(), s.GetNode("a")
+	if intact == wiped {
+		intact = s.GetNode("b")
+	}
+	s.require(intact.Local.Generation == 1, "generation 1 on "+intact.Name)
+	s.cutAllPower()
+	wiped.Machine.Wipe()
+	s.startAndSettle("ab")
+	s.requireReleaseByDeclaration("c")
+}
+
+// The cluster state is on a, b and e. Of five machines it needs three with their own disks.
+func TestDeclarationReplacesAWitnessWithoutAReplica(t *testing.T) {
+	file := makeGroupFile(1, "abcde", "depot@e")
+	s := startUnchecked(t, file, 1)
+	s.writeValue(depotPath, cell.NewText("kept"))
+	s.cutAllPower()
+	s.GetNode("a").Machine.Wipe()
+	s.startAndSettle("abe")
+	s.requireReleaseByDeclaration("d")
+}
+
+func (s uncheckedScenario) requireReleaseByDeclaration(machine string) {
+	s.t.Helper()
+	s.RunFor(10 * time.Second)
+	s.require(!s.hasOwner("depot"), "the tile to wait")
+	var refusal error
+	request := &node.ControlRequest{Done: func(_ controller.Progress, err error) { refusal = err }}
+	s.GetNode("b").Submit(func(stateMachine *node.Node) { stateMachine.Control(request) })
+	s.waitUntil("a command to be refused", func() bool { return refusal != nil })
+	s.declareLost(machine)
+	s.RunFor(2 * settleTime)
+	s.require(s.hasOwner("depot"), "an owner after the declaration")
+	s.requireShownValue(depotPath, "kept")
+	detail := refusal.Error()
+	s.require(strings.Contains(detail, strconv.Quote(machine)) && strings.Contains(detail, "declare-lost"), "the advice to start or declare "+machine+", but it was: "+detail)
+}

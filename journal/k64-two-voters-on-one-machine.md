@@ -26,5 +26,5 @@ A and B see exactly what they see after an ordinary restart, so they go on witho
 |---|---|
 | 6408631845 | This case. |
 | 6408512202 | Health queries that the network had delayed by seconds started checks in an idle cluster. A query that a later one has overtaken no longer does. |
-| 9100055069 | A removed machine was needed as a witness. |
+| 9100055069 | [A removed machine was needed as a witness](undeclarable-witness.md). |
 | 8120561687 | `HasVerifiedMajority` has no header for a restarted node until that stores one. It took a replaced replica's old header, and required service of a tile that had lost two verified voters. |

@@ -8,6 +8,9 @@
 
 **Fix.** The wait is 1.5 times the [path delay](k78-distant-catch-up.md), up to 900 ms. Batches to a distant node leave every 100 ms without waiting for answers.
 
-**Cost.** With round trips above 270 ms, an idle owner begins to refuse writes up to 500 ms later after both backups have failed. Round trips from 900 ms still permit no commit.
+**A bug of that fix.** The longer wait began only with the next heartbeat, so with round trips above 270 ms an idle owner began to refuse writes up to 500 ms late (P5). It now probes such a backup every 100 ms without waiting
+for answers. These arrive as often whatever the round trip, so 400 ms without one suffice. After a pause of the owner the whole wait applies, and the replies that the pause has delayed no longer reset the path delay.
 
-**Tests.** `TestDistantBackupsThatAnswerAreNotLost`.
+**Cost.** Ten probes a second to each such backup's node. Round trips from 900 ms still permit no commit.
+
+**Tests.** `TestDistantBackupsThatAnswerAreNotLost`, `TestIdleOwnerRefusesWritesOneSecondAfterLosingDistantBackups`, `TestPausedOwnerDoesNotLoseDistantBackups`.

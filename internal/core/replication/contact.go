@@ -28,6 +28,7 @@ type contact struct {
 	changedAt, probeUntil time.Duration
 	probeTimer, idleTimer timer.Timer
 	linkTest
+	probeStream
 	// returnBackoff counts its recent failures, each of which doubles the wait before it gets its tiles back.
 	returnBackoff int
 	// hasFailed reports that it has been silent or has restarted since its first answer.
@@ -93,6 +94,7 @@ func (h *Host) getContact(id topology.NodeID) *contact {
 	h.Clock.Init(&c.probeTimer, c.handleProbeTimeout)
 	h.Clock.Init(&c.reachTimer, c.handleReachTimeout)
 	h.Clock.Init(&c.linkTestTimer, c.continueLinkTest)
+	h.Clock.Init(&c.streamTimer, c.continueProbeStream)
 	h.Clock.Init(&c.idleTimer, c.checkIdle)
 	h.Clock.Init(&c.batchTimer, func() { c.endBatches(math.MaxUint64) })
 	h.Clock.Init(&c.flushTimer, c.markDirty)

@@ -75,7 +75,7 @@ func (c *contact) awaitAnswer() {
 	c.probeUntil = c.host.Clock.Now + suspicionProbeDuration
 	if c.state == contactAlive {
 		c.state = contactSuspected
-		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+c.getReachWait()))
+		c.reachTimer.Set(max(c.getAnsweredAt()+reachTimeout, c.host.Clock.Now+minReachWait, c.getProbingStartTime()+c.getReachWait()))
 	}
 	if c.state == contactSuspected {
 		c.probeTimer.SetNoLaterThan(c.host.Clock.Now + c.getProbeInterval())
@@ -232,6 +232,7 @@ func (c *contact) checkIdle() {
 	switch {
 	case len(c.backups) > 0:
 		dueAt = c.getAnsweredAt() + interval
+		c.startProbeStream()
 	case c.followedCount > 0:
 		dueAt = c.peer.LastHeardAt + interval + interval/2
 	default:

@@ -48,7 +48,7 @@ func (s sender) handleProbeReply(body []byte) error {
 		return codec.ErrMalformed
 	}
 	s.wallClock, s.wallClockAt = reply.WallClock, s.host.Clock.Now
-	if reply.RequestTime > s.grant.RequestTime {
+	if reply.RequestTime > s.grant.RequestTime && !s.precedesStream(reply.RequestTime) {
 		s.roundTrip.SetPathDelay(s.host.Clock.Now - time.Duration(reply.RequestTime))
 	}
 	s.observeGrant(reply.Grant)

@@ -13,6 +13,6 @@
 
 **Cost.** Those records had an unknown outcome before too, but could still commit under the successor.
 
-**Not covered.** A successor that lacks committed records may still choose the old owner as the source of its fetch.
+**Not covered.** [Owners on both sides of the path](large-datagrams-between-two-sites.md).
 
 **Tests.** `TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams`, `TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams`, `TestAbortForSilentBackupsStartsACheckOfLargeDatagrams`.

@@ -134,6 +134,9 @@ func (m *Monitor) runRound() {
 
 func (m *Monitor) endCheck() {
 	m.isChecking, m.nextCheckAt, m.lossScore, m.hasRepeatedStalls = false, m.Clock.Now+checkInterval, 0, m.hasRepeatedStalls && m.isDiskCheckDue
+	if m.padsQueries {
+		m.recordDrops()
+	}
 }
 
 func (m *Monitor) sendQueries() {
@@ -141,7 +144,7 @@ func (m *Monitor) sendQueries() {
 	// Most suspicions of loss end before the partners need to measure theirs.
 	query.TestsLinks = query.TestsLinks && query.Round >= minLossRound
 	message := query.Append(nil)
-	if m.padsQueries && query.Round%paddedRoundInterval == 1 {
+	if m.padsQueries && isPaddedRound(query.Round) {
 		message = append(message, make([]byte, wire.MaxMessageSize-len(message))...)
 	}
 	for _, p := range m.partners {

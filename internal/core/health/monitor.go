@@ -44,7 +44,7 @@ type Options struct {
 	ListPartners func(count int) []topology.NodeID
 	// DialClientPort calls done later, as an input of the node.
 	DialClientPort func(node topology.NodeID, done func(isReached bool))
-	// OnChange runs after Verdict or HasFault has changed.
+	// OnChange runs after Verdict or HasFault has changed, and after DropsLargeDatagrams has become true on a node without a fault.
 	OnChange func()
 }
 
@@ -67,11 +67,13 @@ type Monitor struct {
 	check
 	// remoteChecks holds the latest check of each node that has sent a query.
 	remoteChecks map[topology.NodeID]*remoteCheck
+	// dropsExpireAt holds the results for DropsLargeDatagrams.
+	dropsExpireAt map[topology.NodeID]time.Duration
 }
 
 // New returns the monitor of a healthy node.
 func New(options Options) *Monitor {
-	m := &Monitor{Options: options, remoteChecks: map[topology.NodeID]*remoteCheck{}}
+	m := &Monitor{Options: options, remoteChecks: map[topology.NodeID]*remoteCheck{}, dropsExpireAt: map[topology.NodeID]time.Duration{}}
 	m.Clock.Init(&m.cooldownTimer, m.endCooldown)
 	m.Clock.Init(&m.diskTimer, m.countSlowTick)
 	m.Clock.Init(&m.roundTimer, m.runRound)

@@ -40,7 +40,8 @@ const (
 func (c *contact) getReturnDelay() time.Duration { return returnDelay << c.returnBackoff }
 
 func (b *backup) canSucceed() bool {
-	return b.isVerified() && (b.isCurrent() || b.canReplaceUnhealthyOwner()) && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node)
+	return b.isVerified() && (b.isCurrent() || b.canReplaceUnhealthyOwner()) && b.canOwn && b.isPlaced && !b.isLeaving() && !b.host.Topology.IsDrained(b.node) &&
+		b.hasPathForSuccession()
 }
 
 // chooseSuccessor prefers a healthy node, then one that has recovered, then the preferred one, and otherwise
@@ -154,7 +155,7 @@ func (o *Owner) continueHandover() {
 		o.reviewTimer.Set(deadline)
 	case o.mayAwaitCommits():
 		o.reviewTimer.SetAfter(handoverTimeout)
-	case o.successor != nil && (o.successor.isReliable() || o.host.Health.HasFault && o.successor.canSucceed()):
+	case o.successor != nil && (o.successor.isReliable() || o.hasFault() && o.successor.canSucceed()):
 		// An unhealthy owner's timeouts say nothing about its successor.
 		o.resign(o.successor.node)
 	default:
@@ -167,12 +168,12 @@ func (o *Owner) continueHandover() {
 // an unknown outcome. A node that is stopping or unhealthy must not wait (journal/slow-handover.md).
 func (o *Owner) mayAwaitCommits() bool {
 	h := o.host
-	return o.pending.Len() > 0 && o.canCommit() && !h.isLeaving && !h.Health.HasFault && !o.hasWorstDisk() &&
+	return o.pending.Len() > 0 && o.canCommit() && !h.isLeaving && !o.hasFault() && !o.hasWorstDisk() &&
 		h.Clock.Now < o.log.handoverBeganAt+commitTimeout
 }
 
 func (o *Owner) resign(successor *topology.Peer) {
-	if h := o.host.Health; h.HasFault && h.Verdict == wire.HealthPacketLoss && o.pending.Len() > 0 {
+	if h := o.host.Health; (h.HasFault && h.Verdict == wire.HealthPacketLoss || o.reachesNoBackupWithLargeDatagrams()) && o.pending.Len() > 0 {
 		// The successor would have to fetch the uncommitted records over the links that have failed to carry them.
 		o.abort()
 	}

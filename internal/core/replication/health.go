@@ -30,14 +30,26 @@ func (o *Owner) hasWorstDisk() bool {
 		!slices.ContainsFunc(o.backups, func(b *backup) bool { return b.grant.IsDiskSuspected && !b.isSilent() }))
 }
 
+func (c *contact) dropsLargeDatagrams() bool { return c.host.Health.DropsLargeDatagrams(c.node.ID) }
+
+// reachesNoBackupWithLargeDatagrams reports that only the path between the backups may carry a large record.
+func (o *Owner) reachesNoBackupWithLargeDatagrams() bool {
+	return o.log.header.CountVoters() == 3 && !slices.ContainsFunc(o.backups, func(b *backup) bool { return b.member.IsVoter && !b.dropsLargeDatagrams() })
+}
+
+// hasFault reports a fault of the node, or of its paths to this tile's backups.
+func (o *Owner) hasFault() bool {
+	return o.host.Health.HasFault || o.reachesNoBackupWithLargeDatagrams()
+}
+
 // handOverIfUnhealthy reports whether it has begun a handover or resigned. It waits neither for a handover slot nor
 // for a new epoch, which would take two of the owner's fsyncs and three of its round trips.
 func (o *Owner) handOverIfUnhealthy() bool {
-	if o.phase != ownerServing || !o.host.Health.HasFault && !o.hasWorstDisk() {
+	if o.phase != ownerServing || !o.hasFault() && !o.hasWorstDisk() {
 		return false
 	}
 	switch successor := o.chooseSuccessor(); {
-	case successor == nil || successor.grant.HasFault && !o.hasWorstDisk():
+	case successor == nil || successor.grant.HasFault && !o.hasWorstDisk() && !o.reachesNoBackupWithLargeDatagrams():
 		return false
 	case o.hasWorstDisk() || o.isFenced() || o.epoch != epochCommitted:
 		// Nothing would commit within handoverTimeout.
@@ -56,7 +68,13 @@ func (o *Owner) handOverIfUnhealthy() bool {
 func (b *backup) canReplaceUnhealthyOwner() bool {
 	l := b.owner.log
 	isWorking := !b.isSilent() && (b.progress != backupSilent || !b.grant.IsDiskSuspected)
-	return b.host.Health.HasFault && isWorking && b.received+maxCandidateLag >= l.commitEnd && (b.member.WasVoter || !l.header.IsChanging())
+	return b.owner.hasFault() && isWorking && b.received+maxCandidateLag >= l.commitEnd && (b.member.WasVoter || !l.header.IsChanging())
+}
+
+// hasPathForSuccession rejects a backup behind a path that drops large datagrams, unless the other backup is behind
+// one too, and it needs to fetch no committed record over that path.
+func (b *backup) hasPathForSuccession() bool {
+	return !b.dropsLargeDatagrams() || b.owner.reachesNoBackupWithLargeDatagrams() && b.received >= b.owner.commitEnd
 }
 
 // minLossDelay is the wait for an acknowledgement from which a repeated timeout starts a check of the links.
@@ -71,9 +89,12 @@ func (b *backup) reportTimeout() {
 }
 
 // isHealthyEnough reports that the node's health lets it be a candidate. One that has recovered and only holds its
-// verdict may follow an owner that has resigned, because that owner may be worse.
+// verdict may follow an owner that has resigned, because that owner may be worse. So may a named successor whose path
+// to the replicas drops large datagrams, since that owner has the same fault towards both backups.
 func (l *Log) isHealthyEnough() bool {
-	return !l.host.Health.IsUnhealthy() || !l.host.Health.HasFault && l.resignation.Number >= l.header.Epoch.Number
+	health := l.host.Health
+	return !health.IsUnhealthy() || l.resignation.Number >= l.header.Epoch.Number &&
+		(!health.HasFault || l.resignation.Successor == l.host.self.Node && slices.ContainsFunc(l.listReplicas(), (*contact).dropsLargeDatagrams))
 }
 
 // listHealthPartners returns one backup that answers on each other machine.

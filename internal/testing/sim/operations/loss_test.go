@@ -1,10 +1,12 @@
 package operations
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 	"github.com/sarnhold-transit/sheafstore/internal/testing/sim/promise"
@@ -43,20 +45,20 @@ func TestTilesLeaveANodeWhoseLinkDropsLargeDatagrams(t *testing.T) {
 	r.requireNoVerdict(lossy)
 }
 
-// startLargeWrites submits requests of several datagrams to t0, each at most interval after the outcome of the previous one.
-func (r *ring) startLargeWrites(interval time.Duration, onAcknowledged func()) {
+// startLargeWrites submits requests of several datagrams to tile, each at most interval after the outcome of the previous one.
+func (r *ring) startLargeWrites(tile string, interval time.Duration, onAcknowledged func()) {
 	if r.isStopping {
 		return
 	}
-	request := &promise.Request{Tile: "t0"}
+	request := &promise.Request{Tile: tile}
 	for index := range 200 {
-		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: "t0", Field: "note", Name: getTileName(index)}})
+		request.Writes = append(request.Writes, &promise.Write{Key: promise.Key{Strip: tile, Field: "note", Name: getTileName(index)}})
 	}
 	r.checker.SubmitWrite(request, func(attempt *promise.Attempt) {
 		if attempt.Outcome == promise.OutcomeAcknowledged {
 			onAcknowledged()
 		}
-		r.Schedule(sim.Latency{Max: interval}.Draw(r.Random), func() { r.startLargeWrites(interval, onAcknowledged) })
+		r.Schedule(sim.Latency{Max: interval}.Draw(r.Random), func() { r.startLargeWrites(tile, interval, onAcknowledged) })
 	})
 }
 
@@ -67,7 +69,7 @@ func (r *ring) requireLargeWritesResume(interval, delay time.Duration) {
 	// Small writes would be acknowledged by the backups between the large ones.
 	r.intervals["t0"] = time.Hour
 	for range 4 {
-		r.startLargeWrites(interval, func() { acknowledgedAt = r.Now() })
+		r.startLargeWrites("t0", interval, func() { acknowledgedAt = r.Now() })
 	}
 	r.RunFor(delay)
 	owner, replicas, cutAt := r.GetOwner("t0"), r.ListReplicas("t0"), r.Now()
@@ -80,6 +82,44 @@ func (r *ring) requireLargeWritesResume(interval, delay time.Duration) {
 
 func TestTileLeavesANodeWhosePathToItsBackupsDropsLargeDatagrams(t *testing.T) {
 	startRing(t, makeRingFile(1, 4, 4), nil).requireLargeWritesResume(500*time.Millisecond, time.Second)
+}
+
+// The sites are n0 and n3, and n1 and n2. Each tile has two replicas in one site.
+func TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams(t *testing.T) {
+	for index := range uint64(12) {
+		hasRemoteBackups, hasSmallWrites := index%2 == 0, index%4 >= 2
+		t.Run(fmt.Sprint(index, " remote backups ", hasRemoteBackups, " small writes ", hasSmallWrites), func(t *testing.T) {
+			t.Parallel()
+			file := makeRingFile(1, 4, 4)
+			for nodeIndex, backups := range [][]string{{"n1", "n2"}, {"n0", "n3"}, {"n0", "n3"}, {"n1", "n2"}} {
+				if hasRemoteBackups {
+					file.Nodes[nodeIndex].Backups = backups
+				}
+			}
+			r := startRing(t, file, func(options *sim.Options) { options.Seed, options.Configure = options.Seed+index, func(*node.Config) {} })
+			acknowledgedAt := map[string]time.Duration{}
+			for _, tile := range file.Tiles {
+				if !hasSmallWrites {
+					r.intervals[tile.Name] = time.Hour
+				}
+				// The owners' checks coincide only in some runs.
+				r.Schedule(sim.Latency{Max: time.Duration(index/4) * time.Second}.Draw(r.Random), func() {
+					r.startLargeWrites(tile.Name, 300*time.Millisecond, func() { acknowledgedAt[tile.Name] = r.Now() })
+				})
+			}
+			isInFirstSite := func(n *sim.Node) bool { return n == r.Nodes[0] || n == r.Nodes[3] }
+			r.Network.Intercept = func(packet *sim.Packet) bool {
+				return len(packet.Payload) > 1000 && isInFirstSite(packet.From) != isInFirstSite(packet.To)
+			}
+			r.RunFor(9 * time.Second)
+			for range 15 {
+				r.RunFor(time.Second)
+				for _, tile := range file.Tiles {
+					r.require(r.Now()-acknowledgedAt[tile.Name] < time.Second, "a large write to %s to commit each second, but the last did at %v", tile.Name, acknowledgedAt[tile.Name])
+				}
+			}
+		})
+	}
 }
 
 func TestConcurrentLargeWritesDoNotDelayTheHandoverForDroppedDatagrams(t *testing.T) {

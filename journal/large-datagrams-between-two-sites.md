@@ -1,0 +1,14 @@
+# K79 remained if the owners on both sides of a path wrote
+
+**Found by** an independent model-run test of the fix of [K79](t7-3-large-datagram-checks.md), on real processes.
+
+**Symptom.** The path between two sites dropped large datagrams. No batch committed on any tile whose backups were both in the other site, and there was no verdict.
+
+**Cause.** A verdict needs partners that lose much less, and each side measured the same path. Verdicts on both sides would have moved nothing either, since an unhealthy node gets no tile.
+
+**Fix.** A padded check also records each path that has answered only the small queries. An owner whose paths to both backups are such hands that tile over, with or without a verdict on either node.
+It chooses a backup that has all committed records, which therefore fetches nothing over that path. No other handover crosses such a path.
+
+**Cost.** If every path drops large datagrams, a tile changes its owner every few seconds while large writes keep failing.
+
+**Test.** `TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams`.

@@ -13,7 +13,7 @@ count only if its own replica matches.
 **Failed attempt.** Comparing only bytes. An empty foreign log matched anything, so its directory's learned cells replaced 30 of 30 writes, and a backup
 that had stopped 3 s before a trim matched nothing. A model acting as a tester found both.
 
-**Cost.** Two more fetches of at most 96 KiB. The tiles also wait if a replica is too old to share a nonce or a byte. The first fix missed [two foreign directories](two-foreign-format-1-directories.md).
+**Cost.** Two more fetches of at most 96 KiB. The tiles also wait if a replica is too old to share a nonce or a byte. The first fix missed [two foreign directories](two-foreign-format-1-directories.md), and [a cluster that was started from a copy](cloned-format-1-directory.md).
 
 **Test.** `TestDivergentDirectoryStopsTheMigration`, `TestEmptyReplicasShowThatALogIsForeign`, `TestLearnedCellsCountOnlyBesideALogOfTheSameHistory`
 and `TestReplicaThatEndsBeforeTheGreatestIsNotForeign`.

@@ -2,68 +2,107 @@ package migration
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
 	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// Format 1 has no cluster ID, so a node with frozen replicas cannot tell whether a cluster state is its own cluster's. A
-// state that is not would replace its data. Every revision after the first has been committed on two machines, so one that
-// a single machine shows comes from a directory of another cluster, or of an upgrade that was rolled back.
+// Format 1 has no cluster ID, and the state of another cluster, or of an upgrade that was rolled back, would replace a
+// node's data. A node with frozen replicas therefore takes a state only if enough other machines show one.
+//
+//   - Every revision after the first has been committed on two machines.
+//   - If a controller has confirmed this node before, its directory must be an old copy. That is the one disk fault, so
+//     most machines have the state.
 
 const (
-	// holderLifetime is how long a peer's datagram shows that it has a cluster state.
-	holderLifetime = 5 * time.Second
-	// holderSearchInterval is the least time between two searches for a second machine.
+	// A search for machines with a state pings holderSearchCount nodes each holderSearchInterval.
+	holderSearchCount    = 16
 	holderSearchInterval = 100 * time.Millisecond
+	// refetchDelay is the time after which a state that was refused is fetched again, since directories may have been corrected.
+	refetchDelay = 2 * time.Second
+	// maxNamedHolderCount bounds the nodes that DescribeStateWait lists.
+	maxNamedHolderCount = 8
 )
 
-// MayFetchState reports whether a node without a cluster state may take that of peer.
+// holderSearch is the wait of a node without a cluster state for the machines that have one.
+type holderSearch struct {
+	searchTimer timer.Timer
+	searchIndex int
+	// refetchAt is 0 until MayTakeState has refused a state.
+	refetchAt time.Duration
+}
+
+// MayFetchState reports whether a node without a cluster state may ask for that of peer.
 func (m *Migrator) MayFetchState(peer *link.Peer) bool {
 	if !m.HasReplicas() || peer.Revision <= 1 {
 		return true
 	}
-	if _, hasSecondMachine := m.findStateHolder(); hasSecondMachine {
+	if !m.searchTimer.IsArmed() {
+		m.searchIndex = slices.Index(m.Topology.Nodes, m.Topology.Self)
+		m.searchTimer.SetAfter(holderSearchInterval)
+	}
+	return len(m.listStateHolders()) >= 2 && m.Clock.Now >= m.refetchAt || m.hasHolderMajority()
+}
+
+// MayTakeState reports whether a node without a cluster state may store one that it has fetched.
+func (m *Migrator) MayTakeState(state *clusterstate.State) bool {
+	if !m.HasReplicas() || state.Revision <= 1 || slices.Contains(state.NewNodes, m.Topology.Self.ID) || m.hasHolderMajority() {
+		m.refetchAt = 0
 		return true
 	}
-	if m.Clock.Now >= m.nextHolderSearchAt {
-		m.nextHolderSearchAt = m.Clock.Now + holderSearchInterval
-		for _, nodes := range [][]*topology.Peer{m.Topology.StateRoute.Replicas, m.Topology.Self.Backups} {
-			for _, node := range nodes {
-				if node != m.Topology.Self && node.ID != peer.ID {
-					m.send(node.ID, []byte{byte(wire.TypePing)})
-				}
-			}
-		}
-	}
+	m.refetchAt = m.Clock.Now + refetchDelay
 	return false
 }
 
-// findStateHolder returns a node that shows a cluster state, or nil, and whether another machine shows one too.
-func (m *Migrator) findStateHolder() (holder *topology.Peer, hasSecondMachine bool) {
-	for _, node := range m.Topology.Nodes {
-		if peer := m.Link.GetPeer(node.ID); peer.Revision == 0 || m.Clock.Now-peer.LastHeardAt > holderLifetime {
-			continue
-		}
-		if holder != nil && holder.Machine != node.Machine {
-			return holder, true
-		}
-		holder = node
+func (m *Migrator) searchHolders() {
+	if m.Topology.Revision != 0 || len(m.listStateHolders()) == 0 {
+		return
 	}
-	return holder, false
+	nodes := m.Topology.Nodes
+	for range min(holderSearchCount, len(nodes)) {
+		if m.searchIndex = (m.searchIndex + 1) % len(nodes); nodes[m.searchIndex] != m.Topology.Self {
+			m.send(nodes[m.searchIndex].ID, []byte{byte(wire.TypePing)})
+		}
+	}
+	m.searchTimer.SetAfter(holderSearchInterval)
 }
 
-// DescribeStateWait says why a node without a cluster state fetches none, or returns "".
+// listStateHolders returns the name of one node on each machine whose latest datagram has shown a cluster state.
+func (m *Migrator) listStateHolders() []string {
+	namesByMachine := map[string]string{}
+	for _, node := range m.Topology.Nodes {
+		if m.Link.GetPeer(node.ID).Revision != 0 {
+			namesByMachine[node.Machine] = node.Name
+		}
+	}
+	return slices.Sorted(maps.Values(namesByMachine))
+}
+
+func (m *Migrator) hasHolderMajority() bool {
+	return len(m.listStateHolders()) > topology.CountMachines(m.Topology.Nodes)/2
+}
+
+// DescribeStateWait says why a node without a cluster state takes none, or returns "".
 func (m *Migrator) DescribeStateWait() string {
-	if !m.HasReplicas() {
+	if !m.searchTimer.IsArmed() {
 		return ""
 	}
-	holder, hasSecondMachine := m.findStateHolder()
-	if holder == nil || hasSecondMachine || m.Link.GetPeer(holder.ID).Revision <= 1 {
+	names := m.listStateHolders()
+	if len(names) == 0 || len(names) >= 2 && m.refetchAt == 0 {
 		return ""
 	}
-	return fmt.Sprintf("this node has data of format 1, and only machine %q has a cluster state, which may be of another cluster or of an earlier upgrade; "+
-		"check --data-dir on node %q. If that is right, start the other machines or, if this directory is an old copy, empty it", holder.Machine, holder.Name)
+	for index, name := range names {
+		names[index] = "node " + strconv.Quote(name)
+	}
+	return fmt.Sprintf("this node has data of format 1, and only %d of %d machines show a cluster state, which may be of another cluster or of an earlier upgrade; "+
+		"check --data-dir on %s. If that is right, start the other machines or, if this directory is an old copy, empty it",
+		len(names), topology.CountMachines(m.Topology.Nodes), strings.Join(names[:min(len(names), maxNamedHolderCount)], " and "))
 }

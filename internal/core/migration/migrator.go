@@ -72,14 +72,15 @@ type Migrator struct {
 	// recovery is nil until the node needs its own log.
 	recovery *recovery
 	// outline caches Host.LoadOutline.
-	outline            *topology.Local
-	nextHolderSearchAt time.Duration
+	outline *topology.Local
+	holderSearch
 }
 
 // New returns a migrator without replicas.
 func New(options Options) *Migrator {
 	m := &Migrator{Options: options, replicas: map[topology.NodeID]*replica{}, transfers: map[topology.NodeID]*link.Transfer{}}
 	m.Clock.Init(&m.releaseTimer, m.requestReleases)
+	m.Clock.Init(&m.searchTimer, m.searchHolders)
 	return m
 }
 

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,18 +56,6 @@ type witness struct {
 }
 
 func (w *witness) getFetchOffset() uint64 { return w.fetchStart + uint64(len(w.data)) }
-
-// sharesHistory reports that the replicas of w and greatest are evidently of one cluster. Bytes decide only where the
-// nonces cannot, because one replica has none, or has missed more epochs than a header lists.
-func (w *witness) sharesHistory(greatest *witness) bool {
-	return w == greatest || w.reply.sharesNonce(greatest.reply) ||
-		len(w.data) > 0 && bytes.Equal(w.data, greatest.data[w.fetchStart-greatest.fetchStart:w.fetchEnd-greatest.fetchStart])
-}
-
-// isComparable reports that sharesHistory has had nonces or bytes to compare.
-func (w *witness) isComparable(greatest *witness) bool {
-	return len(w.reply.nonces) > 0 && len(greatest.reply.nonces) > 0 || len(w.data) > 0
-}
 
 // recovery finds the greatest replica of the node's own format 1 log.
 type recovery struct {
@@ -255,22 +242,6 @@ func (r *recovery) beginFetch() {
 	}
 }
 
-// checkHistory fails if the greatest replica diverges from another. Format 1 has no cluster ID, so that is the only
-// sign of another cluster's directory. Two replicas that match prove nothing, because both may be the foreign ones.
-func (r *recovery) checkHistory() error {
-	var names []string
-	for _, w := range r.witnesses {
-		if w.isComparable(r.greatest) && !w.sharesHistory(r.greatest) {
-			names = append(names, fmt.Sprintf("node %q", w.node.Name))
-		}
-	}
-	if names == nil {
-		return nil
-	}
-	return fmt.Errorf("the format 1 log on node %q diverges from that on %s; check --data-dir on each, and empty "+
-		"only a directory that you know to be another cluster's, since any other may hold the only copy", r.greatest.node.Name, strings.Join(names, " and "))
-}
-
 // adoptGreatest converts the greatest replica and the node's learned cells into a log for each tile.
 func (r *recovery) adoptGreatest() (map[cell.TileID][]byte, error) {
 	m, adopted := r.migrator, &replica{summary: *r.greatest.reply, log: r.greatest.data}
@@ -285,7 +256,7 @@ func (r *recovery) adoptGreatest() (map[cell.TileID][]byte, error) {
 			return nil, fmt.Errorf("the cluster state would drop stored data: %w", err)
 		}
 	}
-	if !r.witnesses[0].sharesHistory(r.greatest) {
+	if !r.witnesses[0].isAncestorOf(r.greatest) {
 		// The directory may be another cluster's. The neighbours have the learned cells, as after a lost disk.
 		return splitLogs(adopted)
 	}

@@ -3,7 +3,6 @@ package migration
 import (
 	"cmp"
 	"iter"
-	"slices"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
@@ -42,11 +41,6 @@ func (s *summary) readNonces(d *codec.Decoder) {
 	for range d.ReadCount(8) {
 		s.nonces = append(s.nonces, d.ReadFixed())
 	}
-}
-
-// sharesNonce proves that two replicas belong to one cluster. The empty ancestor of every first epoch has the nonce 0.
-func (s *summary) sharesNonce(other *summary) bool {
-	return slices.ContainsFunc(s.nonces, func(nonce uint64) bool { return nonce != 0 && slices.Contains(other.nonces, nonce) })
 }
 
 // compare orders replicas by (epoch, length).

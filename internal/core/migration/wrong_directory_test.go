@@ -1,6 +1,7 @@
 package migration_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,27 +13,31 @@ import (
 )
 
 func TestStateOfARolledBackUpgradeIsNotTaken(t *testing.T) {
-	for _, name := range []string{"n0", "n1", "n2", "n3"} {
-		t.Run(name, func(t *testing.T) {
+	for _, names := range [][]string{{"n0"}, {"n1"}, {"n2"}, {"n3"}, {"n0", "n1"}, {"n0", "n3"}, {"n1", "n2"}} {
+		t.Run(strings.Join(names, " "), func(t *testing.T) {
 			first := newUpgrade(t, sim.NewOptions(1), nil)
 			first.finishAndCheck("the first upgrade")
 			move := first.Control(controller.Command{MoveTile: topology.NewTileID("t0"), ToNode: first.GetNode("n1").ID})
 			first.waitUntil("t0 has moved", func() bool { return move.IsDone })
 			first.RunFor(time.Second)
-			first.GetNode(name).Crash()
 
 			u := newUpgrade(t, sim.NewOptions(2), nil)
-			wrong := u.GetNode(name)
-			wrong.Disk = first.GetNode(name).Disk.Clone()
+			for _, name := range names {
+				first.GetNode(name).Crash()
+				u.GetNode(name).Disk = first.GetNode(name).Disk.Clone()
+			}
 			u.StartAll()
 			u.RunFor(20 * time.Second)
 			for _, n := range u.Nodes {
-				if _, detail := n.StateMachine().State(); n != wrong && (n.Local.Revision != 0 || !strings.Contains(detail, `check --data-dir on node "`+name)) {
-					t.Fatalf("%s has revision %d and reports %q, expected it to refuse the state of %s", n, n.Local.Revision, detail, name)
+				_, detail := n.StateMachine().State()
+				if !slices.Contains(names, n.Name) && (n.Local.Revision != 0 || !strings.Contains(detail, `check --data-dir on node "`+names[0])) {
+					t.Fatalf("%s has revision %d and reports %q, expected it to refuse the state of %q", n, n.Local.Revision, detail, names)
 				}
 			}
-			wrong.Crash()
-			wrong.ReplaceDisk(loadDisk(t, name))
+			for _, name := range names {
+				u.GetNode(name).Crash()
+				u.GetNode(name).ReplaceDisk(loadDisk(t, name))
+			}
 			u.State = nil
 			u.finishAndCheck("after the directory was corrected")
 		})

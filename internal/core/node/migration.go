@@ -9,6 +9,7 @@ import (
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
 	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/model/clusterstate"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -52,6 +53,11 @@ func (n *eventHandler) LoadOutline() (*topology.Local, error) {
 // MayFetchFirstState implements statesync.Handler.
 func (n *eventHandler) MayFetchFirstState(peer *link.Peer) bool {
 	return n.migrator.MayFetchState(peer)
+}
+
+// MayTakeFirstState implements statesync.Handler.
+func (n *eventHandler) MayTakeFirstState(state *clusterstate.State) bool {
+	return n.migrator.MayTakeState(state)
 }
 
 // CheckRecords implements migration.Host.

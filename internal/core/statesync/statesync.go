@@ -40,8 +40,9 @@ const (
 type Handler interface {
 	// OfferState passes a state above the last one that was offered.
 	OfferState(*clusterstate.State)
-	// MayFetchFirstState reports whether the node, which has no state, may take that of peer.
+	// MayFetchFirstState reports whether the node, which has no state, may ask for that of peer, and MayTakeFirstState whether it may use the answer.
 	MayFetchFirstState(peer *link.Peer) bool
+	MayTakeFirstState(*clusterstate.State) bool
 	// HasCurrentState reports that a controller has confirmed the node's state since the process started.
 	HasCurrentState() bool
 	// ConfirmState calls done once the installed state is known to include every revision committed before this call.
@@ -72,7 +73,7 @@ type Syncer struct {
 	transfers           []transfer
 	// shownRevision is the highest that a peer has shown since the last offer.
 	shownRevision uint64
-	// Until withheldUntil, a peer has a state that the handler does not permit to fetch.
+	// Until withheldUntil, a peer has a state that the handler refuses.
 	withheldUntil time.Duration
 	// round identifies the requests whose replies still count.
 	round uint64
@@ -204,6 +205,11 @@ func (s *Syncer) HandleDelta(message link.Message) error {
 	}
 	if s.state != nil && !next.MayReplace(s.offered, s.local.Self.ID) {
 		s.refuseState(message.Peer, next)
+		return err
+	}
+	if s.offered == nil && next != nil && !s.handler.MayTakeFirstState(next) {
+		s.withheldUntil = s.clock.Now + withheldStateLifetime
+		s.retryTimer.Stop()
 		return err
 	}
 	s.Offer(next)

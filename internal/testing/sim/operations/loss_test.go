@@ -96,7 +96,9 @@ func TestTilesOfTwoSitesLeaveThePathThatDropsLargeDatagrams(t *testing.T) {
 					file.Nodes[nodeIndex].Backups = backups
 				}
 			}
-			r := startRing(t, file, func(options *sim.Options) { options.Seed, options.Configure = options.Seed+index, func(*node.Config) {} })
+			r := startRing(t, file, func(options *sim.Options) {
+				options.Seed, options.Configure = options.Seed+index, func(*node.Config) {}
+			})
 			acknowledgedAt := map[string]time.Duration{}
 			for _, tile := range file.Tiles {
 				if !hasSmallWrites {

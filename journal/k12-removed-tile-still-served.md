@@ -13,8 +13,22 @@ first contact. A tile that is removed together with its nodes moves off them fir
 **Cost.** Removing a tile together with two of its nodes copies it once, and needs `--abandon-writes` if they are dead. A program that keeps sessions must drop one that is
 refused, as both clients do.
 
-**What remains.** Replicas that are cut off together serve their tile until the heal, so with `--abandon-writes` they acknowledge writes that vanish. They cannot tell this from a
-failure of the controller, during which they must go on serving; only a lease from the controller would stop them. Nodes that were removed that way are told only within a minute.
+**Second fix.** After a partition of over a minute, nodes that were removed with `--abandon-writes` were never told, and acknowledged writes for good. A member now answers
+their handshake with an authenticated refusal that shows its generation. If a controller has confirmed that member, the node exchanges nothing but cluster states until it has that generation.
+It does not exit, since it may have been [added again](k43-readded-node-exits.md).
 
-**Tests.** `TestNodesThatMayServeRemovedTileAreNotRemoved`, `TestRemovedNodeStillCountsAsHolderOfRemovedTile`, `TestAbandonedNodesStopAtTheirFirstContact` and
+**No fix during the partition.** Replicas that are cut off together still acknowledge writes that `--abandon-writes` loses. Take three executions with the same partition:
+
+1. Nobody removes the tile. P8 requires it to acknowledge writes without a controller, for any length of time.
+2. Its machines are destroyed, and the operator removes it with `--abandon-writes`. That must complete, or its strips could never be changed or purged again.
+3. Its machines run, and the operator does the same.
+
+The replicas receive the same messages in 3 as in 1, so they acknowledge. The other nodes receive the same as in 2, so they remove the tile. A lease from the controller gives up 1: every tile
+would stop when two of the cluster state's machines do. Waiting for the tile gives up 2, and is what `apply` does by default. A second flag would only repeat the statement that the first one makes.
+
+Handing the writes over after the heal fails too. The strip's watermark has passed them by then, so they look like writes whose deletes were purged, and accepting them revives deleted values (against P11).
+Holding the watermark back gives up 2 again.
+
+**Tests.** `TestNodesThatMayServeRemovedTileAreNotRemoved`, `TestRemovedNodeStillCountsAsHolderOfRemovedTile`, `TestAbandonedNodesStopAtTheirFirstContact`,
+`TestAbandonedNodesServeNothingAfterALateNotice`, `TestRemovedPeerIsToldByAConfirmedNodeOfALaterGeneration` and
 `TestSessionIsNotAnsweredFromRemovedTile`, which expected the successor to accept the session.

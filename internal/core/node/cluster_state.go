@@ -38,6 +38,8 @@ type clusterState struct {
 	endedStrips map[*topology.LocalStrip]bool
 	// definitionTimes holds the node time since which the node has had a definition of each tile with a reused name.
 	definitionTimes map[cell.TileID]time.Duration
+	// removalGeneration is the highest that a peer has reported to lack the node.
+	removalGeneration uint64
 	// isDefining is set while definitions are compiled.
 	isDefining bool
 

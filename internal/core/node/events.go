@@ -25,6 +25,9 @@ func (n *eventHandler) HandleMessage(message link.Message) error {
 		n.syncer.NotifyRemovedPeer(message.Peer)
 		return nil
 	}
+	if (*Node)(n).hasRemovalNotice() && message.Type != wire.TypeStateRequest && message.Type != wire.TypeStateDelta {
+		return nil
+	}
 	if n.creator != nil {
 		return (*Node)(n).handleMessageWhileEmpty(message)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/timer"
@@ -29,4 +30,19 @@ func (n *Node) stopAsRemoved(state *clusterstate.State, cause error) {
 		pongTimer.SetAfter(removalPongInterval)
 	})
 	pongTimer.SetAfter(0)
+}
+
+// HandleRemovalNotice reports that generation lacks the node, which the others no longer admit. The node then exchanges only
+// cluster states, so it neither commits nor confirms a read. It does not exit, because a later generation may have added it again.
+func (n *Node) HandleRemovalNotice(generation uint64) {
+	if generation > max(n.local.Generation, n.removalGeneration) {
+		n.removalGeneration = generation
+		n.config.Logger.Error("the node serves no tile any longer", "error", n.describeRemoval())
+	}
+}
+
+func (n *Node) hasRemovalNotice() bool { return n.removalGeneration > n.local.Generation }
+
+func (n *Node) describeRemoval() string {
+	return fmt.Sprintf("generation %d of the cluster's topology no longer has this node; stop it, or apply a generation that adds it again", n.removalGeneration)
 }

@@ -64,8 +64,10 @@ type endpoint struct {
 	queuedBytes  int
 	// reconnectLimiter limits the handshakes that unauthenticated packets start.
 	reconnectLimiter *rate.Limiter
-	warningLimiter   rate.Sometimes
-	counters         counters
+	// refusalLimiter limits the answers to removed nodes.
+	refusalLimiter *rate.Limiter
+	warningLimiter rate.Sometimes
+	counters       counters
 }
 
 // peer is the state of the link to one node.
@@ -105,6 +107,7 @@ func newEndpoint(local *topology.Local, identity *credentials.PeerIdentity, logg
 		self:             &peer{Peer: local.Self, peerAddress: parsePeerAddress(local.Self.PeerAddress)},
 		peers:            map[topology.NodeID]*peer{},
 		reconnectLimiter: rate.NewLimiter(reconnectsPerSecond, reconnectsPerSecond),
+		refusalLimiter:   rate.NewLimiter(responsesPerSecond, responseBurst),
 		warningLimiter:   rate.Sometimes{Interval: 10 * time.Second},
 	}
 }

@@ -136,8 +136,11 @@ func TestEmptyNodeJoinsOnlyTheClusterAtTheAddressesOfItsFile(t *testing.T) {
 type conflictRecorder struct {
 	hasCurrentState bool
 	// refusals holds isPeerConfirmed of each call.
-	refusals []bool
+	refusals          []bool
+	removalGeneration uint64
 }
+
+func (r *conflictRecorder) HandleRemovalNotice(generation uint64) { r.removalGeneration = generation }
 
 func (r *conflictRecorder) HasCurrentState() bool { return r.hasCurrentState }
 
@@ -160,6 +163,24 @@ func TestForeignPeerIsToldOnlyAtItsListedAddress(t *testing.T) {
 		n.send(1, "refused")
 		if n.expectReceived(0); !slices.Equal(initiator.refusals, test.expected) {
 			t.Errorf("%+v: the initiator got the refusals %v", test, initiator.refusals)
+		}
+	}
+}
+
+func TestRemovedPeerIsToldByAConfirmedNodeOfALaterGeneration(t *testing.T) {
+	for _, test := range []struct {
+		origin, generation uint64
+		isConfirmed        bool
+		expected           uint64
+	}{{7, 1, true, 2}, {7, 1, false, 0}, {7, 2, true, 0}, {9, 1, true, 0}, {0, 1, true, 0}} {
+		n, initiator := newTestNetwork(t), new(conflictRecorder)
+		n.endpoints[1].topology.Self.ID = topology.NewNodeID("n1")
+		n.setVersion(0, 7, 2)
+		n.setVersion(1, test.origin, test.generation)
+		n.endpoints[0].conflicts, n.endpoints[1].conflicts = &conflictRecorder{hasCurrentState: test.isConfirmed}, initiator
+		n.send(1, "refused")
+		if n.expectReceived(0); initiator.removalGeneration != test.expected || initiator.refusals != nil {
+			t.Errorf("%+v: the initiator got %+v", test, initiator)
 		}
 	}
 }

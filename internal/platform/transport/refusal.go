@@ -7,12 +7,15 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/sarnhold-transit/sheafstore/internal/format/codec"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// ConflictHandler decides between two nodes of different clusters that list each other's addresses. node.Node implements it.
+// ConflictHandler decides between two nodes of different clusters that list each other's addresses, and
+// learns that its node has been removed. node.Node implements it.
 type ConflictHandler interface {
 	HasCurrentState() bool
 	HandleForeignPeer(name string, isPeerConfirmed bool)
+	HandleRemovalNotice(generation uint64)
 }
 
 // sendRefusal answers the initiation of another cluster's node, if that is at its address in this node's topology. The
@@ -24,6 +27,20 @@ func (e *endpoint) sendRefusal(p *peer, request header, state *noise.HandshakeSt
 		!e.identity.VerifyCertificate(p.Name, state.PeerStatic(), sender.certificate) {
 		return
 	}
+	e.writeRefusal(request, state, source)
+}
+
+// refuseRemovedPeer answers the initiation of a node of an earlier generation that the topology lacks, which may
+// still serve a removed tile. It gets no session.
+func (e *endpoint) refuseRemovedPeer(request header, state *noise.HandshakeState, sender *introduction, source netip.AddrPort) {
+	isEarlier := sender.Origin != 0 && sender.Origin == e.topology.Origin && sender.Generation < e.topology.Generation
+	if e.conflicts != nil && isEarlier && topology.NewNodeID(sender.name) == request.sender && e.refusalLimiter.AllowN(e.now, 1) &&
+		e.identity.VerifyCertificate(sender.name, state.PeerStatic(), sender.certificate) {
+		e.writeRefusal(request, state, source)
+	}
+}
+
+func (e *endpoint) writeRefusal(request header, state *noise.HandshakeState, source netip.AddrPort) {
 	h := newResponseHeader(request, e.topology.Self.ID)
 	h.kind = kindRefusal
 	payload := append(codec.AppendFlags(nil, e.conflicts.HasCurrentState()), e.introduceSelf()...)
@@ -44,8 +61,15 @@ func (e *endpoint) receiveRefusal(p *peer, h header, packet []byte) {
 	d := codec.Decoder{Input: payload}
 	d.ReadFlags(&isPeerConfirmed)
 	sender := decodeIntroduction(d.ReadRest())
-	if err != nil || !e.topology.IsForeign(sender.Origin) || !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), sender.certificate) {
+	if err != nil || !e.identity.VerifyCertificate(p.Name, i.state.PeerStatic(), sender.certificate) {
 		e.counters.drop(dropUnauthenticated, 1)
+		return
+	}
+	if !e.topology.IsForeign(sender.Origin) {
+		// The generation of an unconfirmed peer may be that of a discarded history.
+		if e.counters.drop(dropNoSession, 1); e.conflicts != nil && isPeerConfirmed {
+			e.conflicts.HandleRemovalNotice(sender.Generation)
+		}
 		return
 	}
 	if e.counters.drop(dropOtherCluster, 1); e.conflicts != nil {

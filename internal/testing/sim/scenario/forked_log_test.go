@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
+	"github.com/sarnhold-transit/sheafstore/internal/testing/sim"
 )
 
 // forkLog leaves c stopped on a copy of a discarded history, in which the tile's replicas a, b and c have restarted restartCount times
@@ -45,7 +46,7 @@ func (s uncheckedScenario) requireRecoveryAfterWipe(name, expected string) {
 
 // After one restart, both histories have the same epoch number.
 func TestForkedLogYieldsToTheServingOne(t *testing.T) {
-	for _, restartCount := range []int{1, 3, 20} {
+	for _, restartCount := range []int{1, 3, 40} {
 		for _, restored := range []string{"abcxyz", "abc"} {
 			for _, value := range []string{"kept", "absent"} {
 				t.Run(fmt.Sprintf("%d restarts, %s restored, value %s", restartCount, restored, value), func(t *testing.T) {
@@ -62,12 +63,30 @@ func TestForkedLogYieldsToTheServingOne(t *testing.T) {
 }
 
 func TestForkedLogsThatStartTogetherElectNobody(t *testing.T) {
-	for _, restartCount := range []int{1, 3} {
+	for _, restartCount := range []int{1, 3, 40} {
 		s := forkLog(t, restartCount, "abcxyz", "kept")
 		s.cutAllPower()
 		s.startAndSettle("abcxyz")
 		detail := s.describeWait(s.GetNode("a"), "first")
 		s.require(!s.hasOwner("first") && strings.Contains(detail, "another history"), fmt.Sprintf("the tile to wait, but it reports %q", detail))
 		s.requireRecoveryAfterWipe("c", "kept")
+	}
+}
+
+func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc", "first@a"), 1)
+	c := s.GetNode("c")
+	var images []sim.DiskImage
+	for range 40 {
+		s.cutAllPower()
+		s.startAndSettle("abc")
+		images = append(images, c.Machine.TakeImage())
+	}
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	for _, index := range []int{0, 20} {
+		c.Machine.RollBack(images[index])
+		c.Start()
+		s.requireRedundancy()
+		s.requireShownValue(restoredPath, "kept")
 	}
 }

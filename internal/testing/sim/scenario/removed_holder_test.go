@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/core/node"
+	"github.com/sarnhold-transit/sheafstore/internal/model/cell"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -61,6 +63,23 @@ func TestAbandonedNodesStopAtTheirFirstContact(t *testing.T) {
 	s.Network.Heal()
 	s.RunFor(15 * time.Second)
 	s.requireStoppedNodes("def")
+}
+
+// The simulator has no handshakes, so the test delivers the notices.
+func TestAbandonedNodesServeNothingAfterALateNotice(t *testing.T) {
+	s := startUnchecked(t, makeDepotFile(), 1)
+	s.isolate(s.listNodes("def")...)
+	s.applyAbandoning(makeGroupFile(2, "abc xyz", "other@a"))
+	s.RunFor(topology.RemovalGracePeriod)
+	s.Network.Heal()
+	for _, n := range s.listNodes("def") {
+		n.Submit(func(machine *node.Node) { machine.HandleRemovalNotice(2) })
+	}
+	_, err := s.tryWriteAt(s.GetNode("d"), "depot/depot/note/k", cell.NewText("lost"))
+	s.require(err != nil, "the write to the removed tile to fail")
+	s.applyFile(makeGroupFile(3, "abc def xyz", "other@a", "yard@d"))
+	s.RunFor(settleTime)
+	s.writeValueAt(s.GetNode("d"), "yard/yard/note/k", cell.NewText("kept"))
 }
 
 func TestNodeThatExitsAsRemovedIsNoHolderOfRemovedTile(t *testing.T) {

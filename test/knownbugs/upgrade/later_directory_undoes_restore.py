@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""Usage: SCRIPT SHEAF_BINARY [--control]
+
+Five machines are backed up during a full stop. Tile t4 is then removed by mistake, and the cluster is restored to undo that.
+n0, which holds a replica of the cluster state, keeps its later directory. All machines start together.
+Expected: n0 takes the restored data or reports 'another history', and t4 has its keys. The control restores n0 too."""
+import copy
+import time
+from cluster_harness import ARGUMENTS, CallError, Cluster, IS_CONTROL, build_topology, enter_namespace, report_result
+
+enter_namespace()
+first_topology = build_topology(5)
+cluster = Cluster(first_topology, ARGUMENTS[0])
+cluster.start_nodes("--bootstrap")
+cluster.wait_until_settled()
+expected = {f"key-{index}": index for index in range(10)}
+cluster.write_values("t4", "p4", expected)
+cluster.stop_nodes()
+for node in cluster.list_nodes():
+    cluster.copy_directory(node, "backup")
+cluster.start_nodes()
+cluster.wait_until_settled()
+topology = copy.deepcopy(first_topology)
+del topology["tiles"][4], topology["overlaps"][3]
+cluster.apply_topology(topology, "--delete-data")
+
+cluster.stop_nodes()
+cluster.topology, cluster.topology_path = first_topology, cluster.save_topology(first_topology)
+for node in cluster.list_nodes():
+    if IS_CONTROL or node != "n0":
+        cluster.restore_directory(node, "backup")
+cluster.start_nodes()
+time.sleep(3)
+status, _ = cluster.run_command("status", "--wait", "--timeout", "20s")
+try:
+    actual = cluster.read_values("t4", "p4")
+except CallError as error:
+    actual = str(error)
+report_result(actual != expected, f"status --wait exits {status}; t4: {actual}")

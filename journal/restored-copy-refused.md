@@ -1,6 +1,6 @@
 # Copies of the restored backup were refused after a second start
 
-**Found by** an independent model-run test of backup and restore.
+**Found by** two independent model-run tests of backup and restore.
 
 **Symptom.** After a restore from a rolling backup, the cluster state's machines started first and lost power once. The other machines were then refused as
 `another history`, and their tiles had no owner.

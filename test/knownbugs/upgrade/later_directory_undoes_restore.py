@@ -5,6 +5,7 @@ Five machines are backed up during a full stop. Tile t4 is then removed by mista
 n0, which holds a replica of the cluster state, keeps its later directory. All machines start together.
 Expected: n0 takes the restored data or reports 'another history', and t4 has its keys. The control restores n0 too."""
 import copy
+import signal
 import time
 from cluster_harness import ARGUMENTS, CallError, Cluster, IS_CONTROL, build_topology, enter_namespace, report_result
 
@@ -15,7 +16,8 @@ cluster.start_nodes("--bootstrap")
 cluster.wait_until_settled()
 expected = {f"key-{index}": index for index in range(10)}
 cluster.write_values("t4", "p4", expected)
-cluster.stop_nodes()
+# SIGTERM could exclude n0 as a voter, and the others would then elect without it.
+cluster.stop_nodes(signal.SIGKILL)
 for node in cluster.list_nodes():
     cluster.copy_directory(node, "backup")
 cluster.start_nodes()

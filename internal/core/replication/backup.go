@@ -28,6 +28,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		return codec.ErrMalformed
 	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
 		// The datagram has made one of the two nodes ask for the later cluster state.
+		if request.MinRevision > h.Topology.Revision {
+			l.ignoredOwner = from
+		}
 		return nil
 	case epoch.Number < max(l.fence.Number, l.getMinEpoch()):
 		from.send(l.describe(&wire.Query{}).Append(nil))
@@ -74,6 +77,14 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	}
 	h.pendingAcks.Add(pendingAck{from.contact, ack, h.Clock.Now})
 	return nil
+}
+
+// requestIgnoredAppend makes the owner repeat an append that preceded its revision, without the backoff of its timeouts.
+func (l *Log) requestIgnoredAppend() {
+	if l.ignoredOwner.contact != nil && l.ignoredOwner == l.leader {
+		l.leader.send((&wire.Query{Tile: l.tile, Round: leaderCheckRound}).Append(nil))
+	}
+	l.ignoredOwner = sender{}
 }
 
 // pendingAck is an acknowledgement that waits for the disk.

@@ -43,6 +43,7 @@ func (h *Host) SetTopology(local *topology.Local) {
 		if h.isStarted && (affectsAll || l.election != nil || old == nil || l.route == nil || old.Revision != l.route.Revision) {
 			l.followTopology()
 		}
+		l.requestIgnoredAppend()
 	}
 }
 

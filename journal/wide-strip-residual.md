@@ -11,8 +11,11 @@
 **A third tile's broadcast.** A tester cut only the border a - b, and let w's write reach both sides. An entry that was already eager kept its old baseline as certain, so identical values had a residual of 100,000.
 Such a broadcast now makes the entry ambiguous. A fallback, or a neighbour with readers, also makes a broadcast cell eager, so any eager cell of a wide strip leaves the residual unknown while the neighbour does not answer.
 
-**Limits.** In those last two cases the residual still counts from the old value while the neighbour answers, or until it misses a reply.
+**Omitted changes.** A tester let w's write of 100,000 reach only a, which then wrote 5 to another strip. A lazy cell has no energy, so the residual was 5. A new owner likewise lacks its predecessor's backlog.
+The rule is now general. An unsettled read has a residual only if the digests have matched since the last change of owner, and the backlog has no lazy cell and no cell of a wide strip.
 
-**Cost.** 16 bytes for each cell in a backlog. A cut border of a wide strip with a changed key has no residual, and so adds nothing to the energy, which is then shown as "at least".
+**Limits.** A residual omits the neighbour's changes that it has not reported. Metrics and local reads apply the rule only once the neighbour has missed a reply, because an alert counts unknown residuals.
 
-**Tests.** `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`, `TestNeighbourDoesNotReportAnAmbiguousResidual`, `TestResidualIsUnknownAfterAnyBroadcastOfAnEagerCell`.
+**Cost.** 16 bytes for each cell in a backlog. A cut border with a changed key of a wide strip, or with a new owner, has no residual, and so adds nothing to the energy, which is then shown as "at least".
+
+**Tests.** `TestResidualIsUnknownUnlessTheBacklogIsExact`, `TestResidualCountsFromTheLastBroadcastValue`, `TestEnergyIsAmbiguousUntilABroadcastValueIsAcknowledged`, `TestResidualIsUnknownWhileItDependsOnABroadcast`, `TestNeighbourDoesNotReportAnAmbiguousResidual`, `TestResidualIsUnknownAfterAnyBroadcastOfAnEagerCell`.

@@ -202,16 +202,21 @@ type Estimate struct {
 
 // EstimateResidual returns the residual. Zero is claimed only on the evidence of a recent comparison
 // with a neighbour that still answers; a positive value omits the changes that the neighbour has not reported.
-// It is unknown while it depends on whether a broadcast has reached the neighbour.
+// While the neighbour answers, it assumes that broadcasts arrive, since an alert counts the unknown residuals.
 func (e *Endpoint) EstimateResidual() Estimate {
 	residual, age := math.Sqrt(e.GetEnergy()), e.engine.Clock.Now-e.receivedAt
 	isAnswering := e.neighbour.isReachable() && e.missCount == 0
-	isAmbiguous := e.backlog.IsEnergyAmbiguous() || e.received.IsEnergyAmbiguous || !isAnswering && e.backlog.HasEagerWideCells()
+	isAmbiguous := e.backlog.IsEnergyAmbiguous() || e.received.IsEnergyAmbiguous || !isAnswering && e.isEnergyAmbiguous()
 	isCurrent := e.digests == digestsMatched && isAnswering && age < 2*e.engine.ProbeInterval
 	if e.contact == contactMismatched || isAmbiguous || residual == 0 && !isCurrent {
 		return Estimate{}
 	}
 	return Estimate{true, residual, age}
+}
+
+// isEnergyAmbiguous reports that the backlog may omit a difference, or hold a cell that a third tile has delivered.
+func (e *Endpoint) isEnergyAmbiguous() bool {
+	return e.digests != digestsMatched || e.backlog.HasLazyCells() || e.backlog.HasEagerWideCells() || e.backlog.IsEnergyAmbiguous()
 }
 
 // isBacklogged reports that the overlap needs gossip before a round can succeed.

@@ -336,3 +336,33 @@ func TestResidualIsUnknownAfterAnyBroadcastOfAnEagerCell(t *testing.T) {
 		})
 	}
 }
+
+func TestResidualIsUnknownUnlessTheBacklogIsExact(t *testing.T) {
+	for name, makeChanges := range map[string]func(n *testNode){
+		"a cell that a third tile can deliver": func(n *testNode) {
+			n.Strip.Members = append(n.Strip.Members, n.Strip.Members[0])
+			n.endpoint.tile.Promote(n.writeKey("train", DeliveryByRelayedBroadcast).Cell)
+		},
+		"a broadcast cell beside an eager one": func(n *testNode) {
+			n.writeKey("train", DeliveryByRelayedBroadcast)
+			n.writeKey("signal", DeliveryByOverlap)
+		},
+		"the backlog of a previous owner": func(n *testNode) {
+			n.endpoint.digests = digestsNeverMatched
+			n.writeKey("signal", DeliveryByOverlap)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnBothSides(t, func(t *testing.T, n, _ *testNode) {
+				makeChanges(n)
+				if estimate := n.endpoint.describeUnsettled(0).Estimate; estimate.IsKnown {
+					t.Errorf("an unsettled read has the estimate %+v, expected an unknown residual", estimate)
+				}
+				n.endpoint.missCount = 1
+				if estimate := n.endpoint.EstimateResidual(); estimate.IsKnown {
+					t.Errorf("the estimate is %+v, expected an unknown residual", estimate)
+				}
+			})
+		})
+	}
+}

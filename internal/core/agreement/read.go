@@ -87,8 +87,8 @@ func (e *Endpoint) HasReaders() bool { return len(e.reads)+len(e.subscriptions) 
 
 func (e *Endpoint) describeUnsettled(beganAt time.Duration) *Outcome {
 	outcome := &Outcome{Reason: e.findReason(beganAt), View: e.TakeView()}
-	// The failed round is newer evidence than the comparison behind a residual of zero.
-	if estimate := e.EstimateResidual(); estimate.Residual > 0 {
+	// The failed round is newer evidence than the comparison behind a residual of zero, and puts the broadcasts in doubt.
+	if estimate := e.EstimateResidual(); estimate.Residual > 0 && !e.isEnergyAmbiguous() {
 		outcome.Estimate = estimate
 	}
 	return outcome

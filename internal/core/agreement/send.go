@@ -123,7 +123,7 @@ func (e *Endpoint) send(class wire.Class, quota reconcile.Quota) {
 		message.Version = 0
 	}
 	if message.IsPartial {
-		message.Energy, message.IsEnergyAmbiguous = e.backlog.GetEnergyWithout(cells), e.backlog.IsEnergyAmbiguous()
+		message.Energy, message.IsEnergyAmbiguous = e.backlog.GetEnergyWithout(cells), e.isEnergyAmbiguous()
 	} else if message.SenderTime = g.Clock.Now; e.received.HasReaders {
 		message.TakenAfter = e.getNeighbourTime()
 	}

@@ -27,7 +27,7 @@ const (
 	// maxFlushBytes bounds the broadcasts of one strip in one Flush, which all of its tiles commit at once. It holds a
 	// request of 10,000 short keys. The overlaps carry the rest, at the pace of their acknowledgements.
 	maxFlushBytes = 512 << 10
-	// maxNodeFlushBytes bounds the same broadcasts over all tiles of one node, which replicates them outside every budget.
+	// maxNodeFlushBytes bounds the broadcasts of all strips over all tiles of one node, which replicates them outside every budget.
 	// Two backups get that much in 0.5 s at 100 Mbit/s.
 	maxNodeFlushBytes = 3 << 20
 	// maxSharedBytes is the largest message that shares a datagram with a round, which repeats its cells.
@@ -148,8 +148,9 @@ func (b *Broadcaster) Add(update section.Update) {
 
 // Flush starts the broadcasts of the queued writes.
 func (b *Broadcaster) Flush() {
+	flushBytes := 0
 	for _, strip := range b.unsentStrips {
-		b.broadcastUpdates(strip, b.unsent[strip])
+		flushBytes += b.broadcastUpdates(strip, b.unsent[strip], flushBytes)
 		delete(b.unsent, strip)
 	}
 	clear(b.unsentStrips)
@@ -160,7 +161,8 @@ func (b *Broadcaster) Flush() {
 }
 
 // broadcastUpdates splits the cells of updates into broadcasts, and leaves those beyond its limits to the overlaps.
-func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.Update) {
+// flushBytes is what this Flush has broadcast on other strips. It returns the bytes that it adds.
+func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.Update, flushBytes int) int {
 	var cells []byte
 	var batch, omitted []section.Update
 	isListed, totalBytes, limitBytes := map[*section.Cell]bool{}, 0, 0
@@ -172,10 +174,12 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 		size := section.EstimateCellSize(update.Cell)
 		// The purger waits for the backlogs, which only exchanges shorten, so a large purge is left to the overlaps.
 		isLargePurge := update.Cell.Register().IsEmpty() && totalBytes+size > maxBroadcastBytes
-		if limitBytes == 0 && totalBytes+size > maxBroadcastBytes {
+		// Each strip keeps one datagram, so that a small write does not travel hop by hop because of another strip's.
+		isLimited := flushBytes+totalBytes+size > maxBroadcastBytes && totalBytes+size > wire.FragmentSize
+		if isLimited && limitBytes == 0 {
 			limitBytes = b.computeFlushLimit(strip)
 		}
-		if size > maxBroadcastCellBytes || totalBytes+size > max(limitBytes, maxBroadcastBytes) || isLargePurge {
+		if size > maxBroadcastCellBytes || totalBytes+size > maxFlushBytes || isLimited && flushBytes+totalBytes+size > limitBytes || isLargePurge {
 			omitted = append(omitted, update)
 			continue
 		}
@@ -192,9 +196,10 @@ func (b *Broadcaster) broadcastUpdates(strip *section.Strip, updates []section.U
 	if len(omitted) > 0 {
 		b.relay.FallBack(omitted)
 	}
+	return totalBytes
 }
 
-// computeFlushLimit returns the bytes that one Flush may broadcast on strip, given the node that owns most of its tiles.
+// computeFlushLimit returns the bytes that one Flush may broadcast on all strips, given the node that owns most tiles of strip.
 func (b *Broadcaster) computeFlushLimit(strip *section.Strip) int {
 	tileCounts, maxTileCount := map[topology.NodeID]int{}, 1
 	for _, member := range strip.Members {
@@ -203,7 +208,7 @@ func (b *Broadcaster) computeFlushLimit(strip *section.Strip) int {
 			maxTileCount = max(maxTileCount, tileCounts[entry.Node.ID])
 		}
 	}
-	return min(maxFlushBytes, maxNodeFlushBytes/maxTileCount)
+	return maxNodeFlushBytes / maxTileCount
 }
 
 func (b *Broadcaster) beginBroadcast(strip *section.Strip, cells []byte, updates []section.Update) {

@@ -240,7 +240,8 @@ func TestLargeBatchIsSplitIntoBroadcasts(t *testing.T) {
 	}
 }
 
-func TestBroadcastBytesAreBoundedForEachNode(t *testing.T) {
+// checkNodeLimit writes large cells of the strips that selectStrip returns, whose tiles share one node.
+func checkNodeLimit(t *testing.T, expectedFallBackCount int, selectStrip func(*section.Store, *testMember) *section.Strip) {
 	const tileCount, cellCount, textBytes = 32, 7, 65000
 	l := newTestLine(t, tileCount)
 	root := l.members[0]
@@ -250,12 +251,22 @@ func TestBroadcastBytesAreBoundedForEachNode(t *testing.T) {
 	store, field := section.NewStore(root.strip.Section.Local, &l.clock), root.strip.Section.Local.FieldsByName[generate.FieldNote]
 	for index := range cellCount {
 		register, _ := cell.Register("").Write(root.strip.Origin, 1, cell.NewText(strings.Repeat("v", textBytes)))
-		update := section.Update{Cell: root.strip.CreateCell(field, section.AppendKey(nil, field, fmt.Sprint(index))), Register: register}
+		update := section.Update{Cell: selectStrip(store, root).CreateCell(field, section.AppendKey(nil, field, fmt.Sprint(index))), Register: register}
 		store.Join(update)
 		root.Add(update)
 	}
 	root.Flush()
-	if root.serial != 1 || root.fallBackCount != 1 {
-		t.Errorf("the root began %d broadcasts and fell back %d times, expected 1 of each", root.serial, root.fallBackCount)
+	if root.serial != 1 || root.fallBackCount != expectedFallBackCount {
+		t.Errorf("the root began %d broadcasts and fell back %d times, expected 1 and %d", root.serial, root.fallBackCount, expectedFallBackCount)
 	}
+}
+
+func TestBroadcastBytesAreBoundedForEachNode(t *testing.T) {
+	checkNodeLimit(t, 1, func(_ *section.Store, root *testMember) *section.Strip { return root.strip })
+}
+
+func TestBroadcastBytesAreBoundedOverAllStrips(t *testing.T) {
+	checkNodeLimit(t, 6, func(store *section.Store, root *testMember) *section.Strip {
+		return store.NewTile(root.strip.Tile).Strips[0]
+	})
 }

@@ -17,7 +17,7 @@ const (
 	// snapshotCellInterval paces large snapshots to a million cells a second. snapshotBurst is what may leave at once.
 	snapshotCellInterval = time.Microsecond
 	snapshotBurst        = 50 * time.Millisecond
-	// changeBudgetCellCount is how many changed cells may leave unpaced in each snapshotBurst, over all watches of the node.
+	// changeBudgetCellCount is how many cells of changes and small snapshots may leave unpaced in each snapshotBurst, over all watches of the node.
 	changeBudgetCellCount = int(snapshotBurst / snapshotCellInterval)
 	// searchedChangesPerCell is how many changes that listChangesSince searches count as one paced cell.
 	searchedChangesPerCell = 2
@@ -111,7 +111,11 @@ func (n *Node) spendChangeBudget(cellCount int) {
 
 // admitSnapshot reports whether the snapshot may leave now. If not, its overlap gets no cells until it may.
 func (n *Node) admitSnapshot(snapshot waitingSnapshot) bool {
-	return snapshot.cellCount < n.config.LargeCellCount || n.admitCells(snapshot)
+	if snapshot.cellCount >= n.config.LargeCellCount || n.isLargeChange(snapshot.cellCount) || snapshot.overlap.admission == admissionGranted {
+		return n.admitCells(snapshot)
+	}
+	n.spendChangeBudget(snapshot.cellCount)
+	return true
 }
 
 // admitCells is admitSnapshot without the exemption of small overlaps.

@@ -88,9 +88,17 @@ func TestSnapshotFromBeforeAnUnsettledEventIsNotAgreed(t *testing.T) {
 	s.require(events[len(events)-1].Status == node.StatusAgreed, "an agreed event after the snapshot")
 }
 
-func TestManyChangesBelowLargeCellCountArePaced(t *testing.T) {
+func TestManyChangesBelowLargeCellCountArePaced(t *testing.T) { checkMediumEventsArePaced(t, false) }
+
+func TestManySnapshotsBelowLargeCellCountArePaced(t *testing.T) { checkMediumEventsArePaced(t, true) }
+
+func checkMediumEventsArePaced(t *testing.T, areSnapshots bool) {
 	const watchCount, keyCount = 1000, 250
 	s := startLine(t, "m-f", noLogRewrites)
+	if areSnapshots {
+		s.writeBorderKeys(keyCount)
+		s.RunFor(time.Second)
+	}
 	var sinks []*recordingSink
 	for range watchCount {
 		sinks = append(sinks, s.startRecordedWatch(watchTimeout, 250*time.Millisecond))
@@ -102,8 +110,10 @@ func TestManyChangesBelowLargeCellCountArePaced(t *testing.T) {
 		}
 		return totalCount
 	}
-	s.RunFor(time.Second)
-	s.writeBorderKeys(keyCount)
+	if !areSnapshots {
+		s.RunFor(time.Second)
+		s.writeBorderKeys(keyCount)
+	}
 	s.waitUntil("the first watcher to get the change", func() bool { return countCells() > 0 })
 	s.RunFor(10 * time.Millisecond)
 	s.require(countCells() <= 150_000, fmt.Sprintf("at most 150,000 cells at once, but %d left", countCells()))

@@ -44,6 +44,7 @@ type memoryGuard struct {
 
 // memoryConsumer is the part of node.Node that a memoryGuard informs.
 type memoryConsumer interface {
+	SetMemoryLimit(limitBytes uint64)
 	SetMemoryExhausted(bool)
 	SetReplicaMemoryExhausted(bool)
 }
@@ -57,7 +58,9 @@ func (g *memoryGuard) check(now time.Time, n memoryConsumer) {
 		g.heap = newHeapReader()
 	}
 	_, liveBytes := g.heap.read()
-	bytesPerPercent := readMemoryLimit() / 100
+	limitBytes := readMemoryLimit()
+	bytesPerPercent := limitBytes / 100
+	n.SetMemoryLimit(limitBytes)
 	n.SetReplicaMemoryExhausted(liveBytes > bytesPerPercent*exhaustedReplicaHeapPercent)
 	isExhausted := liveBytes > bytesPerPercent*exhaustedHeapPercent
 	if n.SetMemoryExhausted(isExhausted); isExhausted && now.Sub(g.countedAt) >= recountInterval && g.isCollecting.CompareAndSwap(false, true) {

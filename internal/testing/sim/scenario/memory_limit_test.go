@@ -47,3 +47,15 @@ func TestBackupAtItsMemoryLimitMakesTheOwnerRefuseWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryTakesASmallShareOfTheMemoryLimit(t *testing.T) {
+	const limitBytes = 16 << 20
+	s := startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), 1)
+	owner := s.GetNode("a")
+	owner.Submit(func(machine *node.Node) { machine.SetMemoryLimit(limitBytes) })
+	for range 20 {
+		s.commitTexts(textBatch{"depot", "depot", 0, 5, 60_000})
+	}
+	historyBytes := owner.StateMachine().Summarize().HistoryBytes
+	s.require(historyBytes <= limitBytes/8, fmt.Sprintf("a history of at most %d bytes, but it has %d", limitBytes/8, historyBytes))
+}

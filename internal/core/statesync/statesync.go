@@ -67,6 +67,7 @@ type Syncer struct {
 	source, alternative *link.Peer
 	attemptCount        int
 	requestedAt         time.Duration
+	previousRequestAt   time.Duration
 	searchOffset        int
 	retryTimer          timer.Timer
 	transfers           []transfer
@@ -137,7 +138,9 @@ func (s *Syncer) HandleRevision(peer *link.Peer) {
 	if s.shownRevision = max(s.shownRevision, peer.Revision); peer != s.source {
 		s.alternative = peer
 	}
-	if !s.retryTimer.IsArmed() && peer.Revision > s.offered.GetRevision() {
+	// The backoff for a source that has failed must not delay the request to a peer that runs.
+	replacesSource := s.retryTimer.IsArmed() && s.attemptCount > 1 && s.source.LastHeardAt <= s.previousRequestAt
+	if (!s.retryTimer.IsArmed() || replacesSource) && peer.Revision > s.offered.GetRevision() {
 		s.source, s.attemptCount = peer, 0
 		s.request()
 	}
@@ -154,7 +157,7 @@ func (s *Syncer) request() {
 	}
 	request := wire.StateRequest{Revision: s.offered.GetRevision(), Round: s.round}
 	s.link.Send(s.source, wire.ClassCommit, request.Append(nil))
-	s.attemptCount, s.requestedAt = s.attemptCount+1, s.clock.Now
+	s.attemptCount, s.previousRequestAt, s.requestedAt = s.attemptCount+1, s.requestedAt, s.clock.Now
 	s.retryTimer.SetAfter(s.source.RoundTrip.GetTimeout(s.attemptCount))
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sarnhold-transit/sheafstore/internal/format/wire"
 	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
@@ -29,4 +30,19 @@ func TestAppendIsRepeatedOnceItsBackupHasTheRevision(t *testing.T) {
 	s.remove(rules...)
 	s.deliver(rules[0])
 	s.require(s.RunUntil(maxRetryDelay, func() bool { return isCommitted }), "the write to commit")
+}
+
+func TestRevisionIsRequestedElsewhereOnceItsSourceIsSilent(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc def", "depot@a"), 1)
+	source, other, lagging := s.GetNode("a"), s.GetNode("b"), s.GetNode("c")
+	s.Network.Block(s.listNodes("bdef"), s.listNodes("c"))
+	requests := intercept[wire.StateRequest](s.scenario, lagging, source)
+	s.beginAddingField()
+	s.waitUntil("b to install the generation, and c to ask for it", func() bool { return other.Local.Generation == 2 && requests.hasMatched() })
+	source.Crash()
+	s.waitUntil("c to back off", func() bool { return len(requests.packets) >= 5 })
+	s.Network.Heal()
+	receivedBytes := countReceivedBytes(lagging)
+	s.waitUntil("c to hear from another node", func() bool { return countReceivedBytes(lagging) > receivedBytes })
+	s.require(s.RunUntil(maxRetryDelay, func() bool { return lagging.Local.Generation == 2 }), "c to install the generation")
 }

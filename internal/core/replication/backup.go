@@ -26,11 +26,11 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
-	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
-		// The datagram has made one of the two nodes ask for the later cluster state.
-		if request.MinRevision > h.Topology.Revision {
-			l.ignoredOwner = from
-		}
+	case request.MinRevision > h.Topology.Revision:
+		// The datagram has made this node ask for the later cluster state.
+		l.ignoredOwner = from
+		return nil
+	case l.isRemoved(request.MinRevision):
 		return nil
 	case epoch.Number < max(l.fence.Number, l.getMinEpoch()):
 		from.send(l.describe(&wire.Query{}).Append(nil))

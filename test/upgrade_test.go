@@ -114,6 +114,6 @@ func checkPartialUpgrade(t *testing.T, f *releaseFixture, refusal string) {
 	}
 	expected := readFiles()
 	runProgram(t, f.releasePath, "node", "--topology", f.TopologyPath(), "--name", "n0", "--data-dir", directory, "--bootstrap").
-		checkFailure("unsupported format", "version 4")
+		checkFailure("unsupported format", "version 5")
 	checkEqual(t, expected, readFiles())
 }

@@ -102,6 +102,9 @@ func (n *Node) State() (State, string) {
 	if n.quarantineReason != "" {
 		return StateRecovering, n.quarantineReason
 	}
+	if n.hasRemovalNotice() {
+		return StateRecovering, n.describeRemoval()
+	}
 	if n.creator != nil {
 		return StateRecovering, n.describeMissingState()
 	}

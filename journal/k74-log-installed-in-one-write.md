@@ -11,6 +11,9 @@ A candidate that fetched a long log did the same.
 
 **Rejected.** Appending to the log itself under an empty header needs no new entry type. It fails for a replica that holds an earlier log, which must stay intact until the copy is complete.
 
-**Cost.** Stored format 4 has two more entry types. A copy waits for an fsync after each catch-up message.
+**Regression.** An independent model-run test moved 200 MB to a disk of 200 MiB. The staged bytes filled it, and left no space for the checkpoint that would free them after the move was abandoned.
+The daemon now checks with each staged part that the rest of all copies, a checkpoint after them and 32 MiB fit. If not, the rest stays in memory and is stored in one write, with the delay described above.
 
-**Tests.** `TestMovedLogIsStoredInSmallWrites` and `TestAdoptedLogIsStoredInSmallWrites`.
+**Cost.** The stored format has two more entry types. A copy waits for an fsync after each catch-up message.
+
+**Tests.** `TestMovedLogIsStoredInSmallWrites`, `TestCopyIsNotStagedOnADiskWithLittleSpace`, `TestLackOfRequiredSpaceIsReported` and `TestAdoptedLogIsStoredInSmallWrites`.

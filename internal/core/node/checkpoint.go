@@ -64,6 +64,9 @@ func (n *Node) RequestCheckpoint() {
 	n.disk.Append(&stored.Entry{Type: stored.EntryEmpty})
 }
 
+// NoteLowDiskSpace reports that the disk lacks the last Output.RequiredFreeBytes.
+func (n *Node) NoteLowDiskSpace() { n.host.StopStaging() }
+
 // CompleteCheckpoint reports the end of the last Output.Checkpoint, and its size if it succeeded.
 func (n *Node) CompleteCheckpoint(size int64) {
 	n.checkpointer.isRunning = false

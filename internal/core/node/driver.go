@@ -24,6 +24,9 @@ type Output struct {
 	// ShrinksSegments accompanies the Checkpoint of a quiet node whose logs have shrunk. The driver should
 	// then also free the space that it has allocated for further blocks.
 	ShrinksSegments bool
+	// RequiredFreeBytes, unless 0, accompanies a DiskWrite with a part of a copied log. If the disk has less
+	// free space, the driver calls NoteLowDiskSpace.
+	RequiredFreeBytes uint64
 	// Tasks must each run once, on any goroutine, while the node goes on.
 	Tasks []Task
 	// Deadline is the node time at which the driver must call SetTime and Flush again.

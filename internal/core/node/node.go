@@ -219,6 +219,7 @@ func (n *Node) flush(defersDatagrams bool) Output {
 	if output.DiskWrite != nil {
 		n.health.BeginDiskWrite()
 		output.Checkpoint, output.ShrinksSegments = n.checkpointer.beginIfDue(len(output.DiskWrite))
+		output.RequiredFreeBytes = n.host.TakeRequiredFreeBytes()
 	}
 	if n.link.HasLoopback() || len(n.pages.reads)+len(n.listings) > 0 || n.engine.HasWork() || n.host.IsLoading() {
 		output.Deadline = n.clock.Now

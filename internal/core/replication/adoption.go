@@ -78,7 +78,7 @@ func (e *election) continueFetch() {
 		e.beginLoad()
 		return
 	}
-	if l.stageData(&e.plan) {
+	if l.stageData(&e.plan, e.source.Log.End) {
 		l.staged = nil
 	}
 	source := l.host.getContact(e.source.Node)

@@ -142,7 +142,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 	staged.data = append(staged.data, data...)
 	ack.HasGap, ack.Next = hasGap, staged.getEnd()
 	if ack.Next < max(staged.header.BaseLength, staged.RewriteEnd) {
-		l.stageData(&staged.splice)
+		l.stageData(&staged.splice, max(request.CommitEnd, staged.header.BaseLength))
 		return
 	}
 	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {

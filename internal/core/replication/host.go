@@ -129,7 +129,7 @@ type Host struct {
 	// pendingBytes is the length of the uncommitted records of all owned tiles.
 	pendingBytes                    uint64
 	isStarted, isLeaving, isFounder bool
-	isOutOfMemory                   bool
+	isOutOfMemory, hasStagedData    bool
 
 	ownerWrites *groupcommit.Waiters[ownerWrite]
 	pendingAcks *groupcommit.Waiters[pendingAck]

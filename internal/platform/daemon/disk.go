@@ -55,9 +55,10 @@ type diskWriter struct {
 }
 
 type diskWrite struct {
-	block           []byte
-	checkpoint      iter.Seq[[]byte]
-	shrinksSegments bool
+	block             []byte
+	checkpoint        iter.Seq[[]byte]
+	shrinksSegments   bool
+	requiredFreeBytes uint64
 }
 
 // openStore waits, until ctx ends, while the disk has no space for the store's first files. Such a failure replays nothing.
@@ -125,7 +126,7 @@ func (w *diskWriter) startWrite(output *node.Output) {
 	case <-w.writeEnds:
 	default:
 	}
-	w.writes <- diskWrite{block: output.DiskWrite, checkpoint: output.Checkpoint, shrinksSegments: output.ShrinksSegments}
+	w.writes <- diskWrite{block: output.DiskWrite, checkpoint: output.Checkpoint, shrinksSegments: output.ShrinksSegments, requiredFreeBytes: output.RequiredFreeBytes}
 }
 
 // waitForWrite returns when the write of startWrite is durable, or after timeout.
@@ -142,6 +143,10 @@ func (w *diskWriter) run() {
 	completeWrite := w.loop.skipIfStopped((*node.Node).CompleteDiskWrite)
 	for write := range w.writes {
 		w.store.SetRingBypassed(runtime.GOMAXPROCS(0) > maxRingProcessorCount)
+		if write.requiredFreeBytes > 0 && !w.store.HasFreeSpace(write.requiredFreeBytes) {
+			w.logger.Warn("the disk has little space for a copied log, so it is stored in one write, which may delay other tiles", "required_bytes", write.requiredFreeBytes)
+			w.loop.submitCompletion(w.loop.skipIfStopped((*node.Node).NoteLowDiskSpace))
+		}
 		if err := w.storeBlock(&write); err != nil {
 			w.stopNode(err)
 			return

@@ -46,6 +46,11 @@ func (s *Store) WriteCheckpoint(position Position, blocks iter.Seq[[]byte]) (int
 // which that checkpoint needs to free it. Append returns ErrDiskFull once they are full.
 func (s *Store) SuspendGrowth() { s.isGrowthSuspended.Store(true) }
 
+// HasFreeSpace reports whether byteCount bytes may fit on the disk, besides the unused parts of two segments.
+func (s *Store) HasFreeSpace(byteCount uint64) bool {
+	return s.directory.HasFreeSpace(byteCount + 2*maxSegmentBytes)
+}
+
 // HasCheckpointSpace reports whether a checkpoint of the present one's size may fit on the disk, after
 // the log has grown by growthBytes.
 func (s *Store) HasCheckpointSpace(growthBytes uint64) bool {

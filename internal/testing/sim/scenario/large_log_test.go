@@ -39,8 +39,15 @@ func (s *largeLogScenario) readText(key int) string {
 	return formatShownValue(s.readKey(fmt.Sprint("depot/depot/note/", key)).Cells[0])
 }
 
-func (s *largeLogScenario) awaitPartialCopy(n *sim.Node) {
+// beginMove fills the log, and returns once n has received a part of it.
+func (s *largeLogScenario) beginMove(n *sim.Node) {
 	s.t.Helper()
+	s.fillLog()
+	// The new epoch begins with the whole log.
+	s.GetNode("c").Crash()
+	s.StartAll()
+	s.RunFor(settleTime)
+	s.beginTileMove("depot", n.Name)
 	s.require(s.PollUntil(stepTimeout, time.Millisecond, func() bool { return countReceivedBytes(n) > 2<<20 }), n.Name+" to receive 2 MiB")
 }
 
@@ -73,13 +80,7 @@ func TestMovedLogIsStoredInSmallWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startLargeLogScenario(t)
 			target := s.GetNode("d")
-			s.fillLog()
-			// The new epoch begins with the whole log.
-			s.GetNode("c").Crash()
-			s.StartAll()
-			s.RunFor(settleTime)
-			s.beginTileMove("depot", "d")
-			s.awaitPartialCopy(target)
+			s.beginMove(target)
 			interrupt(s, target)
 			s.awaitOwner(target, "depot")
 			s.requireStoredCopy(target)
@@ -98,4 +99,15 @@ func TestAdoptedLogIsStoredInSmallWrites(t *testing.T) {
 	s.remove(fragments)
 	s.electFor("depot", candidate)
 	s.requireStoredCopy(candidate)
+}
+
+func TestCopyIsNotStagedOnADiskWithLittleSpace(t *testing.T) {
+	s := startLargeLogScenario(t)
+	target := s.GetNode("d")
+	s.beginMove(target)
+	target.Submit((*node.Node).NoteLowDiskSpace)
+	s.awaitOwner(target, "depot")
+	s.require(s.peakBlockBytes > 4<<20, fmt.Sprintf("the rest of the copy in one disk write, but the largest had %d bytes", s.peakBlockBytes))
+	s.peakBlockBytes = 0
+	s.requireStoredCopy(target)
 }

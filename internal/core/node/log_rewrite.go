@@ -125,7 +125,8 @@ func (s *logRewriter) advance() {
 func (s *logRewriter) isDue() bool {
 	t := s.tile
 	length := t.CommitEnd() - t.GetRetention().Start
-	return t.section.HasDroppedCells || length > uint64(t.node.config.MinRewriteBytes) && length > rewriteGrowthFactor*min(s.lastSize, t.estimateRewriteBytes())
+	return t.section.HasDroppedCells || length > uint64(t.node.config.MinRewriteBytes) &&
+		(length > rewriteGrowthFactor*min(s.lastSize, t.estimateRewriteBytes()) || t.needsRewriteForMemory(length))
 }
 
 // takeStep appends the next part of the log rewrite, unless it must pause.
@@ -178,6 +179,9 @@ func (s *logRewriter) getUrgentStepBytes() (byteCount uint64) {
 	}
 	if multiple := length / max(liveBytes, 1); s.isRestart && multiple >= 2 {
 		byteCount = max(byteCount, min(liveBytes<<min(multiple-2, 6)/restartStepCount, maxRestartStep))
+	}
+	if s.tile.needsRewriteForMemory(s.tile.CommitEnd() - s.tile.GetRetention().Start) {
+		byteCount = max(byteCount, min(liveBytes/restartStepCount, maxRestartStep))
 	}
 	return byteCount
 }

@@ -37,3 +37,8 @@ func (t *ownedTile) checkMemory(request *WriteRequest) *Error {
 	}
 	return nil
 }
+
+// needsRewriteForMemory reports that a replica's memory is exhausted, and that a log rewrite would free a third of logLength.
+func (t *ownedTile) needsRewriteForMemory(logLength uint64) bool {
+	return (t.node.isMemoryExhausted || t.FindVoterOutOfMemory() != nil) && logLength > t.estimateRewriteBytes()*3/2
+}

@@ -59,3 +59,17 @@ func TestHistoryTakesASmallShareOfTheMemoryLimit(t *testing.T) {
 	historyBytes := owner.StateMachine().Summarize().HistoryBytes
 	s.require(historyBytes <= limitBytes/8, fmt.Sprintf("a history of at most %d bytes, but it has %d", limitBytes/8, historyBytes))
 }
+
+func TestLogIsRewrittenEarlyAtTheMemoryLimit(t *testing.T) {
+	const keyCount = 30
+	s := startUnchecked(t, makeGroupFile(1, "abc", "depot@a"), 1)
+	s.commitTexts(textBatch{"depot", "depot", 0, keyCount, 20_000})
+	s.RunFor(stepTimeout)
+	initialBytes := s.getDepotLogBytes()
+	s.GetNode("a").Submit(func(machine *node.Node) { machine.SetMemoryExhausted(true) })
+	for key := range keyCount * 2 / 5 {
+		s.writeValue(fmt.Sprint("depot/depot/note/", key), cell.Deleted)
+	}
+	s.RunFor(stepTimeout)
+	s.require(s.getDepotLogBytes() < initialBytes*2/3, fmt.Sprintf("less than two thirds of %d bytes of log, but it has %d", initialBytes, s.getDepotLogBytes()))
+}

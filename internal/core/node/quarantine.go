@@ -6,10 +6,15 @@ import (
 	"time"
 
 	"github.com/sarnhold-transit/sheafstore/internal/core/link"
+	"github.com/sarnhold-transit/sheafstore/internal/model/topology"
 )
 
-// conflictErrorInterval is the least time between two log records about a peer of another history.
-const conflictErrorInterval = time.Minute
+const (
+	// conflictErrorInterval is the least time between two log records about a peer of another history.
+	conflictErrorInterval = time.Minute
+	// restoreDelay is the time in which a restored cluster is expected to elect a controller.
+	restoreDelay = 5 * time.Second
+)
 
 // quarantine keeps a node whose directory conflicts with its peers' from serving that directory.
 //
@@ -18,9 +23,13 @@ const conflictErrorInterval = time.Minute
 type quarantine struct {
 	// quarantineReason, unless empty, makes the node ignore its peers until it restarts.
 	quarantineReason string
+	// isMuted drops the datagrams of a refused node whose revision would not make its peers ignore them.
+	isMuted bool
 	// hasConflict reports that some peer, confirmed or not, has a conflicting directory.
 	hasConflict         bool
 	nextConflictErrorAt time.Duration
+	// restoreDeadline is restoreDelay after withholdsState first applied, or 0.
+	restoreDeadline time.Duration
 }
 
 // HasCurrentState reports that a controller has confirmed the node's cluster state since the process started.
@@ -34,21 +43,38 @@ func (n *Node) HandleForeignPeer(name string, isPeerConfirmed bool) {
 
 // HandleConflict implements statesync.Handler.
 func (n *eventHandler) HandleConflict(peer *link.Peer, isPeerConfirmed bool) {
-	node := n.local.NodesByID[peer.ID]
-	if node == nil {
-		return
+	if node := n.local.NodesByID[peer.ID]; node != nil {
+		(*Node)(n).handleConflict(isPeerConfirmed, n.reportOtherHistory(node))
 	}
-	description := fmt.Sprintf("the data directory is of another history than that of node %q", node.Name)
+}
+
+// HandleFork implements replication.Application. A controller may have confirmed the node, since only its log differs.
+func (n *eventHandler) HandleFork(peer *topology.Peer, mustYield bool) {
+	description := n.reportOtherHistory(peer)
+	if n.hasConflict = true; mustYield {
+		n.isMuted = true
+		(*Node)(n).refuseDirectory(description)
+	}
+}
+
+// reportOtherHistory logs the conflict with node, and returns its description.
+func (n *eventHandler) reportOtherHistory(node *topology.Peer) string {
 	if n.clock.Now >= n.nextConflictErrorAt {
 		n.nextConflictErrorAt = n.clock.Now + conflictErrorInterval
 		n.config.Logger.Error("refused a peer of another history; one of the two nodes runs on a copy that is later than those from which the cluster was restored",
 			"peer", node.Name)
 	}
-	(*Node)(n).handleConflict(isPeerConfirmed, description)
+	return fmt.Sprintf("the data directory is of another history than that of node %q", node.Name)
 }
 
 func (n *Node) handleConflict(isPeerConfirmed bool, description string) {
-	if n.hasConflict = true; !isPeerConfirmed || n.HasCurrentState() || n.quarantineReason != "" {
+	if n.hasConflict = true; isPeerConfirmed && !n.HasCurrentState() {
+		n.refuseDirectory(description)
+	}
+}
+
+func (n *Node) refuseDirectory(description string) {
+	if n.quarantineReason != "" {
 		return
 	}
 	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own or an empty directory"
@@ -56,6 +82,18 @@ func (n *Node) handleConflict(isPeerConfirmed bool, description string) {
 	if len(n.tiles) > 0 {
 		n.Stop(errors.New(n.quarantineReason))
 	}
+}
+
+// withholdsState reports that a peer at revision must wait for the node's cluster state. That peer lacks both a restart of the whole
+// cluster and a topology, so it may have been restored while this node was not. Its controller's gap will then refuse the state.
+func (n *eventHandler) withholdsState(revision uint64) bool {
+	if revision == 0 || revision > n.state.GetLatestGap().From || revision >= n.state.Document.Revision || n.HasCurrentState() {
+		return false
+	}
+	if n.restoreDeadline == 0 {
+		n.restoreDeadline = n.clock.Now + restoreDelay
+	}
+	return n.clock.Now < n.restoreDeadline
 }
 
 // isDirectoryDisputed reports that the replicas may hold cells which are not the cluster's.

@@ -26,11 +26,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
-	case request.MinRevision > h.Topology.Revision:
-		// The datagram has made this node ask for the later cluster state.
+	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
+		// The datagram has made one of the two nodes ask for the later cluster state.
 		l.ignoredOwner = from
-		return nil
-	case l.isRemoved(request.MinRevision):
 		return nil
 	case l.isForkedAppend(from, &request):
 		l.handleFork(from, request.IsCommitted)

@@ -53,7 +53,7 @@ type Log struct {
 	fetchReply fetchReply
 	// committedEpoch is the latest epoch that its owner has reported as committed.
 	committedEpoch stored.Epoch
-	// ignoredOwner has sent an append that needs a later revision than the installed one.
+	// ignoredOwner has sent an append that does not fit the installed revision.
 	ignoredOwner sender
 	// mayLeave repeats wire.Append.MayLeave.
 	mayLeave bool

@@ -77,6 +77,12 @@ func (w *Writer) TakeBlock() []byte {
 	return w.inFlight.block
 }
 
+// MergeOpenBlock makes the waiters of the next block wait for the one in flight, and discards its entries.
+// The caller must make those durable by other means before CompleteBlock.
+func (w *Writer) MergeOpenBlock() {
+	w.inFlight.waiters, w.open = append(w.inFlight.waiters, w.open.waiters...), batch{}
+}
+
 // CompleteBlock runs the actions that waited for the block in flight.
 func (w *Writer) CompleteBlock() {
 	w.hasStalled, w.issuedAt = w.IsStalled(), w.clock.Now

@@ -75,6 +75,16 @@ func (n *Node) CompleteCheckpoint(size int64) {
 	}
 }
 
+// RecaptureCheckpoint returns a checkpoint of the present state, which replaces the running one and the
+// Output.DiskWrite in progress. It must directly follow a Flush. The driver must store it before it calls
+// CompleteDiskWrite and CompleteCheckpoint.
+func (n *Node) RecaptureCheckpoint() iter.Seq[[]byte] {
+	n.disk.MergeOpenBlock()
+	n.checkpointer.isRunning, n.checkpointer.isRequested = false, true
+	blocks, _ := n.checkpointer.beginIfDue(0)
+	return blocks
+}
+
 // beginIfDue counts a block that is about to be written, and may return a checkpoint that replaces it.
 func (c *checkpointer) beginIfDue(blockSize int) (blocks iter.Seq[[]byte], shrinksSegments bool) {
 	n := c.node

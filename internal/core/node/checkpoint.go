@@ -64,12 +64,25 @@ func (n *Node) RequestCheckpoint() {
 	n.disk.Append(&stored.Entry{Type: stored.EntryEmpty})
 }
 
+// NoteLowDiskSpace reports that the disk lacks the last Output.RequiredFreeBytes.
+func (n *Node) NoteLowDiskSpace() { n.host.StopStaging() }
+
 // CompleteCheckpoint reports the end of the last Output.Checkpoint, and its size if it succeeded.
 func (n *Node) CompleteCheckpoint(size int64) {
 	n.checkpointer.isRunning = false
 	if size > 0 {
 		n.checkpointer.lastSize, n.checkpointer.lastLogBytes = size, n.checkpointer.nextLogBytes
 	}
+}
+
+// RecaptureCheckpoint returns a checkpoint of the present state, which replaces the running one and the
+// Output.DiskWrite in progress. It must directly follow a Flush. The driver must store it before it calls
+// CompleteDiskWrite and CompleteCheckpoint.
+func (n *Node) RecaptureCheckpoint() iter.Seq[[]byte] {
+	n.disk.MergeOpenBlock()
+	n.checkpointer.isRunning, n.checkpointer.isRequested = false, true
+	blocks, _ := n.checkpointer.beginIfDue(0)
+	return blocks
 }
 
 // beginIfDue counts a block that is about to be written, and may return a checkpoint that replaces it.

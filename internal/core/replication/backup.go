@@ -26,11 +26,9 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	switch l.noteSender(from); {
 	case epoch.Number == 0:
 		return codec.ErrMalformed
-	case request.MinRevision > h.Topology.Revision:
-		// The datagram has made this node ask for the later cluster state.
+	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
+		// The datagram has made one of the two nodes ask for the later cluster state.
 		l.ignoredOwner = from
-		return nil
-	case l.isRemoved(request.MinRevision):
 		return nil
 	case l.isForkedAppend(from, &request):
 		l.handleFork(from, request.IsCommitted)
@@ -145,7 +143,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 	staged.data = append(staged.data, data...)
 	ack.HasGap, ack.Next = hasGap, staged.getEnd()
 	if ack.Next < max(staged.header.BaseLength, staged.RewriteEnd) {
-		l.stageData(&staged.splice)
+		l.stageData(&staged.splice, max(request.CommitEnd, staged.header.BaseLength))
 		return
 	}
 	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {

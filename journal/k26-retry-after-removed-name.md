@@ -8,6 +8,11 @@
 
 **Fix.** A request with a sequence goes to the owner with its names and the pending refusal. The owner answers a known sequence as usual, and gives the refusal only to a new one.
 
-**Cost.** Such a refusal takes a confirmation of the owner. In the first result for a removed strip, a superseded version lacks its origin's name if that tile had joined the strip later or is removed.
+A later independent model-run check found that the retry's superseded versions lacked the name of an origin that had joined the strip. It now comes from the strip's lineage
+(`TestRetryNamesAJoinedOriginAfterItsTileHasLeftTheStrip`).
+
+**Cost.** Such a refusal takes a confirmation of the owner.
+
+**Not fixed.** The name is still missing if the strip has been removed from every tile. The result stores only an ID, and the lineage is deleted with the strip.
 
 **Test.** `TestRetryGetsItsFirstResultAfterItsNamesAreRemoved`.

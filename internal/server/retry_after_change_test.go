@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -67,5 +68,42 @@ func TestRetryGetsItsFirstResultAfterItsNamesAreRemoved(t *testing.T) {
 			_, err = cluster.west.client.Write(t.Context(), request)
 			checkGRPCRefusal(t, err, test.expectedCode, test.expectedText)
 		})
+	}
+}
+
+func TestRetryNamesAJoinedOriginAfterItsTileHasLeftTheStrip(t *testing.T) {
+	entry, first := startWithFirstGeneration(t)
+	// The strip grows from depot to west, one tile in each generation.
+	tiles, generation := []string{"depot", "east", "central", "west"}, uint64(1)
+	applyOverlaps := func(count int) {
+		generation++
+		_, err := entry.applyEditsOfFirstGeneration(t, first, generation, setBaseGeneration(generation-1), func(file *topology.File) {
+			file.Tiles = append(file.Tiles, topology.TileSpec{Name: "depot", Node: "n0", PrivateStrips: []string{"sidings"}})
+			for index := range count {
+				file.Overlaps = append(file.Overlaps, topology.OverlapSpec{Name: fmt.Sprint("o", index), Tiles: tiles[index : index+2], Strips: []topology.StripSpec{{Name: "yard"}}})
+			}
+		})
+		requireNoError(t, err)
+	}
+	for count := 1; count < len(tiles); count++ {
+		applyOverlaps(count)
+	}
+	write := newNoteWrite("k", "v")
+	write.Strip = "yard"
+	_, err := entry.client.Write(t.Context(), &sheafv1.WriteRequest{Tile: "central", Writes: []*sheafv1.Write{write}})
+	requireNoError(t, err)
+	waitUntil(t, "west has the write", func() bool {
+		response, _ := entry.client.ReadOverlap(t.Context(), &sheafv1.ReadOverlapRequest{Tile: "west", Overlap: "o2"})
+		return response.GetVersion() != 0 && len(response.GetCells()) == 1
+	})
+	request := newWestRequest(write, write)
+	request.ProducerId, request.Sequence = "p", new(uint64(1))
+	expected, err := entry.client.Write(t.Context(), request)
+	requireNoError(t, err)
+	applyOverlaps(2)
+	retry, err := entry.client.Write(t.Context(), request)
+	requireNoError(t, err)
+	if !proto.Equal(&sheafv1.WriteResponse{Results: retry.Results}, &sheafv1.WriteResponse{Results: expected.Results}) {
+		t.Errorf("the retry has the results %v, expected %v", retry.Results, expected.Results)
 	}
 }

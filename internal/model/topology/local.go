@@ -32,6 +32,8 @@ type Local struct {
 	DepartureRevision uint64
 	// StripLineages is set only in an outline; see HasEnded.
 	StripLineages map[StripID]StripLineage
+	// OriginNames holds the tile of each membership that began after its strip or has ended, on any strip.
+	OriginNames map[cell.TileID]string
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer

@@ -40,7 +40,7 @@ func (t *Topology) LocalizeOutline(node string) (*Local, error) {
 	local := &Local{
 		ClusterID: t.File.ClusterID, Generation: t.File.Generation, OverlapCount: len(t.File.Overlaps),
 		Self: self, Nodes: t.Nodes, NodesByID: t.NodesByID, NodesByName: t.NodesByName,
-		Fields: t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, StripLineages: t.Lineage.Strips,
+		Fields: t.Fields, FieldsByID: t.FieldsByID, FieldsByName: t.FieldsByName, StripLineages: t.Lineage.Strips, OriginNames: t.indexOriginNames(),
 	}
 	local.SetRoutes(t.Routes, t.PlaceState())
 	return local, nil

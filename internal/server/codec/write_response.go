@@ -36,5 +36,5 @@ func findOriginName(local *topology.Local, strip *topology.LocalStrip, origin ce
 	if route := local.RoutesByID[origin]; route != nil {
 		return route.Tile
 	}
-	return ""
+	return local.OriginNames[origin]
 }

@@ -106,8 +106,12 @@ func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stor
 	return true
 }
 
-// getCommonLength returns the length of the prefix that the log of header shares with the first end bytes of epoch.
-func getCommonLength(header *stored.Header, epoch stored.Epoch, end uint64) uint64 {
+// getCommonLength returns the length of the prefix that the log of header shares with the first end bytes of that of other.
+func getCommonLength(header, other *stored.Header, end uint64) uint64 {
+	epoch := other.Epoch
+	if findBranch(header, epoch.Number) != findBranch(other, epoch.Number) {
+		return 0
+	}
 	if header.Epoch == epoch {
 		return end
 	}

@@ -28,7 +28,7 @@ func (s *splice) truncate(end uint64) {
 // planSplice finds the longest prefix of r that the log described by header and retention shares.
 func (r *replica) planSplice(header *stored.Header, retention stored.Retention) splice {
 	// The prefix is useful only if it includes its own log rewrite and the other log continues it.
-	if common := getCommonLength(header, r.header.Epoch, r.log.end); common >= max(r.rewriteEnd, retention.Start) {
+	if common := getCommonLength(header, &r.header, r.log.end); common >= max(r.rewriteEnd, retention.Start) {
 		return splice{Retention: r.getRetention(), offset: common}
 	}
 	return splice{Retention: retention, offset: retention.Start}

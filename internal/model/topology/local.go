@@ -34,6 +34,8 @@ type Local struct {
 	StripLineages map[StripID]StripLineage
 	// OriginNames holds the tile of each membership that began after its strip or has ended, on any strip.
 	OriginNames map[cell.TileID]string
+	// Format3Names is that of the Lineage.
+	Format3Names *NameRevisions
 	// DrainedMachines lists the machines that should own no tile.
 	DrainedMachines []string
 	Self            *Peer

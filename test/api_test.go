@@ -249,7 +249,8 @@ func TestProducerSequencesSurviveRestartAndWipe(t *testing.T) {
 
 func TestPagedReadListsEachKeyOnceWhileKeysAreAdded(t *testing.T) {
 	const keyCount = 30_000
-	f := startFixture(t, localcluster.Options{})
+	// Page tokens belong to one owner, which must be n1.
+	f := startFixture(t, localcluster.Options{NodeFlags: withoutFailover})
 	f.writeKeys("central", "east-bridge", keyCount)
 	f.writeKeys("central", "west-tunnel", 10)
 	request, occurrences, pageCount := &sheafv1.ReadTileRequest{Tile: "central", Local: true}, map[string]int{}, 0

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -315,24 +316,25 @@ func TestControlCommandsRefuseBadInput(t *testing.T) {
 
 func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 	f := startControlledFixture(t, 3, localcluster.Options{})
-	var fetchCount int
-	var fetchMutex sync.Mutex
+	var fetchCount atomic.Int64
 	countFetches := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			if _, isFetch := request.Any().(*sheafv1.GetTopologyRequest); isFetch {
-				fetchMutex.Lock()
-				fetchCount++
-				fetchMutex.Unlock()
+			if _, isFetch := request.Any().(*sheafv1.GetTopologyRequest); isFetch && ctx.Err() == nil {
+				fetchCount.Add(1)
 			}
 			return next(ctx, request)
 		}
 	})
-	observer, idleStore := f.connect(client.Config{CallOptions: []connect.ClientOption{connect.WithInterceptors(countFetches)}}), f.connect(client.Config{})
+	idleStore, connectTime := f.connect(client.Config{}), time.Now()
+	observer := f.connect(client.Config{CallOptions: []connect.ClientOption{connect.WithInterceptors(countFetches)}})
 	must(observer.GetAddress(f.ctx, "west"))(t)
+	// The first fetch asks a further node after each hedgeDelay. Another follows for each rerouteDelay that an outage lasts.
+	const hedgeDelay, rerouteDelay = 100 * time.Millisecond, time.Second
+	if actual, duration := fetchCount.Swap(0), time.Since(connectTime); actual > 1+int64(duration/hedgeDelay) {
+		t.Errorf("the client sent %d topology requests in its first %v, expected 1 and at most 1 more per %v", actual, duration, hedgeDelay)
+	}
 	stopAndCheck, load, watch := f.startLoad(), f.startCounterLoad(f.store), f.startStatusWatch("n1", "west")
-	// The client fetches the topology once, and again for each rerouteDelay that an outage lasts.
-	const rerouteDelay = time.Second
-	maxFetchCount := 1
+	var maxFetchCount int64
 	for _, node := range []string{"n1", "n3", "n4", "n5"} {
 		f.runControlCommand("cluster", "move-tile", "west", node).checkSuccess(fmt.Sprintf("node %q owns", node))
 		checkEqual(t, true, slices.ContainsFunc(must(f.store.GetNodeStatus(f.ctx, f.Node(node).ClientAddress()))(t).Tiles, func(tile *sheafv1.TileStatus) bool {
@@ -344,13 +346,11 @@ func TestClientFollowsTileToNewReplicasUnderLoad(t *testing.T) {
 			}
 			return nil
 		})
-		maxFetchCount += int(load.reportOutage("move to "+node) / rerouteDelay)
+		maxFetchCount += int64(load.reportOutage("move to "+node) / rerouteDelay)
 	}
-	fetchMutex.Lock()
-	if fetchCount > maxFetchCount {
-		t.Errorf("the client fetched the topology %d times, expected at most %d", fetchCount, maxFetchCount)
+	if actual := fetchCount.Load(); actual > maxFetchCount {
+		t.Errorf("the client fetched the topology %d times during the moves, expected at most %d", actual, maxFetchCount)
 	}
-	fetchMutex.Unlock()
 	must(idleStore.Write(f.ctx, "west", newPositionWrite("west-depot", "late", 1)))(t)
 
 	f.waitUntilOwner("west", "n5")

@@ -1,4 +1,4 @@
-# The server's tests failed now and then
+# Real-time tests failed now and then
 
 **Found by** repeating them on a host with 5 to 11 runnable threads for each core. In each case the node answered rightly, and the test was wrong.
 
@@ -7,5 +7,7 @@
 | `TestForwardedErrorsKeepTheirCodeAndOutcome` got `unavailable` for another tile's session | It called before a controller had confirmed the node | Each test cluster waits for that |
 | Large writes ended in the commit timeout | The host did not run the process for most of 1 s | The nodes' `testClock` leaves out such periods. A blocked event loop does not stop it |
 | `TestWatchWithoutOwnerKeepsReportingUnsettled` could not open its watch | It had cut the owner timeout to 50 ms | It uses the default of 1 s, and the watch must outlast twice that |
+| `TestClientFollowsTileToNewReplicasUnderLoad` counted too many topology fetches | The client's first fetch asks a further node after each 100 ms | That fetch and the later ones each have their own bound |
+| `TestPagedReadListsEachKeyOnceWhileKeysAreAdded` had a token accepted after a restart | The tile had failed over, so the test restarted a backup | Its cluster has a failure timeout of 1 min |
 
 **Not changed.** The server's own timers are real: 1 s to confirm `not_found`, and 1.5 s for a relay's probe. At that load and `nice` 10, they still failed half of the runs.

@@ -30,6 +30,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [client-decoding](client-decoding.md) | Decoding responses in the Go client |
 | [client-failover](client-failover.md) | How the Go client follows a tile's owner |
 | [client-writes](client-writes.md) | The Go client's write path |
+| [cloned-format-1-directory](cloned-format-1-directory.md) | A format 1 directory of a cloned cluster replaced the logs |
 | [cluster-identity](cluster-identity.md) | The cluster's identity, its creation, and addresses |
 | [cluster-status](cluster-status.md) | Cluster status: a tree that lists only the silent nodes |
 | [concurrent-applies](concurrent-applies.md) | Two operators who apply the same generation |
@@ -37,6 +38,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [contended-keys](contended-keys.md) | A key that all tiles write at once |
 | [control-api](control-api.md) | The server and the client under a changing topology |
 | [controller](controller.md) | The controller |
+| [converted-directory-in-upgrade](converted-directory-in-upgrade.md) | One converted directory took over an upgrade from format 1 |
+| [creation-beside-drained-machine](creation-beside-drained-machine.md) | A new tile waited for a failed machine while a drained one ran |
 | [damaged-last-block](damaged-last-block.md) | Damage to a log's last block lost no write |
 | [dashboard-evidence](dashboard-evidence.md) | One rule for "agreed" on the dashboard |
 | [dashboard](dashboard.md) | Dashboard |
@@ -60,6 +63,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [first-use](first-use.md) | First use |
 | [floor-probes](floor-probes.md) | The floor, measured in the same run |
 | [forgetting-producers](forgetting-producers.md) | Forgetting producers |
+| [former-owner-down-during-upgrade](former-owner-down-during-upgrade.md) | A machine that was down during an upgrade from format 1 lost its tiles' writes |
 | [forwarded-watch-lost-parts](forwarded-watch-lost-parts.md) | A forwarded Go watch lost the first parts of a large event |
 | [forwarding](forwarding.md) | Forwarding: one hop, batches of writes, and expiries on the forwarder's clock |
 | [freeing-space](freeing-space.md) | Memory and disk that follow the live state |
@@ -129,7 +133,9 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k7-declare-lost-during-upgrade](k7-declare-lost-during-upgrade.md) | K7: `declare-lost` during an upgrade from format 1 created tiles empty |
 | [k70-large-broadcasts](k70-large-broadcasts.md) | K70: a large request travelled hop by hop |
 | [k71-equal-credits](k71-equal-credits.md) | K71: the residual did not steer gossip between two nodes |
+| [k72-catch-up-exceeded-budget](k72-catch-up-exceeded-budget.md) | K72: a catch-up under writes exceeded the budget |
 | [k73-starved-purges](k73-starved-purges.md) | K73: one unreachable neighbour stopped the purges of other strips |
+| [k74-log-installed-in-one-write](k74-log-installed-in-one-write.md) | K74: a copied log was installed in one disk write |
 | [k75-drain-lapses](k75-drain-lapses.md) | K75: a drain lapsed when the machine's node was replaced |
 | [k76-grpc-retry-policies](k76-grpc-retry-policies.md) | gRPC retry policies never applied |
 | [k77-gzip-code-and-old-listener](k77-gzip-code-and-old-listener.md) | An oversized gzip request looked like overload, and a new address evicted active connections |
@@ -146,10 +152,13 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [k88-removed-overlap-stayed-agreed](k88-removed-overlap-stayed-agreed.md) | K88: a removed overlap stayed agreed after a watch moved to the owner |
 | [k9-later-copy-after-restore](k9-later-copy-after-restore.md) | K9: a copy from before a restore overwrote the running cluster |
 | [k90-digest-of-identities](k90-digest-of-identities.md) | K90: an identical retry was refused as other writes |
+| [k92-refusals-after-heal](k92-refusals-after-heal.md) | K92: writes are still refused just after a heal |
 | [kt2-recovery-under-starvation](kt2-recovery-under-starvation.md) | `sheaf verify` seed 52103 does not recover while its CPU is saturated |
 | [kt3-forwarding-races](kt3-forwarding-races.md) | Two data races in forwarding |
 | [kt6-checker-exemptions](kt6-checker-exemptions.md) | KT6: `sheaf verify` excused more than the promises do |
+| [large-datagrams-between-two-sites](large-datagrams-between-two-sites.md) | K79 remained if the owners on both sides of a path wrote |
 | [late-direct-write](late-direct-write.md) | A killed node's direct write overwrote its successor's records |
+| [late-revision-delayed-failover](late-revision-delayed-failover.md) | A late revision delayed a failover |
 | [late-snapshot-agreed](late-snapshot-agreed.md) | A late snapshot was agreed after an unsettled event |
 | [learned-cells](learned-cells.md) | Show a neighbour's cells before logging them |
 | [live-topology](live-topology.md) | A process whose topology changes while it runs |
@@ -157,6 +166,8 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [local-cluster](local-cluster.md) | Running many nodes on one host |
 | [log-compression](log-compression.md) | Compressing the log |
 | [log-snapshots](log-snapshots.md) | Snapshots are written into the log |
+| [machine-check](machine-check.md) | `--machine` was compared only with the state that a node started with |
+| [machine-stop-during-failed-start](machine-stop-during-failed-start.md) | `sheaf machine` exited 1 if it was stopped while a node failed to start |
 | [masked-planted-bugs](masked-planted-bugs.md) | Six planted bugs no longer failed their scenarios |
 | [city-layouts](measurements/city-layouts.md) | The dense, sparse and packed city at 7e5aafe, beside earlier releases |
 | [dense-city](measurements/dense-city.md) | The dense city, beside earlier releases |
@@ -174,11 +185,14 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [verification](measurements/verification.md) | Runs of `sheaf verify` and of the planted bugs |
 | [memory-limit](memory-limit.md) | A memory limit for the node |
 | [migration](migration.md) | Migrating stored format 1 |
+| [mixed-restore](mixed-restore.md) | One directory that was not restored undid the restore |
 | [mixing](mixing.md) | Mixing on long strips |
 | [moving-trains](moving-trains.md) | A workload of moving trains |
 | [multiplexed-calls](multiplexed-calls.md) | Reads and watches without HTTP/2 |
+| [not-owner-as-failed-precondition](not-owner-as-failed-precondition.md) | A Go write that missed the owner looked like a failed precondition |
 | [one-connection](one-connection.md) | One connection for writes, reads and watches |
 | [open-wide-strips](open-wide-strips.md) | Showing a wide strip's cells before their commit |
+| [orphaned-replica](orphaned-replica.md) | A replica of a discarded history kept redundancy from being restored |
 | [overload](overload.md) | Overload: a shared window, and eviction of clients that stop reading |
 | [ownership](ownership.md) | One log for each tile, and owners that confirm |
 | [packed-node](packed-node.md) | Making a packed node faster |
@@ -204,6 +218,7 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [restart-memory](restart-memory.md) | A restart needed more memory than the running node |
 | [restart-topology-check](restart-topology-check.md) | A restart checks the topology as a reload does |
 | [restored-checks](restored-checks.md) | Restoring loosened checks |
+| [restored-copy-refused](restored-copy-refused.md) | Copies of the restored backup were refused after a second start |
 | [restored-digest-lowers-version](restored-digest-lowers-version.md) | A restored digest could lower an agreed version |
 | [resumed-watches](resumed-watches.md) | Watches and logs at a new owner |
 | [review](review.md) | Review: what the simulator could not see |
@@ -226,13 +241,16 @@ Many entries use earlier terms: *tenure* for an owner epoch, a log's *floor* for
 | [t7-1-stop-advice-evidence](t7-1-stop-advice-evidence.md) | t7-1, t7-2: stop advice lacked evidence about the remaining voters |
 | [t7-3-large-datagram-checks](t7-3-large-datagram-checks.md) | t7-3, t7-5: K79 remained between two sites, and under concurrent writes |
 | [t7-4-inherited-rewrites](t7-4-inherited-rewrites.md) | t7-4: inherited log rewrites filled a slow link |
+| [tests-on-a-busy-host](tests-on-a-busy-host.md) | Real-time tests failed now and then |
 | [topology-analysis](topology-analysis.md) | Checking and calibrating loops, and measuring connectivity |
 | [topology-generation](topology-generation.md) | Generated cities, backup placement and GTFS import |
 | [topology-loading](topology-loading.md) | Loading the topology in every node |
 | [transport](transport.md) | Transport: encrypted datagrams on one socket |
+| [two-foreign-format-1-directories](two-foreign-format-1-directories.md) | Two foreign directories of format 1 replaced an intact log |
 | [typescript-client](typescript-client.md) | The TypeScript client |
 | [unanswered-arp](unanswered-arp.md) | Dead machines filled the peer socket's send buffer |
 | [unchecked-timed-reads](unchecked-timed-reads.md) | sheaf bench did not check its timed reads |
+| [undeclarable-witness](undeclarable-witness.md) | `declare-lost` ignored a machine that the cluster state waited for |
 | [unnoticed-file-loss](unnoticed-file-loss.md) | A running node did not notice the loss of its files |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped every start |
 | [unscrubbed-sectors](unscrubbed-sectors.md) | A running node missed bad sectors outside its records |

@@ -24,7 +24,7 @@ type adoption struct {
 
 func (e *election) beginAdoption(members []stored.Member) {
 	l := e.log
-	source, parent := e.findGreatest()
+	source, parent := e.findParent()
 	e.members, e.source, e.parent = members, *source, parent
 	if o := l.owner; o != nil {
 		assert(source.Process == l.host.self, "an owner that has seen no later epoch has the greatest log")
@@ -45,7 +45,7 @@ func (e *election) beginAdoption(members []stored.Member) {
 // prefetch asks, together with the fence, for what the answers of phaseQuery show the own replica to lack. The
 // backup that gets its records in batches nearly always lacks some, and would otherwise need another round trip.
 func (e *election) prefetch() {
-	source, parent := e.queried.findGreatest()
+	source, parent := e.queried.findParent()
 	if plan := e.log.planSplice(&parent, source.Log.Retention); source.Process != e.log.host.self && plan.getEnd() < source.Log.End {
 		e.sendFetch(e.log.host.getContact(source.Node), plan.getEnd())
 	}

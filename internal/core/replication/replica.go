@@ -109,7 +109,7 @@ func (r *replica) visitEntries(tile cell.TileID, buffer []byte, yield func(*stor
 // getCommonLength returns the length of the prefix that the log of header shares with the first end bytes of that of other.
 func getCommonLength(header, other *stored.Header, end uint64) uint64 {
 	epoch := other.Epoch
-	if findBranch(header, epoch.Number) != findBranch(other, epoch.Number) {
+	if !sharesBranch(header, other) {
 		return 0
 	}
 	if header.Epoch == epoch {

@@ -57,7 +57,8 @@ type Ancestor struct {
 //
 //	| Number: v | Nonce: 8 | BaseLength: v |
 type Branch struct {
-	// Nonce is that of the process which won the epoch.
+	// Nonce is that of the process which won the epoch. A root branch describes the parent of a log's first branch instead:
+	// its Nonce is the sum of the voters' nonces, and its BaseLength is math.MaxUint64.
 	Number, Nonce, BaseLength uint64
 }
 

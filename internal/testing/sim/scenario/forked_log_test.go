@@ -36,6 +36,12 @@ func (s uncheckedScenario) requireRefusedHistory(name string) {
 	s.require(strings.Contains(detail, "another history"), fmt.Sprintf("%s to report another history, but it reports %q", name, detail))
 }
 
+func (s uncheckedScenario) requireWaitForFork() {
+	s.t.Helper()
+	detail := s.describeWait(s.GetNode("a"), "first")
+	s.require(!s.hasOwner("first") && strings.Contains(detail, "another history"), fmt.Sprintf("the tile to wait, but it reports %q", detail))
+}
+
 func (s uncheckedScenario) requireRecoveryAfterWipe(name, expected string) {
 	s.t.Helper()
 	s.GetNode(name).Machine.Wipe()
@@ -67,8 +73,7 @@ func TestForkedLogsThatStartTogetherElectNobody(t *testing.T) {
 		s := forkLog(t, restartCount, "abcxyz", "kept")
 		s.cutAllPower()
 		s.startAndSettle("abcxyz")
-		detail := s.describeWait(s.GetNode("a"), "first")
-		s.require(!s.hasOwner("first") && strings.Contains(detail, "another history"), fmt.Sprintf("the tile to wait, but it reports %q", detail))
+		s.requireWaitForFork()
 		s.requireRecoveryAfterWipe("c", "kept")
 	}
 }
@@ -89,4 +94,21 @@ func TestCopyFromBeforeManyRestartsRejoins(t *testing.T) {
 		s.requireRedundancy()
 		s.requireShownValue(restoredPath, "kept")
 	}
+}
+
+// The present history has no branch, as after a restore under stored format 3. Only c has the one of an abandoned upgrade.
+func TestSingleBranchDoesNotOverwriteLogsWithoutBranches(t *testing.T) {
+	s := startUnchecked(t, makeGroupFile(1, "abc xyz", "first@a"), 1)
+	c, backupImages := s.GetNode("c"), s.takeImages()
+	s.restartInTurn("a")
+	s.writeValue(restoredPath, cell.NewText("kept"))
+	s.RunFor(settleTime)
+	presentImages := s.takeImages()
+	s.restoreImages(backupImages)
+	s.startAndSettle("abc")
+	presentImages[c] = c.Machine.TakeImage()
+	s.restoreImages(presentImages)
+	s.startAndSettle("abcxyz")
+	s.requireWaitForFork()
+	s.requireRecoveryAfterWipe("c", "kept")
 }

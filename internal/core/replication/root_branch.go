@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sarnhold-transit/sheafstore/internal/format/stored"
+)
+
+// A restore under stored formats 2 to 4 added no branch, so two logs without branches may use one epoch number for different
+// records. The election of a log's first branch therefore lists the epoch that it adopts too, as the root branch. Only a
+// replica of that very epoch is known to share a prefix with the log.
+
+// getRootBranch returns the oldest branch of header, or the root branch that its epoch would become.
+func getRootBranch(header *stored.Header) stored.Branch {
+	if len(header.Branches) > 0 {
+		return header.Branches[0]
+	}
+	// No log exceeds this BaseLength, since later records do not prove that the adopted epoch has committed.
+	root := stored.Branch{Number: header.Epoch.Number, BaseLength: math.MaxUint64}
+	for _, member := range header.Members {
+		// The other members leave the header when its change of voters completes.
+		if member.IsVoter {
+			root.Nonce += member.Nonce
+		}
+	}
+	return root
+}
+
+// findParent is findGreatest, with the root branch in the header if the next epoch is the log's first branch.
+func (b *ballot) findParent() (source *vote, parent stored.Header) {
+	source, parent = b.findGreatest()
+	if len(parent.Branches) == 0 && b.haveAllRestarted(&parent) {
+		parent.Branches = []stored.Branch{getRootBranch(&source.Log.Header)}
+	}
+	return source, parent
+}
+
+// sharesBranch reports that the epoch number of other means the same epoch in header.
+func sharesBranch(header, other *stored.Header) bool {
+	branch := findBranch(header, other.Epoch.Number)
+	if len(header.Branches) > 0 && len(other.Branches) == 0 {
+		return branch == getRootBranch(other)
+	}
+	return branch == findBranch(other, other.Epoch.Number)
+}
+
+// contradictsRoot reports that v is a voter without branches whose epoch would have been adopted in place of the root branch of
+// greatest. If a serving owner or a second replica confirms the branches of greatest, v is merely one wrong disk.
+func (b *ballot) contradictsRoot(v, greatest *vote) bool {
+	header, other := &greatest.Log.Header, &v.Log.Header
+	if len(other.Branches) > 0 || other.Epoch.Number == 0 || !header.GetMember(v.Node).IsVoter {
+		return false
+	}
+	if slices.ContainsFunc(b.votes, func(witness vote) bool {
+		return len(witness.Log.Header.Branches) > 0 && (witness.HasHadOwner || witness.Node != greatest.Node)
+	}) {
+		return false
+	}
+	switch root := getRootBranch(header); {
+	case len(header.Branches) == maxBranchCount:
+		// A full list may have lost its root branch.
+		return true
+	case other.Epoch.Number >= root.Number:
+		return getRootBranch(other) != root
+	}
+	// Of two voters with the same records, one would have passed them on to the next epoch.
+	return v.hasRecordsOmittedBy(header) && slices.ContainsFunc(b.votes, func(second vote) bool {
+		return second.Node != v.Node && second.Log.Header.Epoch == other.Epoch && second.hasRecordsOmittedBy(header)
+	})
+}
+
+// hasRecordsOmittedBy reports that v, which was not fenced for header, has records that are missing from header's ancestors.
+func (v *vote) hasRecordsOmittedBy(header *stored.Header) bool {
+	own := &v.Log.Header
+	index := slices.IndexFunc(header.Ancestors, func(ancestor stored.Ancestor) bool { return ancestor.Epoch.Number <= own.Epoch.Number })
+	if index < 0 || v.Fence.Number >= header.Epoch.Number || own.IsChanging() {
+		return false
+	}
+	if ancestor := header.Ancestors[index]; ancestor.Epoch.Number == own.Epoch.Number {
+		// A later abort may have removed the records.
+		return ancestor.Epoch.AbortCount <= own.Epoch.AbortCount && ancestor.Length < v.Log.End
+	}
+	return v.Log.End > own.BaseLength
+}

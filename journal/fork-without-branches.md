@@ -1,0 +1,25 @@
+# Copies from around an upgrade overwrote logs that had no branch
+
+**Found by** an independent model-run test of backup, restore and upgrade.
+
+**Symptom.** A tile lost 30 of 30 acknowledged writes, and `sheaf status` reported redundancy, in two cases:
+
+1. A cluster was restored under 94a9312 and then upgraded. One node restarted on a copy from the discarded history.
+2. An upgrade was abandoned, and 94a9312 ran again from the backup. At the next upgrade one node had its directory from the first.
+
+**Cause.** Forks were recognised only by [branches](k9-later-copy-after-restore.md), which earlier stored formats lack. In the first case both histories used one epoch
+number, so the copy kept its records as a common prefix. In the second, the converted log was 256 epochs ahead, and the others had no branch for it to omit.
+
+**Fix.** A log's first branch also records the epoch that it adopts, by number and voters' nonces: the *root branch*.
+
+- A replica without branches keeps its prefix only if it has exactly that epoch. This also holds for the candidate of that election.
+- An election waits, and reports `another history`, if a voter without branches has a later epoch than the root, or another one with its number. It also waits
+  if two such voters have records that the greatest log's ancestors omit. A serving owner or a second replica with branches overrules them.
+
+**Not fixed.** A copy of a history that was discarded under an earlier format still wins if it is present at the upgrade itself, has a higher epoch, and its ancestors
+are at least as long as the others' logs. Its header is then that of a true descendant. Only comparing records could tell, which needs a new message and fails once a log
+is trimmed. `test/knownbugs/control/discarded_copy_wins_at_upgrade.py` shows it.
+
+**Cost.** About 20 bytes in a header. Once in a log's life, a replica that had missed an epoch at the first restart of all voters receives the whole log. No format changes.
+
+**Tests.** `TestOnlyTheRootEpochKeepsItsPrefix`, `TestUnbranchedVotersContradictAForkedLog` and `TestSingleBranchDoesNotOverwriteLogsWithoutBranches`.

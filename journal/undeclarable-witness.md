@@ -14,4 +14,4 @@ so this wait needs both faults during the command. The seed's operator starts no
 
 **Cost.** None.
 
-**Tests.** `TestDeclarationReplacesARemovedWitness`, `TestDeclarationReplacesAWitnessWithoutAReplica`.
+**Tests.** `TestDeclarationReplacesARemovedWitness`. The first version of this fix [asked too few machines](declaration-shrinks-witness-quorum.md).

@@ -69,8 +69,9 @@ type election struct {
 	seed         Seed
 	// waitReason says what the election waits for, unless it is an answer.
 	waitReason string
-	// lostMachine has been declared lost during this election, and need not hold a replica; see selectMachines.
+	// lostMachine was declared lost at declaredAt, during this election, and need not hold a replica; see getLostMachine.
 	lostMachine string
+	declaredAt  time.Duration
 
 	minEpochCheck
 	adoption

@@ -265,7 +265,7 @@ func (l *Log) ReadCommitted() (records []byte, end uint64) {
 func (h *Host) DeclareLost(machine string) (tileCount int) {
 	for _, l := range h.logs {
 		if l.election != nil {
-			l.election.lostMachine = machine
+			l.election.lostMachine, l.election.declaredAt = machine, h.Clock.Now
 		}
 		for _, node := range l.listReplicas() {
 			if node.node.Machine != machine {

@@ -127,19 +127,8 @@ func (e *election) selectMachines(header *stored.Header) {
 	// A set of two voters has changed without a verified one only if that was declared lost, and has kept running. Three
 	// machines, which have no spare for its replica, accept that risk, since they would otherwise wait for the excluded one.
 	isPairIntact := len(e.pendingMachines) == 3 && len(header.Members) == 2 && !e.haveAllRestarted(header)
-	// No wiped voter is in either quorum, so they still intersect without a machine that is declared lost.
-	if lost := local.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
-		delete(e.pendingMachines, lost.Machine)
-	} else {
-		delete(e.pendingMachines, e.lostMachine)
-	}
-	switch _, e.missingMachineCount = clusterstate.CountMinEpochQuorums(len(e.pendingMachines)); {
-	case isPairIntact:
-		e.missingMachineCount = 1
-	case header.Epoch.Number == 0:
-		// No header names the wiped voters, so one more machine makes up for the latest disk fault.
-		e.missingMachineCount = min(e.missingMachineCount+1, len(e.pendingMachines))
-	}
+	_, fullReadCount := clusterstate.CountMinEpochQuorums(len(e.pendingMachines))
+	delete(e.pendingMachines, e.getLostMachine(header))
 	machineCount := len(e.pendingMachines)
 	for _, id := range e.listWiped(header) {
 		// A voter that was absent from the first epoch has no disk ID in header, and so only looks wiped.
@@ -147,9 +136,33 @@ func (e *election) selectMachines(header *stored.Header) {
 			delete(e.pendingMachines, node.Machine)
 		}
 	}
+	// The lost machine and a wiped voter may both have been in the quorum that stored the minimum epoch. A declaration
+	// therefore lowers the count only if every remaining machine must still answer.
+	_, reducedReadCount := clusterstate.CountMinEpochQuorums(machineCount)
+	switch e.missingMachineCount = max(reducedReadCount, min(fullReadCount, len(e.pendingMachines))); {
+	case isPairIntact:
+		e.missingMachineCount = 1
+	case header.Epoch.Number == 0:
+		// No header names the wiped voters, so one more machine makes up for the latest disk fault.
+		e.missingMachineCount = min(e.missingMachineCount+1, machineCount)
+	}
 	// Two wiped voters show that the set has been replaced, so the state that lists a node as new is old too.
 	e.acceptsNewMachines = machineCount-len(e.pendingMachines) < 2
 	e.acceptsAnyDisk = header.Epoch.Number == 0 || h.TrustLocalDisk
+}
+
+// getLostMachine returns the machine that is declared lost and has been silent since, or "".
+func (e *election) getLostMachine(header *stored.Header) string {
+	h := e.log.host
+	if lost := h.Topology.NodesByID[cmp.Or(e.getWaived(header), e.log.lost)]; lost != nil {
+		return lost.Machine
+	}
+	if slices.ContainsFunc(h.Topology.Nodes, func(node *topology.Peer) bool {
+		return node.Machine == e.lostMachine && h.Link.GetPeer(node.ID).LastHeardAt > e.declaredAt
+	}) {
+		return ""
+	}
+	return e.lostMachine
 }
 
 // countNewWitnesses returns the number of newMachines that count. An old state cannot show that they have run and been

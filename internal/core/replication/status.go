@@ -175,7 +175,11 @@ func (l *Log) DescribeWait() string {
 		return "waiting for a new epoch to commit"
 	case e.phase == phaseMinEpoch && len(e.pendingMachines) > 0 && e.waitReason != belowMinEpochWaitReason:
 		machines := slices.Sorted(maps.Keys(e.pendingMachines))
-		return fmt.Sprintf("%s (%d more, such as %q)%s", e.waitReason, e.missingMachineCount, machines[:min(len(machines), maxNamedMachineCount)], declarationAdvice)
+		detail := fmt.Sprintf("%s (%d more, such as %q)", e.waitReason, e.missingMachineCount, machines[:min(len(machines), maxNamedMachineCount)])
+		if e.missingMachineCount >= len(machines) {
+			detail += declarationAdvice
+		}
+		return detail
 	case e.phase == phaseFetch:
 		return fmt.Sprintf("fetching the log from %s: %d of %d bytes", h.describeNodes([]topology.NodeID{e.source.Node}), e.plan.getEnd()-e.plan.Start, e.source.Log.End-e.plan.Start)
 	}

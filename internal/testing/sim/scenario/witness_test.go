@@ -19,11 +19,12 @@ func (s uncheckedScenario) declareLost(machine string) {
 	}
 }
 
-// Three machines shrink to two. Only the controller stores that generation, and then loses its disk, so the other
+// stopWithRemovedWitness shrinks three machines to two. Only the controller stores that generation, and then loses its disk, so the other
 // machine still counts the removed one among the witnesses of the cluster state.
-func TestDeclarationReplacesARemovedWitness(t *testing.T) {
+func stopWithRemovedWitness(t *testing.T) (s uncheckedScenario, wipedName, intactName string) {
+	t.Helper()
 	file := makeGroupFile(1, "abc", "depot@a")
-	s := startUnchecked(t, file, 1)
+	s = startUnchecked(t, file, 1)
 	s.writeValue(depotPath, cell.NewText("kept"))
 	next := makeGroupFile(2, "abc", "depot@a")
 	next.Nodes = next.Nodes[:2]
@@ -38,19 +39,40 @@ func TestDeclarationReplacesARemovedWitness(t *testing.T) {
 	s.require(intact.Local.Generation == 1, "generation 1 on "+intact.Name)
 	s.cutAllPower()
 	wiped.Machine.Wipe()
+	return s, wiped.Name, intact.Name
+}
+
+func TestDeclarationReplacesARemovedWitness(t *testing.T) {
+	s, _, _ := stopWithRemovedWitness(t)
 	s.startAndSettle("ab")
 	s.requireReleaseByDeclaration("c")
 }
 
-// The cluster state is on a, b and e. Of five machines it needs three with their own disks.
-func TestDeclarationReplacesAWitnessWithoutAReplica(t *testing.T) {
+func TestReturnOfAWitnessWithdrawsItsDeclaration(t *testing.T) {
+	s, wipedName, intactName := stopWithRemovedWitness(t)
+	s.startAndSettle(intactName)
+	s.declareLost("c")
+	s.RunFor(settleTime)
+	s.startAndSettle("c")
+	s.GetNode("c").Crash()
+	s.startAndSettle(wipedName)
+	s.requireReleaseByDeclaration("c")
+}
+
+// The cluster state is on a, b and e. Of five machines it needs three with their own disks. A move may be known only to a, c and d.
+func TestDeclarationDoesNotReplaceAnotherWitness(t *testing.T) {
 	file := makeGroupFile(1, "abcde", "depot@e")
 	s := startUnchecked(t, file, 1)
 	s.writeValue(depotPath, cell.NewText("kept"))
 	s.cutAllPower()
 	s.GetNode("a").Machine.Wipe()
 	s.startAndSettle("abe")
-	s.requireReleaseByDeclaration("d")
+	s.declareLost("d")
+	s.RunFor(10 * time.Second)
+	s.require(!s.hasOwner("depot"), "the tile to wait for c")
+	s.startAndSettle("c")
+	s.RunFor(2 * settleTime)
+	s.requireShownValue(depotPath, "kept")
 }
 
 func (s uncheckedScenario) requireReleaseByDeclaration(machine string) {

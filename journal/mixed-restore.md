@@ -15,7 +15,10 @@ reports `blocked`, until the cluster is restored again or its node runs with `--
 **Rejected.** Withholding the state until a controller confirms it. A peer that has merely been down may be needed to elect that controller.
 
 **No fix.** A later directory's logs are adopted if they descend from the restored ones, the cluster state's log included. The nodes then have the same
-disks as after a rolling backup that copied this machine last. No write that was acknowledged since the restore is lost, and the backup is intact.
+disks as after a rolling backup that copied this machine last. The backup is intact.
+
+Writes are lost only if clients start before the restored cluster has a controller, and the later state has removed or moved their tile. Its replicas then have the same disks and messages as after a
+power cut in which they missed that removal, and P8 makes them serve without a controller. `test/knownbugs/control/later_state_reaches_restored_tile.py` shows the removal.
 
 **Cost.** A node that has missed a restart of the whole cluster and a topology waits up to 5 s after the next such restart. A rolling backup during which a
 topology was applied, which the manual excludes, may need `--trust-local-disk`.

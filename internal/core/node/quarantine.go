@@ -77,7 +77,8 @@ func (n *Node) refuseDirectory(description string) {
 	if n.quarantineReason != "" {
 		return
 	}
-	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own or an empty directory"
+	n.quarantineReason = description + ", which was running first; check --data-dir, and restart this node on its own directory, " +
+		"or on an empty one if no other machine is refused; several refused machines may hold all replicas of a tile, so keep their directories"
 	n.config.Logger.Error("refusing the data directory", "error", n.quarantineReason)
 	if len(n.tiles) > 0 {
 		n.Stop(errors.New(n.quarantineReason))

@@ -28,6 +28,7 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 		return codec.ErrMalformed
 	case request.MinRevision > h.Topology.Revision || l.isRemoved(request.MinRevision):
 		// The datagram has made one of the two nodes ask for the later cluster state.
+		l.ignoredOwner = from
 		return nil
 	case l.isForkedAppend(from, &request):
 		l.handleFork(from, request.IsCommitted)
@@ -77,6 +78,14 @@ func (h *Host) handleAppend(from sender, body []byte) error {
 	}
 	h.pendingAcks.Add(pendingAck{from.contact, ack, h.Clock.Now})
 	return nil
+}
+
+// requestIgnoredAppend makes the owner repeat an append that preceded its revision, without the backoff of its timeouts.
+func (l *Log) requestIgnoredAppend() {
+	if l.ignoredOwner.contact != nil && l.ignoredOwner == l.leader {
+		l.leader.send((&wire.Query{Tile: l.tile, Round: leaderCheckRound}).Append(nil))
+	}
+	l.ignoredOwner = sender{}
 }
 
 // pendingAck is an acknowledgement that waits for the disk.
@@ -134,7 +143,7 @@ func (l *Log) stage(request *wire.Append, ack *wire.AppendAck) {
 	staged.data = append(staged.data, data...)
 	ack.HasGap, ack.Next = hasGap, staged.getEnd()
 	if ack.Next < max(staged.header.BaseLength, staged.RewriteEnd) {
-		l.stageData(&staged.splice)
+		l.stageData(&staged.splice, max(request.CommitEnd, staged.header.BaseLength))
 		return
 	}
 	if self := l.host.self; staged.header.GetMember(self.Node).Process == self {
